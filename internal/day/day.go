@@ -1,0 +1,68 @@
+// Package day names calendar days and inclusive ranges of them. A day is the
+// unit in which records are stored and privacy budget is metered.
+package day
+
+import (
+	"fmt"
+	"time"
+)
+
+// Day counts days since 1970-01-01. Earlier days are negative.
+type Day int32
+
+const secondsPerDay = 24 * 60 * 60
+
+// Date returns the day of a calendar date.
+func Date(year int, month time.Month, dayOfMonth int) Day {
+	return Day(time.Date(year, month, dayOfMonth, 0, 0, 0, 0, time.UTC).Unix() / secondsPerDay)
+}
+
+// Of returns the day that t falls on in t's own location.
+func Of(t time.Time) Day { return Date(t.Date()) }
+
+// Parse reads a date written as 2026-12-01.
+func Parse(text string) (Day, error) {
+	t, err := time.Parse(time.DateOnly, text)
+	if err != nil {
+		return 0, fmt.Errorf("%q is not a date like 2026-12-01", text)
+	}
+	return Of(t), nil
+}
+
+// Time returns midnight UTC at the start of d.
+func (d Day) Time() time.Time { return time.Unix(int64(d)*secondsPerDay, 0).UTC() }
+
+func (d Day) String() string { return d.Time().Format(time.DateOnly) }
+
+// MarshalText writes d as Parse reads it.
+func (d Day) MarshalText() ([]byte, error) { return d.Time().AppendFormat(nil, time.DateOnly), nil }
+
+// UnmarshalText reads d as Parse does.
+func (d *Day) UnmarshalText(text []byte) (err error) {
+	*d, err = Parse(string(text))
+	return err
+}
+
+// Range holds the days from First to Last, both included. It is empty when
+// Last is before First.
+type Range struct {
+	First, Last Day
+}
+
+// Len returns the number of days in r.
+func (r Range) Len() int { return max(0, int(r.Last)-int(r.First)+1) }
+
+// Contains reports whether d is in r.
+func (r Range) Contains(d Day) bool { return r.First <= d && d <= r.Last }
+
+// Intersect returns the days that are in both ranges.
+func (r Range) Intersect(other Range) Range {
+	return Range{max(r.First, other.First), min(r.Last, other.Last)}
+}
+
+func (r Range) String() string {
+	if r.First == r.Last {
+		return r.First.String()
+	}
+	return r.First.String() + " to " + r.Last.String()
+}

@@ -1,0 +1,3 @@
+module ration/tools
+
+go 1.26
