@@ -1,0 +1,203 @@
+package privacy
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/big"
+	"math/bits"
+	"strconv"
+)
+
+// Ask is what an analyst offers for a whole query. Exactly one field is set.
+type Ask struct {
+	// Rho buys Gaussian noise, and is charged as it stands.
+	Rho json.Number `json:"rho,omitempty"`
+	// Epsilon buys Laplace noise that makes the query ε-differentially private.
+	Epsilon json.Number `json:"epsilon,omitempty"`
+	// Error buys the cheapest noise whose 95% half-width is at most this.
+	Error json.Number `json:"error,omitempty"`
+}
+
+// Sensitivity describes one measure: a vector of integer cells that all get
+// noise of the same scale.
+type Sensitivity struct {
+	// L1 and L2 bound how far one patient-day can move the vector. They may be
+	// a few float64 roundings too low. A bound below 1 counts as 1.
+	L1, L2 float64
+	// Weight is the measure's part of a ρ or an ε, relative to the other
+	// measures' weights. Zero means 1.
+	Weight float64
+	// Places is the number of decimal places in a cell: under Ask.Error, an
+	// error of 1 allows 10^Places.
+	Places int
+}
+
+const (
+	minEpsilon = 1e-6
+	maxError   = 1e15
+	// scaleMargin widens noise by more than rounding can narrow it, so that the
+	// exact price of the noise is below the charge.
+	scaleMargin = 1 + 4*roundingMargin
+)
+
+// Validate checks that exactly one cost is given and that it is in range.
+func (a Ask) Validate() error {
+	_, err := a.amount()
+	return err
+}
+
+// amount returns the value of the one field that is set.
+func (a Ask) amount() (float64, error) {
+	name, text, low, high := "rho", a.Rho, Rho(1).Float64(), MaxRho.Float64()
+	switch {
+	case a.Rho != "" && a.Epsilon == "" && a.Error == "":
+	case a.Rho == "" && a.Epsilon != "" && a.Error == "":
+		name, text, low, high = "epsilon", a.Epsilon, minEpsilon, maxEpsilon
+	case a.Rho == "" && a.Epsilon == "" && a.Error != "":
+		name, text, low, high = "error", a.Error, 1e-9, maxError
+	default:
+		return 0, fmt.Errorf("give the cost as exactly one of rho, epsilon and error")
+	}
+	_, _, decimal := parseScaled(string(text), 0)
+	value, err := strconv.ParseFloat(string(text), 64)
+	if !decimal || err != nil || value < low || value > high {
+		return 0, fmt.Errorf("%s must be a number from %g to %g, not %.40q", name, low, high, text)
+	}
+	return value, nil
+}
+
+// Calibrate returns the charge per block for ask, which is at least 1, and the
+// noise that it buys for each measure. Price(limit, noises) is never above the
+// charge. Whether the charge fits the cap is for the ledger to say.
+func Calibrate(limit Cap, ask Ask, measures []Sensitivity) (cost Rho, noises []Noise, err error) {
+	amount, err := ask.amount()
+	if err != nil {
+		return 0, nil, err
+	}
+	switch {
+	case ask.Rho != "":
+		if cost, err = ParseRho(string(ask.Rho)); err != nil {
+			return 0, nil, err
+		}
+		noises = share(Gaussian, cost.Float64(), measures)
+	case ask.Epsilon != "":
+		cost, noises = epsilonCost(limit, ask.Epsilon, amount), share(Laplace, amount, measures)
+	default:
+		cost, noises = cheapest(limit, ask.Error, amount, measures)
+	}
+	if cost > MaxRho {
+		return 0, nil, fmt.Errorf("this would cost more than rho = %v, the largest cap there is: accept more noise", MaxRho)
+	}
+	for _, noise := range noises {
+		if !noise.valid() {
+			return 0, nil, fmt.Errorf("this would need noise of scale %.3g, outside the supported range: change the cost, or ask for fewer or narrower sums", noise.Scale)
+		}
+	}
+	return cost, noises, nil
+}
+
+// share divides a total ρ (Gaussian) or ε (Laplace) among the measures.
+func share(mechanism Mechanism, total float64, measures []Sensitivity) []Noise {
+	var weights float64
+	for _, measure := range measures {
+		weights += measure.weight()
+	}
+	noises := make([]Noise, len(measures))
+	for i, measure := range measures {
+		part := total * measure.weight() / weights
+		if mechanism == Gaussian {
+			part = math.Sqrt(2 * part)
+		}
+		bound := measure.bound(mechanism)
+		noises[i] = Noise{mechanism, bound, bound / part * scaleMargin}
+	}
+	return noises
+}
+
+// epsilonCost returns the charge for a pure ε. Under a ρ cap it is ε²/2 to the
+// last digit, so that such jobs can fill a cap exactly.
+func epsilonCost(limit Cap, text json.Number, epsilon float64) Rho {
+	units, exact, _ := parseScaled(string(text), rhoPlaces)
+	if limit.Order != 0 || !exact || limit.pureCost(epsilon) > 2*MaxRho.Float64() {
+		return roundUp(limit.pureCost(epsilon))
+	}
+	high, low := bits.Mul64(uint64(units), uint64(units))
+	cost, remainder := bits.Div64(high, low, 2*uint64(One))
+	return Rho(cost + min(remainder, 1))
+}
+
+// cheapest returns the cheaper of the widest Gaussian and the widest Laplace
+// noise that meet an error. Laplace wins only for errors of a few units.
+func cheapest(limit Cap, text json.Number, amount float64, measures []Sensitivity) (Rho, []Noise) {
+	gaussian, laplace := make([]Noise, len(measures)), make([]Noise, len(measures))
+	var rho, epsilon float64
+	for i, measure := range measures {
+		halfWidth := amount * math.Pow10(measure.Places) * (1 - roundingMargin)
+		if whole, _, ok := parseScaled(string(text), measure.Places); ok && whole < 1<<53 {
+			halfWidth = float64(whole)
+		}
+		gaussian[i] = Noise{Gaussian, measure.bound(Gaussian), widestGaussian(halfWidth)}
+		laplace[i] = Noise{Laplace, measure.bound(Laplace), widestLaplace(halfWidth)}
+		ratio := gaussian[i].Sensitivity / gaussian[i].Scale
+		rho += ratio * ratio / 2
+		epsilon += laplace[i].Sensitivity / laplace[i].Scale
+	}
+	if pure := limit.pureCost(epsilon); pure < rho {
+		return roundUp(pure * scaleMargin), laplace
+	}
+	return roundUp(rho * scaleMargin), gaussian
+}
+
+// Price returns the least charge that pays for the noises, or more than MaxRho
+// if they are malformed. Gaussian noises cost the sum of (Δ/σ)²/2. Laplace
+// noises together are pure with ε the sum of Δ/b. Both sums are exact.
+func Price(limit Cap, noises []Noise) Rho {
+	var rho, epsilon, ratio, scale big.Rat
+	half := big.NewRat(1, 2)
+	for _, noise := range noises {
+		if !noise.valid() {
+			return MaxRho + 1
+		}
+		ratio.Quo(ratio.SetFloat64(noise.Sensitivity), scale.SetFloat64(noise.Scale))
+		if noise.Mechanism == Laplace {
+			epsilon.Add(&epsilon, &ratio)
+		} else {
+			rho.Add(&rho, ratio.Mul(ratio.Mul(&ratio, &ratio), half))
+		}
+	}
+	if limit.Order == 0 {
+		rho.Add(&rho, ratio.Mul(ratio.Mul(&epsilon, &epsilon), half))
+	} else if pure, _ := epsilon.Float64(); pure > 0 {
+		rho.Add(&rho, big.NewRat(int64(roundUp(limit.pureCost(pure))), int64(One)))
+	}
+	units := divideUp(new(big.Int).Mul(rho.Num(), big.NewInt(int64(One))), rho.Denom())
+	if !units.IsInt64() {
+		return MaxRho + 1
+	}
+	return Rho(units.Int64())
+}
+
+// roundUp turns a computed cost into a charge of at least 1 that is not below
+// the true cost. Anything too large becomes MaxRho + 1.
+func roundUp(rho float64) Rho {
+	units := math.Ceil(rho * (1 + roundingMargin) * float64(One))
+	if !(units <= float64(MaxRho)) {
+		return MaxRho + 1
+	}
+	return max(1, Rho(units))
+}
+
+func (s Sensitivity) weight() float64 {
+	if s.Weight == 0 {
+		return 1
+	}
+	return s.Weight
+}
+
+func (s Sensitivity) bound(mechanism Mechanism) float64 {
+	if mechanism == Gaussian {
+		return max(1, s.L2)
+	}
+	return max(1, s.L1)
+}
