@@ -1,0 +1,140 @@
+// Package column stores one day's rows as an immutable, checksummed block and
+// computes exact aggregates over blocks. It knows no SQL, and has no clock,
+// disk or network.
+//
+// Every value is a code from 0 to its column's Size, and the code Size is NULL.
+package column
+
+import "ration/internal/day"
+
+// DayColumn stands for the block's day wherever a column index is expected,
+// except in a sum. Its code is the day minus Scan.Days.First, and is never NULL.
+const DayColumn = -1
+
+// Limits on a Scan. Compile refuses anything past them.
+const (
+	// MaxCells bounds groups times buckets, summed over the measures.
+	MaxCells = 1 << 22
+	// MaxFilterDepth bounds the nesting of filters.
+	MaxFilterDepth = 200
+)
+
+// Scan asks for measures of the rows that pass a filter, by group.
+//
+// Groups are numbered like the digits of a number, the first key being the
+// most significant. With no keys there is one group.
+type Scan struct {
+	Days     day.Range
+	Where    *Filter // nil passes every row
+	Keys     []Key
+	Measures []Measure
+}
+
+// Op says what a Filter tests.
+type Op uint8
+
+// Filters are two-valued: whoever builds one decides what NULL means.
+const (
+	OpTrue   Op = iota
+	OpFalse     // no row passes
+	OpAnd       // all of Children; true if there are none
+	OpOr        // any of Children; false if there are none
+	OpNot       // the opposite of the only child
+	OpIn        // Column's code is in one of Spans, which may hold the NULL code
+	OpAtMost    // no column of Terms is NULL, and the terms add up to Bound or less
+)
+
+// Filter is a test of one row. A Filter may be shared between parents.
+type Filter struct {
+	Op       Op
+	Children []*Filter
+	Column   int
+	Spans    []Span // ascending and disjoint
+	Terms    []Term
+	Bound    int64
+}
+
+// Span holds the codes from First to Last, both included.
+type Span struct {
+	First, Last uint32
+}
+
+// Term is a column's code times a factor. The largest magnitudes of a filter's
+// terms must add up to less than 2^62.
+type Term struct {
+	Column int
+	Factor int64
+}
+
+// And passes the rows that pass every filter.
+func And(filters ...*Filter) *Filter { return &Filter{Op: OpAnd, Children: filters} }
+
+// Or passes the rows that pass any filter.
+func Or(filters ...*Filter) *Filter { return &Filter{Op: OpOr, Children: filters} }
+
+// Not passes the rows that fail filter.
+func Not(filter *Filter) *Filter { return &Filter{Op: OpNot, Children: []*Filter{filter}} }
+
+// In passes the rows whose code in column lies in one of the spans.
+func In(column int, spans ...Span) *Filter { return &Filter{Op: OpIn, Column: column, Spans: spans} }
+
+// AtMost passes the rows whose terms are not NULL and add up to bound or less.
+func AtMost(bound int64, terms ...Term) *Filter {
+	return &Filter{Op: OpAtMost, Terms: terms, Bound: bound}
+}
+
+// Key gives a row a group from 0 to Groups-1, or none, which leaves it out.
+//
+// If there are Cases, the first that passes decides. Otherwise Column's code
+// does, NULL being a code like any other: through Bands if there are any, or
+// else each code below Groups is its own group.
+type Key struct {
+	Groups int
+	Column int
+	Bands  []Band // ascending and disjoint
+	Cases  []Case
+}
+
+// Band puts the codes from First to Last in Group, or, if Width is not 0, each
+// run of Width codes in a group of its own: Group + (code-First)/Width. Bands
+// may share groups.
+type Band struct {
+	First, Last  uint32
+	Group, Width uint32
+}
+
+// Case puts the rows that pass a filter in a group. Cases may share a group.
+type Case struct {
+	When  *Filter
+	Group uint32
+}
+
+// Kind says what a Measure computes.
+type Kind uint8
+
+// The kinds of Measure. Sums skip the rows whose code is NULL.
+const (
+	Count        Kind = iota // rows
+	Sum                      // codes of Column
+	SumOfSquares             // squared codes of Column
+	Histogram                // rows in each group of Buckets
+	Distinct                 // different patients, over all the days
+)
+
+// Measure is one aggregate. It has a cell for each group, or for a Histogram
+// one for each group and bucket, at group*Buckets.Groups + bucket.
+type Measure struct {
+	Kind    Kind
+	Where   *Filter // applies on top of Scan.Where; nil passes every row
+	Column  int
+	Buckets *Key
+}
+
+// Groups returns the number of groups of a scan that Compile accepts.
+func (s *Scan) Groups() int {
+	groups := 1
+	for _, key := range s.Keys {
+		groups *= key.Groups
+	}
+	return groups
+}
