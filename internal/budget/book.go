@@ -1,0 +1,278 @@
+// Package budget keeps the privacy budget of one dataset's blocks. A Book is
+// replicated state: it uses integers only, reads no clock, and the same calls
+// give the same book on every replica.
+//
+// Whatever it is told, a book keeps held + spent ≤ cap on every block, and
+// nothing lowers spent. A block's cap is locked at first and unlocks in steps.
+// What a block has in use beyond its unlocked part is an advance. That is
+// derived and not stored, so releasing a hold undoes it and unlocking repays it.
+package budget
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"math/bits"
+	"slices"
+
+	"ration/internal/day"
+	"ration/internal/privacy"
+)
+
+// Analyst is a user's ID.
+type Analyst uint32
+
+// Claim asks for Cost on each of Days.
+type Claim struct {
+	Analyst Analyst
+	Days    day.Range
+	Cost    privacy.Rho
+}
+
+// amounts has one amount for each day of a run.
+type amounts [day.RunDays]privacy.Rho
+
+// run holds the blocks of one day.Run, field by field, so that a claim reads
+// only the fields that it needs.
+type run struct {
+	number   day.Run
+	loaded   uint32 // bit i is set when versions[i] is not zero
+	versions [day.RunDays]uint64
+	unlocked amounts // ≤ cap, never falls
+	used     amounts // held + spent, ≤ cap
+	held     amounts
+	pace     amounts             // what the last step unlocked
+	steps    [day.RunDays]uint64 // unlock steps since the day was first loaded
+	accounts map[Analyst]*account
+
+	changed         bool // since the last checkpoint
+	changedAccounts []Analyst
+}
+
+// account is what one analyst holds or has spent on a run. A run's accounts
+// add up to its used.
+type account struct {
+	used    amounts
+	changed bool
+}
+
+var emptyAccount account
+
+// accountOf returns an analyst's account, for reading only.
+func (r *run) accountOf(analyst Analyst) *account {
+	if found := r.accounts[analyst]; found != nil {
+		return found
+	}
+	return &emptyAccount
+}
+
+// A Book holds the blocks of one dataset that belong to one ledger shard, and
+// passes over all other days in any range that it is given. Methods that
+// only read may run at the same time as each other.
+type Book struct {
+	cap           privacy.Rho
+	shard, shards int
+	settings      *Settings
+	totalWeight   int64
+	runs          []*run // in order
+	newest        day.Day
+	step          uint64
+	forecast      []byte
+	changed       bool // the fields above, runs apart, since the last checkpoint
+}
+
+// NewBook returns an empty book for one of a cluster's shards. Shard 0 of 1
+// holds every day.
+func NewBook(cap privacy.Rho, shard, shards int) *Book {
+	return &Book{cap: cap, shard: shard, shards: shards, newest: math.MinInt32, changed: true}
+}
+
+// Cap returns the cap of each block.
+func (b *Book) Cap() privacy.Rho { return b.cap }
+
+// Settings returns the settings in force, which the caller must not change.
+func (b *Book) Settings() *Settings { return b.settings }
+
+// Newest returns the dataset's newest loaded day, whichever shard holds it.
+func (b *Book) Newest() day.Day { return b.newest }
+
+// Span returns the days from the book's oldest run to the newest day.
+func (b *Book) Span() day.Range {
+	if len(b.runs) == 0 {
+		return day.Range{First: 1}
+	}
+	return day.Range{First: b.runs[0].number.Days().First + day.Day(bits.TrailingZeros32(b.runs[0].loaded)), Last: b.newest}
+}
+
+// Configure puts settings in force, and keeps them. What is unlocked stays so.
+func (b *Book) Configure(settings *Settings) {
+	b.settings, b.totalWeight, b.changed = settings, settings.totalWeight(), true
+	if !settings.Paced() {
+		b.UnlockEarly(b.Span(), million)
+	}
+}
+
+// Open records that days were loaded at a data version, which is above zero.
+// A day that was loaded before keeps its spend.
+func (b *Book) Open(days day.Range, version uint64, newest day.Day) {
+	b.newest, b.changed = max(b.newest, newest, days.Last), true
+	for number, part := range days.Runs() {
+		if !b.owns(number) {
+			continue
+		}
+		r := b.ensureRun(number)
+		r.changed = true
+		for i, end := offsets(number, part); i < end; i++ {
+			r.loaded |= 1 << i
+			r.versions[i] = max(r.versions[i], version, 1)
+			if !b.settings.Paced() {
+				r.unlocked[i] = b.cap
+			}
+		}
+	}
+}
+
+// Version returns the highest data version among days, or zero.
+func (b *Book) Version(days day.Range) (version uint64) {
+	for _, r := range b.overlapping(days) {
+		from, to := offsets(r.number, days)
+		version = max(version, slices.Max(r.versions[from:to]))
+	}
+	return version
+}
+
+// Block is the balance of one loaded day. Held + Spent ≤ Unlocked ≤ Cap.
+type Block struct {
+	Day     day.Day
+	Version uint64
+	Cap     privacy.Rho
+	// Unlocked includes Advanced, the part drawn ahead of the block's pace.
+	Unlocked, Advanced privacy.Rho
+	Held, Spent        privacy.Rho
+	// Steps counts the unlock steps since the day was first loaded.
+	Steps uint64
+}
+
+// Blocks returns the balances of the loaded days among days, in order.
+func (b *Book) Blocks(days day.Range) []Block { return slices.Collect(b.All(days)) }
+
+// All yields what Blocks returns.
+func (b *Book) All(days day.Range) iter.Seq[Block] {
+	return func(yield func(Block) bool) {
+		for r, i := range b.loadedDays(days) {
+			if !yield(Block{
+				Day: r.day(i), Version: r.versions[i], Cap: b.cap,
+				Unlocked: max(r.unlocked[i], r.used[i]), Advanced: max(0, r.used[i]-r.unlocked[i]),
+				Held: r.held[i], Spent: r.used[i] - r.held[i], Steps: r.steps[i],
+			}) {
+				return
+			}
+		}
+	}
+}
+
+// Spend returns what an analyst holds or has spent on each of Blocks(days).
+func (b *Book) Spend(analyst Analyst, days day.Range) (spend []privacy.Rho) {
+	for r, i := range b.loadedDays(days) {
+		spend = append(spend, r.accountOf(analyst).used[i])
+	}
+	return spend
+}
+
+// Analysts returns, in order, everyone with an account on a run that days touch.
+func (b *Book) Analysts(days day.Range) (analysts []Analyst) {
+	for _, r := range b.overlapping(days) {
+		for analyst := range r.accounts {
+			analysts = append(analysts, analyst)
+		}
+	}
+	slices.Sort(analysts)
+	return slices.Compact(analysts)
+}
+
+// Stretch shows consecutive blocks as one analyst sees them. Its slices are
+// the book's own: they must not be changed, or kept past the book's next change.
+type Stretch struct {
+	// Unlocked leaves advances out, so Used may be above it.
+	Unlocked, Used, Own []privacy.Rho
+}
+
+// Stretches yields the blocks of a claim that fits, without copying them.
+func (b *Book) Stretches(claim Claim) iter.Seq[Stretch] {
+	return func(yield func(Stretch) bool) {
+		for _, r := range b.overlapping(claim.Days) {
+			from, to := offsets(r.number, claim.Days)
+			if !yield(Stretch{r.unlocked[from:to], r.used[from:to], r.accountOf(claim.Analyst).used[from:to]}) {
+				return
+			}
+		}
+	}
+}
+
+func (b *Book) owns(number day.Run) bool { return b.shards == 1 || number.Shard(b.shards) == b.shard }
+
+// position returns the index of the first run that is not before number.
+func (b *Book) position(number day.Run) int {
+	if len(b.runs) == 0 {
+		return 0
+	}
+	// Loaded days seldom have gaps, so the position can usually be computed.
+	if guess := int(number-b.runs[0].number) / b.shards; guess >= 0 && guess < len(b.runs) && b.runs[guess].number == number {
+		return guess
+	}
+	at, _ := slices.BinarySearchFunc(b.runs, number, func(r *run, number day.Run) int { return cmp.Compare(r.number, number) })
+	return at
+}
+
+func (b *Book) ensureRun(number day.Run) *run {
+	at := b.position(number)
+	if at == len(b.runs) || b.runs[at].number != number {
+		b.runs = slices.Insert(b.runs, at, &run{number: number, accounts: map[Analyst]*account{}})
+	}
+	return b.runs[at]
+}
+
+// overlapping returns the book's runs that days touch.
+func (b *Book) overlapping(days day.Range) []*run {
+	if days.Len() == 0 {
+		return nil
+	}
+	from, last := b.position(days.First.Run()), days.Last.Run()
+	to := b.position(last)
+	if to < len(b.runs) && b.runs[to].number == last {
+		to++
+	}
+	return b.runs[from:to]
+}
+
+// loadedDays yields the run and offset of each loaded day among days.
+func (b *Book) loadedDays(days day.Range) iter.Seq2[*run, int] {
+	return func(yield func(*run, int) bool) {
+		for _, r := range b.overlapping(days) {
+			for i, end := offsets(r.number, days); i < end; i++ {
+				if r.loaded&(1<<i) != 0 && !yield(r, i) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (r *run) day(offset int) day.Day { return r.number.Days().First + day.Day(offset) }
+
+// offsets returns where days begin and end within a run that they touch.
+func offsets(number day.Run, days day.Range) (from, to int) {
+	first := int(number) * day.RunDays
+	return max(0, int(days.First)-first), min(day.RunDays, int(days.Last)-first+1)
+}
+
+// scale returns amount × numerator / denominator, rounded down, or the
+// largest amount if that is less. No argument may be negative.
+func scale(amount privacy.Rho, numerator, denominator int64) privacy.Rho {
+	high, low := bits.Mul64(uint64(amount), uint64(numerator))
+	if high >= uint64(denominator) {
+		return math.MaxInt64
+	}
+	quotient, _ := bits.Div64(high, low, uint64(denominator))
+	return privacy.Rho(min(quotient, math.MaxInt64))
+}

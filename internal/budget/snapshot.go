@@ -1,0 +1,156 @@
+package budget
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/day"
+	"ration/internal/privacy"
+)
+
+// The first byte of a checkpoint key names the record's kind and format. Each
+// value is a Snapshot that holds just that record.
+const (
+	keyHeaderV1  = 1
+	keyRunV1     = 2 // then the run
+	keyAccountV1 = 3 // then the run and the analyst
+)
+
+// Checkpoint calls put for each record that changed since the last call. The
+// callee may keep both slices. No value is empty.
+func (b *Book) Checkpoint(put func(key, value []byte)) {
+	write := func(key []byte, record *Snapshot) {
+		value, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
+		if err != nil {
+			panic(fmt.Sprintf("budget: encoding a checkpoint: %v", err))
+		}
+		put(key, value)
+	}
+	if b.changed {
+		write([]byte{keyHeaderV1}, b.header())
+		b.changed = false
+	}
+	for _, r := range b.runs {
+		if !r.changed {
+			continue
+		}
+		write(binary.BigEndian.AppendUint32([]byte{keyRunV1}, uint32(r.number)), &Snapshot{Runs: []*RunState{r.state()}})
+		for _, analyst := range r.changedAccounts {
+			key := binary.BigEndian.AppendUint64([]byte{keyAccountV1}, uint64(uint32(r.number))<<32|uint64(analyst))
+			write(key, &Snapshot{Analysts: []*AnalystState{r.analystState(analyst)}})
+			r.accounts[analyst].changed = false
+		}
+		r.changed, r.changedAccounts = false, r.changedAccounts[:0]
+	}
+}
+
+// Restore reads back one record that Checkpoint wrote. Any order will do.
+func (b *Book) Restore(key, value []byte) error {
+	if len(key) == 0 || key[0] < keyHeaderV1 || key[0] > keyAccountV1 {
+		return fmt.Errorf("budget record %x is of an unknown format", key)
+	}
+	var record Snapshot
+	if err := proto.Unmarshal(value, &record); err != nil {
+		return fmt.Errorf("budget record %x: %w", key, err)
+	}
+	if key[0] == keyHeaderV1 {
+		b.absorbHeader(&record)
+	}
+	b.absorbRuns(&record)
+	return nil
+}
+
+// Export copies the runs that days touch, with the named analysts' spend.
+func (b *Book) Export(days day.Range, analysts []Analyst) *Snapshot {
+	snapshot := b.header()
+	for _, r := range b.overlapping(days) {
+		snapshot.Runs = append(snapshot.Runs, r.state())
+		for _, analyst := range analysts {
+			if r.accounts[analyst] != nil {
+				snapshot.Analysts = append(snapshot.Analysts, r.analystState(analyst))
+			}
+		}
+	}
+	return snapshot
+}
+
+// Assemble joins shards' snapshots into a scratch book of all their days. The
+// days of an absent shard are missing from it. The settings are those of the
+// shard that has seen the latest step, or of the last such snapshot.
+func Assemble(snapshots ...*Snapshot) *Book {
+	b := NewBook(0, 0, 1)
+	for _, snapshot := range snapshots {
+		if snapshot == nil {
+			continue
+		}
+		if snapshot.Step >= b.step {
+			b.absorbHeader(snapshot)
+		}
+		b.newest = max(b.newest, day.Day(snapshot.Newest))
+		b.absorbRuns(snapshot)
+	}
+	return b
+}
+
+func (b *Book) header() *Snapshot {
+	return &Snapshot{Cap: int64(b.cap), Settings: b.settings, Newest: int32(b.newest), Step: b.step, Forecast: b.forecast}
+}
+
+func (b *Book) absorbHeader(s *Snapshot) {
+	b.cap, b.settings, b.totalWeight = privacy.Rho(s.Cap), s.Settings, s.Settings.totalWeight()
+	b.newest, b.step, b.forecast = max(b.newest, day.Day(s.Newest)), s.Step, s.Forecast
+}
+
+func (b *Book) absorbRuns(s *Snapshot) {
+	for _, state := range s.Runs {
+		r := b.ensureRun(day.Run(state.Run))
+		copy(r.versions[:], state.Versions)
+		copy(r.steps[:], state.Steps)
+		r.unlocked, r.used, r.held, r.pace = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held), toAmounts(state.Pace)
+		for i, version := range r.versions {
+			if version != 0 {
+				r.loaded |= 1 << i
+			}
+		}
+	}
+	for _, state := range s.Analysts {
+		own := &account{used: toAmounts(state.Changes)}
+		for i := 1; i < day.RunDays; i++ {
+			own.used[i] += own.used[i-1]
+		}
+		b.ensureRun(day.Run(state.Run)).accounts[Analyst(state.Analyst)] = own
+	}
+}
+
+func (r *run) state() *RunState {
+	return &RunState{
+		Run: int32(r.number), Versions: slices.Clone(r.versions[:]), Steps: slices.Clone(r.steps[:]),
+		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Pace: r.pace.list(),
+	}
+}
+
+func (r *run) analystState(analyst Analyst) *AnalystState {
+	changes := r.accounts[analyst].used.list()
+	for i := day.RunDays - 1; i > 0; i-- {
+		changes[i] -= changes[i-1]
+	}
+	return &AnalystState{Run: int32(r.number), Analyst: uint32(analyst), Changes: changes}
+}
+
+func (a *amounts) list() []int64 {
+	list := make([]int64, len(a))
+	for i, amount := range a {
+		list[i] = int64(amount)
+	}
+	return list
+}
+
+func toAmounts(list []int64) (a amounts) {
+	for i := range min(len(list), len(a)) {
+		a[i] = privacy.Rho(list[i])
+	}
+	return a
+}
