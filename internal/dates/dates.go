@@ -1,0 +1,105 @@
+// Package dates finds the day of a date or a timestamp as an export spells it.
+// It never guesses: a wrong guess would put a row in the wrong block.
+package dates
+
+import (
+	"errors"
+	"time"
+
+	"ration/internal/day"
+)
+
+// The ways in which text can fail to name a day.
+var (
+	ErrUnreadable = errors.New("not a date")
+	ErrAmbiguous  = errors.New("day, month and year can't be told apart for certain")
+	ErrShortYear  = errors.New("the year has two digits, so the century is unknown")
+	ErrZoneName   = errors.New("the zone is an abbreviation, which can stand for several offsets")
+)
+
+// Earlier years are taken for mistakes.
+const firstYear = 1000
+
+// A Parser reads dates in one zone. It is safe for concurrent use.
+type Parser struct {
+	zone     *time.Location
+	declared bool
+	formats  []format // the declared one, if any, and then those that need no declaring
+}
+
+// NewParser returns a parser that reads the given format, which may be empty,
+// and the spellings that have one meaning only. A time of day may follow any
+// of them.
+func NewParser(declared string, zone *time.Location) (*Parser, error) {
+	if declared == "" {
+		return &Parser{zone: zone, formats: evidentFormats}, nil
+	}
+	first, err := compile(declared)
+	if err != nil {
+		return nil, err
+	}
+	parser := &Parser{zone: zone, declared: true, formats: append([]format{first}, evidentFormats...)}
+	if first.digitsOnly() {
+		// Otherwise a mistyped DDMMYYYY could pass for YYYYMMDD.
+		parser.formats = parser.formats[:len(parser.formats)-1]
+	}
+	return parser, nil
+}
+
+// Parse returns the day of text in the parser's zone. A time without an offset
+// is already local. The text has no surrounding space.
+func (p *Parser) Parse(text []byte) (day.Day, error) {
+	for _, format := range p.formats {
+		date, rest, ok := format.read(text)
+		if !ok {
+			continue
+		}
+		if len(rest) == 0 {
+			return date, nil
+		}
+		clock, err := readClock(rest)
+		switch {
+		case err == ErrUnreadable:
+			continue
+		case err != nil:
+			return 0, err
+		case clock.zoned:
+			return p.Instant(int64(date)*secondsPerDay + int64(clock.seconds-clock.offsetSeconds)), nil
+		}
+		return date + day.Day(clock.seconds/secondsPerDay), nil
+	}
+	if shortYearPattern.Match(text) {
+		return 0, ErrShortYear
+	}
+	if !p.declared && ambiguousPattern.Match(text) {
+		return 0, ErrAmbiguous
+	}
+	return 0, ErrUnreadable
+}
+
+const secondsPerDay = 24 * 60 * 60
+
+// Instant returns the day, in the parser's zone, of a number of seconds since 1970 in UTC.
+func (p *Parser) Instant(unixSeconds int64) day.Day {
+	_, offsetSeconds := time.Unix(unixSeconds, 0).In(p.zone).Zone()
+	return Local(unixSeconds + int64(offsetSeconds))
+}
+
+// Local returns the day of a wall-clock time, counted in seconds since 1970.
+func Local(seconds int64) day.Day {
+	if seconds < 0 {
+		seconds -= secondsPerDay - 1
+	}
+	return day.Day(seconds / secondsPerDay)
+}
+
+// YearsBetween counts whole years as an age does. Someone born on 29 February
+// grows older on 1 March in other years.
+func YearsBetween(from, to day.Day) int {
+	fromYear, fromMonth, fromDay := from.Time().Date()
+	toYear, toMonth, toDay := to.Time().Date()
+	if toMonth < fromMonth || toMonth == fromMonth && toDay < fromDay {
+		toYear--
+	}
+	return toYear - fromYear
+}

@@ -1,0 +1,94 @@
+package schema
+
+import (
+	"strconv"
+	"strings"
+)
+
+// Type is the kind of value that a column holds.
+type Type string
+
+// The column types.
+const (
+	Integer  Type = "integer"
+	Decimal  Type = "decimal"
+	Category Type = "category"
+	Boolean  Type = "boolean"
+)
+
+// Column declares a finite domain. A value is stored as a code below Size:
+// a number less Min, an index in Values, or 0 for false and 1 for true. The
+// code equal to Size is NULL, and any column may hold it.
+type Column struct {
+	Name string `json:"name"`
+	Type Type   `json:"type"`
+
+	// Min and Max bound a number, in units of 10^-Places. Both are included.
+	Min    int64 `json:"min,omitempty"`
+	Max    int64 `json:"max,omitempty"`
+	Places int   `json:"places,omitempty"`
+
+	Values []string `json:"values,omitempty"`
+
+	// Nullable gives the column a NULL group in GROUP BY.
+	Nullable bool `json:"nullable,omitempty"`
+
+	// The remaining fields matter only to loading. At most one of Source,
+	// YearsBetween and DaysBetween is set; with none, the header is Name.
+	Source       string   `json:"source,omitempty"`
+	YearsBetween []string `json:"years_between,omitempty"`
+	DaysBetween  []string `json:"days_between,omitempty"`
+	Format       string   `json:"format,omitempty"` // of the two dates, if it isn't the day's
+}
+
+// Numeric reports whether c holds integers or decimals.
+func (c *Column) Numeric() bool { return c.Type == Integer || c.Type == Decimal }
+
+// Size returns the number of declared codes, which is at most MaxSize.
+func (c *Column) Size() uint32 {
+	switch c.Type {
+	case Category:
+		return uint32(len(c.Values))
+	case Boolean:
+		return 2
+	}
+	return uint32(c.Max - c.Min + 1)
+}
+
+// Null returns the code of NULL.
+func (c *Column) Null() uint32 { return c.Size() }
+
+// AppendText appends the value of a code as a file would spell it. NULL is
+// the empty text.
+func (c *Column) AppendText(text []byte, code uint32) []byte {
+	switch {
+	case code >= c.Size():
+		return text
+	case c.Type == Category:
+		return append(text, c.Values[code]...)
+	case c.Type == Boolean:
+		return strconv.AppendBool(text, code == 1)
+	}
+	value := c.Min + int64(code)
+	if value < 0 {
+		text, value = append(text, '-'), -value
+	}
+	unit := powersOfTen[c.Places]
+	text = strconv.AppendInt(text, value/unit, 10)
+	if c.Places == 0 {
+		return text
+	}
+	// Adding the unit pads the fraction with zeros behind a leading 1, which becomes the point.
+	point := len(text)
+	text = strconv.AppendInt(text, unit+value%unit, 10)
+	text[point] = '.'
+	return text
+}
+
+var powersOfTen = [MaxPlaces + 1]int64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9}
+
+// PatientHeader reports whether a source names a column of the patient file,
+// as "patients.GENDER" does, and returns the header without that prefix.
+func PatientHeader(source string) (header string, ok bool) {
+	return strings.CutPrefix(source, "patients.")
+}

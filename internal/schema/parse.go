@@ -1,0 +1,271 @@
+package schema
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math/big"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"ration/internal/privacy"
+)
+
+// ReadFile reads and validates a schema file. A values_file is looked for
+// beside it.
+func ReadFile(path string) (*Schema, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	schema, err := parse(text, func(name string) ([]byte, error) {
+		if !filepath.IsAbs(name) {
+			name = filepath.Join(filepath.Dir(path), name)
+		}
+		return os.ReadFile(name)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return schema, nil
+}
+
+// Parse reads and validates the text of a schema file. It opens no file, so
+// it is safe on text from the network, and refuses values_file.
+func Parse(text []byte) (*Schema, error) {
+	return parse(text, func(string) ([]byte, error) {
+		return nil, errors.New("a file can't be read from here; list the values, or use `ration dataset create`")
+	})
+}
+
+// A parser walks the YAML tree itself, because columns keep their order, codes
+// such as 007 and NO stay text, and every complaint names its line. It keeps
+// the first error, and returns zero values from then on.
+type parser struct {
+	readFile func(name string) ([]byte, error)
+	err      error
+}
+
+func parse(text []byte, readFile func(string) ([]byte, error)) (*Schema, error) {
+	var document yaml.Node
+	if err := yaml.Unmarshal(text, &document); err != nil {
+		return nil, err
+	}
+	if len(document.Content) == 0 {
+		return nil, errors.New("the schema is empty; `ration dataset draft FILE` writes one to start from")
+	}
+	p := &parser{readFile: readFile}
+	top := p.fields(document.Content[0], "the schema", "name cap unit day", "unlock patients columns")
+	unit := p.fields(top["unit"], "unit", "column rows_per_day", "source")
+	day := p.fields(top["day"], "day", "column", "zone format source")
+	schema := &Schema{
+		Name:       p.name(top["name"]),
+		Cap:        p.cap(top["cap"]),
+		Unlock:     Unlock(cmp.Or(p.text(top["unlock"]), string(Paced))),
+		Unit:       Unit{Column: p.name(unit["column"]), RowsPerDay: p.integer(unit["rows_per_day"]), Source: p.text(unit["source"])},
+		Day:        Day{Column: p.name(day["column"]), Zone: cmp.Or(p.text(day["zone"]), "UTC"), Format: p.text(day["format"]), Source: p.text(day["source"])},
+		PatientKey: p.text(p.fields(top["patients"], "patients", "key", "")["key"]),
+		Columns:    []Column{},
+	}
+	for pair := range slices.Chunk(p.content(top["columns"], yaml.MappingNode, "a name and a declaration for each column"), 2) {
+		schema.Columns = append(schema.Columns, p.column(pair[0], pair[1]))
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	if err := schema.Validate(); err != nil {
+		return nil, err
+	}
+	return schema, nil
+}
+
+func (p *parser) column(name, node *yaml.Node) Column {
+	what := "column " + name.Value
+	fields := p.fields(node, what, "type", "min max places values values_file nullable source years_between days_between format")
+	column := Column{
+		Name:         p.name(name),
+		Type:         Type(p.text(fields["type"])),
+		Places:       p.integer(fields["places"]),
+		Values:       p.texts(fields["values"]),
+		Source:       p.text(fields["source"]),
+		YearsBetween: p.texts(fields["years_between"]),
+		DaysBetween:  p.texts(fields["days_between"]),
+		Format:       p.text(fields["format"]),
+	}
+	if column.Numeric() && (fields["min"] == nil || fields["max"] == nil) {
+		p.fail(name, "%s needs min and max; choose them from what is plausible, never from the rows", what)
+	}
+	if column.Type == Decimal && fields["places"] == nil {
+		p.fail(name, "%s needs places, the number of digits to keep after the point", what)
+	}
+	if column.Places >= 0 && column.Places <= MaxPlaces {
+		column.Min, column.Max = p.bound(fields["min"], column.Places), p.bound(fields["max"], column.Places)
+	}
+	if file := fields["values_file"]; file != nil {
+		column.Values = append(column.Values, p.valuesFile(file)...)
+	}
+	if nullable := fields["nullable"]; nullable != nil && nullable.Decode(&column.Nullable) != nil {
+		p.fail(nullable, "nullable is true or false")
+	}
+	if err := column.validateDomain(); err != nil {
+		p.fail(name, "%s: %v", what, err)
+	}
+	return column
+}
+
+func (p *parser) cap(node *yaml.Node) (limit privacy.Cap) {
+	fields := p.fields(node, "cap", "", "epsilon delta rho")
+	var err error
+	switch {
+	case len(fields) == 1 && fields["rho"] != nil:
+		limit, err = privacy.RhoCap(p.text(fields["rho"]))
+	case len(fields) == 2 && fields["rho"] == nil:
+		limit, err = privacy.EpsilonCap(p.float(fields["epsilon"]), p.float(fields["delta"]))
+	default:
+		err = errors.New("write the cap as {epsilon: 10, delta: 1.0e-7} or {rho: 0.3}")
+	}
+	if err != nil {
+		p.fail(node, "%v", err)
+	}
+	return limit
+}
+
+// valuesFile reads a code list with one value on each line.
+func (p *parser) valuesFile(node *yaml.Node) (values []string) {
+	text, err := p.readFile(p.text(node))
+	if err == nil {
+		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	}
+	if err != nil {
+		p.fail(node, "values_file: %v", err)
+	}
+	for line := range bytes.Lines(text) {
+		if value := bytes.TrimSpace(line); len(value) > 0 {
+			values = append(values, string(value))
+		}
+	}
+	return values
+}
+
+func (p *parser) fail(node *yaml.Node, format string, arguments ...any) {
+	if p.err == nil {
+		p.err = fmt.Errorf("line %d: %s", node.Line, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// resolve follows an alias, and returns nil for an absent node or after an error.
+func (p *parser) resolve(node *yaml.Node, kind yaml.Kind, wanted string) *yaml.Node {
+	if node == nil || p.err != nil {
+		return nil
+	}
+	if node.Alias != nil {
+		node = node.Alias
+	}
+	if node.Kind == yaml.ScalarNode && node.Tag == "!!null" && node.Value == "" {
+		return nil
+	}
+	if node.Kind != kind {
+		p.fail(node, "expected %s", wanted)
+		return nil
+	}
+	return node
+}
+
+func (p *parser) content(node *yaml.Node, kind yaml.Kind, wanted string) []*yaml.Node {
+	if node = p.resolve(node, kind, wanted); node == nil {
+		return nil
+	}
+	return node.Content
+}
+
+// fields returns the entries of a mapping, whose keys must be among those
+// listed. A misspelt key is an error, as ignoring it could weaken the cap.
+func (p *parser) fields(node *yaml.Node, what, required, optional string) map[string]*yaml.Node {
+	if node == nil {
+		return nil
+	}
+	known := strings.Fields(required + " " + optional)
+	fields := map[string]*yaml.Node{}
+	for pair := range slices.Chunk(p.content(node, yaml.MappingNode, what+" to be written as {"+known[0]+": ...}"), 2) {
+		key := pair[0]
+		if !slices.Contains(known, key.Value) {
+			p.fail(key, "%s has no setting %q; it takes %s", what, key.Value, strings.Join(known, ", "))
+		}
+		if fields[key.Value] != nil {
+			p.fail(key, "%s gives %s twice; remove one", what, key.Value)
+		}
+		fields[key.Value] = pair[1]
+	}
+	for key := range strings.FieldsSeq(required) {
+		if fields[key] == nil {
+			p.fail(node, "%s needs %s", what, key)
+		}
+	}
+	return fields
+}
+
+func (p *parser) text(node *yaml.Node) string {
+	if node = p.resolve(node, yaml.ScalarNode, "a single value"); node == nil {
+		return ""
+	}
+	return node.Value
+}
+
+func (p *parser) name(node *yaml.Node) string { return strings.ToLower(p.text(node)) }
+
+func (p *parser) texts(node *yaml.Node) (texts []string) {
+	for _, item := range p.content(node, yaml.SequenceNode, "a list such as [a, b]") {
+		texts = append(texts, p.text(item))
+	}
+	return texts
+}
+
+func (p *parser) integer(node *yaml.Node) int {
+	value, err := strconv.Atoi(p.text(node))
+	if err != nil && node != nil {
+		p.fail(node, "%q is not a whole number", node.Value)
+	}
+	return value
+}
+
+func (p *parser) float(node *yaml.Node) float64 {
+	value, err := strconv.ParseFloat(p.text(node), 64)
+	if err != nil {
+		p.fail(node, "%q is not a number", node.Value)
+	}
+	return value
+}
+
+var boundPattern = regexp.MustCompile(`^[-+]?[0-9]{0,30}\.?[0-9]{0,30}([eE][-+]?[0-9]{1,2})?$`)
+
+// bound reads a number exactly, in units of 10^-places.
+func (p *parser) bound(node *yaml.Node, places int) int64 {
+	if node == nil {
+		return 0
+	}
+	text := strings.ReplaceAll(p.text(node), "_", "")
+	var value *big.Rat
+	if boundPattern.MatchString(text) {
+		value, _ = new(big.Rat).SetString(text)
+	}
+	switch {
+	case value == nil:
+		p.fail(node, "the bound %q is not a number", text)
+	case !value.Mul(value, big.NewRat(powersOfTen[places], 1)).IsInt():
+		p.fail(node, "the bound %s has more than %d digits after the point; round it, or use a decimal with more places", text, places)
+	case !value.Num().IsInt64():
+		p.fail(node, "%v", errBoundTooLarge)
+	default:
+		return value.Num().Int64()
+	}
+	return 0
+}

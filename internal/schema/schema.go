@@ -1,0 +1,60 @@
+// Package schema describes a dataset: its cap, its protected unit, and the
+// declared domain of every column. Everything in a schema is public, so
+// nothing in it may come from the rows.
+package schema
+
+import (
+	"strings"
+
+	"ration/internal/privacy"
+)
+
+// Schema is self-contained: code lists are inlined and the cap is computed, so
+// its JSON form means the same on every node and in every later version.
+// Names are in lower case.
+type Schema struct {
+	Name    string      `json:"name"`
+	Cap     privacy.Cap `json:"cap"`
+	Unlock  Unlock      `json:"unlock"`
+	Unit    Unit        `json:"unit"`
+	Day     Day         `json:"day"`
+	Columns []Column    `json:"columns"` // in the order of the schema file; without the unit and the day
+
+	// PatientKey is the header of the patient ID in the patient file. It is
+	// empty when no column comes from such a file.
+	PatientKey string `json:"patient_key,omitempty"`
+}
+
+// Unlock says when a block's budget becomes available.
+type Unlock string
+
+// The ways to unlock.
+const (
+	Paced     Unlock = "paced"
+	Immediate Unlock = "immediate"
+)
+
+// Unit names the protected unit, and bounds its rows in one block.
+type Unit struct {
+	Column     string `json:"column"`
+	RowsPerDay int    `json:"rows_per_day"`
+	Source     string `json:"source,omitempty"` // the header in a file, if it isn't Column
+}
+
+// Day names the column that decides a row's block.
+type Day struct {
+	Column string `json:"column"`
+	Zone   string `json:"zone"`
+	Format string `json:"format,omitempty"`
+	Source string `json:"source,omitempty"` // the header in a file, if it isn't Column
+}
+
+// Index returns the position in Columns of the named column, or -1.
+func (s *Schema) Index(name string) int {
+	for i := range s.Columns {
+		if strings.EqualFold(s.Columns[i].Name, name) {
+			return i
+		}
+	}
+	return -1
+}

@@ -1,0 +1,205 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+	_ "time/tzdata" // a zone must mean the same on a machine without zone files
+	"unicode/utf8"
+
+	"ration/internal/dates"
+	"ration/internal/privacy"
+)
+
+// Limits on a schema.
+const (
+	MaxColumns    = 256
+	MaxValues     = 100_000 // of one category
+	MaxValueBytes = 200
+	MaxSize       = 4_000_000_000     // codes of one number
+	MaxMagnitude  = 1_000_000_000_000 // of a bound, in units of 10^-Places
+	MaxPlaces     = 9
+	MaxRowsPerDay = 1000
+)
+
+var namePattern = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}$`)
+
+// Validate checks everything that the rest of the system assumes of a schema.
+// A node calls it on every schema that it is sent.
+func (s *Schema) Validate() error {
+	if err := checkName("name", s.Name); err != nil {
+		return err
+	}
+	if err := validateCap(s.Cap); err != nil {
+		return err
+	}
+	if s.Unlock != Paced && s.Unlock != Immediate {
+		return fmt.Errorf("unlock is %q; write paced or immediate", s.Unlock)
+	}
+	if err := s.validateUnitAndDay(); err != nil {
+		return err
+	}
+	if len(s.Columns) > MaxColumns {
+		return fmt.Errorf("the schema has %d columns, and the limit is %d; leave out those that nobody will query", len(s.Columns), MaxColumns)
+	}
+	seen := map[string]bool{s.Unit.Column: true, s.Day.Column: true}
+	for i := range s.Columns {
+		column := &s.Columns[i]
+		if err := checkName("a column's name", column.Name); err != nil {
+			return err
+		}
+		if seen[column.Name] {
+			return fmt.Errorf("column %s is declared twice; list each column once, and leave the unit and the day out of columns", column.Name)
+		}
+		seen[column.Name] = true
+		if err := errors.Join(column.validateDomain(), s.validateSources(column)); err != nil {
+			return fmt.Errorf("column %s: %w", column.Name, err)
+		}
+	}
+	return nil
+}
+
+// validateCap refuses a cap whose ρ is more than its (ε, δ) allows, since the
+// sender computed it.
+func validateCap(limit privacy.Cap) error {
+	if limit.Rho < 1 || limit.Rho > privacy.MaxRho {
+		return errors.New("the cap's rho must be from 1e-12 to 1e6")
+	}
+	if limit == (privacy.Cap{Rho: limit.Rho}) {
+		return nil
+	}
+	if _, err := privacy.EpsilonCap(limit.Epsilon, limit.Delta); err != nil {
+		return err
+	}
+	if epsilon, _ := limit.Guarantee(limit.Rho, 1); !(limit.Order > 1 && epsilon <= limit.Epsilon) {
+		return errors.New("the cap's rho and order don't give its epsilon and delta; create the dataset from a schema file")
+	}
+	return nil
+}
+
+func checkName(what, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s is %q; use up to 63 letters, digits and underscores, starting with a letter (a header that is spelled otherwise goes in source)", what, name)
+	}
+	return nil
+}
+
+func (s *Schema) validateUnitAndDay() error {
+	if err := checkName("unit.column", s.Unit.Column); err != nil {
+		return err
+	}
+	if s.Unit.RowsPerDay < 1 || s.Unit.RowsPerDay > MaxRowsPerDay {
+		return fmt.Errorf("unit.rows_per_day is %d; give the most rows to keep per patient and day, from 1 to %d", s.Unit.RowsPerDay, MaxRowsPerDay)
+	}
+	if err := checkName("day.column", s.Day.Column); err != nil {
+		return err
+	}
+	if s.Unit.Column == s.Day.Column {
+		return fmt.Errorf("the unit and the day are both %s; name two different columns", s.Day.Column)
+	}
+	_, err := s.Day.Parser("")
+	return err
+}
+
+// Parser returns the reader of dates in d's zone. An empty format stands for
+// d's own.
+func (d Day) Parser(format string) (*dates.Parser, error) {
+	zone, err := time.LoadLocation(d.Zone)
+	if err != nil || d.Zone == "" || d.Zone == "Local" {
+		return nil, fmt.Errorf("day.zone is %q; name a zone such as UTC or America/New_York", d.Zone)
+	}
+	if format == "" {
+		format = d.Format
+	}
+	return dates.NewParser(format, zone)
+}
+
+func (c *Column) validateDomain() error {
+	switch {
+	case !c.Numeric() && c.Type != Category && c.Type != Boolean:
+		return fmt.Errorf("type is %q; write integer, decimal, category or boolean", c.Type)
+	case !c.Numeric() && (c.Min != 0 || c.Max != 0):
+		return errors.New("only an integer or a decimal has min and max")
+	case c.Type != Decimal && c.Places != 0:
+		return errors.New("only a decimal has places")
+	case c.Type != Category && len(c.Values) > 0:
+		return errors.New("only a category has values")
+	case c.Type == Category:
+		return validateValues(c.Values)
+	case c.Places < 0 || c.Places > MaxPlaces:
+		return fmt.Errorf("places is %d; give 0 to %d", c.Places, MaxPlaces)
+	case c.Min > c.Max:
+		return errors.New("min is above max; swap them")
+	case c.Min < -MaxMagnitude || c.Max > MaxMagnitude:
+		return errBoundTooLarge
+	case c.Max-c.Min >= MaxSize:
+		return fmt.Errorf("the range holds more than %d values; narrow min and max, or keep fewer places", int64(MaxSize))
+	}
+	return nil
+}
+
+var errBoundTooLarge = errors.New("a bound has more than 12 digits, counting its places; use a larger unit or fewer places")
+
+func validateValues(values []string) error {
+	if len(values) == 0 || len(values) > MaxValues {
+		return fmt.Errorf("a category needs 1 to %d values, and this has %d; list them in values or values_file, from a public code list", MaxValues, len(values))
+	}
+	seen := make(map[string]bool, len(values))
+	for _, value := range values {
+		switch {
+		case value == "":
+			return errors.New("an empty value is NULL; remove it, and write nullable: true to give NULL a group")
+		case len(value) > MaxValueBytes:
+			return fmt.Errorf("the value that starts %.20q is longer than %d bytes; use a code", value, MaxValueBytes)
+		case !utf8.ValidString(value):
+			return fmt.Errorf("the value %q is not UTF-8; save the file as UTF-8", value)
+		case value != strings.TrimSpace(value):
+			return fmt.Errorf("the value %q starts or ends with a space, which loading removes; remove it here too", value)
+		case seen[value]:
+			return fmt.Errorf("the value %q is listed twice; remove one", value)
+		}
+		seen[value] = true
+	}
+	return nil
+}
+
+// Sources returns the headers that c is read from: one, or the two dates that
+// it is derived from.
+func (c *Column) Sources() []string {
+	switch {
+	case len(c.YearsBetween) > 0:
+		return c.YearsBetween
+	case len(c.DaysBetween) > 0:
+		return c.DaysBetween
+	case c.Source != "":
+		return []string{c.Source}
+	}
+	return []string{c.Name}
+}
+
+// Derived reports whether c is computed from two dates.
+func (c *Column) Derived() bool { return len(c.YearsBetween)+len(c.DaysBetween) > 0 }
+
+func (s *Schema) validateSources(c *Column) error {
+	for _, source := range c.Sources() {
+		if _, ok := PatientHeader(source); ok && s.PatientKey == "" {
+			return fmt.Errorf("%s is in the patient file; name that file's ID column, as in patients: {key: Id}", source)
+		}
+	}
+	switch {
+	case !c.Derived() && c.Format != "":
+		return errors.New("format goes only with years_between or days_between")
+	case !c.Derived():
+		return nil
+	case c.Source != "" || len(c.YearsBetween) > 0 && len(c.DaysBetween) > 0:
+		return errors.New("give only one of source, years_between and days_between")
+	case len(c.Sources()) != 2:
+		return errors.New("name two date columns, the earlier first, as in days_between: [admitted, discharged]")
+	case c.Type != Integer:
+		return errors.New("a column derived from two dates must be an integer")
+	}
+	_, err := s.Day.Parser(c.Format)
+	return err
+}
