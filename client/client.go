@@ -1,0 +1,241 @@
+// Package client talks to a Ration cluster. It spreads requests over the nodes,
+// moves on from one that fails, and retries a job under the same ID, so that a
+// job is charged once however often it is sent.
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"ration/internal/wire"
+)
+
+// Config says where the cluster is and who is asking.
+type Config struct {
+	URLs  []string // one or more nodes, such as https://ration1.example.org:7400
+	Token string
+	// RootCAs verifies the nodes' certificates. Nil means the system's.
+	RootCAs *x509.CertPool
+	// RetryFor is how long one call keeps retrying while the cluster is
+	// unreachable or unavailable. Zero means 30 seconds; negative, no retries.
+	RetryFor time.Duration
+}
+
+const (
+	defaultRetryFor = 30 * time.Second
+	defaultTimeout  = 10 * time.Second
+	dialTimeout     = 2 * time.Second
+	firstPause      = 10 * time.Millisecond
+	longestPause    = time.Second
+)
+
+// Client is safe for concurrent use.
+type Client struct {
+	nodes         *nodes
+	transport     *http.Transport
+	authorization []string
+	retryFor      time.Duration
+}
+
+// New checks config and returns a client. It makes no connection yet.
+func New(config Config) (*Client, error) {
+	nodes, err := newNodes(config.URLs)
+	if err != nil {
+		return nil, err
+	}
+	if config.RetryFor == 0 {
+		config.RetryFor = defaultRetryFor
+	}
+	client := &Client{
+		nodes:    nodes,
+		retryFor: config.RetryFor,
+		transport: &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs},
+			TLSHandshakeTimeout: defaultTimeout,
+			MaxIdleConnsPerHost: 1 << 14,
+			IdleConnTimeout:     time.Minute,
+			DisableCompression:  true,
+		},
+	}
+	return client.WithToken(config.Token), nil
+}
+
+// WithToken returns a client for another user that shares c's connections.
+func (c *Client) WithToken(token string) *Client {
+	other := *c
+	other.authorization = []string{"Bearer " + token}
+	return &other
+}
+
+// Close drops the idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// request is one API call. It may reach the cluster more than once, so it must
+// be safe to repeat.
+type request struct {
+	method string
+	path   string // not escaped
+	query  url.Values
+	// body is sent as JSON, or as it is if it is a []byte.
+	body any
+	// timeout bounds one attempt at one node. Zero means defaultTimeout.
+	timeout time.Duration
+	// sink, if set, receives a successful reply's body as it arrives. Once it
+	// has, a broken connection is not retried.
+	sink io.Writer
+}
+
+// call makes a request and decodes a successful reply into an Out.
+func call[Out any](ctx context.Context, c *Client, r request) (Out, error) {
+	var out Out
+	reply, err := c.send(ctx, r)
+	if err != nil {
+		return out, err
+	}
+	if err := reply.Err(); err != nil {
+		return out, err
+	}
+	return out, decode(reply.Body, &out)
+}
+
+// download copies a successful reply's body to w.
+func (c *Client) download(ctx context.Context, r request, w io.Writer) error {
+	r.sink = w
+	reply, err := c.send(ctx, r)
+	if err != nil {
+		return err
+	}
+	return reply.Err()
+}
+
+func decode(body []byte, out any) error {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.UseNumber()
+	if err := decoder.Decode(out); err != nil {
+		return fmt.Errorf("read the server's reply: %w", err)
+	}
+	return nil
+}
+
+var errSinkUsed = errors.New("the download was cut short")
+
+// send tries the nodes in turn until one gives a definite reply. When time is
+// up it returns the last reply that any node gave, which says more than a
+// connection error does.
+func (c *Client) send(ctx context.Context, r request) (Reply, error) {
+	body, contentType, err := encodeBody(r.body)
+	if err != nil {
+		return Reply{}, err
+	}
+	var last Reply
+	var giveUp time.Time
+	pause := firstPause
+	for attempts := 1; ; attempts++ {
+		node := c.nodes.pick()
+		reply, err := c.attempt(ctx, node, r, body, contentType)
+		switch {
+		case err == nil && !wire.Retryable(reply.Status):
+			node.served()
+			return reply, nil
+		case ctx.Err() != nil:
+			return Reply{}, context.Cause(ctx)
+		case errors.Is(err, errSinkUsed):
+			return Reply{}, err
+		case err == nil:
+			last = reply
+		default:
+			node.failed()
+		}
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(c.retryFor)
+		}
+		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		if untrusted && attempts >= c.nodes.count() || !time.Now().Before(giveUp) {
+			if last.Status != 0 {
+				return last, nil
+			}
+			return Reply{}, fmt.Errorf("no node answered: %w", err)
+		}
+		if err != nil && attempts < c.nodes.count() {
+			continue // another node may be well; only a busy or lost cluster earns a pause
+		}
+		if err := sleep(ctx, pause/2+rand.N(pause)); err != nil {
+			return Reply{}, err
+		}
+		pause = min(2*pause, longestPause)
+	}
+}
+
+var (
+	jsonType   = []string{"application/json"}
+	binaryType = []string{"application/octet-stream"}
+)
+
+func encodeBody(body any) (data []byte, contentType []string, err error) {
+	switch body := body.(type) {
+	case nil:
+		return nil, nil, nil
+	case []byte:
+		return body, binaryType, nil
+	default:
+		data, err = json.Marshal(body)
+		return data, jsonType, err
+	}
+}
+
+func (c *Client) attempt(ctx context.Context, node *node, r request, body []byte, contentType []string) (Reply, error) {
+	if r.timeout == 0 {
+		r.timeout = defaultTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+
+	target := *node.url
+	target.Path += r.path
+	target.RawQuery = r.query.Encode()
+	outgoing := &http.Request{Method: r.method, URL: &target, Header: http.Header{"Authorization": c.authorization}}
+	if len(body) > 0 {
+		outgoing.Header["Content-Type"] = contentType
+		outgoing.Body, outgoing.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	}
+	// RoundTrip follows no redirect, so the token goes to the configured nodes only.
+	response, err := c.transport.RoundTrip(outgoing.WithContext(ctx))
+	if err != nil {
+		return Reply{}, fmt.Errorf("%s: %w", node.url, err)
+	}
+	defer response.Body.Close()
+
+	if r.sink != nil && response.StatusCode == http.StatusOK {
+		if _, err := io.Copy(r.sink, response.Body); err != nil {
+			return Reply{}, fmt.Errorf("%w: %w", errSinkUsed, err)
+		}
+		return Reply{Status: response.StatusCode}, nil
+	}
+	const largestPresize = 1 << 20
+	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), largestPresize)+bytes.MinRead))
+	if _, err := buffer.ReadFrom(response.Body); err != nil {
+		return Reply{}, fmt.Errorf("%s: %w", node.url, err)
+	}
+	return Reply{Status: response.StatusCode, Body: buffer.Bytes()}, nil
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"ration/internal/wire"
+)
+
+// pollWait is how long one request waits on the server for a queued job. A node
+// that hangs is noticed after this plus defaultTimeout.
+const pollWait = 10 * time.Second
+
+// Job is a job that is answered, waiting, cancelled or expired. Numbers in
+// Rows are json.Number, so no digit is lost.
+type Job struct {
+	wire.Job
+	// Raw is the reply as the node sent it. Keep it for `ration audit verify --answers`.
+	Raw []byte `json:"-"`
+}
+
+// NewID returns a job ID that no other job has.
+func NewID() string {
+	return time.Now().UTC().Format("20060102-") + strings.ToLower(rand.Text()[:16])
+}
+
+// Query runs a job under a new ID. See Run.
+func (c *Client) Query(ctx context.Context, job JobRequest) (*Job, error) {
+	return c.Run(ctx, NewID(), job, nil)
+}
+
+// A JobError is a failure of Run or Query. Unless it wraps a refusal, the job
+// may have been charged: run it again with this ID to get its answer for free.
+type JobError struct {
+	ID  string
+	Err error
+}
+
+func (e *JobError) Error() string { return "job " + e.ID + ": " + e.Err.Error() }
+func (e *JobError) Unwrap() error { return e.Err }
+
+// Run submits a job and waits for its answer, for as long as the job's patience
+// and ctx allow. If onWait is not nil it is told why the job waits, now and
+// then. Anything but an answer is a *JobError, which wraps an *Error if the job
+// was refused, cancelled or expired.
+func (c *Client) Run(ctx context.Context, id string, job JobRequest, onWait func(*Job)) (*Job, error) {
+	// The first wait is short so that a queued job's reason is told promptly.
+	// Later rounds submit again, rather than read, because the request names
+	// the job's home shard and so needs no other.
+	for wait := time.Second; ; wait = pollWait {
+		reply, err := c.SubmitRaw(ctx, id, job, wait)
+		if err == nil {
+			err = reply.Err()
+		}
+		result, err := decodeJob(reply, err)
+		if err != nil {
+			return nil, &JobError{ID: id, Err: err}
+		}
+		if result.State != Waiting {
+			return result, nil
+		}
+		if onWait != nil {
+			onWait(result)
+		}
+	}
+}
+
+// Submit submits or retries a job, and waits at most wait for it to end. A
+// refusal is an *Error.
+func (c *Client) Submit(ctx context.Context, id string, job JobRequest, wait time.Duration) (*Job, error) {
+	return decodeJob(c.SubmitRaw(ctx, id, job, wait))
+}
+
+// SubmitRaw is Submit without decoding: any reply from a node is returned as it is.
+func (c *Client) SubmitRaw(ctx context.Context, id string, job JobRequest, wait time.Duration) (Reply, error) {
+	return c.sendJob(ctx, http.MethodPut, id, job, wait)
+}
+
+// Job reads one of the caller's jobs, and waits at most wait for it to end.
+func (c *Client) Job(ctx context.Context, id string, wait time.Duration) (*Job, error) {
+	return decodeJob(c.sendJob(ctx, http.MethodGet, id, nil, wait))
+}
+
+// Cancel cancels a waiting job. If it comes too late it returns the answer.
+func (c *Client) Cancel(ctx context.Context, id string) (*Job, error) {
+	return decodeJob(c.sendJob(ctx, http.MethodDelete, id, nil, 0))
+}
+
+func (c *Client) sendJob(ctx context.Context, method, id string, body any, wait time.Duration) (Reply, error) {
+	if err := wire.CheckID(id); err != nil {
+		return Reply{}, err
+	}
+	r := request{method: method, path: "/v1/jobs/" + id, body: body, timeout: wait + defaultTimeout}
+	if wait > 0 {
+		r.query = url.Values{"wait": {strconv.FormatFloat(wait.Seconds(), 'f', -1, 64)}}
+	}
+	return c.send(ctx, r)
+}
+
+func decodeJob(reply Reply, err error) (*Job, error) {
+	if err == nil && reply.Status != http.StatusGone {
+		err = reply.Err()
+	}
+	if err != nil {
+		return nil, err
+	}
+	job := &Job{Raw: reply.Body}
+	if err := decode(reply.Body, &job.Job); err != nil {
+		return nil, err
+	}
+	return job, nil
+}
+
+// Jobs lists at most limit of the caller's jobs, newest first. For the first
+// page before is empty; for a later one it is the last page's Next.
+func (c *Client) Jobs(ctx context.Context, before string, limit int) (JobList, error) {
+	query := url.Values{"before": {before}, "limit": {strconv.Itoa(limit)}}
+	return call[JobList](ctx, c, request{method: http.MethodGet, path: "/v1/jobs", query: query})
+}
+
+// Quote tells what a job would cost and when it would run. It is free.
+func (c *Client) Quote(ctx context.Context, job JobRequest) (Quote, error) {
+	return call[Quote](ctx, c, request{method: http.MethodPost, path: "/v1/quote", body: job})
+}
+
+// DryRun runs a job on dummy data, to show the shape of its answer. It is free.
+func (c *Client) DryRun(ctx context.Context, job JobRequest) (*Job, error) {
+	return decodeJob(c.send(ctx, request{method: http.MethodPost, path: "/v1/dry-run", body: job}))
+}

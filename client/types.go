@@ -1,0 +1,68 @@
+package client
+
+import (
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/wire"
+)
+
+type (
+	// Day is a calendar day. Make one with Date or ParseDay.
+	Day = day.Day
+	// Range holds the days from First to Last, both included.
+	Range = day.Range
+	// Rho is an exact amount of privacy budget, in units of 1e-12.
+	Rho = privacy.Rho
+
+	// Error is a refusal, or a cluster that is unavailable.
+	Error = wire.Error
+	// Reason says why a job waits or was not answered.
+	Reason = wire.Reason
+	// Offer says what would run now in place of a job that doesn't fit.
+	Offer = wire.Offer
+	// Reply is a status and a JSON body, exactly as a node sent them.
+	Reply = wire.Reply
+
+	// JobRequest asks for one noisy answer.
+	JobRequest = wire.JobRequest
+	// State is where a job stands.
+	State = wire.State
+	// Interval holds the low and high ends of a 95% interval.
+	Interval = wire.Interval
+	// JobList is one page of the caller's jobs.
+	JobList = wire.JobList
+	// JobSummary is a job without its answer.
+	JobSummary = wire.JobSummary
+	// Quote tells what a job would cost and when it would run.
+	Quote = wire.Quote
+	// ColumnError is the accuracy of one noisy column.
+	ColumnError = wire.ColumnError
+
+	// Budget lists the balances of the loaded days in a range.
+	Budget = wire.Budget
+	// Block is one day's balance.
+	Block = wire.Block
+	// Usage says who spent the budget of a range.
+	Usage = wire.Usage
+	// AnalystUsage is one analyst's spend over a range.
+	AnalystUsage = wire.AnalystUsage
+	// Holds lists the reservations in doubt.
+	Holds = wire.Holds
+	// Hold is one shard's part of a reservation in doubt.
+	Hold = wire.Hold
+)
+
+// The states of a Job. A refused or unavailable job is reported as an *Error.
+const (
+	Answered  = wire.Answered
+	Waiting   = wire.Waiting
+	Cancelled = wire.Cancelled
+	Expired   = wire.Expired
+)
+
+var (
+	// Date returns the day of a calendar date.
+	Date = day.Date
+	// ParseDay reads a date written as 2026-12-01.
+	ParseDay = day.Parse
+)

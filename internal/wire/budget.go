@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"time"
+
+	"ration/internal/day"
+	"ration/internal/privacy"
+)
+
+// Budget lists the balances of the loaded days in a range.
+type Budget struct {
+	Blocks     []Block     `json:"blocks"`
+	EqualShare privacy.Rho `json:"equal_share" doc:"The cap divided by the number of analysts."`
+}
+
+// Block is one day's balance. Held + Spent ≤ Unlocked ≤ Cap.
+type Block struct {
+	Day      day.Day     `json:"day"`
+	Cap      privacy.Rho `json:"cap"`
+	Unlocked privacy.Rho `json:"unlocked"`
+	Held     privacy.Rho `json:"held"`
+	Spent    privacy.Rho `json:"spent"`
+	Mine     privacy.Rho `json:"mine" doc:"The caller's own spend."`
+}
+
+// Usage says who spent the budget of a range, heaviest first.
+type Usage struct {
+	Analysts []AnalystUsage `json:"analysts"`
+}
+
+// AnalystUsage is one analyst's spend over a range.
+type AnalystUsage struct {
+	Name    string      `json:"name"`
+	Largest privacy.Rho `json:"largest" doc:"Largest spend on any one block."`
+	Total   float64     `json:"total" doc:"Spend summed over the blocks, in ρ."`
+	Blocks  int         `json:"blocks" doc:"Blocks with any spend."`
+}
+
+// Holds lists the reservations that wait for a home shard with no majority.
+type Holds struct {
+	Holds       []Hold `json:"holds"`
+	Unreachable []int  `json:"unreachable,omitempty" doc:"Shards that could not be asked."`
+}
+
+// Hold is one shard's part of a reservation in doubt.
+type Hold struct {
+	Shard   int         `json:"shard"`
+	Home    int         `json:"home" doc:"The shard that decides the job."`
+	Dataset string      `json:"dataset"`
+	Analyst string      `json:"analyst"`
+	From    day.Day     `json:"from"`
+	To      day.Day     `json:"to"`
+	Cost    privacy.Rho `json:"cost"`
+	Since   time.Time   `json:"since"`
+}
