@@ -1,0 +1,131 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+)
+
+// A request or reply over this size takes the bulk lane.
+const maxUrgentCallBytes = 64 << 10
+
+// RemoteError is an error that a call's server returned. Only its text travels.
+type RemoteError string
+
+func (e RemoteError) Error() string { return string(e) }
+
+// Serve sets what answers the calls of a kind. Each call has its own goroutine,
+// and its context ends when the caller gives up.
+func (t *Transport) Serve(kind Kind, server func(ctx context.Context, from NodeID, payload []byte) ([]byte, error)) {
+	t.servers[kind].Store(&server)
+}
+
+// Call sends a request once and waits for the reply. It fails with a
+// RemoteError, ErrUnreachable, ErrTooLarge or the context's error.
+func (t *Transport) Call(ctx context.Context, to NodeID, kind Kind, payload []byte) ([]byte, error) {
+	if len(payload) > MaxPayloadBytes {
+		return nil, ErrTooLarge
+	}
+	request := frame{verb: verbCall, kind: kind, payload: payload}
+	if to == t.self {
+		reply := t.answer(ctx, to, request)
+		if reply.verb == verbFailure && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		return reply.result()
+	}
+	p := t.peer(to)
+	request.call = p.lastCall.Add(1)
+	replies := make(chan frame, 1)
+	p.mutex.Lock()
+	p.awaited[request.call] = replies
+	p.mutex.Unlock()
+
+	lane := p.laneFor(request)
+	if err := lane.put(ctx, request); err != nil {
+		p.stopAwaiting(request.call)
+		return nil, err
+	}
+	select {
+	case reply, ok := <-replies:
+		if ok {
+			return reply.result()
+		}
+	case <-t.ctx.Done():
+	case <-ctx.Done():
+		p.stopAwaiting(request.call)
+		lane.offer(frame{verb: verbCancel, call: request.call})
+		return nil, ctx.Err()
+	}
+	return nil, fmt.Errorf("node %d: %w", to, ErrUnreachable)
+}
+
+func (f frame) result() ([]byte, error) {
+	if f.verb == verbFailure {
+		return nil, RemoteError(f.payload)
+	}
+	return f.payload, nil
+}
+
+func (t *Transport) answer(ctx context.Context, from NodeID, request frame) frame {
+	reply := frame{verb: verbReply, kind: request.kind, call: request.call}
+	var err error
+	if server := t.servers[request.kind].Load(); server == nil {
+		err = fmt.Errorf("node %d does not serve calls of kind %d yet", t.self, request.kind)
+	} else if reply.payload, err = (*server)(ctx, from, request.payload); len(reply.payload) > MaxPayloadBytes {
+		err = ErrTooLarge
+	}
+	if err != nil {
+		reply.verb, reply.payload = verbFailure, []byte(err.Error())
+	}
+	return reply
+}
+
+func (p *peer) laneFor(f frame) *lane {
+	if len(f.payload) > maxUrgentCallBytes {
+		return p.lanes[bulk]
+	}
+	return p.lanes[urgent]
+}
+
+func (p *peer) serve(request frame) {
+	ctx, cancel := context.WithCancel(p.transport.ctx)
+	p.mutex.Lock()
+	p.serving[request.call] = cancel
+	p.mutex.Unlock()
+	p.transport.spawn(func() {
+		defer p.stopServing(request.call)
+		reply := p.transport.answer(ctx, p.node, request)
+		// put fails only if the call was cancelled, and then nobody waits for it.
+		_ = p.laneFor(reply).put(ctx, reply)
+	})
+}
+
+func (p *peer) stopServing(call uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if cancel := p.serving[call]; cancel != nil {
+		cancel()
+		delete(p.serving, call)
+	}
+}
+
+func (p *peer) stopAwaiting(call uint64) chan frame {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	replies := p.awaited[call]
+	delete(p.awaited, call)
+	return replies
+}
+
+// failCalls ends the calls in both directions, as any may have lost a frame.
+func (p *peer) failCalls() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, replies := range p.awaited {
+		close(replies)
+	}
+	clear(p.awaited)
+	for _, cancel := range p.serving {
+		cancel()
+	}
+}

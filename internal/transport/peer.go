@@ -1,0 +1,48 @@
+package transport
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+)
+
+// A peer is everything that is kept about one other node.
+type peer struct {
+	transport *Transport
+	node      NodeID
+	lanes     [laneCount]*lane
+	liveness
+
+	lastCall atomic.Uint64
+	mutex    sync.Mutex
+	awaited  map[uint64]chan frame         // our calls; each channel has room for its one reply
+	serving  map[uint64]context.CancelFunc // the peer's calls
+}
+
+func newPeer(t *Transport, node NodeID) *peer {
+	p := &peer{transport: t, node: node, awaited: map[uint64]chan frame{}, serving: map[uint64]context.CancelFunc{}}
+	// A reply to a call from before a restart must not match a new call.
+	p.lastCall.Store(rand.Uint64())
+	for index := range p.lanes {
+		p.lanes[index] = &lane{peer: p, index: index, wake: make(chan struct{}, 1)}
+	}
+	return p
+}
+
+func (p *peer) receive(f frame) {
+	switch f.verb {
+	case verbMessage:
+		p.transport.deliver(p.node, f.kind, f.payload)
+	case verbCall:
+		p.serve(f)
+	case verbReply, verbFailure:
+		if reply := p.stopAwaiting(f.call); reply != nil {
+			reply <- f
+		}
+	case verbCancel:
+		p.stopServing(f.call)
+	case verbPing:
+		p.lanes[urgent].offer(frame{verb: verbPong})
+	}
+}
