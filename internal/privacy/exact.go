@@ -9,11 +9,7 @@ import "math/big"
 // bounds that narrow with it. The answer is given only once the two are apart,
 // so it is right, and they come apart with probability 1.
 func acceptExactly(noise Noise, x Int128, step, uniform uint64, source *source) bool {
-	y := new(big.Rat).SetInt(x.Big())
-	y.Quo(y.Abs(y), new(big.Rat).SetFloat64(noise.Scale))
-	if noise.Mechanism == Gaussian {
-		y.Mul(y.Mul(y, y), big.NewRat(1, 2))
-	}
+	y := exponent(noise, x.Big())
 	u := new(big.Int).SetUint64(uniform)
 	for known := uint(uniformBits); ; known += 64 {
 		// U·2^known is in [u, u+1), and threshold·2^known in [low, high].
@@ -26,6 +22,16 @@ func acceptExactly(noise Noise, x Int128, step, uniform uint64, source *source) 
 		}
 		u.Add(u.Lsh(u, 64), new(big.Int).SetUint64(source.word()))
 	}
+}
+
+// exponent returns the y for which x has the weight exp(−y).
+func exponent(noise Noise, x *big.Int) *big.Rat {
+	y := new(big.Rat).SetInt(x)
+	y.Quo(y.Abs(y), new(big.Rat).SetFloat64(noise.Scale))
+	if noise.Mechanism == Gaussian {
+		y.Mul(y.Mul(y, y), big.NewRat(1, 2))
+	}
+	return y
 }
 
 // expBounds returns whole numbers, a few apart, with

@@ -42,7 +42,7 @@ func (n Noise) Variance() float64 {
 		return n.Scale * n.Scale
 	}
 	gap := math.Expm1(-1 / n.Scale)
-	return 2 * (1 + gap) / (gap * gap)
+	return 2 * math.Exp(-1/n.Scale) / (gap * gap)
 }
 
 // HalfWidth95 returns the least whole h such that a draw lies in [−h, h] with

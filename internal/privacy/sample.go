@@ -65,8 +65,8 @@ func newStaircase(noise Noise) staircase {
 	} else {
 		width, s.linear = noise.Scale*math.Ln2, math.Log2E/noise.Scale
 	}
-	_, exponent := math.Frexp(width)
-	s.shift = uint(max(0, exponent-widthBits))
+	_, widthExponent := math.Frexp(width)
+	s.shift = uint(max(0, widthExponent-widthBits))
 	s.steps = uint64(math.Ceil(math.Ldexp(width*(1+roundingMargin), -int(s.shift))))
 	return s
 }
