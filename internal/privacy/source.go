@@ -1,15 +1,19 @@
 package privacy
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"math/bits"
 	"sync"
 )
 
-// source hands out bits from crypto/rand, each of them once.
+// source hands out random bits, each of them once. Every buffer is the AES-256
+// key stream of a fresh key from crypto/rand, which alone would take most of the
+// sampler's time.
 type source struct {
-	buffer [4096]byte
+	buffer [16 << 10]byte
 	left   uint
 }
 
@@ -24,7 +28,11 @@ func (s *source) word() uint64 {
 }
 
 func (s *source) refill() {
-	rand.Read(s.buffer[:])
+	var key [32]byte
+	rand.Read(key[:])
+	block, _ := aes.NewCipher(key[:]) // fails only on a key of another length
+	clear(s.buffer[:])
+	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(s.buffer[:], s.buffer[:])
 	s.left = uint(len(s.buffer))
 }
 
