@@ -1,0 +1,198 @@
+// Package catalog keeps a cluster's users, datasets, loads and nodes.
+//
+// The catalog is an append-only log of changes. One Raft group decides it, and
+// every node copies it from any peer, keeps it on disk and folds it into a
+// View. So jobs need only the node's own copy, and run while the group is down.
+// The log is also the audit's record of who changed what.
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/transport"
+)
+
+// Network is the part of the transport that the catalog uses.
+type Network interface {
+	Send(to transport.NodeID, kind transport.Kind, payload []byte)
+	Handle(kind transport.Kind, handler func(from transport.NodeID, payload []byte))
+	Call(ctx context.Context, to transport.NodeID, kind transport.Kind, payload []byte) ([]byte, error)
+	Serve(kind transport.Kind, server func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error))
+	Up(node transport.NodeID) bool
+}
+
+// Config is what a node's catalog needs.
+type Config struct {
+	Dir      string
+	Self     transport.NodeID
+	Founding *catalogpb.Entry   // from Found; the same on every node
+	Seeds    []transport.NodeID // more peers to ask, for when the founders are gone
+	Network  Network
+	// StaleAfter is how long the node goes on accepting tokens without word,
+	// even at second hand, that its copy is the newest.
+	StaleAfter time.Duration
+	Logger     *slog.Logger
+}
+
+// Catalog is one node's copy of the catalog. It is safe for concurrent use.
+type Catalog struct {
+	config    Config
+	propose   func(proposal []byte)
+	proposing sync.Map // from a chan decision to the ID of the proposal that it awaits
+
+	view        atomic.Pointer[View]
+	confirmedAt atomic.Pointer[time.Time] // when view was last known to be the newest; zero if never
+	comparedAt  atomic.Pointer[time.Time] // when the node last finished asking its peers
+	refreshing  sync.Mutex                // held by refreshIfOlder
+
+	mutex   sync.Mutex
+	entries []*catalogpb.Entry // entries[i] has version i+1
+	changed chan struct{}      // closed and replaced when view changes
+	file    *file
+
+	ctx   context.Context // ends at Close
+	stop  context.CancelFunc
+	loops sync.WaitGroup
+}
+
+// Open reads the node's copy from disk and offers it to peers.
+func Open(config Config) (*Catalog, error) {
+	file, stored, err := openFile(config.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("opening the catalog: %w", err)
+	}
+	c := &Catalog{config: config, file: file, changed: make(chan struct{})}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.entries = append([]*catalogpb.Entry{config.Founding}, stored...)
+	view := new(View)
+	for _, entry := range c.entries {
+		view = view.replay(entry)
+	}
+	c.view.Store(view)
+	c.confirmedAt.Store(new(file.confirmed(view.Version)))
+	c.comparedAt.Store(new(time.Time))
+	config.Network.Handle(transport.Catalog, c.decided)
+	config.Network.Serve(transport.Catalog, c.serve)
+	return c, nil
+}
+
+// Start begins to follow the peers' copies, and allows changes. propose passes
+// a message to the leader of Group, at best effort.
+func (c *Catalog) Start(propose func(proposal []byte)) {
+	c.propose = propose
+	c.loops.Go(c.follow)
+	c.loops.Go(c.persist)
+}
+
+// Close stops the watchers and syncs the copy.
+func (c *Catalog) Close() error {
+	c.stop()
+	c.loops.Wait()
+	return c.file.entries.Close()
+}
+
+// View returns the newest version that this node has.
+func (c *Catalog) View() *View { return c.view.Load() }
+
+// Watch calls watcher with the current View before it returns, and then with
+// newer ones from a goroutine of its own. A slow watcher skips versions.
+func (c *Catalog) Watch(watcher func(*View)) {
+	view := c.View()
+	watcher(view)
+	c.loops.Go(func() {
+		for c.awaitLocal(c.ctx, view.Version+1) == nil {
+			view = c.View()
+			watcher(view)
+		}
+	})
+}
+
+// Await returns once View has reached a version that is known to be committed.
+func (c *Catalog) Await(ctx context.Context, version uint64) error {
+	if c.View().Version >= version {
+		return nil
+	}
+	// The version is most likely on its way already.
+	hurry := time.AfterFunc(hurryAfter, func() { c.refreshIfOlder(hurryAfter) })
+	defer hurry.Stop()
+	return c.awaitLocal(ctx, version)
+}
+
+func (c *Catalog) awaitLocal(ctx context.Context, version uint64) error {
+	for {
+		c.mutex.Lock()
+		reached, changed := c.View().Version >= version, c.changed
+		c.mutex.Unlock()
+		if reached {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// entriesAfter returns the entries that follow a version.
+func (c *Catalog) entriesAfter(version uint64) []*catalogpb.Entry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clip(c.entries[min(version, uint64(len(c.entries))):])
+}
+
+// accept adds those of some committed entries that continue this node's copy.
+func (c *Catalog) accept(entries []*catalogpb.Entry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	view, known := c.View(), len(c.entries)
+	for _, entry := range entries {
+		if entry.Version == view.Version+1 {
+			view = view.replay(entry)
+			c.entries = append(c.entries, entry)
+		}
+	}
+	if len(c.entries) == known {
+		return
+	}
+	if err := c.file.append(c.entries[known:]); err != nil {
+		c.config.Logger.Error("cannot store the catalog; it will be fetched again after a restart", "error", err)
+	}
+	c.view.Store(view)
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// persist syncs the copy soon after it changes, and renews its date now and then.
+func (c *Catalog) persist() {
+	var savedVersion uint64
+	var savedAt time.Time
+	for running := true; running; {
+		running = c.sleep(pollInterval)
+		at, version := *c.confirmedAt.Load(), c.View().Version
+		if at.IsZero() || version == savedVersion && at.Sub(savedAt) < time.Minute {
+			continue
+		}
+		savedVersion, savedAt = version, at
+		if err := c.file.confirm(version, at); err != nil {
+			c.config.Logger.Error("cannot sync the catalog", "error", err)
+		}
+	}
+}
+
+// sleep waits, and reports whether the catalog is still open.
+func (c *Catalog) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-c.ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,198 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/budget"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/day"
+	"ration/internal/schema"
+	"ration/internal/transport"
+)
+
+const (
+	resendInterval = 200 * time.Millisecond
+	changeTimeout  = 10 * time.Second
+)
+
+// Found returns the first entry of a new cluster's catalog, and the token of
+// its first user, "admin", who has every role. Node IDs count from 1.
+func Found(nodes []Node, shards, replicas int) (founding *catalogpb.Entry, adminToken string, err error) {
+	arrangement, err := (&View{Shards: shards, Replicas: replicas}).arrangement(nodes)
+	if err != nil {
+		return nil, "", err
+	}
+	adminToken, token := newToken(time.Time{})
+	return &catalogpb.Entry{
+		Version: 1, Actor: "admin", UnixMillis: time.Now().UnixMilli(),
+		Change: &catalogpb.Entry_Found{Found: &catalogpb.Found{
+			Shards: uint32(shards), Replicas: uint32(replicas), Arrange: arrangement,
+			Admin: &catalogpb.AddUser{Name: "admin", Roles: uint32(AllRoles), Token: token},
+		}},
+	}, adminToken, nil
+}
+
+// AddUser creates a user and returns their token, which cannot be read again.
+// A zero expiry is never.
+func (c *Catalog) AddUser(ctx context.Context, actor, name string, roles Roles, expires time.Time) (user *User, token string, err error) {
+	token, stored := newToken(expires)
+	change := &catalogpb.AddUser{Name: name, Roles: uint32(roles), Token: stored}
+	view, err := c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_AddUser{AddUser: change}})
+	if err != nil {
+		return nil, "", err
+	}
+	return view.UserNamed(name), token, nil
+}
+
+// AddToken gives a user another token. With replace, it revokes their others.
+func (c *Catalog) AddToken(ctx context.Context, actor, user string, expires time.Time, replace bool) (token string, err error) {
+	token, stored := newToken(expires)
+	change := &catalogpb.AddToken{User: user, Token: stored, Replace: replace}
+	if _, err := c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_AddToken{AddToken: change}}); err != nil {
+		return "", err
+	}
+	return token, nil
+}
+
+// RevokeTokens revokes all of a user's tokens.
+func (c *Catalog) RevokeTokens(ctx context.Context, actor, user string) error {
+	change := &catalogpb.RevokeTokens{User: user}
+	_, err := c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_RevokeTokens{RevokeTokens: change}})
+	return err
+}
+
+// CreateDataset creates a dataset. The caller has validated both arguments.
+func (c *Catalog) CreateDataset(ctx context.Context, actor string, s *schema.Schema, settings *budget.Settings) (*Dataset, error) {
+	encoded, err := json.Marshal(s)
+	if err != nil {
+		return nil, fmt.Errorf("encoding the schema: %w", err)
+	}
+	change := &catalogpb.CreateDataset{SchemaJson: encoded, HashKey: make([]byte, 32), Settings: encode(settings)}
+	rand.Read(change.HashKey)
+	view, err := c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: change}})
+	if err != nil {
+		return nil, err
+	}
+	return view.Dataset(s.Name), nil
+}
+
+// Configure alters a dataset's settings. edit gets a copy of the newest ones,
+// must leave them valid, and is called again if another edit commits first.
+func (c *Catalog) Configure(ctx context.Context, actor, name string, edit func(*budget.Settings) error) (*Dataset, error) {
+	view, err := c.retryConflicts(ctx, func(view *View) (*View, error) {
+		dataset := view.Dataset(name)
+		if dataset == nil {
+			return nil, unknownDataset(name)
+		}
+		settings := proto.CloneOf(dataset.Settings)
+		if err := edit(settings); err != nil {
+			return nil, err
+		}
+		change := &catalogpb.Configure{Dataset: name, Settings: encode(settings), BaseVersion: dataset.SettingsVersion}
+		return c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_Configure{Configure: change}})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return view.Dataset(name), nil
+}
+
+// CommitLoad makes a load's blocks the current ones for its days, all at once,
+// and returns the load's version. It applies once for a load ID, through any
+// node. A load that appends is refused with CodeConflict unless baseVersion is
+// still Dataset.Version of its days; other loads ignore baseVersion.
+func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Load, baseVersion uint64) (version uint64, err error) {
+	change := &catalogpb.CommitLoad{
+		Dataset: dataset, LoadId: load.ID, Source: []byte(load.Source),
+		FirstDay: int32(load.Days.First), LastDay: int32(load.Days.Last),
+	}
+	if load.Appends {
+		change.BaseVersion = &baseVersion
+	}
+	id := fmt.Appendf(nil, "load %s %d %s", dataset, load.ID, load.Days)
+	return c.commit(ctx, actor, &catalogpb.Entry{Id: id, Change: &catalogpb.Entry_CommitLoad{CommitLoad: change}})
+}
+
+// UnlockEarly records a steward's order to unlock, and returns its version.
+func (c *Catalog) UnlockEarly(ctx context.Context, actor, dataset string, days day.Range, partsPerMillion uint32) (version uint64, err error) {
+	change := &catalogpb.UnlockEarly{Dataset: dataset, FirstDay: int32(days.First), LastDay: int32(days.Last), PartsPerMillion: partsPerMillion}
+	return c.commit(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_UnlockEarly{UnlockEarly: change}})
+}
+
+// change commits an entry and returns a View that includes it.
+func (c *Catalog) change(ctx context.Context, actor string, entry *catalogpb.Entry) (*View, error) {
+	if _, err := c.commit(ctx, actor, entry); err != nil {
+		return nil, err
+	}
+	return c.View(), nil
+}
+
+// commit returns once the entry is committed and every reachable node has it.
+func (c *Catalog) commit(ctx context.Context, actor string, entry *catalogpb.Entry) (version uint64, err error) {
+	if entry.Id == nil {
+		entry.Id = []byte(rand.Text())
+	}
+	entry.Actor, entry.UnixMillis = actor, time.Now().UnixMilli()
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+
+	decisions := make(chan decision, 1)
+	c.proposing.Store(decisions, string(entry.Id))
+	defer c.proposing.Delete(decisions)
+	for proposal := encode(entry); ; {
+		c.propose(proposal)
+		select {
+		case d := <-decisions:
+			if d.Version == 0 {
+				return 0, &Error{d.Code, d.Message}
+			}
+			if c.View().Version < d.Version {
+				c.pull(ctx, d.leader)
+			}
+			if c.View().Version >= d.Version {
+				c.announce(ctx, d.Version)
+				return d.Version, nil
+			}
+		case <-time.After(resendInterval):
+		case <-ctx.Done():
+			return 0, refuse(CodeUnavailable, "the catalog has no reachable majority, and the change may or may not be made: see `ration status`, and check before you repeat it")
+		}
+	}
+}
+
+type decision struct {
+	*catalogpb.Outcome
+	leader transport.NodeID
+}
+
+// decided takes the leader's reply to a proposal from this node.
+func (c *Catalog) decided(leader transport.NodeID, payload []byte) {
+	outcome := new(catalogpb.Outcome)
+	if proto.Unmarshal(payload, outcome) != nil {
+		return // the proposal is resent
+	}
+	for decisions, id := range c.proposing.Range {
+		if id == string(outcome.Id) {
+			select {
+			case decisions.(chan decision) <- decision{outcome, leader}:
+			default:
+			}
+		}
+	}
+}
+
+// encode marshals a message. Strings that reach it are valid UTF-8, because
+// they come from JSON or from other messages, and nothing else can fail.
+func encode(message proto.Message) []byte {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}

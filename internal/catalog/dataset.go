@@ -1,0 +1,130 @@
+package catalog
+
+import (
+	"slices"
+	"sort"
+
+	"ration/internal/budget"
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+// Dataset is a table as of one version of the catalog. No change deletes a
+// dataset or alters its schema, so its cap is never raised nor its spend reset.
+type Dataset struct {
+	ID              uint32 // counts from 1
+	Schema          *schema.Schema
+	HashKey         []byte // keys the hashes of patient IDs; secret
+	Settings        *budget.Settings
+	SettingsVersion uint64        // the catalog version that set Settings
+	Loads           []Load        // in order of version, superseded ones too
+	EarlyUnlocks    []EarlyUnlock // in order of version
+	Newest          day.Day       // meaningless while Loads is empty
+
+	spans []Span // sorted and disjoint
+}
+
+// Load is a committed upload, with a block for each of its days.
+type Load struct {
+	Version uint64 // the catalog version of the commit
+	ID      uint64 // names the blocks in the block store
+	Days    day.Range
+	Source  string // identifies the file; may be empty
+	Appends bool   // its blocks include the rows of those that they supersede
+}
+
+// EarlyUnlock is a steward's order to unlock part of each block's cap.
+type EarlyUnlock struct {
+	Version         uint64
+	Days            day.Range
+	PartsPerMillion uint32
+}
+
+// Span is a run of days whose current blocks come from one load.
+type Span struct {
+	Days day.Range
+	Load Load
+}
+
+// Spans returns every loaded day's current load, in order of day.
+func (d *Dataset) Spans() []Span { return slices.Clip(d.spans) }
+
+// Resolve returns the current loads of the loaded days in the range, the
+// greatest of their versions, and the first day that is not loaded, if any.
+func (d *Dataset) Resolve(days day.Range) (spans []Span, version uint64, missing *day.Day) {
+	first, end := d.overlap(days)
+	spans = slices.Clone(d.spans[first:end])
+	if len(spans) > 0 {
+		spans[0].Days = spans[0].Days.Intersect(days)
+		spans[len(spans)-1].Days = spans[len(spans)-1].Days.Intersect(days)
+	}
+	version, missing = d.Version(days)
+	return spans, version, missing
+}
+
+// Version is Resolve without the spans, and allocates nothing if every day is
+// loaded. Given the range, the version determines every block's version.
+func (d *Dataset) Version(days day.Range) (version uint64, missing *day.Day) {
+	first, end := d.overlap(days)
+	next := days.First // stops advancing at the first gap
+	for i := first; i < end; i++ {
+		span := &d.spans[i]
+		version = max(version, span.Load.Version)
+		if span.Days.First <= next {
+			next = span.Days.Last + 1
+		}
+	}
+	if next <= days.Last {
+		return version, new(next)
+	}
+	return version, nil
+}
+
+// overlap returns the bounds of the spans that share a day with the range.
+func (d *Dataset) overlap(days day.Range) (first, end int) {
+	if days.Len() == 0 {
+		return 0, 0
+	}
+	first = sort.Search(len(d.spans), func(i int) bool { return d.spans[i].Days.Last >= days.First })
+	end = sort.Search(len(d.spans), func(i int) bool { return d.spans[i].Days.First > days.Last })
+	return first, end
+}
+
+// add makes a load the current one for its days.
+func (d *Dataset) add(load Load) {
+	first, end := d.overlap(load.Days)
+	replacement := []Span{{load.Days, load}}
+	if first < end {
+		before, after := d.spans[first], d.spans[end-1]
+		before.Days.Last, after.Days.First = load.Days.First-1, load.Days.Last+1
+		replacement = slices.DeleteFunc([]Span{before, replacement[0], after}, func(s Span) bool { return s.Days.Len() == 0 })
+	}
+	if first == len(d.spans) {
+		d.spans = append(d.spans, replacement...) // the daily case copies nothing: see View
+	} else {
+		d.spans = slices.Concat(d.spans[:first], replacement, d.spans[end:])
+	}
+	d.Loads = append(d.Loads, load)
+	d.Newest = d.spans[len(d.spans)-1].Days.Last
+}
+
+// Dataset returns the dataset with this name, or nil.
+func (v *View) Dataset(name string) *Dataset {
+	for _, dataset := range v.datasets {
+		if dataset.Schema.Name == name {
+			return dataset
+		}
+	}
+	return nil
+}
+
+// DatasetByID returns the dataset with this ID, or nil.
+func (v *View) DatasetByID(id uint32) *Dataset {
+	if id == 0 || int(id) > len(v.datasets) {
+		return nil
+	}
+	return v.datasets[id-1]
+}
+
+// Datasets returns every dataset, in order of ID.
+func (v *View) Datasets() []*Dataset { return slices.Clip(v.datasets) }

@@ -1,0 +1,121 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/kv"
+	"ration/internal/replica"
+	"ration/internal/transport"
+)
+
+// Group is the Raft group that decides the catalog.
+const Group replica.GroupID = 0
+
+// The key prefixes of stored format 1.
+const (
+	entryPrefix   = 'e' // version → Entry
+	outcomePrefix = 'o' // proposal ID → Outcome
+)
+
+// machine is one replica of the catalog's group. It folds a View of its own,
+// since the node's copy may have run ahead by hearing from peers.
+type machine struct {
+	catalog *Catalog
+	store   kv.Store
+	view    *View
+
+	// Only while leading:
+	queue     []*catalogpb.Entry
+	proposers map[string]transport.NodeID // by proposal ID; queued or in the log
+}
+
+// Machine returns the state machine of a replica of Group.
+func (c *Catalog) Machine(store kv.Store) replica.Machine {
+	m := &machine{catalog: c, store: store, view: new(View)}
+	entries := []*catalogpb.Entry{c.config.Founding}
+	for _, value := range store.Range([]byte{entryPrefix}, []byte{entryPrefix + 1}) {
+		entries = append(entries, decode(value, new(catalogpb.Entry)))
+	}
+	for _, entry := range entries {
+		m.view = m.view.replay(entry)
+	}
+	c.accept(entries)
+	return m
+}
+
+func outcomeKey(id []byte) []byte { return append([]byte{outcomePrefix}, id...) }
+
+func (m *machine) Apply(_, _ uint64, data []byte) {
+	for _, entry := range decode(data, new(catalogpb.Batch)).Proposals {
+		// Refusals are kept too, so that a late copy cannot succeed after its
+		// proposer was told that it had failed.
+		outcome := m.store.Get(outcomeKey(entry.Id))
+		if outcome == nil {
+			outcome = encode(m.decide(entry))
+			m.store.Set(outcomeKey(entry.Id), outcome)
+		}
+		if proposer, waiting := m.proposers[string(entry.Id)]; waiting {
+			delete(m.proposers, string(entry.Id))
+			m.catalog.config.Network.Send(proposer, transport.Catalog, outcome)
+		}
+	}
+}
+
+func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
+	next, err := m.view.apply(entry)
+	if err != nil {
+		return &catalogpb.Outcome{Id: entry.Id, Code: err.(*Error).Code, Message: err.Error()}
+	}
+	m.view, entry.Version = next, next.Version
+	m.store.Set(binary.BigEndian.AppendUint64([]byte{entryPrefix}, entry.Version), encode(entry))
+	m.catalog.accept([]*catalogpb.Entry{entry})
+	return &catalogpb.Outcome{Id: entry.Id, Version: entry.Version}
+}
+
+func (m *machine) Checkpoint() {}
+
+func (m *machine) Lead(uint64) { m.proposers = map[string]transport.NodeID{} }
+
+func (m *machine) Follow() { m.queue, m.proposers = nil, nil }
+
+func (m *machine) Receive(from transport.NodeID, payload []byte) {
+	entry := new(catalogpb.Entry)
+	if proto.Unmarshal(payload, entry) != nil || entry.Change == nil {
+		return // from a newer version of Ration, and this replica could not apply it
+	}
+	if _, proposed := m.proposers[string(entry.Id)]; !proposed {
+		m.queue = append(m.queue, entry)
+	}
+	m.proposers[string(entry.Id)] = from
+}
+
+func (m *machine) Turn(time.Time) []byte {
+	m.catalog.confirm(time.Now()) // a leader has applied every committed entry
+	if len(m.queue) == 0 {
+		return nil
+	}
+	batch := &catalogpb.Batch{Proposals: m.queue}
+	m.queue = nil
+	return encode(batch)
+}
+
+// replay applies an entry that the group has accepted before.
+func (v *View) replay(entry *catalogpb.Entry) *View {
+	next, err := v.apply(entry)
+	if err != nil {
+		panic("catalog: a committed entry does not apply: " + err.Error())
+	}
+	return next
+}
+
+// decode unmarshals what this package encoded and a checksum has covered since.
+func decode[M proto.Message](data []byte, message M) M {
+	if err := proto.Unmarshal(data, message); err != nil {
+		panic(err)
+	}
+	return message
+}

@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/replica"
+	"ration/internal/transport"
+)
+
+// Node is a member of the cluster. An ID is never used for a second node.
+type Node struct {
+	ID          transport.NodeID
+	URL         string // where clients reach it
+	PeerAddress string // where other nodes reach it
+	Zone        string // nodes in one zone may fail together
+	State       NodeState
+}
+
+// NodeState says whether a node should hold replicas and blocks. Only an Active
+// one should. The others may still have copies, until those have moved.
+type NodeState uint32
+
+// The states of a node. Their values are stored.
+const (
+	Active   NodeState = iota
+	Draining           // an operator is taking it out; it still serves
+	Lost               // silent for too long; Active again if it returns
+	Removed            // gone for good, and no longer a peer
+)
+
+func (s NodeState) String() string { return [...]string{"active", "draining", "lost", "removed"}[s] }
+
+// Node returns the node with this ID, or nil.
+func (v *View) Node(id transport.NodeID) *Node {
+	if id == 0 || int(id) > len(v.Nodes) {
+		return nil
+	}
+	return &v.Nodes[id-1]
+}
+
+// NodesIn returns the nodes that are in one of the states, in order of ID.
+func (v *View) NodesIn(states ...NodeState) []Node {
+	return slices.DeleteFunc(slices.Clone(v.Nodes), func(n Node) bool { return !slices.Contains(states, n.State) })
+}
+
+// Peers returns the address of every node that is not removed.
+func (v *View) Peers() map[transport.NodeID]string {
+	peers := make(map[transport.NodeID]string, len(v.Nodes))
+	for _, node := range v.NodesIn(Active, Draining, Lost) {
+		peers[node.ID] = node.PeerAddress
+	}
+	return peers
+}
+
+func (v *View) arrange(change *catalogpb.Arrange) error {
+	if change.BaseVersion != v.Arranged {
+		return refuse(CodeConflict, "the cluster's nodes changed meanwhile: try again")
+	}
+	v.Arranged, v.Nodes = v.Version, slices.Clone(v.Nodes)
+	for _, n := range change.Nodes {
+		node := Node{transport.NodeID(n.Id), n.Url, n.PeerAddress, n.Zone, NodeState(n.State)}
+		if int(n.Id) > len(v.Nodes) {
+			v.Nodes = append(v.Nodes, node)
+		} else {
+			v.Nodes[n.Id-1] = node
+		}
+	}
+	v.Placement = make(map[replica.GroupID][]transport.NodeID, len(change.Placement))
+	for group, members := range change.Placement {
+		for _, id := range members.Nodes {
+			v.Placement[replica.GroupID(group)] = append(v.Placement[replica.GroupID(group)], transport.NodeID(id))
+		}
+	}
+	return nil
+}
+
+// arrangement returns the change from v to these nodes. It carries the
+// placement, so that a later version can place differently and still replay it.
+func (v *View) arrangement(nodes []Node) (*catalogpb.Arrange, error) {
+	change := &catalogpb.Arrange{BaseVersion: v.Arranged}
+	owners := map[string]transport.NodeID{}
+	for i, n := range nodes {
+		if n.State != Removed {
+			if owner, taken := owners[n.PeerAddress]; taken {
+				return nil, refuse(CodeInvalid, "node %d already has the address %s: choose another, or remove that node first", owner, n.PeerAddress)
+			}
+			owners[n.PeerAddress] = n.ID
+		}
+		if i >= len(v.Nodes) || n != v.Nodes[i] {
+			change.Nodes = append(change.Nodes, &catalogpb.Node{Id: uint32(n.ID), Url: n.URL, PeerAddress: n.PeerAddress, Zone: n.Zone, State: uint32(n.State)})
+		}
+	}
+	current := make([][]transport.NodeID, 1+v.Shards)
+	for group := range current {
+		current[group] = v.Placement[replica.GroupID(group)]
+	}
+	placement, err := place(nodes, current, v.Replicas)
+	for _, members := range placement {
+		stored := &catalogpb.Members{}
+		for _, id := range members {
+			stored.Nodes = append(stored.Nodes, uint32(id))
+		}
+		change.Placement = append(change.Placement, stored)
+	}
+	return change, err
+}
+
+// Arrange alters the list of nodes, and places the Raft groups on the result.
+// edit gets a copy of View.Nodes, and may alter nodes or append new ones with
+// the next IDs. It is called again if another arrangement commits first.
+func (c *Catalog) Arrange(ctx context.Context, actor string, edit func([]Node) ([]Node, error)) (*View, error) {
+	return c.retryConflicts(ctx, func(view *View) (*View, error) {
+		nodes, err := edit(slices.Clone(view.Nodes))
+		if err != nil {
+			return nil, err
+		}
+		change, err := view.arrangement(nodes)
+		if err != nil || len(change.Nodes) == 0 {
+			return view, err
+		}
+		return c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: change}})
+	})
+}
+
+// retryConflicts runs a read-alter-write on newer Views until it meets no rival.
+func (c *Catalog) retryConflicts(ctx context.Context, attempt func(*View) (*View, error)) (*View, error) {
+	for {
+		c.Refresh(ctx)
+		view, err := attempt(c.View())
+		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != CodeConflict {
+			return view, err
+		}
+	}
+}

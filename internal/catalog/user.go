@@ -1,0 +1,136 @@
+package catalog
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"ration/internal/catalog/catalogpb"
+)
+
+// Roles is a set of the things that a user may do.
+type Roles uint32
+
+// The roles. Their values are stored.
+const (
+	Analyst Roles = 1 << iota
+	Steward
+	Auditor
+	Operator
+
+	AllRoles = Analyst | Steward | Auditor | Operator
+)
+
+var roleNames = []string{"analyst", "steward", "auditor", "operator"}
+
+// ParseRoles reads role names such as "analyst".
+func ParseRoles(names ...string) (Roles, error) {
+	var roles Roles
+	for _, name := range names {
+		i := slices.Index(roleNames, name)
+		if i < 0 {
+			return 0, refuse(CodeInvalid, "%q is not a role: choose from %s", name, strings.Join(roleNames, ", "))
+		}
+		roles |= 1 << i
+	}
+	return roles, nil
+}
+
+// Has reports whether r includes at least one of the wanted roles.
+func (r Roles) Has(wanted Roles) bool { return r&wanted != 0 }
+
+// Names returns the names of the roles in r.
+func (r Roles) Names() []string {
+	names := []string{}
+	for i, name := range roleNames {
+		if r.Has(1 << i) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// User is somebody who may call the API. Users are never deleted, because the
+// ledger keeps their spend: a user who leaves has their tokens revoked.
+type User struct {
+	ID     uint32 // counts from 1, and is the user's number in the ledger
+	Name   string
+	Roles  Roles
+	Tokens []Token // those not revoked
+}
+
+// Token is what the cluster keeps of a bearer token.
+type Token struct {
+	hash    tokenHash
+	Expires time.Time // zero if it never does
+}
+
+type tokenHash [sha256.Size]byte
+
+// Expired reports whether the token has run out.
+func (t Token) Expired(now time.Time) bool { return !t.Expires.IsZero() && !now.Before(t.Expires) }
+
+// newToken returns a token's text, which is shown once, and its stored form.
+// The text holds 130 random bits, so a fast hash of it cannot be searched.
+func newToken(expires time.Time) (string, *catalogpb.Token) {
+	text := "ration_" + rand.Text()
+	hash := sha256.Sum256([]byte(text))
+	stored := &catalogpb.Token{Hash: hash[:]}
+	if !expires.IsZero() {
+		stored.ExpiresUnixMillis = expires.UnixMilli()
+	}
+	return text, stored
+}
+
+func decodeToken(stored *catalogpb.Token) Token {
+	var token Token
+	copy(token.hash[:], stored.GetHash())
+	if millis := stored.GetExpiresUnixMillis(); millis != 0 {
+		token.Expires = time.UnixMilli(millis).UTC()
+	}
+	return token
+}
+
+// Authenticate returns the user whose token this is.
+func (v *View) Authenticate(token string, now time.Time) (*User, error) {
+	hash := tokenHash(sha256.Sum256([]byte(token)))
+	user := v.indexed(hash)
+	if user == nil {
+		return nil, ErrUnknownToken
+	}
+	for _, t := range user.Tokens {
+		if t.hash != hash {
+			continue
+		}
+		if t.Expired(now) {
+			return nil, &Error{CodeTokenExpired, fmt.Sprintf("the token expired at %s: ask an operator for a new one", t.Expires.Format(time.RFC3339))}
+		}
+		return user, nil
+	}
+	return nil, ErrRevokedToken
+}
+
+// User returns the user with this ID, or nil.
+func (v *View) User(id uint32) *User {
+	if id == 0 || int(id) > len(v.users) {
+		return nil
+	}
+	return v.users[id-1]
+}
+
+// UserNamed returns the user with this name, or nil.
+func (v *View) UserNamed(name string) *User { return v.indexed(name) }
+
+// Users returns every user, in order of ID.
+func (v *View) Users() []*User { return slices.Clip(v.users) }
+
+func (v *View) indexed(nameOrHash any) *User {
+	id, found := v.userIndex.Load(nameOrHash)
+	if !found {
+		return nil
+	}
+	return v.User(id.(uint32))
+}

@@ -1,0 +1,218 @@
+package catalog
+
+import (
+	"encoding/json"
+	"regexp"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/budget"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/day"
+	"ration/internal/replica"
+	"ration/internal/schema"
+	"ration/internal/transport"
+)
+
+// View is the catalog as of one version. Neither it nor anything that it
+// points to ever changes, so it is read without locks.
+//
+// Copying the whole View for each change would make 10,000 additions
+// quadratic. Instead, successive Views share what only grows: slices are
+// appended to in place, past the length that older Views see, and userIndex
+// gains keys that lead past the end of an older View's users. That is sound
+// because only the newest View of a line is ever extended, and only after the
+// change has passed every check.
+type View struct {
+	Version   uint64
+	Shards    int
+	Replicas  int
+	Analysts  int    // users who have the analyst role and a token
+	Nodes     []Node // in order of ID, removed ones too
+	Placement map[replica.GroupID][]transport.NodeID
+	// Arranged is the version at which Nodes or Placement last changed.
+	Arranged uint64
+
+	users     []*User
+	userIndex *sync.Map // from a name or a tokenHash to a user's ID
+	datasets  []*Dataset
+}
+
+var userName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@+-]{0,127}$`)
+
+// apply returns the View that follows v by one change, or the refusal. It is a
+// pure function of the entries so far, since every replica must agree on it.
+func (v *View) apply(entry *catalogpb.Entry) (*View, error) {
+	next := *v
+	next.Version++
+	var err error
+	switch change := entry.Change.(type) {
+	case *catalogpb.Entry_Found:
+		err = next.found(change.Found)
+	case *catalogpb.Entry_AddUser:
+		err = next.addUser(change.AddUser)
+	case *catalogpb.Entry_AddToken:
+		err = next.addToken(change.AddToken)
+	case *catalogpb.Entry_RevokeTokens:
+		err = next.revokeTokens(change.RevokeTokens)
+	case *catalogpb.Entry_CreateDataset:
+		err = next.createDataset(change.CreateDataset)
+	case *catalogpb.Entry_Configure:
+		err = next.alterDataset(change.Configure.Dataset, func(d *Dataset) error { return d.configure(next.Version, change.Configure) })
+	case *catalogpb.Entry_CommitLoad:
+		err = next.alterDataset(change.CommitLoad.Dataset, func(d *Dataset) error { return d.commitLoad(next.Version, change.CommitLoad) })
+	case *catalogpb.Entry_UnlockEarly:
+		err = next.alterDataset(change.UnlockEarly.Dataset, func(d *Dataset) error { return d.unlockEarly(next.Version, change.UnlockEarly) })
+	case *catalogpb.Entry_Arrange:
+		err = next.arrange(change.Arrange)
+	default:
+		// Skipping it would let this node's catalog differ from its peers'.
+		panic("catalog: a change from a newer version of Ration; upgrade this node")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &next, nil
+}
+
+func (v *View) found(change *catalogpb.Found) error {
+	if v.Version != 1 {
+		return refuse(CodeInvalid, "the cluster is already founded")
+	}
+	v.Shards, v.Replicas, v.userIndex = int(change.Shards), int(change.Replicas), new(sync.Map)
+	if err := v.arrange(change.Arrange); err != nil {
+		return err
+	}
+	return v.addUser(change.Admin)
+}
+
+func (v *View) addUser(change *catalogpb.AddUser) error {
+	roles := Roles(change.Roles)
+	switch {
+	case !userName.MatchString(change.Name):
+		return refuse(CodeInvalid, "a user's name is 1 to 128 letters, digits and . _ @ + -, and starts with a letter or digit")
+	case roles == 0 || roles&^AllRoles != 0:
+		return refuse(CodeInvalid, "give the user at least one role: analyst, steward, auditor or operator")
+	case v.UserNamed(change.Name) != nil:
+		return refuse(CodeUserExists, "there is already a user named %s: issue them a new token, or choose another name", change.Name)
+	}
+	user := &User{ID: uint32(len(v.users) + 1), Name: change.Name, Roles: roles, Tokens: []Token{decodeToken(change.Token)}}
+	v.users = append(v.users, user)
+	v.userIndex.Store(user.Name, user.ID)
+	v.userIndex.Store(user.Tokens[0].hash, user.ID)
+	v.Analysts += user.activeAnalysts()
+	return nil
+}
+
+func (v *View) addToken(change *catalogpb.AddToken) error {
+	user := v.UserNamed(change.User)
+	if user == nil {
+		return unknownUser(change.User)
+	}
+	tokens := []Token{decodeToken(change.Token)}
+	v.userIndex.Store(tokens[0].hash, user.ID)
+	if !change.Replace {
+		tokens = slices.Concat(user.Tokens, tokens)
+	}
+	v.setTokens(user, tokens)
+	return nil
+}
+
+func (v *View) revokeTokens(change *catalogpb.RevokeTokens) error {
+	user := v.UserNamed(change.User)
+	if user == nil {
+		return unknownUser(change.User)
+	}
+	anotherOperator := func(other *User) bool { return other != user && other.Roles.Has(Operator) && len(other.Tokens) > 0 }
+	if user.Roles.Has(Operator) && !slices.ContainsFunc(v.users, anotherOperator) {
+		return refuse(CodeLastOperator, "%s is the last operator with a token: add another operator first, or replace the token instead", user.Name)
+	}
+	v.setTokens(user, nil)
+	return nil
+}
+
+func (v *View) setTokens(user *User, tokens []Token) {
+	altered := *user
+	altered.Tokens = tokens
+	v.users = slices.Clone(v.users)
+	v.users[user.ID-1] = &altered
+	v.Analysts += altered.activeAnalysts() - user.activeAnalysts()
+}
+
+// activeAnalysts returns what the user adds to View.Analysts.
+func (u *User) activeAnalysts() int {
+	if u.Roles.Has(Analyst) && len(u.Tokens) > 0 {
+		return 1
+	}
+	return 0
+}
+
+func unknownUser(name string) error { return refuse(CodeUnknownUser, "there is no user named %q", name) }
+
+func (v *View) createDataset(change *catalogpb.CreateDataset) error {
+	dataset := &Dataset{ID: uint32(len(v.datasets) + 1), Schema: new(schema.Schema), HashKey: change.HashKey}
+	if err := json.Unmarshal(change.SchemaJson, dataset.Schema); err != nil {
+		return refuse(CodeInvalid, "the schema is unreadable: %v", err)
+	}
+	if v.Dataset(dataset.Schema.Name) != nil {
+		return refuse(CodeDatasetExists, "the dataset %s already exists, and cannot be replaced, because that would reset its spend: load into it instead", dataset.Schema.Name)
+	}
+	if err := dataset.configure(v.Version, &catalogpb.Configure{Settings: change.Settings}); err != nil {
+		return err
+	}
+	v.datasets = append(v.datasets, dataset)
+	return nil
+}
+
+// alterDataset replaces a dataset with an altered copy.
+func (v *View) alterDataset(name string, alter func(*Dataset) error) error {
+	dataset := v.Dataset(name)
+	if dataset == nil {
+		return unknownDataset(name)
+	}
+	altered := *dataset
+	v.datasets = slices.Clone(v.datasets)
+	v.datasets[dataset.ID-1] = &altered
+	return alter(&altered)
+}
+
+func unknownDataset(name string) error {
+	return refuse(CodeUnknownDataset, "there is no dataset named %q", name)
+}
+
+func (d *Dataset) configure(version uint64, change *catalogpb.Configure) error {
+	if change.BaseVersion != d.SettingsVersion {
+		return refuse(CodeConflict, "somebody changed the settings of %s meanwhile: try again", d.Schema.Name)
+	}
+	d.Settings, d.SettingsVersion = new(budget.Settings), version
+	if err := proto.Unmarshal(change.Settings, d.Settings); err != nil {
+		return refuse(CodeInvalid, "the settings are unreadable: %v", err)
+	}
+	return nil
+}
+
+func (d *Dataset) commitLoad(version uint64, change *catalogpb.CommitLoad) error {
+	days := day.Range{First: day.Day(change.FirstDay), Last: day.Day(change.LastDay)}
+	if days.Len() == 0 {
+		return refuse(CodeInvalid, "a load needs at least one day")
+	}
+	if current, _ := d.Version(days); change.BaseVersion != nil && current != *change.BaseVersion {
+		return refuse(CodeConflict, "another load of %s finished first, so this one changed nothing: run it again", days)
+	}
+	d.add(Load{Version: version, ID: change.LoadId, Days: days, Source: string(change.Source), Appends: change.BaseVersion != nil})
+	return nil
+}
+
+func (d *Dataset) unlockEarly(version uint64, change *catalogpb.UnlockEarly) error {
+	days := day.Range{First: day.Day(change.FirstDay), Last: day.Day(change.LastDay)}
+	if days.Len() == 0 || change.PartsPerMillion == 0 || change.PartsPerMillion > 1e6 {
+		return refuse(CodeInvalid, "unlock at least one day, by more than none and at most all of its cap")
+	}
+	if _, missing := d.Version(days); missing != nil {
+		return refuse(CodeInvalid, "%s is not loaded: unlock only days that are", *missing)
+	}
+	d.EarlyUnlocks = append(d.EarlyUnlocks, EarlyUnlock{version, days, change.PartsPerMillion})
+	return nil
+}
