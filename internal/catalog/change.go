@@ -142,10 +142,14 @@ func (c *Catalog) commit(ctx context.Context, actor string, entry *catalogpb.Ent
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 
+	proposal, err := proto.Marshal(entry)
+	if err != nil {
+		return 0, refuse(CodeInvalid, "names must be valid UTF-8")
+	}
 	decisions := make(chan decision, 1)
 	c.proposing.Store(decisions, string(entry.Id))
 	defer c.proposing.Delete(decisions)
-	for proposal := encode(entry); ; {
+	for {
 		c.propose(proposal)
 		select {
 		case d := <-decisions:
@@ -187,8 +191,7 @@ func (c *Catalog) decided(leader transport.NodeID, payload []byte) {
 	}
 }
 
-// encode marshals a message. Strings that reach it are valid UTF-8, because
-// they come from JSON or from other messages, and nothing else can fail.
+// encode marshals a message whose strings are known to be valid UTF-8.
 func encode(message proto.Message) []byte {
 	data, err := proto.Marshal(message)
 	if err != nil {

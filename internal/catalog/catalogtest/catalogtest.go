@@ -1,0 +1,119 @@
+// Package catalogtest runs real catalogs over loopback for tests. In place of a
+// Raft group, node 1 decides every change by itself.
+package catalogtest
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/kv"
+	"ration/internal/replica"
+	"ration/internal/transport"
+	"ration/internal/transport/transporttest"
+)
+
+// Cluster is a set of nodes, numbered from 1, each with a catalog.
+type Cluster struct {
+	Network    *transporttest.Network
+	AdminToken string
+	StaleAfter time.Duration // for catalogs opened from now on
+
+	t        testing.TB
+	dir      string
+	founding *catalogpb.Entry
+	catalogs map[transport.NodeID]*catalog.Catalog
+
+	mutex   sync.Mutex
+	machine replica.Machine // nil while the group has no majority
+}
+
+// New starts a cluster whose catalogs are all current, and ends it with the test.
+func New(t testing.TB, nodes, shards, replicas int) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, dir: t.TempDir(), StaleAfter: time.Hour, catalogs: map[transport.NodeID]*catalog.Catalog{}}
+	c.Network = transporttest.New(t, nodes)
+	var founders []catalog.Node
+	for i := range nodes {
+		founders = append(founders, catalog.Node{ID: transport.NodeID(i + 1), PeerAddress: fmt.Sprint("node", i+1)})
+	}
+	var err error
+	if c.founding, c.AdminToken, err = catalog.Found(founders, shards, replicas); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		c.LoseMajority()
+		for _, each := range c.catalogs {
+			each.Close()
+		}
+	})
+	c.machine = c.Open(1).Machine(kv.Memory{})
+	c.machine.Lead(1)
+	c.propose(0, nil)
+	go func() {
+		for c.propose(0, nil) {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	for _, node := range founders[1:] {
+		c.Open(node.ID)
+	}
+	for _, each := range c.catalogs {
+		for each.Current() != nil {
+			each.Refresh(t.Context())
+		}
+	}
+	return c
+}
+
+// Catalog returns a node's catalog.
+func (c *Cluster) Catalog(node transport.NodeID) *catalog.Catalog { return c.catalogs[node] }
+
+// Transport returns a node's transport.
+func (c *Cluster) Transport(node transport.NodeID) *transport.Transport { return c.Network.Node(node) }
+
+// Dir returns the folder of a node's catalog.
+func (c *Cluster) Dir(node transport.NodeID) string { return filepath.Join(c.dir, fmt.Sprint(node)) }
+
+// Open starts the catalog of a node that Network has started, from its Dir.
+func (c *Cluster) Open(node transport.NodeID) *catalog.Catalog {
+	c.t.Helper()
+	opened, err := catalog.Open(catalog.Config{
+		Dir: c.Dir(node), Self: node, Founding: c.founding, Network: c.Transport(node),
+		StaleAfter: c.StaleAfter, Logger: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	opened.Start(func(proposal []byte) { c.propose(node, proposal) })
+	c.catalogs[node] = opened
+	return opened
+}
+
+// LoseMajority stops the group for good: nothing is decided or confirmed again.
+func (c *Cluster) LoseMajority() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.machine = nil
+}
+
+// propose gives the machine a proposal, if any, and a turn. It reports whether there is one.
+func (c *Cluster) propose(from transport.NodeID, proposal []byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.machine == nil {
+		return false
+	}
+	if proposal != nil {
+		c.machine.Receive(from, proposal)
+	}
+	if batch := c.machine.Turn(time.Now()); batch != nil {
+		c.machine.Apply(1, 0, batch)
+	}
+	return true
+}

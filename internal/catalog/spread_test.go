@@ -1,0 +1,92 @@
+package catalog_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogtest"
+	"ration/internal/transport"
+)
+
+// awaitCode waits until a token gets this refusal, or none for an empty code.
+func awaitCode(t *testing.T, c *catalog.Catalog, token, code string) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		_, err := c.Authenticate(token)
+		if refusal, _ := err.(*catalog.Error); err == nil && code == "" || err != nil && refusal.Code == code {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("still %v, want %q", err, code)
+		}
+	}
+}
+
+// restart cuts a node off, lets harm alter its folder, and opens it again.
+func restart(t *testing.T, cluster *catalogtest.Cluster, node transport.NodeID, harm func(dir string) error) *catalog.Catalog {
+	t.Helper()
+	must(t, cluster.Catalog(node).Close())
+	cluster.Network.Isolate(node, true)
+	must(t, harm(cluster.Dir(node)))
+	return cluster.Open(node)
+}
+
+func TestARevocationSpreadsWithoutTheGroup(t *testing.T) {
+	cluster := catalogtest.New(t, 4, 1, 1)
+	token := addUser(t, cluster.Catalog(1), "ada")
+	cluster.Network.Isolate(4, true)
+	must(t, cluster.Catalog(1).RevokeTokens(t.Context(), "admin", "ada"))
+	cluster.Network.Isolate(1, true) // the group's only member
+	cluster.Network.Isolate(4, false)
+	awaitCode(t, cluster.Catalog(4), token, catalog.CodeTokenRevoked)
+}
+
+func TestALostOrDamagedCopyAnswersOnlyAfterCatchingUp(t *testing.T) {
+	for name, harm := range map[string]func(dir string) error{
+		"emptied": os.RemoveAll,
+		"damaged": func(dir string) error {
+			path := filepath.Join(dir, "entries.1")
+			data, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			data[len(data)-1] ^= 1
+			return os.WriteFile(path, data, 0o600)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := catalogtest.New(t, 3, 1, 1)
+			_, err := cluster.Catalog(1).AddToken(t.Context(), "admin", "admin", never, true)
+			must(t, err)
+			cluster.LoseMajority()
+			restarted := restart(t, cluster, 3, harm)
+			restarted.Refresh(t.Context())
+			_, err = restarted.Authenticate(cluster.AdminToken)
+			wantCode(t, err, catalog.CodeStale)
+			cluster.Network.Isolate(3, false)
+			awaitCode(t, restarted, cluster.AdminToken, catalog.CodeTokenRevoked)
+		})
+	}
+}
+
+func TestAnHonestRestartNeedsNoPeer(t *testing.T) {
+	cluster := catalogtest.New(t, 2, 1, 1)
+	token := addUser(t, cluster.Catalog(1), "ada")
+	awaitCode(t, restart(t, cluster, 2, func(string) error { return nil }), token, "")
+}
+
+func TestNodesThatHearOnlyEachOtherGoStale(t *testing.T) {
+	cluster := catalogtest.New(t, 3, 1, 1)
+	cluster.StaleAfter = 2 * time.Second
+	for _, node := range []transport.NodeID{2, 3} {
+		must(t, cluster.Catalog(node).Close())
+		awaitCode(t, cluster.Open(node), cluster.AdminToken, "")
+	}
+	cluster.Network.Isolate(1, true)
+	awaitCode(t, cluster.Catalog(2), cluster.AdminToken, catalog.CodeStale)
+	cluster.Network.Isolate(1, false)
+	awaitCode(t, cluster.Catalog(2), cluster.AdminToken, "")
+}
