@@ -1,0 +1,144 @@
+package column
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/big"
+	"math/bits"
+)
+
+// Cell is an exact total. It cannot overflow: a square is below 2^64, a block
+// has at most 2^27 rows and a scan at most 2^31 days.
+type Cell struct {
+	High, Low uint64
+}
+
+// Big returns the value of c.
+func (c Cell) Big() *big.Int {
+	value := new(big.Int).SetUint64(c.High)
+	return value.Or(value.Lsh(value, 64), new(big.Int).SetUint64(c.Low))
+}
+
+func (c *Cell) add(other Cell) {
+	var carry uint64
+	c.Low, carry = bits.Add64(c.Low, other.Low, 0)
+	c.High += other.High + carry
+}
+
+// Partial holds a scan's exact result over some blocks. It must never reach an
+// analyst, and is not safe for concurrent use.
+type Partial struct {
+	program  *Program
+	cells    [][]Cell      // by measure
+	patients []*patientSet // by measure; nil unless it is Distinct
+}
+
+// NewPartial returns the result over no blocks.
+func (p *Program) NewPartial() *Partial {
+	measures := p.scan.Measures
+	partial := &Partial{program: p, cells: make([][]Cell, len(measures)), patients: make([]*patientSet, len(measures))}
+	for m := range measures {
+		partial.cells[m] = make([]Cell, p.groups*measures[m].buckets())
+		if measures[m].Kind == Distinct {
+			partial.patients[m] = newPatientSet(p.groups)
+		}
+	}
+	return partial
+}
+
+// Cells returns a measure's cells, which are valid until p next changes.
+func (p *Partial) Cells(measure int) []Cell {
+	if set := p.patients[measure]; set != nil {
+		set.count(p.cells[measure])
+	}
+	return p.cells[measure]
+}
+
+// Merge adds a result of the same scan over other blocks.
+func (p *Partial) Merge(other *Partial) {
+	for m, cells := range p.cells {
+		if set := p.patients[m]; set != nil {
+			set.merge(other.patients[m])
+			continue
+		}
+		for i, cell := range other.cells[m] {
+			cells[i].add(cell)
+		}
+	}
+}
+
+// partialFormatVarints is the first format of a Partial: this byte, and then
+// each measure. A cell is its low word as a varint, followed in a sum by its
+// high word. Distinct patients are as patientSet.append writes them.
+const partialFormatVarints = 1
+
+func (k Kind) isSum() bool { return k == Sum || k == SumOfSquares }
+
+// MarshalBinary encodes p for Program.DecodePartial.
+func (p *Partial) MarshalBinary() ([]byte, error) {
+	data := append(make([]byte, 0, 256), partialFormatVarints)
+	for m, cells := range p.cells {
+		if set := p.patients[m]; set != nil {
+			data = set.append(data)
+			continue
+		}
+		wide := p.program.scan.Measures[m].Kind.isSum()
+		for _, cell := range cells {
+			if data = binary.AppendUvarint(data, cell.Low); wide {
+				data = binary.AppendUvarint(data, cell.High)
+			}
+		}
+	}
+	return data, nil
+}
+
+// DecodePartial reads an encoded result of the same scan.
+func (p *Program) DecodePartial(data []byte) (*Partial, error) {
+	partial, r := p.NewPartial(), &reader{rest: data}
+	if format := r.varint(); format != partialFormatVarints {
+		return nil, fmt.Errorf("read partial result: unknown format %d", format)
+	}
+	for m, cells := range partial.cells {
+		if set := partial.patients[m]; set != nil {
+			set.read(r)
+			continue
+		}
+		wide := p.scan.Measures[m].Kind.isSum()
+		for i := range cells {
+			if cells[i].Low = r.varint(); wide {
+				cells[i].High = r.varint()
+			}
+		}
+	}
+	if r.failed || len(r.rest) > 0 {
+		return nil, fmt.Errorf("read partial result: %w: it doesn't fit the scan", ErrDamaged)
+	}
+	return partial, nil
+}
+
+// reader consumes bytes, and yields nothing once it has run out.
+type reader struct {
+	rest   []byte
+	failed bool
+}
+
+func (r *reader) varint() uint64 {
+	value, size := binary.Uvarint(r.rest)
+	if size <= 0 {
+		r.failed = true
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return value
+}
+
+// words consumes the bytes of count uint64s.
+func (r *reader) words(count uint64) []byte {
+	if count > uint64(len(r.rest)/8) {
+		r.failed = true
+		return nil
+	}
+	taken := r.rest[:8*count]
+	r.rest = r.rest[8*count:]
+	return taken
+}

@@ -1,0 +1,185 @@
+package column
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+
+	"ration/internal/schema"
+)
+
+// MaxRows bounds the rows of one block.
+const MaxRows = 1 << 27
+
+// Rows holds one day's rows, column by column.
+type Rows struct {
+	Patients []uint64   // keyed hashes, one for each row
+	Codes    [][]uint32 // for each of the schema's columns, a code for each row
+}
+
+// ErrDamaged says that stored or received bytes are not what was written.
+var ErrDamaged = errors.New("damaged data")
+
+// rowsFormatBytes is the first upload format. In little-endian order it holds
+// this number, the rows and the columns as uint32s; the patients; for each
+// column a width in bytes and then its codes at that width; and a checksum.
+const rowsFormatBytes = 1
+
+const (
+	rowsHeaderBytes = 12
+	checksumBytes   = 4
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// seal appends the checksum of data.
+func seal(data []byte) []byte {
+	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+}
+
+// unseal checks and removes the checksum of data that starts with a header,
+// whose first uint32 must be the format.
+func unseal(data []byte, format uint32, headerBytes int) ([]byte, error) {
+	if len(data) < headerBytes+checksumBytes {
+		return nil, fmt.Errorf("%w: only %d bytes", ErrDamaged, len(data))
+	}
+	body := data[:len(data)-checksumBytes]
+	if crc32.Checksum(body, castagnoli) != binary.LittleEndian.Uint32(data[len(body):]) {
+		return nil, fmt.Errorf("%w: wrong checksum", ErrDamaged)
+	}
+	if found := binary.LittleEndian.Uint32(body); found != format {
+		return nil, fmt.Errorf("format %d is not the format %d that this version reads", found, format)
+	}
+	return body, nil
+}
+
+// MarshalBinary encodes r for upload.
+func (r Rows) MarshalBinary() ([]byte, error) {
+	if err := r.checkShape(); err != nil {
+		return nil, err
+	}
+	rows := len(r.Patients)
+	widths, size := make([]int, len(r.Codes)), rowsHeaderBytes+8*rows
+	for c, codes := range r.Codes {
+		var union uint32
+		for _, code := range codes {
+			union |= code
+		}
+		widths[c] = max(1, (bits.Len32(union)+7)/8)
+		size += 1 + widths[c]*rows
+	}
+	// Codes are written four bytes at a time, and the last may spill into the checksum's place.
+	data := make([]byte, size+checksumBytes)
+	binary.LittleEndian.PutUint32(data, rowsFormatBytes)
+	binary.LittleEndian.PutUint32(data[4:], uint32(rows))
+	binary.LittleEndian.PutUint32(data[8:], uint32(len(r.Codes)))
+	at := rowsHeaderBytes
+	for _, patient := range r.Patients {
+		binary.LittleEndian.PutUint64(data[at:], patient)
+		at += 8
+	}
+	for c, codes := range r.Codes {
+		width := widths[c]
+		data[at] = byte(width)
+		at++
+		for _, code := range codes {
+			binary.LittleEndian.PutUint32(data[at:], code)
+			at += width
+		}
+	}
+	return seal(data[:size]), nil
+}
+
+// UnmarshalBinary reads what MarshalBinary wrote. Build checks it against a schema.
+func (r *Rows) UnmarshalBinary(data []byte) error {
+	body, err := unseal(data, rowsFormatBytes, rowsHeaderBytes)
+	if err != nil {
+		return fmt.Errorf("read rows: %w", err)
+	}
+	errLength := fmt.Errorf("read rows: %w: the length disagrees with the header", ErrDamaged)
+	rows, columns := uint64(binary.LittleEndian.Uint32(body[4:])), binary.LittleEndian.Uint32(body[8:])
+	if columns > schema.MaxColumns || 8*rows > uint64(len(body)-rowsHeaderBytes) {
+		return errLength
+	}
+	read, at := Rows{Patients: make([]uint64, rows), Codes: make([][]uint32, columns)}, rowsHeaderBytes
+	for i := range read.Patients {
+		read.Patients[i] = binary.LittleEndian.Uint64(body[at:])
+		at += 8
+	}
+	for c := range read.Codes {
+		if at == len(body) {
+			return errLength
+		}
+		width := int(body[at])
+		at++
+		if width < 1 || width > 4 || uint64(width)*rows > uint64(len(body)-at) {
+			return errLength
+		}
+		codes, mask := make([]uint32, rows), uint32(uint64(1)<<(8*width)-1)
+		for i := range codes {
+			codes[i] = binary.LittleEndian.Uint32(data[at:]) & mask
+			at += width
+		}
+		read.Codes[c] = codes
+	}
+	if at != len(body) {
+		return errLength
+	}
+	*r = read
+	return nil
+}
+
+func (r Rows) checkShape() error {
+	if len(r.Patients) > MaxRows {
+		return fmt.Errorf("a day has %d rows, and the limit is %d", len(r.Patients), MaxRows)
+	}
+	for c, codes := range r.Codes {
+		if len(codes) != len(r.Patients) {
+			return fmt.Errorf("column %d has %d codes for %d rows", c, len(codes), len(r.Patients))
+		}
+	}
+	return nil
+}
+
+// check refuses rows that would break the sensitivity that noise is scaled to:
+// an undeclared code, or too many rows of one patient. Rows{} is an empty day.
+func (r Rows) check(s *schema.Schema) error {
+	if len(r.Codes) != len(s.Columns) && len(r.Codes)+len(r.Patients) > 0 {
+		return fmt.Errorf("the rows have %d columns, and the schema has %d", len(r.Codes), len(s.Columns))
+	}
+	if err := r.checkShape(); err != nil {
+		return err
+	}
+	for c, codes := range r.Codes {
+		var largest uint32
+		for _, code := range codes {
+			largest = max(largest, code)
+		}
+		if largest > s.Columns[c].Null() {
+			return fmt.Errorf("column %s holds a code outside its declared values", s.Columns[c].Name)
+		}
+	}
+	if mostRows(r.Patients) > s.Unit.RowsPerDay {
+		return fmt.Errorf("a patient has more than the %d rows a day that the schema allows", s.Unit.RowsPerDay)
+	}
+	return nil
+}
+
+// mostRows returns how often the most frequent patient occurs.
+func mostRows(patients []uint64) int {
+	// A slot holds the position, from 1, of one of a patient's rows, and the patient's count.
+	type slot struct{ row, count uint32 }
+	tableBits := bits.Len(uint(2 * len(patients)))
+	table, most := make([]slot, 1<<tableBits), uint32(0)
+	for i, patient := range patients {
+		at := patient * spread >> (64 - tableBits)
+		for table[at].row != 0 && patients[table[at].row-1] != patient {
+			at = (at + 1) & uint64(len(table)-1)
+		}
+		table[at] = slot{uint32(i + 1), table[at].count + 1}
+		most = max(most, table[at].count)
+	}
+	return int(most)
+}
