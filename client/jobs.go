@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -21,7 +22,7 @@ const pollWait = 10 * time.Second
 type Job struct {
 	wire.Job
 	// Raw is the reply as the node sent it. Keep it for `ration audit verify --answers`.
-	Raw []byte `json:"-"`
+	Raw json.RawMessage `json:"-"`
 }
 
 // NewID returns a job ID that no other job has.
@@ -78,7 +79,7 @@ func (c *Client) Submit(ctx context.Context, id string, job JobRequest, wait tim
 
 // SubmitRaw is Submit without decoding: any reply from a node is returned as it is.
 func (c *Client) SubmitRaw(ctx context.Context, id string, job JobRequest, wait time.Duration) (Reply, error) {
-	return c.sendJob(ctx, http.MethodPut, id, job, wait)
+	return c.sendJob(ctx, http.MethodPut, id, jobBody(job), wait)
 }
 
 // Job reads one of the caller's jobs, and waits at most wait for it to end.
@@ -100,6 +101,21 @@ func (c *Client) sendJob(ctx context.Context, method, id string, body any, wait 
 		r.query = url.Values{"wait": {strconv.FormatFloat(wait.Seconds(), 'f', -1, 64)}}
 	}
 	return c.send(ctx, r)
+}
+
+// jobBody leaves out the ends of the range that are FromWhere.
+func jobBody(job JobRequest) any {
+	given := func(end Day) *Day {
+		if end == FromWhere {
+			return nil
+		}
+		return &end
+	}
+	return struct {
+		JobRequest
+		From *Day `json:"from,omitempty"`
+		To   *Day `json:"to,omitempty"`
+	}{job, given(job.From), given(job.To)}
 }
 
 func decodeJob(reply Reply, err error) (*Job, error) {
@@ -125,10 +141,10 @@ func (c *Client) Jobs(ctx context.Context, before string, limit int) (JobList, e
 
 // Quote tells what a job would cost and when it would run. It is free.
 func (c *Client) Quote(ctx context.Context, job JobRequest) (Quote, error) {
-	return call[Quote](ctx, c, request{method: http.MethodPost, path: "/v1/quote", body: job})
+	return call[Quote](ctx, c, request{method: http.MethodPost, path: "/v1/quote", body: jobBody(job)})
 }
 
 // DryRun runs a job on dummy data, to show the shape of its answer. It is free.
 func (c *Client) DryRun(ctx context.Context, job JobRequest) (*Job, error) {
-	return decodeJob(c.send(ctx, request{method: http.MethodPost, path: "/v1/dry-run", body: job}))
+	return decodeJob(c.send(ctx, request{method: http.MethodPost, path: "/v1/dry-run", body: jobBody(job)}))
 }

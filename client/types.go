@@ -60,6 +60,10 @@ const (
 	Expired   = wire.Expired
 )
 
+// FromWhere, as a JobRequest's From or To, takes that end of the range from the
+// date conditions in the query's WHERE.
+const FromWhere = wire.FromWhere
+
 var (
 	// Date returns the day of a calendar date.
 	Date = day.Date

@@ -5,6 +5,7 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ type Error struct {
 	Message  string
 	Position int    // in the SQL text, from 1; 0 if the fault has no place
 	Offer    *Offer // what would run instead, if known
+	State    State  // Cancelled or Expired for a job that ended so; otherwise Status implies it
 }
 
 // Errorf returns an Error with a formatted message.
@@ -52,7 +54,7 @@ type Failure struct {
 
 // Failure returns the body that reports e.
 func (e *Error) Failure() Failure {
-	state := Refused
+	state := cmp.Or(e.State, Refused)
 	if e.Retryable() {
 		state = Unavailable
 	}
@@ -91,7 +93,10 @@ func (r Reply) Err() error {
 			r.Status, http.StatusText(r.Status))
 	}
 	reason := failure.Reason
-	return &Error{Status: r.Status, Code: reason.Code, Message: reason.Message, Position: reason.Position, Offer: failure.Offer}
+	return &Error{
+		Status: r.Status, Code: reason.Code, Message: reason.Message,
+		Position: reason.Position, Offer: failure.Offer, State: failure.State,
+	}
 }
 
 // HasCode reports whether err is, or wraps, an Error with this code.

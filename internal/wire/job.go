@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/json"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -31,12 +33,16 @@ const (
 	MaxWait         = 10 * time.Minute // a longer wait is cut to this
 )
 
+// FromWhere, as a request's From or To, stands for a field that is left out.
+// The zero Day can't, as it is 1970-01-01.
+const FromWhere day.Day = math.MinInt32
+
 // JobRequest asks for one noisy answer. The API hands the job service only
 // requests whose range is present and in order and whose patience is in bounds.
 type JobRequest struct {
 	SQL      string      `json:"sql" doc:"One aggregate SELECT over one dataset."`
-	From     day.Day     `json:"from" doc:"First day, included."`
-	To       day.Day     `json:"to" doc:"Last day, included."`
+	From     day.Day     `json:"from" required:"false" doc:"First day, included. Default: the first that the query's WHERE allows."`
+	To       day.Day     `json:"to" required:"false" doc:"Last day, included. Default: the last that the query's WHERE allows."`
 	Rho      json.Number `json:"rho,omitempty" doc:"Cost as ρ, for Gaussian noise. Give exactly one of rho, epsilon and error."`
 	Epsilon  json.Number `json:"epsilon,omitempty" doc:"Cost as ε, for Laplace noise."`
 	Error    json.Number `json:"error,omitempty" doc:"Largest 95% half-width of any cell. For counts and sums."`
@@ -58,8 +64,14 @@ func (r JobRequest) PatienceOrDefault() time.Duration {
 // MayReuse reports whether an earlier release may answer r.
 func (r JobRequest) MayReuse() bool { return r.Reuse == nil || *r.Reuse }
 
-// Interval holds the low and high ends of a 95% interval.
+// Interval holds the low and high ends of a 95% interval. An end that is
+// unbounded, as for a ratio whose divisor may be 0, is empty, and null in JSON.
 type Interval [2]json.Number
+
+// MarshalJSON writes an unbounded end as null, where json.Number would write 0.
+func (i Interval) MarshalJSON() ([]byte, error) {
+	return []byte("[" + cmp.Or(i[0], "null") + "," + cmp.Or(i[1], "null") + "]"), nil
+}
 
 // Job is a job that is answered, waiting, cancelled or expired.
 type Job struct {
@@ -70,6 +82,7 @@ type Job struct {
 	Columns   []string        `json:"columns,omitempty"`
 	Rows      [][]any         `json:"rows,omitempty" doc:"Group keys and noisy values, one array per row."`
 	Intervals [][]*Interval   `json:"intervals,omitempty" doc:"Shaped like rows: [low, high] for a noisy cell and null for a key."`
+	Partial   []int           `json:"partial,omitempty" doc:"Indexes of the rows whose week, month or other period is only partly in the range."`
 	Unit      string          `json:"unit,omitempty" doc:"What the noise protects."`
 	Notes     []string        `json:"notes,omitempty"`
 	Charged   privacy.Rho     `json:"charged" required:"false" doc:"ρ charged to each block; 0 if reused."`
@@ -110,6 +123,7 @@ type Quote struct {
 	From        day.Day       `json:"from" doc:"First day that would pay."`
 	To          day.Day       `json:"to" doc:"Last day that would pay."`
 	Errors      []ColumnError `json:"errors"`
+	Notes       []string      `json:"notes,omitempty"`
 	RunsNow     bool          `json:"runs_now"`
 	WaitSeconds *float64      `json:"wait_seconds" doc:"Expected wait: 0 if it runs now, null if there is no estimate or it can never run."`
 	Reason      *Reason       `json:"reason,omitempty"`

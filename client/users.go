@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"ration/internal/wire"
+)
+
+type (
+	// User is somebody who may call the API.
+	User = wire.User
+	// Token describes a token without revealing it.
+	Token = wire.Token
+	// NewUser asks for a user and their first token.
+	NewUser = wire.NewUser
+	// NewToken asks for another token for a user.
+	NewToken = wire.NewToken
+	// Credential is a new token.
+	Credential = wire.Credential
+)
+
+// Me returns the user whose token c holds.
+func (c *Client) Me(ctx context.Context) (User, error) {
+	return call[User](ctx, c, request{method: http.MethodGet, path: "/v1/me"})
+}
+
+// Users lists every user.
+func (c *Client) Users(ctx context.Context) ([]User, error) {
+	list, err := call[wire.UserList](ctx, c, request{method: http.MethodGet, path: "/v1/users"})
+	return list.Users, err
+}
+
+// AddUser creates a user. If the reply is lost, the retry fails with the code
+// user_exists, and AddToken with Replace finishes the job.
+func (c *Client) AddUser(ctx context.Context, user NewUser) (Credential, error) {
+	return call[Credential](ctx, c, request{method: http.MethodPost, path: "/v1/users", body: user})
+}
+
+// AddToken gives a user another token.
+func (c *Client) AddToken(ctx context.Context, name string, token NewToken) (Credential, error) {
+	return call[Credential](ctx, c, request{method: http.MethodPost, path: "/v1/users/" + name + "/tokens", body: token})
+}
+
+// RevokeTokens revokes all of a user's tokens. Their spend and their jobs stay.
+func (c *Client) RevokeTokens(ctx context.Context, name string) (User, error) {
+	return call[User](ctx, c, request{method: http.MethodDelete, path: "/v1/users/" + name + "/tokens"})
+}

@@ -1,0 +1,248 @@
+package main
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"ration/client"
+)
+
+func addCSVFlag(command *cobra.Command) {
+	command.Flags().Bool("csv", false, "print CSV that is safe in a spreadsheet, with _low and _high columns")
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		if wantsCSV(command) && wantsJSON(command) {
+			return errors.New("give --csv or --json, not both")
+		}
+		return nil
+	}
+}
+
+func wantsCSV(command *cobra.Command) bool {
+	wanted, _ := command.Flags().GetBool("csv") // false for a command without the flag
+	return wanted
+}
+
+// printJob prints an answer or the reason for a wait. A job that ended without
+// an answer is an error.
+func printJob(command *cobra.Command, job *client.Job) error {
+	switch {
+	case job.State == client.Cancelled || job.State == client.Expired:
+		return client.Reply{Status: http.StatusGone, Body: job.Raw}.Err()
+	case job.State == client.Waiting && wantsCSV(command):
+		printWaiting(command.ErrOrStderr(), job)
+		return errors.New("there is no answer to write yet")
+	case job.State == client.Waiting:
+		return printResult(command, job.Raw, func(w io.Writer) { printWaiting(w, job) })
+	case wantsCSV(command):
+		printAnswerNotes(command.ErrOrStderr(), job)
+		return writeAnswerCSV(command.OutOrStdout(), job)
+	default:
+		return printResult(command, job.Raw, func(w io.Writer) { printAnswer(w, job) })
+	}
+}
+
+func printWaiting(w io.Writer, job *client.Job) {
+	fmt.Fprintf(w, "Job %s is waiting: %s\n%s", job.ID, printable(job.Reason.Message), describeOffer(job.Offer))
+}
+
+// printAnswer writes an answer as a table, with its first noisy column drawn as error bars.
+func printAnswer(w io.Writer, job *client.Job) {
+	rows := make([][]string, len(job.Rows))
+	for r := range rows {
+		rows[r] = make([]string, len(job.Columns))
+	}
+	var bars []string
+	for c := range job.Columns {
+		if !isNoisy(job, c) {
+			for r, row := range job.Rows {
+				rows[r][c] = cellText(row[c], "NULL")
+			}
+			continue
+		}
+		values, margins := make([]string, len(rows)), make([]string, len(rows))
+		width := 0
+		for r, row := range job.Rows {
+			values[r], margins[r] = describeEstimate(row[c], job.Intervals[r][c])
+			width = max(width, len(values[r]))
+		}
+		for r := range rows {
+			rows[r][c] = fmt.Sprintf("%*s %s", width, values[r], margins[r])
+		}
+		if bars == nil && len(rows) > 1 {
+			bars = errorBars(job, c)
+		}
+	}
+	for r, bar := range bars {
+		rows[r] = append(rows[r], bar)
+	}
+	for _, r := range job.Partial {
+		rows[r][0] += " *"
+	}
+	printTable(w, job.Columns, rows)
+	fmt.Fprintln(w)
+	if len(job.Partial) > 0 {
+		fmt.Fprintln(w, "* Only part of this period is in the range.")
+	}
+	printAnswerNotes(w, job)
+}
+
+func printAnswerNotes(w io.Writer, job *client.Job) {
+	for _, note := range job.Notes {
+		fmt.Fprintln(w, "Note:", printable(note))
+	}
+	fmt.Fprintf(w, "Intervals cover 95%%. Protected unit: %s\n", printable(job.Unit))
+	switch {
+	case job.Reused:
+		fmt.Fprintf(w, "Job %s reused an earlier release, free.\n", job.ID)
+	case job.Charged > 0 && job.From != nil && job.To != nil:
+		fmt.Fprintf(w, "Job %s cost %s.\n", job.ID, describeCharge(job.Charged, *job.From, *job.To))
+	}
+}
+
+func describeCharge(cost client.Rho, from, to client.Day) string {
+	days := client.Range{First: from, Last: to}
+	if from == to {
+		return fmt.Sprintf("ρ = %s on %s", cost, days)
+	}
+	return fmt.Sprintf("ρ = %s on each of %d days, %s", cost, days.Len(), days)
+}
+
+func isNoisy(job *client.Job, column int) bool {
+	return slices.ContainsFunc(job.Intervals, func(row []*client.Interval) bool { return row[column] != nil })
+}
+
+func cellText(cell any, null string) string {
+	if cell == nil {
+		return null
+	}
+	return fmt.Sprint(cell)
+}
+
+// estimate is a noisy number and its interval.
+type estimate struct{ value, low, high float64 }
+
+func readEstimate(cell any, interval *client.Interval) (e estimate, ok bool) {
+	number, ok := cell.(json.Number)
+	if !ok || interval == nil {
+		return e, false
+	}
+	var failures [3]error
+	e.value, failures[0] = number.Float64()
+	e.low, failures[1] = interval[0].Float64()
+	e.high, failures[2] = interval[1].Float64()
+	return e, errors.Join(failures[:]...) == nil
+}
+
+// describeEstimate returns a value and "± margin", or "[low, high]" if its
+// interval is lopsided. Decimals far below the noise are left out.
+func describeEstimate(cell any, interval *client.Interval) (value, margin string) {
+	value = cellText(cell, "NULL")
+	if interval == nil {
+		return value, ""
+	}
+	e, ok := readEstimate(cell, interval)
+	if !ok {
+		return value, fmt.Sprintf("[%s, %s]", boundText(interval[0], "-∞"), boundText(interval[1], "∞"))
+	}
+	places := 0
+	if strings.ContainsAny(value+string(interval[0]+interval[1]), ".eE") {
+		const mostPlaces = 6
+		places = int(min(max(math.Ceil(1-math.Log10((e.high-e.low)/2)), 0), mostPlaces))
+		value = strconv.FormatFloat(e.value, 'f', places, 64)
+	}
+	format := func(x float64) string { return strconv.FormatFloat(x, 'f', places, 64) }
+	if below, above := format(e.value-e.low), format(e.high-e.value); below == above {
+		return value, "± " + above
+	}
+	return value, fmt.Sprintf("[%s, %s]", format(e.low), format(e.high))
+}
+
+func boundText(bound json.Number, missing string) string {
+	if bound == "" {
+		return missing
+	}
+	return string(bound)
+}
+
+// errorBars draws each row's interval in one column, all on one scale.
+func errorBars(job *client.Job, column int) []string {
+	const width = 40
+	estimates := map[int]estimate{}
+	lowest, highest := math.Inf(1), math.Inf(-1)
+	for r, row := range job.Rows {
+		if e, ok := readEstimate(row[column], job.Intervals[r][column]); ok {
+			estimates[r] = e
+			lowest, highest = min(lowest, e.low, e.value), max(highest, e.high, e.value)
+		}
+	}
+	bars := make([]string, len(job.Rows))
+	if !(highest > lowest) {
+		return bars
+	}
+	place := func(x float64) int { return int(math.Round((x - lowest) / (highest - lowest) * (width - 1))) }
+	for r, e := range estimates {
+		bar := []rune(strings.Repeat(" ", width))
+		for i := place(e.low); i < place(e.high); i++ {
+			bar[i] = '─'
+		}
+		bar[place(e.low)], bar[place(e.high)] = '├', '┤'
+		bar[place(e.value)] = '●'
+		bars[r] = string(bar)
+	}
+	return bars
+}
+
+// writeAnswerCSV writes every digit, with the ends of each noisy column's
+// intervals in two columns after it.
+func writeAnswerCSV(w io.Writer, job *client.Job) error {
+	records := make([][]string, 1+len(job.Rows))
+	for c, name := range job.Columns {
+		noisy := isNoisy(job, c)
+		name = defuseFormula(name)
+		records[0] = append(records[0], name)
+		if noisy {
+			records[0] = append(records[0], name+"_low", name+"_high")
+		}
+		for r, row := range job.Rows {
+			cells := []string{cellText(row[c], "")}
+			if text, isText := row[c].(string); isText {
+				cells[0] = defuseFormula(text)
+			}
+			if interval := job.Intervals[r][c]; interval != nil {
+				cells = append(cells, string(interval[0]), string(interval[1]))
+			} else if noisy {
+				cells = append(cells, "", "")
+			}
+			records[1+r] = append(records[1+r], cells...)
+		}
+	}
+	if len(job.Partial) > 0 {
+		records[0] = append(records[0], "partial_period")
+		for r := range job.Rows {
+			records[1+r] = append(records[1+r], "false")
+		}
+		for _, r := range job.Partial {
+			records[1+r][len(records[0])-1] = "true"
+		}
+	}
+	return csv.NewWriter(w).WriteAll(records)
+}
+
+// defuseFormula puts an apostrophe before text that a spreadsheet would run.
+func defuseFormula(text string) string {
+	if first, _ := utf8.DecodeRuneInString(strings.TrimLeft(text, " ")); strings.ContainsRune("=+-@\t\r\n＝＋－＠", first) {
+		return "'" + text
+	}
+	return text
+}

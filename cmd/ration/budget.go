@@ -1,0 +1,81 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"ration/client"
+)
+
+func init() {
+	register(groupAnalyst, newBudget)
+	register(groupSteward, newUsage)
+}
+
+// addRangeFlags adds --from and --to, which default to all loaded days.
+func addRangeFlags(command *cobra.Command) func() client.Range {
+	all := client.AllDays()
+	from, to := dayFlag{day: all.First}, dayFlag{day: all.Last}
+	command.Flags().Var(&from, "from", "first day (default the oldest loaded)")
+	command.Flags().Var(&to, "to", "last day (default the newest loaded)")
+	return func() client.Range { return client.Range{First: from.day, Last: to.day} }
+}
+
+func newBudget() *cobra.Command {
+	command := &cobra.Command{Use: "budget DATASET", Short: "Show each day's budget, and your own spend", Args: cobra.ExactArgs(1)}
+	days := addRangeFlags(command)
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		balances, err := cluster.Budget(command.Context(), args[0], days())
+		if err != nil {
+			return err
+		}
+		return printResult(command, balances, func(w io.Writer) { printBudget(w, balances) })
+	})
+}
+
+// printBudget gives one line to each run of days with the same balance.
+func printBudget(w io.Writer, balances client.Budget) {
+	blocks := balances.Blocks
+	if len(blocks) == 0 {
+		fmt.Fprintln(w, "No day in that range is loaded.")
+		return
+	}
+	var rows [][]string
+	var mine client.Rho
+	for first, end := 0, 0; first < len(blocks); first = end {
+		block := blocks[first]
+		for next := block; end < len(blocks) && blocks[end] == next; next.Day++ {
+			end++
+		}
+		mine = max(mine, block.Mine)
+		rows = append(rows, []string{
+			client.Range{First: block.Day, Last: blocks[end-1].Day}.String(),
+			(block.Unlocked - block.Held - block.Spent).String(),
+			block.Spent.String(), block.Held.String(), (block.Cap - block.Unlocked).String(), block.Mine.String(),
+		})
+	}
+	printTable(w, []string{"DAYS", "FREE", "SPENT", "HELD", "LOCKED", "YOURS"}, rows)
+	fmt.Fprintf(w, "\nIn ρ, of a cap of %s on each day. An equal share is %s, and you have spent at most %s on any of these days.\n",
+		blocks[0].Cap, balances.EqualShare, mine)
+}
+
+func newUsage() *cobra.Command {
+	command := &cobra.Command{Use: "usage DATASET", Short: "Show who is using a dataset's budget", Args: cobra.ExactArgs(1)}
+	days := addRangeFlags(command)
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		usage, err := cluster.Usage(command.Context(), args[0], days())
+		if err != nil {
+			return err
+		}
+		return printResult(command, usage, func(w io.Writer) {
+			var rows [][]string
+			for _, analyst := range usage.Analysts {
+				rows = append(rows, []string{analyst.Name, analyst.Largest.String(), fmt.Sprintf("%.6g", analyst.Total), strconv.Itoa(analyst.Blocks)})
+			}
+			printTable(w, []string{"ANALYST", "MOST ρ ON A DAY", "ρ OVER ALL DAYS", "DAYS"}, rows)
+		})
+	})
+}

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ration/client"
+	"ration/internal/privacy"
+	"ration/internal/schema"
+)
+
+// datasetCommands holds the subcommands of `ration dataset`. Other files add theirs from init.
+var datasetCommands = []func() *cobra.Command{newDatasetCreate, newDatasetList, newDatasetShow, newDatasetPolicy, newDatasetUnlock}
+
+func init() {
+	register(groupSteward, func() *cobra.Command {
+		command := parent("dataset", "Create and describe datasets, and set their policy")
+		for _, build := range datasetCommands {
+			command.AddCommand(build())
+		}
+		return command
+	})
+}
+
+func newDatasetCreate() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create FILE",
+		Short: "Create a dataset from a schema file",
+		Long:  "Create a dataset from a schema file. Its cap and its columns can never be changed.",
+		Args:  cobra.ExactArgs(1),
+	}
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		declared, err := client.ReadSchema(args[0])
+		if err != nil {
+			return err
+		}
+		dataset, err := cluster.CreateDataset(command.Context(), declared)
+		if err != nil {
+			return err
+		}
+		return printResult(command, dataset, func(w io.Writer) {
+			fmt.Fprintf(w, "Created %s, with a cap of %s on each day.\nNext: ration load %[1]s FILE --from DATE --to DATE\n",
+				dataset.Name, describeCap(dataset.Schema.Cap))
+		})
+	})
+}
+
+func newDatasetList() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the datasets", Args: cobra.NoArgs}
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
+		datasets, err := cluster.Datasets(command.Context())
+		if err != nil {
+			return err
+		}
+		return printResult(command, map[string]any{"datasets": datasets}, func(w io.Writer) {
+			var rows [][]string
+			for _, dataset := range datasets {
+				rows = append(rows, []string{dataset.Name, describeCap(dataset.Schema.Cap), describeLoaded(dataset.Loaded)})
+			}
+			printTable(w, []string{"NAME", "CAP", "LOADED"}, rows)
+		})
+	})
+}
+
+func newDatasetShow() *cobra.Command {
+	command := &cobra.Command{Use: "show DATASET", Short: "Show a dataset's columns, cap and loaded days", Args: cobra.ExactArgs(1)}
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		dataset, err := cluster.Dataset(command.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		return printResult(command, dataset, func(w io.Writer) {
+			declared := dataset.Schema
+			printTable(w, []string{"Dataset", dataset.Name}, [][]string{
+				{"Loaded", describeLoaded(dataset.Loaded)},
+				{"Cap", describeCap(declared.Cap) + " on each day"},
+				{"Protects", fmt.Sprintf("one %s on one day (at most %s)", declared.Unit.Column, count(declared.Unit.RowsPerDay, "row"))},
+			})
+			fmt.Fprintln(w)
+			rows := [][]string{{declared.Day.Column, "date", "the day, in " + declared.Day.Zone}}
+			for i := range declared.Columns {
+				column := &declared.Columns[i]
+				rows = append(rows, []string{column.Name, string(column.Type), describeDomain(column)})
+			}
+			printTable(w, []string{"COLUMN", "TYPE", "VALUES"}, rows)
+		})
+	})
+}
+
+func describeCap(limit privacy.Cap) string {
+	if limit.Epsilon == 0 {
+		return "ρ = " + limit.Rho.String()
+	}
+	return fmt.Sprintf("ε = %g, δ = %g (ρ = %s)", limit.Epsilon, limit.Delta, limit.Rho)
+}
+
+func describeLoaded(spans []client.Span) string {
+	if len(spans) == 0 {
+		return "nothing yet"
+	}
+	days := 0
+	var runs []string
+	for _, span := range spans {
+		days += span.Days().Len()
+		runs = append(runs, span.Days().String())
+	}
+	return abridge(runs, 4) + " (" + count(days, "day") + ")"
+}
+
+func describeDomain(column *schema.Column) string {
+	text := func(code uint32) string { return string(column.AppendText(nil, code)) }
+	if column.Numeric() {
+		return text(0) + " to " + text(column.Size()-1)
+	}
+	values := make([]string, column.Size())
+	for code := range values {
+		values[code] = text(uint32(code))
+	}
+	return abridge(values, 8)
+}
+
+// abridge joins items, leaving out the middle if there are more than most.
+func abridge(items []string, most int) string {
+	if len(items) <= most {
+		return strings.Join(items, ", ")
+	}
+	return fmt.Sprintf("%s, … %d more …, %s", strings.Join(items[:2], ", "), len(items)-3, items[len(items)-1])
+}
+
+// count returns "1 day" or "7 days".
+func count(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return strconv.Itoa(n) + " " + noun
+}

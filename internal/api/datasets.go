@@ -1,0 +1,102 @@
+package api
+
+import (
+	"net/http"
+
+	"ration/internal/budget"
+	"ration/internal/catalog"
+	"ration/internal/schema"
+	"ration/internal/wire"
+)
+
+func (s *Server) addDatasetRoutes() {
+	handleJSON(s, route{
+		name: "createDataset", method: http.MethodPost, path: "/v1/datasets", roles: catalog.Steward,
+		summary: "Create a dataset",
+	}, s.createDataset)
+	handleJSON(s, route{
+		name: "listDatasets", method: http.MethodGet, path: "/v1/datasets", roles: catalog.AllRoles,
+		summary: "List the datasets",
+	}, s.listDatasets)
+	handleJSON(s, route{
+		name: "getDataset", method: http.MethodGet, path: "/v1/datasets/{name}", roles: catalog.AllRoles,
+		summary: "Get a dataset's schema and loaded days",
+	}, s.getDataset)
+	handleJSON(s, route{
+		name: "getBudget", method: http.MethodGet, path: "/v1/datasets/{name}/budget", roles: catalog.AllRoles,
+		summary: "Get each loaded day's balance, and your own spend", query: rangeParameters,
+	}, s.getBudget)
+	handleJSON(s, route{
+		name: "getUsage", method: http.MethodGet, path: "/v1/datasets/{name}/usage", roles: catalog.Steward | catalog.Auditor,
+		summary: "Get each analyst's spend", query: rangeParameters,
+	}, s.getUsage)
+	handleJSON(s, route{
+		name: "listHolds", method: http.MethodGet, path: "/v1/holds", roles: catalog.Operator | catalog.Steward | catalog.Auditor,
+		summary: "List the holds in doubt",
+	}, s.listHolds)
+}
+
+func (s *Server) createDataset(c *call, declared schema.Schema) (wire.Dataset, error) {
+	if err := declared.Validate(); err != nil {
+		return wire.Dataset{}, badRequest("bad_schema", "%v", err)
+	}
+	settings := budget.DefaultSettings()
+	settings.Immediate = declared.Unlock == schema.Immediate
+	dataset, err := s.Catalog.CreateDataset(c.context(), c.user.Name, &declared, settings)
+	if err != nil {
+		return wire.Dataset{}, err
+	}
+	return describeDataset(dataset), nil
+}
+
+func (s *Server) listDatasets(*call, none) (wire.DatasetList, error) {
+	list := wire.DatasetList{Datasets: []wire.Dataset{}}
+	for _, dataset := range s.Catalog.View().Datasets() {
+		list.Datasets = append(list.Datasets, describeDataset(dataset))
+	}
+	return list, nil
+}
+
+func (s *Server) getDataset(c *call, _ none) (wire.Dataset, error) {
+	dataset, err := s.dataset(c)
+	if err != nil {
+		return wire.Dataset{}, err
+	}
+	return describeDataset(dataset), nil
+}
+
+func describeDataset(dataset *catalog.Dataset) wire.Dataset {
+	loaded := []wire.Span{}
+	for _, span := range dataset.Spans() {
+		if last := len(loaded) - 1; last >= 0 && loaded[last].To+1 == span.Days.First {
+			loaded[last].To = span.Days.Last
+		} else {
+			loaded = append(loaded, wire.Span{From: span.Days.First, To: span.Days.Last})
+		}
+	}
+	return wire.Dataset{Name: dataset.Schema.Name, Schema: dataset.Schema, Loaded: loaded}
+}
+
+func (s *Server) getBudget(c *call, _ none) (balances wire.Budget, err error) {
+	dataset, days, err := s.datasetDays(c)
+	if err == nil && days.Len() > 0 {
+		balances, err = s.Jobs.Budget(c.context(), c.user, dataset, days)
+	}
+	balances.Blocks = orEmpty(balances.Blocks)
+	return balances, err
+}
+
+func (s *Server) getUsage(c *call, _ none) (usage wire.Usage, err error) {
+	dataset, days, err := s.datasetDays(c)
+	if err == nil && days.Len() > 0 {
+		usage, err = s.Jobs.Usage(c.context(), dataset, days)
+	}
+	usage.Analysts = orEmpty(usage.Analysts)
+	return usage, err
+}
+
+func (s *Server) listHolds(c *call, _ none) (wire.Holds, error) {
+	holds, err := s.Jobs.Holds(c.context())
+	holds.Holds = orEmpty(holds.Holds)
+	return holds, err
+}

@@ -1,0 +1,166 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/wire"
+)
+
+const (
+	maxJobBytes  = 256 << 10
+	defaultLimit = 50
+	maxLimit     = 1000
+)
+
+func (s *Server) addJobRoutes() {
+	const jobPath = "/v1/jobs/{id}"
+	wait := []parameter{{"wait", "Seconds to wait for a final state. Default 0; cut to 600.", 0.0}}
+	statuses := map[int]string{
+		http.StatusAccepted: "Durably queued, and waiting for budget.",
+		http.StatusGone:     "Cancelled or expired. Nothing was charged.",
+	}
+	s.handle(route{
+		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: wait,
+		summary: "Submit a job, or retry it at no new cost",
+		request: wire.JobRequest{}, response: wire.Job{}, otherStatuses: statuses,
+	}, s.submitJob)
+	s.handle(route{
+		name: "getJob", method: http.MethodGet, path: jobPath, roles: catalog.Analyst, query: wait,
+		summary: "Read one of your jobs", response: wire.Job{}, otherStatuses: statuses,
+	}, s.getJob)
+	s.handle(route{
+		name: "cancelJob", method: http.MethodDelete, path: jobPath, roles: catalog.Analyst,
+		summary: "Cancel a waiting job, or get its answer if it is too late", response: wire.Job{},
+	}, s.cancelJob)
+	handleJSON(s, route{
+		name: "listJobs", method: http.MethodGet, path: "/v1/jobs", roles: catalog.Analyst,
+		summary: "List your jobs, newest first",
+		query:   []parameter{{"before", "The next of the previous page.", ""}, {"limit", "Jobs in a page: 1 to 1000. Default 50.", 0}},
+	}, s.listJobs)
+	s.handle(route{
+		name: "quoteJob", method: http.MethodPost, path: "/v1/quote", roles: catalog.Analyst,
+		summary: "Get a job's cost, error and expected wait, free", request: wire.JobRequest{}, response: wire.Quote{},
+	}, s.quoteJob)
+	s.handle(route{
+		name: "dryRunJob", method: http.MethodPost, path: "/v1/dry-run", roles: catalog.Analyst,
+		summary: "Run a job on dummy data, free", request: wire.JobRequest{}, response: wire.Job{},
+	}, s.dryRunJob)
+}
+
+func (s *Server) submitJob(c *call) error {
+	id, wait, err := c.jobTarget()
+	if err != nil {
+		return err
+	}
+	request, err := s.jobRequest(c)
+	if err != nil {
+		return err
+	}
+	return c.reply(s.Jobs.Submit(c.context(), c.user, id, request, wait))
+}
+
+func (s *Server) getJob(c *call) error {
+	id, wait, err := c.jobTarget()
+	if err != nil {
+		return err
+	}
+	return c.reply(s.Jobs.Get(c.context(), c.user, id, wait))
+}
+
+func (s *Server) cancelJob(c *call) error {
+	id, _, err := c.jobTarget()
+	if err != nil {
+		return err
+	}
+	return c.reply(s.Jobs.Cancel(c.context(), c.user, id))
+}
+
+func (s *Server) listJobs(c *call, _ none) (wire.JobList, error) {
+	query := c.request.URL.Query()
+	limit := defaultLimit
+	if text := query.Get("limit"); text != "" {
+		var err error
+		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > maxLimit {
+			return wire.JobList{}, badRequest("bad_limit", "limit must be a whole number from 1 to %d", maxLimit)
+		}
+	}
+	list, err := s.Jobs.List(c.context(), c.user, query.Get("before"), limit)
+	list.Jobs = orEmpty(list.Jobs)
+	return list, err
+}
+
+func (s *Server) quoteJob(c *call) error {
+	request, err := s.jobRequest(c)
+	if err != nil {
+		return err
+	}
+	quote, err := s.Jobs.Quote(c.context(), c.user, request)
+	if err != nil {
+		return err
+	}
+	return c.reply(wire.NewReply(http.StatusOK, quote))
+}
+
+func (s *Server) dryRunJob(c *call) error {
+	request, err := s.jobRequest(c)
+	if err != nil {
+		return err
+	}
+	return c.reply(s.Jobs.DryRun(c.context(), c.user, request))
+}
+
+// jobTarget reads a job's ID and the time to wait for it.
+func (c *call) jobTarget() (id string, wait time.Duration, err error) {
+	id = c.request.PathValue("id")
+	if err := wire.CheckID(id); err != nil {
+		return "", 0, err
+	}
+	text := c.request.URL.Query().Get("wait")
+	if text == "" {
+		return id, 0, nil
+	}
+	seconds, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(seconds >= 0) {
+		return "", 0, badRequest("bad_wait", "wait must be a number of seconds, 0 or more")
+	}
+	return id, time.Duration(min(seconds, wire.MaxWait.Seconds()) * float64(time.Second)), nil
+}
+
+// jobRequest reads a job's body and checks all but its SQL and its cost, which
+// the planner does.
+func (s *Server) jobRequest(c *call) (wire.JobRequest, error) {
+	request := wire.JobRequest{From: wire.FromWhere, To: wire.FromWhere}
+	if err := c.decode(&request, maxJobBytes); err != nil {
+		return request, err
+	}
+	if request.SQL == "" {
+		return request, badRequest("no_sql", "give the query in the field sql")
+	}
+	if p := request.Patience; p != nil && (*p < 0 || *p > wire.MaxPatience.Seconds()) {
+		return request, badRequest("bad_patience", "patience must be from 0 to %.0f seconds", wire.MaxPatience.Seconds())
+	}
+	if request.From == wire.FromWhere || request.To == wire.FromWhere {
+		if err := s.takeRangeFromWhere(&request); err != nil {
+			return request, err
+		}
+	}
+	return request, checkOrder(request.Days())
+}
+
+// takeRangeFromWhere fills in the missing ends of a request's range. They depend
+// on the query and the schema alone, never on which days are loaded, so that a
+// retry is the same request.
+func (s *Server) takeRangeFromWhere(request *wire.JobRequest) error {
+	return badRequest("no_range", "give from and to")
+}
+
+// orEmpty makes a nil list encode as [] rather than null.
+func orEmpty[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
+}

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/wire"
+)
+
+func (s *Server) addUserRoutes() {
+	handleJSON(s, route{
+		name: "getMe", method: http.MethodGet, path: "/v1/me", roles: catalog.AllRoles,
+		summary: "Get the user whose token this is",
+	}, func(c *call, _ none) (wire.User, error) { return describeUser(c.user), nil })
+	handleJSON(s, route{
+		name: "listUsers", method: http.MethodGet, path: "/v1/users", roles: catalog.Operator | catalog.Steward | catalog.Auditor,
+		summary: "List the users",
+	}, s.listUsers)
+	handleJSON(s, route{
+		name: "addUser", method: http.MethodPost, path: "/v1/users", roles: catalog.Operator,
+		summary: "Create a user and get their token",
+	}, s.addUser)
+	handleJSON(s, route{
+		name: "addToken", method: http.MethodPost, path: "/v1/users/{user}/tokens", roles: catalog.Operator,
+		summary: "Issue another token to a user",
+	}, s.addToken)
+	handleJSON(s, route{
+		name: "revokeTokens", method: http.MethodDelete, path: "/v1/users/{user}/tokens", roles: catalog.Operator,
+		summary: "Revoke all of a user's tokens",
+	}, s.revokeTokens)
+}
+
+func (s *Server) listUsers(*call, none) (wire.UserList, error) {
+	var list wire.UserList
+	for _, user := range s.Catalog.View().Users() {
+		list.Users = append(list.Users, describeUser(user))
+	}
+	return list, nil
+}
+
+func (s *Server) addUser(c *call, in wire.NewUser) (wire.Credential, error) {
+	roles, err := catalog.ParseRoles(in.Roles...)
+	if err != nil {
+		return wire.Credential{}, err
+	}
+	expires, err := checkExpiry(in.Expires)
+	if err != nil {
+		return wire.Credential{}, err
+	}
+	_, token, err := s.Catalog.AddUser(c.context(), c.user.Name, in.Name, roles, expires)
+	return wire.Credential{Name: in.Name, Token: token, Expires: expires}, err
+}
+
+func (s *Server) addToken(c *call, in wire.NewToken) (wire.Credential, error) {
+	expires, err := checkExpiry(in.Expires)
+	if err != nil {
+		return wire.Credential{}, err
+	}
+	name := c.request.PathValue("user")
+	token, err := s.Catalog.AddToken(c.context(), c.user.Name, name, expires, in.Replace)
+	return wire.Credential{Name: name, Token: token, Expires: expires}, err
+}
+
+func (s *Server) revokeTokens(c *call, _ none) (wire.User, error) {
+	name := c.request.PathValue("user")
+	if err := s.Catalog.RevokeTokens(c.context(), c.user.Name, name); err != nil {
+		return wire.User{}, err
+	}
+	return describeUser(s.Catalog.View().UserNamed(name)), nil
+}
+
+// checkExpiry returns an expiry as the catalog will store it.
+func checkExpiry(expires time.Time) (time.Time, error) {
+	expires = expires.UTC().Truncate(time.Millisecond)
+	const lastYear = 9999 // that JSON's times can hold
+	if !expires.IsZero() && (!expires.After(time.Now()) || expires.Year() > lastYear) {
+		return expires, badRequest("bad_expiry", "the expiry must be in the future; leave it out for a token that never expires")
+	}
+	return expires, nil
+}
+
+func describeUser(user *catalog.User) wire.User {
+	described := wire.User{Name: user.Name, Roles: user.Roles.Names(), Tokens: []wire.Token{}}
+	for _, token := range user.Tokens {
+		described.Tokens = append(described.Tokens, wire.Token{Expires: token.Expires})
+	}
+	return described
+}
