@@ -1,0 +1,123 @@
+package table
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// chunkBytes is the size of the pieces that are parsed in parallel. A row, and
+// everything down to the header, must fit in one.
+const chunkBytes = 1 << 20
+
+var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+
+func (f *File) openCSV(raw io.Reader, wanted []string) error {
+	text := transform.NewReader(raw, unicode.BOMOverride(transform.Nop))
+	chunk := chunks.Get().(*[chunkBytes]byte)
+	size, ended, err := fill(text, chunk[:])
+	if err != nil {
+		return err
+	}
+	header, err := findHeader(chunk[:size], wanted)
+	if err != nil {
+		return err
+	}
+	f.Header, f.Delimiter, f.wanted = header.names, header.dialect.delimiter, header.positions
+	size = copy(chunk[:], chunk[header.endBytes:size])
+	line := header.nextLine
+
+	f.split = func(send func(piece) bool) error {
+		for {
+			if !ended {
+				var added int
+				if added, ended, err = fill(text, chunk[size:]); err != nil {
+					return err
+				}
+				size += added
+			}
+			end := size
+			if !ended {
+				end = header.dialect.lastRowEnd(chunk[:size])
+			}
+			if end == 0 && !ended {
+				return fmt.Errorf("line %d starts a row of more than %d bytes; look there for a quotation mark that is never closed", line, chunkBytes)
+			}
+			full, rows := chunk, scanner{dialect: header.dialect, text: chunk[:end], line: line}
+			chunk = chunks.Get().(*[chunkBytes]byte)
+			size = copy(chunk[:], full[end:size])
+			line += int64(bytes.Count(rows.text, []byte{rows.newline}))
+			sent := send(func(batch *Batch, consume func(*Batch) error) error {
+				defer chunks.Put(full)
+				return f.readRows(&rows, batch, consume)
+			})
+			if !sent || ended {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// fill reads until the buffer is full or the text ends. Unlike io.ReadFull, it
+// tells the end of the text from a gzip stream that was cut short.
+func fill(text io.Reader, buffer []byte) (size int, ended bool, err error) {
+	for size < len(buffer) && err == nil {
+		var n int
+		n, err = text.Read(buffer[size:])
+		size += n
+	}
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return 0, false, errors.New("the compressed file is cut short; copy it again")
+	}
+	if err == io.EOF {
+		return size, true, nil
+	}
+	return size, false, err
+}
+
+func (f *File) readRows(rows *scanner, batch *Batch, consume func(*Batch) error) error {
+	// Unnamed fields at the end of the header don't count.
+	width := len(f.Header)
+	for f.Header[width-1] == "" {
+		width--
+	}
+	for rows.more() {
+		line := rows.line
+		fields, err := rows.next()
+		if err != nil {
+			return err
+		}
+		switch {
+		case !slices.ContainsFunc(fields, hasValue):
+			continue
+		case len(fields) > len(f.Header) && slices.ContainsFunc(fields[len(f.Header):], hasValue):
+			batch.Long = append(batch.Long, line)
+			continue
+		case len(fields) < width:
+			batch.Short = append(batch.Short, line)
+			fields = append(fields, make([][]byte, width-len(fields))...)
+		}
+		for i, position := range f.wanted {
+			batch.Columns[i][len(batch.Lines)] = trim(fields[position])
+		}
+		if batch.Lines = append(batch.Lines, line); len(batch.Lines) == batchRows {
+			if err := batch.flush(consume); err != nil {
+				return err
+			}
+		}
+	}
+	return batch.flush(consume)
+}
+
+func hasValue(field []byte) bool {
+	// DOS programs end a file with Ctrl-Z.
+	field = trim(field)
+	return len(field) > 0 && string(field) != "\x1a"
+}

@@ -1,0 +1,149 @@
+package table
+
+import (
+	"encoding/hex"
+	"math/big"
+	"strconv"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+
+	"ration/internal/day"
+)
+
+// A speller appends a Parquet value, which isn't null, as CSV would hold it.
+type speller func(text []byte, value parquet.Value) []byte
+
+// spellerFor returns nil for a column that has no plain values.
+func spellerFor(column *parquet.Column) speller {
+	if !column.Leaf() || column.Repeated() {
+		return nil
+	}
+	kind := column.Type().Kind()
+	var logical format.LogicalTypeValue
+	if annotation := column.Type().LogicalType(); annotation != nil {
+		logical = annotation.Value
+	}
+	switch logical := logical.(type) {
+	case *format.DateType:
+		return func(text []byte, value parquet.Value) []byte {
+			return day.Day(value.Int32()).Time().AppendFormat(text, time.DateOnly)
+		}
+	case *format.TimestampType:
+		return timestampSpeller(logical)
+	case *format.DecimalType:
+		return func(text []byte, value parquet.Value) []byte { return appendDecimal(text, value, int(logical.Scale)) }
+	case *format.UUIDType:
+		return appendUUID
+	case *format.IntType:
+		if !logical.IsSigned {
+			mask := ^uint64(0) >> (64 - logical.BitWidth)
+			return func(text []byte, value parquet.Value) []byte { return strconv.AppendUint(text, value.Uint64()&mask, 10) }
+		}
+	case *format.TimeType, *format.Float16Type:
+		return nil
+	}
+	switch kind {
+	case parquet.Boolean:
+		return func(text []byte, value parquet.Value) []byte { return strconv.AppendBool(text, value.Boolean()) }
+	case parquet.Int32, parquet.Int64:
+		return appendInteger
+	case parquet.Int96:
+		return appendInt96
+	case parquet.Float:
+		return func(text []byte, value parquet.Value) []byte {
+			return strconv.AppendFloat(text, float64(value.Float()), 'f', -1, 32)
+		}
+	case parquet.Double:
+		return func(text []byte, value parquet.Value) []byte {
+			return strconv.AppendFloat(text, value.Double(), 'f', -1, 64)
+		}
+	}
+	return func(text []byte, value parquet.Value) []byte { return append(text, value.ByteArray()...) }
+}
+
+func appendInteger(text []byte, value parquet.Value) []byte {
+	if value.Kind() == parquet.Int32 {
+		return strconv.AppendInt(text, int64(value.Int32()), 10)
+	}
+	return strconv.AppendInt(text, value.Int64(), 10)
+}
+
+func timestampSpeller(timestamp *format.TimestampType) speller {
+	instant := func(nanos int64) time.Time { return time.Unix(0, nanos) }
+	switch timestamp.Unit.Value.(type) {
+	case *format.MilliSeconds:
+		instant = time.UnixMilli
+	case *format.MicroSeconds:
+		instant = time.UnixMicro
+	}
+	return func(text []byte, value parquet.Value) []byte {
+		text = instant(value.Int64()).UTC().AppendFormat(text, time.RFC3339)
+		if !timestamp.IsAdjustedToUTC {
+			return text[:len(text)-len("Z")]
+		}
+		return text
+	}
+}
+
+// appendInt96 spells the timestamp that Spark and Hive write: nanoseconds into
+// a Julian day, in UTC.
+func appendInt96(text []byte, value parquet.Value) []byte {
+	const julianDayOfEpoch = 2_440_588
+	words := value.Int96()
+	sinceMidnight := time.Duration(words[1])<<32 | time.Duration(words[0])
+	return (day.Day(words[2]) - julianDayOfEpoch).Time().Add(sinceMidnight).AppendFormat(text, time.RFC3339)
+}
+
+func appendUUID(text []byte, value parquet.Value) []byte {
+	id := value.ByteArray()
+	for _, size := range []int{4, 2, 2, 2} {
+		text, id = append(hex.AppendEncode(text, id[:size]), '-'), id[size:]
+	}
+	return hex.AppendEncode(text, id)
+}
+
+func appendDecimal(text []byte, value parquet.Value, scale int) []byte {
+	var buffer [40]byte
+	var digits []byte
+	if kind := value.Kind(); kind == parquet.Int32 || kind == parquet.Int64 {
+		digits = appendInteger(buffer[:0], value)
+	} else {
+		digits = appendTwosComplement(buffer[:0], value.ByteArray())
+	}
+	if digits[0] == '-' {
+		text, digits = append(text, '-'), digits[1:]
+	}
+	if scale <= 0 {
+		return append(text, digits...)
+	}
+	whole := max(0, len(digits)-scale)
+	if text = append(text, digits[:whole]...); whole == 0 {
+		text = append(text, '0')
+	}
+	text = append(text, '.')
+	for range scale - len(digits) {
+		text = append(text, '0')
+	}
+	return append(text, digits[whole:]...)
+}
+
+// appendTwosComplement spells a big-endian signed integer of any length.
+func appendTwosComplement(text, encoded []byte) []byte {
+	var small int64
+	if len(encoded) > 0 {
+		small = int64(int8(encoded[0])) >> 7
+	}
+	for _, b := range encoded {
+		if small != small<<8>>8 {
+			large := new(big.Int).SetBytes(encoded)
+			if small < 0 {
+				large.Sub(large, new(big.Int).Lsh(big.NewInt(1), uint(8*len(encoded))))
+			}
+			return large.Append(text, 10)
+		}
+		small = small<<8 | int64(b)
+	}
+	return strconv.AppendInt(text, small, 10)
+}
