@@ -13,8 +13,8 @@ import (
 var (
 	ErrUnreadable = errors.New("not a date")
 	ErrAmbiguous  = errors.New("day, month and year can't be told apart for certain")
-	ErrShortYear  = errors.New("the year has two digits, so the century is unknown")
-	ErrZoneName   = errors.New("the zone is an abbreviation, which can stand for several offsets")
+	ErrShortYear  = errors.New("the year has two digits, so the century is unknown; export years with four")
+	ErrZoneName   = errors.New("the zone is an abbreviation, which can stand for several offsets; export an offset such as -05:00, or local time without a zone")
 )
 
 // Earlier years are taken for mistakes.

@@ -1,0 +1,146 @@
+// Package ingest turns a steward's file into coded rows for each day. It runs
+// on the steward's machine, so patient IDs, unused columns and the report of
+// bad values never reach the cluster.
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/schema"
+	"ration/internal/table"
+)
+
+// Options say how to read a file.
+type Options struct {
+	Days day.Range // rows of other days are skipped
+
+	PatientFile string // needed if the schema has patients
+	DateFormat  string // replaces the format of the schema's day
+	DecimalMark byte   // '.' or ','; with 0, a number that could be read either way is an error
+
+	// Progress, if set, is told how much of the file has been read. Calls are serial.
+	Progress func(readBytes, sizeBytes int64)
+}
+
+// Days holds a file's coded rows, in a temporary file that has no name.
+type Days struct {
+	spill      *spill
+	rowsPerDay int
+
+	mutex   sync.Mutex
+	report  Report
+	limited map[day.Day]Finding // the rows that Rows dropped
+}
+
+// Read codes a file against a schema. The caller closes the result.
+func Read(ctx context.Context, s *schema.Schema, hashKey []byte, path string, options Options) (_ *Days, err error) {
+	plan, err := newPlan(s, hashKey, options)
+	if err != nil {
+		return nil, err
+	}
+	days := &Days{rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day]Finding{}}
+	var patients *patientTable
+	if options.PatientFile != "" {
+		if patients, err = readPatients(ctx, plan, &days.report); err != nil {
+			return nil, fmt.Errorf("%s: %w", options.PatientFile, err)
+		}
+	}
+	if days.spill, err = newSpill(s, options.Days); err != nil {
+		return nil, err
+	}
+	if err := days.readVisits(ctx, plan, patients, path); err != nil {
+		days.Close()
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return days, nil
+}
+
+func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTable, path string) error {
+	file, err := plan.visits.open(path, plan.options.DecimalMark)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var workers []*visitCoder
+	var coders []*coder
+	err = file.Scan(ctx, func() func(*table.Batch) error {
+		worker := newVisitCoder(plan, patients, d.spill.newWriter())
+		workers, coders = append(workers, worker), append(coders, worker.coder)
+		return func(batch *table.Batch) error {
+			if plan.options.Progress != nil && d.mutex.TryLock() {
+				plan.options.Progress(file.Progress())
+				d.mutex.Unlock()
+			}
+			return worker.code(batch)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if err := d.report.gather(coders, file.Delimiter, false); err != nil {
+		return err
+	}
+	failures := make([]error, len(workers))
+	var flushes sync.WaitGroup
+	for i, worker := range workers {
+		d.report.Rows += worker.rows
+		d.report.OtherDays += worker.otherDays
+		d.report.Kept += worker.kept
+		flushes.Go(func() { failures[i] = worker.writer.flush() })
+	}
+	flushes.Wait()
+	for _, err := range failures {
+		if err != nil {
+			return err
+		}
+	}
+	return d.report.checkMostlyReadable()
+}
+
+// Bytes returns the most that a day's rows take when encoded.
+func (d *Days) Bytes(of day.Day) int { return d.spill.codedBytes(of) }
+
+// Rows returns a day's rows within the limit per patient. It may be called
+// concurrently, and again for the same day.
+func (d *Days) Rows(of day.Day) (column.Rows, error) {
+	rows, lines, err := d.spill.read(of)
+	if err != nil {
+		return column.Rows{}, fmt.Errorf("read the temporary file: %w", err)
+	}
+	kept, dropped := choose(rows, 0, d.rowsPerDay, of)
+	if len(dropped) > 0 {
+		finding := Finding{Problem: OverLimit}
+		for _, row := range dropped {
+			finding.note(lines[row], nil)
+		}
+		d.mutex.Lock()
+		d.limited[of] = finding
+		d.mutex.Unlock()
+	}
+	return pick(rows, kept), nil
+}
+
+// Report says what became of the file's rows. It is complete once Rows has
+// been called for every day.
+func (d *Days) Report() Report {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	report, overLimit := d.report, Finding{Problem: OverLimit}
+	for _, finding := range d.limited {
+		overLimit.merge(finding)
+	}
+	report.Findings = append([]Finding{}, report.Findings...)
+	if overLimit.Count > 0 {
+		report.Findings = append(report.Findings, overLimit)
+		report.Kept -= overLimit.Count
+	}
+	report.Dropped = report.Rows - report.OtherDays - report.Kept
+	return report
+}
+
+// Close frees the temporary file.
+func (d *Days) Close() { d.spill.file.Close() }

@@ -1,0 +1,199 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+
+	"ration/internal/schema"
+)
+
+// A numberReader reads numbers exactly, as programs and spreadsheets write
+// them. Most spellings have one meaning. 1,234 and 1.234 have two, so without
+// a declared mark they are read in the English way and remembered, and the load
+// fails unless the rest of the file bears that out.
+type numberReader struct {
+	mark byte // the declared decimal mark, or 0
+
+	sawPoint, sawComma bool // as the certain decimal mark of some number
+	// The first value of each doubtful kind.
+	dotted, commaInInteger, commaInDecimal doubt
+
+	buffer []byte
+}
+
+// A doubt is a value such as 1,234. Its line is 0 if there is none.
+type doubt struct {
+	line         int64
+	header, text string
+}
+
+func (d *doubt) note(line int64, header string, text []byte) {
+	if d.line == 0 || line < d.line {
+		*d = doubt{line, header, string(text)}
+	}
+}
+
+func (r *numberReader) merge(other *numberReader) {
+	r.sawPoint, r.sawComma = r.sawPoint || other.sawPoint, r.sawComma || other.sawComma
+	for mine, theirs := range map[*doubt]doubt{&r.dotted: other.dotted, &r.commaInInteger: other.commaInInteger, &r.commaInDecimal: other.commaInDecimal} {
+		if theirs.line != 0 {
+			mine.note(theirs.line, theirs.header, []byte(theirs.text))
+		}
+	}
+}
+
+// settle returns an error if a doubtful value may have been misread. Where the
+// decimal mark is a comma, fields are usually separated by semicolons.
+func (r *numberReader) settle(delimiter byte) error {
+	var open []doubt
+	switch {
+	case r.sawComma || delimiter == ';' && !r.sawPoint:
+		open = []doubt{r.dotted, r.commaInInteger, r.commaInDecimal}
+	case !r.sawPoint:
+		open = []doubt{r.commaInDecimal}
+	}
+	for _, d := range open {
+		if d.line != 0 {
+			return fmt.Errorf("line %d: %s is %s, where the mark could set off thousands or a fraction; give --decimal-mark point or --decimal-mark comma", d.line, d.header, d.text)
+		}
+	}
+	return nil
+}
+
+// read returns a number in units of the column's last place, rounded half away
+// from zero. A magnitude far beyond any bound is cut down, and stays beyond it.
+func (r *numberReader) read(text []byte, f *field, line int64) (value int64, ok bool) {
+	// The common case: a few digits, perhaps with a point and no more places than are kept.
+	at, fraction := 0, -1
+	for ; at < len(text) && len(text) <= 9; at++ {
+		if digit := text[at] - '0'; digit <= 9 {
+			value = value*10 + int64(digit)
+		} else if text[at] == '.' && fraction < 0 && r.mark != ',' {
+			fraction = len(text) - at - 1
+		} else {
+			break
+		}
+	}
+	if at == 0 || at < len(text) || fraction == 0 || fraction == 3 || fraction > f.column.Places {
+		return r.readSlowly(text, f, line)
+	}
+	if fraction > 0 {
+		r.sawPoint = true
+	}
+	for range f.column.Places - max(0, fraction) {
+		value *= 10
+	}
+	return value, true
+}
+
+func (r *numberReader) readSlowly(text []byte, f *field, line int64) (value int64, ok bool) {
+	body, negative := cutSign(text)
+	exponent := 0
+	if at := bytes.IndexAny(body, "eE"); at >= 0 {
+		parsed, err := strconv.ParseInt(string(body[at+1:]), 10, 16)
+		if err != nil {
+			return 0, false
+		}
+		body, exponent = body[:at], int(parsed)
+	}
+	mark, doubtful := r.mark, false
+	if mark == 0 {
+		mark, doubtful = decimalMark(body)
+		if doubtful && exponent != 0 {
+			mark, doubtful = body[len(body)-4], false
+		}
+	}
+	whole, fraction, hasFraction := bytes.Cut(body, []byte{mark})
+	if r.buffer, ok = appendWhole(r.buffer[:0], whole); !ok || !allDigits(fraction) || len(whole)+len(fraction) == 0 {
+		return 0, false
+	}
+	switch {
+	case doubtful && hasFraction:
+		r.dotted.note(line, f.header, text)
+	case doubtful && f.column.Type == schema.Integer:
+		r.commaInInteger.note(line, f.header, text)
+	case doubtful:
+		r.commaInDecimal.note(line, f.header, text)
+	case hasFraction:
+		r.sawPoint, r.sawComma = r.sawPoint || mark == '.', r.sawComma || mark == ','
+	}
+	wholeDigits := len(r.buffer)
+	r.buffer = append(r.buffer, fraction...)
+	if value = round(r.buffer, wholeDigits+exponent+f.column.Places); negative {
+		value = -value
+	}
+	return value, true
+}
+
+// cutSign removes a currency symbol and a sign, which may be an accountant's parentheses.
+func cutSign(text []byte) (body []byte, negative bool) {
+	if len(text) > 0 && text[0]-'0' <= 9 && text[len(text)-1]-'0' <= 9 {
+		return text, false
+	}
+	const padding = "$€£ \u00a0\u202f"
+	text = bytes.Trim(text, padding)
+	for _, sign := range [...][2]string{{"-", ""}, {"−", ""}, {"(", ")"}, {"", "-"}, {"+", ""}} {
+		if rest, ok := bytes.CutPrefix(text, []byte(sign[0])); ok && bytes.HasSuffix(rest, []byte(sign[1])) {
+			return bytes.Trim(rest[:len(rest)-len(sign[1])], padding), sign[0] != "+"
+		}
+	}
+	return text, false
+}
+
+// decimalMark returns the mark that a number's own spelling implies. If either
+// would do, it returns the point, and doubtful.
+func decimalMark(body []byte) (mark byte, doubtful bool) {
+	at := bytes.LastIndexAny(body, ".,")
+	switch {
+	case at < 0:
+		return '.', false
+	case bytes.IndexByte(body[:at], body[at]) >= 0:
+		return '.' + ',' - body[at], false // only a mark of thousands repeats
+	case len(body)-at == 4 && at >= 1 && at <= 3 && body[0] != '0' && allDigits(body[:at]):
+		return '.', true
+	}
+	return body[at], false
+}
+
+// appendWhole appends the digits of a whole number, which may be set off in thousands.
+func appendWhole(digits, whole []byte) (_ []byte, ok bool) {
+	group, grouped := 0, false
+	for _, r := range string(whole) {
+		switch r {
+		case ',', '.', ' ', '\'', '’', '\u00a0', '\u202f':
+			if group == 0 || group > 3 || grouped && group != 3 {
+				return digits, false
+			}
+			group, grouped = 0, true
+		default:
+			if r < '0' || r > '9' {
+				return digits, false
+			}
+			digits, group = append(digits, byte(r)), group+1
+		}
+	}
+	return digits, !grouped || group == 3
+}
+
+func allDigits(text []byte) bool {
+	for _, c := range text {
+		if c-'0' > 9 {
+			return false
+		}
+	}
+	return true
+}
+
+// round returns the number that has the first count digits before its point.
+func round(digits []byte, count int) (value int64) {
+	for i := 0; i < count && value <= schema.MaxMagnitude; i++ {
+		if value *= 10; i < len(digits) {
+			value += int64(digits[i] - '0')
+		}
+	}
+	if count >= 0 && count < len(digits) && digits[count] >= '5' {
+		value++
+	}
+	return value
+}

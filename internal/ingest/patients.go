@@ -1,0 +1,115 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"ration/internal/table"
+)
+
+// A patientTable holds the patient file's values in memory, by the hash of the
+// ID. It is an open-addressed table with the values beside the key, so that a
+// visit costs one cache miss where a map and a slice would cost three.
+type patientTable struct {
+	// A slot is the two halves of a hash, the patient's line, and the values.
+	// It is free if the line is 0.
+	slots     []uint32
+	slotWords int
+	unknown   []uint32 // the values of a patient who isn't in the file
+}
+
+const slotHeadWords = 3
+
+func readPatients(ctx context.Context, plan *plan, report *Report) (*patientTable, error) {
+	file, err := plan.patients.open(plan.options.PatientFile, plan.options.DecimalMark)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	t := &patientTable{slotWords: slotHeadWords + len(plan.patients.fields)}
+	var coders []*coder
+	var gathered []*[]uint32 // each goroutine's patients, as slots
+	err = file.Scan(ctx, func() func(*table.Batch) error {
+		c, slots := newCoder(plan, &plan.patients), new([]uint32)
+		coders, gathered = append(coders, c), append(gathered, slots)
+		return func(batch *table.Batch) error {
+			c.start(batch)
+			if err := c.hashPatients(); err != nil {
+				return err
+			}
+			if err := c.codeFields(0); err != nil {
+				return err
+			}
+			for i, hash := range c.hashes {
+				*slots = append(*slots, uint32(hash>>32), uint32(hash), uint32(batch.Lines[c.selected[i]]))
+				for _, vector := range c.vectors {
+					*slots = append(*slots, vector[i])
+				}
+			}
+			return nil
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := report.gather(coders, file.Delimiter, true); err != nil {
+		return nil, err
+	}
+	for _, field := range plan.patients.fields {
+		null := uint32(noDate)
+		if field.column != nil {
+			null = field.column.Null()
+		}
+		t.unknown = append(t.unknown, null)
+	}
+	return t, t.build(gathered, plan.patients.fields)
+}
+
+func (t *patientTable) build(gathered []*[]uint32, fields []field) error {
+	count := 0
+	for _, slots := range gathered {
+		count += len(*slots) / t.slotWords
+	}
+	if count == 0 {
+		return errors.New("the patient file has no patients; export it again")
+	}
+	t.slots = make([]uint32, (count+count/2+1)*t.slotWords)
+	for _, slots := range gathered {
+		for patient := range slices.Chunk(*slots, t.slotWords) {
+			slot := t.slot(uint64(patient[0])<<32 | uint64(patient[1]))
+			if slot[2] == 0 {
+				copy(slot, patient)
+			}
+			for f, field := range fields {
+				if slot[slotHeadWords+f] != patient[slotHeadWords+f] {
+					return fmt.Errorf("lines %d and %d give one patient two values of %s; keep one row for each patient", min(slot[2], patient[2]), max(slot[2], patient[2]), field.header)
+				}
+			}
+		}
+		*slots = nil
+	}
+	return nil
+}
+
+// slot returns the slot that holds a hash, or else the free one where it belongs.
+func (t *patientTable) slot(hash uint64) []uint32 {
+	first, _ := bits.Mul64(hash, uint64(len(t.slots)/t.slotWords))
+	for at := int(first) * t.slotWords; ; at += t.slotWords {
+		if at == len(t.slots) {
+			at = 0
+		}
+		if slot := t.slots[at : at+t.slotWords]; slot[2] == 0 || slot[0] == uint32(hash>>32) && slot[1] == uint32(hash) {
+			return slot
+		}
+	}
+}
+
+func (t *patientTable) find(hash uint64) (values []uint32, found bool) {
+	if slot := t.slot(hash); slot[2] != 0 {
+		return slot[slotHeadWords:], true
+	}
+	return t.unknown, false
+}

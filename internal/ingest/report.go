@@ -1,0 +1,151 @@
+package ingest
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A Report says what became of a file's rows. It holds values from them, so it
+// is for the steward alone.
+type Report struct {
+	Rows      int64     `json:"rows"` // in the file: the sum of the next three
+	Kept      int64     `json:"kept"`
+	OtherDays int64     `json:"other_days"`
+	Dropped   int64     `json:"dropped"`
+	Findings  []Finding `json:"findings"`
+}
+
+// A Finding counts one problem in one column.
+type Finding struct {
+	InPatientFile bool      `json:"in_patient_file,omitempty"`
+	Column        string    `json:"column,omitempty"` // empty for a problem with whole rows
+	Problem       Problem   `json:"problem"`
+	Count         int64     `json:"count"`
+	Examples      []Example `json:"examples"` // the first maxExamples in the file
+}
+
+// An Example is a place in a file. In Parquet, Line is the row's number.
+type Example struct {
+	Line  int64  `json:"line"`
+	Value string `json:"value,omitempty"`
+}
+
+const maxExamples = 20
+
+// A Problem is a reason why a row or a value was not taken as written.
+type Problem uint8
+
+// The problems. The zero Problem is none.
+const (
+	Empty Problem = iota + 1
+	Unreadable
+	Undeclared
+	BelowMin
+	AboveMax
+	NoDay
+	NoPatient
+	LongRow
+	ShortRow
+	UnknownPatient
+	OverLimit
+	problemCount
+)
+
+var problems = [problemCount]struct{ code, outcome string }{
+	Empty:          {"empty", "empty: stored as NULL"},
+	Unreadable:     {"unreadable", "unreadable: stored as NULL"},
+	Undeclared:     {"undeclared", "not a declared value: stored as NULL"},
+	BelowMin:       {"below_min", "below min: clamped"},
+	AboveMax:       {"above_max", "above max: clamped"},
+	NoDay:          {"no_day", "no readable date: dropped"},
+	NoPatient:      {"no_patient", "no patient ID: dropped"},
+	LongRow:        {"long_row", "more fields than the header: dropped"},
+	ShortRow:       {"short_row", "fewer fields than the header: the rest taken as empty"},
+	UnknownPatient: {"unknown_patient", "not in the patient file: its columns stored as NULL"},
+	OverLimit:      {"over_limit", "beyond rows_per_day: dropped"},
+}
+
+// String says what was wrong and what was done about it.
+func (p Problem) String() string { return problems[p].outcome }
+
+// MarshalText returns the problem's stable name.
+func (p Problem) MarshalText() ([]byte, error) { return []byte(problems[p].code), nil }
+
+func (f *Finding) note(line int64, value []byte) {
+	f.Count++
+	if len(f.Examples) < maxExamples || line < f.Examples[maxExamples-1].Line {
+		f.show(Example{line, strings.ToValidUTF8(string(value[:min(len(value), 60)]), "?")})
+	}
+}
+
+func (f *Finding) show(example Example) {
+	at, _ := slices.BinarySearchFunc(f.Examples, example.Line, func(e Example, line int64) int { return cmp.Compare(e.Line, line) })
+	f.Examples = slices.Insert(f.Examples, at, example)
+	f.Examples = f.Examples[:min(len(f.Examples), maxExamples)]
+}
+
+func (f *Finding) merge(other Finding) {
+	f.Count += other.Count
+	for _, example := range other.Examples {
+		f.show(example)
+	}
+}
+
+// findings are one goroutine's findings in one column.
+type findings struct {
+	column    string
+	byProblem [problemCount]Finding
+}
+
+func (f *findings) note(problem Problem, line int64, value []byte) {
+	f.byProblem[problem].note(line, value)
+}
+
+// gather adds what the coders of one file found. It fails if the file as a
+// whole leaves its numbers in doubt.
+func (r *Report) gather(coders []*coder, delimiter byte, inPatientFile bool) error {
+	for subject, first := range coders[0].findings {
+		for problem := range problemCount {
+			finding := Finding{InPatientFile: inPatientFile, Column: first.column, Problem: problem}
+			for _, coder := range coders {
+				finding.merge(coder.findings[subject].byProblem[problem])
+			}
+			if finding.Count > 0 {
+				r.Findings = append(r.Findings, finding)
+			}
+		}
+	}
+	var numbers numberReader
+	for _, coder := range coders {
+		numbers.merge(&coder.numbers)
+	}
+	return numbers.settle(delimiter)
+}
+
+// checkMostlyReadable refuses a file in which most rows had to be dropped. That
+// is a mistake about the file and not dirt in it, and loading it would replace
+// good days with empty ones.
+func (r *Report) checkMostlyReadable() error {
+	dropped := r.Rows - r.OtherDays - r.Kept
+	if dropped <= r.Rows/2 {
+		return nil
+	}
+	advice := map[Problem]string{
+		NoDay:     "have no readable date; check the day's column in the schema, or give --date-format",
+		NoPatient: "have no patient ID; check the unit's column in the schema",
+		LongRow:   "have more fields than the header; put quotation marks around values that hold the delimiter",
+	}
+	var worst Finding
+	for _, finding := range r.Findings {
+		if advice[finding.Problem] != "" && !finding.InPatientFile && finding.Count > worst.Count {
+			worst = finding
+		}
+	}
+	place := fmt.Sprintf("line %d", worst.Examples[0].Line)
+	if value := worst.Examples[0].Value; value != "" {
+		place += fmt.Sprintf(" with %q", value)
+	}
+	return fmt.Errorf("%d of %d rows, such as %s, %s", worst.Count, r.Rows, place, advice[worst.Problem])
+}

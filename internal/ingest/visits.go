@@ -1,0 +1,132 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+
+	"ration/internal/dates"
+	"ration/internal/day"
+	"ration/internal/table"
+)
+
+// A visitCoder takes one goroutine's batches from text to the spill.
+type visitCoder struct {
+	*coder
+	patients *patientTable // nil without a patient file
+	writer   *spillWriter
+
+	rows, otherDays, kept int64
+
+	dayOfRow []uint32   // for each row of the batch
+	lines    []int64    // of the selected rows, as are the rest
+	joined   [][]uint32 // for each field of the patient file
+	columns  [][]uint32 // for each of the schema's columns
+}
+
+func newVisitCoder(plan *plan, patients *patientTable, writer *spillWriter) *visitCoder {
+	return &visitCoder{
+		coder:    newCoder(plan, &plan.visits),
+		patients: patients,
+		writer:   writer,
+		joined:   make([][]uint32, len(plan.patients.fields)),
+		columns:  make([][]uint32, len(plan.schema.Columns)),
+	}
+}
+
+func (v *visitCoder) code(batch *table.Batch) error {
+	v.rows += int64(len(batch.Lines) + len(batch.Long))
+	v.start(batch)
+	if err := v.selectDays(); err != nil {
+		return err
+	}
+	if err := v.hashPatients(); err != nil {
+		return err
+	}
+	v.kept += int64(len(v.selected))
+	v.lines, v.vectors[0] = v.lines[:0], v.vectors[0][:0]
+	for _, row := range v.selected {
+		v.lines, v.vectors[0] = append(v.lines, batch.Lines[row]), append(v.vectors[0], v.dayOfRow[row])
+	}
+	if err := v.codeFields(1); err != nil {
+		return err
+	}
+	if v.patients != nil {
+		v.join()
+	}
+	for i, inputs := range v.plan.inputs {
+		if len(inputs) == 1 {
+			v.columns[i] = v.vector(inputs[0])
+		} else {
+			v.derive(i, v.vector(inputs[0]), v.vector(inputs[1]))
+		}
+	}
+	return v.writer.add(v.vectors[0], v.lines, v.hashes, v.columns)
+}
+
+// selectDays fills in dayOfRow, and selects the rows on the days being loaded.
+func (v *visitCoder) selectDays() (err error) {
+	field, texts := &v.layout.fields[0], v.batch.Columns[0]
+	v.selected, v.dayOfRow = v.selected[:0], v.dayOfRow[:0]
+	var date uint32
+	for row, text := range texts {
+		if row == 0 || !bytes.Equal(text, texts[row-1]) {
+			if date, _, err = field.date(text); err != nil {
+				return fmt.Errorf("line %d: %w", v.batch.Lines[row], err)
+			}
+		}
+		v.dayOfRow = append(v.dayOfRow, date)
+		switch {
+		case date == noDate:
+			v.findings[0].note(NoDay, v.batch.Lines[row], text)
+		case v.plan.options.Days.Contains(day.Day(date)):
+			v.selected = append(v.selected, int32(row))
+		default:
+			v.otherDays++
+		}
+	}
+	return nil
+}
+
+func (v *visitCoder) join() {
+	for f := range v.joined {
+		v.joined[f] = v.joined[f][:0]
+	}
+	for i, hash := range v.hashes {
+		values, found := v.patients.find(hash)
+		if !found {
+			v.ofRows().note(UnknownPatient, v.lines[i], nil)
+		}
+		for f, value := range values {
+			v.joined[f] = append(v.joined[f], value)
+		}
+	}
+}
+
+func (v *visitCoder) vector(from input) []uint32 {
+	if from.ofPatient {
+		return v.joined[from.field]
+	}
+	return v.vectors[from.field]
+}
+
+// derive computes the column at a position in the schema from its two dates.
+func (v *visitCoder) derive(position int, from, to []uint32) {
+	column, codes := &v.plan.schema.Columns[position], v.columns[position][:0]
+	for i := range from {
+		if from[i] == noDate || to[i] == noDate {
+			codes = append(codes, column.Null())
+			continue
+		}
+		value := int64(day.Day(to[i]) - day.Day(from[i]))
+		if len(column.YearsBetween) > 0 {
+			value = int64(dates.YearsBetween(day.Day(from[i]), day.Day(to[i])))
+		}
+		code, problem := clamp(column, value)
+		if problem != 0 {
+			v.findings[len(v.layout.fields)+position].note(problem, v.lines[i], strconv.AppendInt(nil, value, 10))
+		}
+		codes = append(codes, code)
+	}
+	v.columns[position] = codes
+}
