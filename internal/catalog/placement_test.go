@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 
@@ -45,9 +44,17 @@ func placeEvenly(t *testing.T, nodes []Node, current [][]transport.NodeID, repli
 			}
 		}
 	}
-	for what, counts := range map[string]map[transport.NodeID]int{"replicas": held, "leaders": led} {
-		if values := slices.Sorted(maps.Values(counts)); values[len(values)-1]-values[0] > 1 {
-			t.Fatalf("%s are uneven: %v", what, values)
+	// Zones of unequal size get equal numbers of a group's replicas, so their
+	// nodes' shares must differ.
+	for a := range held {
+		for b := range held {
+			allowed := 2
+			if nodes[a-1].Zone == nodes[b-1].Zone {
+				allowed = 1
+			}
+			if held[a]-held[b] > allowed || led[a]-led[b] > 1 {
+				t.Fatalf("nodes %d and %d hold %d and %d replicas, and lead %d and %d", a, b, held[a], held[b], led[a], led[b])
+			}
 		}
 	}
 	return placed, moves
