@@ -1,0 +1,144 @@
+package blockstore
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ration/internal/column"
+	"ration/internal/schema"
+)
+
+// blockCopy is this node's copy of a block.
+//
+// Scans read private memory that was checked after it was filled. A mapping of
+// the file would be cheaper to set up, but damage done to the file later would
+// show through it, into answers.
+type blockCopy struct {
+	key   key
+	shelf *shelf
+
+	// damaged says that the last read failed. The file stays until it is
+	// replaced, since the fault may pass and the copy may be the last one.
+	damaged atomic.Bool
+	checked atomic.Pointer[check] // nil until the file was read or written
+	image   atomic.Pointer[image] // nil unless the copy is kept in memory
+	loading sync.Mutex            // held while image is being filled
+
+	supersededAt time.Time // when maintain first saw that; no one else uses it
+}
+
+// check records when a file was last found sound, and what it looked like.
+type check struct {
+	at   time.Time
+	info os.FileInfo
+}
+
+// image is a checked file in memory. Its bytes are valid only while the image
+// itself is reachable, so a user ends with runtime.KeepAlive.
+type image struct {
+	file  []byte
+	block *column.Block
+}
+
+func (c *blockCopy) path() string { return filepath.Join(c.shelf.dir, c.key.fileName()) }
+
+func onHeap(size int) ([]byte, error) { return make([]byte, size), nil }
+
+// read reads and checks the file, and notes the outcome.
+func (c *blockCopy) read(allocate func(size int) ([]byte, error)) (data []byte, err error) {
+	defer func() { c.note(err) }()
+	file, err := os.Open(c.path())
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() > MaxBlockBytes+trailerBytes {
+		return nil, errDamaged
+	}
+	if data, err = allocate(int(info.Size())); err != nil {
+		return nil, err
+	}
+	if _, err := io.ReadFull(file, data); err != nil {
+		return nil, err
+	}
+	if _, err := unseal(c.key, data); err != nil {
+		return nil, err
+	}
+	c.checked.Store(&check{time.Now(), info})
+	return data, nil
+}
+
+// note records the outcome of a read. A copy in memory stays usable regardless.
+func (c *blockCopy) note(err error) {
+	damaged := err != nil && c.image.Load() == nil
+	if err != nil {
+		c.checked.Store(nil)
+	}
+	if wasDamaged := c.damaged.Swap(damaged); err != nil && !wasDamaged {
+		c.shelf.logger.Error("a block is unreadable, and will be rebuilt", "file", c.path(), "error", err)
+	}
+}
+
+// sound reports whether the file is intact. It reads the file only if the last
+// check is older than maxAge, or the file's size or date has changed since.
+func (c *blockCopy) sound(maxAge time.Duration) bool {
+	if last := c.checked.Load(); last != nil && time.Since(last.at) < maxAge {
+		if info, err := os.Stat(c.path()); err == nil && info.Size() == last.info.Size() && info.ModTime().Equal(last.info.ModTime()) {
+			return true
+		}
+	}
+	_, err := c.read(onHeap)
+	return err == nil
+}
+
+// file returns the checked file, from memory if it is there.
+func (c *blockCopy) file() ([]byte, error) {
+	if kept := c.image.Load(); kept != nil {
+		defer runtime.KeepAlive(kept)
+		return slices.Clone(kept.file), nil
+	}
+	return c.read(onHeap)
+}
+
+// open returns the block for a scan. It keeps it in memory if there is room.
+func (c *blockCopy) open(s *schema.Schema, memory *memory) (*image, error) {
+	if kept := c.image.Load(); kept != nil {
+		return kept, nil
+	}
+	c.loading.Lock()
+	defer c.loading.Unlock()
+	if kept := c.image.Load(); kept != nil {
+		return kept, nil
+	}
+	opened, keep := new(image), false
+	var err error
+	opened.file, err = c.read(func(size int) ([]byte, error) {
+		if keep = memory.hasRoom(size); keep {
+			return memory.allocate(opened, size)
+		}
+		return onHeap(size)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if opened.block, err = column.Open(s, opened.file[:len(opened.file)-trailerBytes]); err != nil {
+		err = errors.Join(errDamaged, err)
+		c.note(err)
+		return nil, err
+	}
+	if keep {
+		c.image.Store(opened)
+	}
+	return opened, nil
+}

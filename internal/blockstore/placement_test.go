@@ -1,0 +1,73 @@
+package blockstore
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"ration/internal/catalog"
+	"ration/internal/transport"
+)
+
+func viewOf(nodes, zones, replicas int) *catalog.View {
+	view := &catalog.View{Replicas: replicas}
+	for i := range nodes {
+		view.Nodes = append(view.Nodes, catalog.Node{ID: transport.NodeID(i + 1), Zone: fmt.Sprint(i % zones)})
+	}
+	return view
+}
+
+func TestPlacementIsEvenAndSpreadOverZones(t *testing.T) {
+	for _, size := range []struct{ nodes, zones, replicas int }{{1, 1, 1}, {3, 1, 3}, {7, 1, 3}, {9, 3, 3}, {40, 5, 5}, {200, 1, 5}, {200, 3, 5}} {
+		view := viewOf(size.nodes, size.zones, size.replicas)
+		p, load := newPlacement(view), make([]int, size.nodes)
+		for _, ranking := range p.rankings {
+			if len(slices.Compact(slices.Sorted(slices.Values(ranking)))) != size.nodes || len(ranking) != size.nodes {
+				t.Fatalf("%+v: %v doesn't list each node once", size, ranking)
+			}
+			zones := map[string]bool{}
+			for _, node := range ranking[:p.durable] {
+				zones[view.Node(node).Zone] = true
+			}
+			if len(zones) != min(size.zones, size.replicas) || !p.survives(ranking[:p.quorum]) {
+				t.Errorf("%+v: %v lies in %d zones", size, ranking[:p.durable], len(zones))
+			}
+			for _, node := range ranking[:p.holders] {
+				load[node-1]++
+			}
+		}
+		if slices.Min(load) == 0 || slices.Max(load)-slices.Min(load) > 1 {
+			t.Errorf("%+v: nodes hold %v stripes", size, load)
+		}
+	}
+}
+
+func TestOneZoneIsNotEnoughForALoad(t *testing.T) {
+	if p := newPlacement(viewOf(9, 3, 3)); p.survives([]transport.NodeID{1, 4, 7}) || p.survives([]transport.NodeID{1}) || !p.survives([]transport.NodeID{1, 2}) {
+		t.Error("a load must have a majority of copies, in two zones")
+	}
+}
+
+func TestLosingANodeMovesFewCopies(t *testing.T) {
+	before := newPlacement(viewOf(195, 3, 5))
+	moved := 0
+	for lost := range 195 {
+		view := viewOf(195, 3, 5)
+		view.Nodes[lost].State = catalog.Lost
+		after := newPlacement(view)
+		for stripe, ranking := range after.rankings {
+			for _, node := range ranking[:after.holders] {
+				if !slices.Contains(before.rankings[stripe][:before.holders], node) {
+					moved++
+				}
+			}
+			if ranking[len(ranking)-1] != view.Nodes[lost].ID {
+				t.Fatalf("the lost node is not tried last in %v", ranking)
+			}
+		}
+	}
+	mean := float64(moved) / 195
+	if t.Logf("%.1f of 190 copies of stripes move", mean); mean > 10 {
+		t.Fail()
+	}
+}

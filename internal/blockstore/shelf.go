@@ -1,0 +1,176 @@
+package blockstore
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// parallelWrites lets the file system commit several syncs together.
+const parallelWrites = 16
+
+// shelf is a node's own copies: a directory with a file for each.
+type shelf struct {
+	dir    string
+	logger *slog.Logger
+	// changing is read-locked by writers of files and locked by their remover,
+	// so that a removal never takes a file that was just written.
+	changing sync.RWMutex
+
+	mutex  sync.RWMutex
+	copies map[key]*blockCopy
+	leases map[uint64]time.Time // by load: when it last showed signs of life
+}
+
+// openShelf lists the files and reads none of them.
+func openShelf(dir string, logger *slog.Logger) (*shelf, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &shelf{dir: dir, logger: logger, copies: make(map[key]*blockCopy, len(files)), leases: map[uint64]time.Time{}}
+	for _, file := range files {
+		if k, ok := parseFileName(file.Name()); ok {
+			s.copies[k], s.leases[k.load] = &blockCopy{key: k, shelf: s}, time.Now()
+		} else if strings.HasPrefix(file.Name(), temporaryPrefix) {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, file.Name())))
+		}
+	}
+	// A crash may have left names that are listed but not yet durable.
+	return s, errors.Join(err, syncDir(dir), syncDir(filepath.Dir(dir)))
+}
+
+// find returns the copies, not known to be damaged, of some of the keys, and
+// the other keys. Both keep the order of the keys.
+func (s *shelf) find(keys []key) (found []*blockCopy, absent []key) {
+	found = make([]*blockCopy, 0, len(keys))
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, k := range keys {
+		if c := s.copies[k]; c != nil && !c.damaged.Load() {
+			found = append(found, c)
+		} else {
+			absent = append(absent, k)
+		}
+	}
+	return found, absent
+}
+
+// list returns every copy, damaged ones too.
+func (s *shelf) list() []*blockCopy {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Values(s.copies))
+}
+
+// write syncs a file for each key, unless the shelf has that file already.
+func (s *shelf) write(keys []key, files [][]byte) error {
+	if len(keys) != len(files) {
+		return errors.New("the keys and the files differ in number")
+	}
+	s.changing.RLock()
+	defer s.changing.RUnlock()
+	s.renew(keys)
+	written := make([]*blockCopy, len(keys))
+	var writers errgroup.Group
+	writers.SetLimit(parallelWrites)
+	for i, k := range keys {
+		writers.Go(func() (err error) {
+			written[i], err = s.writeOne(k, files[i])
+			return err
+		})
+	}
+	failure := writers.Wait()
+	if err := syncDir(s.dir); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, c := range written {
+		if c != nil {
+			s.copies[c.key] = c
+		}
+	}
+	return failure
+}
+
+// writeOne returns the new copy, or nil if it made none.
+func (s *shelf) writeOne(k key, file []byte) (*blockCopy, error) {
+	if _, err := unseal(k, file); err != nil {
+		return nil, err
+	}
+	if found, _ := s.find([]key{k}); len(found) > 0 {
+		if old, err := found[0].read(onHeap); err == nil && bytes.Equal(old, file) {
+			return nil, nil
+		} else if err == nil {
+			return nil, ErrAltered
+		}
+	}
+	c := &blockCopy{key: k, shelf: s}
+	info, err := writeFile(c.path(), file)
+	if err != nil {
+		return nil, err
+	}
+	c.checked.Store(&check{time.Now(), info})
+	return c, nil
+}
+
+// remove deletes copies, except those that were written anew in the meantime.
+func (s *shelf) remove(copies []*blockCopy) {
+	for _, c := range copies {
+		s.changing.Lock()
+		s.mutex.Lock()
+		current := s.copies[c.key] == c
+		if current {
+			delete(s.copies, c.key)
+		}
+		s.mutex.Unlock()
+		if current {
+			if err := os.Remove(c.path()); err != nil && !errors.Is(err, os.ErrNotExist) {
+				s.logger.Error("cannot delete a block", "error", err)
+			}
+		}
+		s.changing.Unlock()
+	}
+}
+
+// renew extends the lease of the keys' loads. Leases run on the monotonic clock
+// and start afresh with the process, so no jump in time can end one.
+func (s *shelf) renew(keys []key) {
+	now := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, k := range keys {
+		s.leases[k.load] = now
+	}
+}
+
+// idle returns how long ago a load's lease was last renewed.
+func (s *shelf) idle(load uint64) time.Duration {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return time.Since(s.leases[load])
+}
+
+// soundKeys returns, in their order, the keys whose files are intact.
+func (s *shelf) soundKeys(keys []key) (sound []key) {
+	copies, _ := s.find(keys)
+	for _, c := range copies {
+		if c.sound(forever) {
+			sound = append(sound, c.key)
+		}
+	}
+	return sound
+}
