@@ -34,8 +34,11 @@ func (d Day) Time() time.Time { return time.Unix(int64(d)*secondsPerDay, 0).UTC(
 
 func (d Day) String() string { return d.Time().Format(time.DateOnly) }
 
+// Append appends d as Parse reads it.
+func (d Day) Append(text []byte) []byte { return d.Time().AppendFormat(text, time.DateOnly) }
+
 // MarshalText writes d as Parse reads it.
-func (d Day) MarshalText() ([]byte, error) { return d.Time().AppendFormat(nil, time.DateOnly), nil }
+func (d Day) MarshalText() ([]byte, error) { return d.Append(nil), nil }
 
 // UnmarshalText reads d as Parse does.
 func (d *Day) UnmarshalText(text []byte) (err error) {

@@ -1,0 +1,184 @@
+package ledger
+
+import (
+	"container/heap"
+	"slices"
+
+	"ration/internal/budget"
+	pb "ration/internal/ledger/ledgerpb"
+)
+
+// attempt is the home's side of one try at running a job.
+type attempt struct {
+	job       *pb.Job
+	candidate *pb.Release // only on arrival
+	submitter *caller     // only on arrival
+	// probe asks the shards what stands in the job's way, and holds nothing.
+	probe bool
+	// ordered takes holds one shard at a time, the home's among them. Of two
+	// jobs that do so, the one that gets further cannot be stopped by the other.
+	ordered bool
+
+	name     *pb.Attempt // once it may hold
+	asked    []int       // the shards that were asked to hold
+	obstacle *pb.Obstacle
+	stale    bool
+	after    []func()
+}
+
+// then calls next once the attempt has ended.
+func (a *attempt) then(next func()) { a.after = append(a.after, next) }
+
+// block records that the job must not be charged, and returns the reason to
+// add to.
+func (a *attempt) block() *pb.Obstacle {
+	if a.obstacle == nil {
+		a.obstacle = &pb.Obstacle{}
+	}
+	return a.obstacle
+}
+
+// count takes one shard's vote. Only a plain yes leaves the job unblocked.
+func (a *attempt) count(shard int, vote *pb.Reply) {
+	switch {
+	case vote == nil:
+		a.block().Unreachable = append(a.block().Unreachable, uint32(shard))
+	case vote.Status != pb.Status_STATUS_OK || vote.Verdict != nil || vote.Outcome != pb.Outcome_OUTCOME_UNKNOWN:
+		a.block().Verdict = budget.Merge(a.block().Verdict, vote.Verdict)
+		a.stale = a.stale || vote.Status == pb.Status_STATUS_STALE
+	}
+}
+
+// retry starts an attempt on a waiting job that has none. It returns the
+// attempt if that is still under way.
+func (l *leader) retry(key jobKey, probe bool) *attempt {
+	l.start(&attempt{job: decode[pb.Record](l.stored(key)).Job, probe: probe, ordered: l.noteOn(key).clashed})
+	return l.attempts[key]
+}
+
+func (l *leader) start(a *attempt) {
+	l.attempts[keyOf(a.job)] = a
+	claim := ClaimOf(a.job.Claim)
+	if !spansShards(claim.Days, l.shards) && !a.probe {
+		l.proposeDecision(a)
+		return
+	}
+	if l.sourceFor(a.job) != nil {
+		a.block()
+		l.proposeDecision(a)
+		return
+	}
+	a.count(l.index, &pb.Reply{Verdict: l.datasets[a.job.Claim.Dataset].book.Check(claim)})
+	shards := slices.DeleteFunc(ShardsOf(claim.Days, l.shards), func(shard int) bool {
+		reachable := l.reachable(shard)
+		if !reachable {
+			a.count(shard, nil)
+		}
+		return !reachable
+	})
+	// A job that cannot run still asks the other shards, since one of them may
+	// know that it never will.
+	if a.obstacle == nil && !a.probe {
+		l.sequence++
+		l.undecided[l.sequence] = struct{}{}
+		a.name = &pb.Attempt{Home: uint32(l.index), Term: l.leadTerm, Sequence: l.sequence}
+	}
+	reserve := &pb.Reserve{Attempt: a.name, Claim: a.job.Claim, DataVersion: a.job.DataVersion, Fresh: a.candidate != nil}
+	request := func(int) *pb.Request { return &pb.Request{Kind: &pb.Request_Reserve{Reserve: reserve}} }
+	if a.name != nil && a.ordered {
+		l.reserveInOrder(a, shards, request)
+		return
+	}
+	a.asked = slices.DeleteFunc(shards, func(shard int) bool { return shard == l.index })
+	l.callEach(a.asked, request, a.count, func() { l.conclude(a) })
+}
+
+func (l *leader) reserveInOrder(a *attempt, shards []int, request func(int) *pb.Request) {
+	if len(shards) == 0 || a.obstacle != nil {
+		l.conclude(a)
+		return
+	}
+	a.asked = append(a.asked, shards[0])
+	l.callEach(shards[:1], request, a.count, func() { l.reserveInOrder(a, shards[1:], request) })
+}
+
+// conclude acts on the votes. An abort needs no log entry: only this leader
+// could commit the attempt, and it never will.
+func (l *leader) conclude(a *attempt) {
+	if a.probe {
+		a.block()
+	}
+	if a.obstacle != nil {
+		l.resolveAttempt(a, false)
+	}
+	switch {
+	case a.stale:
+		l.endAttempt(a, result{status: pb.Status_STATUS_STALE})
+	case a.obstacle == nil || a.candidate != nil || a.obstacle.Verdict.Final():
+		l.proposeDecision(a)
+	default:
+		l.endAttempt(a, result{}) // it waited before and still does
+	}
+}
+
+func (l *leader) proposeDecision(a *attempt) {
+	decide := &pb.Decide{Job: a.job, Candidate: a.candidate, Attempt: a.name, Obstacle: a.obstacle}
+	l.propose(&pb.Command{Kind: &pb.Command_Decide{Decide: decide}}, func(r result) {
+		l.resolveAttempt(a, r.outcome == pb.Outcome_OUTCOME_COMMITTED)
+		if a.obstacle == nil {
+			a.obstacle = &pb.Obstacle{Verdict: r.verdict}
+		}
+		l.endAttempt(a, r)
+	})
+}
+
+// resolveAttempt tells the shards an attempt's outcome, if it had any holds.
+// Nothing waits for a commit to arrive, since held budget is as good as spent.
+func (l *leader) resolveAttempt(a *attempt, committed bool) {
+	if a.name == nil {
+		return
+	}
+	request := &pb.Request{Kind: &pb.Request_Resolve{Resolve: &pb.Resolve{Attempt: a.name, Committed: committed}}}
+	for _, shard := range a.asked {
+		l.tell(shard, request, !committed)
+	}
+	delete(l.undecided, a.name.Sequence)
+	a.name = nil
+}
+
+func (l *leader) endAttempt(a *attempt, r result) {
+	key := keyOf(a.job)
+	delete(l.attempts, key)
+	if waiter := l.waiting.byKey[key]; waiter != nil {
+		note := l.noteOn(key)
+		note.obstacle, note.checkedAt = a.obstacle, l.now
+		note.clashed = note.clashed || a.candidate == nil && !a.probe
+		if a.candidate != nil {
+			heap.Push(&l.expiries, l.expiryOf(waiter))
+		}
+		// Unless only unlocking can help, the next pass may find that it fits.
+		if verdict := a.obstacle.Verdict; verdict.GetSteps() == 0 && len(a.obstacle.Unreachable) == 0 {
+			l.planFor(a.job.Claim.Dataset).urgent = true
+		}
+	} else if r.record != nil {
+		l.announce(key, r.record)
+	}
+	if a.submitter != nil {
+		l.reply(*a.submitter, &pb.Reply{Status: r.status, Record: r.record})
+	}
+	for _, next := range a.after {
+		next()
+	}
+}
+
+// outcomeAtHome tells how one of this shard's attempts ended. The log has every
+// commit of an earlier term, and of this term all but the undecided ones.
+func (l *leader) outcomeAtHome(id attemptID) pb.Outcome {
+	if l.outcomes.get(id) == pb.Outcome_OUTCOME_COMMITTED {
+		return pb.Outcome_OUTCOME_COMMITTED
+	}
+	if _, undecided := l.undecided[id.sequence]; id.term > l.leadTerm || id.term == l.leadTerm && undecided {
+		return pb.Outcome_OUTCOME_UNKNOWN
+	}
+	return pb.Outcome_OUTCOME_ABORTED
+}

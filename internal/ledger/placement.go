@@ -1,0 +1,39 @@
+package ledger
+
+import (
+	"slices"
+
+	"ration/internal/budget"
+	"ration/internal/day"
+	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/privacy"
+)
+
+// Home returns the shard that stores and decides a job that pays for days.
+func Home(days day.Range, shards int) int { return days.Last.Run().Shard(shards) }
+
+// IndexShard returns the shard that lists an analyst's jobs.
+func IndexShard(analyst uint32, shards int) int { return int(analyst % uint32(shards)) }
+
+// ShardsOf returns, in order, the shards that meter days.
+func ShardsOf(days day.Range, shards int) []int {
+	first := days.First.Run()
+	touched := make([]int, min(shards, int(days.Last.Run()-first)+1))
+	for i := range touched {
+		touched[i] = (first + day.Run(i)).Shard(shards)
+	}
+	slices.Sort(touched)
+	return touched
+}
+
+func spansShards(days day.Range, shards int) bool {
+	return shards > 1 && days.First.Run() != days.Last.Run()
+}
+
+// Days returns the range between two days as messages carry them.
+func Days(first, last int32) day.Range { return day.Range{First: day.Day(first), Last: day.Day(last)} }
+
+// ClaimOf returns a claim as a budget.Book takes it.
+func ClaimOf(claim *pb.Claim) budget.Claim {
+	return budget.Claim{Analyst: budget.Analyst(claim.Analyst), Days: Days(claim.First, claim.Last), Cost: privacy.Rho(claim.Cost)}
+}

@@ -1,0 +1,180 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"ration/internal/budget"
+	"ration/internal/day"
+	"ration/internal/kv"
+	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/privacy"
+	"ration/internal/scheduler"
+)
+
+// shard is the replicated state. It changes only in apply, the same way on
+// every replica. What grows with history is in the store; the rest is here.
+type shard struct {
+	index, shards int
+	store         kv.Store
+
+	catalogVersion uint64
+	datasets       map[uint32]*dataset
+	holds          map[attemptID]*pb.Hold
+	outcomes       outcomes
+	waiting        waitingJobs
+	listings       uint64      // how many jobs this shard's index has listed
+	unlisted       map[int]int // by index shard, the jobs here that it has not heard of
+
+	// Of the entry being applied.
+	term      uint64
+	nowMillis int64
+}
+
+type dataset struct {
+	book          *budget.Book
+	charges       chargeLog
+	steppedMillis int64
+	// demand is advice for unlocking. It is not stored, and nothing here reads it.
+	demand scheduler.Demand
+}
+
+// result is what applying one command tells the leader that proposed it.
+type result struct {
+	status  pb.Status
+	record  []byte // the job's encoded Record, if it has one
+	outcome pb.Outcome
+	verdict *budget.Verdict
+	listing *pb.Listing // what the index had before
+}
+
+func openShard(index, shards int, store kv.Store) *shard {
+	s := &shard{
+		index: index, shards: shards, store: store,
+		datasets: map[uint32]*dataset{}, holds: map[attemptID]*pb.Hold{}, unlisted: map[int]int{},
+		outcomes: newOutcomes(store), waiting: openWaitingJobs(store),
+	}
+	header := decode[pb.Header](store.Get([]byte{prefixHeader}))
+	if header == nil {
+		return s
+	}
+	requireFormat(header.Format)
+	s.catalogVersion, s.waiting.tickets, s.listings = header.CatalogVersion, header.Tickets, header.Listings
+	for _, stored := range header.Datasets {
+		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
+		d.steppedMillis = stored.SteppedMillis
+		prefix := numberedKey(prefixBook, stored.Id)
+		for key, value := range store.Range(prefix, numberedKey(prefixBook, stored.Id+1)) {
+			if err := d.book.Restore(key[len(prefix):], value); err != nil {
+				panic(fmt.Sprintf("ledger: shard %d: %v", index, err))
+			}
+		}
+	}
+	for _, hold := range header.Holds {
+		s.holds[idOf(hold.Attempt)] = hold
+	}
+	for _, value := range store.Range([]byte{prefixUnlisted}, []byte{prefixUnlisted + 1}) {
+		s.unlisted[IndexShard(decode[pb.Listing](value).Analyst, shards)]++
+	}
+	return s
+}
+
+func requireFormat(format uint32) {
+	if format != formatV1 {
+		panic(fmt.Sprintf("ledger: format %d is from a later version of Ration; upgrade this node", format))
+	}
+}
+
+func (s *shard) addDataset(id uint32, limit int64, head *pb.Head) *dataset {
+	s.datasets[id] = &dataset{book: budget.NewBook(privacy.Rho(limit), s.index, s.shards), charges: openChargeLog(s.store, id, head)}
+	return s.datasets[id]
+}
+
+func (s *shard) datasetIDs() []uint32 { return slices.Sorted(maps.Keys(s.datasets)) }
+
+func (s *shard) checkpoint() {
+	header := &pb.Header{
+		Format: formatV1, CatalogVersion: s.catalogVersion, Tickets: s.waiting.tickets, Listings: s.listings, Holds: s.openHolds(),
+	}
+	for _, id := range s.datasetIDs() {
+		d := s.datasets[id]
+		d.book.Checkpoint(func(key, value []byte) { s.store.Set(append(numberedKey(prefixBook, id), key...), value) })
+		d.charges.checkpoint()
+		header.Datasets = append(header.Datasets, &pb.DatasetHeader{Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(), SteppedMillis: d.steppedMillis})
+	}
+	s.outcomes.checkpoint()
+	s.store.Set([]byte{prefixHeader}, Encode(header))
+}
+
+// apply runs a committed batch and reports each command's result, in order.
+func (s *shard) apply(term uint64, batch *pb.Batch, report func(command int, r result)) {
+	requireFormat(batch.Format)
+	s.term, s.nowMillis = term, batch.NowMillis
+	for i, command := range batch.Commands {
+		var r result
+		switch command := command.Kind.(type) {
+		case *pb.Command_Decide:
+			r = s.decide(command.Decide)
+		case *pb.Command_End:
+			r.record = s.end(command.End)
+		case *pb.Command_Hold:
+			r = s.hold(command.Hold)
+		case *pb.Command_Resolve:
+			s.resolve(idOf(command.Resolve.Attempt), command.Resolve.Committed)
+		case *pb.Command_Fence:
+			r.outcome = s.fence(idOf(command.Fence))
+		case *pb.Command_List:
+			r.listing = s.list(command.List)
+		case *pb.Command_Listed:
+			s.markListed(command.Listed)
+		case *pb.Command_Configure:
+			s.configure(command.Configure)
+		case *pb.Command_Unlock:
+			s.unlock(command.Unlock)
+		default:
+			panic("ledger: a command is from a later version of Ration; upgrade this node")
+		}
+		report(i, r)
+	}
+}
+
+// configure follows the catalog. A cap is read once, so nothing can raise it.
+func (s *shard) configure(configure *pb.Configure) {
+	if configure.CatalogVersion <= s.catalogVersion {
+		return
+	}
+	for _, change := range configure.Datasets {
+		d := s.datasets[change.Id]
+		if d == nil {
+			d = s.addDataset(change.Id, change.Cap, nil)
+		}
+		d.book.Configure(change.Settings)
+		for _, days := range change.Changes {
+			if days.PartsPerMillion > 0 {
+				d.book.UnlockEarly(Days(days.First, days.Last), days.PartsPerMillion)
+			} else {
+				d.book.Open(Days(days.First, days.Last), days.Version, day.Day(change.Newest))
+			}
+		}
+	}
+	s.catalogVersion = configure.CatalogVersion
+}
+
+func (s *shard) unlock(unlock *pb.Unlock) {
+	if d := s.datasets[unlock.Dataset]; d != nil && d.book.Unlock(unlock.Step) {
+		d.steppedMillis = unlock.SteppedMillis
+	}
+}
+
+// currency compares the data version that a job scanned with the shard's.
+func (s *shard) currency(claim *pb.Claim, dataVersion uint64, fresh bool) pb.Status {
+	d := s.datasets[claim.Dataset]
+	switch {
+	case d == nil || s.catalogVersion < dataVersion:
+		return pb.Status_STATUS_BEHIND
+	case fresh && s.catalogVersion > dataVersion && d.book.Version(Days(claim.First, claim.Last)) > dataVersion:
+		return pb.Status_STATUS_STALE
+	}
+	return pb.Status_STATUS_OK
+}

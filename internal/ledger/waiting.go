@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"ration/internal/kv"
+	pb "ration/internal/ledger/ledgerpb"
+)
+
+// waitingJobs are the jobs queued at this home. They hold no budget. Each has
+// a ticket, which rises with arrival and is never given twice.
+type waitingJobs struct {
+	store   kv.Store
+	tickets uint64
+	byKey   map[jobKey]*pb.Waiter
+	// queue is in ticket order. It keeps jobs that have left until they are
+	// the greater part, so byKey has the last word.
+	queue      []*pb.Waiter
+	perAnalyst map[uint32]int
+	perDataset map[uint32]int
+}
+
+func openWaitingJobs(store kv.Store) waitingJobs {
+	w := waitingJobs{store: store, byKey: map[jobKey]*pb.Waiter{}, perAnalyst: map[uint32]int{}, perDataset: map[uint32]int{}}
+	for _, value := range store.Range([]byte{prefixWaiter}, []byte{prefixWaiter + 1}) {
+		w.insert(decode[pb.Waiter](value))
+	}
+	return w
+}
+
+func waiterKey(waiter *pb.Waiter) jobKey { return jobKey{waiter.Claim.Analyst, waiter.Id} }
+
+func (w *waitingJobs) insert(waiter *pb.Waiter) {
+	w.byKey[waiterKey(waiter)] = waiter
+	w.queue = append(w.queue, waiter)
+	w.perAnalyst[waiter.Claim.Analyst]++
+	w.perDataset[waiter.Claim.Dataset]++
+}
+
+func (w *waitingJobs) add(job *pb.Job, nowMillis int64) {
+	w.tickets++
+	waiter := &pb.Waiter{Ticket: w.tickets, Id: job.Id, Claim: job.Claim, ArrivalMillis: nowMillis, ExpiryMillis: nowMillis + job.PatienceMillis}
+	w.store.Set(numberedKey(prefixWaiter, 0, waiter.Ticket), Encode(waiter))
+	w.insert(waiter)
+}
+
+// remove reports whether the job was waiting.
+func (w *waitingJobs) remove(key jobKey) bool {
+	waiter := w.byKey[key]
+	if waiter == nil {
+		return false
+	}
+	delete(w.byKey, key)
+	w.store.Delete(numberedKey(prefixWaiter, 0, waiter.Ticket))
+	w.perAnalyst[key.analyst]--
+	w.perDataset[waiter.Claim.Dataset]--
+	if len(w.queue) > 2*len(w.byKey) {
+		w.queue = slices.DeleteFunc(w.queue, func(other *pb.Waiter) bool { return !w.has(other) })
+	}
+	return true
+}
+
+func (w *waitingJobs) has(waiter *pb.Waiter) bool { return w.byKey[waiterKey(waiter)] != nil }
+
+// from yields the waiting jobs with this ticket or a later one, in order.
+func (w *waitingJobs) from(ticket uint64) iter.Seq[*pb.Waiter] {
+	return func(yield func(*pb.Waiter) bool) {
+		for _, waiter := range w.queue[w.position(ticket):] {
+			if w.has(waiter) && !yield(waiter) {
+				return
+			}
+		}
+	}
+}
+
+// withTicket returns a job that still waits, or nil.
+func (w *waitingJobs) withTicket(ticket uint64) *pb.Waiter {
+	if at := w.position(ticket); at < len(w.queue) && w.queue[at].Ticket == ticket && w.has(w.queue[at]) {
+		return w.queue[at]
+	}
+	return nil
+}
+
+func (w *waitingJobs) position(ticket uint64) int {
+	at, _ := slices.BinarySearchFunc(w.queue, ticket, func(waiter *pb.Waiter, ticket uint64) int { return cmp.Compare(waiter.Ticket, ticket) })
+	return at
+}

@@ -1,0 +1,104 @@
+// Package receipt writes the signed record that travels with every answer. A
+// ledger that lost a charge is consistent with itself; a receipt for that
+// charge is what shows it up.
+//
+// All JSON here is canonical, with keys in alphabetical order. Amounts of rho
+// are strings, since they can have more digits than a float keeps.
+package receipt
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"strconv"
+
+	"ration/internal/canonical"
+	"ration/internal/day"
+	"ration/internal/privacy"
+)
+
+// FormatV1 numbers the fields of a receipt and of a seal.
+const FormatV1 = 1
+
+// Release describes one noisy answer, without saying who asked for it.
+type Release struct {
+	AnswerSHA256 [sha256.Size]byte
+	Cost         privacy.Rho // what each block paid when the answer was first released
+	// DataVersion names every block's version: for each day, the last load of
+	// it whose version is not above this.
+	DataVersion uint64
+	Dataset     string
+	Days        day.Range
+	Noise       []byte // from AppendNoise
+}
+
+// Seal returns the hash that the ledger logs with the release's charge.
+func (r Release) Seal() []byte {
+	var buffer [512]byte
+	seal := sha256.Sum256(r.append(buffer[:0]))
+	return seal[:]
+}
+
+func (r Release) append(json []byte) []byte {
+	json = hex.AppendEncode(append(json, `{"answer_sha256":"`...), r.AnswerSHA256[:])
+	json = r.Cost.Append(append(json, `","cost":"`...))
+	json = strconv.AppendUint(append(json, `","data_version":`...), r.DataVersion, 10)
+	json = canonical.AppendString(append(json, `,"dataset":`...), r.Dataset)
+	json = r.Days.First.Append(append(json, `,"from":"`...))
+	json = append(append(json, `","noise":`...), r.Noise...)
+	json = r.Days.Last.Append(append(json, `,"to":"`...))
+	return append(json, `"}`...)
+}
+
+// AppendNoise appends the noises of a release.
+func AppendNoise(json []byte, noises []privacy.Noise) []byte {
+	json = append(json, '[')
+	for i, noise := range noises {
+		if i > 0 {
+			json = append(json, ',')
+		}
+		json = canonical.AppendString(append(json, `{"mechanism":`...), string(noise.Mechanism))
+		json = canonical.AppendFloat(append(json, `,"scale":`...), noise.Scale)
+		json = canonical.AppendFloat(append(json, `,"sensitivity":`...), noise.Sensitivity)
+		json = append(json, '}')
+	}
+	return append(json, ']')
+}
+
+// Charge places a job's charge in its home shard's log: it is the last of the
+// first Charges entries, whose hash chain ends in Chain.
+type Charge struct {
+	Chain   []byte
+	Charges uint64
+	Shard   int
+}
+
+// Receipt says that an analyst's job was given a release.
+type Receipt struct {
+	Analyst string
+	Charge  *Charge // nil if an earlier job paid for the release
+	Job     string
+	Release Release
+	Request []byte // canonical JSON
+}
+
+// AppendSigned appends the receipt with its signature, which covers the
+// receipt's JSON without that field. Ed25519 is deterministic, so every node
+// writes the same bytes on every retry.
+func (r Receipt) AppendSigned(json []byte, key ed25519.PrivateKey) []byte {
+	start := len(json)
+	json = canonical.AppendString(append(json, `{"analyst":`...), r.Analyst)
+	if r.Charge != nil {
+		json = hex.AppendEncode(append(json, `,"charge":{"chain":"`...), r.Charge.Chain)
+		json = strconv.AppendUint(append(json, `","charges":`...), r.Charge.Charges, 10)
+		json = append(strconv.AppendInt(append(json, `,"shard":`...), int64(r.Charge.Shard), 10), '}')
+	}
+	json = strconv.AppendInt(append(json, `,"format":`...), FormatV1, 10)
+	json = canonical.AppendString(append(json, `,"job":`...), r.Job)
+	json = r.Release.append(append(json, `,"release":`...))
+	json = append(append(append(json, `,"request":`...), r.Request...), '}')
+	signature := ed25519.Sign(key, json[start:])
+	json = base64.StdEncoding.AppendEncode(append(json[:len(json)-1], `,"signature":"`...), signature)
+	return append(json, `"}`...)
+}
