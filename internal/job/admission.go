@@ -1,0 +1,137 @@
+package job
+
+import (
+	"container/heap"
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"ration/internal/wire"
+)
+
+const (
+	// longestQueueing bounds both a job's wait for its turn and how long the
+	// node takes to recover once an overload ends.
+	longestQueueing = time.Second
+	maxQueued       = 20_000
+)
+
+var errOverloaded = wire.Errorf(http.StatusTooManyRequests, "overloaded",
+	"This node has more jobs than it can run. Retry with the same ID in a moment, or send fewer jobs at once.")
+
+// admission bounds the jobs that a node works on at once. The rest queue by
+// analyst, and the analyst who has been given the least work goes next, so a
+// flood delays and sheds only the flooder's own jobs.
+type admission struct {
+	mutex  sync.Mutex
+	free   int // below zero while a heavy job has more than was left
+	queued int
+	lines  map[uint32]*line // of the analysts with jobs queued
+	order  lineHeap
+	// served is the work of the line last served. A new line starts there, so
+	// idleness earns no credit.
+	served int64
+}
+
+type line struct {
+	analyst uint32
+	served  int64
+	index   int
+	tickets []*ticket
+}
+
+type ticket struct {
+	slots    int
+	work     int64
+	admitted chan struct{}
+	left     bool // it gave up, or was admitted
+}
+
+func newAdmission(slots int) *admission {
+	return &admission{free: slots, lines: map[uint32]*line{}}
+}
+
+// enter waits for a job's turn. If it succeeds, leave must follow with the same
+// slots, which stand for the job's memory as work does for its time.
+func (a *admission) enter(ctx context.Context, analyst uint32, slots int, work int64) error {
+	a.mutex.Lock()
+	if a.free > 0 {
+		a.free -= slots
+		a.mutex.Unlock()
+		return nil
+	}
+	queue := a.lines[analyst]
+	if queue != nil && a.queued >= maxQueued && len(queue.tickets) >= maxQueued/len(a.lines) {
+		a.mutex.Unlock()
+		return errOverloaded
+	}
+	if queue == nil {
+		queue = &line{analyst: analyst, served: a.served}
+		a.lines[analyst] = queue
+		heap.Push(&a.order, queue)
+	}
+	own := &ticket{slots: slots, work: work, admitted: make(chan struct{})}
+	queue.tickets = append(queue.tickets, own)
+	a.queued++
+	a.mutex.Unlock()
+
+	select {
+	case <-own.admitted:
+		return nil
+	case <-ctx.Done():
+	case <-time.After(longestQueueing):
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if own.left {
+		return nil
+	}
+	own.left = true
+	a.queued--
+	a.trim(queue)
+	return errOverloaded
+}
+
+func (a *admission) leave(slots int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for a.free += slots; a.free > 0 && len(a.order) > 0; {
+		queue := a.order[0]
+		next := queue.tickets[0]
+		next.left = true
+		close(next.admitted)
+		a.free, a.queued, a.served = a.free-next.slots, a.queued-1, queue.served
+		queue.served += next.work
+		heap.Fix(&a.order, 0)
+		a.trim(queue)
+	}
+}
+
+// trim keeps a live ticket at the front of a line, or drops the line.
+func (a *admission) trim(queue *line) {
+	for len(queue.tickets) > 0 && queue.tickets[0].left {
+		queue.tickets = queue.tickets[1:]
+	}
+	if len(queue.tickets) == 0 {
+		delete(a.lines, queue.analyst)
+		heap.Remove(&a.order, queue.index)
+	}
+}
+
+type lineHeap []*line
+
+func (h lineHeap) Len() int           { return len(h) }
+func (h lineHeap) Less(i, j int) bool { return h[i].served < h[j].served }
+func (h lineHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+func (h *lineHeap) Push(item any) {
+	item.(*line).index = len(*h)
+	*h = append(*h, item.(*line))
+}
+func (h *lineHeap) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
+}

@@ -1,0 +1,98 @@
+package job
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/budget"
+	"ration/internal/catalog"
+	"ration/internal/kv"
+	"ration/internal/ledger"
+	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/replica"
+	"ration/internal/transport"
+)
+
+// groupOf returns a ledger shard's Raft group. Group 0 is the catalog.
+func groupOf(shard int) replica.GroupID { return replica.GroupID(shard + 1) }
+
+// Machine returns the state machine of one of this node's ledger replicas.
+func (s *Service) Machine(group replica.GroupID, store kv.Store) replica.Machine {
+	shard := int(group) - 1
+	return machine{ledger.NewMachine(shard, s.shards, store, &environment{service: s, shard: shard})}
+}
+
+type machine struct{ *ledger.Machine }
+
+func (m machine) Receive(from transport.NodeID, payload []byte) {
+	m.Machine.Receive(uint32(from), payload)
+}
+
+// environment is the ledger.Env of one replica.
+type environment struct {
+	service *Service
+	shard   int
+	waking  atomic.Bool // a timer for Wake is running
+}
+
+func (e *environment) SendShard(shard int, message []byte) {
+	e.service.ledger.host.Send(groupOf(shard), message)
+}
+
+func (e *environment) SendNode(node uint32, message []byte) {
+	e.service.Transport.Send(transport.NodeID(node), transport.JobReply, message)
+}
+
+func (e *environment) Route(shard int) (epoch uint64, reachable bool) {
+	return e.service.ledger.route(shard)
+}
+
+func (e *environment) Go(work func()) { go work() }
+
+// Wake sends the shard an empty message, since a turn follows every message.
+func (e *environment) Wake(after time.Duration) {
+	if e.waking.CompareAndSwap(false, true) {
+		time.AfterFunc(after, func() {
+			e.waking.Store(false)
+			e.SendShard(e.shard, []byte{})
+		})
+	}
+}
+
+func (e *environment) Catalog(after uint64) *pb.Configure {
+	view := e.service.Catalog.View()
+	if view.Version <= after {
+		return nil
+	}
+	configure := &pb.Configure{CatalogVersion: view.Version}
+	for _, dataset := range view.Datasets() {
+		settings := proto.CloneOf(cmp.Or(dataset.Settings, &budget.Settings{}))
+		settings.Analysts = uint32(view.Analysts)
+		configure.Datasets = append(configure.Datasets, &pb.DatasetChange{
+			Id: dataset.ID, Cap: int64(dataset.Schema.Cap.Rho), Settings: settings,
+			Newest: int32(dataset.Newest), Changes: dayChanges(dataset, after),
+		})
+	}
+	return configure
+}
+
+func dayChanges(dataset *catalog.Dataset, after uint64) (changes []*pb.DayChange) {
+	for _, load := range dataset.Loads {
+		if load.Version > after {
+			changes = append(changes, &pb.DayChange{First: int32(load.Days.First), Last: int32(load.Days.Last), Version: load.Version})
+		}
+	}
+	for _, unlock := range dataset.EarlyUnlocks {
+		if unlock.Version > after && unlock.PartsPerMillion > 0 {
+			changes = append(changes, &pb.DayChange{
+				First: int32(unlock.Days.First), Last: int32(unlock.Days.Last), Version: unlock.Version, PartsPerMillion: unlock.PartsPerMillion,
+			})
+		}
+	}
+	slices.SortFunc(changes, func(a, b *pb.DayChange) int { return cmp.Compare(a.Version, b.Version) })
+	return changes
+}

@@ -1,0 +1,264 @@
+package job
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/ledger"
+	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/replica"
+	"ration/internal/transport"
+	"ration/internal/wire"
+)
+
+const (
+	sweepInterval = 10 * time.Millisecond
+	// Resends cover lost messages, and slow down so as not to feed an overload.
+	// A change of leader resends at once.
+	firstResend, longestResend = 300 * time.Millisecond, 2 * time.Second
+	// maxCallsPerShard bounds what piles up behind a shard that has stalled.
+	maxCallsPerShard = 20_000
+)
+
+// patience says when a call gives up: once its shard has seemed to have no
+// majority for outage, or after total in any case.
+type patience struct{ outage, total time.Duration }
+
+var (
+	// required outlasts an election, so that a lost leader fails no job.
+	required = patience{outage: 3 * time.Second, total: 10 * time.Second}
+	// optional is for shards that a job must not depend on.
+	optional = patience{total: 3 * time.Second}
+)
+
+// shardClient calls the leaders of the ledger's shards. Every request is safe
+// to repeat, so it resends until there is a reply.
+type shardClient struct {
+	host   *replica.Host
+	shards []shardCalls
+	number atomic.Uint64
+	// changed wakes the sweeper when there are calls again.
+	changed chan struct{}
+	closed  chan struct{}
+}
+
+type shardCalls struct {
+	epoch atomic.Uint64
+	mutex sync.Mutex
+	calls map[uint64]*call
+	// downSince is when a sweep first found the shard unreachable, or zero.
+	downSince time.Time
+}
+
+// call is a request under way. Exactly one value arrives on done.
+type call struct {
+	client   *shardClient
+	shard    int
+	number   uint64
+	message  []byte
+	patience patience
+	// onReply, if set, sees the reply first, on the network's goroutine.
+	onReply func(*pb.Reply)
+	done    chan callResult
+
+	// Guarded by the shard's mutex.
+	epoch              uint64
+	resendAt, deadline time.Time
+	resendAfter        time.Duration
+}
+
+type callResult struct {
+	reply *pb.Reply
+	err   error
+}
+
+func newShardClient(shards int) *shardClient {
+	c := &shardClient{shards: make([]shardCalls, shards), changed: make(chan struct{}, 1), closed: make(chan struct{})}
+	for i := range c.shards {
+		c.shards[i].calls = map[uint64]*call{}
+	}
+	// A reply to this node's previous run must not match a call of this one.
+	c.number.Store(rand.Uint64() >> 2 / uint64(shards))
+	return c
+}
+
+func (c *shardClient) start(host *replica.Host) {
+	c.host = host
+	host.OnLeader(func(group replica.GroupID) {
+		if group > 0 {
+			c.shards[group-1].epoch.Add(1)
+		}
+	})
+	go c.sweepUntilClosed()
+}
+
+func (c *shardClient) close() { close(c.closed) }
+
+func (c *shardClient) wake() {
+	select {
+	case c.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (c *shardClient) route(shard int) (epoch uint64, reachable bool) {
+	return c.shards[shard].epoch.Load(), c.host.Reachable(groupOf(shard))
+}
+
+func errNoMajority(shard int) error {
+	return wire.Errorf(http.StatusServiceUnavailable, "no_majority",
+		"This node cannot reach a majority of the replicas of ledger shard %d. Retry with the same ID, through another node if you can.", shard)
+}
+
+var errStopping = wire.Errorf(http.StatusServiceUnavailable, "node_stopping", "This node is stopping. Retry with the same ID through another node.")
+
+// call asks a shard's leader and waits for the reply.
+func (c *shardClient) call(ctx context.Context, shard int, patience patience, request *pb.Request) (*pb.Reply, error) {
+	return c.begin(shard, patience, request, nil).wait(ctx)
+}
+
+// callEach asks several shards at once. Replies are in the order of shards,
+// with nil for one that failed, and the error is the first failure.
+func (c *shardClient) callEach(ctx context.Context, shards []int, patience patience, request *pb.Request) (replies []*pb.Reply, err error) {
+	calls := make([]*call, len(shards))
+	for i, shard := range shards {
+		calls[i] = c.begin(shard, patience, request, nil)
+	}
+	return waitAll(ctx, calls)
+}
+
+func waitAll(ctx context.Context, calls []*call) (replies []*pb.Reply, err error) {
+	for _, pending := range calls {
+		reply, failure := pending.wait(ctx)
+		if replies = append(replies, reply); err == nil {
+			err = failure
+		}
+	}
+	return replies, err
+}
+
+// begin sends a request. A call that nobody waits for ends with its patience.
+func (c *shardClient) begin(shard int, patience patience, request *pb.Request, onReply func(*pb.Reply)) *call {
+	now, state := time.Now(), &c.shards[shard]
+	number := c.number.Add(1)*uint64(len(c.shards)) + uint64(shard)
+	pending := &call{
+		client: c, shard: shard, number: number, patience: patience, onReply: onReply, done: make(chan callResult, 1),
+		message: ledger.Encode(&pb.Message{Requests: []*pb.Request{{Call: number, Kind: request.Kind}}}),
+		epoch:   state.epoch.Load(), resendAt: now.Add(firstResend), resendAfter: firstResend, deadline: now.Add(patience.total),
+	}
+	state.mutex.Lock()
+	others := len(state.calls)
+	if others < maxCallsPerShard {
+		state.calls[number] = pending
+	}
+	state.mutex.Unlock()
+	if others >= maxCallsPerShard {
+		pending.done <- callResult{err: errOverloaded}
+		return pending
+	}
+	if others == 0 {
+		c.wake()
+	}
+	c.host.Send(groupOf(shard), pending.message)
+	return pending
+}
+
+func (p *call) wait(ctx context.Context) (*pb.Reply, error) {
+	select {
+	case result := <-p.done:
+		return result.reply, result.err
+	case <-p.client.closed:
+		return nil, errStopping
+	case <-ctx.Done():
+		state := &p.client.shards[p.shard]
+		state.mutex.Lock()
+		delete(state.calls, p.number)
+		state.mutex.Unlock()
+		return nil, ctx.Err()
+	}
+}
+
+func (c *shardClient) receive(_ transport.NodeID, payload []byte) {
+	var message pb.Message
+	if proto.Unmarshal(payload, &message) != nil {
+		return
+	}
+	for _, reply := range message.Replies {
+		state := &c.shards[reply.Call%uint64(len(c.shards))]
+		state.mutex.Lock()
+		pending := state.calls[reply.Call]
+		if pending != nil && reply.Status == pb.Status_STATUS_BEHIND {
+			pending.resendAt, pending.resendAfter, pending = time.Time{}, firstResend/2, nil
+		} else {
+			delete(state.calls, reply.Call)
+		}
+		state.mutex.Unlock()
+		if pending != nil {
+			if pending.onReply != nil {
+				pending.onReply(reply)
+			}
+			pending.done <- callResult{reply: reply}
+		}
+	}
+}
+
+// sweepUntilClosed keeps the timers of all calls, and sleeps while there are none.
+func (c *shardClient) sweepUntilClosed() {
+	for {
+		var tick <-chan time.Time
+		busy := false
+		for shard := range c.shards {
+			busy = c.sweep(shard, time.Now()) || busy
+		}
+		changed := c.changed
+		if busy {
+			tick, changed = time.After(sweepInterval), nil
+		}
+		select {
+		case <-tick:
+		case <-changed:
+		case <-c.closed:
+			return
+		}
+	}
+}
+
+// sweep resends and fails one shard's calls, and reports whether it had any.
+func (c *shardClient) sweep(shard int, now time.Time) bool {
+	state := &c.shards[shard]
+	state.mutex.Lock()
+	idle := len(state.calls) == 0 && state.downSince.IsZero()
+	state.mutex.Unlock()
+	if idle {
+		return false
+	}
+	epoch, reachable := c.route(shard)
+	var resend [][]byte
+	state.mutex.Lock()
+	if reachable {
+		state.downSince = time.Time{}
+	} else if state.downSince.IsZero() {
+		state.downSince = now
+	}
+	for number, pending := range state.calls {
+		if now.After(pending.deadline) || !reachable && now.Sub(state.downSince) >= pending.patience.outage {
+			delete(state.calls, number)
+			pending.done <- callResult{err: errNoMajority(shard)}
+		} else if pending.epoch != epoch || now.After(pending.resendAt) {
+			pending.resendAfter = min(2*pending.resendAfter, longestResend)
+			pending.epoch, pending.resendAt = epoch, now.Add(pending.resendAfter)
+			resend = append(resend, pending.message)
+		}
+	}
+	state.mutex.Unlock()
+	for _, message := range resend {
+		c.host.Send(groupOf(shard), message)
+	}
+	return true
+}

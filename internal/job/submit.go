@@ -1,0 +1,206 @@
+package job
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"ration/internal/blockstore"
+	"ration/internal/catalog"
+	"ration/internal/ledger"
+	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/privacy"
+	"ration/internal/query"
+	"ration/internal/receipt"
+	"ration/internal/wire"
+)
+
+const (
+	// A job of at most cheapScanDays is scanned without first asking whether it
+	// is a retry, when asking would cost a log entry of its own.
+	cheapScanDays = 100
+	// stallAfter is when a job that waits on a shard gives its turn to others,
+	// so that a shard between leaders does not hold up jobs on the rest.
+	stallAfter   = 100 * time.Millisecond
+	cellsPerSlot = 10_000
+	maxRescans   = 3
+)
+
+var (
+	errConflict = wire.Errorf(http.StatusConflict, "id_reused",
+		"This job ID already names a different request. Send the same request to get its answer, or use a new ID.")
+	errQueueFull = wire.Errorf(http.StatusTooManyRequests, "too_many_waiting",
+		"You have %d jobs waiting for budget, which is the limit. Cancel some, or retry later.", ledger.MaxWaitingJobs)
+	errStale = wire.Errorf(http.StatusServiceUnavailable, "data_changed",
+		"The job's days were loaded again, and this node has not caught up. Retry with the same ID.")
+)
+
+// Submit runs a job or retries it, and waits up to wait for a final state.
+func (s *Service) Submit(ctx context.Context, user *catalog.User, id string, request wire.JobRequest, wait time.Duration) wire.Reply {
+	start := time.Now()
+	record, err := s.submit(ctx, user, id, request)
+	for rescans := 0; err == errStale && rescans < maxRescans; rescans++ {
+		s.Catalog.Refresh(ctx)
+		record, err = s.submit(ctx, user, id, request)
+	}
+	s.metrics.submitted(statusOf(record, err), start)
+	if err != nil {
+		return failure(err)
+	}
+	return s.render(ctx, user, s.await(ctx, record, start.Add(wait)))
+}
+
+// submit returns the job's first durable state, or on a retry its present one.
+func (s *Service) submit(ctx context.Context, user *catalog.User, id string, request wire.JobRequest) (*pb.Record, error) {
+	p, err := s.prepare(ctx, request)
+	if missing, ok := errors.AsType[notInCatalog](err); ok {
+		return s.retryOfUnknown(ctx, user, id, request, missing)
+	}
+	if err != nil {
+		return nil, err
+	}
+	leave, err := s.admit(ctx, user, p.Plan)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+
+	run := &run{Service: s, prepared: p, job: p.job(user, id, request), home: ledger.Home(p.Days, s.shards), leave: leave}
+	record, err := run.submit(ctx)
+	if err == nil && !bytes.Equal(record.Job.Digest, run.job.Digest) {
+		return nil, errConflict
+	}
+	return record, err
+}
+
+// admit waits for a job's turn. leave gives it up, and may be called twice.
+func (s *Service) admit(ctx context.Context, user *catalog.User, plan *query.Plan) (leave func(), err error) {
+	cells := 0
+	// Work is in days scanned. A hundred cells cost about as much as a day, and
+	// the rest of a job as much as ten.
+	slots, work := 1+cells/cellsPerSlot, plan.Days.Len()+cells/100+10
+	if err := s.admission.enter(ctx, user.ID, slots, int64(work)); err != nil {
+		return nil, err
+	}
+	return sync.OnceFunc(func() { s.admission.leave(slots) }), nil
+}
+
+// retryOfUnknown refuses a request for data that this node does not know of,
+// but only once it is sure that no other node has run it.
+func (s *Service) retryOfUnknown(ctx context.Context, user *catalog.User, id string, request wire.JobRequest, missing notInCatalog) (record *pb.Record, err error) {
+	if missing.plan != nil {
+		record, err = s.lookup(ctx, ledger.Home(missing.plan.Days, s.shards), user.ID, id)
+	} else {
+		record, err = s.locate(ctx, user.ID, id)
+	}
+	if err == nil && (record == nil || !bytes.Equal(record.Job.Digest, digestOf(identityOf(request)))) {
+		return nil, missing.refusal
+	}
+	return record, err
+}
+
+// run is one pass of a job through this node.
+type run struct {
+	*Service
+	prepared
+	job   *pb.Job
+	home  int
+	leave func() // gives up the job's turn; it may be called again
+}
+
+// submit claims the job's ID while it scans, and then offers the candidate to
+// the home. If the ID turns out to be known, the scan is dropped and the home
+// is asked first, so a retry needs neither the data nor any budget.
+func (r *run) submit(ctx context.Context) (*pb.Record, error) {
+	index := ledger.IndexShard(r.job.Claim.Analyst, r.shards)
+	if index == r.home && r.Days.Len() <= cheapScanDays {
+		r.job.Indexing = pb.Indexing_INDEXING_HERE
+		candidate, err := r.candidate(ctx)
+		return r.offer(ctx, candidate, err)
+	}
+
+	scanning, stopScan := context.WithCancel(ctx)
+	defer stopScan()
+	claim := r.ledger.begin(index, optional, &pb.Request{Kind: &pb.Request_List{List: ledger.ListingOf(r.job, r.shards)}}, func(reply *pb.Reply) {
+		if len(reply.Listings) > 0 {
+			stopScan()
+		}
+	})
+	candidate, scanErr := r.candidate(scanning)
+	claimed, err := r.wait(ctx, claim)
+	switch {
+	case err == errOverloaded || ctx.Err() != nil:
+		return nil, errOverloaded
+	case err != nil:
+		r.job.Indexing = pb.Indexing_INDEXING_LATER
+		r.metrics.unindexed.Inc()
+	case len(claimed.Listings) > 0:
+		if record, err := r.earlier(ctx); record != nil || err != nil {
+			return record, err
+		}
+		if !bytes.Equal(claimed.Listings[0].Digest, r.job.Digest) {
+			return nil, errConflict
+		}
+		if scanErr != nil {
+			candidate, scanErr = r.candidate(ctx)
+		}
+	}
+	return r.offer(ctx, candidate, scanErr)
+}
+
+// candidate computes an answer that nobody outside may see unless it is paid for.
+func (r *run) candidate(ctx context.Context) (*pb.Release, error) {
+	exact, err := r.Store.Scan(ctx, r.dataset, r.Scan)
+	if errors.Is(err, blockstore.ErrBusy) {
+		return nil, errOverloaded
+	}
+	if err != nil {
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "data_unavailable",
+			"No copy of some of the job's days can be reached from this node. Retry with the same ID.")
+	}
+	candidate := &pb.Release{Answer: r.Release(exact), Noise: receipt.AppendNoise(nil, r.Noises), Cost: int64(r.Cost)}
+	candidate.Seal = describe(r.dataset, r.job, candidate).Seal()
+	return candidate, nil
+}
+
+func describe(dataset *catalog.Dataset, job *pb.Job, release *pb.Release) receipt.Release {
+	return receipt.Release{
+		AnswerSHA256: sha256.Sum256(release.Answer), Cost: privacy.Rho(release.Cost), DataVersion: job.DataVersion,
+		Dataset: dataset.Schema.Name, Days: ledger.Days(job.Claim.First, job.Claim.Last), Noise: release.Noise,
+	}
+}
+
+// offer gives the home the candidate. If the scan failed, the home may still
+// have the answer from an earlier try.
+func (r *run) offer(ctx context.Context, candidate *pb.Release, scanErr error) (*pb.Record, error) {
+	if scanErr != nil {
+		if record, err := r.earlier(ctx); record != nil || err != nil {
+			return record, err
+		}
+		return nil, scanErr
+	}
+	reply, err := r.wait(ctx, r.ledger.begin(r.home, required, &pb.Request{Kind: &pb.Request_Submit{Submit: &pb.Submit{Job: r.job, Candidate: candidate}}}, nil))
+	switch reply.GetStatus() {
+	case pb.Status_STATUS_STALE:
+		return nil, errStale
+	case pb.Status_STATUS_CONFLICT:
+		return nil, errConflict
+	case pb.Status_STATUS_QUEUE_FULL:
+		return nil, errQueueFull
+	}
+	return recordIn(reply, err)
+}
+
+// earlier returns what the home has under the job's ID, or nil.
+func (r *run) earlier(ctx context.Context) (*pb.Record, error) {
+	return recordIn(r.wait(ctx, r.ledger.begin(r.home, required, lookupRequest(r.job.Claim.Analyst, r.job.Id, false), nil)))
+}
+
+func (r *run) wait(ctx context.Context, pending *call) (*pb.Reply, error) {
+	defer time.AfterFunc(stallAfter, r.leave).Stop()
+	return pending.wait(ctx)
+}
