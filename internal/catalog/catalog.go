@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/replica"
 	"ration/internal/transport"
 )
 
@@ -100,6 +101,11 @@ func (c *Catalog) Close() error {
 
 // View returns the newest version that this node has.
 func (c *Catalog) View() *View { return c.view.Load() }
+
+// FoundingPlacement returns where the Raft groups were first placed.
+func (c *Catalog) FoundingPlacement() replica.Placement {
+	return new(View).replay(c.config.Founding).Placement
+}
 
 // Watch calls watcher with the current View before it returns, and then with
 // newer ones from a goroutine of its own. A slow watcher skips versions.

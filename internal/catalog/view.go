@@ -149,7 +149,9 @@ func (u *User) activeAnalysts() int {
 	return 0
 }
 
-func unknownUser(name string) error { return refuse(CodeUnknownUser, "there is no user named %q", name) }
+func unknownUser(name string) error {
+	return refuse(CodeUnknownUser, "there is no user named %q", name)
+}
 
 func (v *View) createDataset(change *catalogpb.CreateDataset) error {
 	dataset := &Dataset{ID: uint32(len(v.datasets) + 1), Schema: new(schema.Schema), HashKey: change.HashKey}

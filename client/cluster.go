@@ -1,0 +1,35 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"ration/internal/wire"
+)
+
+// The types of the operator's calls.
+type (
+	Status       = wire.Status
+	NodeStatus   = wire.NodeStatus
+	GroupStatus  = wire.GroupStatus
+	MemberStatus = wire.MemberStatus
+	NewNode      = wire.NewNode
+	NodeState    = wire.NodeState
+)
+
+// Status describes the nodes, the shards and the holds in doubt.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return call[Status](ctx, c, request{method: http.MethodGet, path: "/v1/status"})
+}
+
+// AddNode gives a new node its ID and its share of replicas and blocks.
+func (c *Client) AddNode(ctx context.Context, node NewNode) (NodeState, error) {
+	return call[NodeState](ctx, c, request{method: http.MethodPost, path: "/v1/nodes", body: node})
+}
+
+// SetNodeState makes a node "active", "draining" or "removed". Removal is
+// refused with the code not_drained while the cluster still needs the node.
+func (c *Client) SetNodeState(ctx context.Context, id uint32, state string) (NodeState, error) {
+	return call[NodeState](ctx, c, request{method: http.MethodPatch, path: fmt.Sprint("/v1/nodes/", id), body: wire.NodeChange{State: state}})
+}
