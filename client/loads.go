@@ -1,0 +1,201 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"ration/internal/day"
+	"ration/internal/ingest"
+	"ration/internal/wire"
+)
+
+// The parts of a LoadReport.
+type (
+	Finding  = ingest.Finding
+	Appended = wire.Upload
+)
+
+// LoadOptions say which days to load, and how to read the file.
+type LoadOptions struct {
+	// From and To are included. Each of these days exists afterwards, with rows
+	// or without. The file's rows on other days are skipped.
+	From, To Day
+	// Append keeps the rows that the days already have. Otherwise the file's replace them.
+	Append bool
+	// DryRun reads the file and reports on it, and uploads nothing.
+	DryRun bool
+
+	PatientFile string // needed if the schema has patients
+	DateFormat  string // such as MM/DD/YYYY, in place of the format of the schema's day
+	DecimalMark byte   // '.' or ','; with 0, a number that could be read either way is an error
+
+	// Progress, if set, is called serially as the work advances.
+	Progress func(stage LoadStage, done, total int64)
+}
+
+// LoadStage names a part of a load.
+type LoadStage string
+
+// The stages, in order. The total is 0 while reading from a pipe.
+const (
+	Reading   LoadStage = "Reading"
+	Uploading LoadStage = "Uploading"
+)
+
+// LoadReport says what a load did. It holds values from the file.
+type LoadReport struct {
+	Dataset    string `json:"dataset"`
+	From       Day    `json:"from"`
+	To         Day    `json:"to"`
+	LoadedDays int    `json:"days_loaded_before"`
+	ingest.Report
+	Appended *Appended `json:"appended,omitempty"`
+	wire.LoadCommit
+}
+
+const (
+	uploadBytes  = 4 << 20 // days are sent together up to this size
+	loadAttempts = 20
+)
+
+// Load loads days of a dataset from a CSV, gzipped CSV or Parquet file. All of
+// the days change at once, or none does. Loading a file again is harmless.
+func (c *Client) Load(ctx context.Context, dataset, path string, options LoadOptions) (*LoadReport, error) {
+	if options.Progress == nil {
+		options.Progress = func(LoadStage, int64, int64) {}
+	}
+	l := &loader{client: c, path: "/v1/datasets/" + dataset + "/loads", options: options, days: day.Range{First: options.From, Last: options.To}}
+	ticket, err := l.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	l.rows, err = ingest.Read(ctx, ticket.Schema, ticket.HashKey, path, ingest.Options{
+		Days: l.days, PatientFile: options.PatientFile, DateFormat: options.DateFormat, DecimalMark: options.DecimalMark,
+		Progress: func(done, total int64) { options.Progress(Reading, done, total) },
+	})
+	if err != nil {
+		return nil, unchanged(ctx, err)
+	}
+	defer l.rows.Close()
+	for attempt := 1; ; attempt++ {
+		started := time.Now()
+		report, err := l.publish(ctx)
+		if err == nil {
+			report.Dataset = ticket.Schema.Name
+			return report, nil
+		}
+		if attempt == loadAttempts || !wire.HasCode(err, wire.CodeLoadConflict) && !wire.HasCode(err, wire.CodeLoadIncomplete) {
+			return nil, err
+		}
+		// A pause as long as an attempt lets rival appends finish one after another.
+		if err := sleep(ctx, rand.N(time.Duration(attempt)*time.Since(started)+1)); err != nil {
+			return nil, unchanged(ctx, err)
+		}
+	}
+}
+
+func unchanged(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return fmt.Errorf("nothing was loaded: %w", err)
+}
+
+// A loader sends one file's coded rows.
+type loader struct {
+	client  *Client
+	path    string
+	options LoadOptions
+	days    day.Range
+	rows    *ingest.Days
+}
+
+func (l *loader) begin(ctx context.Context) (wire.LoadTicket, error) {
+	body := wire.LoadRequest{From: &l.days.First, To: &l.days.Last, Append: l.options.Append}
+	return call[wire.LoadTicket](ctx, l.client, request{method: http.MethodPost, path: l.path, body: body})
+}
+
+// publish makes one attempt, under a ticket of its own.
+func (l *loader) publish(ctx context.Context) (*LoadReport, error) {
+	ticket, err := l.begin(ctx)
+	if err != nil {
+		return nil, unchanged(ctx, err)
+	}
+	counts, err := l.uploadAll(ctx, ticket.ID)
+	if err != nil {
+		return nil, unchanged(ctx, err)
+	}
+	report := &LoadReport{From: l.days.First, To: l.days.Last, LoadedDays: ticket.LoadedDays, Report: l.rows.Report()}
+	if l.options.DryRun {
+		return report, nil
+	}
+	if l.options.Append {
+		report.Appended = &counts
+	}
+	// Once the commit is sent, an interruption could only leave its outcome unknown.
+	commit := request{method: http.MethodPost, path: l.path + "/" + ticket.ID + "/commit", timeout: time.Minute}
+	report.LoadCommit, err = call[wire.LoadCommit](context.WithoutCancel(ctx), l.client, commit)
+	if refusal, ok := errors.AsType[*Error](err); err != nil && (!ok || refusal.Retryable()) {
+		return nil, fmt.Errorf("either all of the days were loaded or none was, and loading again is safe: %w", err)
+	}
+	return report, err
+}
+
+func (l *loader) uploadAll(ctx context.Context, id string) (counts wire.Upload, err error) {
+	var mutex sync.Mutex
+	var doneDays int64
+	memory := semaphore.NewWeighted(ingest.MaxDayBytes)
+	uploads, running := errgroup.WithContext(ctx)
+	uploads.SetLimit(min(max(runtime.GOMAXPROCS(0), 4), 16))
+	for next := l.days.First; next <= l.days.Last; {
+		days, size := day.Range{First: next, Last: next}, l.rows.Bytes(next)
+		for next++; next <= l.days.Last && days.Len() < wire.MaxUploadDays && size+l.rows.Bytes(next) <= uploadBytes; next++ {
+			days.Last, size = next, size+l.rows.Bytes(next)
+		}
+		if memory.Acquire(running, int64(size)) != nil {
+			break
+		}
+		uploads.Go(func() error {
+			defer memory.Release(int64(size))
+			reply, err := l.upload(running, id, days, size)
+			mutex.Lock()
+			defer mutex.Unlock()
+			counts.Added, counts.OverLimit = counts.Added+reply.Added, counts.OverLimit+reply.OverLimit
+			doneDays += int64(days.Len())
+			l.options.Progress(Uploading, doneDays, int64(l.days.Len()))
+			return err
+		})
+	}
+	if err := uploads.Wait(); err != nil {
+		return counts, err
+	}
+	return counts, ctx.Err()
+}
+
+func (l *loader) upload(ctx context.Context, id string, days day.Range, size int) (wire.Upload, error) {
+	body := make([]byte, 0, size+days.Len()*64)
+	for of := days.First; of <= days.Last; of++ {
+		rows, err := l.rows.Rows(of)
+		if err == nil {
+			body, err = ingest.AppendDay(body, rows)
+		}
+		if err != nil {
+			return wire.Upload{}, err
+		}
+	}
+	if l.options.DryRun {
+		return wire.Upload{}, nil
+	}
+	const slowBytesPerSecond = 128 << 10
+	timeout := time.Duration(30+len(body)/slowBytesPerSecond) * time.Second
+	return call[wire.Upload](ctx, l.client, request{method: http.MethodPut, path: l.path + "/" + id + "/days/" + days.First.String(), body: body, timeout: timeout})
+}

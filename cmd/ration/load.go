@@ -1,0 +1,145 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"ration/client"
+)
+
+func init() { register(groupSteward, newLoadCommand) }
+
+func newLoadCommand() *cobra.Command {
+	var options client.LoadOptions
+	var from, to dayFlag
+	var decimalMark string
+	command := &cobra.Command{
+		Use:   "load DATASET FILE --from DATE --to DATE",
+		Short: "Load days from a CSV, gzipped CSV or Parquet file",
+		Long: `Load days from a CSV, gzipped CSV or Parquet file, with rows in any order.
+
+Every day from --from to --to exists afterwards, with rows or without, and the
+file's other days are skipped. The file replaces what those days held, unless
+you give --append. Their spent budget stays spent. All of the days change at
+once, or none does.
+
+A number out of bounds is clamped, and any other bad value becomes NULL. The
+report of these stays on this machine.`,
+		Example: `  ration load visits visits.csv --from 2026-12-01 --to 2026-12-31
+  ration load visits late.csv.gz --from 2026-12-01 --to 2026-12-31 --append
+  ration load encounters encounters.csv --patients patients.csv --from 2023-01-01 --to 2023-12-31`,
+		Args: cobra.ExactArgs(2),
+	}
+	flags := command.Flags()
+	flags.Var(&from, "from", "first day to load")
+	flags.Var(&to, "to", "last day to load")
+	flags.BoolVar(&options.Append, "append", false, "add the rows to those that the days already have")
+	flags.BoolVar(&options.DryRun, "dry-run", false, "read the file and report on it, but load nothing")
+	flags.StringVar(&options.PatientFile, "patients", "", "patient `file` to join, if the schema has patients")
+	flags.StringVar(&options.DateFormat, "date-format", "", "`format` of the dates, such as MM/DD/YYYY, in place of the schema's")
+	flags.StringVar(&decimalMark, "decimal-mark", "", "`point` or comma, for a file with numbers such as 1,234")
+	command.MarkFlagRequired("from")
+	command.MarkFlagRequired("to")
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		var known bool
+		if options.DecimalMark, known = map[string]byte{"": 0, "point": '.', "comma": ','}[decimalMark]; !known {
+			return fmt.Errorf("--decimal-mark is point or comma, not %q", decimalMark)
+		}
+		options.From, options.To = from.day, to.day
+		progress := stagedProgress{command: command}
+		options.Progress = progress.show
+		report, err := cluster.Load(command.Context(), args[0], args[1], options)
+		progress.clear()
+		if err != nil {
+			return err
+		}
+		return printResult(command, report, func(w io.Writer) { printLoadReport(w, report, options.DryRun) })
+	})
+}
+
+// stagedProgress shows a bar for each stage of a load in turn.
+type stagedProgress struct {
+	command *cobra.Command
+	stage   client.LoadStage
+	bar     *progressbar.ProgressBar
+}
+
+func (p *stagedProgress) show(stage client.LoadStage, done, total int64) {
+	if stage != p.stage {
+		p.clear()
+		p.stage, p.bar = stage, newProgressBar(p.command, string(stage), total)
+	}
+	p.bar.Set64(done)
+}
+
+func (p *stagedProgress) clear() {
+	if p.bar != nil {
+		p.bar.Finish()
+	}
+}
+
+func printLoadReport(w io.Writer, report *client.LoadReport, dryRun bool) {
+	verb := "Loaded"
+	if dryRun {
+		verb = "Dry run: would load"
+	}
+	fmt.Fprintf(w, "%s %s into %s, %s to %s (%s).\n", verb, counted(report.Kept, "row"), report.Dataset,
+		report.From, report.To, counted(int64(report.To-report.From)+1, "day"))
+	if report.Kept != report.Rows {
+		fmt.Fprintf(w, "The file has %s: %d on other days, and %d dropped.\n", counted(report.Rows, "row"), report.OtherDays, report.Dropped)
+	}
+	switch appended := report.Appended; {
+	case appended != nil:
+		fmt.Fprintf(w, "New rows among them: %d.\n", appended.Added)
+		if appended.OverLimit > 0 {
+			fmt.Fprintf(w, "With the stored rows, %s went beyond rows_per_day: dropped.\n", counted(int64(appended.OverLimit), "row"))
+		}
+	case report.LoadedDays > 0 && !dryRun:
+		fmt.Fprintf(w, "They replace the earlier rows of %s; spend is unchanged.\n", counted(int64(report.LoadedDays), "day"))
+	}
+	if !report.Ready && !dryRun {
+		fmt.Fprintln(w, "Part of the ledger is unreachable. Its days open for jobs when it returns.")
+	}
+	if len(report.Findings) == 0 {
+		return
+	}
+	var rows [][]string
+	for _, finding := range report.Findings {
+		column := cmp.Or(finding.Column, "(row)")
+		if finding.InPatientFile {
+			column = "patients." + column
+		}
+		rows = append(rows, []string{column, strconv.FormatInt(finding.Count, 10), finding.Problem.String(), listExamples(finding)})
+	}
+	fmt.Fprintln(w)
+	printTable(w, []string{"COLUMN", "ROWS", "PROBLEM", "LINES"}, rows)
+}
+
+func listExamples(finding client.Finding) string {
+	const shown = 4
+	var examples []string
+	for _, example := range finding.Examples[:min(shown, len(finding.Examples))] {
+		text := strconv.FormatInt(example.Line, 10)
+		if example.Value != "" {
+			text += fmt.Sprintf(" (%.24q)", example.Value)
+		}
+		examples = append(examples, text)
+	}
+	if finding.Count > shown {
+		examples = append(examples, "...")
+	}
+	return strings.Join(examples, ", ")
+}
+
+func counted(count int64, noun string) string {
+	if count == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", count, noun)
+}

@@ -1,0 +1,132 @@
+package ingest
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"ration/internal/table"
+)
+
+// Draft writes a schema file to start from. It sees only the file's header:
+// a schema is public, and a bound or a code list taken from the rows would
+// tell every analyst about some patient.
+func Draft(path string) ([]byte, error) {
+	file, err := table.Open(path, nil)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	file.Close()
+	base, _, _ := strings.Cut(filepath.Base(path), ".")
+	return draft(sqlName(base), file.Header), nil
+}
+
+// Each list goes from the surest sign to the weakest.
+var (
+	unitPatterns = patterns(`^(patient|person|member|bene|subject|desynpuf)(_?(id|key|number))?$`, `(^|_)(patient|person|member|mrn|pat)(_|$)`)
+	dayPatterns  = patterns(`^(visit|encounter|service|admit|admission)_?(start_)?(date|dt|day)$`, `^(start|date|day|clm_from_dt)$`, `(start|from|admit|visit).*(date|dt|time)`, `(date|_dt)$`)
+	// identifying matches what should not be grouped by, or can't be declared.
+	identifying = regexp.MustCompile(`(^|_)(id|ssn|mrn|name|first|last|address|phone|email|description|notes?|stop|end|dt)$|date|time$`)
+)
+
+func patterns(texts ...string) (compiled []*regexp.Regexp) {
+	for _, text := range texts {
+		compiled = append(compiled, regexp.MustCompile(text))
+	}
+	return compiled
+}
+
+// usual holds the declarations that a name alone suggests.
+var usual = []struct {
+	name        *regexp.Regexp
+	declaration string
+}{
+	{regexp.MustCompile(`^age(_years)?$`), "type: integer, min: 0, max: 110"},
+	{regexp.MustCompile(`^(sex|gender)$`), "type: category, values: [F, M, X]"},
+	{regexp.MustCompile(`^(length_of_stay|los)$`), "type: integer, min: 0, max: 60"},
+	{regexp.MustCompile(`_minutes$`), "type: integer, min: 0, max: 600"},
+	{regexp.MustCompile(`(^|_)(cost|charges?|amount|amt|paid)$`), "type: decimal, min: 0, max: 50000, places: 2"},
+	{regexp.MustCompile(`^(is|has)_|_flag$|^readmitted$`), "type: boolean"},
+}
+
+func draft(name string, header []string) []byte {
+	unit, date := likeliest(header, unitPatterns), likeliest(header, dayPatterns)
+	text := fmt.Appendf(nil, `# Drafted from the file's header alone. Check every line.
+# A schema is public: take bounds and code lists from what is plausible or
+# published, never from the rows.
+name: %s
+cap: {epsilon: 10, delta: 1.0e-7}
+unlock: paced
+unit: {column: %s, rows_per_day: 1}
+day: {column: %s, zone: UTC}
+columns:
+`, name, role(unit, "patient_id"), role(date, "visit_date"))
+	var undecided, leftOut []string
+	seen := map[string]bool{sqlName(unit): true, sqlName(date): true}
+columns:
+	for _, heading := range header {
+		name := sqlName(heading)
+		if heading == "" || seen[name] {
+			continue
+		}
+		seen[name] = true
+		for _, guess := range usual {
+			if guess.name.MatchString(name) {
+				text = fmt.Appendf(text, "  %s: {%s%s}\n", name, guess.declaration, source(heading))
+				continue columns
+			}
+		}
+		if identifying.MatchString(name) && !strings.HasSuffix(name, "concept_id") {
+			leftOut = append(leftOut, name)
+		} else {
+			undecided = append(undecided, fmt.Sprintf("  # %s: {type: category, values_file: %[1]s.txt%s}\n", name, source(heading)))
+		}
+	}
+	if len(undecided) > 0 {
+		text = fmt.Appendf(text, "\n  # To use one of these, uncomment it and declare its values, or its type and bounds.\n%s", strings.Join(undecided, ""))
+	}
+	if len(leftOut) > 0 {
+		text = fmt.Appendf(text, "\n  # Left out as identifiers, dates or free text: %s\n", strings.Join(leftOut, ", "))
+	}
+	return text
+}
+
+// likeliest returns the heading that matches the earliest pattern, if any does.
+func likeliest(header []string, patterns []*regexp.Regexp) string {
+	for _, pattern := range patterns {
+		if at := slices.IndexFunc(header, func(heading string) bool { return pattern.MatchString(sqlName(heading)) }); at >= 0 {
+			return header[at]
+		}
+	}
+	return ""
+}
+
+// role spells the column of the unit or the day.
+func role(heading, name string) string {
+	if heading == "" {
+		return name + `, source: "PUT ITS HEADER HERE"`
+	}
+	return sqlName(heading) + source(heading)
+}
+
+// source returns the setting that ties a heading to its sqlName, if it needs one.
+func source(heading string) string {
+	if sqlName(heading) == table.Identifier(heading) {
+		return ""
+	}
+	return ", source: " + strconv.Quote(heading)
+}
+
+var notInName = regexp.MustCompile(`[^a-z0-9_]`)
+
+func sqlName(heading string) string {
+	name := cmp.Or(notInName.ReplaceAllString(table.Identifier(heading), "_"), "unnamed")
+	if name[0] <= '9' {
+		name = "_" + name
+	}
+	return name[:min(len(name), 63)]
+}
