@@ -8,6 +8,8 @@ import (
 	"ration/internal/ingest"
 )
 
+func init() { datasetCommands = append(datasetCommands, newDraftCommand) }
+
 func newDraftCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "draft FILE",

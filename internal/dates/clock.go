@@ -12,8 +12,9 @@ type clock struct {
 // readClock reads all of text, as in "T16:17:47.5Z", " 4:17 PM" or " 16:17:47 -05:00".
 func readClock(text []byte) (c clock, err error) {
 	if text[0] != 'T' && text[0] != 't' && text[0] != ' ' && text[0] != ':' && text[0] != ',' {
-		// HL7 writes 20090208161747, with nothing between date and time.
-		if _, _, ok := readDigits(text, 4, 4); !ok {
+		// HL7 writes 20090208161747, with nothing between date and time. Seconds
+		// or milliseconds since 1970 have another number of digits.
+		if digits := len(text) - len(bytes.TrimLeft(text, "0123456789")); digits != 4 && digits != 6 {
 			return c, ErrUnreadable
 		}
 	} else {

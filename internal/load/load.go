@@ -126,7 +126,7 @@ func (s *Service) Upload(ctx context.Context, dataset *catalog.Dataset, id strin
 // base returns the dataset that a load builds on. Every node merges an append
 // with the same blocks, so a repeated upload stores the same bytes.
 func (s *Service) base(ctx context.Context, t ticket) (*catalog.Dataset, error) {
-	if _, err := s.catalog.Await(ctx, t.BaseVersion); err != nil {
+	if err := s.catalog.Await(ctx, t.BaseVersion); err != nil {
 		return nil, err
 	}
 	dataset := s.catalog.View().DatasetByID(t.Dataset)
@@ -167,14 +167,11 @@ func (s *Service) build(ctx context.Context, dataset *catalog.Dataset, t ticket,
 	if err != nil {
 		return nil, badRows(of, err)
 	}
-	if len(block) > maxBlockBytes {
-		return nil, wire.Errorf(http.StatusBadRequest, "day_too_large", "%s would take more than %d MiB; split the data into several datasets", of, maxBlockBytes>>20)
+	if len(block) > blockstore.MaxBlockBytes {
+		return nil, wire.Errorf(http.StatusBadRequest, "day_too_large", "%s would take more than %d MiB; split the data into several datasets", of, blockstore.MaxBlockBytes>>20)
 	}
 	return block, nil
 }
-
-// maxBlockBytes keeps a day that grows by appends within one message between nodes.
-const maxBlockBytes = 220 << 20
 
 func badRows(of day.Day, cause error) error {
 	return wire.Errorf(http.StatusBadRequest, "bad_rows", "the rows of %s are refused (%v); load with the ration command of this cluster's version", of, cause)

@@ -39,7 +39,9 @@ func spellerFor(column *parquet.Column) speller {
 	case *format.IntType:
 		if !logical.IsSigned {
 			mask := ^uint64(0) >> (64 - logical.BitWidth)
-			return func(text []byte, value parquet.Value) []byte { return strconv.AppendUint(text, value.Uint64()&mask, 10) }
+			return func(text []byte, value parquet.Value) []byte {
+				return strconv.AppendUint(text, value.Uint64()&mask, 10)
+			}
 		}
 	case *format.TimeType, *format.Float16Type:
 		return nil

@@ -1,0 +1,37 @@
+package ingest
+
+import (
+	"strings"
+	"testing"
+
+	"ration/internal/schema"
+)
+
+func TestADraftLoadsItsFileAndHoldsNoValue(t *testing.T) {
+	path := write(t, "Export of visits\n\nId;Patient ID;Visit Date;AGE;Größe Cost;Order;Last Name\n9;p4711;2026-12-01;87;123.45;rare-code;Zyx\n")
+	text, err := Draft(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, value := range []string{"p4711", "2026", "87", "123", "rare", "Zyx"} {
+		if strings.Contains(string(text), value) {
+			t.Errorf("the draft holds %s:\n%s", value, text)
+		}
+	}
+	s, err := schema.Parse(text)
+	if err != nil || !strings.Contains(string(text), "# order: {type: category") {
+		t.Fatalf("%v:\n%s", err, text)
+	}
+	days, _, err := readDays(s, path, Options{Days: december})
+	if got := spell(s, days); err != nil || got != "1:87,123.45" {
+		t.Errorf("got %s, %v", got, err)
+	}
+}
+
+func TestARecordIsNotTakenForAHeader(t *testing.T) {
+	for _, content := range []string{"Zyx,2026-12-01,F\nWvu,2026-12-02,M\n", "Zyx,01-Mar-2015,-\n", "Zyx,-7,F\n"} {
+		if text, err := Draft(write(t, content)); err == nil {
+			t.Errorf("drafted:\n%s", text)
+		}
+	}
+}

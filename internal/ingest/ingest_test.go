@@ -1,0 +1,187 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/schema"
+	"ration/internal/synth"
+)
+
+var (
+	testKey  = []byte("0123456789abcdef")
+	december = day.Range{First: day.Date(2026, 12, 1), Last: day.Date(2026, 12, 31)}
+)
+
+func testSchema(t *testing.T, rest string) *schema.Schema {
+	s, err := schema.Parse([]byte("name: t\ncap: {rho: 1}\nunit: {column: id, rows_per_day: 2}\nday: {column: date, zone: America/New_York}\n" + rest))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func write(t *testing.T, content string) string {
+	path := filepath.Join(t.TempDir(), "file.csv")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func readDays(s *schema.Schema, path string, options Options) ([]column.Rows, Report, error) {
+	days, err := Read(context.Background(), s, testKey, path, options)
+	if err != nil {
+		return nil, Report{}, err
+	}
+	defer days.Close()
+	var all []column.Rows
+	for of := options.Days.First; of <= options.Days.Last; of++ {
+		rows, err := days.Rows(of)
+		if err != nil {
+			return nil, Report{}, err
+		}
+		all = append(all, rows)
+	}
+	return all, days.Report(), nil
+}
+
+// spell lists rows as "day of the range:value,value", sorted.
+func spell(s *schema.Schema, days []column.Rows) string {
+	var rows []string
+	for d, ofDay := range days {
+		for row := range ofDay.Patients {
+			var values []string
+			for c, codes := range ofDay.Codes {
+				values = append(values, string(s.Columns[c].AppendText(nil, codes[row])))
+			}
+			rows = append(rows, fmt.Sprintf("%d:%s", d+1, strings.Join(values, ",")))
+		}
+	}
+	slices.Sort(rows)
+	return strings.Join(rows, " ")
+}
+
+func spellFindings(report Report) string {
+	var findings []string
+	for _, finding := range report.Findings {
+		text := finding.Column + "/" + problems[finding.Problem].code
+		for _, example := range finding.Examples {
+			text += fmt.Sprint("@", example.Line)
+		}
+		findings = append(findings, text)
+	}
+	return strings.Join(findings, " ")
+}
+
+func TestTheRuleForBadValues(t *testing.T) {
+	s := testSchema(t, "columns: {age: {type: integer, min: 0, max: 110}, zip: {type: category, values: [02155, NA]}, ok: {type: boolean}}")
+	days, report, err := readDays(s, write(t, `id,date,age,zip,ok
+-1,2026-12-01,40.5,02155,Y
+2,2026-12-02,-3,2155,0
+3,2026-12-03,1e999,NA,maybe
+4,2026-12-04,NaN,,
+5,2026-12-06T03:00:00Z,inf,02155,TRUE
+6,2026-11-30,999,x,x
+7,2026-12-32,1,02155,1
+NULL,2026-12-07,1,02155,1
+8,2026-12-08,1,02155,1,1
+9,2026-12-09,1
+`), Options{Days: december})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, want := spell(s, days), "1:41,02155,true 2:0,,false 3:110,NA, 4:,, 5:,02155,true 9:1,,"; got != want {
+		t.Errorf("got rows %s, want %s", got, want)
+	}
+	want := "date/no_day@8 age/empty@5 age/unreadable@6 age/below_min@3 age/above_max@4 zip/empty@5@11 zip/undeclared@3 ok/empty@5@11 ok/unreadable@4 /no_patient@9 /long_row@10 /short_row@11"
+	if got := spellFindings(report); got != want || report.Rows != 10 || report.Kept != 6 || report.OtherDays != 1 || report.Dropped != 3 {
+		t.Errorf("got %s in %+v, want %s", got, report, want)
+	}
+}
+
+func TestOnePatientHoweverTheIDIsSpelled(t *testing.T) {
+	text := "id,date\n"
+	for _, id := range []string{"17", " 17 ", "17.0", "3edac2e3-d223-6fae-d515-daf96ef6bc76", "3EDAC2E3-D223-6FAE-D515-DAF96EF6BC76", "3Edac2e3-d223-6fae-d515-daf96ef6bc76", "-17", "017"} {
+		text += id + ",20261201\n"
+	}
+	_, report, err := readDays(testSchema(t, ""), write(t, text), Options{Days: december})
+	if got := spellFindings(report); err != nil || got != "/over_limit@4@7" || report.Kept != 6 {
+		t.Errorf("got %s, %+v, %v", got, report, err)
+	}
+}
+
+func TestFilesThatStopALoad(t *testing.T) {
+	s := testSchema(t, "columns: {town: {type: category, values: [Zürich]}}")
+	for want, rows := range map[string]string{
+		"line 3: date is \"01/12/2026\", and day, month": "1,2026-12-01,\n2,01/12/2026,\n",
+		"line 2: id is 1.23457E+15":                      "1.23457E+15,2026-12-01,\n",
+		"save the file as UTF-8":                         "1,2026-12-01,Z\xfcrich\n",
+		`2 of 2 rows, such as line 2 with "46357"`:       "1,46357,\n2,46358,\n",
+	} {
+		if _, _, err := readDays(s, write(t, "id,date,town\n"+rows), Options{Days: december}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+	days, _, err := readDays(s, write(t, "id,date,town\n2,03/12/2026,Zürich"), Options{Days: december, DateFormat: "DD/MM/YYYY"})
+	if got := spell(s, days); err != nil || got != "3:Zürich" {
+		t.Errorf("with a format: got %s, %v", got, err)
+	}
+}
+
+func TestAnInterruptedReadFails(t *testing.T) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	options := Options{Days: december, Progress: func(_, _ int64) { cancel() }}
+	if _, err := Read(ctx, testSchema(t, ""), testKey, write(t, "id,date\n1,2026-12-01\n"), options); err == nil {
+		t.Error("the read succeeded")
+	}
+}
+
+func TestEveryFormatAndOrderGivesTheGeneratedRows(t *testing.T) {
+	visits, dir := synth.Schema(), t.TempDir()
+	generator, err := synth.New(synth.Spec{From: day.Date(1969, 12, 20), Days: 40, Rows: 400_000, Seed: 5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	paths := []string{filepath.Join(dir, "v.csv"), filepath.Join(dir, "v.csv.gz"), filepath.Join(dir, "v.parquet")}
+	for _, path := range paths {
+		if err := generator.WriteFile(path, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	text, err := os.ReadFile(paths[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	lines := slices.Collect(strings.Lines(string(text)))
+	rand.Shuffle(len(lines)-1, func(i, j int) { lines[i+1], lines[j+1] = lines[j+1], lines[i+1] })
+
+	var want, first []column.Rows
+	for of := generator.Days().First; of <= generator.Days().Last; of++ {
+		want = append(want, generator.Day(of))
+	}
+	for _, path := range append(paths, write(t, strings.Join(lines, ""))) {
+		got, report, err := readDays(visits, path, Options{Days: generator.Days()})
+		if err != nil || report.Kept != 400_000 || len(report.Findings) > 0 {
+			t.Fatalf("%s: got %+v, %v", path, report, err)
+		}
+		if first == nil {
+			first = got
+		} else if !reflect.DeepEqual(got, first) {
+			t.Errorf("%s gives other rows than %s", path, paths[0])
+		}
+	}
+	if spell(visits, first) != spell(visits, want) {
+		t.Error("the rows differ from those generated")
+	}
+}
