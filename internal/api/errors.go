@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"ration/internal/catalog"
+	"ration/internal/query"
 	"ration/internal/wire"
 )
 
@@ -45,6 +46,9 @@ func (s *Server) explain(c *call, err error) *wire.Error {
 			status = http.StatusBadRequest
 		}
 		return &wire.Error{Status: status, Code: refusal.Code, Message: refusal.Message}
+	}
+	if fault, ok := errors.AsType[*query.Error](err); ok {
+		return &wire.Error{Status: http.StatusBadRequest, Code: fault.Code, Message: fault.Message, Position: fault.Position}
 	}
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return wire.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the body is over the limit of %d KiB; shorten it", tooLarge.Limit>>10)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ration/internal/catalog"
+	"ration/internal/query"
 	"ration/internal/wire"
 )
 
@@ -79,15 +80,15 @@ func (s *Server) cancelJob(c *call) error {
 }
 
 func (s *Server) listJobs(c *call, _ none) (wire.JobList, error) {
-	query := c.request.URL.Query()
+	parameters := c.request.URL.Query()
 	limit := defaultLimit
-	if text := query.Get("limit"); text != "" {
+	if text := parameters.Get("limit"); text != "" {
 		var err error
 		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > maxLimit {
 			return wire.JobList{}, badRequest("bad_limit", "limit must be a whole number from 1 to %d", maxLimit)
 		}
 	}
-	list, err := s.Jobs.List(c.context(), c.user, query.Get("before"), limit)
+	list, err := s.Jobs.List(c.context(), c.user, parameters.Get("before"), limit)
 	list.Jobs = orEmpty(list.Jobs)
 	return list, err
 }
@@ -154,7 +155,28 @@ func (s *Server) jobRequest(c *call) (wire.JobRequest, error) {
 // on the query and the schema alone, never on which days are loaded, so that a
 // retry is the same request.
 func (s *Server) takeRangeFromWhere(request *wire.JobRequest) error {
-	return badRequest("no_range", "give from and to")
+	statement, err := query.Parse(request.SQL)
+	if err != nil {
+		return err
+	}
+	dataset, err := s.datasetNamed(statement.Dataset())
+	if err != nil {
+		return err
+	}
+	first, last, err := statement.Days(dataset.Schema)
+	if err != nil {
+		return err
+	}
+	if request.From == wire.FromWhere {
+		setIfGiven(&request.From, first)
+	}
+	if request.To == wire.FromWhere {
+		setIfGiven(&request.To, last)
+	}
+	if request.From == wire.FromWhere || request.To == wire.FromWhere {
+		return badRequest("no_range", "say which days to read: give from and to, or bound %s on both sides in WHERE", dataset.Schema.Day.Column)
+	}
+	return nil
 }
 
 // orEmpty makes a nil list encode as [] rather than null.

@@ -1,0 +1,25 @@
+# Checks ration.R against the cluster in RATION_URL, which must hold visits for
+# the first week of December 2026. `go test ./cmd/ration` runs it.
+source("ration.R")
+
+sql <- "SELECT sex, COUNT(*) AS n FROM visits GROUP BY sex"
+ask <- function(...) ration_query(sql, from = as.Date("2026-12-01"), to = "2026-12-07", reuse = FALSE, ...)
+
+answer <- ask(error = 50)
+print(answer)
+stopifnot(
+  identical(names(answer), c("sex", "n", "n_low", "n_high")),
+  identical(answer$sex, c("F", "M", "X")),
+  all(answer$n_low <= answer$n, answer$n < answer$n_high, answer$n_high - answer$n <= 50),
+  identical(ask(error = 50, id = attr(answer, "id")), answer),
+  attr(ask(rho = 1.2345e-7), "charged") == 1.2345e-7
+)
+
+set.seed(1)
+first <- ration_new_id()
+set.seed(1)
+stopifnot(ration_new_id() != first)
+
+refusal <- tryCatch(ration_query("SELECT * FROM visits", from = "2026-12-01", to = "2026-12-07", rho = 0.001),
+                    error = conditionMessage)
+stopifnot(startsWith(refusal, "refused: "))

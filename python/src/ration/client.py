@@ -1,0 +1,184 @@
+"""The client."""
+
+from __future__ import annotations
+
+import json
+import logging
+import os
+import secrets
+from collections.abc import Sequence
+from datetime import UTC, date, datetime, timedelta
+from decimal import Decimal, InvalidOperation
+from typing import Any, TypedDict, Unpack
+from urllib.parse import quote, urlencode
+
+import pandas as pd
+
+from ration.errors import RefusedError
+from ration.nodes import Nodes
+from ration.replies import Job, Quote, parse
+
+_log = logging.getLogger("ration")
+
+# The first wait is short, so that a queued job's reason is told promptly.
+_FIRST_POLL_SECONDS = 1
+_POLL_SECONDS = 10
+_PAGE_SIZE = 1000
+
+Day = date | str
+Number = float | Decimal | str
+
+
+class Terms(TypedDict, total=False):
+    """The days of a job, and its cost as exactly one of rho, epsilon and error."""
+
+    start: Day
+    """The first day, included. Default: the first that the query's WHERE allows."""
+    end: Day
+    """The last day, included. Default: the last that the query's WHERE allows."""
+    rho: Number
+    epsilon: Number
+    error: Number
+    """The largest 95% half-width of any count or sum."""
+    patience: float | timedelta
+    """How long the job may wait for budget, in seconds. Default: a day."""
+    reuse: bool
+    """Whether an earlier release of the same question will do, free. Default: True."""
+
+
+def new_id() -> str:
+    """Returns a job ID that no other job has."""
+    return f"{datetime.now(UTC):%Y%m%d}-{secrets.token_hex(10)}"
+
+
+class Client:
+    """A user's connection to a cluster. It may be shared between threads.
+
+    url is one node, several separated by commas, or a list. url, token and ca_file default to
+    RATION_URL, RATION_TOKEN and RATION_CA. A call keeps trying for retry_seconds while the cluster is
+    unreachable or unavailable.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str] | None = None,
+        token: str | None = None,
+        *,
+        ca_file: str | None = None,
+        retry_seconds: float = 30,
+    ) -> None:
+        url = url or os.environ.get("RATION_URL", "")
+        token = (token or os.environ.get("RATION_TOKEN", "")).strip()
+        if not token:
+            raise ValueError("give your token, or set RATION_TOKEN")
+        urls = url.split(",") if isinstance(url, str) else url
+        self._nodes = Nodes(urls, token, ca_file or os.environ.get("RATION_CA") or None, retry_seconds)
+
+    def query(self, sql: str, *, id: str | None = None, **terms: Unpack[Terms]) -> pd.DataFrame:
+        """Runs a job and returns its answer: see Job.frame. Waits for budget if it must."""
+        return self.run(sql, id=id, **terms).frame()
+
+    def run(self, sql: str, *, id: str | None = None, **terms: Unpack[Terms]) -> Job:
+        """Runs a job until it is answered, cancelled or expired, and logs why it waits.
+
+        The same id and request always give the same answer, charged once.
+        """
+        id = new_id() if id is None else id
+        body = _encode(sql, terms)
+        job = self._submit(id, body, _FIRST_POLL_SECONDS)
+        told = None
+        while job.state == "waiting":
+            if job.reason and job.reason.code != told:
+                told = job.reason.code
+                _log.warning("job %s is waiting: %s", id, job.reason.message)
+            job = self._submit(id, body, _POLL_SECONDS)
+        return job
+
+    def submit(self, sql: str, *, id: str | None = None, **terms: Unpack[Terms]) -> Job:
+        """Submits a job. If it has to wait for budget, leaves it queued and returns."""
+        return self._submit(new_id() if id is None else id, _encode(sql, terms), 0)
+
+    def _submit(self, id: str, body: bytes, wait_seconds: float) -> Job:
+        try:
+            return Job.of(self._nodes.send("PUT", _job_path(id, wait_seconds), body, wait_seconds))
+        except RefusedError:
+            raise
+        except BaseException as error:  # KeyboardInterrupt too
+            error.add_note(f"The job may have been charged. client.job({id!r}) fetches its answer, free.")
+            raise
+
+    def job(self, id: str, *, wait_seconds: float = 0) -> Job:
+        """Fetches one of your jobs again, free."""
+        return Job.of(self._nodes.send("GET", _job_path(id, wait_seconds), None, wait_seconds))
+
+    def cancel(self, id: str) -> Job:
+        """Cancels a waiting job. If it is too late, returns the answered job."""
+        return Job.of(self._nodes.send("DELETE", _job_path(id, 0)))
+
+    def quote(self, sql: str, **terms: Unpack[Terms]) -> Quote:
+        """Tells what a job would cost and when it would run. It is free."""
+        return Quote.of(parse(self._nodes.send("POST", "/v1/quote", _encode(sql, terms))))
+
+    def dry_run(self, sql: str, **terms: Unpack[Terms]) -> pd.DataFrame:
+        """Runs a job on dummy data, to show the shape of its answer. It is free."""
+        return Job.of(self._nodes.send("POST", "/v1/dry-run", _encode(sql, terms))).frame()
+
+    def jobs(self, limit: int = 100) -> pd.DataFrame:
+        """Lists your jobs, newest first."""
+        jobs: list[dict[str, Any]] = []
+        before: str | None = ""
+        while before is not None and len(jobs) < limit:
+            query = urlencode({"before": before, "limit": min(limit - len(jobs), _PAGE_SIZE)})
+            page = json.loads(self._nodes.send("GET", f"/v1/jobs?{query}"))
+            jobs += [job | {"reason": job.get("reason", {}).get("message")} for job in page["jobs"]]
+            before = page.get("next")
+        frame = pd.DataFrame(
+            jobs, columns=["id", "submitted", "state", "charged", "from", "to", "sql", "reason"]
+        )
+        return frame.assign(submitted=pd.to_datetime(frame["submitted"], format="ISO8601", utc=True))
+
+    def budget(self, dataset: str, start: Day | None = None, end: Day | None = None) -> pd.DataFrame:
+        """Returns each loaded day's balance in rho. mine is your spend; attrs has the equal_share."""
+        query = urlencode({name: _day(day) for name, day in [("from", start), ("to", end)] if day})
+        reply = json.loads(self._nodes.send("GET", f"/v1/datasets/{quote(dataset, safe='')}/budget?{query}"))
+        frame = pd.DataFrame(reply["blocks"], columns=["day", "cap", "unlocked", "held", "spent", "mine"])
+        frame = frame.set_index(pd.to_datetime(frame.pop("day"))).astype(float)
+        frame.attrs = {"equal_share": reply["equal_share"]}
+        return frame
+
+
+def _job_path(id: str, wait_seconds: float) -> str:
+    return f"/v1/jobs/{quote(id, safe='')}?{urlencode({'wait': wait_seconds})}"
+
+
+def _day(day: Day) -> str:
+    return day if isinstance(day, str) else date.isoformat(day)  # also of a datetime or a Timestamp
+
+
+def _number(name: str, value: Number) -> str:
+    """Writes a cost with the digits that were given, which json.dumps can't do for a Decimal."""
+    try:
+        number = Decimal(str(value))
+    except InvalidOperation:
+        number = Decimal("NaN")
+    if not number.is_finite():
+        raise ValueError(f"{name} must be a number above 0, not {value!r}")
+    return str(number)
+
+
+def _encode(sql: str, terms: Terms) -> bytes:
+    fields = {"sql": json.dumps(sql)}
+    given: dict[str, Any] = {name: value for name, value in terms.items() if value is not None}
+    for name, value in given.items():
+        match name:
+            case "start" | "end":
+                fields["from" if name == "start" else "to"] = json.dumps(_day(value))
+            case "rho" | "epsilon" | "error":
+                fields[name] = _number(name, value)
+            case "patience":
+                fields[name] = json.dumps(value.total_seconds() if isinstance(value, timedelta) else value)
+            case "reuse":
+                fields[name] = json.dumps(bool(value))
+            case _:
+                raise TypeError(f"unknown argument {name!r}: choose from {', '.join(Terms.__annotations__)}")
+    return ("{" + ",".join(f'"{name}":{value}' for name, value in fields.items()) + "}").encode()

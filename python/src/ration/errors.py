@@ -1,0 +1,35 @@
+"""The ways in which a call can fail."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from ration.replies import Offer, Reason
+
+
+class RationError(Exception):
+    """A failure with a stated reason, and perhaps an offer of what would run instead."""
+
+    def __init__(self, reason: Reason, offer: Offer | None = None) -> None:
+        super().__init__(reason, offer)
+        self.reason = reason
+        self.offer = offer
+
+    def __str__(self) -> str:
+        return self.reason.message
+
+
+class RefusedError(RationError):
+    """The request was refused. Nothing was charged."""
+
+
+class NotAnsweredError(RationError):
+    """The job has no answer: it is waiting, or was cancelled or expired. Nothing was charged."""
+
+
+class UnavailableError(RationError):
+    """No node gave a definite reply in time.
+
+    A job may have been charged. Running it again under the same ID gets its answer for free.
+    """

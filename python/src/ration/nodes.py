@@ -1,0 +1,100 @@
+"""Requests to a cluster, with failover and retries."""
+
+from __future__ import annotations
+
+import contextlib
+import http.client
+import ipaddress
+import random
+import ssl
+import time
+from collections.abc import Sequence
+from http import HTTPStatus
+from urllib.parse import SplitResult, urlsplit
+
+from ration.errors import RefusedError, UnavailableError
+from ration.replies import Offer, Reason, parse
+
+_CONNECT_SECONDS = 2.0
+_REPLY_SECONDS = 10.0
+_FIRST_PAUSE_SECONDS = 0.02
+_LONGEST_PAUSE_SECONDS = 1.0
+
+
+class Nodes:
+    """Sends requests to one node for as long as it serves, and then to the next."""
+
+    def __init__(self, urls: Sequence[str], token: str, ca_file: str | None, retry_seconds: float) -> None:
+        self._urls = [_check_url(url.strip()) for url in urls if url.strip()]
+        if not self._urls:
+            raise ValueError("give a node's URL, or set RATION_URL")
+        self._current = random.randrange(len(self._urls))
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._tls = ssl.create_default_context(cafile=ca_file)
+        self._retry_seconds = retry_seconds
+
+    def send(self, method: str, path: str, body: bytes | None = None, wait_seconds: float = 0) -> bytes:
+        """Returns the body of a success, or of a job that is gone. The request must be safe to repeat."""
+        give_up: float | None = None
+        pause = _FIRST_PAUSE_SECONDS
+        stated: Reason | None = None  # a node's own reason says more than a connection error
+        while True:
+            for _ in self._urls:
+                current = self._current
+                url = self._urls[current]
+                try:
+                    status, reply = self._attempt(url, method, path, body, wait_seconds)
+                except (OSError, http.client.HTTPException) as error:
+                    unreachable = Reason("unreachable", f"no node answered: {url.geturl()}: {error}")
+                else:
+                    if status < HTTPStatus.MULTIPLE_CHOICES or status == HTTPStatus.GONE:
+                        return reply
+                    stated, offer = _failure(status, reply)
+                    if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
+                        raise RefusedError(stated, offer)
+                self._current = (current + 1) % len(self._urls)
+            give_up = give_up or time.monotonic() + self._retry_seconds
+            if time.monotonic() >= give_up:
+                raise UnavailableError(stated or unreachable)
+            time.sleep(pause * random.uniform(0.5, 1.5))
+            pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
+
+    def _attempt(
+        self, url: SplitResult, method: str, path: str, body: bytes | None, wait_seconds: float
+    ) -> tuple[int, bytes]:
+        # http.client follows no redirect, so the token goes to the configured nodes only.
+        connection = (
+            http.client.HTTPSConnection(url.netloc, timeout=_CONNECT_SECONDS, context=self._tls)
+            if url.scheme == "https"
+            else http.client.HTTPConnection(url.netloc, timeout=_CONNECT_SECONDS)
+        )
+        with contextlib.closing(connection):
+            connection.connect()
+            connection.sock.settimeout(wait_seconds + _REPLY_SECONDS)
+            connection.request(method, url.path.rstrip("/") + path, body, self._headers)
+            response = connection.getresponse()
+            return response.status, response.read()
+
+
+def _failure(status: int, body: bytes) -> tuple[Reason, Offer | None]:
+    with contextlib.suppress(ValueError, KeyError, TypeError, AttributeError):
+        reply = parse(body)
+        if reason := Reason.of(reply):
+            return reason, Offer.of(reply)
+    return Reason("not_ration", f"the server replied {status}, and not as a Ration node does"), None
+
+
+def _check_url(text: str) -> SplitResult:
+    url = urlsplit(text)
+    if url.scheme not in ("http", "https") or not url.hostname:
+        raise ValueError(f"{text!r} is not a node's URL, such as http://127.0.0.1:7400")
+    if url.scheme == "http" and not _is_loopback(url.hostname):
+        raise ValueError(f"{text} would send the token unencrypted; use https")
+    return url
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

@@ -1,0 +1,167 @@
+"""The server's replies, as typed values and frames."""
+
+from __future__ import annotations
+
+import json
+import math
+from dataclasses import dataclass, field
+from datetime import date
+from decimal import Decimal
+from typing import Any, Literal
+
+import pandas as pd
+
+from ration.errors import NotAnsweredError
+
+
+def parse(body: bytes) -> dict[str, Any]:
+    """Reads a reply without losing a digit of any amount of budget."""
+    reply: dict[str, Any] = json.loads(body, parse_float=Decimal)
+    return reply
+
+
+def _date(text: str | None) -> date | None:
+    return None if text is None else date.fromisoformat(text)
+
+
+def _float(number: Decimal | int | None) -> float | None:
+    return None if number is None else float(number)
+
+
+@dataclass(frozen=True)
+class Reason:
+    """Why a job waits or was not answered."""
+
+    code: str
+    message: str
+    position: int | None = None
+    """The place of a fault in the SQL, counted in characters from 1."""
+    wait_seconds: float | None = None
+
+    @staticmethod
+    def of(reply: dict[str, Any]) -> Reason | None:
+        if (reason := reply.get("reason")) is None:
+            return None
+        return Reason(
+            reason["code"], reason["message"], reason.get("position"), _float(reason.get("wait_seconds"))
+        )
+
+
+@dataclass(frozen=True)
+class Offer:
+    """What would run now: at most rho over the same days, or the same cost from start to end."""
+
+    rho: Decimal | None
+    start: date | None
+    end: date | None
+
+    @staticmethod
+    def of(reply: dict[str, Any]) -> Offer | None:
+        if (offer := reply.get("offer")) is None:
+            return None
+        rho = Decimal(offer["rho"]) if "rho" in offer else None
+        return Offer(rho, _date(offer.get("from")), _date(offer.get("to")))
+
+
+@dataclass(frozen=True)
+class Quote:
+    """What a job would cost on each day from start to end, and when it would run."""
+
+    cost: Decimal
+    start: date
+    end: date
+    errors: dict[str, float | None]
+    """Each noisy column's 95% half-width, or None where that depends on the answer."""
+    runs_now: bool
+    wait_seconds: float | None
+    notes: list[str]
+    reason: Reason | None
+    offer: Offer | None
+
+    @staticmethod
+    def of(reply: dict[str, Any]) -> Quote:
+        return Quote(
+            cost=Decimal(reply["cost"]),
+            start=date.fromisoformat(reply["from"]),
+            end=date.fromisoformat(reply["to"]),
+            errors={column["column"]: _float(column["error"]) for column in reply["errors"]},
+            runs_now=reply["runs_now"],
+            wait_seconds=_float(reply["wait_seconds"]),
+            notes=reply.get("notes", []),
+            reason=Reason.of(reply),
+            offer=Offer.of(reply),
+        )
+
+
+@dataclass(frozen=True)
+class Job:
+    """A job as one reply described it."""
+
+    id: str
+    state: Literal["answered", "waiting", "cancelled", "expired"]
+    charged: Decimal
+    """The rho charged to each day; 0 if the answer was reused."""
+    reused: bool
+    unit: str
+    notes: list[str]
+    reason: Reason | None
+    offer: Offer | None
+    raw: bytes = field(repr=False)
+    """The reply as it was sent, receipt included. Keep it for `ration audit verify --answers`."""
+
+    @staticmethod
+    def of(body: bytes) -> Job:
+        reply = parse(body)
+        return Job(
+            id=reply.get("id", ""),
+            state=reply["state"],
+            charged=Decimal(reply.get("charged", 0)),
+            reused=reply.get("reused", False),
+            unit=reply.get("unit", ""),
+            notes=reply.get("notes", []),
+            reason=Reason.of(reply),
+            offer=Offer.of(reply),
+            raw=body,
+        )
+
+    def frame(self) -> pd.DataFrame:
+        """Returns the answer, with NAME_low and NAME_high after each noisy column.
+
+        They bound a 95% interval, and are infinite where it has no bound. If some rows cover only part
+        of their week or month, a last column, partial_period, marks them. The frame's attrs hold the
+        job's id, charged, reused, unit and notes.
+        """
+        if self.state != "answered":
+            raise NotAnsweredError(self.reason or Reason(self.state, f"the job is {self.state}"), self.offer)
+        reply = json.loads(self.raw)
+        rows, intervals = reply.get("rows", []), reply.get("intervals", [])
+        columns: list[pd.Series[Any]] = []
+        for index, name in enumerate(reply["columns"]):
+            cells = [row[index] for row in rows]
+            bounds = [row[index] for row in intervals]
+            if not any(bounds):
+                columns.append(pd.Series(cells, name=name))
+                continue
+            columns.append(pd.Series(cells, name=name, dtype=float if None in cells else None))
+            for end, (suffix, unbounded) in enumerate([("low", -math.inf), ("high", math.inf)]):
+                ends = [_bound(pair, end, unbounded) for pair in bounds]
+                columns.append(pd.Series(ends, name=f"{name}_{suffix}"))
+        if partial := set(reply.get("partial", [])):
+            columns.append(pd.Series([row in partial for row in range(len(rows))], name="partial_period"))
+        frame = pd.concat(columns, axis="columns")
+        # Plain values only, because DataFrame.to_parquet writes attrs as JSON.
+        frame.attrs = {
+            "id": self.id,
+            "charged": float(self.charged),
+            "reused": self.reused,
+            "unit": self.unit,
+            "notes": self.notes,
+        }
+        return frame
+
+
+def _bound(interval: list[float | None] | None, end: int, unbounded: float) -> float:
+    if interval is None:
+        return math.nan
+    bound = interval[end]
+    return unbounded if bound is None else bound

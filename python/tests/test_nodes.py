@@ -1,0 +1,89 @@
+from __future__ import annotations
+
+import contextlib
+import http.client
+import json
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import urlsplit
+
+import pytest
+from conftest import Cluster
+
+import ration
+
+COUNT = "SELECT COUNT(*) FROM visits"
+
+
+@contextlib.contextmanager
+def losing_replies(node: str, lost: list[bytes], losses: int) -> Iterator[str]:
+    """Serves a relay to a node that hangs up in place of its first few replies."""
+
+    class Relay(BaseHTTPRequestHandler):
+        def do_PUT(self) -> None:
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            with contextlib.closing(http.client.HTTPConnection(urlsplit(node).netloc)) as connection:
+                connection.request("PUT", self.path, body, {"Authorization": self.headers["Authorization"]})
+                response = connection.getresponse()
+                reply = response.read()
+            if len(lost) < losses:
+                lost.append(reply)
+                return
+            self.send_response(response.status)
+            self.end_headers()
+            self.wfile.write(reply)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Relay) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_lost_replies_are_charged_once(cluster: Cluster, token: str, client: ration.Client) -> None:
+    lost: list[bytes] = []
+    with losing_replies(cluster.urls[0], lost, 3) as relay:
+        job = ration.Client(relay, token).run(
+            COUNT, start="2026-12-02", end="2026-12-02", rho=0.5, reuse=False
+        )
+    assert lost == [job.raw] * 3
+    assert client.budget("visits")["mine"].sum() == 0.5
+
+
+def test_a_failing_node_is_passed_over(cluster: Cluster, token: str) -> None:
+    lost: list[bytes] = []
+    with losing_replies(cluster.urls[0], lost, 1000) as relay:
+        while not lost:  # each client starts at a random node
+            client = ration.Client([relay, cluster.urls[1]], token, retry_seconds=0)
+            job = client.run(COUNT, start="2026-12-02", end="2026-12-02", rho=0.001, reuse=False)
+    assert lost == [job.raw]
+
+
+def test_an_unknown_outcome_names_the_job(cluster: Cluster, token: str, client: ration.Client) -> None:
+    lost: list[bytes] = []
+    with (
+        losing_replies(cluster.urls[0], lost, 1000) as relay,
+        pytest.raises(ration.UnavailableError) as failure,
+    ):
+        ration.Client(relay, token, retry_seconds=0).run(
+            COUNT, start="2026-12-02", end="2026-12-02", rho=0.001
+        )
+    job_id = json.loads(lost[0])["id"]
+    assert job_id in failure.value.__notes__[0]
+    assert client.job(job_id).raw == lost[0]
+
+
+def test_a_wrong_token_is_refused(cluster: Cluster) -> None:
+    with pytest.raises(ration.RefusedError) as refusal:
+        ration.Client(cluster.urls, "wrong").jobs()
+    assert refusal.value.reason.code == "unknown_token"
+
+
+@pytest.mark.parametrize(
+    ("url", "message"), [("http://ration.invalid", "unencrypted"), ("ration:7400", "URL")]
+)
+def test_bad_urls_are_refused_before_any_request(url: str, message: str) -> None:
+    with pytest.raises(ValueError, match=message):
+        ration.Client(url, "token")
