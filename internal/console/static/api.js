@@ -1,0 +1,53 @@
+// Calls to the node that served this page. The token lasts as long as the tab.
+
+const tokenKey = "ration-token";
+
+export const signedIn = () => sessionStorage.getItem(tokenKey) !== null;
+export const signIn = (token) => sessionStorage.setItem(tokenKey, token);
+export const signOut = () => sessionStorage.removeItem(tokenKey);
+
+// Failure is a refusal, or a cluster that is unavailable. Its status is 0 if the node didn't answer.
+export class Failure extends Error {
+  constructor(status, { reason, offer }) {
+    super(reason.message);
+    Object.assign(this, { status, reason, offer });
+  }
+
+  get retryable() {
+    return this.status === 0 || this.status === 429 || this.status >= 500;
+  }
+}
+
+// send returns the body, as a Blob, of a success or of a job that is gone.
+export async function send(method, path, { body, signal } = {}) {
+  try {
+    const headers = { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}`, "Content-Type": "application/json" };
+    const response = await fetch(path, { method, headers, signal, body: body && JSON.stringify(body) });
+    if (response.ok || response.status === 410) return await response.blob();
+    throw new Failure(response.status, await response.json());
+  } catch (error) {
+    if (error instanceof Failure || signal?.aborted) throw error;
+    throw new Failure(0, { reason: { message: "This node does not answer. Every other node serves the console too." } });
+  }
+}
+
+// call returns a decoded reply, with the bytes that it came as in raw.
+export async function call(method, path, options) {
+  const raw = await send(method, path, options);
+  const reply = JSON.parse(await raw.text());
+  options?.signal?.throwIfAborted();
+  return { ...reply, raw };
+}
+
+export const get = (path, signal) => call("GET", path, { signal });
+export const jobPath = (id) => `/v1/jobs/${encodeURIComponent(id)}`;
+
+export function newJobID() {
+  const random = Array.from(crypto.getRandomValues(new Uint8Array(10)), (byte) => byte.toString(16).padStart(2, "0"));
+  return `${new Date().toISOString().slice(0, 10).replaceAll("-", "")}-${random.join("")}`;
+}
+
+export async function sleep(millis, signal) {
+  await new Promise((resolve) => setTimeout(resolve, millis));
+  signal.throwIfAborted();
+}

@@ -1,0 +1,69 @@
+// Signing in, and the choice of page. A page is an async function of
+// { user, argument, signal } that returns its content; signal aborts when the user leaves it.
+
+import { get, signedIn, signIn, signOut } from "./api.js";
+import { budgetPage } from "./budget.js";
+import { clusterPage } from "./cluster.js";
+import { button, el, fill, notice, showFailure } from "./dom.js";
+import { jobsPage } from "./jobs.js";
+import { queryPage } from "./query.js";
+
+const pages = [
+  { name: "query", title: "Query", roles: ["analyst"], render: queryPage },
+  { name: "jobs", title: "Jobs", roles: ["analyst"], render: jobsPage },
+  { name: "budget", title: "Budget", roles: ["analyst", "steward", "auditor"], render: budgetPage },
+  { name: "cluster", title: "Cluster", roles: ["operator"], render: clusterPage },
+];
+
+const [nav, account, main] = ["pages", "account", "page"].map((id) => document.getElementById(id));
+let visit = new AbortController();
+
+async function show() {
+  visit.abort();
+  const { signal } = (visit = new AbortController());
+  if (!signedIn()) return showSignIn();
+  try {
+    const user = await get("/v1/me", signal);
+    user.is = (...roles) => roles.some((role) => user.roles.includes(role));
+    const allowed = pages.filter((page) => user.is(...page.roles));
+    const [, name, argument] = location.hash.split("/").map(decodeURIComponent);
+    const page = allowed.find((page) => page.name === name) ?? allowed[0];
+
+    document.title = `${page.title} · Ration`;
+    fill(nav, allowed.map((other) => el("a", { href: `#/${other.name}`, ariaCurrent: other === page ? "page" : null }, other.title)));
+    fill(account, el("span.muted", { title: user.roles.join(", ") }, user.name), button("Sign out", leave, { id: "sign-out" }));
+    fill(main, el("p.muted", "Loading…"));
+    fill(main, el("div.stack", { id: page.name }, await page.render({ user, argument, signal })));
+  } catch (error) {
+    if (error.status !== 401) return showFailure(main)(error);
+    signOut();
+    showSignIn(error.message);
+  }
+}
+
+// leave reloads the page, so that nothing of one user's stays for the next.
+function leave() {
+  signOut();
+  location.replace("/");
+}
+
+function showSignIn(problem) {
+  const token = el("input", { id: "token", type: "password", required: true, pattern: "\\s*[!-~]+\\s*", autocomplete: "off" });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    signIn(token.value.trim());
+    show();
+  };
+  fill(nav);
+  fill(account);
+  fill(main, el("form.card.sign-in", { onsubmit },
+    el("h1", "Sign in"),
+    el("p.muted", "Paste the token that an operator gave you. It is kept in this tab only."),
+    problem && notice("bad", problem),
+    el("label", "Token", token),
+    el("button.primary", { id: "sign-in" }, "Sign in")));
+  token.focus();
+}
+
+addEventListener("hashchange", show);
+show();

@@ -1,0 +1,41 @@
+// Charts, on uPlot.
+
+import { el } from "./dom.js";
+import { compact, dateOf, daySeconds } from "./format.js";
+
+export const color = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
+
+export const axis = (options) => ({
+  stroke: color("muted"),
+  font: `12px ${getComputedStyle(document.body).fontFamily}`,
+  grid: { stroke: color("line"), width: 1 },
+  ticks: { show: false },
+  ...options,
+});
+
+export const numberAxis = () => axis({ size: 60, values: (_, ticks) => ticks.map(compact) });
+
+const dayTicks = [1, 2, 7, 14, 30, 60, 90, 180, 365, 730, 1825, 3650].map((days) => days * daySeconds);
+export const dayAxis = () => axis({ space: 90, incrs: dayTicks, values: (_, ticks) => ticks.map(dateOf) });
+export const daySeries = { label: "Day", value: (_, seconds) => (seconds == null ? "–" : dateOf(seconds)) };
+
+// chart returns an element that draws itself once it has a width, and follows it.
+export function chart(description, options, data) {
+  const height = 290;
+  const holder = el("div.chart", { role: "img", ariaLabel: description });
+  const tzDate = (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC");
+  let plot;
+  const observer = new ResizeObserver(() => requestAnimationFrame(() => {
+    const width = holder.clientWidth;
+    if (!holder.isConnected) {
+      observer.disconnect();
+      plot?.destroy();
+    } else if (plot) {
+      plot.setSize({ width, height });
+    } else {
+      plot = new uPlot({ width, height, tzDate, padding: [10, 36, 0, 0], ...options }, data, holder);
+    }
+  }));
+  observer.observe(holder);
+  return holder;
+}

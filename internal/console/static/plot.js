@@ -1,0 +1,101 @@
+// An answer's chart: lines with bands if it is grouped by date, and otherwise bars with whiskers.
+
+import { axis, chart, color, dayAxis, daySeries, numberAxis } from "./chart.js";
+import { el } from "./dom.js";
+import { estimate, secondsOf } from "./format.js";
+
+const lineColors = ["#2f74d9", "#d9730d", "#1a9a6c", "#c2418f", "#7d5bd6", "#8a8f1c", "#1b9cb5", "#d14343"];
+const mostBars = 1000;
+
+// plot charts the noisy column measure against the key columns. All are indexes.
+export function plot(job, keys, measure) {
+  const isDate = (key) => job.rows.every((row) => /^\d{4}-\d\d-\d\d/.test(row[key]));
+  const dateKey = keys.find(isDate);
+  const points = job.rows.map((row, index) => ({
+    label: keys.filter((key) => key !== dateKey).map((key) => String(row[key] ?? "NULL")).join(" · "),
+    date: row[dateKey]?.slice(0, 10),
+    value: row[measure],
+    interval: job.intervals[index][measure],
+  }));
+  const name = job.columns[measure];
+  const groups = Map.groupBy(points, (point) => point.label);
+  if (dateKey !== undefined && groups.size < points.length && groups.size <= lineColors.length) return lines(name, points, groups);
+  if (points.length > mostBars) return el("p.muted", "There are too many groups to chart.");
+  return bars(name, points.map((point) => ({ ...point, label: [point.date, point.label].filter(Boolean).join(" · ") })));
+}
+
+function describe(point) {
+  if (!point) return "–";
+  const [value, interval] = estimate(point.value, point.interval);
+  return `${value} (${interval})`;
+}
+
+// Each line is three series: its values, and the low and high edges of its band.
+const columnsOf = (points) => [(p) => p?.value, (p) => p?.interval?.[0], (p) => p?.interval?.[1]].map((read) => points.map((p) => read(p) ?? null));
+const edge = { class: "edge", width: 0, stroke: "transparent", points: { show: false } };
+
+function lines(name, points, groups) {
+  const dates = [...new Set(points.map((point) => point.date))].sort();
+  const [data, series, bands] = [[dates.map(secondsOf)], [daySeries], []];
+  for (const [label, members] of groups) {
+    const byDate = new Map(members.map((point) => [point.date, point]));
+    const ordered = dates.map((date) => byDate.get(date));
+    const stroke = lineColors[bands.length];
+    bands.push({ series: [series.length + 2, series.length + 1], fill: `${stroke}33` });
+    series.push({ label: label || name, stroke, width: 2, value: (_plot, _value, _series, index) => describe(ordered[index]) }, edge, edge);
+    data.push(...columnsOf(ordered));
+  }
+  const options = { series, bands, axes: [dayAxis(), numberAxis()], cursor: { points: { show: false } } };
+  return chart(`${name} over time, with 95% bands`, options, data);
+}
+
+function bars(name, points) {
+  const labelAt = (index) => points[index]?.label ?? "";
+  const longest = Math.min(24, Math.max(...points.map((point) => point.label.length)));
+  const shorten = (label) => (label.length > longest ? `${label.slice(0, longest - 1)}…` : label);
+  const options = {
+    scales: {
+      x: { time: false, range: (_, low, high) => [low - 0.5, high + 0.5] },
+      y: { range: (_, low, high) => uPlot.rangeNum(Math.min(low, 0), Math.max(high, 0), 0.08, true) },
+    },
+    axes: [
+      axis({ grid: { show: false }, space: 7 * longest + 12, incrs: [1, 2, 5, 10, 20, 50, 100, 200, 500], values: (_, ticks) => ticks.map(labelAt).map(shorten) }),
+      numberAxis(),
+    ],
+    series: [
+      { label: "Group", value: (_, index) => labelAt(index) || "–" },
+      {
+        label: name, fill: color("free"), width: 0, points: { show: false }, paths: uPlot.paths.bars({ size: [0.66, 64] }),
+        value: (_plot, _value, _series, index) => describe(points[index]),
+      },
+      edge, edge,
+    ],
+    cursor: { points: { show: false } },
+    hooks: { draw: [(plot) => drawWhiskers(plot, points)] },
+  };
+  return chart(`${name} by group, with 95% intervals`, options, [points.map((_, index) => index), ...columnsOf(points)]);
+}
+
+function drawWhiskers(plot, points) {
+  const { ctx: canvas, bbox, scales } = plot;
+  const cap = Math.min(6 * devicePixelRatio, bbox.width / (scales.x.max - scales.x.min) / 4);
+  canvas.save();
+  canvas.beginPath();
+  canvas.rect(bbox.left, bbox.top, bbox.width, bbox.height);
+  canvas.clip();
+  canvas.beginPath();
+  points.forEach(({ interval }, index) => {
+    if (!interval) return;
+    const x = plot.valToPos(index, "x", true);
+    // An unbounded end runs off the chart.
+    const low = interval[0] === null ? bbox.top + bbox.height + cap : plot.valToPos(interval[0], "y", true);
+    const high = interval[1] === null ? bbox.top - cap : plot.valToPos(interval[1], "y", true);
+    for (const [x1, y1, x2, y2] of [[x, low, x, high], [x - cap, low, x + cap, low], [x - cap, high, x + cap, high]]) {
+      canvas.moveTo(x1, y1);
+      canvas.lineTo(x2, y2);
+    }
+  });
+  Object.assign(canvas, { strokeStyle: color("text"), lineWidth: 1.25 * devicePixelRatio });
+  canvas.stroke();
+  canvas.restore();
+}

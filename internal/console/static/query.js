@@ -1,0 +1,154 @@
+// Write a query, see its price, and run it.
+
+import { answerCard, describeCharge, follow } from "./answer.js";
+import { call, get, newJobID, sleep } from "./api.js";
+import { badge, button, card, el, facts, fill, notice, showFailure, table } from "./dom.js";
+import { count, dateOf, daySeconds, duration, number, range, rho, secondsOf } from "./format.js";
+
+const costKinds = { error: "Error (±, 95%)", rho: "Cost as ρ", epsilon: "Cost as ε" };
+const typingPauseMillis = 250;
+
+// draft keeps the form while the user looks at other pages.
+let draft;
+
+export async function queryPage({ signal }) {
+  const { datasets } = await get("/v1/datasets", signal);
+  draft ??= firstDraft(datasets.find((dataset) => dataset.loaded.length > 0));
+  const inputs = {
+    sql: el("textarea", { id: "sql", rows: 5, spellcheck: false, ariaLabel: "SQL" }),
+    from: el("input", { id: "from", type: "date" }),
+    to: el("input", { id: "to", type: "date" }),
+    kind: el("select", { id: "kind" }, Object.entries(costKinds).map(([value, title]) => el("option", { value }, title))),
+    amount: el("input", { id: "amount", type: "number", step: "any", min: 0 }),
+  };
+  const price = el("div.stack", { id: "price", ariaLive: "polite" });
+  const result = el("div.stack", { id: "result" });
+  const runButton = el("button.primary", { id: "run", type: "button", onclick: run, title: "Ctrl+Enter" }, "Run");
+  let pricing = new AbortController();
+  let running = new AbortController();
+
+  function edit(changes) {
+    Object.assign(draft, changes);
+    for (const name in changes) inputs[name].value = draft[name];
+    requote();
+  }
+
+  // Run works only while the price on show is that of the form as it stands.
+  async function requote() {
+    pricing.abort();
+    const current = AbortSignal.any([signal, (pricing = new AbortController()).signal]);
+    runButton.disabled = true;
+    try {
+      await sleep(typingPauseMillis, current);
+      const quote = await call("POST", "/v1/quote", { body: request(), signal: current });
+      fill(price, describeQuote(quote, edit));
+      runButton.disabled = false;
+    } catch (error) {
+      if (current.aborted) return;
+      fill(price, notice("bad", error.message, showPlace(inputs.sql, error.reason?.position), offerButtons(error.offer, edit)));
+    }
+  }
+
+  // takeResult stops following the last job, which stays queued if it waits.
+  function takeResult() {
+    running.abort();
+    fill(result, el("p.muted", "Running…"));
+    return AbortSignal.any([signal, (running = new AbortController()).signal]);
+  }
+
+  async function run() {
+    runButton.disabled = true;
+    const current = takeResult();
+    await follow(result, newJobID(), request(), current).catch(showFailure(result));
+    if (!current.aborted) requote();
+  }
+
+  function dryRun() {
+    call("POST", "/v1/dry-run", { body: request(), signal: takeResult() })
+      .then((job) => fill(result, answerCard(job, true)), showFailure(result));
+  }
+
+  for (const [name, input] of Object.entries(inputs)) {
+    input.oninput = () => {
+      draft[name] = input.value;
+      requote();
+    };
+  }
+  inputs.sql.onkeydown = (event) => {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) runButton.click();
+  };
+  edit(draft);
+
+  return [
+    el("div.split",
+      card("Query", inputs.sql,
+        el("div.row.fields",
+          el("label", "From", inputs.from), el("label", "To", inputs.to),
+          el("label", "Pay by", inputs.kind), el("label", "Amount", inputs.amount),
+          runButton, button("Dry run", dryRun, { id: "dry-run", title: "Free, on dummy data" })),
+        datasets.map(describeDataset)),
+      card("Before you pay", price)),
+    result,
+  ];
+}
+
+function request() {
+  const { sql, from, to, kind, amount } = draft;
+  return { sql, from: from || undefined, to: to || undefined, [kind]: amount === "" ? undefined : Number(amount) };
+}
+
+function firstDraft(dataset) {
+  const blank = { sql: "", from: "", to: "", kind: "error", amount: "100" };
+  if (!dataset) return blank;
+  const { from, to } = dataset.loaded.at(-1);
+  const key = dataset.schema.columns.find((column) => column.values?.length <= 20)?.name;
+  return {
+    ...blank,
+    sql: key ? `SELECT ${key}, COUNT(*)\nFROM ${dataset.name}\nGROUP BY ${key}` : `SELECT COUNT(*) FROM ${dataset.name}`,
+    from: dateOf(Math.max(secondsOf(from), secondsOf(to) - 6 * daySeconds)),
+    to,
+  };
+}
+
+function describeQuote(quote, edit) {
+  const wait = quote.wait_seconds === null ? "not now" : `about ${duration(quote.wait_seconds)}`;
+  const errors = quote.errors.map(({ column, error }) => el("div", `${column}: `, error === null ? "depends on group size" : `± ${number(error)}`));
+  return [
+    facts([
+      ["Cost", describeCharge(quote.cost, quote)],
+      ["Days", range(quote)],
+      ["Error", errors],
+      ["Wait", quote.runs_now ? badge("good", "runs now") : badge("warn", wait)],
+    ]),
+    quote.reason && notice("warn", quote.reason.message, offerButtons(quote.offer, edit)),
+    (quote.notes ?? []).map((note) => notice("info", note)),
+  ];
+}
+
+function offerButtons(offer, edit) {
+  return [
+    offer?.rho > 0 && button(`Pay ρ = ${rho(offer.rho)} instead`, () => edit({ kind: "rho", amount: rho(offer.rho) })),
+    offer?.from && button(`Ask ${range(offer)} instead`, () => edit({ from: offer.from, to: offer.to })),
+  ];
+}
+
+function showPlace(textarea, position) {
+  return position > 0 && button("Show me where", () => {
+    const start = [...textarea.value].slice(0, position - 1).join("").length;
+    textarea.focus();
+    textarea.setSelectionRange(start, start + (/^\w+/.exec(textarea.value.slice(start))?.[0].length ?? 1));
+  });
+}
+
+function describeDataset({ name, schema, loaded }) {
+  const days = loaded.length === 0 ? "nothing loaded" : range({ from: loaded[0].from, to: loaded.at(-1).to });
+  const domain = ({ type, values, min = 0, max = 0, places = 0 }) => {
+    if (type === "boolean") return "true, false";
+    if (type !== "category") return `${number(min / 10 ** places)} to ${number(max / 10 ** places)}`;
+    return values.length > 12 ? `${values.slice(0, 6).join(", ")} … (${count(values.length, "value")})` : values.join(", ");
+  };
+  const rows = schema.columns.map((column) => [el("code", column.name), column.type, domain(column)]);
+  return el("details",
+    el("summary", `Columns of ${name} (${days})`),
+    table(["Column", "Type", ["Values", "wide"]], [[el("code", schema.day.column), "date", days], ...rows]));
+}
