@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"ration/internal/day"
+	pb "ration/internal/ledger/ledgerpb"
+)
+
+func TestAJobIsChargedOnceOnEveryShard(t *testing.T) {
+	for _, shards := range []int{1, 3, 4} {
+		c := newCluster(t, shards, immediate())
+		job := newJob("wide", 5, 100, 10)
+		twin := c.begin(job)
+		first := c.submit(job)
+		c.wantState(first, pb.State_STATE_ANSWERED)
+		for _, m := range c.members {
+			m.restart()
+		}
+		for _, again := range []*pb.Record{decode[pb.Record](c.await(twin).Record), c.submit(job)} {
+			if !bytes.Equal(Encode(again), Encode(first)) {
+				t.Fatalf("a retry got %v after %v", again, first)
+			}
+		}
+		c.run(2 * time.Second)
+		c.wantBalance(0, 4, 0, 0)
+		c.wantBalance(5, 100, 0, 10)
+		c.wantBalance(101, testDays-1, 0, 0)
+	}
+}
+
+func TestRoomForThreeAnswersThreeWhateverTheirHomes(t *testing.T) {
+	c := newCluster(t, 4, immediate())
+	var jobs []*pb.Job
+	for i := range 16 {
+		jobs = append(jobs, newJob(fmt.Sprint("job", i), 0, int32(day.RunDays*(1+i%3)), testCap/3))
+		c.begin(jobs[i])
+	}
+	c.run(10 * time.Second)
+	states := map[pb.State]int{}
+	for _, job := range jobs {
+		states[c.lookup(job).State]++
+	}
+	if states[pb.State_STATE_ANSWERED] != 3 || states[pb.State_STATE_REFUSED] != 13 {
+		t.Fatalf("the jobs ended as %v", states)
+	}
+	c.wantBalance(0, day.RunDays, 0, testCap/3*3)
+}
+
+func TestAJobThatOneShardCanNeverFitIsRefusedAndHoldsNothing(t *testing.T) {
+	c := newCluster(t, 4, immediate())
+	c.submit(newJob("most", 30, 30, testCap-1))
+	record := c.submit(newJob("wide", 0, 100, 2))
+	c.wantState(record, pb.State_STATE_REFUSED)
+	if verdict := record.Obstacle.Verdict; verdict.Tightest != 30 || verdict.Free != 1 {
+		t.Fatalf("the verdict is %v", verdict)
+	}
+	c.run(50 * time.Millisecond)
+	c.wantBalance(31, 100, 0, 0)
+}
+
+func TestNoHoldsAreTakenWhileAShardIsUnreachable(t *testing.T) {
+	c := newCluster(t, 4, immediate())
+	c.members[1].down = true
+	job := newJob("wide", 0, 100, 10)
+	record := c.submit(job)
+	c.wantState(record, pb.State_STATE_WAITING)
+	c.run(10 * time.Second)
+	for _, request := range c.sent {
+		if request.GetReserve().GetAttempt() != nil {
+			t.Fatalf("sent %v", request)
+		}
+	}
+	if unreachable := record.Obstacle.Unreachable; len(unreachable) != 1 || unreachable[0] != 1 {
+		t.Fatalf("the obstacle is %v", record.Obstacle)
+	}
+	c.members[1].restart()
+	c.run(5 * time.Second)
+	c.wantBalance(0, 100, 0, 10)
+}
+
+func TestAJobScannedBeforeAReloadIsSentBack(t *testing.T) {
+	c := newCluster(t, 4, immediate())
+	c.catalog.CatalogVersion, c.catalog.Datasets[0].Changes = 2, []*pb.DayChange{{First: 3, Last: 3, Version: 2}}
+	c.run(50 * time.Millisecond)
+	for _, last := range []int32{6, 100} {
+		if reply := c.await(c.begin(newJob("old", 0, last, 1))); reply.Status != pb.Status_STATUS_STALE {
+			t.Fatalf("the reply is %v", reply)
+		}
+	}
+	c.run(50 * time.Millisecond)
+	c.wantBalance(0, 100, 0, 0)
+}

@@ -1,0 +1,182 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"ration/internal/budget"
+	"ration/internal/day"
+	"ration/internal/kv"
+	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/privacy"
+)
+
+const (
+	testCap  = 1000
+	testDays = 4 * day.RunDays
+)
+
+// cluster runs one replica of each shard, whose proposals commit at once. It
+// is for scripted cases; internal/simulation runs the same code under Raft.
+type cluster struct {
+	t       *testing.T
+	now     time.Time
+	members []*member
+	catalog *pb.Configure
+	calls   uint64
+	replies map[uint64]*pb.Reply
+	// lose says which requests between shards are dropped.
+	lose func(to int, request *pb.Request) bool
+	// sent has every request between shards.
+	sent []*pb.Request
+}
+
+type member struct {
+	*cluster
+	index   int
+	store   kv.Memory
+	machine *Machine
+	term    uint64
+	down    bool
+}
+
+func newCluster(t *testing.T, shards int, settings *budget.Settings) *cluster {
+	c := &cluster{t: t, now: time.Unix(1_800_000_000, 0), replies: map[uint64]*pb.Reply{}}
+	c.catalog = &pb.Configure{CatalogVersion: 1, Datasets: []*pb.DatasetChange{{
+		Id: 1, Cap: testCap, Settings: settings, Newest: testDays - 1, Changes: []*pb.DayChange{{Last: testDays - 1, Version: 1}},
+	}}}
+	for index := range shards {
+		c.members = append(c.members, &member{cluster: c, index: index, store: kv.Memory{}})
+	}
+	for _, m := range c.members {
+		m.restart()
+	}
+	c.run(50 * time.Millisecond)
+	return c
+}
+
+func immediate() *budget.Settings { return &budget.Settings{Immediate: true} }
+
+// restart reopens the shard from a checkpoint, under a new leader.
+func (m *member) restart() {
+	if m.machine != nil {
+		m.machine.Checkpoint()
+	}
+	m.store, m.down = maps.Clone(m.store), false
+	m.machine = NewMachine(m.index, len(m.members), m.store, m)
+	m.term++
+	m.machine.Lead(m.term)
+}
+
+func (m *member) SendShard(shard int, data []byte) {
+	message := decode[pb.Message](data)
+	kept := &pb.Message{Shard: message.Shard, Replies: message.Replies}
+	for _, request := range message.Requests {
+		if m.sent = append(m.sent, request); m.lose == nil || !m.lose(shard, request) {
+			kept.Requests = append(kept.Requests, request)
+		}
+	}
+	if !m.members[shard].down {
+		m.members[shard].machine.Receive(0, Encode(kept))
+	}
+}
+
+func (m *member) SendNode(_ uint32, data []byte) {
+	for _, reply := range decode[pb.Message](data).Replies {
+		m.replies[reply.Call] = reply
+	}
+}
+
+func (m *member) Route(shard int) (uint64, bool) {
+	return m.members[shard].term, !m.members[shard].down
+}
+func (m *member) Go(work func())     { work() }
+func (m *member) Wake(time.Duration) {}
+func (m *member) Catalog(after uint64) *pb.Configure {
+	if after < m.catalog.CatalogVersion {
+		return decode[pb.Configure](Encode(m.catalog))
+	}
+	return nil
+}
+
+func (c *cluster) run(duration time.Duration) {
+	for end := c.now.Add(duration); c.now.Before(end); c.now = c.now.Add(5 * time.Millisecond) {
+		for _, m := range c.members {
+			if !m.down {
+				m.machine.Apply(m.term, 0, m.machine.Turn(c.now))
+			}
+		}
+	}
+}
+
+// send gives a shard a request without running the cluster.
+func (c *cluster) send(shard int, request *pb.Request) (call uint64) {
+	c.calls++
+	request.Call = c.calls
+	c.members[shard].machine.Receive(1, Encode(&pb.Message{Requests: []*pb.Request{request}}))
+	return c.calls
+}
+
+func (c *cluster) await(call uint64) *pb.Reply {
+	c.t.Helper()
+	for waited := 0; c.replies[call] == nil; waited++ {
+		if waited == 2000 {
+			c.t.Fatalf("call %d has no reply", call)
+		}
+		c.run(5 * time.Millisecond)
+	}
+	return c.replies[call]
+}
+
+func (c *cluster) ask(shard int, request *pb.Request) *pb.Reply {
+	c.t.Helper()
+	return c.await(c.send(shard, request))
+}
+
+func newJob(id string, first, last int32, cost int64) *pb.Job {
+	return &pb.Job{
+		Id: id, Claim: &pb.Claim{Dataset: 1, Analyst: 1, First: first, Last: last, Cost: cost},
+		Digest: []byte(id), Question: []byte(id), DataVersion: 1, PatienceMillis: 3_600_000,
+	}
+}
+
+func (c *cluster) homeOf(job *pb.Job) int { return Home(ClaimOf(job.Claim).Days, len(c.members)) }
+
+// begin submits a job with a candidate that no other call has.
+func (c *cluster) begin(job *pb.Job) (call uint64) {
+	candidate := &pb.Release{Answer: fmt.Appendf(nil, "candidate %d", c.calls), Cost: job.Claim.Cost, Seal: []byte("seal")}
+	return c.send(c.homeOf(job), &pb.Request{Kind: &pb.Request_Submit{Submit: &pb.Submit{Job: job, Candidate: candidate}}})
+}
+
+func (c *cluster) submit(job *pb.Job) *pb.Record {
+	c.t.Helper()
+	return decode[pb.Record](c.await(c.begin(job)).Record)
+}
+
+func (c *cluster) lookup(job *pb.Job) *pb.Record {
+	c.t.Helper()
+	return decode[pb.Record](c.ask(c.homeOf(job), &pb.Request{Kind: &pb.Request_Lookup{Lookup: &pb.Lookup{Analyst: job.Claim.Analyst, Id: job.Id}}}).Record)
+}
+
+func (c *cluster) block(d day.Day) budget.Block {
+	return c.members[d.Run().Shard(len(c.members))].machine.shard.datasets[1].book.Blocks(day.Range{First: d, Last: d})[0]
+}
+
+func (c *cluster) wantBalance(first, last day.Day, held, spent privacy.Rho) {
+	c.t.Helper()
+	for d := first; d <= last; d++ {
+		if block := c.block(d); block.Held != held || block.Spent != spent {
+			c.t.Fatalf("day %d has %d held and %d spent, want %d and %d", d, block.Held, block.Spent, held, spent)
+		}
+	}
+}
+
+func (c *cluster) wantState(record *pb.Record, state pb.State) {
+	c.t.Helper()
+	answered := state == pb.State_STATE_ANSWERED || state == pb.State_STATE_REUSED
+	if record == nil || record.State != state || (record.Release != nil) != answered {
+		c.t.Fatalf("the record is %v, want %v", record, state)
+	}
+}

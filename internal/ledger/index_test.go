@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "ration/internal/ledger/ledgerpb"
+)
+
+func TestAnIndexCatchesUpAndListsNewestFirst(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	c.members[1].down = true
+	for i := range 5 {
+		job := newJob(fmt.Sprint(i), 0, 6, 1)
+		job.Indexing = pb.Indexing_INDEXING_LATER
+		c.wantState(c.submit(job), pb.State_STATE_ANSWERED)
+	}
+	c.members[0].restart()
+	c.members[1].restart()
+	c.run(time.Second)
+	var ids []string
+	for page := (&pb.Page{Analyst: 1, Limit: 2}); ; {
+		reply := c.ask(1, &pb.Request{Kind: &pb.Request_Page{Page: page}})
+		for _, listing := range reply.Listings {
+			ids = append(ids, listing.Id)
+		}
+		if page.Before = reply.Next; page.Before == 0 {
+			break
+		}
+	}
+	if !slices.Equal(ids, []string{"4", "3", "2", "1", "0"}) || c.members[0].machine.shard.unlisted[1] != 0 {
+		t.Fatalf("listed %v", ids)
+	}
+}
+
+func TestAnIDClaimedForAnotherRequestIsNotCharged(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	c.ask(1, &pb.Request{Kind: &pb.Request_List{List: &pb.Listing{Analyst: 1, Id: "job", Digest: []byte("other")}}})
+	job := newJob("job", 0, 40, 10)
+	job.Indexing = pb.Indexing_INDEXING_HERE
+	if reply := c.await(c.begin(job)); reply.Status != pb.Status_STATUS_CONFLICT {
+		t.Fatalf("the reply is %v", reply)
+	}
+	c.run(time.Second)
+	c.wantBalance(0, 40, 0, 0)
+}
