@@ -81,12 +81,14 @@ func (c *blockCopy) read(allocate func(size int) ([]byte, error)) (data []byte, 
 
 // note records the outcome of a read. A copy in memory stays usable regardless.
 func (c *blockCopy) note(err error) {
-	damaged := err != nil && c.image.Load() == nil
-	if err != nil {
-		c.checked.Store(nil)
+	wasDamaged := c.damaged.Swap(err != nil && c.image.Load() == nil)
+	if err == nil {
+		return
 	}
-	if wasDamaged := c.damaged.Swap(damaged); err != nil && !wasDamaged {
+	// A fault that lasts, as on a full disk, is reported once.
+	if wasSound := c.checked.Swap(nil) != nil; wasSound || c.damaged.Load() && !wasDamaged {
 		c.shelf.logger.Error("a block is unreadable, and will be rebuilt", "file", c.path(), "error", err)
+		c.shelf.nudge()
 	}
 }
 

@@ -92,7 +92,6 @@ func (l *localScan) runSlice(partial *column.Partial, unreadable []bool) (blocks
 		opened, err := l.copies[i].open(l.schema, &l.store.memory)
 		if err != nil {
 			unreadable[i] = true
-			l.store.nudge()
 			continue
 		}
 		l.program.Add(partial, l.copies[i].key.day, opened.block)

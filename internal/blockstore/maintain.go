@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"runtime"
 	"slices"
@@ -45,31 +46,49 @@ func (s *Store) nudge() {
 
 func (s *Store) round(view *catalog.View) Status {
 	s.steering.Store(view)
-	p := s.placementOf(view)
 	current := s.collect(view)
+	absent, unwanted := s.survey(view, current)
+	status := Status{Version: view.Version, Damaged: s.report.Load().Damaged}
+	for _, keys := range absent {
+		status.Missing += len(keys)
+	}
+	for _, keys := range unwanted {
+		status.Surplus += len(keys)
+	}
+	s.report.Store(new(status))
+
 	s.warm(view, current)
-	status := Status{Damaged: s.scrub(current)}
+	for _, keys := range absent {
+		status.Missing -= s.fetch(view, keys)
+		s.report.Store(new(status))
+	}
+	for _, keys := range unwanted {
+		status.Surplus -= s.handOver(view, keys, current)
+	}
+	status.Damaged = s.scrub(current)
+	s.report.Store(new(status))
+	return status
+}
+
+// survey returns the current blocks that are wanted here and absent, and those
+// that are here and unwanted, in groups of one dataset and stripe.
+func (s *Store) survey(view *catalog.View, current map[key]*blockCopy) (absent, unwanted [][]key) {
+	p := s.placementOf(view)
 	for _, dataset := range view.Datasets() {
-		var wanted, unwanted []key
+		var lacking, extra []key
 		for _, span := range dataset.Spans() {
 			for _, k := range appendKeys(nil, dataset.ID, span.Load.ID, span.Days) {
-				if p.wants(s.self, dataset, k) {
-					wanted = append(wanted, k)
-				} else if current[k] != nil {
-					unwanted = append(unwanted, k)
+				switch c, wanted := current[k], p.wants(s.self, dataset, k); {
+				case wanted && (c == nil || c.damaged.Load()):
+					lacking = append(lacking, k)
+				case !wanted && c != nil:
+					extra = append(extra, k)
 				}
 			}
 		}
-		_, absent := s.shelf.find(wanted)
-		for stripe, keys := range byStripe(absent) {
-			status.Missing += s.fetch(p, stripe, keys)
-		}
-		for stripe, keys := range byStripe(unwanted) {
-			status.Surplus += s.handOver(view, stripe, keys, current)
-		}
+		absent, unwanted = append(absent, byStripe(lacking)...), append(unwanted, byStripe(extra)...)
 	}
-	s.report.Store(&report{view.Version, status})
-	return status
+	return absent, unwanted
 }
 
 // collect deletes the copies that no job will read again, and returns those of
@@ -115,11 +134,7 @@ func isCurrent(dataset *catalog.Dataset, k key) bool {
 // from disk each time.
 func (s *Store) warm(view *catalog.View, current map[key]*blockCopy) {
 	age := func(c *blockCopy) day.Day { return view.DatasetByID(c.key.dataset).Newest - c.key.day }
-	var copies []*blockCopy
-	for _, c := range current {
-		copies = append(copies, c)
-	}
-	slices.SortFunc(copies, func(a, b *blockCopy) int {
+	copies := slices.SortedFunc(maps.Values(current), func(a, b *blockCopy) int {
 		return cmp.Or(cmp.Compare(age(a), age(b)), cmp.Compare(a.key.dataset, b.key.dataset))
 	})
 	room, evicted := s.memory.limit, false
@@ -160,10 +175,11 @@ func (s *Store) scrub(current map[key]*blockCopy) (damaged int) {
 	return damaged
 }
 
-// fetch copies a stripe's blocks from other nodes, and returns how many it
-// still lacks. Nodes start at different holders, to spread the work.
-func (s *Store) fetch(p *placement, stripe int, keys []key) int {
-	ranking := p.rankings[stripe]
+// fetch copies a stripe's blocks from other nodes, and returns how many it got.
+// Nodes start at different holders, to spread the work.
+func (s *Store) fetch(view *catalog.View, keys []key) (fetched int) {
+	p := s.placementOf(view)
+	ranking := p.ranking(keys)
 	first := int(s.self) % max(1, p.durable)
 	for _, node := range slices.Concat(ranking[first:p.durable], ranking[:first], ranking[p.durable:]) {
 		for len(keys) > 0 && node != s.self {
@@ -175,28 +191,28 @@ func (s *Store) fetch(p *placement, stripe int, keys []key) int {
 				s.shelf.logger.Error("cannot store blocks", "error", err)
 				break
 			}
-			keys = without(keys, found)
+			keys, fetched = without(keys, found), fetched+len(found)
 			s.rebuilt.Add(uint64(len(found)))
 			s.nudge() // to bring them into memory
 		}
 	}
-	return len(keys)
+	return fetched
 }
 
-// handOver drops the copies that all the keepers vouch for, and returns how many
-// are left.
+// handOver drops those of a stripe's copies that all its keepers vouch for, and
+// returns how many.
 //
 // A keeper vouches only if it steers by a catalog at least as new as this
 // node's and wants the block there. So it can drop its own copy only under a
 // newer one still, on the word of other keepers: no two nodes ever drop a block
 // on each other's word.
-func (s *Store) handOver(view *catalog.View, stripe int, keys []key, current map[key]*blockCopy) int {
+func (s *Store) handOver(view *catalog.View, keys []key, current map[key]*blockCopy) int {
 	p, safe := s.placementOf(view), keys
 	// A node that finds itself counted as lost is about to be active again.
 	if self := view.Node(s.self); self == nil || self.State == catalog.Lost || p.durable < p.quorum {
-		return len(keys)
+		return 0
 	}
-	for _, node := range p.rankings[stripe][:p.durable] {
+	for _, node := range p.ranking(keys)[:p.durable] {
 		if len(safe) > 0 {
 			safe, _ = s.request(s.ctx, node, blockstorepb.BlockRequest_VOUCH, safe, view.Version)
 		}
@@ -204,7 +220,7 @@ func (s *Store) handOver(view *catalog.View, stripe int, keys []key, current map
 	for _, k := range safe {
 		s.shelf.remove([]*blockCopy{current[k]})
 	}
-	return len(keys) - len(safe)
+	return len(safe)
 }
 
 // vouch returns the keys whose files this node has intact and will keep.

@@ -94,13 +94,17 @@ func affinity(stripe int, node transport.NodeID) uint64 {
 // stripe starts each dataset's turn elsewhere, so that short ones spread too.
 func (k key) stripe() int { return (k.day.Run() + day.Run(k.dataset)).Shard(stripes) }
 
-// byStripe groups keys by their stripe, keeping their order.
-func byStripe(keys []key) (groups [stripes][]key) {
+// byStripe splits keys into a group for each stripe that has any, keeping their order.
+func byStripe(keys []key) [][]key {
+	groups := make([][]key, stripes)
 	for _, k := range keys {
 		groups[k.stripe()] = append(groups[k.stripe()], k)
 	}
-	return groups
+	return slices.DeleteFunc(groups, func(group []key) bool { return len(group) == 0 })
 }
+
+// ranking returns the ranking for a group of keys of one stripe.
+func (p *placement) ranking(group []key) []transport.NodeID { return p.rankings[group[0].stripe()] }
 
 func (p *placement) isActive(node transport.NodeID) bool {
 	return int(node) <= len(p.nodes) && p.nodes[node-1].State == catalog.Active

@@ -37,7 +37,7 @@ func (s *Store) Put(ctx context.Context, dataset *catalog.Dataset, load uint64, 
 	placement := s.placementOf(s.catalog.View())
 	batches, ctx := errgroup.WithContext(ctx)
 	batches.SetLimit(parallelBatches)
-	for stripe, group := range byStripe(keys) {
+	for _, group := range byStripe(keys) {
 		for len(group) > 0 {
 			count, size := 0, 0
 			for count < len(group) && hasRoom(count, size, len(blocks[group[count].day])) {
@@ -50,7 +50,7 @@ func (s *Store) Put(ctx context.Context, dataset *catalog.Dataset, load uint64, 
 				for _, k := range batch {
 					request.Files = append(request.Files, seal(k, blocks[k.day]))
 				}
-				return s.replicate(ctx, placement, stripe, request)
+				return s.replicate(ctx, placement, placement.ranking(batch), request)
 			})
 		}
 	}
@@ -59,7 +59,7 @@ func (s *Store) Put(ctx context.Context, dataset *catalog.Dataset, load uint64, 
 
 // replicate writes to the head of the stripe's ranking, and moves down it for
 // each node that is down, fails or is slow. Maintenance moves such copies home.
-func (s *Store) replicate(ctx context.Context, p *placement, stripe int, request *blockstorepb.BlockRequest) error {
+func (s *Store) replicate(ctx context.Context, p *placement, ranking []transport.NodeID, request *blockstorepb.BlockRequest) error {
 	payload, err := proto.Marshal(request)
 	if err != nil {
 		return err
@@ -70,7 +70,6 @@ func (s *Store) replicate(ctx context.Context, p *placement, stripe int, request
 		node transport.NodeID
 		err  error
 	}
-	ranking := p.rankings[stripe]
 	outcomes, flying := make(chan outcome, len(ranking)), 0
 	startNext := func() {
 		for ; len(ranking) > 0; ranking = ranking[1:] {

@@ -128,11 +128,8 @@ func (g *gather) ask(ctx context.Context, keys []key, tried []transport.NodeID) 
 	}
 	var nodes []transport.NodeID
 	batches := map[transport.NodeID][]key{}
-	for stripe, group := range byStripe(keys) {
-		if len(group) == 0 {
-			continue
-		}
-		if node := s.peers.choose(g.placement.rankings[stripe], g.placement.holders, favourite, usable, nodes); node != 0 {
+	for _, group := range byStripe(keys) {
+		if node := s.peers.choose(g.placement.ranking(group), g.placement.holders, favourite, usable, nodes); node != 0 {
 			nodes, batches[node] = append(nodes, node), append(batches[node], group...)
 		}
 	}

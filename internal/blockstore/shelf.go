@@ -22,6 +22,7 @@ const parallelWrites = 16
 type shelf struct {
 	dir    string
 	logger *slog.Logger
+	nudge  func() // asks for a round of maintenance
 	// changing is read-locked by writers of files and locked by their remover,
 	// so that a removal never takes a file that was just written.
 	changing sync.RWMutex
@@ -32,7 +33,7 @@ type shelf struct {
 }
 
 // openShelf lists the files and reads none of them.
-func openShelf(dir string, logger *slog.Logger) (*shelf, error) {
+func openShelf(dir string, logger *slog.Logger, nudge func()) (*shelf, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -40,7 +41,7 @@ func openShelf(dir string, logger *slog.Logger) (*shelf, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &shelf{dir: dir, logger: logger, copies: make(map[key]*blockCopy, len(files)), leases: map[uint64]time.Time{}}
+	s := &shelf{dir: dir, logger: logger, nudge: nudge, copies: make(map[key]*blockCopy, len(files)), leases: map[uint64]time.Time{}}
 	for _, file := range files {
 		if k, ok := parseFileName(file.Name()); ok {
 			s.copies[k], s.leases[k.load] = &blockCopy{key: k, shelf: s}, time.Now()

@@ -81,7 +81,7 @@ type Store struct {
 	placement atomic.Pointer[placement] // the last one computed
 
 	steering atomic.Pointer[catalog.View] // of the latest round of maintenance to begin
-	report   atomic.Pointer[report]       // of the latest round to end
+	report   atomic.Pointer[Status]       // what maintenance last counted
 	rebuilt  atomic.Uint64
 	wake     chan struct{}
 	ctx      context.Context // ends at Close
@@ -101,21 +101,21 @@ func open(config Config, limits limits) (*Store, error) {
 		}
 		config.MemoryBytes = int64(total / 2)
 	}
-	shelf, err := openShelf(config.Dir, config.Logger)
-	if err != nil {
-		return nil, fmt.Errorf("opening the block store: %w", err)
-	}
 	s := &Store{
 		self: config.Transport.Self(), transport: config.Transport, catalog: config.Catalog, limits: limits,
-		shelf: shelf, memory: memory{limit: config.MemoryBytes},
+		memory: memory{limit: config.MemoryBytes},
 		// One of Go's processors is left to Raft and the network poller.
 		cores: newCores(max(1, runtime.GOMAXPROCS(0)-1)),
 		peers: peers{flying: map[transport.NodeID]int{}, shunned: map[transport.NodeID]time.Time{}},
 		wake:  make(chan struct{}, 1),
 	}
+	var err error
+	if s.shelf, err = openShelf(config.Dir, config.Logger, s.nudge); err != nil {
+		return nil, fmt.Errorf("opening the block store: %w", err)
+	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.steering.Store(s.catalog.View())
-	s.report.Store(new(report))
+	s.report.Store(new(Status))
 	s.transport.Serve(transport.Scan, s.serveScan)
 	s.transport.Serve(transport.Block, s.serveBlock)
 	s.catalog.Watch(func(*catalog.View) { s.nudge() })
@@ -131,8 +131,11 @@ func (s *Store) Close() {
 
 // Status is the state of one node's copies.
 type Status struct {
+	// Version is that of the catalog by which Missing and Surplus were counted.
+	Version uint64 `json:"version"`
+
 	Blocks  int `json:"blocks"`  // copies held
-	Missing int `json:"missing"` // wanted here, and found on no node so far
+	Missing int `json:"missing"` // wanted here, and not here yet
 	Surplus int `json:"surplus"` // not wanted here, but not yet safe elsewhere
 	Damaged int `json:"damaged"` // found unreadable by the last round of maintenance
 	Waiting int `json:"waiting"` // scans queued for a core
@@ -143,14 +146,9 @@ type Status struct {
 	Hedges  uint64 `json:"hedges"`  // slow calls that were repeated elsewhere
 }
 
-type report struct {
-	version uint64 // of the catalog
-	status  Status
-}
-
 // Status returns figures for operators.
 func (s *Store) Status() Status {
-	status := s.report.Load().status
+	status := *s.report.Load()
 	status.Blocks, status.Waiting, status.Fetched = len(s.shelf.list()), s.cores.queued(), s.rebuilt.Load()
 	s.peers.mutex.Lock()
 	defer s.peers.mutex.Unlock()
@@ -162,7 +160,7 @@ func (s *Store) Status() Status {
 // that it held is on all the nodes that now keep it.
 func (s *Store) Drained() bool {
 	view, last := s.catalog.View(), s.report.Load()
-	return !s.placementOf(view).isActive(s.self) && last.version == view.Version && last.status.Surplus == 0
+	return !s.placementOf(view).isActive(s.self) && last.Version == view.Version && last.Surplus == 0
 }
 
 func (s *Store) placementOf(view *catalog.View) *placement {

@@ -35,7 +35,7 @@ func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, d day.Day) (*
 	if err != nil {
 		return nil, err
 	}
-	for _, node := range slices.Concat([]transport.NodeID{s.self}, s.placementOf(s.catalog.View()).rankings[keys[0].stripe()]) {
+	for _, node := range slices.Concat([]transport.NodeID{s.self}, s.placementOf(s.catalog.View()).ranking(keys)) {
 		if _, files := s.request(ctx, node, blockstorepb.BlockRequest_FETCH, keys, 0); len(files) > 0 {
 			if block, err := unseal(keys[0], files[0]); err == nil {
 				return column.Open(dataset.Schema, block)
@@ -112,7 +112,6 @@ func (s *Store) readBatch(keys []key) (found []key, files [][]byte) {
 	for _, c := range copies {
 		file, err := c.file()
 		if err != nil {
-			s.nudge()
 			continue
 		}
 		if !hasRoom(len(files), size, len(file)) {
