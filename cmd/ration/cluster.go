@@ -1,0 +1,142 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ration/client"
+	"ration/internal/deploy"
+	"ration/internal/transport"
+)
+
+func init() {
+	register(groupOperator, func() *cobra.Command {
+		return parent("cluster", "Add, drain, replace and remove nodes",
+			newAddNodeCommand(), newDrainCommand(), newResumeCommand(), newRemoveNodeCommand())
+	})
+}
+
+func newAddNodeCommand() *cobra.Command {
+	var dir string
+	var replaces uint32
+	command := &cobra.Command{
+		Use:   "add --dir DIR [HOST[:PORT][@ZONE]]",
+		Short: "Add a node, and write its configuration",
+		Long: `Enters a node in the cluster, and writes its configuration folder under DIR, the folder
+of "ration init". Once started, the node takes on its share of replicas and blocks.
+For a cluster of "ration up", leave the host out.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	command.Flags().StringVar(&dir, "dir", "", "the cluster's `folder`")
+	command.Flags().Uint32Var(&replaces, "replace", 0, "the `ID` of a node, dead or alive, to drain in the same step")
+	command.MarkFlagRequired("dir")
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		folder, err := deploy.Open(dir)
+		if err != nil {
+			return err
+		}
+		site, err := siteOfNewNode(folder, args)
+		if err != nil {
+			return err
+		}
+		status, err := cluster.Status(command.Context())
+		if err != nil {
+			return err
+		}
+		if status.Cluster != folder.ClusterID() {
+			return fmt.Errorf("%s is the folder of another cluster than the one at RATION_URL", dir)
+		}
+		added, err := cluster.AddNode(command.Context(), client.NewNode{URL: folder.URL(site), PeerAddress: site.PeerAddress(), Zone: site.Zone, Replaces: replaces})
+		if err != nil {
+			return err
+		}
+		id, peers := transport.NodeID(added.ID), map[transport.NodeID]string{}
+		for _, node := range status.Nodes {
+			peers[transport.NodeID(node.ID)] = node.PeerAddress
+		}
+		if err := folder.WriteNode(id, site, peers); err != nil {
+			return err
+		}
+		return printResult(command, plannedNode{id, folder.URL(site), folder.ConfigDir(id)}, func(w io.Writer) {
+			fmt.Fprintf(w, "Added node %d. Start it on %s with its folder:\n\n  ration node --config %s\n", id, site.Host, shellWord(folder.ConfigDir(id)))
+			if replaces != 0 {
+				fmt.Fprintf(w, "\nNode %d is draining. Finish with:\n\n  ration cluster remove %[1]d\n", replaces)
+			}
+		})
+	})
+}
+
+func siteOfNewNode(folder *deploy.Folder, args []string) (deploy.Site, error) {
+	switch {
+	case folder.Local() && len(args) == 0:
+		return folder.NextLocalSite()
+	case folder.Local():
+		return deploy.Site{}, errors.New("this cluster runs on one machine: leave the host out")
+	case len(args) == 0:
+		return deploy.Site{}, errors.New("name the new node's machine, as HOST, HOST:PORT or HOST:PORT@ZONE")
+	}
+	return deploy.ParseSite(args[0])
+}
+
+func newDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain ID",
+		Short: "Start moving a node's replicas and blocks to the others",
+		Args:  cobra.ExactArgs(1),
+	}
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		return setNodeState(command, cluster, args[0], "draining", `Node %d is draining. "ration cluster remove %[1]d" waits for that, and removes it.`)
+	})
+}
+
+func newResumeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "resume ID",
+		Short: "Put a draining node back in service",
+		Args:  cobra.ExactArgs(1),
+	}
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		return setNodeState(command, cluster, args[0], "active", "Node %d is in service.")
+	})
+}
+
+func newRemoveNodeCommand() *cobra.Command {
+	var wait time.Duration
+	command := &cobra.Command{
+		Use:   "remove ID",
+		Short: "Wait until a draining or lost node is not needed, and remove it for good",
+		Args:  cobra.ExactArgs(1),
+	}
+	command.Flags().DurationVar(&wait, "wait", time.Hour, "how long to wait for its replicas and blocks to move")
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		var last string
+		for deadline := time.Now().Add(wait); ; time.Sleep(statusPollInterval) {
+			err := setNodeState(command, cluster, args[0], "removed", "Node %d is removed, and stops by itself. Erase its data and its configuration.")
+			if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "not_drained" || time.Now().After(deadline) {
+				return err
+			}
+			if err.Error() != last {
+				last = err.Error()
+				fmt.Fprintln(command.ErrOrStderr(), "waiting:", last)
+			}
+		}
+	})
+}
+
+// setNodeState prints done, a format of the node's ID, if it succeeds.
+func setNodeState(command *cobra.Command, cluster *client.Client, idText, state, done string) error {
+	id, err := strconv.ParseUint(idText, 10, 32)
+	if err != nil {
+		return fmt.Errorf(`%q is not a node's ID; "ration status" lists them`, idText)
+	}
+	node, err := cluster.SetNodeState(command.Context(), uint32(id), state)
+	if err != nil {
+		return err
+	}
+	return printResult(command, node, func(w io.Writer) { fmt.Fprintf(w, done+"\n", id) })
+}

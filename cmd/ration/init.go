@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ration/internal/deploy"
+	"ration/internal/transport"
+)
+
+func init() { register(groupOperator, newInitCommand) }
+
+// plannedNode is a node whose configuration has been written.
+type plannedNode struct {
+	ID     transport.NodeID `json:"id"`
+	URL    string           `json:"url"`
+	Config string           `json:"config"`
+}
+
+func newInitCommand() *cobra.Command {
+	var dir string
+	var shape deploy.Shape
+	command := &cobra.Command{
+		Use:   "init --dir DIR HOST[:PORT][@ZONE]...",
+		Short: "Write the configuration of a new cluster on separate machines",
+		Long: `Writes keys, certificates and a configuration folder for each node. A node serves
+clients on PORT (default 7400) with TLS, and other nodes on the next port.
+Each shard's replicas are spread over the zones.`,
+		Example: "  ration init --dir cluster a.example.org@east b.example.org@west c.example.org@north",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			sites := make([]deploy.Site, len(args))
+			for i, text := range args {
+				if sites[i], err = deploy.ParseSite(text); err != nil {
+					return err
+				}
+			}
+			folder, err := deploy.Init(dir, sites, shape)
+			if err != nil {
+				return err
+			}
+			var nodes []plannedNode
+			var rows [][]string
+			var urls []string
+			for i, site := range sites {
+				id := transport.NodeID(i + 1)
+				nodes = append(nodes, plannedNode{id, folder.URL(site), folder.ConfigDir(id)})
+				rows, urls = append(rows, []string{site.Host, folder.ConfigDir(id)}), append(urls, folder.URL(site))
+			}
+			authority := filepath.Join(dir, deploy.ClientAuthorityFile)
+			return printResult(command, map[string]any{"admin_token": folder.AdminToken(), "ca": authority, "nodes": nodes}, func(w io.Writer) {
+				fmt.Fprint(w, "Copy each folder to its machine, and run \"ration node --config FOLDER\" there:\n\n")
+				printTable(w, []string{"MACHINE", "FOLDER"}, rows)
+				fmt.Fprintf(w, "\nThe cluster serves once all of them have started. Then:\n\n  export RATION_URL=%s\n  export RATION_CA=%s\n  export RATION_TOKEN=%s\n  ration status\n",
+					strings.Join(urls[:min(3, len(urls))], ","), shellWord(authority), folder.AdminToken())
+				fmt.Fprintf(w, "\nKeep %s safe and away from the nodes: it is needed to add one, and it can sign receipts.\n", dir)
+			})
+		},
+	}
+	command.Flags().StringVar(&dir, "dir", "", "the `folder` to write")
+	addShapeFlags(command, &shape)
+	command.MarkFlagRequired("dir")
+	return command
+}

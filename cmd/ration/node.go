@@ -1,0 +1,39 @@
+package main
+
+import (
+	"cmp"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"ration/internal/node"
+)
+
+func init() { register(groupOperator, newNodeCommand) }
+
+func newNodeCommand() *cobra.Command {
+	var dir string
+	var cores int
+	command := &cobra.Command{
+		Use:   "node --config DIR",
+		Short: "Run one node",
+		Long: `Runs one node, from a configuration folder that "ration init" or "ration cluster add" wrote.
+It logs JSON lines to standard error. On SIGTERM or SIGINT it finishes its
+requests and hands over its leaderships, which takes a few seconds at most.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			// Ctrl-C on "ration up" signals a node twice: by the terminal, and by up.
+			signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)
+			// With one thread, a long scan would keep Raft from hearing the network.
+			runtime.GOMAXPROCS(max(2, cmp.Or(cores, runtime.GOMAXPROCS(0))))
+			return node.Run(command.Context(), dir)
+		},
+	}
+	command.Flags().StringVar(&dir, "config", "", "the node's configuration `folder`")
+	command.Flags().IntVar(&cores, "cores", 0, "how many cores to use (default all)")
+	command.MarkFlagRequired("config")
+	return command
+}

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ration/client"
+)
+
+func init() { register(groupOperator, newStatusCommand) }
+
+const statusPollInterval = 250 * time.Millisecond
+
+func newStatusCommand() *cobra.Command {
+	var wait time.Duration
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show nodes, shards, leaders, lag and holds in doubt",
+		Args:  cobra.NoArgs,
+	}
+	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this long for the cluster to be healthy, and fail if it isn't")
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
+		status, err := awaitHealthy(command.Context(), cluster, time.Now().Add(wait))
+		if err != nil {
+			return err
+		}
+		if err := printResult(command, status, func(w io.Writer) { printStatus(w, status) }); err != nil {
+			return err
+		}
+		if wait > 0 && !status.Healthy {
+			return errors.New("the cluster is not healthy: " + status.Problems[0])
+		}
+		return nil
+	})
+}
+
+// awaitHealthy returns the first healthy status, or the first after the deadline.
+func awaitHealthy(ctx context.Context, cluster *client.Client, deadline time.Time) (client.Status, error) {
+	for {
+		status, err := cluster.Status(ctx)
+		if err != nil || status.Healthy || time.Now().After(deadline) {
+			return status, err
+		}
+		time.Sleep(statusPollInterval)
+	}
+}
+
+func printStatus(w io.Writer, status client.Status) {
+	var rows [][]string
+	for _, node := range status.Nodes {
+		uptime := "down"
+		if node.Up {
+			uptime = time.Since(node.Started).Truncate(time.Second).String()
+		}
+		rows = append(rows, cells(node.ID, node.URL, cmp.Or(node.Zone, "-"), node.State, uptime, node.Replicas, node.Leaders, node.Version))
+	}
+	printTable(w, []string{"NODE", "URL", "ZONE", "STATE", "UP", "REPLICAS", "LEADS", "VERSION"}, rows)
+
+	rows = [][]string{groupRow("catalog", status.Catalog)}
+	for shard, group := range status.Shards {
+		rows = append(rows, groupRow(shard, group))
+	}
+	fmt.Fprintln(w)
+	printTable(w, []string{"SHARD", "LEADER", "TERM", "COMMITTED", "LAG", "MEMBERS"}, rows)
+
+	if len(status.InDoubt) > 0 {
+		rows = nil
+		for _, hold := range status.InDoubt {
+			rows = append(rows, cells(hold.Shard, hold.Home, hold.Dataset, hold.From, hold.To, hold.Cost, hold.Since.Format(time.RFC3339)))
+		}
+		fmt.Fprintln(w, "\nHolds in doubt:")
+		printTable(w, []string{"SHARD", "HOME", "DATASET", "FROM", "TO", "RHO", "SINCE"}, rows)
+	}
+	if status.Healthy {
+		fmt.Fprintln(w, "\nHealthy, with no holds in doubt.")
+		return
+	}
+	fmt.Fprintln(w, "\nNot healthy:")
+	for _, problem := range status.Problems {
+		fmt.Fprintln(w, "  -", printable(problem))
+	}
+}
+
+func groupRow(name any, group client.GroupStatus) []string {
+	var lag uint64
+	var members []string
+	for _, member := range group.Members {
+		lag = max(lag, member.Lag)
+		members = append(members, fmt.Sprint(member.Node))
+		if member.Learner {
+			members[len(members)-1] += "(catching up)"
+		}
+	}
+	if group.Leader == 0 {
+		return cells(name, "none", group.Term, group.Committed, "-", strings.Join(members, " "))
+	}
+	return cells(name, group.Leader, group.Term, group.Committed, lag, strings.Join(members, " "))
+}
+
+func cells(values ...any) (row []string) {
+	for _, value := range values {
+		row = append(row, fmt.Sprint(value))
+	}
+	return row
+}

@@ -1,0 +1,252 @@
+// Package deploy writes the configuration of a cluster's nodes, and runs a
+// cluster of processes on one machine.
+package deploy
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"go.yaml.in/yaml/v3"
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/catalog"
+	"ration/internal/node"
+	"ration/internal/pki"
+	"ration/internal/transport"
+)
+
+// A cluster's folder holds these, and a configuration folder for each node
+// under config. A local cluster also keeps data, logs and ManifestFile there.
+const (
+	secretsFile = "secrets.json"
+	// ClientAuthorityFile is what clients of a cluster on separate machines must trust.
+	ClientAuthorityFile = "client-ca.pem"
+)
+
+// DefaultPort is the first node's port for clients.
+const DefaultPort = 7400
+
+const (
+	secretsFormat   = 1
+	defaultReplicas = 3
+	nodesPerShard   = 5
+	maxNodes        = 1000
+	maxShards       = 1000
+	maxReplicas     = 9
+	maxPort         = 65535
+)
+
+// Shape is what can never change about a cluster. Zeros stand for the defaults.
+type Shape struct {
+	Shards, Replicas int
+}
+
+// Folder is a cluster's folder. Whoever can read it can add nodes and sign receipts.
+type Folder struct {
+	Dir     string
+	secrets secrets
+}
+
+type secrets struct {
+	Format          int
+	Shape           Shape
+	Local           bool // all nodes run on this machine, from this folder
+	AdminToken      string
+	Authority       pki.Authority
+	ClientAuthority keyPair // unless Local
+	ReceiptKey      ed25519.PrivateKey
+	Founding        []byte
+}
+
+// Init writes the folder of a new cluster whose nodes run on separate machines.
+func Init(dir string, sites []Site, shape Shape) (*Folder, error) {
+	return create(dir, sites, shape, false)
+}
+
+func create(dir string, sites []Site, shape Shape, local bool) (*Folder, error) {
+	shape.Shards = cmp.Or(shape.Shards, max(1, len(sites)/nodesPerShard))
+	shape.Replicas = cmp.Or(shape.Replicas, min(defaultReplicas, len(sites)))
+	switch {
+	case len(sites) < 1 || len(sites) > maxNodes:
+		return nil, fmt.Errorf("a cluster starts with 1 to %d nodes", maxNodes)
+	case shape.Shards < 1 || shape.Shards > maxShards:
+		return nil, fmt.Errorf("a cluster has 1 to %d shards", maxShards)
+	case shape.Replicas < 1 || shape.Replicas > min(maxReplicas, len(sites)):
+		return nil, fmt.Errorf("a shard has 1 to %d replicas, and no more than the %d nodes", maxReplicas, len(sites))
+	}
+	if _, err := os.Stat(filepath.Join(dir, "config")); !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s already holds a cluster's configuration: choose another folder", dir)
+	}
+
+	f := &Folder{Dir: dir, secrets: secrets{Format: secretsFormat, Shape: shape, Local: local}}
+	var founders []catalog.Node
+	for i, site := range sites {
+		if err := site.Validate(); err != nil {
+			return nil, err
+		}
+		founders = append(founders, catalog.Node{ID: transport.NodeID(i + 1), URL: f.URL(site), PeerAddress: site.PeerAddress(), Zone: site.Zone})
+	}
+	if err := f.secrets.generate(founders); err != nil {
+		return nil, err
+	}
+	for i, site := range sites {
+		if err := f.WriteNode(founders[i].ID, site, nil); err != nil {
+			return nil, err
+		}
+	}
+	if !local {
+		if err := writeFile(filepath.Join(dir, ClientAuthorityFile), f.secrets.ClientAuthority.CertificatePEM); err != nil {
+			return nil, err
+		}
+	}
+	return f, writeJSON(filepath.Join(dir, secretsFile), f.secrets) // last, since it marks the folder as whole
+}
+
+func (s *secrets) generate(founders []catalog.Node) error {
+	founding, token, err := catalog.Found(founders, s.Shape.Shards, s.Shape.Replicas)
+	if err != nil {
+		return err
+	}
+	s.AdminToken = token
+	if s.Founding, err = proto.Marshal(founding); err != nil {
+		return err
+	}
+	if s.Authority, err = pki.NewAuthority(); err != nil {
+		return err
+	}
+	if _, s.ReceiptKey, err = ed25519.GenerateKey(nil); err != nil {
+		return err
+	}
+	if !s.Local {
+		s.ClientAuthority, err = newClientAuthority()
+	}
+	return err
+}
+
+// Open reads a cluster's folder. The error is fs.ErrNotExist if it holds none.
+func Open(dir string) (*Folder, error) {
+	path := filepath.Join(dir, secretsFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf(`%w; give the folder that "ration init" or "ration up" wrote`, err)
+	}
+	f := &Folder{Dir: dir}
+	if json.Unmarshal(text, &f.secrets) != nil || f.secrets.Format != secretsFormat {
+		return nil, fmt.Errorf("%s is damaged, or from a newer version of Ration", path)
+	}
+	return f, nil
+}
+
+// AdminToken returns the token that the cluster's first user was given.
+func (f *Folder) AdminToken() string { return f.secrets.AdminToken }
+
+// ClusterID returns the name by which the cluster's status calls it.
+func (f *Folder) ClusterID() string { return node.ClusterID(f.secrets.ReceiptKey) }
+
+// Local reports whether Up runs the cluster.
+func (f *Folder) Local() bool { return f.secrets.Local }
+
+// ConfigDir returns a node's configuration folder.
+func (f *Folder) ConfigDir(id transport.NodeID) string {
+	return filepath.Join(f.Dir, "config", nodeName(id))
+}
+
+func nodeName(id transport.NodeID) string { return fmt.Sprint("node", id) }
+
+// nodes returns the IDs that have a configuration folder, in order, but for
+// those that have learned of their removal.
+func (f *Folder) nodes() (ids []transport.NodeID, err error) {
+	entries, err := os.ReadDir(filepath.Join(f.Dir, "config"))
+	for _, entry := range entries {
+		var id transport.NodeID
+		if _, err := fmt.Sscanf(entry.Name(), "node%d", &id); err == nil && entry.Name() == nodeName(id) && !node.Removed(f.ConfigDir(id)) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids, err
+}
+
+// URL returns where clients reach a node at this site.
+func (f *Folder) URL(site Site) string {
+	if f.Local() {
+		return "http://" + site.address(site.Port)
+	}
+	return "https://" + site.address(site.Port)
+}
+
+// WriteNode writes a node's configuration folder. A node that is not a founder
+// needs the addresses of some peers.
+func (f *Folder) WriteNode(id transport.NodeID, site Site, peers map[transport.NodeID]string) error {
+	dir := f.ConfigDir(id)
+	credentials, err := f.secrets.Authority.Issue(uint32(id))
+	if err != nil {
+		return err
+	}
+	identity := node.Identity{Format: node.IdentityFormat, Credentials: credentials, ReceiptKey: f.secrets.ReceiptKey, Founding: f.secrets.Founding}
+	if err := writeJSON(filepath.Join(dir, node.IdentityFile), identity); err != nil {
+		return err
+	}
+	config := node.DefaultConfig()
+	config.URL, config.Peers = f.URL(site), peers
+	config.Listen, config.PeerListen = site.address(site.Port), site.PeerAddress()
+	if f.Local() {
+		config.DataDir = filepath.Join("..", "..", "data", nodeName(id))
+		return WriteConfig(dir, config)
+	}
+
+	// A machine's name need not resolve to one of its own interfaces.
+	if !net.ParseIP(site.Host).IsLoopback() {
+		config.Listen, config.PeerListen = fmt.Sprint(":", site.Port), fmt.Sprint(":", site.PeerPort)
+	}
+	config.DataDir, config.TLSCertificate, config.TLSKey = filepath.Join("/var/lib/ration", nodeName(id)), "tls.pem", "tls-key.pem"
+	server, err := f.secrets.ClientAuthority.issue(site.Host)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		writeFile(filepath.Join(dir, config.TLSCertificate), server.CertificatePEM),
+		writeFile(filepath.Join(dir, config.TLSKey), server.KeyPEM),
+		WriteConfig(dir, config))
+}
+
+// WriteConfig replaces the settings in a node's configuration folder.
+func WriteConfig(dir string, config node.Config) error {
+	text, err := yaml.Marshal(config)
+	if err != nil {
+		return err
+	}
+	return writeFile(filepath.Join(dir, node.ConfigFile), text)
+}
+
+func writeJSON(path string, value any) error {
+	text, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return writeFile(path, append(text, '\n'))
+}
+
+// writeFile replaces a file whole or not at all. Only its owner can read it.
+func writeFile(path string, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

@@ -1,0 +1,157 @@
+package deploy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"runtime"
+	"strconv"
+
+	"ration/internal/node"
+	"ration/internal/transport"
+)
+
+const (
+	loopback     = "127.0.0.1"
+	defaultNodes = 3
+)
+
+// Options describe a cluster on this machine. A zero stands for the setting
+// that the folder has stored, or in a new folder for the default.
+type Options struct {
+	Dir   string
+	Nodes int
+	Port  int
+	Shape
+	Binary string // the ration executable
+}
+
+// localSites gives clients the ports from port up, and peers those that follow.
+func localSites(nodes, port int) (sites []Site) {
+	for i := range min(nodes, maxNodes+1) {
+		sites = append(sites, Site{Host: loopback, Port: port + i, PeerPort: port + nodes + i})
+	}
+	return sites
+}
+
+// OpenLocal creates the folder that the options describe, or checks it against them.
+func OpenLocal(options Options) (*Folder, error) {
+	f, err := Open(options.Dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return create(options.Dir, localSites(cmp.Or(options.Nodes, defaultNodes), cmp.Or(options.Port, DefaultPort)), options.Shape, true)
+	}
+	if err != nil {
+		return nil, err
+	}
+	ids, configs, err := f.configs()
+	switch shape := f.secrets.Shape; {
+	case err != nil:
+		return nil, err
+	case !f.Local():
+		return nil, fmt.Errorf(`the cluster in %s runs on separate machines: start each with "ration node"`, f.Dir)
+	case cmp.Or(options.Shards, shape.Shards) != shape.Shards || cmp.Or(options.Replicas, shape.Replicas) != shape.Replicas:
+		return nil, fmt.Errorf("the cluster in %s has --shards %d and --replicas %d, which never change: leave them out, or choose another folder", f.Dir, shape.Shards, shape.Replicas)
+	case cmp.Or(options.Nodes, len(ids)) != len(ids):
+		return nil, fmt.Errorf(`the cluster in %s has %d nodes: leave --nodes out, and use "ration cluster" to add or drain one`, f.Dir, len(ids))
+	case options.Port != 0 && options.Port != portOf(configs[0].Listen):
+		return f, f.move(ids, configs, localSites(len(ids), options.Port))
+	}
+	return f, nil
+}
+
+func (f *Folder) configs() (ids []transport.NodeID, configs []node.Config, err error) {
+	if ids, err = f.nodes(); err != nil || len(ids) == 0 {
+		return nil, nil, fmt.Errorf("%s holds no node's configuration", f.Dir)
+	}
+	for _, id := range ids {
+		config, err := node.ReadConfig(f.ConfigDir(id))
+		if err != nil {
+			return nil, nil, err
+		}
+		configs = append(configs, config)
+	}
+	return ids, configs, nil
+}
+
+func portOf(address string) int {
+	parsed, _ := netip.ParseAddrPort(address) // a local cluster's addresses are numeric
+	return int(parsed.Port())
+}
+
+// move gives the nodes of a stopped cluster other ports. The first node goes
+// last, so that a move that is interrupted is made again.
+func (f *Folder) move(ids []transport.NodeID, configs []node.Config, sites []Site) error {
+	peers := map[transport.NodeID]string{}
+	for i, site := range sites {
+		if err := site.Validate(); err != nil {
+			return err
+		}
+		peers[ids[i]] = site.PeerAddress()
+	}
+	for i := len(ids) - 1; i >= 0; i-- {
+		config, site := configs[i], sites[i]
+		config.URL, config.Listen, config.PeerListen, config.Peers = f.URL(site), site.address(site.Port), site.PeerAddress(), peers
+		if err := WriteConfig(f.ConfigDir(ids[i]), config); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// NextLocalSite returns the two ports after those that a local cluster uses.
+func (f *Folder) NextLocalSite() (Site, error) {
+	_, configs, err := f.configs()
+	last := 0
+	for _, config := range configs {
+		last = max(last, portOf(config.Listen), portOf(config.PeerListen))
+	}
+	return Site{Host: loopback, Port: last + 1, PeerPort: last + 2}, err
+}
+
+// Processes describes the nodes of a local cluster.
+func (f *Folder) Processes(binary string) (processes []Process, err error) {
+	ids, configs, err := f.configs()
+	for i, id := range ids {
+		config := configs[i].Resolved(f.ConfigDir(id))
+		processes = append(processes, Process{
+			ID: id, URL: config.URL, Dir: config.DataDir, Log: filepath.Join(f.Dir, "logs", nodeName(id)+".log"),
+			Command: f.nodeCommand(binary, id, len(ids)), addresses: []string{config.Listen, config.PeerListen},
+		})
+	}
+	return processes, err
+}
+
+// nodeCommand returns the command that runs one of several nodes on this
+// machine. Each may use twice its share of the cores, since they are seldom all
+// busy; giving each all of them would spend the machine on idle threads spinning.
+func (f *Folder) nodeCommand(binary string, id transport.NodeID, nodes int) []string {
+	cores := runtime.GOMAXPROCS(0)
+	share := min(cores, max(2, (2*cores+nodes-1)/nodes))
+	return []string{binary, "node", "--config", f.ConfigDir(id), "--cores", strconv.Itoa(share)}
+}
+
+// FreePort returns the lowest port, from a given one, at which a new local
+// cluster finds all its ports free.
+func FreePort(nodes, from int) (int, error) {
+	first := from
+	for port := from; port <= maxPort; port++ {
+		if checkFree(net.JoinHostPort(loopback, strconv.Itoa(port))) != nil {
+			first = port + 1
+		} else if port-first+1 == 2*nodes {
+			return first, nil
+		}
+	}
+	return 0, fmt.Errorf("there are no %d free ports in a row on %s", 2*nodes, loopback)
+}
+
+func checkFree(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("%w: stop what is using it, or choose other ports with --port", err)
+	}
+	return listener.Close()
+}

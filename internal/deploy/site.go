@@ -1,0 +1,47 @@
+package deploy
+
+import (
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// Site is where a node runs.
+type Site struct {
+	Host           string // loopback, in a local cluster
+	Port, PeerPort int
+	Zone           string
+}
+
+// PeerAddress returns where other nodes reach a node at this site.
+func (s Site) PeerAddress() string { return s.address(s.PeerPort) }
+
+func (s Site) address(port int) string { return net.JoinHostPort(s.Host, strconv.Itoa(port)) }
+
+// ParseSite reads HOST, HOST:PORT, or either followed by @ZONE. Clients use the
+// port, and other nodes the next one.
+func ParseSite(text string) (Site, error) {
+	address, zone, _ := strings.Cut(text, "@")
+	site := Site{Host: address, Port: DefaultPort, Zone: zone}
+	if host, port, err := net.SplitHostPort(address); err == nil {
+		site.Host = host
+		site.Port, _ = strconv.Atoi(port) // Validate refuses 0
+	}
+	site.PeerPort = site.Port + 1
+	return site, site.Validate()
+}
+
+var hostName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,239}$`)
+
+// Validate says what is wrong with a site.
+func (s Site) Validate() error {
+	if net.ParseIP(s.Host) == nil && !hostName.MatchString(s.Host) {
+		return fmt.Errorf("%q is not a host name or an IP address; write a node as HOST, HOST:PORT or HOST:PORT@ZONE", s.Host)
+	}
+	if min(s.Port, s.PeerPort) < 1 || max(s.Port, s.PeerPort) > maxPort {
+		return fmt.Errorf("a node needs two ports from 1 to %d, and would get %d and %d", maxPort, s.Port, s.PeerPort)
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// ManifestFile is written in a local cluster's folder once the cluster serves.
+const ManifestFile = "cluster.json"
+
+// Manifest is the content of ManifestFile.
+type Manifest struct {
+	AdminToken string    `json:"admin_token"`
+	Nodes      []Process `json:"nodes"`
+}
+
+// URLs returns every node's URL.
+func (m Manifest) URLs() (urls []string) {
+	for _, process := range m.Nodes {
+		urls = append(urls, process.URL)
+	}
+	return urls
+}
+
+const (
+	// patience is how long Up waits for every node and group, before it settles
+	// for a cluster that serves in part, so that an operator can look into it.
+	patience    = time.Minute
+	stopTimeout = 15 * time.Second
+)
+
+// Cluster is a running local cluster.
+type Cluster struct {
+	Manifest
+	// Exits tells of each node whose process ends. None is restarted.
+	Exits <-chan Exit
+	// Degraded says what was still amiss when Up stopped waiting, if anything.
+	Degraded error
+
+	lock    *os.File
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Exit is the end of a node's process.
+type Exit struct {
+	Process
+	State *os.ProcessState
+}
+
+func (e Exit) Error() string {
+	return fmt.Sprintf("node %d ended (%s); its log is %s", e.ID, e.State, e.Log)
+}
+
+// Up starts or restarts a local cluster, and returns once it serves.
+func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
+	if options.Dir, err = filepath.Abs(options.Dir); err != nil {
+		return nil, err
+	}
+	c := &Cluster{stop: func() {}}
+	if c.lock, err = lock(options.Dir); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			c.Stop()
+		}
+	}()
+	folder, err := OpenLocal(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.start(folder, options.Binary); err != nil {
+		return nil, err
+	}
+	if err := c.await(ctx); err != nil {
+		return nil, err
+	}
+	return c, writeJSON(filepath.Join(folder.Dir, ManifestFile), c.Manifest)
+}
+
+// lock keeps a second Up out of a folder until the file is closed.
+func lock(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
+		file.Close()
+		return nil, fmt.Errorf(`another "ration up" is running the cluster in %s: stop it first`, dir)
+	}
+	return file, nil
+}
+
+func (c *Cluster) start(folder *Folder, binary string) error {
+	processes, err := folder.Processes(binary)
+	if err != nil {
+		return err
+	}
+	for _, process := range processes {
+		for _, address := range process.addresses {
+			if err := checkFree(address); err != nil {
+				return err
+			}
+		}
+	}
+	if err := os.Remove(filepath.Join(folder.Dir, ManifestFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+
+	var alive context.Context
+	alive, c.stop = context.WithCancel(context.Background())
+	exits := make(chan Exit, len(processes))
+	c.Exits, c.AdminToken = exits, folder.AdminToken()
+	for _, process := range processes {
+		command, err := process.Start(alive)
+		if err != nil {
+			return err
+		}
+		c.Nodes = append(c.Nodes, process)
+		c.running.Go(func() {
+			_ = command.Wait() // ProcessState says the same
+			exits <- Exit{process, command.ProcessState}
+		})
+	}
+	return nil
+}
+
+// await returns once every node is ready and knows the leaders of its groups.
+func (c *Cluster) await(ctx context.Context) error {
+	giveUp := time.Now().Add(patience)
+	for i := 0; i < len(c.Nodes); {
+		err := c.Nodes[i].CheckServing(ctx)
+		if err == nil {
+			i++
+			continue
+		}
+		if time.Now().After(giveUp) {
+			c.Degraded = err
+			return nil
+		}
+		select {
+		case exit := <-c.Exits:
+			log, _ := os.ReadFile(exit.Log) // the error names the file anyway
+			text := strings.TrimSpace(string(log))
+			return fmt.Errorf("%w, and ends:\n%s", exit, text[strings.LastIndex(text, "\n")+1:])
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
+// Stop asks the nodes to stop, kills those that don't, and waits for them all.
+func (c *Cluster) Stop() {
+	c.stop()
+	c.running.Wait()
+	c.lock.Close()
+}

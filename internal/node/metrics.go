@@ -1,0 +1,119 @@
+package node
+
+import (
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"ration/internal/catalog"
+)
+
+// metrics are about machines, requests and the ledger. None may depend on rows,
+// nor carry a label that a client chooses.
+type metrics struct {
+	registry *prometheus.Registry
+	requests *prometheus.HistogramVec
+	series   sync.Map // from a requestKind to its prometheus.Observer
+}
+
+type requestKind struct {
+	route  string
+	status int
+}
+
+func newMetrics(n *node) *metrics {
+	m := &metrics{
+		registry: prometheus.NewRegistry(),
+		requests: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "ration_http_request_seconds",
+			Help:    "Time to reply to a client, waiting for budget included.",
+			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10, 60, 300},
+		}, []string{"route", "status"}),
+	}
+	m.registry.MustRegister(m.requests, gauges{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return m
+}
+
+// ServeMetrics writes the metrics in Prometheus's format.
+func (n *node) ServeMetrics(w http.ResponseWriter, r *http.Request) {
+	promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+}
+
+// measure times the requests of a handler that routes with an http.ServeMux.
+func (m *metrics) measure(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		start, recorder := time.Now(), &statusRecorder{w, http.StatusOK}
+		handler.ServeHTTP(recorder, r)
+		kind := requestKind{r.Pattern, recorder.status}
+		series, found := m.series.Load(kind)
+		if !found {
+			series = m.requests.WithLabelValues(kind.route, strconv.Itoa(kind.status))
+			m.series.Store(kind, series)
+		}
+		series.(prometheus.Observer).Observe(time.Since(start).Seconds())
+	})
+}
+
+type statusRecorder struct {
+	http.ResponseWriter
+	status int
+}
+
+func (r *statusRecorder) WriteHeader(status int) {
+	r.status = status
+	r.ResponseWriter.WriteHeader(status)
+}
+
+// Unwrap lets an http.ResponseController reach the real writer.
+func (r *statusRecorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+// gauges reads a node's state when it is scraped. It asks no other node.
+type gauges struct{ *node }
+
+func (gauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g gauges) Collect(out chan<- prometheus.Metric) {
+	gauge := func(name, help string, value float64, labels prometheus.Labels) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ration_"+name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	view := g.catalog.View()
+	_, notReady := g.Readiness()
+	gauge("build_info", "The binary's version.", 1, prometheus.Labels{"version": version()})
+	gauge("ready", "Whether this node serves clients.", oneIf(notReady == nil), nil)
+	gauge("catalog_version", "The newest change to the catalog that this node has.", float64(view.Version), nil)
+	gauge("catalog_age_seconds", "How long ago this node's catalog was known to be the newest.", g.catalog.Age().Seconds(), nil)
+	blocks := g.store.Status()
+	gauge("blocks", "Days of which this node holds a copy, whatever their rows.", float64(blocks.Blocks), nil)
+	gauge("blocks_missing", "Blocks that this node should have a copy of, and lacks.", float64(blocks.Missing), nil)
+	gauge("blocks_damaged", "Copies that the last check found unreadable.", float64(blocks.Damaged), nil)
+	gauge("scans_waiting", "Scans queued for a core.", float64(blocks.Waiting), nil)
+	for _, state := range []catalog.NodeState{catalog.Active, catalog.Draining, catalog.Lost} {
+		gauge("nodes", "The cluster's nodes.", float64(len(view.NodesIn(state))), prometheus.Labels{"state": state.String()})
+	}
+	for _, replica := range g.host.Status() {
+		shard := prometheus.Labels{"shard": strconv.Itoa(int(replica.Group) - 1)}
+		if replica.Group == catalog.Group {
+			shard["shard"] = "catalog"
+		}
+		var lag uint64
+		for _, member := range replica.Members {
+			lag = max(lag, member.Lag)
+		}
+		gauge("replica_leading", "Whether this node leads the shard.", oneIf(replica.Leading), shard)
+		gauge("replica_term", "The Raft term, which rises with each election.", float64(replica.Term), shard)
+		gauge("replica_applied_index", "The newest log entry that this replica has applied.", float64(replica.Applied), shard)
+		gauge("replica_lag_entries", "On a leader, the entries that its slowest member has not confirmed.", float64(lag), shard)
+	}
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

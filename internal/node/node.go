@@ -1,0 +1,179 @@
+// Package node wires the parts of one node together, and looks after the
+// cluster's membership.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/api"
+	"ration/internal/blockstore"
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/console"
+	"ration/internal/job"
+	"ration/internal/kv"
+	"ration/internal/replica"
+	"ration/internal/transport"
+)
+
+// ErrRemoved is why a node stops when it learns that it has left the cluster.
+var ErrRemoved = errors.New("this node was removed from the cluster: erase its data and its configuration")
+
+// node is the running parts. It implements api.Cluster.
+type node struct {
+	config    Config
+	clusterID string
+	logger    *slog.Logger
+	started   time.Time
+	stopping  atomic.Bool
+	metrics   *metrics
+	transport *transport.Transport
+	catalog   *catalog.Catalog
+	store     *blockstore.Store
+	jobs      *job.Service
+	host      *replica.Host
+}
+
+// Run runs the node of a configuration folder, and logs to standard error. When
+// ctx ends it finishes its requests, hands over its leaderships and returns nil.
+func Run(ctx context.Context, dir string) (err error) {
+	config, err := ReadConfig(dir)
+	if err != nil {
+		return err
+	}
+	if Removed(dir) {
+		return ErrRemoved
+	}
+	identity, err := readIdentity(dir)
+	if err != nil {
+		return err
+	}
+	self, _, err := identity.Credentials.TLS()
+	if err != nil {
+		return err
+	}
+	n := &node{config: config.Resolved(dir), clusterID: ClusterID(identity.ReceiptKey), started: time.Now()}
+	n.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", self)
+	slog.SetDefault(n.logger) // for libraries that use package log
+	n.metrics = newMetrics(n)
+
+	// The ports are taken before any file is touched, so a second process for
+	// the same node stops here.
+	clients, err := listenForClients(n.config)
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	peers, err := net.Listen("tcp", n.config.PeerListen)
+	if err != nil {
+		return err
+	}
+	if n.transport, err = transport.New(transport.Config{Credentials: identity.Credentials, Listener: peers, Logger: n.logger}); err != nil {
+		return err
+	}
+	defer n.transport.Close()
+
+	founding := new(catalogpb.Entry)
+	if err := proto.Unmarshal(identity.Founding, founding); err != nil {
+		return fmt.Errorf("%s is damaged: %w", IdentityFile, err)
+	}
+	n.catalog, err = catalog.Open(catalog.Config{
+		Dir: filepath.Join(n.config.DataDir, "catalog"), Self: n.transport.Self(), Founding: founding,
+		Seeds: slices.Collect(maps.Keys(n.config.Peers)), Network: n.transport,
+		StaleAfter: n.config.CatalogStaleAfter, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.catalog.Close()) }()
+	n.transport.SetPeers(n.peers(n.catalog.View()))
+
+	n.store, err = blockstore.Open(blockstore.Config{
+		Dir: filepath.Join(n.config.DataDir, "blocks"), Transport: n.transport, Catalog: n.catalog,
+		MemoryBytes: int64(n.config.BlockMemoryMiB) << 20, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer n.store.Close()
+	n.jobs = job.New(job.Config{
+		Catalog: n.catalog, Store: n.store, Transport: n.transport,
+		SigningKey: identity.ReceiptKey, Registry: n.metrics.registry,
+	})
+	n.host = replica.New(replica.Config{
+		Dir: filepath.Join(n.config.DataDir, "replica"), MarkFile: n.config.MarkFile,
+		Founding: n.catalog.FoundingPlacement(), Transport: n.transport, Machine: n.machine, Logger: n.logger,
+	})
+	n.jobs.Start(n.host)
+	defer n.jobs.Close()
+	if err := n.host.Start(); err != nil {
+		return err
+	}
+	defer n.host.Close()
+	n.catalog.Start(func(proposal []byte) { n.host.Send(catalog.Group, proposal) })
+	n.transport.Serve(transport.Status, n.serveReport)
+
+	ctx, stop := context.WithCancelCause(ctx)
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	defer stop(nil)
+	n.followArrangement(stop)
+	loops.Go(func() { n.replaceSilentNodes(ctx) })
+
+	n.logger.Info("started", "url", n.config.URL, "version", version())
+	err = n.serve(ctx, clients, api.New(api.Config{
+		Catalog: n.catalog, Store: n.store, Jobs: n.jobs, Cluster: n, Console: console.Handler(), Logger: n.logger,
+	}))
+	if errors.Is(context.Cause(ctx), ErrRemoved) {
+		return errors.Join(ErrRemoved, os.WriteFile(filepath.Join(dir, removedFile), nil, 0o600))
+	}
+	return err
+}
+
+func (n *node) machine(group replica.GroupID, store kv.Store) replica.Machine {
+	if group == catalog.Group {
+		return n.catalog.Machine(store)
+	}
+	return n.jobs.Machine(group, store)
+}
+
+// followArrangement passes changes of nodes and placement on to the transport
+// and the replicas.
+func (n *node) followArrangement(stop context.CancelCauseFunc) {
+	var arranged uint64
+	n.catalog.Watch(func(view *catalog.View) {
+		if view.Arranged == arranged {
+			return
+		}
+		arranged = view.Arranged
+		n.transport.SetPeers(n.peers(view))
+		n.host.SetPlacement(view.Placement)
+		if self := view.Node(n.transport.Self()); self != nil && self.State == catalog.Removed {
+			stop(ErrRemoved)
+		}
+	})
+}
+
+// peers returns the addresses to dial.
+func (n *node) peers(view *catalog.View) map[transport.NodeID]string {
+	peers := view.Peers()
+	for id, address := range n.config.Peers {
+		if known := view.Node(id); known == nil || known.State != catalog.Removed {
+			peers[id] = address
+		}
+	}
+	return peers
+}

@@ -1,0 +1,152 @@
+package operations
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"ration/client"
+	"ration/internal/clustertest"
+	"ration/internal/deploy"
+	"ration/internal/node"
+)
+
+// ration returns a command that runs outside the checkout, as an installed binary would.
+func ration(t *testing.T, environment []string, args ...string) *exec.Cmd {
+	command := exec.CommandContext(t.Context(), clustertest.Binary(t), args...)
+	command.Dir, command.Env = t.TempDir(), append(os.Environ(), environment...)
+	return command
+}
+
+// background starts a command, and returns what stops it and gives its output.
+func background(t *testing.T, command *exec.Cmd) (stop func() string) {
+	var output bytes.Buffer
+	command.Stdout, command.Stderr = &output, &output
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	must(t, command.Start())
+	t.Cleanup(func() { command.Wait() })
+	return func() string {
+		must(t, errors.Join(command.Cancel(), command.Wait()))
+		return output.String()
+	}
+}
+
+func up(t *testing.T, dir string, args ...string) (manifest deploy.Manifest, stop func() string) {
+	path := filepath.Join(dir, deploy.ManifestFile)
+	os.Remove(path)
+	stop = background(t, ration(t, nil, append([]string{"up", "--dir", dir}, args...)...))
+	clustertest.Await(t, func() error {
+		text, err := os.ReadFile(path)
+		return errors.Join(err, json.Unmarshal(text, &manifest))
+	})
+	return manifest, stop
+}
+
+func connect(t *testing.T, manifest deploy.Manifest) *client.Client {
+	connected, err := client.New(client.Config{URLs: manifest.URLs(), Token: manifest.AdminToken})
+	must(t, err)
+	t.Cleanup(connected.Close)
+	return connected
+}
+
+func TestTheDemoAnswersAndItsClusterRestarts(t *testing.T) {
+	dir := t.TempDir()
+	output, err := ration(t, nil, "demo", "--dir", dir, "--port", fmt.Sprint(clustertest.FreePort(t, 3))).CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "telehealth") {
+		t.Fatalf("%v\n%s", err, output)
+	}
+
+	// On other ports, as after copying the folder to another machine.
+	manifest, stop := up(t, dir, "--port", fmt.Sprint(clustertest.FreePort(t, 3)))
+	var advice []string
+	for line := range strings.Lines(string(output)) {
+		if strings.HasPrefix(line, "  ration ") && !strings.HasPrefix(line, "  ration up") || strings.HasPrefix(line, "  export RATION_TOKEN") {
+			advice = append(advice, line)
+		}
+	}
+	shell := exec.Command("sh", "-ec", strings.Join(advice, ""))
+	shell.Env = []string{"PATH=" + filepath.Dir(clustertest.Binary(t)) + ":" + os.Getenv("PATH"), "RATION_URL=" + manifest.Nodes[0].URL}
+	if output, err := shell.CombinedOutput(); err != nil || !strings.Contains(string(output), "R12") || !strings.Contains(string(output), "LEADER") {
+		t.Fatalf("following %q: %v\n%s", advice, err, output)
+	}
+	jobs, err := connect(t, manifest).Jobs(t.Context(), "", 10)
+	if err != nil || len(jobs.Jobs) != 2 {
+		t.Errorf("the jobs are %+v and %v, want the demo's and the advised one", jobs, err)
+	}
+	stop()
+}
+
+func TestUp(t *testing.T) {
+	dir, port := t.TempDir(), clustertest.FreePort(t, 3)
+	manifest, stop := up(t, dir, "--port", fmt.Sprint(port))
+	if output, err := ration(t, nil, "up", "--dir", dir).CombinedOutput(); err == nil || !strings.Contains(string(output), "stop it first") {
+		t.Errorf("a second up gave %s", output)
+	}
+	last := manifest.Nodes[2]
+	if want := fmt.Sprint("http://127.0.0.1:", port+2); last.URL != want {
+		t.Errorf("the last node is at %s, want %s", last.URL, want)
+	}
+
+	must(t, syscall.Kill(last.PID, syscall.SIGKILL))
+	clustertest.Await(t, func() error {
+		if syscall.Kill(last.PID, 0) == nil {
+			return errors.New("the node lives")
+		}
+		return os.RemoveAll(last.Dir)
+	})
+	stopNode := background(t, ration(t, nil, last.Command[1:]...))
+	if output, err := ration(t, []string{"RATION_URL=" + last.URL, "RATION_TOKEN=" + manifest.AdminToken}, "status", "--wait", "2m").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	stopNode()
+
+	if output := stop(); !strings.Contains(output, "node 3 ended") || strings.Contains(output, manifest.AdminToken) {
+		t.Errorf("up said %s", output)
+	}
+	if syscall.Kill(manifest.Nodes[0].PID, 0) == nil {
+		t.Error("a node outlived up")
+	}
+}
+
+func TestInitServesClientsOverTLSOnly(t *testing.T) {
+	port, args := clustertest.FreePort(t, 3), []string{"init", "--json", "--dir", t.TempDir()}
+	for i := range 3 {
+		args = append(args, fmt.Sprintf("127.0.0.1:%d@zone%d", port+2*i, i))
+	}
+	output, err := ration(t, nil, args...).Output()
+	must(t, err)
+	var plan struct {
+		Token string `json:"admin_token"`
+		CA    string
+		Nodes []struct{ URL, Config string }
+	}
+	must(t, json.Unmarshal(output, &plan))
+	for _, each := range plan.Nodes {
+		config, err := node.ReadConfig(each.Config)
+		must(t, err)
+		config.DataDir = t.TempDir()
+		must(t, deploy.WriteConfig(each.Config, config))
+		defer background(t, ration(t, nil, "node", "--config", each.Config))()
+	}
+	environment := []string{"RATION_URL=" + plan.Nodes[0].URL, "RATION_TOKEN=" + plan.Token}
+	if output, err := ration(t, environment, "status", "--wait", "2m", "--retry-for", "2m", "--ca", plan.CA).CombinedOutput(); err != nil || !strings.Contains(string(output), "zone2") {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	if output, err := ration(t, environment, "status").CombinedOutput(); err == nil {
+		t.Errorf("without the authority: %s", output)
+	}
+	if status, _ := get(t, fmt.Sprintf("http://127.0.0.1:%d/healthz", port), ""); status != http.StatusBadRequest {
+		t.Errorf("plain HTTP got %d", status)
+	}
+	if output, err := ration(t, nil, args...).CombinedOutput(); err == nil {
+		t.Errorf("init overwrote a cluster's keys: %s", output)
+	}
+}
