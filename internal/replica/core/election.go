@@ -1,0 +1,142 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Followers do not use Raft's timer, which waits for a random one to two
+// timeouts even when the leader's connection has been reset. They stand one after
+// another in the order of preference, so votes rarely split. Timing affects only
+// how soon there is a leader, never safety.
+const (
+	heartbeatTicks = 2
+	leaseTicks     = 16 // without the leader, before a follower will vote for another
+	electionTicks  = 20 // without the leader, before the first follower stands
+	staggerTicks   = 2  // between one follower and the next
+	retryTicks     = 4  // at least, doubled by each of the first elections that fail
+	maxDoublings   = 3
+	askMemberTicks = 100 // without the leader, before an unwanted replica asks why
+	stallTicks     = 40  // without a finished write, before a leader hands over
+	fitLagEntries  = 256 // at most unapplied, in a replica that is fit to lead
+)
+
+type election struct {
+	lastLeader  uint64
+	silentTicks int // since the leader was heard
+	countdown   int // to the next campaign
+	campaigns   int // that reached a vote since a leader was heard
+}
+
+// noteForElection sees each message before Raft does.
+func (r *replica) noteForElection(m *pb.Message) {
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
+		if m.GetTerm() >= r.term {
+			r.hearLeader(m.GetFrom())
+		}
+	case pb.MsgVote:
+		if m.GetTerm() > r.term {
+			r.countdown = max(r.countdown, r.retryDelay())
+		}
+	case pb.MsgPreVote:
+		// A leader that asks for votes has restarted or stepped down.
+		if r.leader != 0 && r.leader != r.id && (m.GetFrom() == r.leader && m.GetTerm() > r.term || !r.node.Network.Up(nodeOf(r.leader))) {
+			r.forgetLeader()
+		}
+	}
+}
+
+func (r *replica) hearLeader(leader uint64) {
+	r.election = election{lastLeader: leader, countdown: electionTicks}
+}
+
+// forgetLeader frees the replica to vote. Raft's error is for lease-based reads.
+func (r *replica) forgetLeader() { _ = r.raft.ForgetLeader() }
+
+func (r *replica) nodeDown(node NodeID) {
+	if r.leadership != nil || nodeOf(r.lastLeader) != node || r.silentTicks >= electionTicks {
+		return
+	}
+	r.forgetLeader()
+	r.silentTicks = electionTicks
+	if r.countdown = 1 + r.rank(); r.countdown == 1 {
+		r.campaign()
+	}
+}
+
+func (r *replica) tickElection() {
+	r.silentTicks++
+	if r.silentTicks == leaseTicks {
+		r.forgetLeader()
+		if r.lastLeader != 0 {
+			r.countdown += staggerTicks * r.rank()
+		}
+	}
+	if r.silentTicks%askMemberTicks == 0 && r.unwanted() {
+		for _, node := range r.node.wanted(r.group.id) {
+			r.node.send(node, message{verb: verbAskMember, group: r.group.id, replica: r.id})
+		}
+	}
+	// A slow disk must not make a candidate give up on votes that are on their way.
+	if r.writes > 0 && r.leader == 0 {
+		return
+	}
+	if r.countdown--; r.countdown <= 0 {
+		r.campaign()
+	}
+}
+
+func (r *replica) campaign() {
+	if r.role == raft.StateCandidate {
+		r.campaigns++
+	}
+	r.countdown = r.retryDelay()
+	if !r.node.retiring.Load() {
+		_ = r.raft.Campaign() // it never fails, and does nothing on a learner
+	}
+}
+
+func (r *replica) retryDelay() int {
+	least := retryTicks << min(r.campaigns, maxDoublings)
+	return least + int(r.node.Random()%uint64(least))
+}
+
+// rank counts the voters that should stand before this replica.
+func (r *replica) rank() int {
+	order := r.node.wanted(r.group.id)
+	preference := func(id uint64) int {
+		if i := slices.Index(order, nodeOf(id)); i >= 0 {
+			return i
+		}
+		return len(order) + slices.Index(r.members.Voters, id)
+	}
+	rank := 0
+	for _, id := range r.members.Voters {
+		if id != r.lastLeader && preference(id) < preference(r.id) {
+			rank++
+		}
+	}
+	return rank
+}
+
+// fitToLead reports whether this replica could win an election and serve at once.
+func (r *replica) fitToLead() bool {
+	reachable := 0
+	for _, id := range r.members.Voters {
+		if id == r.id || r.node.Network.Up(nodeOf(id)) {
+			reachable++
+		}
+	}
+	return 2*reachable > len(r.members.Voters) && slices.Contains(r.members.Voters, r.id) &&
+		r.commit-r.applied <= fitLagEntries && !r.mustHandOver()
+}
+
+func (r *replica) mustHandOver() bool { return r.node.retiring.Load() || r.stalledTicks > stallTicks }
+
+func (r *replica) unwanted() bool {
+	wanted := r.node.wanted(r.group.id)
+	return len(wanted) > 0 && !slices.Contains(wanted, r.node.Self)
+}

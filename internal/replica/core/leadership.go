@@ -1,0 +1,192 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	activeTicks       = 10  // a follower heard within these is active
+	settleTicks       = 30  // a follower must be fit for these before it is preferred
+	failedHandOver    = 200 // more, after a hand-over to it has failed
+	inviteTicks       = 4
+	changeRetryTicks  = 40
+	catchUpGraceTicks = 200 // of silence, before the log is no longer kept for a follower
+)
+
+// leadership is what a leader knows beside Raft, for one term.
+type leadership struct {
+	followers   map[uint64]*follower
+	offered     map[NodeID]uint64
+	ticks       int
+	changeTicks int    // until a change of members counts as lost; 0 if none is under way
+	lastCommit  uint64 // at the previous tick
+	handingOver bool
+}
+
+type follower struct {
+	silentTicks int
+	fitTicks    int  // for which it has been caught up and fit to lead
+	fit         bool // by its own last word
+	caughtUp    bool
+	probe       bool // it has answered a heartbeat since the last empty append
+	gone        bool
+	lag         uint64
+}
+
+func newLeadership() *leadership {
+	return &leadership{followers: map[uint64]*follower{}, offered: map[NodeID]uint64{}}
+}
+
+func (l *leadership) follower(id uint64) *follower {
+	if l.followers[id] == nil {
+		l.followers[id] = &follower{silentTicks: activeTicks}
+	}
+	return l.followers[id]
+}
+
+func (l *leadership) hear(m *pb.Message, fitToLead bool) {
+	switch m.GetType() {
+	case pb.MsgHeartbeatResp:
+		f := l.follower(m.GetFrom())
+		f.silentTicks, f.gone, f.fit, f.probe = 0, false, fitToLead, true
+	case pb.MsgAppResp:
+		f := l.follower(m.GetFrom())
+		f.silentTicks, f.probe = 0, f.probe || m.GetReject()
+	}
+}
+
+// onlyAnnouncesCommit picks out the empty appends that Raft sends after every
+// commit. With their answers they would double the messages, and no follower is
+// in a hurry: the next entry or heartbeat tells it. The empty appends that answer
+// a heartbeat or a rejection are how lost entries are noticed, and are sent.
+func (r *replica) onlyAnnouncesCommit(m *pb.Message) bool {
+	if m.GetType() != pb.MsgApp || len(m.Entries) > 0 || r.leadership == nil {
+		return false
+	}
+	f := r.leadership.follower(m.GetTo())
+	probe := f.probe
+	f.probe = false
+	return !probe
+}
+
+func (r *replica) receiveAsLeader(from NodeID, m message) {
+	switch m.verb {
+	case verbOffer:
+		if nodeOf(m.replica) == from {
+			r.leadership.offered[from] = m.replica
+		}
+	case verbGone:
+		r.leadership.follower(m.replica).gone = true
+	case verbAskMember:
+		if !slices.ContainsFunc(r.seats(), func(s seat) bool { return s.id == m.replica }) {
+			r.node.send(from, message{verb: verbRemoved, group: r.group.id, replica: m.replica, number: r.applied})
+		}
+	}
+}
+
+func (r *replica) tickLeadership() {
+	l := r.leadership
+	l.ticks++
+	r.assessFollowers()
+	if l.handingOver = r.raft.BasicStatus().LeadTransferee != 0; l.handingOver {
+		return
+	}
+	wanted := r.node.wanted(r.group.id)
+	if r.mustHandOver() {
+		r.handOver(successor(r.id, r.seats(), wanted, true))
+		return
+	}
+	if l.changeTicks > 0 {
+		l.changeTicks--
+	}
+	if !r.serving || l.changeTicks > 0 {
+		return
+	}
+	if len(r.members.VotersOutgoing) > 0 {
+		r.changeMembers(nil)
+		return
+	}
+	if len(wanted) == 0 {
+		return
+	}
+	seats := r.seats()
+	if changes := nextChange(r.id, seats, wanted, l.offered); changes != nil {
+		r.node.Logger.Info("changing a group's members", "group", r.group.id, "change", describe(changes))
+		delete(l.offered, nodeOf(changes[0].GetNodeId()))
+		r.changeMembers(changes)
+		return
+	}
+	if l.ticks%inviteTicks == 0 {
+		for _, node := range vacancies(seats, wanted) {
+			r.node.send(node, message{verb: verbInvite, group: r.group.id})
+		}
+	}
+	r.handOver(successor(r.id, seats, wanted, false))
+}
+
+func (r *replica) assessFollowers() {
+	l := r.leadership
+	last, _ := r.log.LastIndex()
+	var wantedEntry uint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == r.id {
+			return
+		}
+		f := l.follower(id)
+		f.silentTicks++
+		f.lag = last - min(last, progress.Match)
+		f.caughtUp = f.silentTicks < activeTicks && progress.State == tracker.StateReplicate && progress.Match+fitLagEntries >= l.lastCommit
+		if f.fitTicks < 0 || f.caughtUp && f.fit {
+			f.fitTicks++
+		} else {
+			f.fitTicks = 0
+		}
+		needs := max(progress.Match, progress.PendingSnapshot) + 1
+		if progress.State == tracker.StateProbe {
+			needs = progress.Next
+		}
+		if f.silentTicks < catchUpGraceTicks && !f.gone && (wantedEntry == 0 || needs < wantedEntry) {
+			wantedEntry = needs
+		}
+	})
+	l.lastCommit = r.commit
+	r.log.Want(wantedEntry)
+}
+
+// changeMembers goes through a joint configuration for a swap, and leaves it when
+// there are no changes.
+func (r *replica) changeMembers(changes []*pb.ConfChangeSingle) {
+	change := &pb.ConfChangeV2{Changes: changes}
+	if len(changes) > 1 {
+		change.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
+	}
+	r.leadership.changeTicks = changeRetryTicks
+	_ = r.raft.ProposeConfChange(change) // one that is dropped is planned again
+}
+
+func (r *replica) handOver(to uint64) {
+	if to != 0 {
+		r.leadership.handingOver = true
+		r.leadership.follower(to).fitTicks = -failedHandOver
+		r.raft.TransferLeader(to)
+	}
+}
+
+// seats lists the members, with what the leader knows of them if this is it.
+func (r *replica) seats() []seat {
+	ids := slices.Concat(r.members.Voters, r.members.VotersOutgoing, r.members.Learners)
+	slices.Sort(ids)
+	seats := make([]seat, 0, len(ids))
+	for _, id := range slices.Compact(ids) {
+		s := seat{id: id, learner: slices.Contains(r.members.Learners, id)}
+		if r.leadership != nil && id != r.id {
+			s.follower = *r.leadership.follower(id)
+		}
+		seats = append(seats, s)
+	}
+	return seats
+}

@@ -1,0 +1,111 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A seat is a member of a group, as its leader sees it.
+type seat struct {
+	id      uint64
+	learner bool
+	follower
+}
+
+// nextChange returns the next step from a group's members towards the wanted
+// nodes, or nil. A replica joins as a learner and votes only once it has caught
+// up. It then takes the place of an old voter in one change, so a group never has
+// fewer voters than are wanted, and a commit is always on a majority of that many.
+func nextChange(self uint64, seats []seat, wanted []NodeID, offered map[NodeID]uint64) []*pb.ConfChangeSingle {
+	surplus := func(s seat) bool { return s.gone || !slices.Contains(wanted, nodeOf(s.id)) }
+	var voters int
+	var ready, outgoing *seat
+	for i, s := range seats {
+		switch {
+		case s.learner && surplus(s):
+			return changes(pb.ConfChangeRemoveNode, s.id)
+		case s.learner && s.caughtUp:
+			ready = &seats[i]
+		case !s.learner:
+			voters++
+			if s.id != self && surplus(s) && (outgoing == nil || s.uselessness() > outgoing.uselessness()) {
+				outgoing = &seats[i]
+			}
+		}
+	}
+	for _, node := range vacancies(seats, wanted) {
+		if id := offered[node]; id != 0 && !slices.ContainsFunc(seats, func(s seat) bool { return s.id == id }) {
+			return changes(pb.ConfChangeAddLearnerNode, id)
+		}
+	}
+	switch {
+	case outgoing != nil && voters > len(wanted):
+		return changes(pb.ConfChangeRemoveNode, outgoing.id)
+	case ready != nil && outgoing != nil && voters == len(wanted):
+		return append(changes(pb.ConfChangeAddNode, ready.id), changes(pb.ConfChangeRemoveNode, outgoing.id)...)
+	case ready != nil:
+		// If the leader itself is surplus it hands over, and its successor removes it.
+		return changes(pb.ConfChangeAddNode, ready.id)
+	}
+	return nil
+}
+
+func (s seat) uselessness() int {
+	switch {
+	case s.gone:
+		return 2
+	case !s.caughtUp:
+		return 1
+	}
+	return 0
+}
+
+// vacancies lists the wanted nodes that have no living member.
+func vacancies(seats []seat, wanted []NodeID) []NodeID {
+	return slices.DeleteFunc(slices.Clone(wanted), func(node NodeID) bool {
+		return slices.ContainsFunc(seats, func(s seat) bool { return nodeOf(s.id) == node && !s.gone })
+	})
+}
+
+// successor returns the voter that should lead instead of self, or 0. Unless it
+// is urgent, that is one on a more preferred node that has been well for a while.
+func successor(self uint64, seats []seat, wanted []NodeID, urgent bool) uint64 {
+	preference := func(id uint64) int {
+		if i := slices.Index(wanted, nodeOf(id)); i >= 0 {
+			return i
+		}
+		return len(wanted)
+	}
+	var best uint64
+	bar := preference(self)
+	if urgent {
+		bar = len(wanted) + 1
+	}
+	for _, s := range seats {
+		well := s.fitTicks >= settleTicks || urgent && s.fitTicks > 0
+		if well && !s.learner && !s.gone && preference(s.id) < bar {
+			best, bar = s.id, preference(s.id)
+		}
+	}
+	return best
+}
+
+func changes(kind pb.ConfChangeType, id uint64) []*pb.ConfChangeSingle {
+	return []*pb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(id)}}
+}
+
+func describe(changes []*pb.ConfChangeSingle) string {
+	verbs := map[pb.ConfChangeType]string{
+		pb.ConfChangeAddLearnerNode: "add a learner",
+		pb.ConfChangeAddNode:        "promote the learner",
+		pb.ConfChangeRemoveNode:     "remove the old replica",
+	}
+	var parts []string
+	for _, change := range changes {
+		parts = append(parts, fmt.Sprintf("%s on node %d", verbs[change.GetType()], nodeOf(change.GetNodeId())))
+	}
+	return strings.Join(parts, ", ")
+}

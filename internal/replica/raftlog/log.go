@@ -1,0 +1,259 @@
+// Package raftlog keeps the Raft logs of all of a node's groups in one sequence
+// of files, so that one sync serves them all and each entry is written once. It
+// also keeps the disk's identity, and refuses a disk that is missing writes.
+//
+// It has no goroutine or clock: its owner calls Sync and Trim.
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// ErrUntrusted means that the node's data may lack something that the node has
+// acknowledged. Its replicas must never vote or answer again.
+var ErrUntrusted = errors.New("the replicas' data is damaged or out of date")
+
+// Config is what a Log needs.
+type Config struct {
+	Folder   Folder
+	MarkFile File // kept apart from Folder, so that they are not lost or restored together
+	// SegmentBytes is the size at which the next file is begun. KeptSegments of
+	// them stay after they are applied, for followers that fall behind.
+	SegmentBytes int64
+	KeptSegments int
+	Random       func() uint64
+	Wake         func() // asks for a call of Sync; must not block
+}
+
+// Write is one step of one group's log.
+type Write struct {
+	Group *Group
+	// Origin, if set, starts the log afresh after its index.
+	Origin *Origin
+	// HardState is nil only in a Write that just waits for the earlier ones.
+	HardState *pb.HardState
+	// Entries replace those at their indexes and after.
+	Entries []*pb.Entry
+	// Done is called by Sync, once the write and the mark after it are stored.
+	Done func()
+}
+
+// Log is safe for concurrent use.
+type Log struct {
+	config   Config
+	identity *Identity     // fixed once open
+	marked   atomic.Uint64 // the last frame that changed a group or began a boot
+
+	mutex        sync.Mutex
+	groups       map[uint32]*Group
+	queue        []Write
+	peers        map[uint64]Mark // by disk
+	unsavedPeers []uint64
+
+	writing  sync.Mutex // held to write to the files, and guards the rest
+	segments []*segment // oldest first; frames go to the last
+	sequence uint64     // of the last frame
+	buffer   []byte
+	failure  error // after a failed write or sync the file's content is unknown
+}
+
+const (
+	// maxSegmentEntries bounds the memory that the entries' positions take.
+	maxSegmentEntries = 32 << 10
+	// maxFrameBytes ends a frame at the next Write.
+	maxFrameBytes = 16 << 20
+	// A sync is about twice as fast if the file does not grow, so small frames are
+	// written over zeros that were put there ahead of them.
+	paddingShare = 256 // of a segment at a time
+)
+
+// Group returns a group's log, which may be empty.
+func (l *Log) Group(id uint32) *Group {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.groups[id] == nil {
+		l.groups[id] = &Group{id: id}
+	}
+	return l.groups[id]
+}
+
+// Groups lists, in order, the groups of which the disk ever had a replica.
+func (l *Log) Groups() []uint32 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.groups)), func(id uint32) bool { return l.groups[id].Origin() == nil })
+}
+
+// Append queues a write for Sync. Writes take effect in order.
+func (l *Log) Append(write Write) {
+	l.mutex.Lock()
+	l.queue = append(l.queue, write)
+	l.mutex.Unlock()
+	l.config.Wake()
+}
+
+// Sync makes the queued writes durable, and reports whether it began a new
+// segment, which is the time to Trim. After an error no write is ever done.
+func (l *Log) Sync() (rotated bool, err error) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	l.mutex.Lock()
+	writes, peers := l.takeWrites(), l.peerMarks(l.unsavedPeers)
+	l.unsavedPeers = l.unsavedPeers[:0]
+	more := len(l.queue) > 0
+	l.mutex.Unlock()
+	if more {
+		l.config.Wake()
+	}
+
+	frame := &Frame{Peers: peers}
+	var entries []*pb.Entry
+	ends := map[*Group]uint64{}
+	for _, write := range writes {
+		if write.HardState != nil {
+			frame.Records = append(frame.Records, write.record(ends))
+			entries = append(entries, write.Entries...)
+		}
+	}
+	if l.failure == nil && len(frame.Records)+len(peers) > 0 {
+		l.failure = l.write(frame, entries, true)
+	}
+	if l.failure == nil && len(frame.Records) > 0 {
+		l.failure = l.advanceMark()
+	}
+	if l.failure != nil {
+		return false, l.failure
+	}
+	for _, write := range writes {
+		write.Done()
+	}
+	if s := l.segments[len(l.segments)-1]; s.size < l.config.SegmentBytes && s.entries < maxSegmentEntries {
+		return false, nil
+	}
+	l.failure = l.beginSegment()
+	return true, l.failure
+}
+
+func (l *Log) takeWrites() []Write {
+	count := 0
+	for size := 0; count < len(l.queue) && size < maxFrameBytes; count++ {
+		for _, entry := range l.queue[count].Entries {
+			size += len(entry.Data)
+		}
+	}
+	writes := l.queue[:count]
+	l.queue = append([]Write(nil), l.queue[count:]...)
+	return writes
+}
+
+// record describes the write. ends has the last index of each group that the
+// frame has changed so far.
+func (w Write) record(ends map[*Group]uint64) *Record {
+	record := &Record{
+		Group: w.Group.id, Origin: w.Origin, Entries: heads(w.Entries),
+		Term: w.HardState.GetTerm(), Vote: w.HardState.GetVote(), Commit: w.HardState.GetCommit(),
+	}
+	if len(w.Entries) > 0 {
+		record.After = w.Entries[0].GetIndex() - 1
+	} else if w.Origin != nil {
+		record.After = w.Origin.Index
+	} else if end, changed := ends[w.Group]; changed {
+		record.After = end
+	} else {
+		record.After, _ = w.Group.LastIndex()
+	}
+	ends[w.Group] = record.After + uint64(len(w.Entries))
+	return record
+}
+
+func heads(entries []*pb.Entry) []*EntryHead {
+	heads := make([]*EntryHead, len(entries))
+	for i, entry := range entries {
+		heads[i] = &EntryHead{Term: entry.GetTerm(), Type: int32(entry.GetType()), Size: uint32(len(entry.Data))}
+	}
+	return heads
+}
+
+// write syncs one frame, and then shows it to the groups.
+func (l *Log) write(frame *Frame, entries []*pb.Entry, cache bool) error {
+	s := l.segments[len(l.segments)-1]
+	encoded, dataOffset, err := encodeFrame(l.buffer, l.sequence+1, frame, entries)
+	if err != nil {
+		return err
+	}
+	length := int64(len(encoded))
+	if padding := l.config.SegmentBytes / paddingShare; s.size+length > s.padded && length < padding/16 {
+		encoded = append(encoded, make([]byte, padding)...)
+	}
+	if _, err := s.file.WriteAt(encoded, s.size); err != nil {
+		return fmt.Errorf("writing %s: %w", s.name(), err)
+	}
+	if err := s.file.SyncData(); err != nil {
+		return fmt.Errorf("syncing %s: %w", s.name(), err)
+	}
+	if !cache {
+		entries = nil
+	}
+	s.padded = max(s.padded, s.size+int64(len(encoded)))
+	l.absorb(frame, entries, s, encoded[:length], dataOffset)
+	if cap(encoded) <= maxFrameBytes/4 {
+		l.buffer = encoded
+	}
+	return nil
+}
+
+// absorb takes in the next frame of a segment.
+func (l *Log) absorb(frame *Frame, entries []*pb.Entry, s *segment, encoded []byte, offset int) {
+	for _, record := range frame.Records {
+		offset += l.Group(record.Group).absorb(record, entries, s, s.size+int64(offset), encoded[offset:])
+		if entries != nil {
+			entries = entries[len(record.Entries):]
+		}
+	}
+	s.lastFrame = s.size
+	s.size += int64(len(encoded))
+	l.sequence++
+}
+
+func (l *Log) advanceMark() error {
+	l.marked.Store(l.sequence)
+	return writeMark(l.config.MarkFile, l.Mark())
+}
+
+func (l *Log) beginSegment() error {
+	s := &segment{first: l.sequence + 1}
+	var err error
+	if s.file, _, err = l.config.Folder.Open(s.name()); err != nil {
+		return fmt.Errorf("creating %s: %w", s.name(), err)
+	}
+	l.segments = append(l.segments, s)
+	l.mutex.Lock()
+	frame := &Frame{Identity: l.identity, Peers: l.peerMarks(slices.Sorted(maps.Keys(l.peers)))}
+	l.mutex.Unlock()
+	for _, id := range l.Groups() {
+		g := l.Group(id)
+		g.mutex.Lock()
+		frame.Records = append(frame.Records, g.record())
+		g.mutex.Unlock()
+	}
+	return l.write(frame, nil, false)
+}
+
+// Close closes the segments. Queued writes are not done.
+func (l *Log) Close() error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	var errs []error
+	for _, s := range l.segments {
+		errs = append(errs, s.file.Close())
+	}
+	l.segments, l.failure = nil, errors.New("the log is closed")
+	return errors.Join(errs...)
+}

@@ -1,0 +1,123 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+)
+
+// A Mark is a point in one disk's history. A disk that was rolled back counts
+// through the same sequence numbers again, but under another boot, so it can
+// never catch up with a mark that it lost.
+type Mark struct {
+	Disk, Boot, Sequence uint64
+}
+
+// MarkBytes is the length of an encoded Mark.
+const MarkBytes = 24
+
+// Append encodes the mark.
+func (m Mark) Append(data []byte) []byte {
+	data = binary.LittleEndian.AppendUint64(data, m.Disk)
+	data = binary.LittleEndian.AppendUint64(data, m.Boot)
+	return binary.LittleEndian.AppendUint64(data, m.Sequence)
+}
+
+// DecodeMark reads the first MarkBytes of data.
+func DecodeMark(data []byte) Mark {
+	return Mark{binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:]), binary.LittleEndian.Uint64(data[16:])}
+}
+
+// readMark returns the zero Mark for an empty file. The file needs no checksum:
+// a damaged mark is one that the log does not cover, or an older true one.
+func readMark(file File) (Mark, error) {
+	var data [MarkBytes]byte
+	if _, err := file.ReadAt(data[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return Mark{}, fmt.Errorf("reading the high-water mark: %w", err)
+	}
+	return DecodeMark(data[:]), nil
+}
+
+// writeMark does not sync. After a power cut the file may be behind the log,
+// which is harmless, and the peers' marks are not.
+func writeMark(file File, mark Mark) error {
+	if _, err := file.WriteAt(mark.Append(nil), 0); err != nil {
+		return fmt.Errorf("writing the high-water mark: %w", err)
+	}
+	return nil
+}
+
+// Condemn writes a mark that no log covers, so that the node's present data is
+// never opened again and its next disk is not its original one.
+func Condemn(markFile File) error {
+	if err := writeMark(markFile, Mark{Sequence: math.MaxUint64}); err != nil {
+		return err
+	}
+	return markFile.SyncData()
+}
+
+// Mark is at or after every write that has been reported done.
+func (l *Log) Mark() Mark {
+	return Mark{l.identity.Disk, l.identity.Boots[len(l.identity.Boots)-1].Id, l.marked.Load()}
+}
+
+// Original reports whether this is the first disk that the node ever had.
+func (l *Log) Original() bool { return l.identity.Original }
+
+// Covers reports whether the log holds everything that it held at a mark.
+func (l *Log) Covers(mark Mark) bool {
+	for _, boot := range slices.Backward(l.identity.Boots) {
+		if boot.FirstSequence <= mark.Sequence {
+			return mark.Disk == l.identity.Disk && mark.Boot == boot.Id && mark.Sequence <= l.marked.Load()
+		}
+	}
+	return false
+}
+
+// PeerMark returns the mark remembered for another disk, or the zero Mark.
+func (l *Log) PeerMark(disk uint64) Mark {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.peers[disk]
+}
+
+// Remember records a peer's mark with the next write, and reports true, if it
+// continues the one remembered. A mark from another boot does so only once the
+// peer has said that it covers the remembered mark, which is passed as covered.
+func (l *Log) Remember(mark, covered Mark) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	known, ok := l.peers[mark.Disk]
+	if ok && known.Boot != mark.Boot && known != covered {
+		return false
+	}
+	if mark.Sequence > known.Sequence {
+		l.peers[mark.Disk] = mark
+		if !slices.Contains(l.unsavedPeers, mark.Disk) {
+			l.unsavedPeers = append(l.unsavedPeers, mark.Disk)
+		}
+	}
+	return true
+}
+
+// SavePeers asks for a write if there are peers' marks that none has carried.
+func (l *Log) SavePeers() {
+	l.mutex.Lock()
+	unsaved := len(l.unsavedPeers) > 0
+	l.mutex.Unlock()
+	if unsaved {
+		l.config.Wake()
+	}
+}
+
+// peerMarks needs the mutex.
+func (l *Log) peerMarks(disks []uint64) []*PeerMark {
+	marks := make([]*PeerMark, len(disks))
+	for i, disk := range disks {
+		marks[i] = &PeerMark{Disk: disk, Boot: l.peers[disk].Boot, Sequence: l.peers[disk].Sequence}
+	}
+	return marks
+}

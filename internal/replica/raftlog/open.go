@@ -1,0 +1,118 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Open reads the log, or starts one with a new identity in an empty folder. It
+// fails with ErrUntrusted if the log is damaged or behind the mark file.
+func Open(config Config) (*Log, error) {
+	l := &Log{config: config, groups: map[uint32]*Group{}, peers: map[uint64]Mark{}}
+	if err := l.open(); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+func (l *Log) open() error {
+	mark, err := readMark(l.config.MarkFile)
+	if err != nil {
+		return err
+	}
+	if err := l.readSegments(); err != nil {
+		return err
+	}
+	l.marked.Store(l.sequence)
+	if l.identity == nil {
+		l.identity = &Identity{Format: formatFrames, Disk: l.config.Random(), Original: mark == Mark{}}
+	} else if mark != (Mark{}) && !l.Covers(mark) {
+		return fmt.Errorf("%w: the log does not reach the node's high-water mark", ErrUntrusted)
+	}
+	// Each boot has its own segment, so nothing is ever written after a torn frame.
+	l.identity.Boots = append(l.identity.Boots, &Boot{Id: l.config.Random(), FirstSequence: l.sequence + 1})
+	if err := l.beginSegment(); err != nil {
+		return err
+	}
+	if err := l.advanceMark(); err != nil {
+		return err
+	}
+	return l.config.MarkFile.SyncData()
+}
+
+func (l *Log) readSegments() error {
+	names, err := l.config.Folder.List()
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		s := new(segment)
+		if _, err := fmt.Sscanf(name, segmentNameFormat, &s.first); err != nil || s.name() != name {
+			continue
+		}
+		if len(l.segments) > 0 && s.first != l.sequence+1 {
+			return fmt.Errorf("%w: the frames before %s are missing", ErrUntrusted, name)
+		}
+		var size int64
+		if s.file, size, err = l.config.Folder.Open(name); err != nil {
+			return err
+		}
+		l.segments, l.sequence = append(l.segments, s), s.first-1
+		l.buffer = slices.Grow(l.buffer[:0], int(size))[:size]
+		if count, err := s.file.ReadAt(l.buffer, 0); count < len(l.buffer) {
+			return fmt.Errorf("reading %s: %w", name, err)
+		}
+		if err := l.readFrames(s, l.buffer); err != nil {
+			return err
+		}
+	}
+	defer func() { l.buffer = nil }()
+	return l.settleTail()
+}
+
+func (l *Log) readFrames(s *segment, data []byte) error {
+	for {
+		frame, dataOffset, length := decodeFrame(data, l.sequence+1)
+		if frame == nil {
+			// Only the last frame can be torn, as each is synced before the next is written.
+			if next, _, _ := decodeFrame(data[length:], l.sequence+2); next != nil {
+				return fmt.Errorf("%w: a frame in %s fails its checksum", ErrUntrusted, s.name())
+			}
+			return nil
+		}
+		if frame.Identity != nil {
+			if frame.Identity.Format != formatFrames {
+				return fmt.Errorf("%s has format %d, and this version reads %d: run a newer version", s.name(), frame.Identity.Format, formatFrames)
+			}
+			if l.identity != nil && l.identity.Disk != frame.Identity.Disk {
+				return fmt.Errorf("%w: %s is from another disk", ErrUntrusted, s.name())
+			}
+			l.identity = frame.Identity
+		}
+		for _, peer := range frame.Peers {
+			l.peers[peer.Disk] = Mark{peer.Disk, peer.Boot, peer.Sequence}
+		}
+		l.absorb(frame, nil, s, data[:length], dataOffset)
+		data = data[length:]
+	}
+}
+
+// settleTail makes the end of the last segment certain.
+func (l *Log) settleTail() error {
+	if len(l.segments) == 0 {
+		return nil
+	}
+	s := l.segments[len(l.segments)-1]
+	if s.size == 0 {
+		l.segments = l.segments[:len(l.segments)-1]
+		return errors.Join(s.file.Close(), l.config.Folder.Remove(s.name()))
+	}
+	// The last frame may be readable and yet not on the disk. After a failed sync
+	// Linux even counts its pages as clean, so it is written again.
+	if _, err := s.file.WriteAt(l.buffer[s.lastFrame:s.size], s.lastFrame); err != nil {
+		return fmt.Errorf("writing %s: %w", s.name(), err)
+	}
+	return s.file.SyncData()
+}

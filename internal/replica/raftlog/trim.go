@@ -1,0 +1,103 @@
+package raftlog
+
+import (
+	"errors"
+	"math"
+)
+
+// catchUpFactor is how many times the usual number of segments are kept while a
+// follower is catching up, so that a long snapshot is not outrun by the log.
+const catchUpFactor = 16
+
+// Trim deletes the oldest segments. durable has, for each store, the last entry
+// that it holds durably. Only one Trim may run at a time.
+func (l *Log) Trim(durable map[uint64]uint64) error {
+	for {
+		s, err := l.detachOldest(durable)
+		if s == nil {
+			return err
+		}
+		// Deleting a large file is slow, and must not hold up a sync.
+		if err := errors.Join(s.file.Close(), l.config.Folder.Remove(s.name())); err != nil {
+			return err
+		}
+	}
+}
+
+// A cut is how a group gets out of a segment.
+type cut struct {
+	group *Group
+	// The entries up to through are forgotten. If that does not clear the segment,
+	// as in a group that has lost its majority, the rest are written again.
+	through uint64
+	rewrite bool
+}
+
+// detachOldest returns nil if the oldest segment has to stay.
+func (l *Log) detachOldest(durable map[uint64]uint64) (*segment, error) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.failure != nil || len(l.segments) <= l.config.KeptSegments {
+		return nil, l.failure
+	}
+	oldest := l.segments[0]
+	var cuts []cut
+	for _, id := range l.Groups() {
+		c, possible := l.planCut(l.Group(id), oldest, durable)
+		if !possible {
+			return nil, nil
+		}
+		cuts = append(cuts, c)
+	}
+	for _, c := range cuts {
+		if l.failure = l.makeCut(c); l.failure != nil {
+			return nil, l.failure
+		}
+	}
+	l.segments = l.segments[1:]
+	return oldest, nil
+}
+
+func (l *Log) planCut(g *Group, s *segment, durable map[uint64]uint64) (c cut, possible bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	end := g.base
+	for end < g.last() && g.at(end+1).segment == s {
+		end++
+	}
+	if wanted := g.wanted.Load(); wanted > g.base && wanted <= end && len(l.segments) <= catchUpFactor*l.config.KeptSegments {
+		return cut{}, false
+	}
+	c = cut{group: g, through: max(g.base, min(end, durable[g.origin.Store]))}
+	if c.rewrite = c.through < end; !c.rewrite {
+		return c, true
+	}
+	var rewriteBytes int64
+	for index := c.through + 1; index <= g.last(); index++ {
+		rewriteBytes += int64(g.at(index).size)
+	}
+	// A long rest that is committed will soon be in the store.
+	return c, g.commit <= c.through || rewriteBytes < l.config.SegmentBytes/2
+}
+
+func (l *Log) makeCut(c cut) error {
+	g := c.group
+	g.mutex.Lock()
+	if c.through > g.base {
+		g.compact(c.through)
+	}
+	record, last := g.record(), g.last()
+	g.mutex.Unlock()
+	if !c.rewrite {
+		return nil
+	}
+	entries, err := g.Entries(c.through+1, last+1, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	record.After, record.Entries = c.through, heads(entries)
+	if err := l.write(&Frame{Records: []*Record{record}}, entries, false); err != nil {
+		return err
+	}
+	return l.advanceMark()
+}
