@@ -38,6 +38,14 @@ var access = map[string]string{
 	"POST /v1/users/{user}/tokens":   "operator",
 	"DELETE /v1/users/{user}/tokens": "operator",
 
+	"GET /healthz":               anyone,
+	"GET /readyz":                anyone,
+	"GET /v1/status":             "operator",
+	"POST /v1/nodes":             "operator",
+	"PATCH /v1/nodes/{id}":       "operator",
+	"GET /metrics":               "operator",
+	"GET /debug/pprof/{profile}": "operator",
+
 	"GET /v1/holds":        "steward auditor operator",
 	"GET /v1/openapi.json": everyone,
 }

@@ -85,7 +85,7 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	cluster := catalogtest.New(t, 1, 1, 1)
 	f := &fixture{t: t, jobs: &recordingJobs{}, tokens: map[string]string{"admin": cluster.AdminToken}}
-	f.Server = New(Config{Catalog: cluster.Catalog(1), Jobs: f.jobs, Logger: slog.New(slog.DiscardHandler)})
+	f.Server = New(Config{Catalog: cluster.Catalog(1), Jobs: f.jobs, Cluster: idleCluster{}, Logger: slog.New(slog.DiscardHandler)})
 	for _, name := range catalog.AllRoles.Names() {
 		role, _ := catalog.ParseRoles(name)
 		_, token, err := f.Catalog.AddUser(t.Context(), "admin", name, role, time.Time{})

@@ -37,7 +37,7 @@ func version() string {
 
 func (n *node) serveReport(context.Context, transport.NodeID, []byte) ([]byte, error) {
 	blocks := n.store.Status()
-	r := report{BlocksVersion: n.catalog.View().Version, Replicas: n.host.Status(), Node: wire.NodeStatus{
+	r := report{BlocksVersion: blocks.Version, Replicas: n.host.Status(), Node: wire.NodeStatus{
 		Up: true, URL: n.config.URL, Version: version(), Started: n.started.UTC().Truncate(time.Second),
 		CatalogVersion: n.catalog.View().Version, BlocksMissing: blocks.Missing,
 	}}
