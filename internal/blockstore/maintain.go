@@ -219,6 +219,7 @@ func (s *Store) handOver(view *catalog.View, keys []key, current map[key]*blockC
 	}
 	for _, k := range safe {
 		s.shelf.remove([]*blockCopy{current[k]})
+		delete(current, k) // or the scrub would miss the file, and write it again
 	}
 	return len(safe)
 }

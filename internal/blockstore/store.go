@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -118,7 +119,13 @@ func open(config Config, limits limits) (*Store, error) {
 	s.report.Store(new(Status))
 	s.transport.Serve(transport.Scan, s.serveScan)
 	s.transport.Serve(transport.Block, s.serveBlock)
-	s.catalog.Watch(func(*catalog.View) { s.nudge() })
+	seen := s.catalog.View()
+	s.catalog.Watch(func(view *catalog.View) {
+		if view.Arranged != seen.Arranged || !slices.Equal(view.Datasets(), seen.Datasets()) {
+			s.nudge()
+		}
+		seen = view
+	})
 	s.loops.Go(s.maintain)
 	return s, nil
 }
@@ -160,7 +167,7 @@ func (s *Store) Status() Status {
 // that it held is on all the nodes that now keep it.
 func (s *Store) Drained() bool {
 	view, last := s.catalog.View(), s.report.Load()
-	return !s.placementOf(view).isActive(s.self) && last.Version == view.Version && last.Surplus == 0
+	return !s.placementOf(view).isActive(s.self) && last.Version >= view.Arranged && last.Surplus == 0
 }
 
 func (s *Store) placementOf(view *catalog.View) *placement {

@@ -3,8 +3,10 @@ package blockstore
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -173,6 +175,10 @@ func (c *cluster) eventually(what string, done func() bool) {
 	c.t.Helper()
 	for deadline := time.Now().Add(40 * time.Second); !done(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
+			for node, store := range c.stores {
+				down := slices.DeleteFunc(slices.Sorted(maps.Keys(c.stores)), store.transport.Up)
+				c.t.Logf("node %d: catalog %d, down %v, %+v", node, store.catalog.View().Version, down, store.Status())
+			}
 			c.t.Fatalf("timed out waiting until %s", what)
 		}
 	}
