@@ -13,6 +13,7 @@ import (
 var (
 	ErrUnreadable = errors.New("not a date")
 	ErrAmbiguous  = errors.New("day, month and year can't be told apart for certain")
+	ErrSwapped    = errors.New("that is a date only with day and month the other way round, so the format may be wrong")
 	ErrShortYear  = errors.New("the year has two digits, so the century is unknown; export years with four")
 	ErrZoneName   = errors.New("the zone is an abbreviation, which can stand for several offsets; export an offset such as -05:00, or local time without a zone")
 )
@@ -22,9 +23,9 @@ const firstYear = 1000
 
 // A Parser reads dates in one zone. It is safe for concurrent use.
 type Parser struct {
-	zone     *time.Location
-	declared bool
-	formats  []format // the declared one, if any, and then those that need no declaring
+	zone    *time.Location
+	swapped format   // the declared one with day and month exchanged; nil if there is none
+	formats []format // the declared one, if any, and then those that need no declaring
 }
 
 // NewParser returns a parser that reads the given format, which may be empty,
@@ -38,7 +39,7 @@ func NewParser(declared string, zone *time.Location) (*Parser, error) {
 	if err != nil {
 		return nil, err
 	}
-	parser := &Parser{zone: zone, declared: true, formats: append([]format{first}, evidentFormats...)}
+	parser := &Parser{zone: zone, swapped: first.swapped(), formats: append([]format{first}, evidentFormats...)}
 	if first.digitsOnly() {
 		// Otherwise a mistyped DDMMYYYY could pass for YYYYMMDD.
 		parser.formats = parser.formats[:len(parser.formats)-1]
@@ -71,8 +72,11 @@ func (p *Parser) Parse(text []byte) (day.Day, error) {
 	if shortYearPattern.Match(text) {
 		return 0, ErrShortYear
 	}
-	if !p.declared && ambiguousPattern.Match(text) {
+	if p.swapped == nil && ambiguousPattern.Match(text) {
 		return 0, ErrAmbiguous
+	}
+	if _, _, ok := p.swapped.read(text); ok {
+		return 0, ErrSwapped
 	}
 	return 0, ErrUnreadable
 }

@@ -77,8 +77,10 @@ func TestParseNeverGuesses(t *testing.T) {
 		{"", "45123", ErrUnreadable},
 		{"", "1701011200", ErrUnreadable},
 		{"", "1701011200000", ErrUnreadable},
-		{"MM/DD/YYYY", "25/12/2024", ErrUnreadable},
-		{"MMDDYYYY", "20090208", ErrUnreadable},
+		{"MM/DD/YYYY", "25/12/2024", ErrSwapped},
+		{"MM/DD/YYYY", "02/30/2024", ErrUnreadable},
+		{"DD-Mon-YYYY", "01/02/2024", ErrAmbiguous},
+		{"MMDDYYYY", "20130208", ErrUnreadable},
 	} {
 		if got, err := newYork(t, c.format).Parse([]byte(c.text)); !errors.Is(err, c.want) {
 			t.Errorf("%q with format %q: got %v, %v; want %v", c.text, c.format, got, err, c.want)

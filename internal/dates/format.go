@@ -51,6 +51,18 @@ func compile(text string) (format, error) {
 	return parts, nil
 }
 
+// swapped exchanges a numeric day and month that come before the year. For
+// other formats, which nobody confuses, it returns nil.
+func (f format) swapped() format {
+	dayAt, monthAt := bytes.IndexByte(f, partDay), bytes.IndexByte(f, partMonth)
+	if monthAt < 0 || f[0] == partYear {
+		return nil
+	}
+	other := slices.Clone(f)
+	other[dayAt], other[monthAt] = partMonth, partDay
+	return other
+}
+
 func (f format) digitsOnly() bool { return !bytes.ContainsAny(f, "N-") }
 
 // read takes a date from the start of text.

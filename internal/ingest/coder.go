@@ -74,17 +74,14 @@ func (c *coder) hashPatients() error {
 			c.ofRows().note(NoPatient, c.batch.Lines[row], nil)
 			continue
 		}
-		if point := bytes.IndexByte(id, '.'); point >= 0 {
+		if bytes.IndexByte(id, '.') >= 0 {
 			if roundedID.Match(id) {
 				return fmt.Errorf("line %d: %s is %s, an ID that a spreadsheet has rounded, so patients can't be told apart; export the column as text", c.batch.Lines[row], c.layout.key, id)
 			}
-			// Data frames write 17 as 17.0 once a column has a gap.
-			if len(bytes.TrimRight(id[point+1:], "0")) == 0 {
-				id = id[:point]
-			}
+			id = cutZeroFraction(id)
 		}
 		// A UUID is the same in either case.
-		if len(id) == 36 && id[8] == '-' {
+		if len(id) == 36 && id[8] == '-' && id[23] == '-' {
 			id = bytes.ToLower(id)
 		}
 		kept, c.hashes = append(kept, row), append(c.hashes, siphash.Hash(c.plan.hashKey[0], c.plan.hashKey[1], id))
@@ -94,6 +91,16 @@ func (c *coder) hashPatients() error {
 }
 
 var roundedID = regexp.MustCompile(`^-?\d\.\d+[eE]\+\d+$`)
+
+// cutZeroFraction turns 17.0 into 17. Data frames write whole numbers in that
+// way once a column has a gap.
+func cutZeroFraction(text []byte) []byte {
+	whole, fraction, _ := bytes.Cut(text, []byte("."))
+	if len(whole) > 0 && allDigits(bytes.TrimPrefix(whole, []byte("-"))) && len(bytes.TrimRight(fraction, "0")) == 0 {
+		return whole
+	}
+	return text
+}
 
 // isBlank reports whether text is empty, or one of the words that databases
 // and statistics packages write for a missing value.
@@ -135,12 +142,12 @@ func (c *coder) codeFields(first int) error {
 	return nil
 }
 
-// missing tells an empty value from one that has the given problem.
-func missing(text []byte, otherwise Problem) Problem {
+// whyNull names the problem of a text that could not be read.
+func whyNull(text []byte) Problem {
 	if isBlank(text) {
 		return Empty
 	}
-	return otherwise
+	return Unreadable
 }
 
 func (f *field) date(text []byte) (uint32, Problem, error) {
@@ -149,11 +156,11 @@ func (f *field) date(text []byte) (uint32, Problem, error) {
 	case nil:
 		return uint32(date), 0, nil
 	case dates.ErrUnreadable:
-		if year, err := strconv.Atoi(string(bytes.TrimSuffix(text, []byte(".0")))); f.yearAlone && err == nil && year >= 1000 && year <= 9999 {
+		if year, err := strconv.Atoi(string(cutZeroFraction(text))); f.yearAlone && err == nil && year >= 1000 && year <= 9999 {
 			return uint32(day.Date(year, 1, 1)), 0, nil
 		}
-		return noDate, missing(text, Unreadable), nil
-	case dates.ErrAmbiguous:
+		return noDate, whyNull(text), nil
+	case dates.ErrAmbiguous, dates.ErrSwapped:
 		return 0, 0, fmt.Errorf("%s is %q, and %w; give --date-format MM/DD/YYYY or DD/MM/YYYY, or put that format in the schema", f.header, text, err)
 	}
 	return 0, 0, fmt.Errorf("%s is %q, and %w", f.header, text, err)
@@ -166,7 +173,13 @@ func (f *field) category(text []byte) (uint32, Problem, error) {
 	if !utf8.Valid(text) {
 		return 0, 0, fmt.Errorf("%s is %q, which is not UTF-8; save the file as UTF-8", f.header, text)
 	}
-	return f.column.Null(), missing(text, Undeclared), nil
+	if isBlank(text) {
+		return f.column.Null(), Empty, nil
+	}
+	if code, ok := f.lowered[string(bytes.ToLower(cutZeroFraction(text)))]; ok && code != f.column.Null() {
+		return code, Respelled, nil
+	}
+	return f.column.Null(), Undeclared, nil
 }
 
 func boolean(text []byte) (uint32, Problem) {
@@ -176,13 +189,13 @@ func boolean(text []byte) (uint32, Problem) {
 	case "true", "True", "TRUE", "t", "T", "yes", "Yes", "YES", "y", "Y", "1", "1.0":
 		return 1, 0
 	}
-	return 2, missing(text, Unreadable)
+	return 2, whyNull(text)
 }
 
 func (c *coder) number(f *field, text []byte, line int64) (uint32, Problem) {
 	value, ok := c.numbers.read(text, f, line)
 	if !ok {
-		return f.column.Null(), missing(text, Unreadable)
+		return f.column.Null(), whyNull(text)
 	}
 	return clamp(f.column, value)
 }

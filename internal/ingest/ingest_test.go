@@ -109,6 +109,14 @@ NULL,2026-12-07,1,02155,1
 	}
 }
 
+func TestRespelledCategories(t *testing.T) {
+	s := testSchema(t, "columns: {code: {type: category, values: [J10, 8507, mg, Mg]}}")
+	days, report, err := readDays(s, write(t, "id,date,code\n1,20261201,j10\n1,20261202,8507.0\n1,20261203,Mg\n1,20261204,MG\n1,20261205,J10.0\n"), Options{Days: december})
+	if got, want := spell(s, days)+" "+spellFindings(report), "1:J10 2:8507 3:Mg 4: 5: code/undeclared@5@6 code/respelled@2@3"; err != nil || got != want {
+		t.Errorf("got %s, %v; want %s", got, err, want)
+	}
+}
+
 func TestOnePatientHoweverTheIDIsSpelled(t *testing.T) {
 	text := "id,date\n"
 	for _, id := range []string{"17", " 17 ", "17.0", "3edac2e3-d223-6fae-d515-daf96ef6bc76", "3EDAC2E3-D223-6FAE-D515-DAF96EF6BC76", "3Edac2e3-d223-6fae-d515-daf96ef6bc76", "-17", "017"} {

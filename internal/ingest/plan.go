@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 
 	"ration/internal/dates"
 	"ration/internal/schema"
@@ -33,7 +34,9 @@ type field struct {
 	header string
 
 	column *schema.Column
-	values map[string]uint32 // of a category
+	// A category's codes by their values, and by those in lower case. The
+	// second holds NULL where values differ only in case.
+	values, lowered map[string]uint32
 
 	dates     *dates.Parser
 	yearAlone bool // a bare year stands for its 1 January
@@ -74,7 +77,7 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 			from := input{}
 			switch {
 			case !column.Derived():
-				from = p.add(source, field{column: column, values: index(column.Values)})
+				from = p.add(source, codedField(column))
 			case table.Identifier(source) != table.Identifier(dayHeader) && source != s.Day.Column:
 				parser, err := s.Day.Parser(cmp.Or(column.Format, options.DateFormat))
 				if err != nil {
@@ -98,12 +101,16 @@ func (p *plan) add(source string, f field) (added input) {
 	return added
 }
 
-func index(values []string) map[string]uint32 {
-	codes := make(map[string]uint32, len(values))
-	for code, value := range values {
-		codes[value] = uint32(code)
+func codedField(column *schema.Column) field {
+	f := field{column: column, values: map[string]uint32{}, lowered: map[string]uint32{}}
+	for code, value := range column.Values {
+		lower := strings.ToLower(value)
+		_, taken := f.lowered[lower]
+		if f.values[value], f.lowered[lower] = uint32(code), uint32(code); taken {
+			f.lowered[lower] = column.Null()
+		}
 	}
-	return codes
+	return f
 }
 
 // open opens a file whose batches hold the fields in order, and then the key.
