@@ -1,0 +1,166 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/client"
+	"ration/internal/privacy"
+	"ration/internal/query"
+)
+
+const (
+	mostProblems = 10
+	// Coverage is judged only on enough cells that 95% cannot look like 93% by
+	// chance, even when a query's cells share their noise in pairs.
+	leastCoverage, leastCells = 0.93, 20_000
+)
+
+// Checks says what was verified after the timed run.
+type Checks struct {
+	Answers int `json:"answers"` // distinct jobs whose shape and charge were checked
+	Retries int `json:"retries"` // repeated lines that got the same bytes
+	Blocks  int `json:"blocks"`  // whose spend rose by the answers' charges
+	// Cells were compared with exact values, and Covered of them had those in
+	// their 95% intervals.
+	Cells    int      `json:"cells"`
+	Covered  int      `json:"covered"`
+	Wrong    int      `json:"wrong"`
+	Problems []string `json:"problems,omitempty"` // the first few
+}
+
+func (c *Checks) fail(format string, args ...any) {
+	if c.Wrong++; len(c.Problems) < mostProblems {
+		c.Problems = append(c.Problems, fmt.Sprintf(format, args...))
+	}
+}
+
+// answer is the part of a reply that is checked.
+type answer struct {
+	ID        string
+	Columns   []string
+	Rows      [][]any
+	Intervals [][]*[2]*float64
+	Charged   privacy.Rho
+	Reused    bool
+}
+
+// checker checks answers on all cores, and adds up what they cost.
+type checker struct {
+	*replay
+	truth *truth // nil if the rows are not known
+
+	mutex sync.Mutex
+	Checks
+	// charged[i] is what day days.First+i must have been charged, less the day
+	// before's. unsure is the same for jobs whose outcome is unknown.
+	charged, unsure []privacy.Rho
+}
+
+func (r *replay) check(ctx context.Context, before client.Budget) (Checks, error) {
+	after, err := r.cluster.Budget(ctx, r.Dataset, r.days)
+	if err != nil {
+		return Checks{}, err
+	}
+	c := &checker{replay: r, charged: make([]privacy.Rho, r.days.Len()+1), unsure: make([]privacy.Rho, r.days.Len()+1)}
+	if r.Rows > 0 {
+		if c.truth, err = newTruth(r.dataset, r.Rows, r.Seed); err != nil {
+			return Checks{}, err
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, o := range c.distinctJobs() {
+		group.Go(func() error { return c.checkJob(o) })
+	}
+	if err := group.Wait(); err != nil {
+		return Checks{}, err
+	}
+	if c.Cells >= leastCells && float64(c.Covered) < leastCoverage*float64(c.Cells) {
+		c.fail("only %d of %d intervals hold the exact value", c.Covered, c.Cells)
+	}
+	c.checkSpend(before, after)
+	return c.Checks, nil
+}
+
+// distinctJobs compares retries, and returns each job's most definite outcome.
+func (c *checker) distinctJobs() map[[2]string]*outcome {
+	jobs := map[[2]string]*outcome{}
+	for i := range c.outcomes {
+		o := &c.outcomes[i]
+		key := [2]string{o.Analyst, o.ID}
+		switch earlier := jobs[key]; {
+		case earlier == nil || !earlier.answered():
+			jobs[key] = o
+		case !o.answered():
+		case bytes.Equal(earlier.reply.Body, o.reply.Body):
+			c.Retries++
+		default:
+			c.fail("job %s got two different answers", o.id)
+		}
+	}
+	return jobs
+}
+
+func (c *checker) checkJob(o *outcome) error {
+	if status := o.reply.Status; status >= http.StatusBadRequest && status < http.StatusInternalServerError && status != http.StatusTooManyRequests {
+		return nil // nothing was charged
+	}
+	statement, err := query.Parse(o.SQL)
+	if err != nil {
+		return err
+	}
+	plan, err := query.Prepare(statement, c.dataset.Schema, o.request.Days(), privacy.Ask{Rho: o.Rho, Epsilon: o.Epsilon})
+	if err != nil {
+		return err
+	}
+	var got answer
+	var match comparison
+	if o.answered() {
+		if err := json.Unmarshal(o.reply.Body, &got); err != nil {
+			return fmt.Errorf("job %s: %w", o.id, err)
+		}
+		if match, err = c.truth.compare(statement, o.request.Days(), got); err != nil {
+			return err
+		}
+	}
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	spend, cost := c.unsure, plan.Cost
+	if o.answered() {
+		if got.Reused {
+			cost = 0
+		}
+		spend, c.Answers, c.Cells, c.Covered = c.charged, c.Answers+1, c.Cells+match.cells, c.Covered+match.covered
+		if got.ID != o.id || got.Charged != cost || got.Reused && !c.Reuse || len(got.Columns) == 0 || len(got.Rows) != len(got.Intervals) {
+			c.fail("job %s should cost %s, and its reply is %.300s", o.id, cost, o.reply.Body)
+		}
+		if match.problem != "" {
+			c.fail("job %s (%s, %s): %s", o.id, o.SQL, o.request.Days(), match.problem)
+		}
+	}
+	spend[plan.Days.First-c.days.First] += cost
+	spend[plan.Days.Last-c.days.First+1] -= cost
+	return nil
+}
+
+// checkSpend requires every block to have paid for each answer once. Others
+// may be spending too when replays run side by side.
+func (c *checker) checkSpend(before, after client.Budget) {
+	var charged, unsure privacy.Rho
+	for i, block := range after.Blocks {
+		charged, unsure = charged+c.charged[i], unsure+c.unsure[i]
+		if rise := block.Spent - before.Blocks[i].Spent; rise+block.Held < charged || rise > charged+unsure && c.StartAt.IsZero() {
+			c.fail("%s was charged %s for answers that cost %s", block.Day, rise, charged)
+		}
+		c.Blocks++
+	}
+}

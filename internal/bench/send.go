@@ -1,0 +1,71 @@
+package bench
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	retryPause = 20 * time.Millisecond
+	pollWait   = 10 * time.Second
+)
+
+func (o *outcome) answered() bool { return o.reply.Status == http.StatusOK }
+
+func (o *outcome) due() time.Duration { return time.Duration(o.At * float64(time.Second)) }
+
+// send starts each job when it is due, and waits for all of them. A sender that
+// has finished one job takes the next, which spares growing a new stack.
+func (r *replay) send(ctx context.Context) error {
+	start := r.StartAt
+	if start.IsZero() {
+		start = time.Now()
+	}
+	var senders sync.WaitGroup
+	idle := make(chan *outcome)
+	for i := range r.outcomes {
+		o := &r.outcomes[i]
+		if early := time.Until(start.Add(o.due())); early > 0 {
+			select {
+			case <-time.After(early):
+			case <-ctx.Done():
+			}
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		select {
+		case idle <- o:
+		default:
+			senders.Go(func() {
+				for next := o; next != nil; next = <-idle {
+					r.sendOne(ctx, next, start.Add(next.due()))
+				}
+			})
+		}
+	}
+	close(idle)
+	senders.Wait()
+	return ctx.Err()
+}
+
+// sendOne follows a job to its end. Like any client it tries another node when
+// the outcome is unknown, but it takes 429 for the refusal that it is.
+func (r *replay) sendOne(ctx context.Context, o *outcome, due time.Time) {
+	analyst, deadline := r.analysts[o.Analyst], due.Add(r.Timeout)
+	for wait, failures := time.Duration(0), 0; ; {
+		reply, err := analyst.SubmitRaw(ctx, o.id, o.request, wait)
+		o.reply, o.took = reply, time.Since(due)
+		unknown := err != nil || reply.Status >= http.StatusInternalServerError
+		if !unknown && reply.Status != http.StatusAccepted || !time.Now().Before(deadline) || ctx.Err() != nil {
+			return
+		}
+		if !unknown {
+			o.waited, wait = true, min(pollWait, time.Until(deadline))
+		} else if failures++; failures > 1 {
+			time.Sleep(retryPause)
+		}
+	}
+}
