@@ -41,8 +41,8 @@ func readMark(file File) (Mark, error) {
 	return DecodeMark(data[:]), nil
 }
 
-// writeMark does not sync. After a power cut the file may be behind the log,
-// which is harmless, and the peers' marks are not.
+// writeMark does not sync, which would double the cost of a commit. A mark that
+// is behind the log after a power cut never refuses an honest disk.
 func writeMark(file File, mark Mark) error {
 	if _, err := file.WriteAt(mark.Append(nil), 0); err != nil {
 		return fmt.Errorf("writing the high-water mark: %w", err)

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,9 +38,10 @@ func prefix(id uint64, tag byte) []byte { return append(binary.BigEndian.AppendU
 
 // DB is safe for concurrent use.
 type DB struct {
-	pebble *pebble.DB
-	fail   func(error)
-	tasks  sync.WaitGroup
+	pebble  *pebble.DB
+	fail    func(error)
+	tasks   sync.WaitGroup
+	closing atomic.Bool
 
 	mutex     sync.Mutex
 	open      map[uint64]*Store
@@ -54,7 +56,7 @@ func Open(fs vfs.FS, path string, logger *slog.Logger, fail func(error)) (*DB, e
 		FS:                          fs,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
-		CacheSize:                   256 << 20, // filled only by reads, most of them of filters
+		CacheSize:                   64 << 20,
 		MemTableSize:                32 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
@@ -105,6 +107,11 @@ func (db *DB) Open(id uint64) (core.Store, *pb.SnapshotMetadata, error) {
 	db.mutex.Lock()
 	defer db.mutex.Unlock()
 	db.open[id], db.committed[id] = s, at.GetIndex()
+	db.tasks.Go(func() {
+		if err := s.findKeys(); err != nil {
+			db.fail(err)
+		}
+	})
 	return s, at, nil
 }
 
@@ -164,12 +171,15 @@ func (db *DB) Flush(cancel <-chan struct{}) (map[uint64]uint64, error) {
 	}
 }
 
-// Wait returns when no commit is under way.
-func (db *DB) Wait() { db.tasks.Wait() }
+// Quiesce waits for the commits under way, before a last Flush.
+func (db *DB) Quiesce() {
+	db.closing.Store(true)
+	db.tasks.Wait()
+}
 
 // Close drops what has not been flushed. Every Export must have been closed.
 func (db *DB) Close() error {
-	db.tasks.Wait()
+	db.Quiesce()
 	return db.pebble.Close()
 }
 

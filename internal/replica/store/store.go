@@ -31,6 +31,31 @@ type Store struct {
 	recentBytes int
 	frozen      atomic.Pointer[overlay] // not nil during a commit, and never changed
 	committing  sync.WaitGroup
+
+	// Most keys that are looked up are new job IDs. Two filters keep those from
+	// Pebble, where a miss costs more the more has been stored.
+	written filter                 // keys set since the store was opened
+	found   atomic.Pointer[filter] // keys that it had then; nil until they are read
+}
+
+// findKeys runs in the background, so that a restart does not wait for it.
+func (s *Store) findKeys() error {
+	iterator, err := s.db.pebble.NewIter(&pebble.IterOptions{LowerBound: prefix(s.id, tagPair), UpperBound: prefix(s.id, tagEnd)})
+	if err != nil {
+		return err
+	}
+	found := new(filter)
+	for more := iterator.First(); more; more = iterator.Next() {
+		if s.db.closing.Load() {
+			return iterator.Close()
+		}
+		found.add(hashKey(iterator.Key()[prefixBytes:]))
+	}
+	if err := iterator.Close(); err != nil {
+		return err
+	}
+	s.found.Store(found)
+	return nil
 }
 
 func (s *Store) Get(key []byte) []byte {
@@ -42,8 +67,10 @@ func (s *Store) Get(key []byte) []byte {
 			return value
 		}
 	}
-	// Pebble's Get skips the filters of the last level, which suits keys that exist.
-	// Most of ours are new job IDs.
+	if found, hash := s.found.Load(), hashKey(key); found != nil && !s.written.mayHave(hash) && !found.mayHave(hash) {
+		return nil
+	}
+	// Pebble's own Get would skip the filters of the last level.
 	iterator, err := s.db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	check(err)
 	var value []byte
@@ -64,6 +91,7 @@ func check(err error) {
 func (s *Store) Set(key, value []byte) {
 	s.recent[string(key)] = value
 	s.recentBytes += len(key) + len(value)
+	s.written.add(hashKey(key))
 }
 
 func (s *Store) Delete(key []byte) { s.Set(key, nil) }
