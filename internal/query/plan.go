@@ -1,64 +1,196 @@
 // Package query turns SQL into a scan, a cost and noise, and a scan's exact
-// result into a noisy answer.
+// result into a noisy answer. It has no clock, disk or network.
+//
+// Every column has a finite, public domain, so the planner never needs a row:
+// it evaluates an expression over the domain (domain.go), and hands the scan
+// plain sets of codes (filter.go) and maps from codes to groups (key.go). An
+// aggregate becomes a few statistics, which are integers with known
+// sensitivities (aggregate.go, quantile.go). Release adds noise to those, and
+// all else in an answer is computed from the noisy integers.
 package query
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
 	"ration/internal/schema"
 )
 
-// Error is a refusal. Position counts characters from 1, and is 0 if no place is at fault.
-type Error struct {
-	Code, Message string
-	Position      int
-}
-
-func (e *Error) Error() string { return e.Message }
+// Error is the type of every refusal that the package returns.
+type Error = syntax.Error
 
 // Statement is a parsed query. It is immutable.
-type Statement struct{ dataset string }
+type Statement struct {
+	tree *syntax.Select
+}
 
 // Parse reads one SELECT statement.
 func Parse(sql string) (*Statement, error) {
-	return nil, &Error{Code: "unsupported", Message: "no SQL yet"}
+	tree, err := syntax.Parse(sql)
+	if err != nil {
+		return nil, err
+	}
+	return &Statement{tree}, nil
 }
 
 // Dataset returns the name after FROM.
-func (s *Statement) Dataset() string { return s.dataset }
+func (s *Statement) Dataset() string { return s.tree.Table }
 
-// Days returns the first and last day that WHERE allows, or nil for an open end.
-func (s *Statement) Days(table *schema.Schema) (first, last *day.Day, err error) {
-	return nil, nil, nil
-}
-
-// Plan is a priced query. It is immutable.
+// Plan is a priced query. It is immutable, and depends on no row.
 type Plan struct {
-	Days        day.Range
-	Cost        privacy.Rho
-	Noises      []privacy.Noise
-	Scan        *column.Scan
+	// Days are the days that pay: those asked for, narrowed by WHERE. Never empty.
+	Days   day.Range
+	Cost   privacy.Rho // per day
+	Noises []privacy.Noise
+	Scan   *column.Scan
+	// Fingerprint is the same for plans whose answers differ only by the scale
+	// of their noise, so that a dearer one can stand in for a cheaper one.
 	Fingerprint [32]byte
-	Notes       []string
+	// Notes tell the analyst what may surprise them.
+	Notes []string
+
+	table      *schema.Schema
+	dimensions []dimension
+	statistics []statistic // one for each of Noises
+	aggregates []aggregate
+	trees      []tree
+
+	// These read the variables from firstSlot on: the aggregates, then the keys.
+	outputs     []output
+	having      *expr.Node // may be nil
+	order       []ordering
+	slots       int
+	limit, skip int
 }
 
-// ColumnError is the 95% half-width of a noisy column, or nil if it depends on the answer.
+type output struct {
+	name  string
+	value *expr.Node
+	noisy bool
+}
+
+type ordering struct {
+	value                  *expr.Node
+	descending, nullsFirst bool
+}
+
+// planner is a Plan under construction. Its methods report faults through
+// syntax.Refuse.
+type planner struct {
+	*Plan
+	tree  *syntax.Select
+	where *column.Filter
+
+	bindSteps, steps int // left
+	values           []expr.Value
+	ranges           []expr.Range
+}
+
+func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *planner {
+	if statement.tree.Table != table.Name {
+		syntax.Refuse(syntax.UnknownDataset, statement.tree.TableOffset, "this is not the dataset at hand: write FROM %s", table.Name)
+	}
+	plan := &Plan{table: table, Days: days, limit: statement.tree.Limit, skip: statement.tree.Skip}
+	return &planner{
+		Plan: plan, tree: statement.tree, bindSteps: maxBindSteps, steps: maxSteps,
+		values: make([]expr.Value, plan.firstSlot()), ranges: make([]expr.Range, plan.firstSlot()),
+	}
+}
+
+// Prepare plans and prices a statement over the days asked for.
+func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (plan *Plan, err error) {
+	defer syntax.Catch(statement.tree.SQL, &err)
+	p := newPlanner(statement, table, asked)
+	where := p.rowBinder("WHERE").Condition(p.tree.Where)
+	p.narrowDays(where)
+	keys := p.bindResult()
+
+	p.where = p.condition(where)
+	p.Scan = &column.Scan{Days: p.Days, Where: orNil(p.where)}
+	p.planKeys(keys)
+	p.planAggregates()
+	p.checkLimits(keys)
+	p.price(ask)
+	return p.Plan, nil
+}
+
+func (p *planner) price(ask privacy.Ask) {
+	if ask.Error != "" {
+		p.checkErrorTarget()
+	}
+	sensitivities := make([]privacy.Sensitivity, len(p.statistics))
+	for i := range p.statistics {
+		sensitivities[i] = p.statistics[i].sensitivity
+	}
+	var err error
+	if p.Cost, p.Noises, err = privacy.Calibrate(p.table.Cap, ask, sensitivities); err != nil {
+		syntax.Refuse(syntax.BadCost, syntax.Nowhere, "%v", err)
+	}
+
+	question := append(make([]byte, 0, 64), p.tree.Digest[:]...)
+	question = binary.BigEndian.AppendUint32(question, uint32(p.Days.First))
+	question = binary.BigEndian.AppendUint32(question, uint32(p.Days.Last))
+	question = append(question, p.Noises[0].Mechanism...)
+	if ask.Error != "" && len(p.Noises) > 1 {
+		question = append(question, '=') // equal errors, where other costs are divided equally
+	}
+	p.Fingerprint = sha256.Sum256(question)
+}
+
+// checkErrorTarget refuses a query whose error cannot be known in advance.
+func (p *planner) checkErrorTarget() {
+	const instead = "give the cost as rho or epsilon instead"
+	for _, a := range p.aggregates {
+		if a.kind != counted && a.kind != summed {
+			syntax.Refuse(syntax.ErrorTarget, a.offset, "an error can be promised for counts and sums only, because this one's depends on the data: %s", instead)
+		}
+	}
+	for _, o := range p.outputs {
+		if o.noisy && o.value.Op != expr.Variable {
+			syntax.Refuse(syntax.ErrorTarget, o.value.Offset, "an error can be promised for plain counts and sums only: select them and do the arithmetic afterwards, or %s", instead)
+		}
+	}
+}
+
+// ColumnError is the accuracy of a noisy column.
 type ColumnError struct {
 	Column string
-	Error  *float64
-}
-
-// Prepare plans and prices a statement.
-func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (*Plan, error) {
-	return nil, &Error{Code: "unsupported", Message: "no SQL yet"}
+	// Error is the 95% half-width of each cell, or nil if it depends on the answer.
+	Error *float64
 }
 
 // Errors returns the accuracy of each noisy column.
-func (p *Plan) Errors() []ColumnError { return nil }
+func (p *Plan) Errors() []ColumnError {
+	errors := []ColumnError{}
+	for _, o := range p.outputs {
+		if !o.noisy {
+			continue
+		}
+		accuracy := ColumnError{Column: o.name}
+		if o.value.Op == expr.Variable {
+			if a := &p.aggregates[o.value.Reads-p.firstSlot()]; a.kind == counted || a.kind == summed {
+				accuracy.Error = new(a.halfWidth(p.Noises) / float64(a.scale))
+			}
+		}
+		errors = append(errors, accuracy)
+	}
+	return errors
+}
 
-// Release adds noise and returns the answer as a JSON object.
-func (p *Plan) Release(exact *column.Partial) []byte { return nil }
+// maxNotes keeps a long list of misspelt values from swelling the answer.
+const maxNotes = 8
 
-// Rehearse returns what Release would on rows made up from the schema alone.
-func (p *Plan) Rehearse() ([]byte, error) { return nil, nil }
+func (p *planner) note(format string, args ...any) {
+	if len(p.Notes) < maxNotes {
+		if text := fmt.Sprintf(format, args...); !slices.Contains(p.Notes, text) {
+			p.Notes = append(p.Notes, text)
+		}
+	}
+}

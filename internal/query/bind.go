@@ -1,0 +1,172 @@
+package query
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+	"ration/internal/schema"
+)
+
+// Expressions number their variables so: the day is 0, the columns follow, and
+// then come the slots of a group. A variable less 1 is its column in a scan.
+const dayVariable = 0
+
+func (p *Plan) firstSlot() int { return len(p.table.Columns) + 1 }
+
+var columnTypes = map[schema.Type]expr.Type{
+	schema.Integer: expr.Integer, schema.Decimal: expr.Numeric, schema.Category: expr.Text, schema.Boolean: expr.Boolean,
+}
+
+// rowBinder binds expressions of one row, which stand in the named clause.
+func (p *planner) rowBinder(clause string) expr.Binder {
+	return expr.Binder{Steps: &p.bindSteps, Resolve: func(e *syntax.Expr) *expr.Node {
+		if e.Kind == syntax.Column {
+			return p.column(e)
+		}
+		if _, ok := lookUpAggregate(e); ok {
+			syntax.Refuse(syntax.Misplaced, e.Offset, "an aggregate cannot stand in %s: select it, and test it with HAVING", clause)
+		}
+		return nil
+	}}
+}
+
+// groupBinder binds expressions that may hold aggregates.
+func (p *planner) groupBinder() expr.Binder {
+	return expr.Binder{Steps: &p.bindSteps, Resolve: func(e *syntax.Expr) *expr.Node {
+		if e.Kind == syntax.Column {
+			return p.column(e)
+		}
+		if form, ok := lookUpAggregate(e); ok {
+			return p.bindAggregate(e, form)
+		}
+		return nil
+	}}
+}
+
+func (p *planner) isColumn(name string) bool {
+	return name == p.table.Day.Column || p.table.Index(name) >= 0
+}
+
+func (p *planner) isUnit(e *syntax.Expr) bool {
+	return e.Kind == syntax.Column && e.Text == p.table.Unit.Column && (e.Table == "" || e.Table == p.tree.Alias)
+}
+
+func (p *planner) column(e *syntax.Expr) *expr.Node {
+	if e.Table != "" && e.Table != p.tree.Alias {
+		syntax.Refuse(syntax.UnknownColumn, e.Offset, "%s is not in FROM: write %s.%s, or the column alone", e.Table, p.tree.Alias, e.Text)
+	}
+	if e.Text == p.table.Day.Column {
+		return expr.NewVariable(dayVariable, expr.Date, 0, e.Offset)
+	}
+	if i := p.table.Index(e.Text); i >= 0 {
+		c := &p.table.Columns[i]
+		return expr.NewVariable(i+1, columnTypes[c.Type], c.Places, e.Offset)
+	}
+	switch {
+	case p.isUnit(e):
+		syntax.Refuse(syntax.ProtectedColumn, e.Offset, "%s is the protected unit and can only be counted: use COUNT(DISTINCT %[1]s)", e.Text)
+	case strings.HasPrefix(e.Text, "current_") || e.Text == "localtimestamp":
+		refuseClock(e)
+	case p.itemNamed(e) != nil && p.itemNamed(e).Kind != syntax.Column:
+		syntax.Refuse(syntax.UnknownColumn, e.Offset, "the result column %s can be named only on its own, in GROUP BY or ORDER BY: repeat its expression here", e.Text)
+	}
+	names := []string{p.table.Day.Column}
+	for i := range p.table.Columns {
+		names = append(names, p.table.Columns[i].Name)
+	}
+	syntax.Refuse(syntax.UnknownColumn, e.Offset, "%s has no column %.40q: use one of %s; text goes in single quotes", p.table.Name, e.Text, strings.Join(names, ", "))
+	return nil
+}
+
+func refuseClock(e *syntax.Expr) {
+	syntax.Refuse(syntax.Unsupported, e.Offset, "a query must mean the same whenever it is retried: write the date out, as '2026-12-01'")
+}
+
+// itemNamed returns the selected expression that a bare name stands for, or nil.
+func (p *planner) itemNamed(e *syntax.Expr) *syntax.Expr {
+	for _, item := range p.tree.Items {
+		if e.Kind == syntax.Column && e.Table == "" && item.Name == e.Text {
+			return item.Expr
+		}
+	}
+	return nil
+}
+
+// referent returns the selected expression that a term of GROUP BY or ORDER BY
+// names by position or alias, or else the term itself.
+func (p *planner) referent(e *syntax.Expr) *syntax.Expr {
+	if e.Kind == syntax.Number {
+		position, err := strconv.Atoi(e.Text)
+		if err != nil || position < 1 || position > len(p.tree.Items) {
+			syntax.Refuse(syntax.UnknownColumn, e.Offset, "no column has this position: give one from 1 to %d", len(p.tree.Items))
+		}
+		return p.tree.Items[position-1].Expr
+	}
+	if item := p.itemNamed(e); item != nil {
+		return item
+	}
+	return e
+}
+
+// bindResult binds all that is computed per group, and returns the distinct keys.
+func (p *planner) bindResult() (keys []*expr.Node) {
+	binder := p.groupBinder()
+	p.outputs = make([]output, len(p.tree.Items))
+	for i, item := range p.tree.Items {
+		p.outputs[i] = output{name: item.Name, value: binder.Bind(item.Expr)}
+	}
+	p.having = binder.Condition(p.tree.Having)
+	for _, o := range p.tree.OrderBy {
+		p.order = append(p.order, ordering{binder.Bind(p.referent(o.Expr)), o.Descending, o.NullsFirst})
+	}
+	if len(p.aggregates) == 0 {
+		syntax.Refuse(syntax.RawRows, p.tree.Items[0].Expr.Offset, "rows cannot be selected, only statistics about them: add COUNT(*), SUM or AVG, and GROUP BY the other columns")
+	}
+
+	for _, e := range p.tree.GroupBy {
+		// Here, unlike in ORDER BY, a column of the dataset hides an alias.
+		if e.Kind != syntax.Column || !p.isColumn(e.Text) {
+			e = p.referent(e)
+		}
+		key := p.rowBinder("GROUP BY").Bind(e)
+		if key.Op != expr.Constant && !slices.ContainsFunc(keys, func(other *expr.Node) bool { return expr.Equal(key, other) }) {
+			keys = append(keys, key)
+		}
+		p.spend(key, len(keys)*key.Size)
+	}
+	p.slots = len(p.aggregates) + len(keys)
+
+	for i := range p.outputs {
+		o := &p.outputs[i]
+		o.noisy = o.value.Find(func(n *expr.Node) bool { return n.Reads >= p.firstSlot() }) != nil
+		o.value = p.grouped(o.value, keys)
+	}
+	for i := range p.order {
+		p.order[i].value = p.grouped(p.order[i].value, keys)
+	}
+	if p.having != nil {
+		p.having = p.grouped(p.having, keys)
+	}
+	return keys
+}
+
+func (p *Plan) keySlot(key int) int { return p.firstSlot() + len(p.aggregates) + key }
+
+// grouped makes n read the keys in place of the columns.
+func (p *planner) grouped(n *expr.Node, keys []*expr.Node) *expr.Node {
+	p.spend(n, n.Size*len(keys))
+	return n.Rewrite(func(part *expr.Node) *expr.Node {
+		for i, key := range keys {
+			if expr.Equal(part, key) {
+				return part.StandIn(p.keySlot(i))
+			}
+		}
+		if part.Op == expr.Variable && part.Reads < p.firstSlot() {
+			syntax.Refuse(syntax.Ungrouped, part.Offset, "this column has many values in a group: add it to GROUP BY, or put it inside an aggregate")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,66 @@
+package query
+
+import (
+	"ration/internal/day"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+	"ration/internal/schema"
+)
+
+// Days returns the first and the last day that WHERE allows, or nil for an end
+// that it leaves open.
+func (s *Statement) Days(table *schema.Schema) (first, last *day.Day, err error) {
+	defer syntax.Catch(s.tree.SQL, &err)
+	// An end in the outermost year comes from a test that recurs, such as one of the month.
+	searched, plausible := day.Range{First: day.Date(1899, 1, 1), Last: day.Date(2200, 12, 31)}, day.Range{First: day.Date(1900, 1, 1), Last: day.Date(2199, 12, 31)}
+	p := newPlanner(s, table, searched)
+	p.narrowDays(p.rowBinder("WHERE").Condition(s.tree.Where))
+	if plausible.Contains(p.Days.First) {
+		first = &p.Days.First
+	}
+	if plausible.Contains(p.Days.Last) {
+		last = &p.Days.Last
+	}
+	return first, last, nil
+}
+
+// narrowDays drops the days at either end on which no row can pass where.
+func (p *planner) narrowDays(where *expr.Node) {
+	if p.Days.Len() == 0 || p.Days.First < expr.FirstDay || p.Days.Last > expr.LastDay {
+		syntax.Refuse(syntax.NoDays, syntax.Nowhere, "%v is no range of days: give a first day that is not after the last", p.Days)
+	}
+	if where == nil {
+		return
+	}
+	mention := where.Find(func(n *expr.Node) bool { return n.Reads == dayVariable })
+	if mention == nil {
+		return
+	}
+	for i := range p.ranges {
+		p.ranges[i] = expr.Range{HasValue: true, HasNull: true}
+	}
+	first, found := p.outermostDay(where, p.Days, false)
+	if !found {
+		syntax.Refuse(syntax.NoDays, mention.Offset, "WHERE allows no day from %v: change the condition or the range", p.Days)
+	}
+	p.Days.First = first
+	p.Days.Last, _ = p.outermostDay(where, p.Days, true)
+}
+
+// outermostDay returns the earliest or latest of the days on which where may be true.
+func (p *planner) outermostDay(where *expr.Node, days day.Range, latest bool) (day.Day, bool) {
+	p.spend(where, where.Size)
+	p.ranges[dayVariable] = expr.Between(expr.Whole(int64(days.First)), expr.Whole(int64(days.Last)))
+	if possible := where.Bound(p.ranges).Truths()&expr.True != 0; !possible || days.Len() == 1 {
+		return days.First, possible
+	}
+	middle := days.First + day.Day(days.Len()/2)
+	near, far := day.Range{First: days.First, Last: middle - 1}, day.Range{First: middle, Last: days.Last}
+	if latest {
+		near, far = far, near
+	}
+	if d, found := p.outermostDay(where, near, latest); found {
+		return d, true
+	}
+	return p.outermostDay(where, far, latest)
+}

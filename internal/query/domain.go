@@ -1,0 +1,112 @@
+package query
+
+import (
+	"ration/internal/column"
+	"ration/internal/query/expr"
+	"ration/internal/schema"
+)
+
+// size returns the number of a variable's declared codes. It is also the code
+// of NULL, which only the day never has.
+func (p *Plan) size(variable int) uint32 {
+	if variable == dayVariable {
+		return uint32(p.Days.Len())
+	}
+	return p.table.Columns[variable-1].Size()
+}
+
+// lastCode returns the largest code that a row can have.
+func (p *Plan) lastCode(variable int) uint32 {
+	if variable == dayVariable {
+		return p.size(variable) - 1
+	}
+	return p.size(variable)
+}
+
+func (p *Plan) isCategory(variable int) bool {
+	return variable != dayVariable && p.table.Columns[variable-1].Type == schema.Category
+}
+
+func (p *Plan) isNullable(variable int) bool {
+	return variable != dayVariable && p.table.Columns[variable-1].Nullable
+}
+
+// decode returns the value that a code stands for.
+func (p *Plan) decode(variable int, code uint32) expr.Value {
+	if variable == dayVariable {
+		return expr.Whole(int64(p.Days.First) + int64(code))
+	}
+	switch c := &p.table.Columns[variable-1]; {
+	case code == c.Size():
+		return expr.Null
+	case c.Type == schema.Category:
+		return expr.String(c.Values[code])
+	case c.Places == 0:
+		return expr.Whole(c.Min + int64(code))
+	default:
+		return expr.Fraction(c.Min+int64(code), expr.PowerOfTen(c.Places))
+	}
+}
+
+// piece is a run of codes over which an expression has one value.
+type piece struct {
+	column.Span
+	value expr.Value
+}
+
+// tabulate returns the value at every code of the one variable that n reads,
+// or nil if that takes more than most pieces. NULL's code has its own piece.
+//
+// Numbers and days are bisected until n's bounds show that it is constant, so a
+// step function of a column with millions of codes takes a few dozen
+// evaluations a step.
+func (p *planner) tabulate(n *expr.Node, most int) []piece {
+	t := tabulation{planner: p, node: n, most: most, pieces: make([]piece, 0, 8)}
+	size := p.size(n.Reads)
+	if !t.cover(0, size-1) {
+		return nil
+	}
+	if n.Reads != dayVariable {
+		t.pieces = append(t.pieces, piece{column.Span{First: size, Last: size}, p.evalAt(n, size)})
+	}
+	return t.pieces
+}
+
+func (p *planner) evalAt(n *expr.Node, code uint32) expr.Value {
+	p.values[n.Reads] = p.decode(n.Reads, code)
+	return n.Eval(p.values)
+}
+
+type tabulation struct {
+	*planner
+	node   *expr.Node
+	most   int
+	pieces []piece
+}
+
+func (t *tabulation) cover(first, last uint32) bool {
+	n, variable := t.node, t.node.Reads
+	if last-first < 4 || t.isCategory(variable) {
+		t.spend(n, n.Size*int(last-first+1))
+		for code := first; code <= last; code++ {
+			t.add(code, code, t.evalAt(n, code))
+		}
+		return len(t.pieces) <= t.most
+	}
+	t.spend(n, 2*n.Size)
+	t.ranges[variable] = expr.Between(t.decode(variable, first), t.decode(variable, last))
+	if value, constant := n.Bound(t.ranges).Single(); constant {
+		t.add(first, last, value)
+		return len(t.pieces) <= t.most
+	}
+	middle := first + (last-first)/2
+	return t.cover(first, middle) && t.cover(middle+1, last)
+}
+
+func (t *tabulation) add(first, last uint32, value expr.Value) {
+	if count := len(t.pieces); count > 0 && t.pieces[count-1].value == value {
+		t.pieces[count-1].Last = last
+	} else {
+		t.pieces = append(t.pieces, piece{column.Span{First: first, Last: last}, value})
+	}
+}

@@ -1,0 +1,259 @@
+package expr
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"ration/internal/query/syntax"
+)
+
+// Binder gives parsed expressions their types. Like the rest of the package,
+// it reports faults through syntax.Refuse.
+type Binder struct {
+	// Resolve is asked about every column and call. For a call it may return
+	// nil, which leaves it to the built-in functions.
+	Resolve func(*syntax.Expr) *Node
+	// Steps counts down the nodes that may still be bound. BETWEEN and CASE
+	// share subexpressions, so nesting them takes exponential work.
+	Steps *int
+}
+
+// Bind returns the meaning of e.
+func (b Binder) Bind(e *syntax.Expr) *Node {
+	if *b.Steps--; *b.Steps < 0 {
+		syntax.Refuse(syntax.TooComplex, e.Offset, "the query has too many terms: simplify it, or split it in two")
+	}
+	switch e.Kind {
+	case syntax.Number:
+		return number(e)
+	case syntax.String:
+		return NewConstant(String(e.Text), Untyped, e.Offset)
+	case syntax.Boolean:
+		return NewConstant(Bool(e.Text == "true"), Boolean, e.Offset)
+	case syntax.Null:
+		return NewConstant(Null, Untyped, e.Offset)
+	case syntax.Operator:
+		return b.operator(e)
+	case syntax.Cast:
+		return b.cast(e)
+	case syntax.Case:
+		return choose(b.all(e.Args)...)
+	}
+	if n := b.Resolve(e); n != nil {
+		return n
+	}
+	return b.call(e)
+}
+
+// Condition binds an expression that must be a boolean. Nil stays nil.
+func (b Binder) Condition(e *syntax.Expr) *Node {
+	if e == nil {
+		return nil
+	}
+	return Coerce(b.Bind(e), Boolean)
+}
+
+func (b Binder) all(exprs []*syntax.Expr) []*Node {
+	nodes := make([]*Node, len(exprs))
+	for i, e := range exprs {
+		nodes[i] = b.Bind(e)
+	}
+	return nodes
+}
+
+func number(e *syntax.Expr) *Node {
+	v, places := parseNumber(e.Text)
+	n := NewConstant(v, Numeric, e.Offset)
+	switch n.places = places; {
+	case v.IsNull():
+		syntax.Refuse(syntax.WrongType, e.Offset, "this number is too large: stay below 1e308")
+	case v.denominator != 1 || strings.ContainsAny(e.Text, ".eE"):
+	case v.numerator <= math.MaxInt32:
+		n.Type = Integer
+	default:
+		n.Type = Bigint
+	}
+	return n
+}
+
+func integer(n int64, offset int) *Node { return NewConstant(Whole(n), Integer, offset) }
+
+func not(n *Node) *Node { return apply(Not, Boolean, n) }
+
+func (b Binder) operator(e *syntax.Expr) *Node {
+	if e.Text == "+" || e.Text == "-" {
+		if interval := e.Args[1]; interval.Kind == syntax.Cast && interval.Text == "interval" {
+			return shift(b.Bind(e.Args[0]), interval.Args[0], e.Text == "-")
+		}
+	}
+	if e.Text == "in" {
+		return b.in(b.Bind(e.Args[0]), e.Args[1:])
+	}
+	args := b.all(e.Args)
+	switch e.Text {
+	case "and", "or":
+		for i := range args {
+			args[i] = Coerce(args[i], Boolean)
+		}
+		if e.Text == "and" {
+			return logic(And, args...)
+		}
+		return logic(Or, args...)
+	case "not":
+		return not(Coerce(args[0], Boolean))
+	case "is null":
+		return NullTest(args[0])
+	case "is distinct from":
+		firstNull, secondNull := NullTest(args[0]), NullTest(args[1])
+		return choose(firstNull, not(secondNull), secondNull, not(firstNull), not(equal(args[0], args[1])))
+	case "=":
+		return equal(args[0], args[1])
+	case "<>":
+		return not(equal(args[0], args[1]))
+	case "<":
+		return compare(Less, args...)
+	case "<=":
+		return compare(AtMost, args...)
+	case ">", ">=":
+		unify(args)
+		if e.Text == ">" {
+			return compare(Less, args[1], args[0])
+		}
+		return compare(AtMost, args[1], args[0])
+	case "like":
+		return apply(Like, Boolean, Coerce(args[0], Text), pattern(args[1]))
+	case "ilike":
+		return apply(Like, Boolean, apply(lowerCase, Text, Coerce(args[0], Text)), apply(lowerCase, Text, pattern(args[1])))
+	case "||":
+		return apply(concatenate, Text, convert(args[0], Text), convert(args[1], Text))
+	}
+	return arithmetic(e.Text, args[0], args[1])
+}
+
+// maxPatternBytes bounds the work of one match or format.
+const maxPatternBytes = 256
+
+func pattern(n *Node) *Node {
+	if n = Coerce(n, Text); n.Op != Constant || len(n.Value.text) > maxPatternBytes {
+		syntax.Refuse(syntax.Unsupported, n.Offset, "a pattern must be quoted text of at most %d bytes, as in 'J1%%'", maxPatternBytes)
+	}
+	return n
+}
+
+func compare(f *Function, args ...*Node) *Node {
+	unify(args)
+	return apply(f, Boolean, args...)
+}
+
+func equal(a, b *Node) *Node {
+	args := []*Node{a, b}
+	unify(args)
+	if a, b = args[0], args[1]; a.Op == Constant {
+		a, b = b, a
+	}
+	if b.Op == Constant && !b.Value.IsNull() {
+		return member(a, b.Value)
+	}
+	return logic(And, apply(AtMost, Boolean, a, b), apply(AtMost, Boolean, b, a))
+}
+
+func member(n *Node, set ...Value) *Node {
+	slices.SortFunc(set, Compare)
+	return build(Node{Op: In, Type: Boolean, Args: []*Node{n}, Set: set, Offset: n.Offset})
+}
+
+func (b Binder) in(subject *Node, list []*syntax.Expr) *Node {
+	set := make([]Value, 0, len(list))
+	var others []*Node
+	for _, e := range list {
+		if e.Kind == syntax.String && subject.Type == Text {
+			set = append(set, String(e.Text))
+		} else if item := b.Bind(e); item.Op == Constant && !item.Value.IsNull() && subject.Type != Untyped && !(subject.Type.IsNumber() && item.Type > subject.Type) {
+			set = append(set, Coerce(item, subject.Type).Value)
+		} else {
+			others = append(others, equal(subject, item))
+		}
+	}
+	if len(others) == 0 {
+		return member(subject, set...)
+	}
+	return logic(Or, append(others, member(subject, set...))...)
+}
+
+// choose builds a CASE from its arms.
+func choose(arms ...*Node) *Node {
+	var results []*Node
+	for i := 0; i+1 < len(arms); i += 2 {
+		arms[i] = Coerce(arms[i], Boolean)
+		results = append(results, arms[i+1])
+	}
+	results = append(results, arms[len(arms)-1])
+	n := Node{Op: Case, Type: unify(results), Args: arms, Offset: arms[0].Offset, places: results[0].places}
+	for i, result := range results {
+		arms[min(2*i+1, len(arms)-1)] = result
+		if result.places != n.places && !(result.Op == Constant && result.Value.IsNull()) {
+			n.places = unknownPlaces
+		}
+	}
+	return build(n)
+}
+
+func arithmetic(operator string, a, b *Node) *Node {
+	switch {
+	case operator == "-" && a.Type == Date && (b.Type == Date || b.Type == Untyped):
+		return apply(Minus, Integer, a, Coerce(b, Date))
+	case operator == "-" && a.Type == Date:
+		return apply(addDays, Date, a, arithmetic("-", integer(0, b.Offset), Coerce(b, Integer)))
+	case operator == "+" && a.Type == Date:
+		return apply(addDays, Date, a, Coerce(b, Integer))
+	case operator == "+" && b.Type == Date:
+		return arithmetic("+", b, a)
+	}
+	args := []*Node{a, b}
+	for _, arg := range args {
+		if arg.Type != Untyped || a.Type == b.Type {
+			Coerce(arg, Float) // only to refuse what is no number
+		}
+	}
+	t := unify(args)
+	f, places := Plus, max(args[0].places, args[1].places)
+	switch operator {
+	case "-":
+		f = Minus
+	case "*":
+		f, places = Times, args[0].places+args[1].places
+	case "%":
+		f = remainder
+	case "/":
+		if f = quotient; !t.isWhole() {
+			f, places = Over, unknownPlaces
+		}
+	case "^":
+		if f, places = power, unknownPlaces; t != Numeric {
+			t, args[0], args[1] = Float, Coerce(args[0], Float), Coerce(args[1], Float)
+		}
+	}
+	if !t.IsNumber() {
+		syntax.Refuse(syntax.WrongType, a.Offset, "arithmetic needs numbers: write them without quotes")
+	}
+	if args[0].places < 0 || args[1].places < 0 {
+		places = unknownPlaces
+	}
+	return withPlaces(apply(f, t, args...), places)
+}
+
+// shift adds an interval to a date, or subtracts it.
+func shift(n *Node, interval *syntax.Expr, backwards bool) *Node {
+	months, days, ok := parseInterval(interval.Text)
+	if !ok || interval.Kind != syntax.String {
+		syntax.Refuse(syntax.WrongType, interval.Offset, "write an interval in whole days, weeks, months or years, as INTERVAL '3 months'")
+	}
+	if backwards {
+		months, days = -months, -days
+	}
+	return apply(addDays, Date, apply(addMonths, Date, Coerce(n, Date), integer(months, n.Offset)), integer(days, n.Offset))
+}
+
+// NullTest returns n IS NULL.
+func NullTest(n *Node) *Node { return logic(IsNull, n) }

@@ -1,0 +1,253 @@
+// Package expr gives SQL expressions PostgreSQL's types and meanings. An
+// expression can be evaluated at a point, or bounded over ranges of its
+// variables. Neither can fail: what would be an error, such as a division by
+// zero, is NULL.
+package expr
+
+import (
+	"slices"
+
+	"ration/internal/query/syntax"
+)
+
+// Type is a Node's SQL type. Each type of number converts to the later ones.
+type Type uint8
+
+// The types. Untyped is that of NULL and of quoted literals until they are used.
+const (
+	Untyped Type = iota
+	Boolean
+	Text
+	Date
+	Integer
+	Bigint
+	Numeric
+	Float
+)
+
+// IsNumber reports whether t is a type of number.
+func (t Type) IsNumber() bool { return t >= Integer }
+
+func (t Type) isWhole() bool { return t == Integer || t == Bigint }
+
+func (t Type) String() string {
+	return [...]string{"text", "boolean", "text", "date", "integer", "bigint", "numeric", "double precision"}[t]
+}
+
+// Op says how a Node is evaluated.
+type Op uint8
+
+// The operations. All other syntax is reduced to these.
+const (
+	Constant Op = iota // Value
+	Variable           // the variable numbered Reads
+	And
+	Or
+	IsNull
+	In    // Args[0] is one of Set
+	Case  // condition, result, condition, result, ..., and the ELSE result
+	Apply // Function of one or two Args, or NULL if any is NULL
+)
+
+// Values of Node.Reads that are not a variable's number.
+const (
+	NoVariable    = -1
+	ManyVariables = -2
+)
+
+// MaxSize bounds an expression's Size.
+const MaxSize = 20_000
+
+// unknownPlaces marks a numeric whose number of decimal places can vary.
+const unknownPlaces = -1
+
+// Node is an immutable, typed expression whose constant parts are evaluated.
+// Subexpressions may be shared.
+type Node struct {
+	Op       Op
+	Type     Type
+	Args     []*Node
+	Value    Value
+	Set      []Value // ascending, without NULL
+	Function *Function
+
+	Reads  int // the only variable that it reads, NoVariable or ManyVariables
+	Size   int // the work of one evaluation, with shared parts counted each time
+	Offset int // in the query's text
+
+	places int // that PostgreSQL would print
+}
+
+// NewVariable returns a reference to a variable. A Numeric is printed with the
+// given number of decimal places, which is negative if it can vary.
+func NewVariable(number int, t Type, places, offset int) *Node {
+	return &Node{Op: Variable, Type: t, Reads: number, Size: 1, Offset: offset, places: places}
+}
+
+// NewConstant returns a literal.
+func NewConstant(v Value, t Type, offset int) *Node {
+	return &Node{Type: t, Value: v, Reads: NoVariable, Size: 1 + len(v.text)/8, Offset: offset}
+}
+
+// StandIn returns a variable that can take n's place.
+func (n *Node) StandIn(number int) *Node { return NewVariable(number, n.Type, n.places, n.Offset) }
+
+func apply(f *Function, t Type, args ...*Node) *Node {
+	return build(Node{Op: Apply, Type: t, Function: f, Args: args, Offset: args[0].Offset})
+}
+
+func logic(op Op, args ...*Node) *Node {
+	return build(Node{Op: op, Type: Boolean, Args: args, Offset: args[0].Offset})
+}
+
+// build completes a node that has arguments, and simplifies it.
+func build(n Node) *Node {
+	if n.Op == Case {
+		if n.Args = reachable(n.Args); len(n.Args) == 1 {
+			return n.Args[0].retyped(n.Type)
+		}
+	}
+	n.Reads, n.Size = NoVariable, 1
+	for _, arg := range n.Args {
+		if n.Size += arg.Size; arg.Op == Constant {
+			if n.Op == Apply && arg.Value.IsNull() || n.Op == And && arg.Value == Bool(false) || n.Op == Or && arg.Value.IsTrue() {
+				return NewConstant(arg.Value, n.Type, n.Offset)
+			}
+		} else if n.Reads == NoVariable {
+			n.Reads = arg.Reads
+		} else if n.Reads != arg.Reads {
+			n.Reads = ManyVariables
+		}
+	}
+	if n.Function == Like && n.Args[1].Op == Constant {
+		n.Size += n.Args[0].Size * n.Args[1].Size
+	}
+	if n.Size > MaxSize {
+		syntax.Refuse(syntax.TooComplex, n.Offset, "this expression expands to more than %d terms: simplify it, most of all nested COALESCE, GREATEST and LEAST", MaxSize)
+	}
+	if n.Reads == NoVariable {
+		folded := NewConstant(n.Eval(nil), n.Type, n.Offset)
+		folded.places = n.places
+		return folded
+	}
+	return &n
+}
+
+// reachable drops the arms of a CASE that constant conditions rule out.
+func reachable(arms []*Node) []*Node {
+	kept := make([]*Node, 0, len(arms))
+	for ; len(arms) > 1; arms = arms[2:] {
+		if arms[0].Op != Constant {
+			kept = append(kept, arms[:2]...)
+		} else if arms[0].Value.IsTrue() {
+			return append(kept, arms[1])
+		}
+	}
+	return append(kept, arms[0])
+}
+
+func (n *Node) retyped(t Type) *Node {
+	if n.Type == t {
+		return n
+	}
+	changed := *n
+	changed.Type = t
+	return &changed
+}
+
+// Equal reports whether two expressions compute the same thing in the same
+// way. Either may be nil.
+func Equal(a, b *Node) bool {
+	return a == b || a != nil && b != nil && a.Size == b.Size && a.Op == b.Op && a.Reads == b.Reads && a.Value == b.Value &&
+		a.Function == b.Function && slices.Equal(a.Set, b.Set) && slices.EqualFunc(a.Args, b.Args, Equal)
+}
+
+// Find returns the first subexpression, outermost first, that matches, or nil.
+func (n *Node) Find(matches func(*Node) bool) *Node {
+	if matches(n) {
+		return n
+	}
+	for _, arg := range n.Args {
+		if found := arg.Find(matches); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// Rewrite replaces each outermost subexpression for which replace is not nil.
+func (n *Node) Rewrite(replace func(*Node) *Node) *Node {
+	if replacement := replace(n); replacement != nil {
+		return replacement
+	}
+	if len(n.Args) == 0 {
+		return n
+	}
+	changed := *n
+	changed.Args = make([]*Node, len(n.Args))
+	for i, arg := range n.Args {
+		changed.Args[i] = arg.Rewrite(replace)
+	}
+	return build(changed)
+}
+
+// IsChoice reports whether n picks one of several values, and so has Arms.
+func (n *Node) IsChoice() bool { return n.Op == Case || n.Function == larger || n.Function == smaller }
+
+// Arms returns a choice as the Args of a Case.
+func (n *Node) Arms() []*Node {
+	if n.Op == Case {
+		return n.Args
+	}
+	first, second := n.Args[0], n.Args[1]
+	ascending, descending := apply(AtMost, Boolean, first, second), apply(Less, Boolean, second, first)
+	if n.Function == larger {
+		first, second = second, first
+	}
+	return []*Node{ascending, first, descending, second, NewConstant(Null, n.Type, n.Offset)}
+}
+
+// Eval returns n's value for the given values of the variables.
+func (n *Node) Eval(variables []Value) Value {
+	switch n.Op {
+	case Constant:
+		return n.Value
+	case Variable:
+		return variables[n.Reads]
+	case And, Or:
+		result, decisive := Bool(n.Op == And), Bool(n.Op == Or)
+		for _, arg := range n.Args {
+			if v := arg.Eval(variables); v == decisive {
+				return v
+			} else if v.IsNull() {
+				result = Null
+			}
+		}
+		return result
+	case Case:
+		arms := n.Args
+		for ; len(arms) > 1; arms = arms[2:] {
+			if arms[0].Eval(variables).IsTrue() {
+				return arms[1].Eval(variables)
+			}
+		}
+		return arms[0].Eval(variables)
+	}
+	first := n.Args[0].Eval(variables)
+	switch {
+	case n.Op == IsNull:
+		return Bool(first.IsNull())
+	case first.IsNull():
+		return Null
+	case n.Op == In:
+		_, found := slices.BinarySearchFunc(n.Set, first, Compare)
+		return Bool(found)
+	case len(n.Args) == 1:
+		return n.Function.apply(first, Null)
+	}
+	second := n.Args[1].Eval(variables)
+	if second.IsNull() {
+		return Null
+	}
+	return n.Function.apply(first, second)
+}

@@ -1,0 +1,205 @@
+package query
+
+import (
+	"math"
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/query/expr"
+)
+
+// The planner's filters have no NOT, no constant below the root, and at most
+// one test of a column's codes in each AND or OR.
+var (
+	everyRow = &column.Filter{Op: column.OpTrue}
+	noRow    = &column.Filter{Op: column.OpFalse}
+)
+
+func orNil(f *column.Filter) *column.Filter {
+	if f == everyRow {
+		return nil
+	}
+	return f
+}
+
+// condition returns the rows that pass a WHERE, which may be nil.
+func (p *planner) condition(n *expr.Node) *column.Filter {
+	if n == nil {
+		return everyRow
+	}
+	return p.filter(n, expr.True)
+}
+
+// filter returns the rows for which a boolean has one of the wanted truth
+// values. Asking for a set is what turns three-valued logic into two-valued.
+func (p *planner) filter(n *expr.Node, wanted expr.Truths) *column.Filter {
+	p.spend(n, 8)
+	switch {
+	case n.Op == expr.Constant && n.Value.Truth()&wanted != 0:
+		return everyRow
+	case n.Op == expr.Constant:
+		return noRow
+	case n.Function == expr.Not:
+		return p.filter(n.Args[0], wanted.Negated())
+	case n.Op == expr.In && n.Args[0].Op == expr.Variable && p.isCategory(n.Reads):
+		return p.listed(n, wanted)
+	case n.Op != expr.And && n.Op != expr.Or && n.Reads != expr.ManyVariables:
+		var set []column.Span
+		for _, piece := range p.tabulate(n, math.MaxInt) {
+			if piece.value.Truth()&wanted != 0 {
+				set = extend(set, piece.Span)
+			}
+		}
+		return p.in(n.Reads, set)
+	case wanted == expr.Unknown:
+		return p.all(p.filter(n, expr.True|expr.Unknown), p.filter(n, expr.False|expr.Unknown))
+	case wanted == expr.True|expr.False:
+		return p.any(p.filter(n, expr.True), p.filter(n, expr.False))
+	case n.Op == expr.And || n.Op == expr.Or:
+		// AND is the least of its terms and OR the greatest, with NULL between
+		// false and true, and what is wanted is now one end of that order.
+		children := make([]*column.Filter, len(n.Args))
+		for i, arg := range n.Args {
+			children[i] = p.filter(arg, wanted)
+		}
+		if (n.Op == expr.And) == (wanted&expr.True != 0) {
+			return p.all(children...)
+		}
+		return p.any(children...)
+	}
+	if f := p.inequality(n, wanted); f != nil {
+		return f
+	}
+	var options []*column.Filter
+	for _, b := range p.split(n) {
+		options = append(options, p.all(b.when, p.filter(b.value, wanted)))
+	}
+	return p.any(options...)
+}
+
+// listed is filter for a category that is tested against a list. It looks up the
+// list rather than evaluate the domain, which may be far longer.
+func (p *planner) listed(n *expr.Node, wanted expr.Truths) *column.Filter {
+	c := &p.table.Columns[n.Reads-1]
+	named := make([]column.Span, 0, len(n.Set))
+	for _, value := range n.Set {
+		// Long code lists are nearly always sorted, and a hit is right either way.
+		code, found := slices.BinarySearch(c.Values, value.Text())
+		if !found {
+			p.spend(n, len(c.Values)/16)
+			code = slices.Index(c.Values, value.Text())
+		}
+		if code >= 0 {
+			named = append(named, column.Span{First: uint32(code), Last: uint32(code)})
+		} else {
+			p.note("%.40q is not a declared value of %s, so no row has it.", value.Text(), c.Name)
+		}
+	}
+	named = asSet(named)
+	var set []column.Span
+	switch wanted &^ expr.Unknown {
+	case expr.True:
+		set = named
+	case expr.False:
+		set = complement(named, c.Size())
+	case expr.True | expr.False:
+		set = complement(nil, c.Size())
+	}
+	if wanted&expr.Unknown != 0 {
+		set = extend(set, column.Span{First: c.Null(), Last: c.Null()})
+	}
+	return p.in(n.Reads, set)
+}
+
+func (p *planner) in(variable int, set []column.Span) *column.Filter {
+	switch {
+	case len(set) == 0:
+		return noRow
+	case set[0] == column.Span{First: 0, Last: p.lastCode(variable)}:
+		return everyRow
+	}
+	return column.In(variable-1, set...)
+}
+
+func (p *planner) all(filters ...*column.Filter) *column.Filter {
+	return p.join(column.OpAnd, everyRow, noRow, intersection, filters)
+}
+
+func (p *planner) any(filters ...*column.Filter) *column.Filter {
+	return p.join(column.OpOr, noRow, everyRow, union, filters)
+}
+
+func (p *planner) join(op column.Op, neutral, decisive *column.Filter, merge func(a, b []column.Span) []column.Span, filters []*column.Filter) *column.Filter {
+	children := make([]*column.Filter, 0, len(filters))
+	for _, f := range filters {
+		terms := []*column.Filter{f}
+		if f.Op == op {
+			terms = f.Children
+		}
+		for _, term := range terms {
+			if p.steps--; term.Op == column.OpIn {
+				p.steps -= len(children) / 8
+				if i := slices.IndexFunc(children, func(c *column.Filter) bool { return c.Op == column.OpIn && c.Column == term.Column }); i >= 0 {
+					p.steps -= len(children[i].Spans) + len(term.Spans)
+					term = p.in(term.Column+1, merge(children[i].Spans, term.Spans))
+					children = slices.Delete(children, i, i+1)
+				}
+			}
+			if term == decisive {
+				return decisive
+			} else if term != neutral {
+				children = append(children, term)
+			}
+		}
+		p.spend(nowhere, 1)
+	}
+	switch len(children) {
+	case 0:
+		return neutral
+	case 1:
+		return children[0]
+	}
+	return &column.Filter{Op: op, Children: children}
+}
+
+// allowed returns a set that holds a variable's code in every row that passes f.
+func (p *planner) allowed(f *column.Filter, variable int) []column.Span {
+	p.spend(nowhere, 1+len(f.Spans))
+	if f.Op == column.OpIn && f.Column == variable-1 {
+		return f.Spans
+	}
+	set, merge := complement(nil, p.lastCode(variable)+1), intersection
+	if f.Op == column.OpOr || f.Op == column.OpFalse {
+		set, merge = nil, union
+	}
+	for _, child := range f.Children {
+		set = merge(set, p.allowed(child, variable))
+	}
+	return set
+}
+
+// beyondWhere drops the tests that every row of the scan passes anyway, so that
+// aggregates over the same rows are seen to be so.
+func (p *planner) beyondWhere(f *column.Filter) *column.Filter {
+	switch {
+	case p.where == everyRow:
+	case f.Op == column.OpAnd:
+		children := make([]*column.Filter, len(f.Children))
+		for i, child := range f.Children {
+			children[i] = p.beyondWhere(child)
+		}
+		return p.all(children...)
+	case f.Op == column.OpIn:
+		if passing := p.allowed(p.where, f.Column+1); slices.Equal(intersection(passing, f.Spans), passing) {
+			return everyRow
+		}
+	}
+	return f
+}
+
+// sameFilter reports whether two filters, which may be nil, are built alike.
+func (p *planner) sameFilter(a, b *column.Filter) bool {
+	p.spend(nowhere, 1)
+	return a == b || a != nil && b != nil && a.Op == b.Op && a.Column == b.Column && a.Bound == b.Bound &&
+		slices.Equal(a.Spans, b.Spans) && slices.Equal(a.Terms, b.Terms) && slices.EqualFunc(a.Children, b.Children, p.sameFilter)
+}

@@ -1,0 +1,170 @@
+package query
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/schema"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// clinic has a column of each kind, with and without a NULL group.
+var clinic = &schema.Schema{
+	Name: "visits",
+	Cap:  privacy.Cap{Rho: privacy.MaxRho},
+	Unit: schema.Unit{Column: "patient_id", RowsPerDay: 3},
+	Day:  schema.Day{Column: "visit_date", Zone: "UTC"},
+	Columns: []schema.Column{
+		{Name: "age", Type: schema.Integer, Max: 110, Nullable: true},
+		{Name: "sex", Type: schema.Category, Values: []string{"M", "F", "X"}},
+		{Name: "diagnosis", Type: schema.Category, Nullable: true, Values: []string{"A00", "A01", "B10", "J09", "J10", "J11", "J18", "a_b", "Z99", "é1", "it's"}},
+		{Name: "stay", Type: schema.Integer, Max: 12},
+		{Name: "change", Type: schema.Integer, Min: -20, Max: 30, Nullable: true},
+		{Name: "cost", Type: schema.Decimal, Max: 5_000_000, Places: 2, Nullable: true},
+		{Name: "fever", Type: schema.Decimal, Min: 350, Max: 420, Places: 1},
+		{Name: "readmitted", Type: schema.Boolean, Nullable: true},
+	},
+}
+
+// clinicDays span a new year with an ISO week 53.
+var clinicDays = day.Range{First: day.Date(2026, 12, 17), Last: day.Date(2027, 2, 3)}
+
+// dataset is a table's rows, by day.
+type dataset struct {
+	table  *schema.Schema
+	days   day.Range
+	rows   []column.Rows
+	blocks []*column.Block
+}
+
+func newDataset(table *schema.Schema, days day.Range, rowsOf func(day.Day) column.Rows) *dataset {
+	d := &dataset{table: table, days: days}
+	for today := days.First; today <= days.Last; today++ {
+		rows := rowsOf(today)
+		d.rows, d.blocks = append(d.rows, rows), append(d.blocks, must(column.Open(table, must(column.Build(table, rows)))))
+	}
+	return d
+}
+
+// clinicData has patients who return, skewed costs, and values at the bounds.
+func clinicData(seed uint64, patientsPerDay int) *dataset {
+	random := rand.New(rand.NewPCG(seed, 1))
+	return newDataset(clinic, clinicDays, func(day.Day) column.Rows {
+		rows := column.Rows{Codes: make([][]uint32, len(clinic.Columns))}
+		for _, patient := range random.Perm(10 * patientsPerDay)[:patientsPerDay] {
+			for range 1 + random.IntN(clinic.Unit.RowsPerDay) {
+				appendRow(&rows, uint64(patient), randomCodes(random))
+			}
+		}
+		return rows
+	})
+}
+
+func randomCodes(random *rand.Rand) (codes []uint32) {
+	for i := range clinic.Columns {
+		c := &clinic.Columns[i]
+		code := random.Uint32N(c.Size())
+		switch draw := random.IntN(40); {
+		case draw < 4 && c.Nullable:
+			code = c.Null()
+		case draw == 4:
+			code = uint32(random.IntN(2)) * (c.Size() - 1)
+		case c.Name == "cost":
+			code = uint32(min(math.Exp(11+1.5*random.NormFloat64()), float64(c.Max)))
+		}
+		codes = append(codes, code)
+	}
+	return codes
+}
+
+func appendRow(rows *column.Rows, patient uint64, codes []uint32) {
+	rows.Patients = append(rows.Patients, patient)
+	for i, code := range codes {
+		rows.Codes[i] = append(rows.Codes[i], code)
+	}
+}
+
+var hugeRho = privacy.Ask{Rho: "1e6"}
+
+func prepare(sql string, table *schema.Schema, days day.Range, ask privacy.Ask) (*Plan, error) {
+	statement, err := Parse(sql)
+	if err != nil {
+		return nil, err
+	}
+	return Prepare(statement, table, days, ask)
+}
+
+func (d *dataset) plan(t testing.TB, sql string, ask privacy.Ask) *Plan {
+	t.Helper()
+	plan, err := prepare(sql, d.table, d.days, ask)
+	if err != nil {
+		t.Fatalf("%s: %v", sql, err)
+	}
+	return plan
+}
+
+func (d *dataset) scan(plan *Plan) *column.Partial {
+	program := must(column.Compile(d.table, plan.Scan))
+	partial := program.NewPartial()
+	for today := plan.Days.First; today <= plan.Days.Last; today++ {
+		program.Add(partial, today, d.blocks[today-d.days.First])
+	}
+	return partial
+}
+
+type answer struct {
+	Columns   []string
+	Rows      [][]any
+	Intervals [][]*[2]*float64
+	Unit      string
+	Partial   []int
+	Notes     []string
+}
+
+func decodeAnswer(text []byte) (a answer) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&a); err != nil {
+		panic(fmt.Sprintf("%v in %s", err, text))
+	}
+	return a
+}
+
+// silenced returns a plan whose noise is so narrow that it is always 0.
+func silenced(plan *Plan) *Plan {
+	quiet := *plan
+	quiet.Noises = nil
+	for _, noise := range plan.Noises {
+		noise.Scale = 0x1p-20
+		quiet.Noises = append(quiet.Noises, noise)
+	}
+	return &quiet
+}
+
+// exactly answers a query without noise.
+func (d *dataset) exactly(t testing.TB, sql string) answer {
+	t.Helper()
+	plan := d.plan(t, sql, hugeRho)
+	return decodeAnswer(silenced(plan).Release(d.scan(plan)))
+}
+
+// covers reports whether a cell's interval holds a value, up to float rounding.
+func covers(interval *[2]*float64, value float64) bool {
+	slack := 1e-9 * (1 + math.Abs(value))
+	return (interval[0] == nil || *interval[0] <= value+slack) && (interval[1] == nil || value-slack <= *interval[1])
+}
+
+func near(a, b float64) bool { return math.Abs(a-b) <= 1e-7*(1+math.Abs(b)) }

@@ -1,0 +1,245 @@
+package query
+
+import (
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// dimension is one key of the scan. The GROUP BY terms that read the same
+// column share a dimension, so that a year and a month, say, are listed only in
+// the pairs that exist.
+type dimension struct {
+	key   column.Key
+	slots []int
+	// values holds each group's value for each of the slots. It is nil for a
+	// plain column, whose groups are its codes.
+	values []expr.Value
+	// partial lists the groups that are cut short by the range of days.
+	partial []uint32
+}
+
+// load sets the dimension's slots to a group's values.
+func (d *dimension) load(p *Plan, variables []expr.Value, group int) {
+	if d.values == nil {
+		variables[d.slots[0]] = p.decode(d.key.Column+1, uint32(group))
+		return
+	}
+	for i, slot := range d.slots {
+		variables[slot] = d.values[group*len(d.slots)+i]
+	}
+}
+
+func (p *planner) planKeys(keys []*expr.Node) {
+	groups := 1
+	for i, key := range keys {
+		alike := func(other *expr.Node) bool {
+			return other == key || other.Reads == key.Reads && key.Reads != expr.ManyVariables
+		}
+		if slices.IndexFunc(keys, alike) < i {
+			continue
+		}
+		var together []*expr.Node
+		var slots []int
+		for j, other := range keys {
+			if alike(other) {
+				together, slots = append(together, other), append(slots, p.keySlot(j))
+			}
+		}
+		var d dimension
+		ok := true
+		if len(together) == 1 && key.Op == expr.Variable {
+			d.key = column.Key{Column: key.Reads - 1, Groups: int(p.size(key.Reads))}
+			if p.isNullable(key.Reads) {
+				d.key.Groups++
+			}
+		} else {
+			d, ok = p.partition(together, MaxGroups)
+		}
+		if groups *= d.key.Groups; !ok || groups > MaxGroups {
+			syntax.Refuse(syntax.TooLarge, key.Offset, "every declared value gets a row, which here makes more than %d: group by fewer columns, or by bands such as FLOOR(cost / 1000)", MaxGroups)
+		}
+		if d.slots = slots; key.Reads == dayVariable {
+			p.markPartial(&d, together)
+		}
+		p.dimensions, p.Scan.Keys = append(p.dimensions, d), append(p.Scan.Keys, d.key)
+	}
+}
+
+// class is a set of rows that agree on some expressions.
+type class struct {
+	span  column.Span    // if the expressions read one variable
+	when  *column.Filter // if not
+	tuple []expr.Value
+	// listed says that the class gets a group even if no other shares its tuple.
+	// It is false where only an undeclared NULL would make the group.
+	listed bool
+	group  int // −1 if none
+}
+
+// partition groups rows by the values of expressions, in ascending order. They
+// must read one and the same variable, unless there is only one. It returns
+// false if there are more than about most groups.
+func (p *planner) partition(nodes []*expr.Node, most int) (d dimension, ok bool) {
+	var classes []class
+	variable := nodes[0].Reads
+	if variable >= 0 {
+		classes = p.classesOfCodes(nodes, most)
+	} else {
+		classes = p.classesOfRows(nil, everyRow, nodes[0])
+	}
+	if classes == nil {
+		return d, false
+	}
+
+	sorted := make([]*class, len(classes))
+	for i := range classes {
+		sorted[i] = &classes[i]
+	}
+	order := func(a, b *class) int { return slices.CompareFunc(a.tuple, b.tuple, expr.Compare) }
+	slices.SortFunc(sorted, order)
+	for len(sorted) > 0 {
+		equal := 1
+		for equal < len(sorted) && order(sorted[0], sorted[equal]) == 0 {
+			equal++
+		}
+		group := -1
+		if slices.ContainsFunc(sorted[:equal], func(c *class) bool { return c.listed }) || equal == len(sorted) && d.values == nil {
+			group, d.values = d.key.Groups, append(d.values, sorted[0].tuple...)
+			d.key.Groups++
+		}
+		for _, c := range sorted[:equal] {
+			c.group = group
+		}
+		sorted = sorted[equal:]
+	}
+
+	for _, c := range classes {
+		switch {
+		case c.group < 0:
+		case variable >= 0:
+			d.key.Column, d.key.Bands = variable-1, appendBand(d.key.Bands, c.span, uint32(c.group))
+		default:
+			d.key.Cases = append(d.key.Cases, column.Case{When: c.when, Group: uint32(c.group)})
+		}
+	}
+	return d, d.key.Groups <= most
+}
+
+func (p *planner) classesOfCodes(nodes []*expr.Node, most int) (classes []class) {
+	tables := make([][]piece, len(nodes))
+	for i, n := range nodes {
+		// Several pieces can share a group, as a week's days do.
+		if tables[i] = p.tabulate(n, max(most, 50_000)); tables[i] == nil {
+			return nil
+		}
+	}
+	variable := nodes[0].Reads
+	classes = make([]class, 0, len(tables[0]))
+	tuples := make([]expr.Value, 0, len(tables[0])*len(nodes))
+	for len(tables[0]) > 0 {
+		p.spend(nodes[0], len(nodes))
+		c := class{span: tables[0][0].Span}
+		for _, table := range tables {
+			c.span = column.Span{First: max(c.span.First, table[0].First), Last: min(c.span.Last, table[0].Last)}
+		}
+		for i, table := range tables {
+			tuples, c.listed = append(tuples, table[0].value), c.listed || !table[0].value.IsNull()
+			if table[0].Last == c.span.Last {
+				tables[i] = table[1:]
+			}
+		}
+		c.tuple = tuples[len(tuples)-len(nodes):]
+		c.listed = c.listed || c.span.First < p.size(variable) || p.isNullable(variable)
+		classes = append(classes, c)
+	}
+	return classes
+}
+
+// classesOfRows splits n until it is constant.
+func (p *planner) classesOfRows(classes []class, when *column.Filter, n *expr.Node) []class {
+	var branches []branch
+	switch {
+	case when == noRow:
+	case n.Op == expr.Constant:
+		return append(classes, class{when: when, tuple: []expr.Value{n.Value}, listed: !n.Value.IsNull() || p.declared(when)})
+	case n.Type == expr.Boolean:
+		for _, v := range []expr.Value{expr.Bool(false), expr.Bool(true), expr.Null} {
+			branches = append(branches, branch{p.filter(n, v.Truth()), expr.NewConstant(v, n.Type, n.Offset)})
+		}
+	case n.Reads == expr.ManyVariables:
+		branches = p.split(n)
+	default:
+		branches = p.splitOn(n, n)
+	}
+	for _, b := range branches {
+		classes = p.classesOfRows(classes, p.all(when, b.when), b.value)
+	}
+	return classes
+}
+
+// declared reports whether a row might pass f without a NULL in a column that is not nullable.
+func (p *planner) declared(f *column.Filter) bool {
+	p.spend(nowhere, 1)
+	switch f.Op {
+	case column.OpIn:
+		return f.Spans[0].First < p.size(f.Column+1) || p.isNullable(f.Column+1)
+	case column.OpOr:
+		return slices.ContainsFunc(f.Children, p.declared)
+	}
+	return !slices.ContainsFunc(f.Children, func(child *column.Filter) bool { return !p.declared(child) })
+}
+
+// appendBand adds the next span, as one more stride of the last band if it can.
+func appendBand(bands []column.Band, span column.Span, group uint32) []column.Band {
+	width := span.Last - span.First + 1
+	if len(bands) > 0 {
+		last := &bands[len(bands)-1]
+		stride, covered := last.Width, last.Last-last.First+1
+		if stride == 0 {
+			stride = covered
+		}
+		if span.First == last.Last+1 && width <= stride && covered%stride == 0 && group == last.Group+covered/stride {
+			last.Last, last.Width = span.Last, stride
+			return bands
+		}
+	}
+	return append(bands, column.Band{First: span.First, Last: span.Last, Group: group})
+}
+
+// markPartial finds the weeks, months and so on that reach past the days scanned.
+func (p *planner) markPartial(d *dimension, keys []*expr.Node) {
+	if !slices.ContainsFunc(keys, func(key *expr.Node) bool {
+		return key.Find(func(n *expr.Node) bool { return n.Function != nil && n.Function.Periodic }) != nil
+	}) {
+		return
+	}
+	tupleOn := func(dayNumber int64) []expr.Value {
+		p.values[dayVariable] = expr.Whole(dayNumber)
+		tuple := make([]expr.Value, len(keys))
+		for i, key := range keys {
+			tuple[i] = key.Eval(p.values)
+		}
+		return tuple
+	}
+	mark := func(inside, outside int64) bool {
+		tuple := tupleOn(inside)
+		if !slices.Equal(tuple, tupleOn(outside)) {
+			return false
+		}
+		for group := range d.key.Groups {
+			if slices.Equal(tuple, d.values[group*len(keys):][:len(keys)]) {
+				d.partial = append(d.partial, uint32(group))
+			}
+		}
+		return true
+	}
+	if first := int64(p.Days.First); mark(first, first-1) {
+		p.note("The first period is partial: its days before %v are not counted.", p.Days.First)
+	}
+	if last := int64(p.Days.Last); mark(last, last+1) {
+		p.note("The last period is partial: its days after %v are not counted.", p.Days.Last)
+	}
+}

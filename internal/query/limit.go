@@ -1,0 +1,92 @@
+package query
+
+import (
+	"ration/internal/column"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// Limits on a query, beside those on its text.
+const (
+	MaxGroups = 250_000
+	// MaxResultCells bounds columns times rows, after LIMIT.
+	MaxResultCells = 500_000
+	MaxAggregates  = 100
+	// MaxFilterTerms bounds the tests that a scan makes of each row. A list of
+	// one column's values is one test.
+	MaxFilterTerms = 2_000
+
+	maxMeasures  = 400
+	maxScanCells = column.MaxCells / 2
+	// maxBindSteps and maxSteps bound the work of planning, in nodes bound and
+	// nodes evaluated, and maxResultSteps that of the expressions in a result.
+	maxBindSteps   = 100_000
+	maxSteps       = 2_000_000
+	maxResultSteps = 8_000_000
+)
+
+// spend accounts for work on n.
+func (p *planner) spend(n *expr.Node, steps int) {
+	if p.steps -= steps; p.steps < 0 {
+		syntax.Refuse(syntax.TooComplex, n.Offset, "this expression has too many cases to plan: compare wide columns with constants, and band them with FLOOR or CASE")
+	}
+}
+
+// checkLimits refuses a plan whose scan or answer would be too large.
+func (p *planner) checkLimits(keys []*expr.Node) {
+	groups := p.Scan.Groups()
+	if rows := min(groups, p.limit); rows*len(p.outputs) > MaxResultCells {
+		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "the answer would have %d rows of %d columns and the limit is %d cells: group more coarsely, or add LIMIT", rows, len(p.outputs), MaxResultCells)
+	}
+	steps := 0
+	for _, o := range p.outputs {
+		steps += o.value.Size
+	}
+	for _, o := range p.order {
+		steps += o.value.Size
+	}
+	for _, key := range keys {
+		steps += key.Size
+	}
+	if p.having != nil {
+		steps += p.having.Size
+	}
+
+	terms, cells := filterTerms(MaxFilterTerms), 0
+	terms.add(p.Scan.Where, 1)
+	for _, key := range p.Scan.Keys {
+		for _, c := range key.Cases {
+			terms.add(c.When, 1)
+		}
+	}
+	for _, measure := range p.Scan.Measures {
+		terms.add(measure.Where, 1)
+		if cells += groups; measure.Buckets != nil {
+			cells += groups * (measure.Buckets.Groups - 1)
+			for _, c := range measure.Buckets.Cases {
+				terms.add(c.When, 1)
+			}
+		}
+	}
+	if cells > maxScanCells || groups*steps > maxResultSteps {
+		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "%d groups are too many for these columns: group more coarsely, or ask for fewer aggregates; percentiles weigh most", groups)
+	}
+}
+
+// filterTerms counts down the terms that a scan may still have.
+type filterTerms int
+
+func (left *filterTerms) add(f *column.Filter, depth int) {
+	if f == nil {
+		return
+	}
+	if *left--; *left < 0 || depth >= column.MaxFilterDepth {
+		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the conditions come to more than %d tests of each row: use IN for lists, and keep expressions to one column where you can", MaxFilterTerms)
+	}
+	for _, child := range f.Children {
+		left.add(child, depth+1)
+	}
+}
+
+// nowhere takes the blame for work that belongs to no one expression.
+var nowhere = expr.NewConstant(expr.Null, expr.Untyped, syntax.Nowhere)

@@ -1,0 +1,175 @@
+package query
+
+import (
+	"math"
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/query/expr"
+)
+
+// linear is a constant plus multiples of columns' codes, all exact. It is NULL
+// where any of its columns is, even one whose factor is 0.
+type linear struct {
+	constant expr.Value
+	terms    []linearTerm
+}
+
+type linearTerm struct {
+	variable int
+	factor   expr.Value
+}
+
+// linearize returns n as a linear form, if it is one. With floats set, it takes
+// floating-point arithmetic to be exact.
+func (p *planner) linearize(n *expr.Node, floats bool) (form linear, ok bool) {
+	switch {
+	case n.Type == expr.Float && !floats:
+		return form, false
+	case n.Op == expr.Constant:
+		form.constant = asDecimal(n.Value)
+		return form, form.isExact()
+	case n.Op == expr.Variable:
+		if n.Reads == dayVariable || p.isCategory(n.Reads) {
+			return form, false
+		}
+		unit := expr.Fraction(1, expr.PowerOfTen(p.table.Columns[n.Reads-1].Places))
+		return linear{p.decode(n.Reads, 0), []linearTerm{{n.Reads, unit}}}, true
+	case n.Function == expr.ToFloat && floats:
+		return p.linearize(n.Args[0], floats)
+	case n.Function != expr.Plus && n.Function != expr.Minus && n.Function != expr.Times && n.Function != expr.Over:
+		return form, false
+	}
+	a, aOK := p.linearize(n.Args[0], floats)
+	b, bOK := p.linearize(n.Args[1], floats)
+	switch {
+	case !aOK || !bOK:
+		return form, false
+	case n.Function == expr.Plus:
+		form = a.plus(b)
+	case n.Function == expr.Minus:
+		form = a.plus(b.times(expr.Whole(-1)))
+	case n.Function == expr.Times && a.terms == nil:
+		form = b.times(a.constant)
+	case n.Function == expr.Times && b.terms == nil:
+		form = a.times(b.constant)
+	case b.terms == nil && b.constant != expr.Whole(0):
+		form = a.times(expr.Divide(expr.Whole(1), b.constant))
+	}
+	return form, form.isExact()
+}
+
+// asDecimal turns a float that is a short decimal, as 0.1 is, into that decimal.
+func asDecimal(v expr.Value) expr.Value {
+	const unit = 1e6
+	if _, _, exact := v.Exact(); exact || v.IsNull() {
+		return v
+	}
+	if decimal := expr.Fraction(expr.Real(math.Round(min(max(v.Float(), -1e12), 1e12)*unit)).Int(), unit); decimal.Float() == v.Float() {
+		return decimal
+	}
+	return v
+}
+
+func (l linear) isExact() bool {
+	_, _, exact := l.constant.Exact()
+	return exact && !slices.ContainsFunc(l.terms, func(t linearTerm) bool { _, _, exact := t.factor.Exact(); return !exact })
+}
+
+func (l linear) times(factor expr.Value) linear {
+	scaled := linear{expr.Multiply(l.constant, factor), slices.Clone(l.terms)}
+	for i, t := range l.terms {
+		scaled.terms[i].factor = expr.Multiply(t.factor, factor)
+	}
+	return scaled
+}
+
+func (l linear) plus(other linear) linear {
+	sum := linear{expr.Add(l.constant, other.constant), slices.Clone(l.terms)}
+	for _, t := range other.terms {
+		if i := slices.IndexFunc(sum.terms, func(s linearTerm) bool { return s.variable == t.variable }); i >= 0 {
+			sum.terms[i].factor = expr.Add(sum.terms[i].factor, t.factor)
+		} else {
+			sum.terms = append(sum.terms, t)
+		}
+	}
+	return sum
+}
+
+// maxScale bounds a common denominator.
+const maxScale = 1e12
+
+// widenScale returns the least multiple of scale that makes v whole, or 0 if
+// there is none up to maxScale or scale is 0.
+func widenScale(scale int64, v expr.Value) int64 {
+	_, denominator, exact := v.Exact()
+	if !exact || scale == 0 {
+		return 0
+	}
+	factor := denominator / expr.GCD(scale, denominator)
+	if factor > maxScale/scale {
+		return 0
+	}
+	return scale * factor
+}
+
+// widenScale does so for every coefficient.
+func (l linear) widenScale(scale int64) int64 {
+	for _, t := range l.terms {
+		scale = widenScale(scale, t.factor)
+	}
+	return widenScale(scale, l.constant)
+}
+
+// reach bounds the size of a form, and of every partial sum of its terms.
+func (p *planner) reach(l linear) float64 {
+	total := math.Abs(l.constant.Float())
+	for _, t := range l.terms {
+		total += math.Abs(t.factor.Float()) * float64(p.size(t.variable))
+	}
+	return total
+}
+
+// defined returns the rows on which a form is not NULL.
+func (p *planner) defined(l linear) *column.Filter {
+	filters := make([]*column.Filter, len(l.terms))
+	for i, t := range l.terms {
+		filters[i] = p.in(t.variable, complement(nil, p.size(t.variable)))
+	}
+	return p.all(filters...)
+}
+
+// inequality is filter for a comparison of linear forms, and nil for anything
+// else. Exactly one of true and false must be wanted.
+func (p *planner) inequality(n *expr.Node, wanted expr.Truths) *column.Filter {
+	if n.Function != expr.Less && n.Function != expr.AtMost {
+		return nil
+	}
+	p.spend(n, 4*n.Size)
+	left, leftOK := p.linearize(n.Args[0], false)
+	right, rightOK := p.linearize(n.Args[1], false)
+	if !leftOK || !rightOK {
+		return nil
+	}
+	strict := n.Function == expr.Less
+	if wanted&expr.False != 0 {
+		left, right, strict = right, left, !strict
+	}
+	difference := left.plus(right.times(expr.Whole(-1)))
+	scale := difference.widenScale(1)
+	if difference = difference.times(expr.Whole(scale)); scale == 0 || !difference.isExact() || p.reach(difference) >= 0x1p59 {
+		return nil
+	}
+	f := column.AtMost(-difference.constant.Int())
+	if strict {
+		f.Bound--
+	}
+	options := []*column.Filter{f}
+	for _, t := range difference.terms {
+		f.Terms = append(f.Terms, column.Term{Column: t.variable - 1, Factor: t.factor.Int()})
+		if null := p.size(t.variable); wanted&expr.Unknown != 0 {
+			options = append(options, p.in(t.variable, []column.Span{{First: null, Last: null}}))
+		}
+	}
+	return p.any(options...)
+}

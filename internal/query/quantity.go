@@ -1,0 +1,182 @@
+package query
+
+import (
+	"math"
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// quantity is the argument of a sum, as a whole number of units for each row.
+// Its parts are disjoint, and a row in none of them is left out.
+type quantity struct {
+	parts []part
+	bounds
+}
+
+// bounds limit a quantity. They follow from the schema and the query alone.
+type bounds struct {
+	low, high int64 // in units
+	scale     int64 // units in 1
+}
+
+// part gives the rows that pass a filter a linear form, or else the value that
+// a table has for their bucket.
+type part struct {
+	when    *column.Filter
+	form    linear
+	buckets *column.Key
+	table   []expr.Value // may hold NULL
+}
+
+const (
+	// maxUnits keeps a sum of 2^34 squares within 128 bits.
+	maxUnits = 1 << 45
+	// roundedScale is for values that no common denominator makes whole, such as logarithms.
+	roundedScale = 1e9
+	maxTable     = 5000
+	// A table of so few values is scanned faster as filtered counts.
+	fewValues = 4
+)
+
+// quantify plans n on the rows that pass when. With squares set, no part has
+// more than one column, since a scan does not multiply columns.
+func (p *planner) quantify(n *expr.Node, when *column.Filter, squares bool) (q quantity) {
+	q.parts = p.appendParts(nil, n, when, squares)
+	formScale, tableScale, reach := int64(1), int64(1), 0.0
+	for _, part := range q.parts {
+		if part.form.terms != nil {
+			formScale, reach = part.form.widenScale(formScale), max(reach, p.reach(part.form))
+		}
+		for _, v := range part.constants() {
+			if !v.IsNull() {
+				tableScale, reach = widenScale(tableScale, v), max(reach, math.Abs(v.Float()))
+			}
+		}
+	}
+	if tableScale == 0 || reach*float64(tableScale) > maxUnits {
+		for tableScale = roundedScale; tableScale > 1e3 && reach*float64(tableScale) > maxUnits/1e3; {
+			tableScale /= 10
+		}
+	}
+	q.scale = nearPowerOfTen(widenScale(formScale, expr.Fraction(1, tableScale)))
+	if q.scale == 0 || reach*float64(q.scale) > maxUnits {
+		syntax.Refuse(syntax.TooComplex, n.Offset, "these values have too many digits to be added exactly: scale or round them inside the aggregate, and scale the result outside it")
+	}
+
+	q.low, q.high = math.MaxInt64, math.MinInt64
+	for _, part := range q.parts {
+		if part.form.terms != nil {
+			low, high := p.extremes(part, q.bounds)
+			q.low, q.high = min(q.low, low), max(q.high, high)
+		}
+		for _, v := range part.constants() {
+			if !v.IsNull() {
+				q.low, q.high = min(q.low, q.units(v)), max(q.high, q.units(v))
+			}
+		}
+	}
+	if q.low > q.high {
+		q.low, q.high = 0, 0
+	}
+	return q
+}
+
+// nearPowerOfTen returns a multiple of scale that is a power of ten, or at most
+// 1% above one, since an error is priced in decimal places.
+func nearPowerOfTen(scale int64) int64 {
+	for power := int64(1); scale > 0; power *= 10 {
+		if power%scale == 0 || power >= 100*scale {
+			return (power + scale - 1) / scale * scale
+		}
+	}
+	return 0
+}
+
+// constants returns the values of a part that reads no code.
+func (part part) constants() []expr.Value {
+	if part.buckets != nil || part.form.terms != nil {
+		return part.table
+	}
+	return []expr.Value{part.form.constant}
+}
+
+func (b bounds) units(v expr.Value) int64 {
+	return expr.Round(expr.Multiply(v, expr.Whole(b.scale))).Int()
+}
+
+// places returns the decimal places that the units can tell apart.
+func (b bounds) places() (places int) {
+	for unit := b.scale; unit >= 10; unit /= 10 {
+		places++
+	}
+	return places
+}
+
+// codeRange returns the declared codes that a variable can have in the rows
+// that pass WHERE and when, or false if there are none.
+func (p *planner) codeRange(variable int, when *column.Filter) (column.Span, bool) {
+	set := intersection(complement(nil, p.size(variable)), intersection(p.allowed(p.where, variable), p.allowed(when, variable)))
+	if len(set) == 0 {
+		return column.Span{}, false
+	}
+	return column.Span{First: set[0].First, Last: set[len(set)-1].Last}, true
+}
+
+// extremes bounds a linear part, in units. A filter on a column narrows its
+// bounds, and so the noise.
+func (p *planner) extremes(part part, b bounds) (low, high int64) {
+	low = b.units(part.form.constant)
+	high = low
+	for _, t := range part.form.terms {
+		codes, _ := p.codeRange(t.variable, part.when)
+		first, last := b.units(t.factor)*int64(codes.First), b.units(t.factor)*int64(codes.Last)
+		low, high = low+min(first, last), high+max(first, last)
+	}
+	return low, high
+}
+
+func (p *planner) appendParts(parts []part, n *expr.Node, when *column.Filter, squares bool) []part {
+	p.spend(n, 4*n.Size)
+	if len(parts) > maxMeasures {
+		refuseMeasures(n.Offset)
+	}
+	switch {
+	case when == noRow || n.Op == expr.Constant && n.Value.IsNull():
+		return parts
+	case n.Op == expr.Constant:
+		return append(parts, part{when: when, form: linear{constant: asDecimal(n.Value)}})
+	}
+	if form, ok := p.linearize(n, true); ok && (!squares || len(form.terms) == 1) {
+		if slices.ContainsFunc(form.terms, func(t linearTerm) bool { _, any := p.codeRange(t.variable, when); return !any }) {
+			return parts
+		}
+		return append(parts, part{when: when, form: form})
+	}
+
+	var branches []branch
+	if choice := n.Find((*expr.Node).IsChoice); choice != nil {
+		branches = p.splitChoice(n, choice)
+	} else if n.Reads == expr.ManyVariables {
+		branches = p.split(n)
+	} else if d, ok := p.partition([]*expr.Node{n}, maxTable); !ok {
+		syntax.Refuse(syntax.TooComplex, n.Offset, "a wide column can be scaled, shifted and capped inside a sum, but not put through this: apply it to the result, or band the column first, as in FLOOR(cost / 100)")
+	} else if d.key.Groups <= fewValues && len(d.key.Bands) < maxBranches/fewValues {
+		branches = p.splitOn(n, n)
+	} else {
+		for i, v := range d.values {
+			d.values[i] = asDecimal(v)
+		}
+		return append(parts, part{when: when, buckets: &d.key, table: d.values})
+	}
+	for _, b := range branches {
+		parts = p.appendParts(parts, b.value, p.all(when, b.when), squares)
+	}
+	return parts
+}
+
+func refuseMeasures(offset int) {
+	syntax.Refuse(syntax.TooComplex, offset, "the aggregates need more than %d totals of each group: ask for fewer, and avoid multiplying or dividing one column by another inside them", maxMeasures)
+}

@@ -1,0 +1,61 @@
+package query
+
+import (
+	"math/rand/v2"
+
+	"ration/internal/column"
+	"ration/internal/day"
+)
+
+const (
+	// A rehearsal deals a few blocks out over the days, so that it costs little
+	// however many there are.
+	dummyBlocks, dummyRows = 8, 500
+	maxDummyDays           = 1200
+	dummyNote              = "This is a free run on made-up rows, drawn evenly from the declared values. It says nothing about the real data."
+)
+
+// Rehearse returns what Release would on rows made up from the schema alone,
+// so that an analyst can debug a query for free.
+func (p *Plan) Rehearse() ([]byte, error) {
+	program, err := column.Compile(p.table, p.Scan)
+	if err != nil {
+		return nil, err
+	}
+	blocks := make([]*column.Block, min(dummyBlocks, p.Days.Len()))
+	for i := range blocks {
+		encoded, err := column.Build(p.table, p.dummyRows(uint64(i)))
+		if err != nil {
+			return nil, err
+		}
+		if blocks[i], err = column.Open(p.table, encoded); err != nil {
+			return nil, err
+		}
+	}
+	partial := program.NewPartial()
+	step := (p.Days.Len() + maxDummyDays - 1) / maxDummyDays
+	for i := 0; i*step < p.Days.Len(); i++ {
+		program.Add(partial, p.Days.First+day.Day(i*step), blocks[i%len(blocks)])
+	}
+	return p.release(partial, append([]string{dummyNote}, p.Notes...)), nil
+}
+
+// dummyRows makes up a block, half of whose patients are also in the next.
+func (p *Plan) dummyRows(block uint64) column.Rows {
+	random := rand.New(rand.NewPCG(block, 0))
+	rows := column.Rows{Patients: make([]uint64, dummyRows), Codes: make([][]uint32, len(p.table.Columns))}
+	for i := range rows.Patients {
+		const scatter = 0x9e3779b97f4a7c15 // odd, so that patients stay distinct
+		rows.Patients[i] = (block*dummyRows/2 + uint64(i)) * scatter
+	}
+	for i := range rows.Codes {
+		c := &p.table.Columns[i]
+		rows.Codes[i] = make([]uint32, dummyRows)
+		for row := range rows.Codes[i] {
+			if rows.Codes[i][row] = random.Uint32N(c.Size()); c.Nullable && random.IntN(10) == 0 {
+				rows.Codes[i][row] = c.Null()
+			}
+		}
+	}
+	return rows
+}

@@ -1,0 +1,86 @@
+package query
+
+import (
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// branch is what an expression comes to on the rows that pass a filter. The
+// branches of a split are disjoint and cover every row, which sensitivities
+// rely on.
+type branch struct {
+	when  *column.Filter
+	value *expr.Node
+}
+
+// maxBranches bounds the values of the column that an expression is split on.
+const maxBranches = 1200
+
+// split breaks an expression of several columns into simpler ones: along a
+// CASE if it has one, and otherwise along the part with the fewest values.
+func (p *planner) split(n *expr.Node) []branch {
+	if choice := n.Find(func(part *expr.Node) bool { return part.IsChoice() && part.Reads == expr.ManyVariables }); choice != nil {
+		return p.splitChoice(n, choice)
+	}
+	var pivot *expr.Node
+	n.Find(func(part *expr.Node) bool {
+		for _, arg := range part.Args {
+			if part.Reads == expr.ManyVariables && arg.Reads >= 0 && (pivot == nil || p.breadth(arg) < p.breadth(pivot)) {
+				pivot = arg
+			}
+		}
+		return false
+	})
+	return p.splitOn(n, pivot)
+}
+
+// breadth bounds the number of values of an expression of one variable.
+func (p *planner) breadth(n *expr.Node) uint32 {
+	if n.Type == expr.Boolean {
+		return 2
+	}
+	return p.size(n.Reads)
+}
+
+func (p *planner) splitChoice(n, choice *expr.Node) (branches []branch) {
+	remaining, arms := everyRow, choice.Arms()
+	for ; len(arms) > 1; arms = arms[2:] {
+		branches = p.appendBranch(branches, p.all(remaining, p.filter(arms[0], expr.True)), n, choice, arms[1])
+		remaining = p.all(remaining, p.filter(arms[0], expr.False|expr.Unknown))
+	}
+	return p.appendBranch(branches, remaining, n, choice, arms[0])
+}
+
+// splitOn has a branch for each value of a part of n that reads one variable.
+func (p *planner) splitOn(n, pivot *expr.Node) (branches []branch) {
+	pieces := p.tabulate(pivot, maxBranches)
+	if pieces == nil {
+		syntax.Refuse(syntax.TooComplex, n.Offset, "this combines columns in too many ways: only add and subtract wide columns, or band one of them with FLOOR or CASE")
+	}
+	slices.SortStableFunc(pieces, func(a, b piece) int { return expr.Compare(a.value, b.value) })
+	for len(pieces) > 0 {
+		value, set := pieces[0].value, []column.Span(nil)
+		for ; len(pieces) > 0 && expr.Compare(pieces[0].value, value) == 0; pieces = pieces[1:] {
+			set = extend(set, pieces[0].Span)
+		}
+		branches = p.appendBranch(branches, p.in(pivot.Reads, set), n, pivot, expr.NewConstant(value, pivot.Type, pivot.Offset))
+	}
+	return branches
+}
+
+// appendBranch adds n, with one part replaced, for the rows that pass when.
+func (p *planner) appendBranch(branches []branch, when *column.Filter, n, part, replacement *expr.Node) []branch {
+	if when == noRow {
+		return branches
+	}
+	p.spend(n, 4*n.Size)
+	return append(branches, branch{when, n.Rewrite(func(candidate *expr.Node) *expr.Node {
+		if expr.Equal(candidate, part) {
+			return replacement
+		}
+		return nil
+	})})
+}

@@ -1,0 +1,192 @@
+package query
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/privacy"
+	"ration/internal/query/syntax"
+)
+
+// statistic is one integer for each group, which gets noise of one scale. It
+// is a weighted sum of the scan's cells, and adds up a bounded amount per row.
+// The levels of a tree have no terms, and are drawn in quantile.go.
+type statistic struct {
+	terms       []term
+	sensitivity privacy.Sensitivity
+}
+
+type term struct {
+	measure, bucket int
+	weight          privacy.Int128
+}
+
+// multiply works modulo 2^128, so a total that fits is exact whatever its terms are.
+func multiply(a, b privacy.Int128) privacy.Int128 {
+	high, low := bits.Mul64(a.Low, b.Low)
+	return privacy.Int128{High: int64(high) + a.High*int64(b.Low) + int64(a.Low)*b.High, Low: low}
+}
+
+func product(a, b int64) privacy.Int128 { return multiply(privacy.Int128Of(a), privacy.Int128Of(b)) }
+
+// perRow is the sensitivity of a statistic to which a row adds at most amount
+// in size, in one group. All the rows of a patient-day can fall in the same
+// group, so the L2 bound is no smaller than the L1 bound.
+func (p *planner) perRow(amount float64) privacy.Sensitivity {
+	bound := amount * float64(p.table.Unit.RowsPerDay)
+	return privacy.Sensitivity{L1: bound, L2: bound}
+}
+
+// measure returns the index of a measure, which it adds to the scan if it is new.
+func (p *planner) measure(m column.Measure) int {
+	m.Where = orNil(p.beyondWhere(m.Where))
+	i := slices.IndexFunc(p.Scan.Measures, func(other column.Measure) bool {
+		return m.Kind == other.Kind && m.Column == other.Column && p.sameKey(m.Buckets, other.Buckets) && p.sameFilter(m.Where, other.Where)
+	})
+	if i < 0 {
+		if i = len(p.Scan.Measures); i == maxMeasures {
+			refuseMeasures(syntax.Nowhere)
+		}
+		p.Scan.Measures = append(p.Scan.Measures, m)
+	}
+	return i
+}
+
+func (p *planner) sameKey(a, b *column.Key) bool {
+	return a == b || a != nil && b != nil && a.Groups == b.Groups && a.Column == b.Column && slices.Equal(a.Bands, b.Bands) &&
+		slices.EqualFunc(a.Cases, b.Cases, func(x, y column.Case) bool { return x.Group == y.Group && p.sameFilter(x.When, y.When) })
+}
+
+// statistic returns the index of a statistic, which it adds if it is new.
+// Aggregates that need the same one share its noise and its cost.
+func (p *planner) statistic(terms []term, sensitivity privacy.Sensitivity) int {
+	if len(terms) == 0 { // always 0, but a scan needs a measure and a job has a cost
+		terms = []term{{measure: p.measure(column.Measure{Kind: column.Count, Where: everyRow})}}
+	}
+	i := slices.IndexFunc(p.statistics, func(s statistic) bool { return s.sensitivity == sensitivity && slices.Equal(s.terms, terms) })
+	if i < 0 {
+		i, p.statistics = len(p.statistics), append(p.statistics, statistic{terms, sensitivity})
+	}
+	return i
+}
+
+func (p *planner) plain(kind column.Kind, when *column.Filter, sensitivity privacy.Sensitivity) int {
+	return p.statistic([]term{{measure: p.measure(column.Measure{Kind: kind, Where: when}), weight: privacy.Int128Of(1)}}, sensitivity)
+}
+
+func (p *planner) countOf(when *column.Filter) int { return p.plain(column.Count, when, p.perRow(1)) }
+
+// distinctOf counts patients. Without one of their days, a patient leaves at
+// most one group for each of that day's rows, and leaves each only once.
+func (p *planner) distinctOf(when *column.Filter) int {
+	touched := p.table.Unit.RowsPerDay
+	groups := 1
+	for _, key := range p.Scan.Keys {
+		if key.Column != column.DayColumn { // the rows of a day agree on it
+			groups *= key.Groups
+		}
+	}
+	touched = min(touched, groups)
+	return p.plain(column.Distinct, when, privacy.Sensitivity{L1: float64(touched), L2: math.Sqrt(float64(touched))})
+}
+
+// polynomial is what a row adds to a statistic, in y = slope·units + shift:
+// y itself, or with squared set, 2y² − width².
+type polynomial struct {
+	slope, shift, width int64
+	squared             bool
+}
+
+func (f polynomial) at(units int64) privacy.Int128 {
+	y := f.slope*units + f.shift
+	if f.squared {
+		return product(2*y, y).Add(product(-f.width, f.width))
+	}
+	return privacy.Int128Of(y)
+}
+
+// terms expands the total of f over a quantity's rows into counts, sums of
+// codes and sums of their squares.
+func (p *planner) terms(q quantity, f polynomial) (terms []term) {
+	add := func(m column.Measure, weight privacy.Int128) {
+		if weight != (privacy.Int128{}) {
+			terms = append(terms, term{measure: p.measure(m), weight: weight})
+		}
+	}
+	for _, part := range q.parts {
+		if part.buckets != nil {
+			histogram := p.measure(column.Measure{Kind: column.Histogram, Where: part.when, Buckets: part.buckets})
+			for bucket, v := range part.table {
+				if !v.IsNull() {
+					terms = append(terms, term{histogram, bucket, f.at(q.units(v))})
+				}
+			}
+			continue
+		}
+		constant, rows := q.units(part.form.constant), p.all(part.when, p.defined(part.form))
+		add(column.Measure{Kind: column.Count, Where: rows}, f.at(constant))
+		if len(part.form.terms) == 1 {
+			rows = part.when // a sum skips its own column's NULL
+		}
+		for _, t := range part.form.terms {
+			// y = a + b·code, so 2y² = 2a² + 4ab·code + 2b²·code².
+			a, b := f.slope*constant+f.shift, f.slope*q.units(t.factor)
+			sum := column.Measure{Kind: column.Sum, Where: rows, Column: t.variable - 1}
+			if !f.squared {
+				add(sum, privacy.Int128Of(b))
+				continue
+			}
+			add(sum, product(4*a, b))
+			sum.Kind = column.SumOfSquares
+			add(sum, product(2*b, b))
+		}
+	}
+	return terms
+}
+
+// rowsOf counts the rows on which a quantity is not NULL.
+func (p *planner) rowsOf(q quantity) int {
+	filters := make([]*column.Filter, len(q.parts))
+	for i, part := range q.parts {
+		if part.buckets != nil {
+			return p.statistic(p.terms(q, polynomial{shift: 1}), p.perRow(1))
+		}
+		filters[i] = p.all(part.when, p.defined(part.form))
+	}
+	return p.countOf(p.any(filters...))
+}
+
+func (p *planner) sumOf(q quantity) int {
+	sensitivity := p.perRow(float64(max(-q.low, q.high)))
+	sensitivity.Places = q.places()
+	return p.statistic(p.terms(q, polynomial{slope: 1}), sensitivity)
+}
+
+// centredOf sums y = 2·units − (low + high), which lies within ±(high − low).
+// A mean needs a count anyway, and for a range that starts at 0 this halves
+// the sum's noise. With squared set it sums 2y² − (high − low)², which is y²
+// centred in the same way.
+func (p *planner) centredOf(q quantity, squared bool) int {
+	width := q.high - q.low
+	amount := float64(width)
+	if squared {
+		amount *= amount
+	}
+	return p.statistic(p.terms(q, polynomial{2, -(q.low + q.high), width, squared}), p.perRow(amount))
+}
+
+// exact returns a statistic's value for each group.
+func (s *statistic) exact(partial *column.Partial, groups int) []privacy.Int128 {
+	totals := make([]privacy.Int128, groups)
+	for _, t := range s.terms {
+		cells := partial.Cells(t.measure)
+		buckets := len(cells) / groups
+		for group := range totals {
+			cell := cells[group*buckets+t.bucket]
+			totals[group] = totals[group].Add(multiply(t.weight, privacy.Int128{High: int64(cell.High), Low: cell.Low}))
+		}
+	}
+	return totals
+}

@@ -1,0 +1,81 @@
+package syntax
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf8"
+)
+
+// The codes of refusals. None depends on any row, and none costs anything.
+const (
+	BadSyntax       = "sql_syntax"
+	Unsupported     = "sql_unsupported"
+	RawRows         = "raw_rows"
+	Join            = "join_unsupported"
+	Subquery        = "subquery_unsupported"
+	UnknownDataset  = "unknown_dataset"
+	UnknownColumn   = "unknown_column"
+	UnknownFunction = "unknown_function"
+	ProtectedColumn = "protected_column"
+	WrongType       = "wrong_type"
+	Ungrouped       = "ungrouped_column"
+	Misplaced       = "misplaced_aggregate"
+	TooLong         = "query_too_long"
+	TooDeep         = "query_too_deep"
+	TooComplex      = "query_too_complex"
+	TooLarge        = "result_too_large"
+	NoDays          = "no_days"
+	BadCost         = "bad_cost"
+	ErrorTarget     = "error_needs_counts"
+)
+
+// Error is a refusal. Its message names the place and says what to do instead.
+type Error struct {
+	Code    string
+	Message string
+	// Position counts characters from 1, as PostgreSQL does. It is 0 when no
+	// one place is at fault.
+	Position int
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Nowhere is the offset of a refusal that has no place in the text.
+const Nowhere = -1
+
+type refusal struct {
+	code    string
+	offset  int
+	message string
+}
+
+// Refuse abandons the work on a query because of the text at a byte offset.
+// It unwinds to the deferred Catch, which spares the many recursive functions
+// in between an error result.
+func Refuse(code string, offset int, format string, args ...any) {
+	panic(refusal{code, offset, fmt.Sprintf(format, args...)})
+}
+
+// Catch, when deferred, turns a call of Refuse into an *Error about sql.
+func Catch(sql string, err *error) {
+	switch caught := recover().(type) {
+	case nil:
+	case refusal:
+		*err = caught.locate(sql)
+	default:
+		panic(caught)
+	}
+}
+
+func (r refusal) locate(sql string) *Error {
+	if r.offset == Nowhere {
+		return &Error{Code: r.code, Message: r.message}
+	}
+	before := sql[:r.offset]
+	place := "at the end of the query"
+	if excerpt, _, _ := strings.Cut(sql[r.offset:], "\n"); excerpt != "" {
+		line, lineStart := strings.Count(before, "\n")+1, strings.LastIndexByte(before, '\n')+1
+		place = fmt.Sprintf("at line %d, column %d, near %.24q", line, utf8.RuneCountInString(before[lineStart:])+1, excerpt)
+	}
+	return &Error{r.code, place + ": " + r.message, utf8.RuneCountInString(before) + 1}
+}

@@ -1,0 +1,329 @@
+package syntax
+
+// PostgreSQL's precedences, loosest first.
+const (
+	none = iota
+	lowest
+	conjunction
+	negation
+	test
+	comparison
+	membership
+	concatenation
+	addition
+	multiplication
+	exponentiation
+	sign
+	conversion
+)
+
+// precedence returns how tightly the next token binds as an infix or postfix operator.
+func (p *parser) precedence() int {
+	t := p.peek()
+	if t.is("not") {
+		if t = p.second(); !t.is("between") && !t.is("in") && !t.is("like") && !t.is("ilike") && !t.is("similar") {
+			return none
+		}
+	}
+	if t.kind != word && t.kind != symbol {
+		return none
+	}
+	switch t.text {
+	case "or":
+		return lowest
+	case "and":
+		return conjunction
+	case "is", "isnull", "notnull":
+		return test
+	case "=", "<>", "<", "<=", ">", ">=":
+		return comparison
+	case "between", "in", "like", "ilike", "similar":
+		return membership
+	case "||":
+		return concatenation
+	case "+", "-":
+		return addition
+	case "*", "/", "%":
+		return multiplication
+	case "^":
+		return exponentiation
+	case "::":
+		return conversion
+	}
+	return none
+}
+
+func (p *parser) node(kind Kind, offset int, text string, args ...*Expr) *Expr {
+	if len(p.spare) == 0 {
+		p.spare = make([]Expr, (len(p.tokens)-p.next)/2+2)
+	}
+	e := &p.spare[0]
+	p.spare = p.spare[1:]
+	*e = Expr{Kind: kind, Offset: offset, Text: text, Args: args}
+	return e
+}
+
+func (p *parser) deepen() {
+	if p.depth++; p.depth > MaxDepth {
+		Refuse(TooDeep, p.peek().offset, "expressions nest more than %d deep: flatten them, or use IN or CASE", MaxDepth)
+	}
+}
+
+// expr reads an expression whose operators bind at least as tightly as least.
+func (p *parser) expr(least int) *Expr {
+	outer := p.depth
+	p.deepen()
+	left := p.prefix()
+	for level := p.precedence(); level >= least; level = p.precedence() {
+		left = p.infix(left, level)
+		if level == comparison && p.precedence() == comparison {
+			Refuse(BadSyntax, p.peek().offset, "comparisons do not chain: use AND or BETWEEN")
+		}
+		if p.precedence() >= least {
+			p.deepen()
+		}
+	}
+	p.depth = outer
+	return left
+}
+
+// list appends expressions that are separated by commas.
+func (p *parser) list(exprs []*Expr) []*Expr {
+	for more := true; more; more = p.accept(",") {
+		exprs = append(exprs, p.expr(lowest))
+	}
+	return exprs
+}
+
+func (p *parser) notIf(negated bool, e *Expr) *Expr {
+	if negated {
+		return p.node(Operator, e.Offset, "not", e)
+	}
+	return e
+}
+
+func (p *parser) infix(left *Expr, level int) *Expr {
+	negated := p.accept("not")
+	t := p.take()
+	switch level {
+	case conversion:
+		return p.castTo(left)
+	case test:
+		return p.test(left, t)
+	case membership:
+		return p.notIf(negated, p.membership(left, t))
+	}
+	e := p.node(Operator, t.offset, t.text, left, p.expr(level+1))
+	for level <= conjunction && p.accept(t.text) {
+		e.Args = append(e.Args, p.expr(level+1))
+	}
+	return e
+}
+
+func (p *parser) test(left *Expr, t token) *Expr {
+	negated := t.is("notnull") || t.is("is") && p.accept("not")
+	switch {
+	case !t.is("is") || p.accept("null") || p.accept("unknown"):
+		return p.notIf(negated, p.node(Operator, t.offset, "is null", left))
+	case p.peek().is("true") || p.peek().is("false"):
+		return p.notIf(!negated, p.node(Operator, t.offset, "is distinct from", left, p.prefix()))
+	case !p.accept("distinct"):
+		p.expected("NULL, TRUE, FALSE or DISTINCT FROM after IS; compare other values with =")
+	}
+	p.expect("from")
+	return p.notIf(negated, p.node(Operator, t.offset, "is distinct from", left, p.expr(test+1)))
+}
+
+func (p *parser) membership(left *Expr, t token) *Expr {
+	e := p.node(Operator, t.offset, t.text, left)
+	switch t.text {
+	case "in":
+		p.expect("(")
+		e.Args = p.list(e.Args)
+		p.expect(")")
+	case "between":
+		low := p.expr(membership + 1)
+		p.expect("and")
+		e.Text, e.Args = "and", []*Expr{p.node(Operator, t.offset, ">=", left, low), p.node(Operator, t.offset, "<=", left, p.expr(membership+1))}
+	case "similar":
+		Refuse(Unsupported, t.offset, "SIMILAR TO is not supported: use LIKE, and OR for alternatives")
+	default:
+		if e.Args = append(e.Args, p.expr(membership+1)); p.peek().is("escape") {
+			Refuse(Unsupported, p.peek().offset, `ESCAPE is not supported: put a backslash before %% or _, as in 'urgent\_%%'`)
+		}
+	}
+	return e
+}
+
+func (p *parser) prefix() *Expr {
+	t := p.peek()
+	switch {
+	case t.kind == number:
+		return p.node(Number, t.offset, p.take().text)
+	case t.kind == text:
+		return p.node(String, t.offset, p.take().text)
+	case t.is("exists") && p.second().is("("):
+		p.next += 2
+		p.expected("a subquery")
+	case t.kind == word && p.second().kind == text && (t.text == "date" || t.text == "timestamp" || t.text == "interval"):
+		return p.typedLiteral()
+	case p.second().is("(") && (t.isName() || t.is("left") || t.is("right")):
+		return p.call()
+	case t.isName():
+		return p.column()
+	case p.accept("("):
+		e := p.expr(lowest)
+		p.expect(")")
+		return e
+	case p.accept("not"):
+		return p.node(Operator, t.offset, "not", p.expr(negation))
+	case p.accept("-") || p.accept("+"):
+		return p.node(Operator, t.offset, t.text, p.node(Number, t.offset, "0"), p.expr(sign))
+	case p.accept("true") || p.accept("false"):
+		return p.node(Boolean, t.offset, t.text)
+	case p.accept("null"):
+		return p.node(Null, t.offset, "")
+	case p.accept("case"):
+		return p.cases(t.offset)
+	case p.accept("cast"):
+		p.expect("(")
+		e := p.expr(lowest)
+		p.expect("as")
+		e = p.castTo(e)
+		p.expect(")")
+		return e
+	case t.is("*"):
+		refuseStar(t.offset)
+	case t.is("any") || t.is("all") || t.is("some") || t.is("array"):
+		Refuse(Unsupported, t.offset, "arrays, ANY and ALL are not supported: use IN (...), or LIKE with OR")
+	}
+	p.expected("a value, a column or a function; a column that is named like a keyword needs double quotes")
+	return nil
+}
+
+func refuseStar(offset int) {
+	Refuse(RawRows, offset, "rows cannot be selected, only statistics about them: try SELECT COUNT(*), with GROUP BY for a breakdown")
+}
+
+func (p *parser) column() *Expr {
+	t := p.take()
+	e := p.node(Column, t.offset, t.text)
+	if p.accept(".") {
+		if p.peek().is("*") {
+			refuseStar(t.offset)
+		} else if p.peek().kind != word && p.peek().kind != quotedName {
+			p.expected("the name of a column")
+		}
+		e.Table, e.Text = t.text, p.take().text
+	}
+	return e
+}
+
+// typedLiteral reads such as DATE '2026-12-01' and INTERVAL '3' MONTH.
+func (p *parser) typedLiteral() *Expr {
+	kind, literal := p.take(), p.take()
+	if kind.is("interval") && (p.peek().is("day") || p.peek().is("month") || p.peek().is("year")) {
+		literal.text += " " + p.take().text
+	}
+	return p.node(Cast, kind.offset, kind.text, p.node(String, literal.offset, literal.text))
+}
+
+// typeNames gives PostgreSQL's own name for each type that has several.
+var typeNames = map[string]string{
+	"int": "int4", "integer": "int4", "smallint": "int2", "bigint": "int8", "decimal": "numeric",
+	"float": "float8", "double": "float8", "real": "float4", "boolean": "bool",
+}
+
+func (p *parser) castTo(value *Expr) *Expr {
+	e := p.node(Cast, p.peek().offset, "", value)
+	if e.Text = p.name("a type, such as integer, numeric, text or date"); e.Text == "double" {
+		p.expect("precision")
+	}
+	if name, ok := typeNames[e.Text]; ok {
+		e.Text = name
+	}
+	if p.accept("(") {
+		e.Args = p.list(e.Args)
+		p.expect(")")
+	}
+	return e
+}
+
+func (p *parser) cases(offset int) *Expr {
+	var subject *Expr
+	if !p.peek().is("when") {
+		subject = p.expr(lowest)
+	}
+	e := p.node(Case, offset, "")
+	p.expect("when")
+	for more := true; more; more = p.accept("when") {
+		condition := p.expr(lowest)
+		if subject != nil {
+			condition = p.node(Operator, condition.Offset, "=", subject, condition)
+		}
+		p.expect("then")
+		e.Args = append(e.Args, condition, p.expr(lowest))
+	}
+	if p.accept("else") {
+		e.Args = append(e.Args, p.expr(lowest))
+	} else {
+		e.Args = append(e.Args, p.node(Null, offset, ""))
+	}
+	p.expect("end")
+	return e
+}
+
+func (p *parser) call() *Expr {
+	t := p.take()
+	p.expect("(")
+	e := p.node(Call, t.offset, t.text)
+	var clauses Clauses
+	switch {
+	case t.is("extract"):
+		field := p.take()
+		p.expect("from")
+		e.Args = []*Expr{p.node(String, field.offset, field.text), p.expr(lowest)}
+	case p.accept("*"):
+		clauses.Star = true
+	case !p.peek().is(")"):
+		clauses.Distinct = !p.accept("all") && p.accept("distinct")
+		e.Args = p.list(nil)
+		if t.is("substring") && len(e.Args) == 1 {
+			p.substring(e)
+		}
+	}
+	if !p.accept(")") {
+		p.expected("a comma or )")
+	}
+	if p.accept("within") {
+		for _, keyword := range []string{"group", "(", "order", "by"} {
+			p.expect(keyword)
+		}
+		clauses.Within = new(p.order())
+		p.expect(")")
+	}
+	if p.accept("filter") {
+		p.expect("(")
+		p.expect("where")
+		clauses.Filter = p.expr(lowest)
+		p.expect(")")
+	}
+	if p.peek().is("over") {
+		Refuse(Unsupported, p.peek().offset, "window functions are not supported: work out shares, ranks and running totals from the answer's rows, which is free")
+	}
+	if clauses != (Clauses{}) {
+		e.Clauses = new(clauses)
+	}
+	return e
+}
+
+// substring reads the rest of SUBSTRING(text FROM start FOR length).
+func (p *parser) substring(call *Expr) {
+	start := p.node(Number, call.Offset, "1")
+	if p.accept("from") {
+		start = p.expr(lowest)
+	}
+	if call.Args = append(call.Args, start); p.accept("for") {
+		call.Args = append(call.Args, p.expr(lowest))
+	}
+}
