@@ -5,6 +5,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -95,6 +96,12 @@ type request struct {
 	// sink, if set, receives a successful reply's body as it arrives. Once it
 	// has, a broken connection is not retried.
 	sink io.Writer
+	// hedgeAfter, if set, is when an unanswered attempt may also go to a second node.
+	hedgeAfter time.Duration
+
+	// Set by send, from body.
+	encoded     []byte
+	contentType []string
 }
 
 // call makes a request and decodes a successful reply into an Out.
@@ -134,20 +141,21 @@ var errSinkUsed = errors.New("the download was cut short")
 // send tries the nodes in turn until one gives a definite reply. When time is
 // up it returns the last reply that any node gave, which says more than a
 // connection error does.
-func (c *Client) send(ctx context.Context, r request) (Reply, error) {
-	body, contentType, err := encodeBody(r.body)
-	if err != nil {
+func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
+	if r.encoded, r.contentType, err = encodeBody(r.body); err != nil {
 		return Reply{}, err
+	}
+	attempt := c.attempt
+	if r.hedgeAfter > 0 && c.nodes.count() > 1 {
+		attempt = c.hedgedAttempt
 	}
 	var last Reply
 	var giveUp time.Time
 	pause := firstPause
 	for attempts := 1; ; attempts++ {
-		node := c.nodes.pick()
-		reply, err := c.attempt(ctx, node, r, body, contentType)
+		reply, err := attempt(ctx, c.nodes.pick(), r)
 		switch {
 		case err == nil && !wire.Retryable(reply.Status):
-			node.served()
 			return reply, nil
 		case ctx.Err() != nil:
 			return Reply{}, context.Cause(ctx)
@@ -155,8 +163,6 @@ func (c *Client) send(ctx context.Context, r request) (Reply, error) {
 			return Reply{}, err
 		case err == nil:
 			last = reply
-		default:
-			node.failed()
 		}
 		if giveUp.IsZero() {
 			giveUp = time.Now().Add(c.retryFor)
@@ -195,20 +201,28 @@ func encodeBody(body any) (data []byte, contentType []string, err error) {
 	}
 }
 
-func (c *Client) attempt(ctx context.Context, node *node, r request, body []byte, contentType []string) (Reply, error) {
-	if r.timeout == 0 {
-		r.timeout = defaultTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+// attempt asks one node once, and notes how it fared.
+func (c *Client) attempt(ctx context.Context, node *node, r request) (Reply, error) {
+	limited, cancel := context.WithTimeout(ctx, cmp.Or(r.timeout, defaultTimeout))
 	defer cancel()
+	reply, err := c.exchange(limited, node, r)
+	switch {
+	case err == nil && reply.Status < http.StatusInternalServerError:
+		node.served()
+	case err != nil && ctx.Err() == nil:
+		node.failed()
+	}
+	return reply, err
+}
 
+func (c *Client) exchange(ctx context.Context, node *node, r request) (Reply, error) {
 	target := *node.url
 	target.Path += r.path
 	target.RawQuery = r.query.Encode()
 	outgoing := &http.Request{Method: r.method, URL: &target, Header: http.Header{"Authorization": c.authorization}}
-	if len(body) > 0 {
-		outgoing.Header["Content-Type"] = contentType
-		outgoing.Body, outgoing.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	if len(r.encoded) > 0 {
+		outgoing.Header["Content-Type"] = r.contentType
+		outgoing.Body, outgoing.ContentLength = io.NopCloser(bytes.NewReader(r.encoded)), int64(len(r.encoded))
 	}
 	// RoundTrip follows no redirect, so the token goes to the configured nodes only.
 	response, err := c.transport.RoundTrip(outgoing.WithContext(ctx))

@@ -13,9 +13,13 @@ import (
 	"ration/internal/wire"
 )
 
-// pollWait is how long one request waits on the server for a queued job. A node
-// that hangs is noticed after this plus defaultTimeout.
-const pollWait = 10 * time.Second
+const (
+	// pollWait is how long one request waits on the server for a queued job.
+	pollWait = 10 * time.Second
+	// jobTimeout allows for the widest scan on a busy cluster. Hedging, not
+	// this, is what gets past a node that hangs.
+	jobTimeout = time.Minute
+)
 
 // Job is a job that is answered, waiting, cancelled or expired. Numbers in
 // Rows are json.Number, so no digit is lost.
@@ -50,11 +54,10 @@ func (e *JobError) Unwrap() error { return e.Err }
 // then. Anything but an answer is a *JobError, which wraps an *Error if the job
 // was refused, cancelled or expired.
 func (c *Client) Run(ctx context.Context, id string, job JobRequest, onWait func(*Job)) (*Job, error) {
-	// The first wait is short so that a queued job's reason is told promptly.
 	// Later rounds submit again, rather than read, because the request names
 	// the job's home shard and so needs no other.
-	for wait := time.Second; ; wait = pollWait {
-		reply, err := c.SubmitRaw(ctx, id, job, wait)
+	for wait := time.Duration(0); ; wait = pollWait {
+		reply, err := c.sendJob(ctx, http.MethodPut, id, jobBody(job), wait)
 		if err == nil {
 			err = reply.Err()
 		}
@@ -79,7 +82,14 @@ func (c *Client) Submit(ctx context.Context, id string, job JobRequest, wait tim
 
 // SubmitRaw is Submit without decoding: any reply from a node is returned as it is.
 func (c *Client) SubmitRaw(ctx context.Context, id string, job JobRequest, wait time.Duration) (Reply, error) {
-	return c.sendJob(ctx, http.MethodPut, id, jobBody(job), wait)
+	// Without a wait a node replies as soon as the job is answered or queued, so
+	// its silence can be told from a wait for budget.
+	body := jobBody(job)
+	reply, err := c.sendJob(ctx, http.MethodPut, id, body, 0)
+	if err != nil || reply.Status != http.StatusAccepted || wait <= 0 {
+		return reply, err
+	}
+	return c.sendJob(ctx, http.MethodPut, id, body, wait)
 }
 
 // Job reads one of the caller's jobs, and waits at most wait for it to end.
@@ -96,7 +106,7 @@ func (c *Client) sendJob(ctx context.Context, method, id string, body any, wait 
 	if err := wire.CheckID(id); err != nil {
 		return Reply{}, err
 	}
-	r := request{method: method, path: "/v1/jobs/" + id, body: body, timeout: wait + defaultTimeout}
+	r := request{method: method, path: "/v1/jobs/" + id, body: body, timeout: wait + jobTimeout, hedgeAfter: wait + hedgeAfter}
 	if wait > 0 {
 		r.query = url.Values{"wait": {strconv.FormatFloat(wait.Seconds(), 'f', -1, 64)}}
 	}

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -24,6 +26,7 @@ type node struct {
 	url *url.URL
 	// shunnedUntil is in Unix nanoseconds, and 0 while the node is well.
 	shunnedUntil atomic.Int64
+	servedAt     atomic.Int64 // in Unix nanoseconds
 }
 
 func newNodes(urls []string) (*nodes, error) {
@@ -72,12 +75,20 @@ func (n *nodes) pick() *node {
 	return n.next()
 }
 
+// pickOther returns the node, other than one, that served most recently. There
+// must be at least two.
+func (n *nodes) pickOther(one *node) *node {
+	others := slices.DeleteFunc(slices.Clone(n.all), func(candidate *node) bool { return candidate == one })
+	return slices.MaxFunc(others, func(a, b *node) int { return cmp.Compare(a.servedAt.Load(), b.servedAt.Load()) })
+}
+
 func (n *nodes) next() *node { return n.all[n.turn.Add(1)%uint32(len(n.all))] }
 
 func (n *node) failed() { n.shunnedUntil.Store(time.Now().Add(shunFor).UnixNano()) }
 
 func (n *node) served() {
-	if n.shunnedUntil.Load() != 0 {
-		n.shunnedUntil.Store(0)
-	}
+	n.shunnedUntil.Store(0)
+	n.servedAt.Store(time.Now().UnixNano())
 }
+
+func (n *node) silentFor() time.Duration { return time.Since(time.Unix(0, n.servedAt.Load())) }

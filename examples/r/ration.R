@@ -24,7 +24,7 @@ ration_query <- function(sql, ..., id = ration_new_id(), urls = Sys.getenv("RATI
   body <- jsonlite::toJSON(list(sql = sql, ...), auto_unbox = TRUE, digits = NA)
   told <- FALSE
   repeat {
-    reply <- ration_submit(urls, token, id, body, if (told) 10 else 1, retry_seconds)
+    reply <- ration_submit(urls, token, id, body, if (told) 10 else 0, retry_seconds)
     if (reply$state == "answered") return(ration_frame(reply))
     if (reply$state != "waiting") stop(reply$state, ": ", reply$reason$message, call. = FALSE)
     if (!told) message("Job ", id, " is waiting: ", reply$reason$message)

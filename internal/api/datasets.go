@@ -31,6 +31,10 @@ func (s *Server) addDatasetRoutes() {
 		summary: "Get each analyst's spend", query: rangeParameters,
 	}, s.getUsage)
 	handleJSON(s, route{
+		name: "getForecast", method: http.MethodGet, path: "/v1/datasets/{name}/forecast", roles: catalog.Steward | catalog.Auditor,
+		summary: "Estimate when days will run out of budget", query: rangeParameters,
+	}, s.getForecast)
+	handleJSON(s, route{
 		name: "listHolds", method: http.MethodGet, path: "/v1/holds", roles: catalog.Operator | catalog.Steward | catalog.Auditor,
 		summary: "List the holds in doubt",
 	}, s.listHolds)

@@ -28,6 +28,7 @@ var access = map[string]string{
 	"GET /v1/datasets/{name}":          everyone,
 	"GET /v1/datasets/{name}/budget":   everyone,
 	"GET /v1/datasets/{name}/usage":    "steward auditor",
+	"GET /v1/datasets/{name}/forecast": "steward auditor",
 	"GET /v1/datasets/{name}/policy":   "steward auditor",
 	"PATCH /v1/datasets/{name}/policy": "steward",
 	"POST /v1/datasets/{name}/unlock":  "steward",

@@ -53,3 +53,17 @@ type Hold struct {
 	Cost    privacy.Rho `json:"cost"`
 	Since   time.Time   `json:"since"`
 }
+
+// Forecast says when blocks will run out, if each goes on being spent at its
+// average rate since it was first loaded.
+type Forecast struct {
+	Runs []RunOut `json:"runs" doc:"Soonest first. Blocks that will last over ten years are left out."`
+}
+
+// RunOut is a run of days that will be spent at about the same time.
+type RunOut struct {
+	From     day.Day `json:"from"`
+	To       day.Day `json:"to"`
+	Spent    float64 `json:"spent" doc:"The largest part of its cap that any of these days has spent."`
+	DaysLeft float64 `json:"days_left" doc:"Until the first of them is spent; 0 if it is already."`
+}

@@ -20,8 +20,6 @@ from ration.replies import Job, Quote, parse
 
 _log = logging.getLogger("ration")
 
-# The first wait is short, so that a queued job's reason is told promptly.
-_FIRST_POLL_SECONDS = 1
 _POLL_SECONDS = 10
 _PAGE_SIZE = 1000
 
@@ -85,7 +83,7 @@ class Client:
         """
         id = new_id() if id is None else id
         body = _encode(sql, terms)
-        job = self._submit(id, body, _FIRST_POLL_SECONDS)
+        job = self._submit(id, body, 0)
         told = None
         while job.state == "waiting":
             if job.reason and job.reason.code != told:

@@ -1,0 +1,45 @@
+package client
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestASilentNodeIsHedgedAndShunned(t *testing.T) {
+	asked := make(chan string, 10)
+	paused := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		asked <- r.URL.Path
+		<-r.Context().Done()
+	}))
+	defer paused.Close()
+	well := newScript(t, answered)
+	c := connect(t, Config{URLs: []string{paused.URL, well.URL}, RetryFor: -1})
+	for _, id := range []string{"a", "b"} { // one starts at each node
+		if job, err := c.Submit(t.Context(), id, countJob, time.Hour); err != nil || job.State != Answered {
+			t.Fatalf("got %+v, %v", job, err)
+		}
+	}
+	if len(asked) != 1 || len(slices.Compact(slices.Clone(well.asked()))) != 2 || c.nodes.all[0].shunnedUntil.Load() == 0 {
+		t.Errorf("the paused node got %d requests, and the other %q", len(asked), well.asked())
+	}
+}
+
+func TestASlowNodeThatServesOthersIsNotHedged(t *testing.T) {
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(50 * time.Millisecond)
+		w.Write(answered.Body)
+	}))
+	defer slow.Close()
+	other := newScript(t, answered)
+	c := connect(t, Config{URLs: []string{slow.URL, other.URL}})
+	c.nodes.all[0].servedAt.Store(time.Now().Add(time.Hour).UnixNano())
+	reply, err := c.hedgedAttempt(t.Context(), c.nodes.all[0], request{method: http.MethodGet, path: "/", hedgeAfter: time.Millisecond})
+	if err != nil || reply.Status != http.StatusOK || len(other.asked()) != 0 {
+		t.Errorf("got %d, %v, and %d hedges", reply.Status, err, len(other.asked()))
+	}
+}

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"ration/client"
+)
+
+func parseJob(t *testing.T, text string) *client.Job {
+	var job client.Job
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.UseNumber()
+	if err := decoder.Decode(&job.Job); err != nil {
+		t.Fatal(err)
+	}
+	return &job
+}
+
+func TestAnswerTable(t *testing.T) {
+	job := parseJob(t, `{"id": "a", "from": "2026-12-01", "to": "2026-12-07", "charged": 0.0001, "unit": "patient-day",
+		"columns": ["week", "n", "mean"], "partial": [1],
+		"rows": [["W\u001b[1", 340, 12.345678], ["W2", 50, null]],
+		"intervals": [[null, [290, 390], [12.1, 12.8]], [null, [0, 100], [0, null]]]}`)
+	var got strings.Builder
+	printAnswer(&got, job)
+	const want = `week  n         mean
+W [1  340 ± 50  12.35 [12.10, 12.80]                               ├────●────┤
+W2 *   50 ± 50   NULL [0, ∞]          ├────●────┤
+
+* Only part of this period is in the range.
+Intervals cover 95%. Protected unit: patient-day
+Job a cost ρ = 0.0001 on each of 7 days, 2026-12-01 to 2026-12-07.
+`
+	if got.String() != want {
+		t.Errorf("got\n%s\nwant\n%s", got.String(), want)
+	}
+}
+
+func TestCSVKeepsTextAsTextAndNumbersAsNumbers(t *testing.T) {
+	job := parseJob(t, `{"columns": ["=code", "n"], "partial": [0],
+		"rows": [["=1+1", -3], [" @SUM(A1)", 9007199254740993], ["-2,3", null], ["007", 1], [null, 1]],
+		"intervals": [[null, [-5, -1]], [null, [0, null]], [null, null], [null, [0, 2]], [null, [0, 2]]]}`)
+	var got strings.Builder
+	if err := writeAnswerCSV(&got, job); err != nil {
+		t.Fatal(err)
+	}
+	const want = `'=code,n,n_low,n_high,partial_period
+'=1+1,-3,-5,-1,true
+' @SUM(A1),9007199254740993,0,,false
+"'-2,3",,,,false
+007,1,0,2,false
+,1,0,2,false
+`
+	if got.String() != want {
+		t.Errorf("got\n%s\nwant\n%s", got.String(), want)
+	}
+}
