@@ -1,5 +1,5 @@
 # Checks ration.R against the cluster in RATION_URL, which must hold visits for
-# the first week of December 2026. `go test ./cmd/ration` runs it.
+# the first week of December 2026. `go test ./test/clients` runs it.
 source("ration.R")
 
 sql <- "SELECT sex, COUNT(*) AS n FROM visits GROUP BY sex"

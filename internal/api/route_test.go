@@ -49,6 +49,10 @@ var access = map[string]string{
 
 	"GET /v1/holds":        "steward auditor operator",
 	"GET /v1/openapi.json": everyone,
+
+	"POST /v1/datasets/{name}/loads":                  "steward",
+	"PUT /v1/datasets/{name}/loads/{id}/days/{first}": "steward",
+	"POST /v1/datasets/{name}/loads/{id}/commit":      "steward",
 }
 
 // anyone, in access, marks an endpoint that needs no token.

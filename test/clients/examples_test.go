@@ -1,0 +1,62 @@
+package clients
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"ration/internal/clustertest"
+)
+
+// runExample runs a program in dir, with ration on PATH and pointed at the cluster.
+func runExample(t *testing.T, cluster *clustertest.Cluster, dir, program string, args ...string) {
+	source, err := filepath.Abs("../../python/src")
+	clustertest.Must(t, err)
+	command := exec.CommandContext(t.Context(), program, args...)
+	command.Dir = dir
+	command.Env = append(cluster.Command().Env, "PYTHONPATH="+source,
+		"PATH="+filepath.Dir(clustertest.Binary(t))+string(os.PathListSeparator)+os.Getenv("PATH"))
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	t.Logf("%s", output)
+}
+
+// codeIn returns a page's code blocks in one language, joined.
+func codeIn(t *testing.T, page, language string) string {
+	text, err := os.ReadFile(filepath.Join("../..", page))
+	clustertest.Must(t, err)
+	var code strings.Builder
+	for _, block := range regexp.MustCompile("(?s)```"+language+"\n(.*?)```").FindAllSubmatch(text, -1) {
+		code.Write(block[1])
+	}
+	if code.Len() == 0 {
+		t.Fatalf("%s has no %s", page, language)
+	}
+	return code.String()
+}
+
+func TestExamples(t *testing.T) {
+	cluster := startCluster(t)
+	for _, page := range []string{"docs/analyst.md", "docs/api.md"} {
+		t.Run(page, func(t *testing.T) {
+			skipWithout(t, "curl", "--version")
+			runExample(t, cluster, t.TempDir(), "bash", "-euxo", "pipefail", "-c", codeIn(t, page, "sh"))
+		})
+	}
+	t.Run("Python", func(t *testing.T) {
+		skipWithout(t, "python3", "-c", "import pandas")
+		runExample(t, cluster, t.TempDir(), "python3", "-c", codeIn(t, "docs/analyst.md", "python")+codeIn(t, "python/README.md", "python"))
+	})
+	t.Run("R", func(t *testing.T) {
+		skipWithout(t, "Rscript", "-e", "library(httr2); library(jsonlite)")
+		runExample(t, cluster, "../..", "Rscript", "-e", codeIn(t, "docs/analyst.md", "r"))
+		// test.R also shows failover, as the first node that it tries is down.
+		cluster.Kill(1)
+		runExample(t, cluster, "../../examples/r", "env", "RATION_URL="+cluster.Node(1).URL+","+cluster.Node(2).URL, "Rscript", "test.R")
+	})
+}
