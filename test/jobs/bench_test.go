@@ -1,0 +1,25 @@
+package jobs
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"testing"
+
+	"ration/internal/bench"
+	"ration/internal/clustertest"
+	"ration/internal/schema"
+)
+
+func TestBenchAcceptsRightAnswersAndCatchesWrongOnes(t *testing.T) {
+	cluster, _ := start(t, 2, 60, schema.Immediate)
+	trace := filepath.Join(t.TempDir(), "trace.jsonl")
+	cluster.Run("trace", "retries", "--blocks", "60", "--analysts", "5", "--rate", "100", "--seconds", "1", "--rho", "0.01", "--out", trace)
+	var report struct{ Checks bench.Checks }
+	clustertest.Must(t, json.Unmarshal([]byte(cluster.Run("bench", trace, "--rows", "6000", "--json")), &report))
+	if checks := report.Checks; checks.Answers == 0 || checks.Retries == 0 || checks.Cells == 0 || checks.Blocks == 0 {
+		t.Errorf("too little was checked: %+v", checks)
+	}
+	if output, err := cluster.Command("bench", trace, "--rows", "600000").CombinedOutput(); err == nil {
+		t.Errorf("answers over other rows were accepted:\n%s", output)
+	}
+}

@@ -1,0 +1,74 @@
+package jobs
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"ration/client"
+	"ration/internal/clustertest"
+	"ration/internal/schema"
+	"ration/internal/wire"
+)
+
+func TestAWaitingJobIsCancelledExpiresOrRuns(t *testing.T) {
+	cluster, days := start(t, 3, 70, schema.Paced)
+	admin, large := cluster.Admin, count(days, "0.8")
+	impatient := large
+	impatient.Patience = new(1.0)
+	for _, id := range []string{"cancelled", "runs"} {
+		submit(t, admin, id, large, http.StatusAccepted)
+	}
+	submit(t, admin, "expires", impatient, http.StatusAccepted)
+	quote, err := admin.Quote(t.Context(), large)
+	if err != nil || quote.RunsNow || quote.Reason.Code != "budget_locked" || quote.Offer.Rho == 0 {
+		t.Fatalf("the quote is %+v, %v", quote, err)
+	}
+	want := func(state wire.State) func(*client.Job, error) {
+		return func(job *client.Job, err error) {
+			t.Helper()
+			if err != nil || job.State != state {
+				t.Fatalf("want %s, got %+v, %v", state, job, err)
+			}
+		}
+	}
+	want(client.Cancelled)(admin.Cancel(t.Context(), "cancelled"))
+	want(client.Expired)(admin.Job(t.Context(), "expires", time.Minute))
+	wantSpent(t, cluster, days, "0")
+
+	cluster.Kill(1)
+	clustertest.Must(t, admin.UnlockEarly(t.Context(), "visits", days, 1))
+	want(client.Answered)(admin.Job(t.Context(), "runs", time.Minute))
+	want(client.Answered)(admin.Cancel(t.Context(), "runs"))
+	submit(t, admin, "cancelled", large, http.StatusGone)
+	wantSpent(t, cluster, days, "0.8")
+
+	list, err := admin.Jobs(t.Context(), "", 10)
+	clustertest.Must(t, err)
+	var states []wire.State
+	for _, job := range list.Jobs {
+		states = append(states, job.State)
+	}
+	if !slices.Equal(states, []wire.State{client.Expired, client.Answered, client.Cancelled}) {
+		t.Fatalf("the list is %+v", list)
+	}
+}
+
+func TestAnotherAnalystReusesAnAnswerButCannotSeeTheJob(t *testing.T) {
+	cluster, days := start(t, 2, 40, schema.Paced)
+	credential, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "second", Roles: []string{"analyst"}})
+	clustertest.Must(t, err)
+	second, request := cluster.Admin.WithToken(credential.Token), count(days, "0.001")
+	request.Reuse = nil
+	first, err := cluster.Admin.Run(t.Context(), "first", request, nil)
+	clustertest.Must(t, err)
+	if _, err := second.Job(t.Context(), "first", 0); !wire.HasCode(err, "unknown_job") {
+		t.Fatalf("reading another's job gave %v", err)
+	}
+	again, err := second.Run(t.Context(), "again", request, nil)
+	if err != nil || !again.Reused || again.Charged != 0 || !slices.EqualFunc(again.Rows, first.Rows, slices.Equal) {
+		t.Fatalf("got %s, %v after %s", again.Raw, err, first.Raw)
+	}
+	wantSpent(t, cluster, days, "0.001")
+}
