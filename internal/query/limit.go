@@ -32,7 +32,7 @@ func (p *planner) spend(n *expr.Node, steps int) {
 	}
 }
 
-// checkLimits refuses a plan whose scan or answer would be too large.
+// checkLimits counts the Cells, and refuses a plan whose scan or answer would be too large.
 func (p *planner) checkLimits(keys []*expr.Node) {
 	groups := p.Scan.Groups()
 	if rows := min(groups, p.limit); rows*len(p.outputs) > MaxResultCells {
@@ -52,7 +52,7 @@ func (p *planner) checkLimits(keys []*expr.Node) {
 		steps += p.having.Size
 	}
 
-	terms, cells := filterTerms(MaxFilterTerms), 0
+	terms := filterTerms(MaxFilterTerms)
 	terms.add(p.Scan.Where, 1)
 	for _, key := range p.Scan.Keys {
 		for _, c := range key.Cases {
@@ -61,14 +61,14 @@ func (p *planner) checkLimits(keys []*expr.Node) {
 	}
 	for _, measure := range p.Scan.Measures {
 		terms.add(measure.Where, 1)
-		if cells += groups; measure.Buckets != nil {
-			cells += groups * (measure.Buckets.Groups - 1)
+		if p.Cells += groups; measure.Buckets != nil {
+			p.Cells += groups * (measure.Buckets.Groups - 1)
 			for _, c := range measure.Buckets.Cases {
 				terms.add(c.When, 1)
 			}
 		}
 	}
-	if cells > maxScanCells || groups*steps > maxResultSteps {
+	if p.Cells > maxScanCells || groups*steps > maxResultSteps {
 		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "%d groups are too many for these columns: group more coarsely, or ask for fewer aggregates; percentiles weigh most", groups)
 	}
 }

@@ -50,6 +50,7 @@ type Plan struct {
 	Cost   privacy.Rho // per day
 	Noises []privacy.Noise
 	Scan   *column.Scan
+	Cells  int // in the result of Scan
 	// Fingerprint is the same for plans whose answers differ only by the scale
 	// of their noise, so that a dearer one can stand in for a cheaper one.
 	Fingerprint [32]byte

@@ -1,18 +1,19 @@
 package query
 
 import (
-	"encoding/json"
+	"math"
 	"slices"
 	"strconv"
 
+	"ration/internal/canonical"
 	"ration/internal/column"
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
 )
 
 // Release adds fresh noise to the result of the plan's Scan, and returns the
-// answer as a JSON object: columns, rows, intervals, unit, and, if there are
-// any, notes and the indexes of the rows that cover a partial period.
+// answer as a canonical JSON object: columns, rows, intervals, partial (the
+// indexes of the rows that cover part of a period, if any), unit and any notes.
 //
 // Each call is a separate release: only one may be shown for each charge.
 func (p *Plan) Release(exact *column.Partial) []byte { return p.release(exact, p.Notes) }
@@ -123,7 +124,7 @@ func (r *result) encode(groups []int32, notes []string) []byte {
 	cells := len(groups) * len(r.outputs)
 	text := append(make([]byte, 0, 256+2*bytesPerCell*cells), `{"columns":[`...)
 	for _, o := range r.outputs {
-		text = append(appendString(text, o.name), ',')
+		text = append(canonical.AppendString(text, o.name), ',')
 	}
 	text = append(closeList(text), `,"rows":[`...)
 	intervals := append(make([]byte, 0, 16+bytesPerCell*cells), `,"intervals":[`...)
@@ -149,14 +150,14 @@ func (r *result) encode(groups []int32, notes []string) []byte {
 	}
 	text = closeList(append(closeList(text), intervals...))
 
-	text = appendString(append(text, `,"unit":`...), "patient-day: the rows of one "+r.table.Unit.Column+" on one day")
 	if partial != nil {
 		text = closeList(append(append(text, `,"partial":[`...), partial...))
 	}
+	text = canonical.AppendString(append(text, `,"unit":`...), "patient-day: the rows of one "+r.table.Unit.Column+" on one day")
 	if len(notes) > 0 {
 		text = append(text, `,"notes":[`...)
 		for _, note := range notes {
-			text = append(appendString(text, note), ',')
+			text = append(canonical.AppendString(text, note), ',')
 		}
 		text = closeList(text)
 	}
@@ -188,21 +189,22 @@ func appendValue(text []byte, v expr.Value, t expr.Type) []byte {
 	case v.IsNull():
 		return append(text, "null"...)
 	case t.IsNumber():
-		return expr.AppendNumber(text, v)
+		return appendNumber(text, v)
 	case t == expr.Boolean:
 		return strconv.AppendBool(text, v.IsTrue())
 	case t == expr.Date:
 		return append(v.Day().Time().AppendFormat(append(text, '"'), "2006-01-02"), '"')
 	}
-	return appendString(text, v.Text())
+	return canonical.AppendString(text, v.Text())
 }
 
-func appendString(text []byte, s string) []byte {
-	for _, c := range []byte(s) {
-		if c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' || c == '>' || c == '&' {
-			quoted, _ := json.Marshal(s) // a string cannot fail
-			return append(text, quoted...)
-		}
+// appendNumber keeps plain decimals short: only arithmetic on a result can leave
+// these sizes, and it is treated as an overflow or an underflow.
+func appendNumber(text []byte, v expr.Value) []byte {
+	if _, _, exact := v.Exact(); !exact && math.Abs(v.Float()) >= 1e60 {
+		return append(text, "null"...)
+	} else if !exact && math.Abs(v.Float()) < 1e-30 {
+		return append(text, '0')
 	}
-	return append(append(append(text, '"'), s...), '"')
+	return expr.AppendNumber(text, v)
 }

@@ -7,6 +7,8 @@ import (
 	"math/bits"
 	"strconv"
 	"strings"
+
+	"ration/internal/canonical"
 )
 
 // Value is NULL, a text, an exact fraction or a float. Booleans are 0 and 1
@@ -258,29 +260,31 @@ func parseNumber(text string) (v Value, places int) {
 	return Fraction(digits, PowerOfTen(places)), places
 }
 
-// AppendNumber writes a number in decimal: exactly if nine places hold it, and
-// otherwise as the shortest text that reads back as the same float.
+// AppendNumber writes a number in plain decimals, with the fewest digits that
+// read back as the same float.
 func AppendNumber(text []byte, v Value) []byte {
 	const unit = 1e9
+	size, denominator := magnitude(v.numerator), uint64(v.denominator)
 	switch {
-	case v.denominator == 1:
+	case v.denominator == 1 && size < 1e15:
 		return strconv.AppendInt(text, v.numerator, 10)
-	case v.denominator > 0 && unit%v.denominator == 0:
-		if v.numerator < 0 {
-			text = append(text, '-')
-		}
-		size, denominator := magnitude(v.numerator), uint64(v.denominator)
-		text = strconv.AppendUint(text, size/denominator, 10)
-		// Adding the unit pads the fraction behind a leading 1, which becomes the point.
-		point := len(text)
-		text = strconv.AppendUint(text, unit+size%denominator*(unit/denominator), 10)
-		for text[point] = '.'; text[len(text)-1] == '0'; {
-			text = text[:len(text)-1]
-		}
-		return text
+	case v.denominator <= 1 || v.denominator > unit || unit%uint32(denominator) != 0:
+		return canonical.AppendFloat(text, v.Float())
 	}
-	if size := math.Abs(v.Float()); size >= 1e21 || size < 1e-7 && size != 0 {
-		return strconv.AppendFloat(text, v.Float(), 'e', -1, 64)
+	// A decimal of up to 15 digits is its own shortest form, and far quicker to print.
+	start := len(text)
+	if v.numerator < 0 {
+		text = append(text, '-')
 	}
-	return strconv.AppendFloat(text, v.Float(), 'f', -1, 64)
+	text = strconv.AppendUint(text, size/denominator, 10)
+	// Adding the unit pads the fraction behind a leading 1, which becomes the point.
+	point := len(text)
+	text = strconv.AppendUint(text, unit+size%denominator*(unit/denominator), 10)
+	for text[point] = '.'; text[len(text)-1] == '0'; {
+		text = text[:len(text)-1]
+	}
+	if len(text)-start > 16 {
+		return canonical.AppendFloat(text[:start], v.Float())
+	}
+	return text
 }

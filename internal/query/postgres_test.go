@@ -1,0 +1,156 @@
+//go:build unix
+
+package query
+
+import (
+	"encoding/csv"
+	"errors"
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"ration/internal/query/syntax"
+)
+
+var (
+	postgresQueries = flag.Uint64("postgres.queries", 1500, "random queries to compare with PostgreSQL")
+	postgresSeed    = flag.Uint64("postgres.seed", 0, "seed of the first of them")
+)
+
+// startPostgres starts a server of the test's own on loopback, and returns a
+// function that runs a psql script on it.
+func startPostgres(t *testing.T) (psql func(script string) string) {
+	for _, program := range []string{"initdb", "postgres", "psql"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("%s is not on PATH", program)
+		}
+	}
+	dir := must(os.MkdirTemp("", "ration-postgres")) // t.TempDir's parent is closed to other users
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	var user *syscall.Credential
+	if os.Getuid() == 0 { // PostgreSQL does not run as root
+		const nobody = 65534
+		user = &syscall.Credential{Uid: nobody, Gid: nobody}
+		if err := os.Chown(dir, nobody, nobody); err != nil {
+			t.Fatal(err)
+		}
+	}
+	command := func(name string, args ...string) *exec.Cmd {
+		c := exec.Command(name, args...)
+		c.Dir, c.SysProcAttr = dir, &syscall.SysProcAttr{Credential: user}
+		return c
+	}
+	data := filepath.Join(dir, "data")
+	if output, err := command("initdb", "--no-sync", "--auth=trust", "--username=test", "--locale=C", "--encoding=UTF8", data).CombinedOutput(); err != nil {
+		t.Fatalf("initdb: %v\n%s", err, output)
+	}
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	port := strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+	listener.Close()
+	server := command("postgres", "-D", data, "-h", "127.0.0.1", "-p", port, "-k", "", "-F", "-c", "timezone=UTC", "-c", "jit=off")
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		server.Process.Signal(os.Interrupt)
+		server.Wait()
+	})
+	psql = func(script string) string {
+		c := command("psql", "-Xq", "--csv", "--pset=null=NULL", "-h", "127.0.0.1", "-p", port, "-U", "test", "dbname=postgres client_encoding=UTF8")
+		c.Stdin = strings.NewReader(script)
+		output, _ := c.Output() // a failure shows as missing output
+		return string(output)
+	}
+	for deadline := time.Now().Add(time.Minute); psql("SELECT 1") == ""; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("PostgreSQL did not start")
+		}
+	}
+	return psql
+}
+
+func (d *dataset) loadScript() string {
+	var script strings.Builder
+	script.WriteString(`CREATE TABLE visits (patient_id bigint, visit_date date, age int, sex text, diagnosis text,
+		stay int, change int, cost numeric(7, 2), fever numeric(3, 1), readmitted boolean);
+		COPY visits FROM STDIN (FORMAT csv);` + "\n")
+	for _, row := range d.naiveRows() {
+		fmt.Fprintf(&script, "%v,%v", row["patient_id"], row["visit_date"])
+		for _, c := range d.table.Columns {
+			if script.WriteString(","); row[c.Name] != nil {
+				fmt.Fprint(&script, row[c.Name])
+			}
+		}
+		script.WriteString("\n")
+	}
+	return script.String() + "\\.\n"
+}
+
+// sameCell allows for the one difference in values: a sum of no rows is 0.
+func sameCell(got any, want, heading string) bool {
+	switch got := got.(type) {
+	case nil:
+		return want == "NULL"
+	case bool:
+		return want == strconv.FormatBool(got)[:1]
+	case string:
+		return want == got
+	}
+	number, err := strconv.ParseFloat(want, 64)
+	return err == nil && near(got.(float64), number) || want == "NULL" && got == 0.0 && heading == "sum"
+}
+
+func TestRandomQueriesAgreeWithPostgreSQL(t *testing.T) {
+	psql, data := startPostgres(t), clinicData(2, 8)
+	script := []string{data.loadScript()}
+	for i := range *postgresQueries {
+		script = append(script, randomQuery(*postgresSeed+i)+";\n\\echo ====\n")
+	}
+	outputs := strings.Split(psql(strings.Join(script, "")), "====\n")
+
+	outcomes := map[string]uint64{}
+	for i := range *postgresQueries {
+		sql := randomQuery(*postgresSeed + i)
+		want := must(csv.NewReader(strings.NewReader(outputs[i])).ReadAll())
+		if len(want) == 0 {
+			outcomes["refused by PostgreSQL"]++
+			continue
+		}
+		_, err := prepare(sql, clinic, clinicDays, hugeRho)
+		if refusal, ok := errors.AsType[*Error](err); ok {
+			// A query may be too much for Ration, but never wrong in its eyes.
+			if outcomes[refusal.Code]++; !slices.Contains([]string{syntax.TooComplex, syntax.TooLarge, syntax.NoDays}, refusal.Code) {
+				t.Errorf("%s\n%v", sql, err)
+			}
+			continue
+		}
+		outcomes["compared"]++
+		got := data.exactly(t, sql)
+		if !slices.Equal(got.Columns, want[0]) || len(got.Rows) != len(want)-1 {
+			t.Errorf("%s\ngot %d rows of %q, want %d of %q", sql, len(got.Rows), got.Columns, len(want)-1, want[0])
+			continue
+		}
+	rows:
+		for r, row := range got.Rows {
+			for c, cell := range row {
+				number, isNumber := cell.(float64)
+				if interval := got.Intervals[r][c]; !sameCell(cell, want[r+1][c], got.Columns[c]) || isNumber && interval != nil && !covers(interval, number) {
+					t.Errorf("%s\nrow %d, column %d: got %v, want %q", sql, r+1, c+1, row, want[r+1])
+					break rows
+				}
+			}
+		}
+	}
+	if t.Log(outcomes); outcomes["compared"] < *postgresQueries*8/10 {
+		t.Error("too few queries were compared")
+	}
+}
