@@ -68,6 +68,7 @@ func (c *coder) start(batch *table.Batch) {
 func (c *coder) hashPatients() error {
 	ids, kept := c.batch.Columns[len(c.layout.fields)], c.selected[:0]
 	c.hashes = c.hashes[:0]
+	var uuid [36]byte
 	for _, row := range c.selected {
 		id := ids[row]
 		if isBlank(id) {
@@ -80,9 +81,12 @@ func (c *coder) hashPatients() error {
 			}
 			id = cutZeroFraction(id)
 		}
-		// A UUID is the same in either case.
-		if len(id) == 36 && id[8] == '-' && id[23] == '-' {
-			id = bytes.ToLower(id)
+		// A UUID is the same in either case. Its digits and hyphens already have the bit of lower case.
+		if len(id) == len(uuid) && id[8] == '-' && id[23] == '-' {
+			for i := range uuid {
+				uuid[i] = id[i] | 0x20
+			}
+			id = uuid[:]
 		}
 		kept, c.hashes = append(kept, row), append(c.hashes, siphash.Hash(c.plan.hashKey[0], c.plan.hashKey[1], id))
 	}

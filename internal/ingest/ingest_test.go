@@ -193,25 +193,3 @@ func TestEveryFormatAndOrderGivesTheGeneratedRows(t *testing.T) {
 		t.Error("the rows differ from those generated")
 	}
 }
-
-func BenchmarkRead(b *testing.B) {
-	const rows = 4_000_000
-	generator, err := synth.New(synth.Spec{From: day.Date(2026, 1, 1), Days: 73, Rows: rows, Seed: 1})
-	if err != nil {
-		b.Fatal(err)
-	}
-	for _, extension := range []string{"csv", "csv.gz", "parquet"} {
-		b.Run(extension, func(b *testing.B) {
-			path := filepath.Join(b.TempDir(), "visits."+extension)
-			if err := generator.WriteFile(path, nil); err != nil {
-				b.Fatal(err)
-			}
-			for b.Loop() {
-				if _, _, err := readDays(synth.Schema(), path, Options{Days: generator.Days()}); err != nil {
-					b.Fatal(err)
-				}
-			}
-			b.ReportMetric(float64(rows*b.N)/b.Elapsed().Seconds(), "rows/s")
-		})
-	}
-}

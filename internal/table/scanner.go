@@ -14,6 +14,12 @@ type dialect struct {
 	delimiter, newline byte
 }
 
+// startsField reports whether a field could start after this text.
+func (d dialect) startsField(before []byte) bool {
+	before = bytes.TrimRight(before, " ")
+	return len(before) == 0 || before[len(before)-1] == d.delimiter || before[len(before)-1] == d.newline
+}
+
 // lastRowEnd returns the length of the complete rows in text, which starts at
 // the start of a row.
 //
@@ -33,7 +39,7 @@ func (d dialect) lastRowEnd(text []byte) int {
 			if (last-at)%2 == 1 {
 				continue
 			}
-			if before := bytes.TrimRight(text[:at], " "); len(before) > 0 && before[len(before)-1] != d.delimiter && before[len(before)-1] != d.newline {
+			if !d.startsField(text[:at]) {
 				break
 			}
 			quoted, opening = !quoted, max(opening, at)
@@ -61,69 +67,108 @@ func (s *scanner) more() bool { return len(s.text) > 0 }
 // next returns the fields of the next row, which are valid as long as the
 // text. The slice that holds them is reused.
 func (s *scanner) next() ([][]byte, error) {
-	row, rest, _ := bytes.Cut(s.text, []byte{s.newline})
-	if bytes.IndexByte(row, '"') >= 0 {
-		return s.nextQuoted()
-	}
-	s.text = rest
-	s.line++
-
-	// Look for delimiters eight bytes at a time.
-	const ones, lowBits = 0x0101010101010101, 0x7f7f7f7f7f7f7f7f
-	fields, start, at := s.fields[:0], 0, 0
-	for pattern := ones * uint64(s.delimiter); at+8 <= len(row); at += 8 {
-		word := binary.LittleEndian.Uint64(row[at:]) ^ pattern
-		for zeros := ^(word&lowBits + lowBits | word | lowBits); zeros != 0; zeros &= zeros - 1 {
-			end := at + bits.TrailingZeros64(zeros)/8
-			fields, start = append(fields, row[start:end]), end+1
-		}
-	}
-	for ; at < len(row); at++ {
-		if row[at] == s.delimiter {
-			fields, start = append(fields, row[start:at]), at+1
-		}
-	}
-	s.fields = append(fields, row[start:])
-	return s.fields, nil
-}
-
-func (s *scanner) nextQuoted() ([][]byte, error) {
-	text, firstLine := s.text, s.line
 	s.fields = s.fields[:0]
-	for at := 0; ; at++ {
-		for at < len(text) && text[at] == ' ' {
+	firstLine := s.line
+	for line := s.restOfLine(); ; {
+		opening := s.opening(line)
+		if opening < 0 {
+			s.split(line)
+			s.endRow(len(line))
+			return s.fields, nil
+		}
+		if before := bytes.LastIndexByte(line[:opening], s.delimiter); before >= 0 {
+			s.split(line[:before])
+		}
+		field, end, closed := unquote(s.text, opening+1)
+		if !closed {
+			return nil, fmt.Errorf("line %d opens a quotation mark that is never closed; close it or remove it", firstLine)
+		}
+		s.fields, s.text = append(s.fields, field), s.text[end:]
+		if end <= len(line) {
+			line = line[end:]
+		} else {
+			s.line += int64(bytes.Count(field, []byte{s.newline}))
+			line = s.restOfLine()
+		}
+		at := 0
+		for at < len(line) && (line[at] == ' ' || line[at] == '\r') {
 			at++
 		}
-		start, end := at, -1
-		if at < len(text) && text[at] == '"' {
-			start, end = at+1, at+1
-			for at++; ; at, end = at+1, end+1 {
-				if at == len(text) {
-					return nil, fmt.Errorf("line %d opens a quotation mark that is never closed; close it or remove it", firstLine)
-				}
-				if text[at] == '"' {
-					if at++; at == len(text) || text[at] != '"' {
-						break
-					}
-				} else if text[at] == s.newline {
-					s.line++
-				}
-				text[end] = text[at]
-			}
-		}
-		for ; at < len(text) && text[at] != s.delimiter && text[at] != s.newline; at++ {
-			if end >= 0 && text[at] != ' ' && text[at] != '\r' {
-				return nil, fmt.Errorf(`line %d has a quoted field with text after its closing quotation mark; inside a field, write the mark twice ("")`, firstLine)
-			}
-		}
-		if end < 0 {
-			end = at
-		}
-		s.fields = append(s.fields, text[start:end])
-		if at == len(text) || text[at] == s.newline {
-			s.text = text[min(at+1, len(text)):]
-			s.line++
+		if at == len(line) {
+			s.endRow(at)
 			return s.fields, nil
+		}
+		if line[at] != s.delimiter {
+			return nil, fmt.Errorf(`line %d has a quoted field with text after its closing quotation mark; inside a field, write the mark twice ("")`, firstLine)
+		}
+		s.text, line = s.text[at+1:], line[at+1:]
+	}
+}
+
+func (s *scanner) restOfLine() []byte {
+	if end := bytes.IndexByte(s.text, s.newline); end >= 0 {
+		return s.text[:end]
+	}
+	return s.text
+}
+
+func (s *scanner) endRow(lineBytes int) {
+	s.text = s.text[min(lineBytes+1, len(s.text)):]
+	s.line++
+}
+
+// opening returns the place of the first quotation mark that opens a field, or -1.
+func (s *scanner) opening(line []byte) int {
+	if len(line) > 0 && line[0] == '"' {
+		return 0
+	}
+	for at := 0; ; at++ {
+		next := bytes.IndexByte(line[at:], '"')
+		if next < 0 {
+			return -1
+		}
+		if at += next; s.startsField(line[:at]) {
+			return at
+		}
+	}
+}
+
+// split adds the fields of text, none of which is quoted. It looks for
+// delimiters eight bytes at a time.
+func (s *scanner) split(text []byte) {
+	const ones, lowBits = 0x0101010101010101, 0x7f7f7f7f7f7f7f7f
+	fields, start, at := s.fields, 0, 0
+	for pattern := ones * uint64(s.delimiter); at+8 <= len(text); at += 8 {
+		word := binary.LittleEndian.Uint64(text[at:]) ^ pattern
+		for zeros := ^(word&lowBits + lowBits | word | lowBits); zeros != 0; zeros &= zeros - 1 {
+			end := at + bits.TrailingZeros64(zeros)/8
+			fields, start = append(fields, text[start:end]), end+1
+		}
+	}
+	for ; at < len(text); at++ {
+		if text[at] == s.delimiter {
+			fields, start = append(fields, text[start:at]), at+1
+		}
+	}
+	s.fields = append(fields, text[start:])
+}
+
+// unquote returns the field that starts inside its quotation marks at start,
+// and the place after its closing mark.
+func unquote(text []byte, start int) (field []byte, end int, closed bool) {
+	field = text[start:start]
+	for at := start; ; at++ {
+		length := bytes.IndexByte(text[at:], '"')
+		if length < 0 {
+			return nil, 0, false
+		}
+		if at == start {
+			field = field[:length]
+		} else {
+			field = append(append(field, '"'), text[at:at+length]...)
+		}
+		if at += length + 1; at == len(text) || text[at] != '"' {
+			return field, at, true
 		}
 	}
 }

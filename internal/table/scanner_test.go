@@ -71,6 +71,7 @@ func BenchmarkSplit(b *testing.B) {
 	for _, shape := range [][2]string{
 		{"plain", visit},
 		{"quoted", `"` + strings.ReplaceAll(visit, ",", `","`) + `"`},
+		{"mixed", visit + `,"Encounter for symptom, acute",3edac2e3-d223-6fae-d515-daf96ef6bc76`},
 		{"wide", visit + strings.Repeat(",unused12", 100)},
 	} {
 		text := []byte(strings.Repeat(shape[1]+"\n", 1000))
