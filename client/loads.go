@@ -130,6 +130,9 @@ func (l *loader) publish(ctx context.Context) (*LoadReport, error) {
 	if err != nil {
 		return nil, unchanged(ctx, err)
 	}
+	if file := l.rows.Report(); !l.options.Append && ticket.LoadedDays > 0 && file.Kept == 0 && file.Rows > 0 {
+		return nil, unchanged(ctx, fmt.Errorf("none of the file's rows falls in %s, so loading it would empty days that are loaded; check the file and the dates, or load a header alone to empty them", l.days))
+	}
 	counts, err := l.uploadAll(ctx, ticket.ID)
 	if err != nil {
 		return nil, unchanged(ctx, err)

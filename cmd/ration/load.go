@@ -94,6 +94,9 @@ func printLoadReport(w io.Writer, report *client.LoadReport, dryRun bool) {
 	if report.Kept != report.Rows {
 		fmt.Fprintf(w, "The file has %s: %d on other days, and %d dropped.\n", counted(report.Rows, "row"), report.OtherDays, report.Dropped)
 	}
+	if report.EmptyDays > 0 {
+		fmt.Fprintf(w, "The file has no rows on %d of these days.\n", report.EmptyDays)
+	}
 	switch appended := report.Appended; {
 	case appended != nil:
 		fmt.Fprintf(w, "New rows among them: %d.\n", appended.Added)

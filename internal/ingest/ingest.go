@@ -98,6 +98,11 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 			return err
 		}
 	}
+	for _, rows := range d.spill.rows {
+		if rows == 0 {
+			d.report.EmptyDays++
+		}
+	}
 	return d.report.checkMostlyReadable()
 }
 

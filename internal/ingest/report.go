@@ -14,6 +14,7 @@ type Report struct {
 	Kept      int64     `json:"kept"`
 	OtherDays int64     `json:"other_days"`
 	Dropped   int64     `json:"dropped"`
+	EmptyDays int       `json:"empty_days"` // of those being loaded
 	Findings  []Finding `json:"findings"`
 }
 

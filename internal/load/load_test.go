@@ -126,7 +126,7 @@ func TestReplaceAndAppend(t *testing.T) {
 
 	report, err := c.load(t.Context(), 2, false, "e,2026-12-02,8")
 	c.check(err)
-	if c.expect("[[] [8] [3] [7]]"); report.LoadedDays != 2 || !report.Ready {
+	if c.expect("[[] [8] [3] [7]]"); report.LoadedDays != 2 || report.EmptyDays != 1 || !report.Ready {
 		t.Errorf("got %+v", report)
 	}
 }
@@ -192,6 +192,9 @@ func TestAFailedOrInterruptedLoadChangesNothing(t *testing.T) {
 	c.check(err)
 	if _, err := c.load(t.Context(), 2, false, "b,2026-12-01,2", "b,02/12/2026,2"); err == nil {
 		t.Error("an ambiguous date was loaded")
+	}
+	if _, err := c.load(t.Context(), 2, false, "b,2025-12-01,2"); err == nil {
+		t.Error("another year's file emptied the days")
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

@@ -70,6 +70,7 @@ func (s *scanner) next() ([][]byte, error) {
 	s.fields = s.fields[:0]
 	firstLine := s.line
 	for line := s.restOfLine(); ; {
+		line = s.takeSimplyQuoted(line)
 		opening := s.opening(line)
 		if opening < 0 {
 			s.split(line)
@@ -105,6 +106,24 @@ func (s *scanner) next() ([][]byte, error) {
 	}
 }
 
+// takeSimplyQuoted is the quick way through a file that quotes every field. It
+// adds the leading fields that look like "abc", and returns the rest of the line.
+func (s *scanner) takeSimplyQuoted(line []byte) []byte {
+	fields, at := s.fields, 0
+	for at < len(line) && line[at] == '"' {
+		end := at + 1
+		for end < len(line) && line[end] != '"' {
+			end++
+		}
+		if end+1 >= len(line) || line[end+1] != s.delimiter {
+			break
+		}
+		fields, at = append(fields, line[at+1:end]), end+2
+	}
+	s.fields, s.text = fields, s.text[at:]
+	return line[at:]
+}
+
 func (s *scanner) restOfLine() []byte {
 	if end := bytes.IndexByte(s.text, s.newline); end >= 0 {
 		return s.text[:end]
@@ -119,9 +138,6 @@ func (s *scanner) endRow(lineBytes int) {
 
 // opening returns the place of the first quotation mark that opens a field, or -1.
 func (s *scanner) opening(line []byte) int {
-	if len(line) > 0 && line[0] == '"' {
-		return 0
-	}
 	for at := 0; ; at++ {
 		next := bytes.IndexByte(line[at:], '"')
 		if next < 0 {

@@ -58,7 +58,7 @@ type piece func(batch *Batch, consume func(*Batch) error) error
 func Open(path string, wanted []string) (*File, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, errors.Unwrap(err) // no error from this package names the file
 	}
 	f := &File{file: file}
 	if err := f.open(wanted); err != nil {
