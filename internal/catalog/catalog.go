@@ -50,8 +50,9 @@ type Catalog struct {
 
 	view        atomic.Pointer[View]
 	confirmedAt atomic.Pointer[time.Time] // when view was last known to be the newest; zero if never
-	comparedAt  atomic.Pointer[time.Time] // when the node last finished asking its peers
-	refreshing  sync.Mutex                // held by refreshIfOlder
+	pulsedAt    atomic.Pointer[time.Time] // when the process was last seen to run
+	wokeAt      atomic.Pointer[time.Time] // when it started, or its last pause ended
+	refreshed   chan time.Time            // holds when the last Refresh began to search; empty during one
 
 	mutex   sync.Mutex
 	entries []*catalogpb.Entry // entries[i] has version i+1
@@ -69,7 +70,7 @@ func Open(config Config) (*Catalog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the catalog: %w", err)
 	}
-	c := &Catalog{config: config, file: file, changed: make(chan struct{})}
+	c := &Catalog{config: config, file: file, changed: make(chan struct{}), refreshed: make(chan time.Time, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.entries = append([]*catalogpb.Entry{config.Founding}, stored...)
 	view := new(View)
@@ -78,16 +79,19 @@ func Open(config Config) (*Catalog, error) {
 	}
 	c.view.Store(view)
 	c.confirmedAt.Store(new(file.confirmed(view.Version)))
-	c.comparedAt.Store(new(time.Time))
+	c.refreshed <- time.Time{}
 	config.Network.Handle(transport.Catalog, c.decided)
 	config.Network.Serve(transport.Catalog, c.serve)
 	return c, nil
 }
 
-// Start begins to follow the peers' copies, and allows changes. propose passes
-// a message to the leader of Group, at best effort.
+// Start begins to follow the peers' copies, and must come before changes and
+// Authenticate. propose passes a message to the leader of Group, at best effort.
 func (c *Catalog) Start(propose func(proposal []byte)) {
 	c.propose = propose
+	c.wokeAt.Store(new(time.Now()))
+	c.pulsedAt.Store(c.wokeAt.Load())
+	c.loops.Go(c.pulse)
 	c.loops.Go(c.follow)
 	c.loops.Go(c.persist)
 }
@@ -126,7 +130,7 @@ func (c *Catalog) Await(ctx context.Context, version uint64) error {
 		return nil
 	}
 	// The version is most likely on its way already.
-	hurry := time.AfterFunc(hurryAfter, func() { c.refreshIfOlder(hurryAfter) })
+	hurry := time.AfterFunc(hurryAfter, func() { c.Refresh(ctx) })
 	defer hurry.Stop()
 	return c.awaitLocal(ctx, version)
 }

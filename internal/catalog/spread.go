@@ -30,66 +30,22 @@ const (
 	// recentAge is the age up to which a peer is worth polling again.
 	recentAge = 3 * time.Second
 	// strangers is how many random peers are asked when the group's members fail.
-	strangers       = 8
+	strangers       = 4
 	entriesPerReply = 2048
 )
 
-// Authenticate returns the user whose token this is. Unlike View.Authenticate
-// it bounds how long a revoked token lives: see Config.StaleAfter.
-func (c *Catalog) Authenticate(token string) (*User, error) {
-	c.refreshIfOlder(recentAge) // only after a pause of the whole process
-	if err := c.Current(); err != nil {
-		return nil, err
-	}
-	user, err := c.View().Authenticate(token, time.Now())
-	if err == ErrUnknownToken && c.Age() > recentAge {
-		// The node was cut off lately, and the token may be newer than its copy.
-		c.refreshIfOlder(pollInterval / 4)
-		return c.View().Authenticate(token, time.Now())
-	}
-	return user, err
-}
-
-// Age returns how long ago View was last known to be the newest. It is the
-// largest duration if that has never been so.
-func (c *Catalog) Age() time.Duration { return time.Since(*c.confirmedAt.Load()) }
-
-// Current returns why the node must not answer from its copy, or nil.
-func (c *Catalog) Current() error {
-	if c.confirmedAt.Load().IsZero() || c.comparedAt.Load().IsZero() {
-		return refuse(CodeStale, "this node is still catching up on the catalog: retry, or use another node")
-	}
-	if age := c.Age(); age > c.config.StaleAfter {
-		return refuse(CodeStale, "this node has had no word from the catalog for %s, so it cannot know which tokens are revoked: use another node", age.Round(time.Second))
-	}
-	return nil
-}
-
-func (c *Catalog) confirm(at time.Time) {
-	for {
-		old := c.confirmedAt.Load()
-		if !at.After(*old) || c.confirmedAt.CompareAndSwap(old, &at) {
-			return
+// Refresh catches up from whichever peers answer promptly. Callers share
+// searches, so that a flood of them sends one search's messages at a time.
+func (c *Catalog) Refresh(ctx context.Context) {
+	asked := time.Now()
+	select {
+	case began := <-c.refreshed:
+		if began.Before(asked) {
+			began = time.Now()
+			c.search(c.ctx) // not ctx: others rely on it too
 		}
-	}
-}
-
-// Refresh catches up from whichever peers answer promptly.
-func (c *Catalog) Refresh(ctx context.Context) { c.search(ctx) }
-
-// refreshIfOlder refreshes unless that was done lately. Callers share one refresh.
-func (c *Catalog) refreshIfOlder(age time.Duration) {
-	due := func() bool {
-		at := *c.comparedAt.Load()
-		return !at.IsZero() && time.Since(at) > age // the first one is left to follow
-	}
-	if !due() {
-		return
-	}
-	c.refreshing.Lock()
-	defer c.refreshing.Unlock()
-	if due() {
-		c.search(c.ctx)
+		c.refreshed <- began
+	case <-ctx.Done():
 	}
 }
 
@@ -97,9 +53,7 @@ func (c *Catalog) refreshIfOlder(age time.Duration) {
 func (c *Catalog) follow() {
 	var source transport.NodeID
 	for {
-		if source != 0 && c.pull(c.ctx, source) <= recentAge {
-			c.comparedAt.Store(new(time.Now()))
-		} else {
+		if source == 0 || c.pull(c.ctx, source) > recentAge {
 			source = c.search(c.ctx)
 		}
 		interval := pollInterval
@@ -115,14 +69,17 @@ func (c *Catalog) follow() {
 // search pulls from the group's members, and failing them from random peers.
 // It returns the peer with the most recent copy, or 0 if none is recent.
 func (c *Catalog) search(ctx context.Context) transport.NodeID {
-	defer func() { c.comparedAt.Store(new(time.Now())) }()
-	if source := c.pullFromAll(ctx, c.View().Placement[Group]); source != 0 {
+	if source := c.pullFromAll(ctx, c.up(c.View().Placement[Group])); source != 0 {
 		return source
 	}
-	peers := slices.AppendSeq(slices.Clone(c.config.Seeds), maps.Keys(c.View().Peers()))
-	peers = slices.DeleteFunc(peers, func(id transport.NodeID) bool { return !c.config.Network.Up(id) })
+	peers := c.up(slices.AppendSeq(slices.Clone(c.config.Seeds), maps.Keys(c.View().Peers())))
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	return c.pullFromAll(ctx, peers[:min(len(peers), strangers)])
+}
+
+// up returns those of the nodes that are peers and not known to be down.
+func (c *Catalog) up(nodes []transport.NodeID) []transport.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(id transport.NodeID) bool { return id == c.config.Self || !c.config.Network.Up(id) })
 }
 
 func (c *Catalog) pullFromAll(ctx context.Context, peers []transport.NodeID) (source transport.NodeID) {
@@ -142,9 +99,9 @@ const unknownAge = time.Duration(1<<63 - 1)
 
 // pull copies whatever a peer has beyond this node, and returns the peer's age.
 func (c *Catalog) pull(ctx context.Context, peer transport.NodeID) time.Duration {
-	for peer != c.config.Self {
+	for {
 		timeout := pollTimeout
-		if c.confirmedAt.Load().IsZero() && c.config.Network.Up(peer) {
+		if c.confirmedAt.Load().IsZero() {
 			timeout = catchUpTimeout
 		}
 		asked := time.Now()
@@ -171,6 +128,13 @@ func (c *Catalog) pull(ctx context.Context, peer transport.NodeID) time.Duration
 func (c *Catalog) exchange(ctx context.Context, peer transport.NodeID, timeout time.Duration, request *catalogpb.Exchange) (*catalogpb.Exchange, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	// A paused peer is known to be down long before the longer timeouts.
+	defer time.AfterFunc(pollTimeout, func() {
+		for ctx.Err() == nil && c.config.Network.Up(peer) {
+			time.Sleep(pollTimeout / 10)
+		}
+		cancel()
+	}).Stop()
 	payload, err := c.config.Network.Call(ctx, peer, transport.Catalog, encode(request))
 	if err != nil {
 		return nil, err
@@ -206,11 +170,9 @@ func (c *Catalog) serve(ctx context.Context, from transport.NodeID, payload []by
 func (c *Catalog) announce(ctx context.Context, version uint64) {
 	announcement := &catalogpb.Exchange{Version: version, Entries: c.entriesAfter(version - 1)[:1]}
 	var calls sync.WaitGroup
-	for peer := range c.View().Peers() {
-		if peer != c.config.Self && c.config.Network.Up(peer) {
-			// A node that misses this polls within a second of being reachable.
-			calls.Go(func() { _, _ = c.exchange(ctx, peer, announceTimeout, announcement) })
-		}
+	for _, peer := range c.up(slices.Collect(maps.Keys(c.View().Peers()))) {
+		// A node that misses this polls within a second of being reachable.
+		calls.Go(func() { _, _ = c.exchange(ctx, peer, announceTimeout, announcement) })
 	}
 	calls.Wait()
 }

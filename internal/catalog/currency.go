@@ -1,0 +1,66 @@
+package catalog
+
+import "time"
+
+// Peers leave a node out of announcements while they take it to be down, which
+// is from a second into a pause until a moment after it, or after a restart.
+const (
+	pulseInterval = 250 * time.Millisecond
+	pauseLength   = 3 * pulseInterval
+	settleTime    = time.Second
+)
+
+// Authenticate returns the user whose token this is. Unlike View.Authenticate
+// it bounds how long a revoked token lives: see Config.StaleAfter. Afterwards,
+// View has every change confirmed before the call, unless the node is cut off.
+func (c *Catalog) Authenticate(token string) (*User, error) {
+	now := time.Now()
+	if now.Sub(*c.pulsedAt.Load()) > pauseLength || now.Sub(*c.wokeAt.Load()) < settleTime {
+		c.Refresh(c.ctx)
+	}
+	if err := c.Current(); err != nil {
+		return nil, err
+	}
+	user, err := c.View().Authenticate(token, now)
+	if err == ErrUnknownToken {
+		c.Refresh(c.ctx) // it may have been issued while the node was cut off
+		return c.View().Authenticate(token, now)
+	}
+	return user, err
+}
+
+// pulse notices pauses of the whole process.
+func (c *Catalog) pulse() {
+	for c.sleep(pulseInterval) {
+		now := time.Now()
+		if now.Sub(*c.pulsedAt.Load()) > pauseLength {
+			c.wokeAt.Store(&now)
+		}
+		c.pulsedAt.Store(&now)
+	}
+}
+
+// Age returns how long ago View was last known to be the newest. It is the
+// largest duration if that has never been so.
+func (c *Catalog) Age() time.Duration { return time.Since(*c.confirmedAt.Load()) }
+
+// Current returns why the node must not answer from its copy, or nil.
+func (c *Catalog) Current() error {
+	if c.confirmedAt.Load().IsZero() {
+		return refuse(CodeStale, "this node is still catching up on the catalog: retry, or use another node")
+	}
+	if age := c.Age(); age > c.config.StaleAfter {
+		return refuse(CodeStale, "this node has had no word from the catalog for %s, so it cannot know which tokens are revoked: use another node", age.Round(time.Second))
+	}
+	return nil
+}
+
+// confirm notes that View was the newest at some time.
+func (c *Catalog) confirm(at time.Time) {
+	for {
+		old := c.confirmedAt.Load()
+		if !at.After(*old) || c.confirmedAt.CompareAndSwap(old, &at) {
+			return
+		}
+	}
+}
