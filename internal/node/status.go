@@ -155,11 +155,21 @@ func bestKnown(view *catalog.View, reports []report) []wire.GroupStatus {
 				group.Leader = uint32(r.Leader)
 			}
 			for _, member := range r.Members {
-				group.Members = append(group.Members, wire.MemberStatus{Node: uint32(member.Node), Learner: member.Learner || member.Gone, Lag: member.Lag})
+				learner := member.Learner || member.Gone || int(member.Node) <= len(reports) && reports[member.Node-1].denies(member.Node, r)
+				group.Members = append(group.Members, wire.MemberStatus{Node: uint32(member.Node), Learner: learner, Lag: member.Lag})
 			}
 		}
 	}
 	return groups
+}
+
+// denies reports whether a node that a group counts as a voter says otherwise.
+// For a moment after a node returns without its disk, only it knows that.
+func (r report) denies(self transport.NodeID, group replica.Status) bool {
+	return r.Node.Up && !slices.ContainsFunc(r.Replicas, func(own replica.Status) bool {
+		return own.Group == group.Group && own.Term >= group.Term &&
+			slices.ContainsFunc(own.Members, func(m replica.Member) bool { return m.Node == self && !m.Learner })
+	})
 }
 
 // groupFault says why a group could not spare a node, if it couldn't.

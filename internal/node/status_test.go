@@ -23,6 +23,7 @@ func TestSummarize(t *testing.T) {
 		"shard 0 has no leader":                                             func(r []report) { r[1].Replicas[1].Leading = false },
 		"shard 0 is waiting for node 1 to catch up":                         func(r []report) { r[1].Replicas[1].Members[0].Learner = true },
 		"shard 0 is moving from nodes [2 3] to [1 2]":                       func(r []report) { r[1].Replicas[1].Members[0].Node = 3 },
+		"the catalog is waiting for node 2 to catch up":                     func(r []report) { r[1].Replicas[0].Members = nil }, // its disk was emptied
 		"node 2 is down":                                                    func(r []report) { r[1].Node.Up = false },
 		"node 1 is fetching 4 blocks":                                       func(r []report) { r[0].Node.BlocksMissing = 4 },
 		"node 1 has yet to check its blocks since the last change of nodes": func(r []report) { r[0].BlocksVersion = 6 },

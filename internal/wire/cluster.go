@@ -44,7 +44,7 @@ type GroupStatus struct {
 // MemberStatus describes one replica of a group.
 type MemberStatus struct {
 	Node    uint32 `json:"node"`
-	Learner bool   `json:"learner" doc:"It is catching up, and has no vote yet."`
+	Learner bool   `json:"learner" doc:"It is catching up, and its vote cannot be counted on yet."`
 	Lag     uint64 `json:"lag" doc:"Entries of the leader's log that it has not confirmed."`
 }
 
