@@ -10,6 +10,9 @@ import (
 const (
 	retryPause = 20 * time.Millisecond
 	pollWait   = 10 * time.Second
+	// maxSubmitting keeps a stalled cluster from using up this machine's sockets.
+	// A job that has to wait for one is still timed from when it was due.
+	maxSubmitting = 8000
 )
 
 func (o *outcome) answered() bool { return o.reply.Status == http.StatusOK }
@@ -24,7 +27,7 @@ func (r *replay) send(ctx context.Context) error {
 		start = time.Now()
 	}
 	var senders sync.WaitGroup
-	idle := make(chan *outcome)
+	idle, submitting := make(chan *outcome), make(chan struct{}, maxSubmitting)
 	for i := range r.outcomes {
 		o := &r.outcomes[i]
 		if early := time.Until(start.Add(o.due())); early > 0 {
@@ -36,12 +39,13 @@ func (r *replay) send(ctx context.Context) error {
 		if ctx.Err() != nil {
 			break
 		}
+		submitting <- struct{}{}
 		select {
 		case idle <- o:
 		default:
 			senders.Go(func() {
 				for next := o; next != nil; next = <-idle {
-					r.sendOne(ctx, next, start.Add(next.due()))
+					r.sendOne(ctx, next, start.Add(next.due()), func() { <-submitting })
 				}
 			})
 		}
@@ -53,7 +57,9 @@ func (r *replay) send(ctx context.Context) error {
 
 // sendOne follows a job to its end. Like any client it tries another node when
 // the outcome is unknown, but it takes 429 for the refusal that it is.
-func (r *replay) sendOne(ctx context.Context, o *outcome, due time.Time) {
+func (r *replay) sendOne(ctx context.Context, o *outcome, due time.Time, submitted func()) {
+	submitted = sync.OnceFunc(submitted)
+	defer submitted()
 	analyst, deadline := r.analysts[o.Analyst], due.Add(r.Timeout)
 	for wait, failures := time.Duration(0), 0; ; {
 		reply, err := analyst.SubmitRaw(ctx, o.id, o.request, wait)
@@ -63,6 +69,7 @@ func (r *replay) sendOne(ctx context.Context, o *outcome, due time.Time) {
 			return
 		}
 		if !unknown {
+			submitted()
 			o.waited, wait = true, min(pollWait, time.Until(deadline))
 		} else if failures++; failures > 1 {
 			time.Sleep(retryPause)

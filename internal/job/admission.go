@@ -11,10 +11,12 @@ import (
 )
 
 const (
-	// longestQueueing bounds both a job's wait for its turn and how long the
-	// node takes to recover once an overload ends.
+	// A burst may queue for longestQueueing. A queue that lasts longer than that
+	// is an overload, which waiting does not cure: jobs then get shedAfter to
+	// reach the front, so the rest are refused while they hold little memory.
 	longestQueueing = time.Second
-	maxQueued       = 20_000
+	shedAfter       = 50 * time.Millisecond
+	maxQueued       = 2000
 )
 
 var errOverloaded = wire.Errorf(http.StatusTooManyRequests, "overloaded",
@@ -32,6 +34,8 @@ type admission struct {
 	// served is the work of the line last served. A new line starts there, so
 	// idleness earns no credit.
 	served int64
+	// busySince is when a job last got a turn without queueing.
+	busySince time.Time
 }
 
 type line struct {
@@ -57,7 +61,7 @@ func newAdmission(slots int) *admission {
 func (a *admission) enter(ctx context.Context, analyst uint32, slots int, work int64) error {
 	a.mutex.Lock()
 	if a.free > 0 {
-		a.free -= slots
+		a.free, a.busySince = a.free-slots, time.Now()
 		a.mutex.Unlock()
 		return nil
 	}
@@ -74,13 +78,14 @@ func (a *admission) enter(ctx context.Context, analyst uint32, slots int, work i
 	own := &ticket{slots: slots, work: work, admitted: make(chan struct{})}
 	queue.tickets = append(queue.tickets, own)
 	a.queued++
+	patience := max(shedAfter, longestQueueing-time.Since(a.busySince))
 	a.mutex.Unlock()
 
 	select {
 	case <-own.admitted:
 		return nil
 	case <-ctx.Done():
-	case <-time.After(longestQueueing):
+	case <-time.After(patience):
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -79,10 +79,9 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id string, req
 
 // admit waits for a job's turn. leave gives it up, and may be called twice.
 func (s *Service) admit(ctx context.Context, user *catalog.User, plan *query.Plan) (leave func(), err error) {
-	cells := 0
 	// Work is in days scanned. A hundred cells cost about as much as a day, and
 	// the rest of a job as much as ten.
-	slots, work := 1+cells/cellsPerSlot, plan.Days.Len()+cells/100+10
+	slots, work := 1+plan.Cells/cellsPerSlot, plan.Days.Len()+plan.Cells/100+10
 	if err := s.admission.enter(ctx, user.ID, slots, int64(work)); err != nil {
 		return nil, err
 	}

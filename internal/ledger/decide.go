@@ -2,9 +2,7 @@ package ledger
 
 import (
 	"bytes"
-	"encoding/binary"
 
-	"ration/internal/budget"
 	pb "ration/internal/ledger/ledgerpb"
 )
 
@@ -50,7 +48,7 @@ func (s *shard) decide(decide *pb.Decide) result {
 		}
 		d.charges.append(s.chargeOf(record.Job.Claim, decide.Attempt, job.Id, record.Release.Seal))
 		record.Head = d.charges.head()
-		s.offerForReuse(record)
+		s.offerForReuse(record.Job)
 		return result{record: s.finish(record, pb.State_STATE_ANSWERED), outcome: pb.Outcome_OUTCOME_COMMITTED}
 	case record.Obstacle.Verdict.Final():
 		return result{record: s.finish(record, pb.State_STATE_REFUSED)}
@@ -108,48 +106,4 @@ func (s *shard) finish(record *pb.Record, state pb.State) []byte {
 	stored := Encode(record)
 	s.store.Set(key.under(prefixRecord), stored)
 	return stored
-}
-
-// sourceKey returns where the releases that a job may share are noted, or nil.
-func (s *shard) sourceKey(job *pb.Job) []byte {
-	key := append([]byte{prefixSource}, job.Question...)
-	switch s.datasets[job.Claim.Dataset].book.Settings().GetReuse() {
-	case budget.Reuse_REUSE_ANYONE:
-		return key
-	case budget.Reuse_REUSE_OWN:
-		return binary.BigEndian.AppendUint32(key, job.Claim.Analyst)
-	}
-	return nil
-}
-
-// sourceFor returns an earlier release that can answer the job, or nil. For
-// one question, a release that cost at least as much is at least as accurate.
-func (s *shard) sourceFor(job *pb.Job) *pb.Source {
-	if !job.Reuse {
-		return nil
-	}
-	if key := s.sourceKey(job); key != nil {
-		if source := decode[pb.Source](s.store.Get(key)); source.GetCost() >= job.Claim.Cost {
-			return source
-		}
-	}
-	return nil
-}
-
-// reuse gives the record an earlier release, if there is one that will do.
-func (s *shard) reuse(record *pb.Record) bool {
-	source := s.sourceFor(record.Job)
-	if source != nil {
-		record.Release, record.Obstacle = decode[pb.Record](s.stored(jobKey{source.Analyst, source.Id})).Release, nil
-	}
-	return source != nil
-}
-
-func (s *shard) offerForReuse(record *pb.Record) {
-	job := record.Job
-	key := s.sourceKey(job)
-	// A job that accepts reuse gets here only if it found nothing as accurate.
-	if key != nil && (job.Reuse || decode[pb.Source](s.store.Get(key)).GetCost() < job.Claim.Cost) {
-		s.store.Set(key, Encode(&pb.Source{Analyst: job.Claim.Analyst, Id: job.Id, Cost: job.Claim.Cost}))
-	}
 }

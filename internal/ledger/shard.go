@@ -26,6 +26,8 @@ type shard struct {
 	waiting        waitingJobs
 	listings       uint64      // how many jobs this shard's index has listed
 	unlisted       map[int]int // by index shard, the jobs here that it has not heard of
+	// knownSources has, by key, costs that the stored Source has at least.
+	knownSources map[string]int64
 
 	// Of the entry being applied.
 	term      uint64
@@ -52,7 +54,7 @@ type result struct {
 func openShard(index, shards int, store kv.Store) *shard {
 	s := &shard{
 		index: index, shards: shards, store: store,
-		datasets: map[uint32]*dataset{}, holds: map[attemptID]*pb.Hold{}, unlisted: map[int]int{},
+		datasets: map[uint32]*dataset{}, holds: map[attemptID]*pb.Hold{}, unlisted: map[int]int{}, knownSources: map[string]int64{},
 		outcomes: newOutcomes(store), waiting: openWaitingJobs(store),
 	}
 	header := decode[pb.Header](store.Get([]byte{prefixHeader}))
