@@ -122,14 +122,6 @@ func (c *checker) key(k *Key) error {
 	return c.column(k.Column)
 }
 
-// group returns the group of a code in the band.
-func (b Band) group(code uint32) uint32 {
-	if b.Width == 0 {
-		return b.Group
-	}
-	return b.Group + (code-b.First)/b.Width
-}
-
 func (c *checker) optionalFilter(f *Filter) error {
 	if f == nil {
 		return nil

@@ -31,6 +31,7 @@ type Partial struct {
 	program  *Program
 	cells    [][]Cell      // by measure
 	patients []*patientSet // by measure; nil unless it is Distinct
+	worker   *worker       // holds totals that the cells lack; nil once settled
 }
 
 // NewPartial returns the result over no blocks.
@@ -48,14 +49,16 @@ func (p *Program) NewPartial() *Partial {
 
 // Cells returns a measure's cells, which are valid until p next changes.
 func (p *Partial) Cells(measure int) []Cell {
+	p.settle()
 	if set := p.patients[measure]; set != nil {
 		set.count(p.cells[measure])
 	}
 	return p.cells[measure]
 }
 
-// Merge adds a result of the same scan over other blocks.
+// Merge adds a result of the same scan over other blocks, which nobody else may be using.
 func (p *Partial) Merge(other *Partial) {
+	other.settle()
 	for m, cells := range p.cells {
 		if set := p.patients[m]; set != nil {
 			set.merge(other.patients[m])
@@ -76,6 +79,7 @@ func (k Kind) isSum() bool { return k == Sum || k == SumOfSquares }
 
 // MarshalBinary encodes p for Program.DecodePartial.
 func (p *Partial) MarshalBinary() ([]byte, error) {
+	p.settle()
 	data := append(make([]byte, 0, 256), partialFormatVarints)
 	for m, cells := range p.cells {
 		if set := p.patients[m]; set != nil {

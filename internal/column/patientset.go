@@ -42,11 +42,11 @@ func newPatientSet(groups int) *patientSet {
 	return &patientSet{groups: groups, parts: make([][]uint64, (groups|partMask)+1)}
 }
 
-// add records that each patient is in the group at the same position.
-func (s *patientSet) add(patients []uint64, groups []uint32) {
+// add records that each stored patient is in the group at the same position.
+func (s *patientSet) add(patients []byte, groups []uint32) {
 	parts := s.parts
-	for i, group := range groups[:len(patients)] {
-		hash := patients[i] * spread
+	for i, group := range groups {
+		hash := binary.LittleEndian.Uint64(patients[8*i:]) * spread
 		part := &parts[uint64(group&^partMask)|hash>>(64-partBits)]
 		if len(*part) == cap(*part) {
 			kept := dropRepeats(*part, &s.table)

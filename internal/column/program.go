@@ -1,217 +1,180 @@
 package column
 
 import (
-	"encoding/binary"
+	"errors"
 	"fmt"
-	"math"
-	"sort"
+	"slices"
 
-	"ration/internal/day"
 	"ration/internal/schema"
 )
 
-// Program is a checked scan. It is safe for concurrent use.
+// Program is a scan made ready to run. It is safe for concurrent use.
+//
+// It works on a tile of rows at a time. A machine first computes filters and
+// groups from the planes, as vectors of bits, and tallies then add those up.
+// Every choice of method is made here, from the scan and the schema: a block
+// decides only how many rows there are.
 type Program struct {
 	domains
-	scan   *Scan
-	groups int
+	scan    *Scan
+	groups  int
+	kernels *kernels
+	machine machine
+	tallies []tally
 }
 
 // Compile checks a scan, which must not change afterwards.
-func Compile(s *schema.Schema, scan *Scan) (*Program, error) {
-	c := checker{domains{s, scan.Days.Len()}, map[*Filter]int{}}
-	if err := c.scan(scan); err != nil {
+func Compile(s *schema.Schema, scan *Scan) (*Program, error) { return compile(s, scan, fastest) }
+
+type compiler struct {
+	assembler
+	domains
+	costs     costs
+	runColumn int
+	planes    []number // by column, from DayColumn on
+	filters   map[*Filter]wire
+}
+
+func compile(s *schema.Schema, scan *Scan, k *kernels) (*Program, error) {
+	d := domains{s, scan.Days.Len()}
+	if err := (&checker{d, map[*Filter]int{}}).scan(scan); err != nil {
 		return nil, fmt.Errorf("compile scan: %w", err)
 	}
-	return &Program{domains: c.domains, scan: scan, groups: scan.Groups()}, nil
+	c := &compiler{
+		assembler: assembler{circuit: newCircuit(), machine: machine{operands: int(constantOperands)}},
+		domains:   d,
+		costs:     k.costs,
+		runColumn: runColumn(s),
+		planes:    make([]number, 1+len(s.Columns)),
+		filters:   map[*Filter]wire{},
+	}
+	p := &Program{domains: d, scan: scan, groups: scan.Groups(), kernels: k, tallies: c.tallies(scan)}
+	if c.tooLarge {
+		return nil, errors.New("compile scan: its filters and keys are too intricate; use fewer values")
+	}
+	p.machine = c.assemble()
+	return p, nil
 }
 
-const (
-	batchRows = 1024
-	noGroup   = math.MaxUint32
-)
-
-// batch is a run of one block's rows, decoded on demand.
-type batch struct {
-	*Program
-	block       *Block
-	dayCode     uint32
-	first, rows int
-	free        [][]uint32
+// tally computes, in one pass, measures that share their rows and their cells:
+// at most one count, and the sum and the squares of at most one column.
+type tally struct {
+	measures [SumOfSquares + 1]int // by kind, or noMeasure; a histogram or distinct patients take Count's place
+	distinct bool
+	buckets  *Key
+	column   int
+	mask     wire
+	days     []digit // these are the same for a whole block, so they only move the cells
+	counter  counter
 }
 
-// Add adds the rows of a day's block to a partial result. Days outside the
-// scan's range add nothing.
-func (p *Program) Add(partial *Partial, d day.Day, block *Block) {
-	if !p.scan.Days.Contains(d) {
-		return
-	}
-	b := batch{Program: p, block: block, dayCode: uint32(d - p.scan.Days.First)}
-	for ; b.first < block.rows; b.first += batchRows {
-		b.rows = min(batchRows, block.rows-b.first)
-		pass, groups := b.filter(p.scan.Where), b.filled(0)
-		for i := range p.scan.Keys {
-			b.refine(groups, pass, &p.scan.Keys[i])
-		}
-		for m := range p.scan.Measures {
-			b.measure(partial, m, groups, pass)
-		}
-		b.release(pass, groups)
-	}
+const noMeasure = -1
+
+func (t *tally) has(kind Kind) bool { return t.measures[kind] != noMeasure }
+
+// counter is a way to add up a tally. It keeps running totals in words that
+// start as zeros, so that it need not touch the cells for each tile.
+type counter interface {
+	size() counterSize
+	// add counts the worker's tile.
+	add(w *worker, t *totals)
+	// flush adds the running totals to the cells.
+	flush(t *totals)
 }
 
-func (b *batch) take() []uint32 {
-	if len(b.free) == 0 {
-		return make([]uint32, b.rows, min(batchRows, b.block.rows))
-	}
-	vector := b.free[len(b.free)-1]
-	b.free = b.free[:len(b.free)-1]
-	return vector[:b.rows]
+type counterSize struct {
+	words int
+	rows  int // that the words can count without overflow; at least tileRows
 }
 
-func (b *batch) release(vectors ...[]uint32) { b.free = append(b.free, vectors...) }
-
-func (b *batch) filled(value uint32) []uint32 {
-	vector := b.take()
-	for i := range vector {
-		vector[i] = value
+func (c *compiler) tallies(scan *Scan) []tally {
+	where := c.and(c.filter(scan.Where), c.input(input{kind: inputPresent}))
+	var tallies []tally
+	for index, m := range scan.Measures {
+		next := tally{measures: [...]int{noMeasure, noMeasure, noMeasure}, column: noColumn}
+		place, own := Count, c.filter(m.Where)
+		switch m.Kind {
+		case Sum, SumOfSquares:
+			place, next.column, own = m.Kind, m.Column, c.and(own, c.declared(m.Column))
+		case Histogram:
+			next.buckets = m.Buckets
+		case Distinct:
+			next.distinct = true
+		}
+		next.mask = c.and(where, own)
+		at := slices.IndexFunc(tallies, func(t tally) bool {
+			return t.mask == next.mask && !t.has(place) && t.plain() && next.plain() &&
+				(t.column == next.column || t.column == noColumn || next.column == noColumn)
+		})
+		if at < 0 {
+			at, tallies = len(tallies), append(tallies, next)
+		}
+		tallies[at].measures[place] = index
+		tallies[at].column = max(tallies[at].column, next.column)
 	}
-	return vector
+	for i := range tallies {
+		tallies[i].counter = c.counter(&tallies[i], scan.Keys)
+	}
+	return tallies
 }
 
-func (b *batch) codes(column int) []uint32 {
-	if column == DayColumn {
-		return b.filled(b.dayCode)
+func (t *tally) plain() bool { return !t.distinct && t.buckets == nil }
+
+// counter picks the cheapest way to add up a tally.
+func (c *compiler) counter(t *tally, keys []Key) counter {
+	var digits []digit
+	stride := 1
+	place := func(k *Key) {
+		d := digit{k, stride}
+		stride *= k.Groups
+		switch {
+		case d.reads(DayColumn):
+			t.days = append(t.days, d)
+		case len(digits) > 0 && digits[0].reads(c.runColumn):
+			// Staying first keeps the slots of neighbouring rows close together.
+			digits = slices.Insert(digits, 1, d)
+		default:
+			digits = slices.Insert(digits, 0, d)
+		}
 	}
-	codes := b.take()
-	b.block.decode(column, b.first, codes)
-	return codes
+	if t.buckets != nil {
+		place(t.buckets)
+	}
+	for i := range slices.Backward(keys) {
+		place(&keys[i])
+	}
+
+	s := c.slots(digits)
+	s.mask = c.and(t.mask, s.mask)
+	if t.distinct {
+		return c.newDirect(t, s)
+	}
+	byRuns := len(digits) > 0 && digits[0].reads(c.runColumn)
+	best := cheaper(c.planScatter(t, s, byRuns), c.planPairs(t, s))
+	if byRuns {
+		others := c.slots(digits[1:])
+		others.mask = c.and(t.mask, others.mask)
+		best = cheaper(best, c.planRuns(t, digits[0], others))
+	}
+	return best.build()
 }
 
-func bit(set bool) uint32 {
-	if set {
-		return 1
-	}
-	return 0
+// plan is a counter that has been priced but not built. The zero plan is impossible.
+type plan struct {
+	cost  int
+	build func() counter
 }
 
-// filter returns 1 for each row that passes, and 0 for the others.
-func (b *batch) filter(f *Filter) []uint32 {
-	switch {
-	case f == nil || f.Op == OpTrue:
-		return b.filled(1)
-	case f.Op == OpFalse:
-		return b.filled(0)
-	case f.Op == OpIn:
-		pass, codes := b.filled(0), b.codes(f.Column)
-		for _, span := range f.Spans {
-			for i, code := range codes {
-				pass[i] |= bit(code-span.First <= span.Last-span.First)
-			}
-		}
-		b.release(codes)
-		return pass
-	case f.Op == OpAtMost:
-		var sums [batchRows]int64
-		pass := b.filled(1)
-		for _, term := range f.Terms {
-			codes, null := b.codes(term.Column), b.null(term.Column)
-			for i, code := range codes {
-				sums[i] += term.Factor * int64(code)
-				pass[i] &= bit(code != null)
-			}
-			b.release(codes)
-		}
-		for i := range pass {
-			pass[i] &= bit(sums[i] <= f.Bound)
-		}
-		return pass
+func cheaper(possible, other plan) plan {
+	if other.build != nil && other.cost < possible.cost {
+		return other
 	}
-	// By De Morgan, OpOr and OpNot are conjunctions of negated children.
-	pass, negate := b.filled(1), bit(f.Op != OpAnd)
-	for _, child := range f.Children {
-		other := b.filter(child)
-		for i := range pass {
-			pass[i] &= other[i] ^ negate
-		}
-		b.release(other)
-	}
-	if f.Op == OpOr {
-		for i := range pass {
-			pass[i] ^= 1
-		}
-	}
-	return pass
+	return possible
 }
 
-// refine appends a key's digit to each row's group, and fails the rows that have none.
-func (b *batch) refine(groups, pass []uint32, k *Key) {
-	digits := b.digits(k)
-	for i, digit := range digits {
-		found := bit(digit < uint32(k.Groups))
-		pass[i] &= found
-		groups[i] = groups[i]*uint32(k.Groups) + digit*found
-	}
-	b.release(digits)
-}
-
-func (b *batch) digits(k *Key) []uint32 {
-	if len(k.Cases) > 0 {
-		digits := b.filled(noGroup)
-		for c := len(k.Cases) - 1; c >= 0; c-- {
-			pass := b.filter(k.Cases[c].When)
-			for i := range digits {
-				digits[i] = digits[i]&(pass[i]-1) | k.Cases[c].Group*pass[i]
-			}
-			b.release(pass)
-		}
-		return digits
-	}
-	digits := b.codes(k.Column)
-	if len(k.Bands) > 0 {
-		for i, code := range digits {
-			digits[i] = noGroup
-			at := sort.Search(len(k.Bands), func(at int) bool { return k.Bands[at].Last >= code })
-			if at < len(k.Bands) && k.Bands[at].First <= code {
-				digits[i] = k.Bands[at].group(code)
-			}
-		}
-	}
-	return digits
-}
-
-func (b *batch) measure(partial *Partial, index int, groups, where []uint32) {
-	m, cells := &b.scan.Measures[index], partial.cells[index]
-	pass, slots := b.filter(m.Where), b.take()
-	copy(slots, groups)
-	for i := range pass {
-		pass[i] &= where[i]
-	}
-	switch m.Kind {
-	case Histogram:
-		b.refine(slots, pass, m.Buckets)
-		fallthrough
-	case Count:
-		for i, slot := range slots {
-			cells[slot].Low += uint64(pass[i])
-		}
-	case Sum, SumOfSquares:
-		codes, null := b.codes(m.Column), b.null(m.Column)
-		for i, slot := range slots {
-			value := uint64(codes[i] * (pass[i] & bit(codes[i] != null)))
-			if m.Kind == SumOfSquares {
-				value *= value
-			}
-			cells[slot].add(Cell{Low: value})
-		}
-		b.release(codes)
-	case Distinct:
-		var patients [batchRows]uint64
-		for i := range slots {
-			patients[i] = binary.LittleEndian.Uint64(b.block.patients[8*(b.first+i):])
-			slots[i] = slots[i]*pass[i] + uint32(b.groups)*(1-pass[i])
-		}
-		partial.patients[index].add(patients[:b.rows], slots)
-	}
-	b.release(pass, slots)
+// target is the cell that a count of rows goes to, times 2^shift.
+type target struct {
+	cell  int32
+	kind  Kind
+	shift uint8
 }

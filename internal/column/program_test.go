@@ -19,13 +19,13 @@ func mustBlock(s *schema.Schema, rows Rows) *Block { return must(Open(s, must(Bu
 
 // scanOnTwoNodes takes the path of a job: the scan travels, another node scans
 // every other day, and its result travels back.
-func scanOnTwoNodes(t *testing.T, s *schema.Schema, scan *Scan, blocks []*Block) *Partial {
+func scanOnTwoNodes(t *testing.T, s *schema.Schema, scan *Scan, blocks []*Block, k *kernels) *Partial {
 	t.Helper()
 	var sent Scan
 	if err := sent.UnmarshalBinary(must(scan.MarshalBinary())); err != nil {
 		t.Fatal(err)
 	}
-	programs := [2]*Program{must(Compile(s, scan)), must(Compile(s, &sent))}
+	programs := [2]*Program{must(compile(s, scan, k)), must(compile(s, &sent, k))}
 	partials := [2]*Partial{programs[0].NewPartial(), programs[1].NewPartial()}
 	for i, block := range blocks {
 		programs[i%2].Add(partials[i%2], scan.Days.First+day.Day(i), block)
@@ -46,6 +46,25 @@ func compareCells(t *testing.T, seed uint64, got *Partial, want []map[int]*big.I
 	}
 }
 
+// everyPlan returns each set of kernels with its own costs, and then with
+// costs that force each kind of counter wherever it is possible.
+func everyPlan() (all []*kernels) {
+	for _, k := range availableKernels() {
+		const dear = 1 << 20
+		for _, forced := range []costs{
+			k.costs,
+			{gate: dear, quad: dear, runs: dear},
+			{gate: 1, quad: 1, runs: dear, scatterCounts: 600, scatterSums: 600, scatterMoments: 600},
+			{quad: dear, runs: 1, scatterCounts: 300, scatterSums: 300, scatterMoments: 300},
+		} {
+			biased := *k
+			biased.costs = forced
+			all = append(all, &biased)
+		}
+	}
+	return all
+}
+
 func TestScansAgreeWithTheNaiveEvaluator(t *testing.T) {
 	for seed := range uint64(150) {
 		m := newMaker(seed)
@@ -56,7 +75,10 @@ func TestScansAgreeWithTheNaiveEvaluator(t *testing.T) {
 		}
 		for range 6 {
 			scan := m.scan()
-			compareCells(t, seed, scanOnTwoNodes(t, m.schema, scan, blocks), naiveScan(m.schema, scan, days))
+			want := naiveScan(m.schema, scan, days)
+			for _, k := range everyPlan() {
+				compareCells(t, seed, scanOnTwoNodes(t, m.schema, scan, blocks, k), want)
+			}
 		}
 	}
 }

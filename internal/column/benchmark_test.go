@@ -1,0 +1,211 @@
+package column_test
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/query"
+	"ration/internal/synth"
+)
+
+var (
+	benchmarkRows = flag.Int("rows", 60_000_000, "rows in the benchmarks' three years")
+	benchmarkSeed = flag.Uint64("seed", 1, "seed of the benchmarks' rows")
+	withDuckDB    = flag.Bool("duckdb", false, "also time the duckdb on PATH, on one thread and the same rows")
+)
+
+// everyFew spells a long IN list: about a quarter of a category's values, in no pattern.
+func everyFew(name string) string {
+	values := slices.Clone(visits.Columns[visits.Index(name)].Values)
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
+	return fmt.Sprintf("%s IN ('%s')", name, strings.Join(values[:len(values)/4], "', '"))
+}
+
+var shapes = []struct{ name, sql string }{
+	{"mix-count", "SELECT COUNT(*) FROM visits WHERE age >= 41 AND visit_type = 'emergency'"},
+	{"mix-region", "SELECT region, COUNT(*) FROM visits WHERE age BETWEEN 19 AND 64 GROUP BY 1"},
+	{"mix-average", "SELECT visit_type, payer, AVG(cost) FROM visits WHERE age >= 41 AND wait_minutes < 91 GROUP BY 1, 2"},
+	{"mix-diagnosis", "SELECT diagnosis, COUNT(*) FROM visits GROUP BY 1"},
+	{"like", "SELECT COUNT(*) FROM visits WHERE diagnosis LIKE 'J1%'"},
+	{"five-terms", "SELECT COUNT(*) FROM visits WHERE " + everyFew("facility") + " AND " + everyFew("diagnosis") + " AND age >= 19 AND cost > 100 AND wait_minutes < 91"},
+	{"sum", "SELECT SUM(cost) FROM visits"},
+	{"variance", "SELECT VARIANCE(cost) FROM visits"},
+	{"count-facility", "SELECT facility, COUNT(*) FROM visits GROUP BY 1"},
+	{"count-age", "SELECT age, COUNT(*) FROM visits GROUP BY 1"},
+	{"count-region-sex-age", "SELECT region, sex, age, COUNT(*) FROM visits GROUP BY 1, 2, 3"},
+	{"count-facility-sex-age", "SELECT facility, sex, age, COUNT(*) FROM visits GROUP BY 1, 2, 3"},
+	{"count-diagnosis-sex-region", "SELECT diagnosis, sex, region, COUNT(*) FROM visits GROUP BY 1, 2, 3"},
+	{"average-facility", "SELECT facility, AVG(cost) FROM visits GROUP BY 1"},
+	{"average-age", "SELECT age, AVG(wait_minutes) FROM visits GROUP BY 1"},
+	{"average-diagnosis", "SELECT diagnosis, AVG(cost) FROM visits GROUP BY 1"},
+	{"variance-type", "SELECT visit_type, VARIANCE(cost) FROM visits GROUP BY 1"},
+	{"variance-facility", "SELECT facility, VARIANCE(cost) FROM visits GROUP BY 1"},
+	{"variance-diagnosis", "SELECT diagnosis, VARIANCE(cost) FROM visits GROUP BY 1"},
+	{"median-wait-region", "SELECT region, MEDIAN(wait_minutes) FROM visits GROUP BY 1"},
+	{"median-cost-payer", "SELECT payer, MEDIAN(cost) FROM visits GROUP BY 1"},
+	{"four-measures", "SELECT region, payer, COUNT(*), AVG(cost), STDDEV(wait_minutes), SUM(length_of_stay) FROM visits WHERE age >= 19 GROUP BY 1, 2"},
+	{"bands", "SELECT FLOOR(age / 10), FLOOR(cost / 1000), COUNT(*) FROM visits GROUP BY 1, 2"},
+	{"count-week-region", "SELECT date_trunc('week', visit_date), region, COUNT(*) FROM visits GROUP BY 1, 2"},
+	{"average-day-payer", "SELECT date_trunc('day', visit_date), payer, AVG(cost) FROM visits GROUP BY 1, 2"},
+	{"distinct", "SELECT COUNT(DISTINCT patient_id) FROM visits"},
+	{"distinct-region", "SELECT region, COUNT(DISTINCT patient_id) FROM visits GROUP BY 1"},
+	{"distinct-diagnosis", "SELECT diagnosis, COUNT(DISTINCT patient_id) FROM visits GROUP BY 1"},
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+var (
+	visits     = synth.Schema()
+	threeYears = day.Range{First: day.Date(2024, 1, 1), Last: day.Date(2024, 1, 1) + 1094}
+
+	generator = sync.OnceValue(func() *synth.Generator {
+		return must(synth.New(synth.Spec{From: threeYears.First, Days: threeYears.Len(), Rows: *benchmarkRows, Seed: *benchmarkSeed}))
+	})
+
+	// The blocks are all different and far larger than the caches, so memory's speed counts.
+	blocks = sync.OnceValue(func() []*column.Block {
+		const builders = 8
+		built := make([]*column.Block, threeYears.Len())
+		var wait sync.WaitGroup
+		for builder := range builders {
+			wait.Go(func() {
+				for i := builder; i < len(built); i += builders {
+					rows := generator().Day(threeYears.First + day.Day(i))
+					built[i] = must(column.Open(visits, must(column.Build(visits, rows))))
+				}
+			})
+		}
+		wait.Wait()
+		return built
+	})
+)
+
+func plan(sql string, days day.Range) *column.Scan {
+	return must(query.Prepare(must(query.Parse(sql)), visits, days, privacy.Ask{Rho: "0.001"})).Scan
+}
+
+// job does all that a data node does for a scan.
+func job(scan *column.Scan) *column.Partial {
+	program := must(column.Compile(visits, scan))
+	partial, all := program.NewPartial(), blocks()
+	for d := scan.Days.First; d <= scan.Days.Last; d++ {
+		program.Add(partial, d, all[d-threeYears.First])
+	}
+	for measure := range scan.Measures {
+		partial.Cells(measure)
+	}
+	return partial
+}
+
+// BenchmarkThreeYears reports each shape's time for a row. Run it with -cpu 1.
+func BenchmarkThreeYears(b *testing.B) {
+	blocks()
+	var peerSeconds []float64
+	if *withDuckDB {
+		peerSeconds = timeDuckDB(b)
+	}
+	for i, shape := range shapes {
+		b.Run(shape.name, func(b *testing.B) {
+			scan := plan(shape.sql, threeYears)
+			for b.Loop() {
+				job(scan)
+			}
+			seconds := b.Elapsed().Seconds() / float64(b.N)
+			b.ReportMetric(seconds*1e9/float64(*benchmarkRows), "ns/row")
+			if *withDuckDB {
+				b.ReportMetric(peerSeconds[i]*1e3, "duckdb-ms")
+				b.ReportMetric(peerSeconds[i]/seconds, "times-duckdb")
+			}
+		})
+	}
+}
+
+// timeDuckDB returns each shape's best of three runs on a table in memory,
+// whose categories are enums and whose patients are integers.
+func timeDuckDB(b *testing.B) []float64 {
+	const runs = 3
+	file := filepath.Join(b.TempDir(), "visits.parquet")
+	if err := generator().WriteFile(file, nil); err != nil {
+		b.Fatal(err)
+	}
+	columns := []string{"hash(patient_id) AS patient_id", "visit_date::DATE AS visit_date", "age::UTINYINT AS age",
+		"length_of_stay::UTINYINT AS length_of_stay", "wait_minutes::SMALLINT AS wait_minutes", "cost::DECIMAL(7,2) AS cost", "readmitted"}
+	for _, c := range visits.Columns {
+		if c.Values != nil {
+			columns = append(columns, fmt.Sprintf("%s::ENUM('%s') AS %[1]s", c.Name, strings.Join(c.Values, "','")))
+		}
+	}
+	script := fmt.Sprintf("CREATE TABLE visits AS SELECT %s FROM '%s';\nSET threads = 1;\n.mode trash\n.timer on\n", strings.Join(columns, ", "), file)
+	for _, shape := range shapes {
+		script += strings.Repeat(shape.sql+";\n", runs)
+	}
+	duckDB := exec.CommandContext(b.Context(), "duckdb", "-bail")
+	duckDB.Stdin = strings.NewReader(script)
+	output, err := duckDB.CombinedOutput()
+	times := regexp.MustCompile(`real ([0-9.]+)`).FindAllSubmatch(output, -1)
+	if err != nil || len(times) != runs*len(shapes) {
+		b.Fatalf("duckdb: %v\n%s", err, output)
+	}
+	best := make([]float64, len(shapes))
+	for i := range best {
+		best[i] = math.Inf(1)
+		for _, time := range times[runs*i:][:runs] {
+			best[i] = min(best[i], must(strconv.ParseFloat(string(time[1]), 64)))
+		}
+	}
+	return best
+}
+
+// BenchmarkOneWeek shows the fixed costs, on blocks that are in the cache.
+func BenchmarkOneWeek(b *testing.B) {
+	blocks()
+	for _, shape := range shapes {
+		b.Run(shape.name, func(b *testing.B) {
+			scan := plan(shape.sql, day.Range{First: threeYears.Last - 6, Last: threeYears.Last})
+			for b.Loop() {
+				job(scan)
+			}
+			b.ReportMetric(float64(len(must(job(scan).MarshalBinary()))), "partial-bytes")
+		})
+	}
+}
+
+func BenchmarkCompile(b *testing.B) {
+	for _, shape := range shapes {
+		b.Run(shape.name, func(b *testing.B) {
+			scan := plan(shape.sql, threeYears)
+			b.ReportAllocs()
+			for b.Loop() {
+				must(column.Compile(visits, scan))
+			}
+		})
+	}
+}
+
+func BenchmarkBuild(b *testing.B) {
+	rows := generator().Day(threeYears.Last)
+	var data []byte
+	for b.Loop() {
+		data = must(column.Build(visits, rows))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(rows.Patients)), "ns/row")
+	b.ReportMetric(float64(len(data))/float64(len(rows.Patients)), "bytes/row")
+}

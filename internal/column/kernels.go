@@ -1,0 +1,218 @@
+package column
+
+import "math/bits"
+
+// kernels are the inner loops of a scan. None branches on the rows. Each has a
+// portable form here, which defines it, and may have faster twins.
+//
+// One core reads memory about as fast as it counts, so the two must overlap.
+// Hence the kernels that count take planes that will be needed next, and may
+// fetch them as they go: one plane for each quad, last row or fetchRows lanes.
+// Asking for them all at once would stall the core until most had arrived.
+type kernels struct {
+	// execute runs instructions on a tile.
+	execute func(code []instruction, operands []*vector)
+
+	// countPairs adds to sums, for each quad, the number of rows that are set
+	// in both a[i] and b[j]. That number is spread over the pairWords words
+	// from (4*i+j)*pairWords on. It reads at least one chunk.
+	countPairs func(quads []quad, operands []*vector, chunks int, sums []uint64, ahead []*vector)
+
+	// decode turns up to 32 planes into a number for each row, from a chunk on.
+	// The lanes hold at least one chunk, and only whole chunks.
+	decode func(planes []*vector, firstChunk int, lanes []uint32)
+
+	// weighRows sets each weight to the sum of the planes' number over the rows
+	// in mask, from the start of a chunk up to the matching one of lastRows.
+	weighRows func(planes []*vector, mask *vector, lastRows []uint32, weights []uint64, ahead []*vector)
+
+	// scatterCounts adds each lane's lowest bit to the slot that its other bits name.
+	scatterCounts func(table, lanes []uint32, p *packing, ahead []*vector)
+
+	// scatterSums adds each value's code and count to its slot's word.
+	scatterSums func(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
+
+	// scatterMoments does so with two words to a slot, the second summing squares.
+	scatterMoments func(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
+
+	// prefetch starts to load vectors.
+	prefetch func(vectors []*vector)
+
+	costs costs
+}
+
+// costs are measured nanoseconds for a tile. They only choose
+// between plans, so a wrong one loses time and nothing else.
+type costs struct {
+	gate, quad, runs, runPlane, scatterCounts, scatterSums, scatterMoments int
+}
+
+// quad names the operands of 16 pairs.
+type quad struct {
+	a, b [4]operand
+}
+
+const (
+	pairWords = chunkBytes / 8
+	quadWords = 16 * pairWords
+	fetchRows = 128
+)
+
+// packing describes the lanes and the table of a scatter.
+type packing struct {
+	slotShift  uint // a slot is a lane's bits from here up
+	codeBits   uint // a value starts with a code this wide, and then one bit to be counted
+	countShift uint // where a slot's word keeps the count, above the sum of codes
+
+	// The table is this many entries long for each of its copies, which rows
+	// take in turn so that an addition seldom waits for the one before. With
+	// 0 there is one copy.
+	copyStride uint
+}
+
+const tableCopies = 8
+
+func (p *packing) split(value uint32) (code, word uint64) {
+	code = uint64(value) & (1<<(p.codeBits&63) - 1)
+	return code, code | uint64(value)>>(p.codeBits&63)&1<<(p.countShift&63)
+}
+
+func (p *packing) copyStart(row int) uint { return uint(row) % tableCopies * p.copyStride }
+
+var portable = kernels{
+	execute:    execute,
+	countPairs: countPairs,
+	decode:     decode,
+	weighRows:  weighRows,
+	scatterCounts: func(table, lanes []uint32, p *packing, _ []*vector) {
+		for i, lane := range lanes {
+			table[p.copyStart(i)+uint(lane>>1)] += lane & 1
+		}
+	},
+	scatterSums: func(table []uint64, slots, values []uint32, p *packing, _ []*vector) {
+		for i, value := range values[:len(slots)] {
+			_, word := p.split(value)
+			table[p.copyStart(i)+uint(slots[i]>>(p.slotShift&31))] += word
+		}
+	},
+	scatterMoments: func(table []uint64, slots, values []uint32, p *packing, _ []*vector) {
+		for i, value := range values[:len(slots)] {
+			code, word := p.split(value)
+			at := p.copyStart(i) + 2*uint(slots[i]>>(p.slotShift&31))
+			table[at] += word
+			table[at+1] += code * code
+		}
+	},
+	prefetch: func([]*vector) {},
+	costs:    costs{gate: 85, quad: 1200, runs: 400, runPlane: 500, scatterCounts: 14000, scatterSums: 27000, scatterMoments: 31000},
+}
+
+// fastest is the best that this processor can run.
+var fastest = availableKernels()[0]
+
+func execute(code []instruction, operands []*vector) {
+	var held vector
+	for _, in := range code {
+		x := operands[in.operand()]
+		switch op := in.opcode(); op {
+		case opLoad:
+			held = *x
+		case opStore:
+			*x = held
+		case opXor:
+			for w := 0; w < tileWords; w += 2 {
+				held[w] ^= x[w]
+				held[w+1] ^= x[w+1]
+			}
+		default:
+			flipOperand, flipHeld := -uint64(op&negateOperand), -uint64(op&negateHeld/negateHeld)
+			for w := 0; w < tileWords; w += 2 {
+				held[w] = (held[w] ^ flipHeld) & (x[w] ^ flipOperand)
+				held[w+1] = (held[w+1] ^ flipHeld) & (x[w+1] ^ flipOperand)
+			}
+		}
+	}
+}
+
+func countPairs(quads []quad, operands []*vector, chunks int, sums []uint64, _ []*vector) {
+	for _, q := range quads {
+		b0, b1, b2, b3 := operands[q.b[0]], operands[q.b[1]], operands[q.b[2]], operands[q.b[3]]
+		for _, a := range q.a {
+			var n0, n1, n2, n3 int
+			for w, word := range operands[a][:chunks*chunkBytes/8] {
+				n0 += bits.OnesCount64(word & b0[w])
+				n1 += bits.OnesCount64(word & b1[w])
+				n2 += bits.OnesCount64(word & b2[w])
+				n3 += bits.OnesCount64(word & b3[w])
+			}
+			for _, n := range [...]int{n0, n1, n2, n3} {
+				sums[0] += uint64(n)
+				sums = sums[pairWords:]
+			}
+		}
+	}
+}
+
+func weighRows(planes []*vector, mask *vector, lastRows []uint32, weights []uint64, _ []*vector) {
+	for i, last := range lastRows {
+		first, lastWord, weight := last/chunkRows*(chunkBytes/8), last/64, uint64(0)
+		rows := [chunkBytes / 8]uint64(mask[first:])
+		rows[lastWord-first] &= 2<<(last%64) - 1
+		for bit, plane := range planes {
+			count := 0
+			for w, word := range plane[first : lastWord+1] {
+				count += bits.OnesCount64(word & rows[w])
+			}
+			weight += uint64(count) << bit
+		}
+		weights[i] = weight
+	}
+}
+
+func decode(planes []*vector, firstChunk int, lanes []uint32) {
+	for w := firstChunk * chunkBytes / 8; len(lanes) > 0; w, lanes = w+1, lanes[64:] {
+		var matrix bitMatrix
+		for bit, plane := range planes {
+			matrix[bit] = plane[w]
+		}
+		matrix.transpose()
+		rows := (*[64]uint32)(lanes)
+		for i, word := range &matrix {
+			rows[i], rows[i+32] = uint32(word), uint32(word>>32)
+		}
+	}
+}
+
+// bitMatrix is two squares of 32 by 32 bits, side by side. One way round, word
+// i holds the codes of rows i and i+32; the other way, it holds their plane i.
+type bitMatrix [32]uint64
+
+// transpose swaps the off-diagonal quarters of ever smaller squares.
+func (m *bitMatrix) transpose() {
+	for i := range 8 {
+		a, b, c, d := m[i], m[i+8], m[i+16], m[i+24]
+		a, c = swapBits(a, c, 16, 0x0000ffff0000ffff)
+		b, d = swapBits(b, d, 16, 0x0000ffff0000ffff)
+		m[i], m[i+8] = swapBits(a, b, 8, 0x00ff00ff00ff00ff)
+		m[i+16], m[i+24] = swapBits(c, d, 8, 0x00ff00ff00ff00ff)
+	}
+	for i := 0; i < len(m); i += 8 {
+		w := (*[8]uint64)(m[i:])
+		for j := range 4 {
+			w[j], w[j+4] = swapBits(w[j], w[j+4], 4, 0x0f0f0f0f0f0f0f0f)
+		}
+	}
+	for i := 0; i < len(m); i += 4 {
+		w := (*[4]uint64)(m[i:])
+		a, c := swapBits(w[0], w[2], 2, 0x3333333333333333)
+		b, d := swapBits(w[1], w[3], 2, 0x3333333333333333)
+		w[0], w[1] = swapBits(a, b, 1, 0x5555555555555555)
+		w[2], w[3] = swapBits(c, d, 1, 0x5555555555555555)
+	}
+}
+
+// swapBits exchanges the masked bits of b with the bits of a that are shift places higher.
+func swapBits(a, b uint64, shift uint, mask uint64) (uint64, uint64) {
+	differ := (a>>shift ^ b) & mask
+	return a ^ differ<<shift, b ^ differ
+}

@@ -1,0 +1,171 @@
+package column
+
+import (
+	"math/bits"
+	"slices"
+	"sort"
+)
+
+// group returns the group of a code in the band.
+func (b Band) group(code uint32) uint32 {
+	if b.Width == 0 {
+		return b.Group
+	}
+	return b.Group + (code-b.First)/b.Width
+}
+
+// digit is a key as a part of a cell's position.
+type digit struct {
+	*Key
+	stride int // cells from one of its groups to the next
+}
+
+// noCell stands for the rows that a key leaves out.
+const noCell = -1
+
+// offset returns the part of a cell's position that a code gives, or noCell.
+func (d digit) offset(code uint32) int {
+	if len(d.Bands) == 0 && code < uint32(d.Groups) {
+		return int(code) * d.stride
+	}
+	at := sort.Search(len(d.Bands), func(i int) bool { return d.Bands[i].Last >= code })
+	if at == len(d.Bands) || d.Bands[at].First > code {
+		return noCell
+	}
+	return int(d.Bands[at].group(code)) * d.stride
+}
+
+func (d digit) reads(column int) bool { return len(d.Cases) == 0 && d.Column == column }
+
+// slots number the rows so that rows with equal numbers share a cell.
+//
+// Where it can, a slot is just the codes of the keys' columns side by side,
+// which costs no gates. Several slots may then lead to one cell, or to none.
+type slots struct {
+	number number
+	mask   wire    // fails the rows that have no slot
+	cells  []int32 // by slot, which may be past the end
+}
+
+// Slots may outnumber cells by a factor of sparseSlots, or be fewer than cheapSlots.
+const (
+	sparseSlots = 8
+	cheapSlots  = 1 << 17
+
+	// Past this many bands, a slot for each code is cheaper than gates for each band.
+	mostGatedBands = 64
+)
+
+// usesCodes reports whether a key's slots should be its column's codes.
+func (c *compiler) usesCodes(d digit) bool {
+	if len(d.Cases) > 0 {
+		return false
+	}
+	null := int(c.null(d.Column))
+	return null <= 2*d.Groups || len(d.Bands) > mostGatedBands && null < cheapSlots
+}
+
+// slots makes the first digit the most significant.
+func (c *compiler) slots(digits []digit) slots {
+	cells, slotBits := 1, 0
+	for _, d := range digits {
+		cells *= d.Groups
+		if c.usesCodes(d) {
+			slotBits += len(c.codes(d.Column))
+		} else {
+			slotBits += bits.Len(uint(d.Groups - 1))
+		}
+	}
+	sideBySide := slotBits < bits.Len(uint(max(cheapSlots, min(sparseSlots*cells, MaxCells))))
+
+	s := slots{mask: high, cells: []int32{0}}
+	for _, d := range digits {
+		var value number
+		radix, offset := d.Groups, func(group uint32) int { return int(group) * d.stride }
+		if sideBySide && c.usesCodes(d) {
+			value, radix, offset = c.codes(d.Column), int(c.null(d.Column))+1, d.offset
+		} else {
+			var found wire
+			value, found = c.groupOf(d.Key)
+			s.mask = c.and(s.mask, found)
+		}
+		offsets := make([]int32, radix)
+		for i := range offsets {
+			offsets[i] = int32(offset(uint32(i)))
+		}
+		if sideBySide {
+			radix = 1 << len(value)
+		}
+		s.cells = appendDigit(s.cells, offsets, radix)
+		s.number = c.addTimes(value, s.number, uint64(radix)).resized(bits.Len(uint(len(s.cells) - 1)))
+	}
+	return s
+}
+
+// appendDigit returns the cells of slots that have one more digit, in some radix.
+func appendDigit(cells, offsets []int32, radix int) []int32 {
+	longer := slices.Repeat([]int32{noCell}, (len(cells)-1)*radix+len(offsets))
+	for slot, cell := range cells {
+		for value, offset := range offsets {
+			if cell != noCell && offset != noCell {
+				longer[slot*radix+value] = cell + offset
+			}
+		}
+	}
+	return longer
+}
+
+// groupOf computes each row's group, which is 0 where none is found.
+func (c *compiler) groupOf(k *Key) (group number, found wire) {
+	group = make(number, bits.Len(uint(k.Groups-1)))
+	include := func(rows wire, value number) {
+		for i := range group {
+			group[i] = c.or(group[i], c.and(rows, value.bit(i)))
+		}
+	}
+	if len(k.Cases) > 0 {
+		for _, kase := range k.Cases {
+			when := c.filter(kase.When)
+			include(c.and(when, found.not()), constant(uint64(kase.Group)))
+			found = c.or(found, when)
+		}
+		return group, found
+	}
+
+	bands := k.Bands
+	if len(bands) == 0 {
+		bands = []Band{{Last: uint32(k.Groups - 1), Width: 1}}
+	}
+	var all []Span
+	withBit := make([][]Span, len(group)) // codes of the bands with one group, by the bits of that group
+	for _, band := range bands {
+		span := Span{band.First, band.Last}
+		all = appendSpan(all, span)
+		if steps := band.group(band.Last) - band.Group; steps > 0 {
+			distance := c.subtract(c.codes(k.Column), band.First, bits.Len32(band.Last-band.First))
+			step := c.divide(distance, band.Width, bits.Len32(steps))
+			include(c.in(k.Column, span), c.add(step, constant(uint64(band.Group))))
+			continue
+		}
+		for i := range withBit {
+			if band.Group>>i&1 == 1 {
+				withBit[i] = appendSpan(withBit[i], span)
+			}
+		}
+	}
+	for i, spans := range withBit {
+		if len(spans) > 0 {
+			group[i] = c.or(group[i], c.in(k.Column, spans...))
+		}
+	}
+	return group, c.in(k.Column, all...)
+}
+
+// appendSpan joins a span to the last if they touch.
+func appendSpan(spans []Span, span Span) []Span {
+	if last := len(spans) - 1; last >= 0 && spans[last].Last+1 == span.First {
+		spans[last].Last = span.Last
+		return spans
+	}
+	return append(spans, span)
+}

@@ -1,0 +1,158 @@
+package column
+
+import "math"
+
+// A circuit runs on a machine that holds one vector, and combines it with one
+// operand at a time. A chain of gates thus reads each plane once and writes
+// nothing.
+
+// operand is a position in a worker's list of vectors.
+type operand uint32
+
+// The first operands are constants, numbered like their wires.
+const (
+	operandLow operand = iota
+	operandHigh
+	constantOperands
+)
+
+var constants = func() (vectors [constantOperands]vector) {
+	for w := range tileWords {
+		vectors[operandHigh][w] = math.MaxUint64
+	}
+	return vectors
+}()
+
+// instruction is an operand above an opcode.
+type instruction uint32
+
+// The opcodes below opLoad are a conjunction, with either side negated or not.
+const (
+	negateOperand = 1
+	negateHeld    = 2
+	opLoad        = 4
+	opStore       = 5
+	opXor         = 6
+	opcodeBits    = 3
+)
+
+func (in instruction) opcode() uint32   { return uint32(in) & (1<<opcodeBits - 1) }
+func (in instruction) operand() operand { return operand(in >> opcodeBits) }
+
+// input is a vector that a worker provides for each tile.
+type input struct {
+	kind        inputKind
+	column, bit int
+	spans       []Span // for inputRuns
+	operand     operand
+}
+
+type inputKind uint8
+
+const (
+	inputPresent inputKind = iota // the rows that exist
+	inputPlane                    // a bit of a stored column, or of the day's code
+	inputRuns                     // the rows whose code in the run column is in spans
+	inputRunBit                   // a bit of the run column
+)
+
+// machine is a circuit made ready to run. Gates that no output needs are gone.
+type machine struct {
+	code     []instruction
+	inputs   []input
+	operands int // constants included
+}
+
+// assembler turns a circuit into a machine.
+type assembler struct {
+	circuit
+	machine machine
+	free    []operand // whose values have had their last reader
+	order   []int     // the needed gates, each after those that it reads
+}
+
+func (a *assembler) newOperand() operand {
+	a.machine.operands++
+	return operand(a.machine.operands - 1)
+}
+
+// output returns the operand that holds a wire once the machine has run.
+func (a *assembler) output(w wire) operand {
+	if w.negated() && w != high {
+		w = a.gate(nodeAnd, high, w)
+	}
+	if w.node() == 0 {
+		return operand(w)
+	}
+	a.need(w.node()) // as a reader that never comes, which keeps the operand from reuse
+	n := &a.nodes[w.node()]
+	if n.operand == 0 {
+		n.operand = a.newOperand()
+	}
+	return n.operand
+}
+
+// need counts one more reader of a node, and schedules it for the first.
+func (a *assembler) need(index int) {
+	n := &a.nodes[index]
+	if n.readers++; n.readers > 1 || index == 0 {
+		return
+	}
+	if n.kind == nodeInput {
+		n.operand = a.newOperand()
+		a.inputs[n.a].operand = n.operand
+		a.machine.inputs = append(a.machine.inputs, a.inputs[n.a])
+		return
+	}
+	a.need(n.a.node())
+	a.need(n.b.node())
+	a.order = append(a.order, index)
+}
+
+func (a *assembler) emit(opcode uint32, x operand) {
+	a.machine.code = append(a.machine.code, instruction(x)<<opcodeBits|instruction(opcode))
+}
+
+// read returns the operand of a node, and frees it after its last reader.
+func (a *assembler) read(w wire) operand {
+	n := &a.nodes[w.node()]
+	if n.readers--; n.readers == 0 && n.kind != nodeInput && n.operand != 0 {
+		a.free = append(a.free, n.operand)
+	}
+	return n.operand
+}
+
+func (a *assembler) assemble() machine {
+	a.machine.code = make([]instruction, 0, 3*len(a.order))
+	held := -1
+	for i, index := range a.order {
+		n := &a.nodes[index]
+		first, second := n.a, n.b
+		if second.node() == held {
+			first, second = second, first
+		}
+		if x := a.read(first); first.node() != held {
+			a.emit(opLoad, x)
+		}
+		if n.kind == nodeXor {
+			a.emit(opXor, a.read(second))
+		} else {
+			a.emit(uint32(first&1)*negateHeld|uint32(second&1)*negateOperand, a.read(second))
+		}
+		held = index
+		if n.operand == 0 && n.readers == 1 && a.reads(a.order[i+1], index) {
+			continue
+		}
+		if last := len(a.free) - 1; n.operand == 0 && last >= 0 {
+			n.operand, a.free = a.free[last], a.free[:last]
+		} else if n.operand == 0 {
+			n.operand = a.newOperand()
+		}
+		a.emit(opStore, n.operand)
+	}
+	return a.machine
+}
+
+func (a *assembler) reads(gate, index int) bool {
+	return a.nodes[gate].a.node() == index || a.nodes[gate].b.node() == index
+}
