@@ -155,15 +155,14 @@ func (c *counters) verify(via replica.NodeID) {
 // its only members, all voting and caught up.
 func (c *counters) settle(group replica.GroupID, nodes ...replica.NodeID) {
 	c.t.Helper()
-	var want []replica.Member
-	for _, node := range slices.Sorted(slices.Values(nodes)) {
-		want = append(want, replica.Member{Node: node})
+	settled := func(member replica.Member, node replica.NodeID) bool {
+		return member == replica.Member{Node: node, Replica: member.Replica}
 	}
 	replicatest.Eventually(c.t, fmt.Sprintf("group %d to settle on nodes %v", group, nodes), func() bool {
 		leader := c.Leader(group)
-		return leader.Leader == nodes[0] && slices.Equal(leader.Members, want) && !slices.ContainsFunc(nodes, func(node replica.NodeID) bool {
+		return leader.Leader == nodes[0] && slices.EqualFunc(leader.Members, slices.Sorted(slices.Values(nodes)), settled) && !slices.ContainsFunc(nodes, func(node replica.NodeID) bool {
 			return !slices.ContainsFunc(c.Node(node).Host.Status(), func(own replica.Status) bool {
-				return own.Group == group && own.Applied == leader.Applied
+				return own.Group == group && own.Applied == leader.Applied && own.Term == leader.Term
 			})
 		})
 	})

@@ -19,9 +19,11 @@ import (
 // snapshot, which tells it the members.
 const foundingIndex = 1
 
-// blank reports whether this node can be sure that it never took part in the group.
+// blank reports whether this node can be sure that it never took part in the
+// group, and has not heard of it having a leader.
 func (g *group) blank() bool {
-	return g.node.Log.Original() && !g.log.Origin().GetRejoined() && (g.replica == nil || g.replica.term == 0)
+	return g.node.Log.Original() && !g.log.Origin().GetRejoined() && (g.replica == nil || g.replica.term == 0) &&
+		!g.node.Router.hasKnownLeader(g.id)
 }
 
 func (g *group) answerInvitation(from NodeID, m message) {

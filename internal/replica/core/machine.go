@@ -46,6 +46,7 @@ type MachineFactory = func(group GroupID, store kv.Store) Machine
 // Status describes one replica.
 type Status struct {
 	Group     GroupID
+	Replica   uint64 // its ID
 	Leader    NodeID // 0 if this replica knows of none
 	Leading   bool   // this replica leads and its machine serves
 	Term      uint64
@@ -57,6 +58,7 @@ type Status struct {
 // Member is a replica in a group's configuration.
 type Member struct {
 	Node    NodeID
+	Replica uint64
 	Learner bool
 	// The rest is known only to the leader.
 	Gone bool   // its disk was lost, and it is being replaced

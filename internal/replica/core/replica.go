@@ -285,9 +285,9 @@ func (r *replica) stop(orderly bool) {
 }
 
 func (r *replica) publish() {
-	status := &Status{Group: r.group.id, Leader: nodeOf(r.leader), Leading: r.serving, Term: r.term, Committed: r.commit, Applied: r.applied}
+	status := &Status{Group: r.group.id, Replica: r.id, Leader: nodeOf(r.leader), Leading: r.serving, Term: r.term, Committed: r.commit, Applied: r.applied}
 	for _, s := range r.seats() {
-		status.Members = append(status.Members, Member{Node: nodeOf(s.id), Learner: s.learner, Gone: s.gone, Lag: s.lag})
+		status.Members = append(status.Members, Member{Node: nodeOf(s.id), Replica: s.id, Learner: s.learner, Gone: s.gone, Lag: s.lag})
 	}
 	r.status.Store(status)
 }

@@ -145,6 +145,12 @@ func (r *Router) NodeDown(node NodeID) {
 	}
 }
 
+func (r *Router) hasKnownLeader(group GroupID) bool {
+	r.mutex.Lock()
+	defer r.unlock()
+	return r.routes[group] != nil && r.routes[group].term > 0
+}
+
 // lead records that the local replica has won an election.
 func (r *Router) lead(group GroupID, term uint64, deliver func(NodeID, []byte)) {
 	r.mutex.Lock()
