@@ -86,7 +86,7 @@ func TestCommandLine(t *testing.T) {
 	t.Run("quotes, dry runs and refusals are free", func(t *testing.T) {
 		a := newAnalyst(t, cluster, "careful")
 		a.expect(0, `(?s)on each of 7 days.*n: ± 50.*would run now`, "quote", bySex, "--error", "50")
-		a.expect(0, `(?i)dummy`, "query", bySex, "--error", "50", "--dry-run")
+		a.expect(0, `made-up rows`, "query", bySex, "--error", "50", "--dry-run")
 		a.expect(1, `\n  SELECT \* FROM visits\n {9}\^`, "query", "SELECT * FROM visits", "--rho", "0.001")
 		a.expect(1, `(?s)2026-12-0.*--rho 0\.`, "query", bySex, "--rho", "100")
 		a.expect(1, `from and to`, "query", "SELECT COUNT(*) FROM visits", "--rho", "0.001")
