@@ -17,7 +17,9 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
+	"unicode"
 
 	"ration/internal/wire"
 )
@@ -36,10 +38,12 @@ type Config struct {
 const (
 	defaultRetryFor = 30 * time.Second
 	defaultTimeout  = 10 * time.Second
-	dialTimeout     = 2 * time.Second
+	idleTimeout     = time.Minute // less than a node's
 	firstPause      = 10 * time.Millisecond
 	longestPause    = time.Second
 )
+
+var dialer = &net.Dialer{Timeout: 3 * time.Second}
 
 // Client is safe for concurrent use.
 type Client struct {
@@ -62,11 +66,11 @@ func New(config Config) (*Client, error) {
 		nodes:    nodes,
 		retryFor: config.RetryFor,
 		transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			DialContext:         dialer.DialContext,
 			TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs},
 			TLSHandshakeTimeout: defaultTimeout,
 			MaxIdleConnsPerHost: 1 << 14,
-			IdleConnTimeout:     time.Minute,
+			IdleConnTimeout:     idleTimeout,
 			DisableCompression:  true,
 		},
 	}
@@ -76,12 +80,18 @@ func New(config Config) (*Client, error) {
 // WithToken returns a client for another user that shares c's connections.
 func (c *Client) WithToken(token string) *Client {
 	other := *c
-	other.authorization = []string{"Bearer " + token}
+	// A control character would end the header. No token has one.
+	other.authorization = []string{"Bearer " + strings.Join(strings.FieldsFunc(token, unicode.IsControl), " ")}
 	return &other
 }
 
 // Close drops the idle connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.transport.CloseIdleConnections()
+	for _, node := range c.nodes.all {
+		node.pool.close()
+	}
+}
 
 // request is one API call. It may reach the cluster more than once, so it must
 // be safe to repeat.
@@ -96,7 +106,9 @@ type request struct {
 	// sink, if set, receives a successful reply's body as it arrives. Once it
 	// has, a broken connection is not retried.
 	sink io.Writer
-	// hedgeAfter, if set, is when an unanswered attempt may also go to a second node.
+	// isJob marks a request for /v1/jobs/{id}. If it is unanswered after
+	// hedgeAfter, it may also go to a second node.
+	isJob      bool
 	hedgeAfter time.Duration
 
 	// Set by send, from body.
@@ -146,7 +158,7 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 		return Reply{}, err
 	}
 	attempt := c.attempt
-	if r.hedgeAfter > 0 && c.nodes.count() > 1 {
+	if r.isJob && c.nodes.count() > 1 {
 		attempt = c.hedgedAttempt
 	}
 	var last Reply
@@ -203,19 +215,27 @@ func encodeBody(body any) (data []byte, contentType []string, err error) {
 
 // attempt asks one node once, and notes how it fared.
 func (c *Client) attempt(ctx context.Context, node *node, r request) (Reply, error) {
-	limited, cancel := context.WithTimeout(ctx, cmp.Or(r.timeout, defaultTimeout))
-	defer cancel()
-	reply, err := c.exchange(limited, node, r)
-	switch {
-	case err == nil && reply.Status < http.StatusInternalServerError:
-		node.served()
-	case err != nil && ctx.Err() == nil:
-		node.failed()
+	r.timeout = cmp.Or(r.timeout, defaultTimeout)
+	exchange := c.exchange
+	if r.isJob && len(r.encoded) <= maxDirectBytes {
+		exchange = c.exchangeDirect
 	}
-	return reply, err
+	reply, err := exchange(ctx, node, r)
+	if err != nil {
+		if ctx.Err() == nil {
+			node.failed()
+		}
+		return Reply{}, fmt.Errorf("%s: %w", node.url, err)
+	}
+	if reply.Status < http.StatusInternalServerError {
+		node.served()
+	}
+	return reply, nil
 }
 
 func (c *Client) exchange(ctx context.Context, node *node, r request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
 	target := *node.url
 	target.Path += r.path
 	target.RawQuery = r.query.Encode()
@@ -227,7 +247,7 @@ func (c *Client) exchange(ctx context.Context, node *node, r request) (Reply, er
 	// RoundTrip follows no redirect, so the token goes to the configured nodes only.
 	response, err := c.transport.RoundTrip(outgoing.WithContext(ctx))
 	if err != nil {
-		return Reply{}, fmt.Errorf("%s: %w", node.url, err)
+		return Reply{}, err
 	}
 	defer response.Body.Close()
 
@@ -237,10 +257,14 @@ func (c *Client) exchange(ctx context.Context, node *node, r request) (Reply, er
 		}
 		return Reply{Status: response.StatusCode}, nil
 	}
+	return readReply(response)
+}
+
+func readReply(response *http.Response) (Reply, error) {
 	const largestPresize = 1 << 20
 	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), largestPresize)+bytes.MinRead))
 	if _, err := buffer.ReadFrom(response.Body); err != nil {
-		return Reply{}, fmt.Errorf("%s: %w", node.url, err)
+		return Reply{}, err
 	}
 	return Reply{Status: response.StatusCode, Body: buffer.Bytes()}, nil
 }

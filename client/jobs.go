@@ -106,7 +106,7 @@ func (c *Client) sendJob(ctx context.Context, method, id string, body any, wait 
 	if err := wire.CheckID(id); err != nil {
 		return Reply{}, err
 	}
-	r := request{method: method, path: "/v1/jobs/" + id, body: body, timeout: wait + jobTimeout, hedgeAfter: wait + hedgeAfter}
+	r := request{method: method, path: "/v1/jobs/" + id, body: body, timeout: wait + jobTimeout, isJob: true, hedgeAfter: wait + hedgeAfter}
 	if wait > 0 {
 		r.query = url.Values{"wait": {strconv.FormatFloat(wait.Seconds(), 'f', -1, 64)}}
 	}

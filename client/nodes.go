@@ -23,7 +23,8 @@ type nodes struct {
 }
 
 type node struct {
-	url *url.URL
+	url  *url.URL
+	pool pool
 	// shunnedUntil is in Unix nanoseconds, and 0 while the node is well.
 	shunnedUntil atomic.Int64
 	servedAt     atomic.Int64 // in Unix nanoseconds

@@ -60,6 +60,7 @@ func printBudget(w io.Writer, balances client.Budget) {
 	printTable(w, []string{"DAYS", "FREE", "SPENT", "HELD", "LOCKED", "YOURS"}, rows)
 	fmt.Fprintf(w, "\nIn ρ, of a cap of %s on each day. An equal share is %s, and you have spent at most %s on any of these days.\n",
 		blocks[0].Cap, balances.EqualShare, mine)
+	fmt.Fprintln(w, `A job within your fair share may draw ahead on locked budget: "ration quote" tells whether one would run now.`)
 }
 
 func newUsage() *cobra.Command {

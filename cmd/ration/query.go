@@ -99,7 +99,7 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 		if noWait {
 			answer, err = cluster.Submit(command.Context(), id, request, 0)
 		} else {
-			answer, err = cluster.Run(command.Context(), id, request, waitReporter(command))
+			answer, err = cluster.Run(command.Context(), id, request, waitReporter(command, limit))
 		}
 		if err == nil {
 			err = printJob(command, answer)
@@ -122,12 +122,15 @@ or run the same command again with --id %[1]s`, id)
 }
 
 // waitReporter tells why a job waits, and again when the cause changes.
-func waitReporter(command *cobra.Command) func(*client.Job) {
+func waitReporter(command *cobra.Command, patience time.Duration) func(*client.Job) {
 	var told string
 	return func(job *client.Job) {
 		if job.Reason != nil && job.Reason.Code != told {
 			told = job.Reason.Code
 			printWaiting(command.ErrOrStderr(), job)
+			if job.Reason.WaitSeconds > patience.Seconds() {
+				fmt.Fprintf(command.ErrOrStderr(), "It will most likely expire first, after its --patience of %s, and cost nothing.\n", command.Flag("patience").Value)
+			}
 		}
 	}
 }

@@ -47,7 +47,7 @@ func openTab(t *testing.T, chromium, url string) *tab {
 	ctx, endAllocator := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, endBrowser := chromedp.NewContext(ctx)
 	b.ctx = ctx
-	clustertest.Must(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 800)))
+	clustertest.Must(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 900)))
 
 	var watchers sync.WaitGroup
 	t.Cleanup(func() {
@@ -156,8 +156,7 @@ func (b *tab) screenshot(name string) {
 		return
 	}
 	b.do(chromedp.Sleep(500 * time.Millisecond))
-	const losslessQuality = 100
-	picture, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(losslessQuality))
+	picture, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
 	clustertest.Must(b.t, err)
 	clustertest.Must(b.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
 }

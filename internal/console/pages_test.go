@@ -87,13 +87,13 @@ func checkAnswers(b *tab) {
 		b.t.Errorf("the CSV is\n%s", file)
 	}
 
-	b.set("#sql", "SELECT date_trunc('week', visit_date) AS week, visit_type, COUNT(*) AS visits\n"+
-		"FROM visits\nWHERE visit_type IN ('emergency', 'inpatient', 'urgent_care')\nGROUP BY week, visit_type")
+	b.set("#sql", "SELECT date_trunc('week', visit_date) AS week,\n       CASE WHEN age < 18 THEN 'child' WHEN age < 65 THEN 'adult' ELSE 'senior' END AS band,\n"+
+		"       COUNT(*) AS visits\nFROM visits WHERE visit_type = 'emergency' GROUP BY week, band")
 	b.set("#from", "2025-01-06")
 	b.set("#to", "2026-12-27")
-	b.set("#amount", "25")
+	b.set("#amount", "15")
 	b.click("#run")
-	b.expect("#answer .u-legend", "Day", "emergency", "urgent_care")
+	b.expect("#answer .u-legend", "Day", "child", "senior")
 	b.screenshot("query")
 }
 

@@ -3,6 +3,7 @@ from __future__ import annotations
 import contextlib
 import http.client
 import json
+import socket
 import threading
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -59,6 +60,14 @@ def test_a_failing_node_is_passed_over(cluster: Cluster, token: str) -> None:
             client = ration.Client([relay, cluster.urls[1]], token, retry_seconds=0)
             job = client.run(COUNT, start="2026-12-02", end="2026-12-02", rho=0.001, reuse=False)
     assert lost == [job.raw]
+
+
+def test_a_silent_node_is_hedged(cluster: Cluster, token: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("random.randrange", lambda _: 0)
+    monkeypatch.setattr("ration.nodes._REPLY_SECONDS", 3600)
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        client = ration.Client([f"http://127.0.0.1:{silent.getsockname()[1]}", cluster.urls[0]], token)
+        assert client.run(COUNT, start="2026-12-02", end="2026-12-02", rho=0.001).state == "answered"
 
 
 def test_an_unknown_outcome_names_the_job(cluster: Cluster, token: str, client: ration.Client) -> None:

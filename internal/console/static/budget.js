@@ -41,7 +41,7 @@ export async function budgetPage({ user, argument, signal }) {
       figure("Spent", percent(mean((block) => block.spent)), `at most ${percent(most("spent").spent / cap)}, on ${most("spent").day}`),
       figure("Free now", percent(mean(free)), `${percent(mean(locked))} is still locked`),
       user.is("analyst") && figure("Your share used", percent(most("mine").mine / share), `of an equal share, ρ = ${rough(share)}`)),
-    card("Each day's budget", blocksChart(blocks, cap), el("p.muted.small", "Drag to zoom in, and double-click to zoom out.")),
+    card("Each day's budget", blocksChart(blocks, cap), el("p.muted.small", "Under the default policy, a job within its analyst's fair share can draw ahead on locked budget. Drag to zoom in, and double-click to zoom out.")),
     oversees && el("div.halves", usageCard(usage, cap), forecastCard(forecast)),
   ];
 }

@@ -9,6 +9,7 @@ export const axis = (options) => ({
   stroke: color("muted"),
   font: `12px ${getComputedStyle(document.body).fontFamily}`,
   grid: { stroke: color("line"), width: 1 },
+  size: 30,
   ticks: { show: false },
   ...options,
 });
@@ -21,7 +22,7 @@ export const daySeries = { label: "Day", value: (_, seconds) => (seconds == null
 
 // chart returns an element that draws itself once it has a width, and follows it.
 export function chart(description, options, data) {
-  const height = 290;
+  const height = 270;
   const holder = el("div.chart", { role: "img", ariaLabel: description });
   const tzDate = (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC");
   let plot;

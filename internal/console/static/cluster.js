@@ -22,7 +22,7 @@ function describe(status) {
   const { nodes, shards, catalog, problems } = status;
   const holds = status.holds_in_doubt ?? [];
   const up = new Set(nodes.filter((node) => node.up).map((node) => node.id));
-  const lag = (group) => Math.max(0, ...(group.members ?? []).map((member) => member.lag));
+  const lag = (group) => Math.max(0, ...(group.members ?? []).filter((member) => up.has(member.node)).map((member) => member.lag));
   const groupRow = (name, group) => [
     name,
     group.leader ? `node ${group.leader}` : badge("bad", "no leader"),
@@ -36,7 +36,7 @@ function describe(status) {
     el("div.figures",
       figure("Nodes up", `${up.size} of ${nodes.length}`, count(new Set(nodes.map((node) => node.zone)).size, "zone")),
       figure("Shards with a leader", `${shards.filter((shard) => shard.leader).length} of ${shards.length}`, `${count(status.replicas, "replica")} each`),
-      figure("Largest lag", number(Math.max(...[catalog, ...shards].map(lag))), "log entries"),
+      figure("Largest lag", number(Math.max(...[catalog, ...shards].map(lag))), "log entries, among the nodes that are up"),
       figure("Holds in doubt", number(holds.length), "waiting for their home shard")),
     el("div.tall", card("Nodes", table(
       ["Node", "State", "URL", "Zone", ["Replicas", "number"], ["Leaders", "number"], ["Blocks to fetch", "number"], "Up for", "Version"],

@@ -51,15 +51,19 @@ function lines(name, points, groups) {
 
 function bars(name, points) {
   const labelAt = (index) => points[index]?.label ?? "";
-  const longest = Math.min(24, Math.max(...points.map((point) => point.label.length)));
-  const shorten = (label) => (label.length > longest ? `${label.slice(0, longest - 1)}…` : label);
+  const letterPixels = 7.5;
+  const fewestLetters = Math.min(12, Math.max(...points.map((point) => point.label.length)));
+  const labels = (plot, ticks) => {
+    const room = Math.max(fewestLetters, Math.floor(plot.bbox.width / devicePixelRatio / ticks.length / letterPixels) - 1);
+    return ticks.map(labelAt).map((label) => (label.length > room ? `${label.slice(0, room - 1)}…` : label));
+  };
   const options = {
     scales: {
       x: { time: false, range: (_, low, high) => [low - 0.5, high + 0.5] },
       y: { range: (_, low, high) => uPlot.rangeNum(Math.min(low, 0), Math.max(high, 0), 0.08, true) },
     },
     axes: [
-      axis({ grid: { show: false }, space: 7 * longest + 12, incrs: [1, 2, 5, 10, 20, 50, 100, 200, 500], values: (_, ticks) => ticks.map(labelAt).map(shorten) }),
+      axis({ grid: { show: false }, space: letterPixels * (fewestLetters + 1), incrs: [1, 2, 5, 10, 20, 50, 100, 200, 500], values: labels }),
       numberAxis(),
     ],
     series: [

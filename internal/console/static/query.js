@@ -6,6 +6,7 @@ import { badge, button, card, el, facts, fill, notice, showFailure, table } from
 import { count, dateOf, daySeconds, duration, number, range, rho, secondsOf } from "./format.js";
 
 const costKinds = { error: "Error (±, 95%)", rho: "Cost as ρ", epsilon: "Cost as ε" };
+const patiences = { 600: "10 minutes", 86400: "1 day", 2592000: "30 days" };
 const typingPauseMillis = 250;
 
 // draft keeps the form while the user looks at other pages.
@@ -18,7 +19,8 @@ export async function queryPage({ signal }) {
     sql: el("textarea", { id: "sql", rows: 5, spellcheck: false, ariaLabel: "SQL" }),
     from: el("input", { id: "from", type: "date" }),
     to: el("input", { id: "to", type: "date" }),
-    kind: el("select", { id: "kind" }, Object.entries(costKinds).map(([value, title]) => el("option", { value }, title))),
+    kind: choice("kind", costKinds),
+    patience: choice("patience", patiences),
     amount: el("input", { id: "amount", type: "number", step: "any", min: 0 }),
   };
   const price = el("div.stack", { id: "price", ariaLive: "polite" });
@@ -84,7 +86,7 @@ export async function queryPage({ signal }) {
       card("Query", inputs.sql,
         el("div.row.fields",
           el("label", "From", inputs.from), el("label", "To", inputs.to),
-          el("label", "Pay by", inputs.kind), el("label", "Amount", inputs.amount),
+          el("label", "Pay by", inputs.kind), el("label", "Amount", inputs.amount), el("label", "Wait up to", inputs.patience),
           runButton, button("Dry run", dryRun, { id: "dry-run", title: "Free, on dummy data" })),
         datasets.map(describeDataset)),
       card("Before you pay", price)),
@@ -92,13 +94,17 @@ export async function queryPage({ signal }) {
   ];
 }
 
+function choice(id, titles) {
+  return el("select", { id }, Object.entries(titles).map(([value, title]) => el("option", { value }, title)));
+}
+
 function request() {
-  const { sql, from, to, kind, amount } = draft;
-  return { sql, from: from || undefined, to: to || undefined, [kind]: amount === "" ? undefined : Number(amount) };
+  const { sql, from, to, kind, amount, patience } = draft;
+  return { sql, from: from || undefined, to: to || undefined, [kind]: amount === "" ? undefined : Number(amount), patience: Number(patience) };
 }
 
 function firstDraft(dataset) {
-  const blank = { sql: "", from: "", to: "", kind: "error", amount: "100" };
+  const blank = { sql: "", from: "", to: "", kind: "error", amount: "100", patience: "86400" };
   if (!dataset) return blank;
   const { from, to } = dataset.loaded.at(-1);
   const key = dataset.schema.columns.find((column) => column.values?.length <= 20)?.name;
@@ -121,6 +127,7 @@ function describeQuote(quote, edit) {
       ["Wait", quote.runs_now ? badge("good", "runs now") : badge("warn", wait)],
     ]),
     quote.reason && notice("warn", quote.reason.message, offerButtons(quote.offer, edit)),
+    quote.wait_seconds > draft.patience && el("p.muted.small", `The job would most likely expire first, after ${patiences[draft.patience]}, and cost nothing.`),
     (quote.notes ?? []).map((note) => notice("info", note)),
   ];
 }

@@ -5,8 +5,11 @@ from __future__ import annotations
 import contextlib
 import http.client
 import ipaddress
+import itertools
+import queue
 import random
 import ssl
+import threading
 import time
 from collections.abc import Sequence
 from http import HTTPStatus
@@ -16,13 +19,18 @@ from ration.errors import RefusedError, UnavailableError
 from ration.replies import Offer, Reason, parse
 
 _CONNECT_SECONDS = 2.0
-_REPLY_SECONDS = 10.0
+_HEDGE_SECONDS = 1.0
+_REPLY_SECONDS = 60.0
 _FIRST_PAUSE_SECONDS = 0.02
 _LONGEST_PAUSE_SECONDS = 1.0
 
 
 class Nodes:
-    """Sends requests to one node for as long as it serves, and then to the next."""
+    """Sends requests to one node for as long as it serves, and then to the next.
+
+    A request that is unanswered a second after its wait also goes to a second node, in case the first
+    is paused or cut off.
+    """
 
     def __init__(self, urls: Sequence[str], token: str, ca_file: str | None, retry_seconds: float) -> None:
         self._urls = [_check_url(url.strip()) for url in urls if url.strip()]
@@ -35,29 +43,49 @@ class Nodes:
 
     def send(self, method: str, path: str, body: bytes | None = None, wait_seconds: float = 0) -> bytes:
         """Returns the body of a success, or of a job that is gone. The request must be safe to repeat."""
+        outcomes: queue.SimpleQueue[tuple[int, tuple[int, bytes] | Exception]] = queue.SimpleQueue()
+
+        def ask(node: int) -> None:
+            try:
+                outcomes.put((node, self._attempt(self._urls[node], method, path, body, wait_seconds)))
+            except Exception as error:
+                outcomes.put((node, error))
+
+        count, first = len(self._urls), self._current
+        turns = (turn % count for turn in itertools.count(first))
+        asked: set[int] = set()  # and not yet heard from
+        failures, pause = 0, _FIRST_PAUSE_SECONDS
         give_up: float | None = None
-        pause = _FIRST_PAUSE_SECONDS
         stated: Reason | None = None  # a node's own reason says more than a connection error
         while True:
-            for _ in self._urls:
-                current = self._current
-                url = self._urls[current]
-                try:
-                    status, reply = self._attempt(url, method, path, body, wait_seconds)
-                except (OSError, http.client.HTTPException) as error:
-                    unreachable = Reason("unreachable", f"no node answered: {url.geturl()}: {error}")
-                else:
-                    if status < HTTPStatus.MULTIPLE_CHOICES or status == HTTPStatus.GONE:
-                        return reply
-                    stated, offer = _failure(status, reply)
-                    if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
-                        raise RefusedError(stated, offer)
-                self._current = (current + 1) % len(self._urls)
-            give_up = give_up or time.monotonic() + self._retry_seconds
-            if time.monotonic() >= give_up:
-                raise UnavailableError(stated or unreachable)
-            time.sleep(pause * random.uniform(0.5, 1.5))
-            pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
+            node = next(node for node in turns if node not in asked)
+            asked.add(node)
+            threading.Thread(target=ask, args=(node,), daemon=True).start()
+            may_hedge = len(asked) == 1 and count > 1
+            try:
+                node, outcome = outcomes.get(timeout=wait_seconds + _HEDGE_SECONDS if may_hedge else None)
+            except queue.Empty:
+                continue
+            asked.remove(node)
+            if isinstance(outcome, OSError | http.client.HTTPException):
+                unreachable = Reason("unreachable", f"no node answered: {self._urls[node].geturl()}: {outcome}")
+            elif isinstance(outcome, Exception):
+                raise outcome
+            else:
+                status, reply = outcome
+                if status < HTTPStatus.MULTIPLE_CHOICES or status == HTTPStatus.GONE:
+                    self._current = node
+                    return reply
+                stated, offer = _failure(status, reply)
+                if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
+                    raise RefusedError(stated, offer)
+            failures += 1
+            if failures % count == 0:
+                give_up = give_up or time.monotonic() + self._retry_seconds
+                if time.monotonic() >= give_up:
+                    raise UnavailableError(stated or unreachable)
+                time.sleep(pause * random.uniform(0.5, 1.5))
+                pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
 
     def _attempt(
         self, url: SplitResult, method: str, path: str, body: bytes | None, wait_seconds: float
