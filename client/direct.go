@@ -77,6 +77,10 @@ func (c *Client) exchangeDirect(ctx context.Context, node *node, r request) (Rep
 	}
 	fresh, err := c.dial(ctx, node)
 	if err != nil {
+		// A dial sees the deadline pass just before ctx does, and that is not the node's fault.
+		if end, set := ctx.Deadline(); set && !time.Now().Before(end) {
+			<-ctx.Done()
+		}
 		return Reply{}, err
 	}
 	return c.exchangeOn(ctx, &connection{Conn: fresh, reader: bufio.NewReader(fresh)}, deadline, node, r)

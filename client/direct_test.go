@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -32,6 +33,7 @@ func newEcho(t *testing.T) (*httptest.Server, *Client, *atomic.Int32) {
 			connections.Add(1)
 		}
 	}
+	node.Config.ErrorLog = log.New(io.Discard, "", 0)
 	node.StartTLS()
 	t.Cleanup(node.Close)
 	roots := x509.NewCertPool()

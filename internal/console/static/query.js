@@ -16,7 +16,7 @@ export async function queryPage({ signal }) {
   const { datasets } = await get("/v1/datasets", signal);
   draft ??= firstDraft(datasets.find((dataset) => dataset.loaded.length > 0));
   const inputs = {
-    sql: el("textarea", { id: "sql", rows: 5, spellcheck: false, ariaLabel: "SQL" }),
+    sql: el("textarea", { id: "sql", rows: 4, spellcheck: false, ariaLabel: "SQL" }),
     from: el("input", { id: "from", type: "date" }),
     to: el("input", { id: "to", type: "date" }),
     kind: choice("kind", costKinds),
@@ -83,11 +83,12 @@ export async function queryPage({ signal }) {
 
   return [
     el("div.split",
-      card("Query", inputs.sql,
+      el("section.card",
+        el("div.row", el("h2", "Query"), button("Dry run", dryRun, { id: "dry-run", title: "Free, on dummy data" }), runButton),
+        inputs.sql,
         el("div.row.fields",
           el("label", "From", inputs.from), el("label", "To", inputs.to),
-          el("label", "Pay by", inputs.kind), el("label", "Amount", inputs.amount), el("label", "Wait up to", inputs.patience),
-          runButton, button("Dry run", dryRun, { id: "dry-run", title: "Free, on dummy data" })),
+          el("label", "Pay by", inputs.kind), el("label", "Amount", inputs.amount), el("label", "Wait up to", inputs.patience)),
         datasets.map(describeDataset)),
       card("Before you pay", price)),
     result,

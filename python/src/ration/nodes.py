@@ -68,7 +68,9 @@ class Nodes:
                 continue
             asked.remove(node)
             if isinstance(outcome, OSError | http.client.HTTPException):
-                unreachable = Reason("unreachable", f"no node answered: {self._urls[node].geturl()}: {outcome}")
+                unreachable = Reason(
+                    "unreachable", f"no node answered: {self._urls[node].geturl()}: {outcome}"
+                )
             elif isinstance(outcome, Exception):
                 raise outcome
             else:
