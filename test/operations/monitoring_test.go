@@ -14,7 +14,7 @@ import (
 	"ration/internal/clustertest"
 )
 
-func get(t *testing.T, url, token string) (status int, body string) {
+func get(t testing.TB, url, token string) (status int, body string) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
 	must(t, err)
