@@ -44,9 +44,10 @@ type Config struct {
 
 // Catalog is one node's copy of the catalog. It is safe for concurrent use.
 type Catalog struct {
-	config    Config
-	propose   func(proposal []byte)
-	proposing sync.Map // from a chan decision to the ID of the proposal that it awaits
+	config      Config
+	propose     func(proposal []byte)
+	unannounced chan struct{} // holds a value while announceUsers has work
+	proposing   sync.Map      // from a chan decision to the ID of the proposal that it awaits
 
 	view        atomic.Pointer[View]
 	confirmedAt atomic.Pointer[time.Time] // when view was last known to be the newest; zero if never
@@ -70,7 +71,10 @@ func Open(config Config) (*Catalog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the catalog: %w", err)
 	}
-	c := &Catalog{config: config, file: file, changed: make(chan struct{}), refreshed: make(chan time.Time, 1)}
+	c := &Catalog{
+		config: config, file: file,
+		changed: make(chan struct{}), refreshed: make(chan time.Time, 1), unannounced: make(chan struct{}, 1),
+	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.entries = append([]*catalogpb.Entry{config.Founding}, stored...)
 	view := new(View)
@@ -93,6 +97,7 @@ func (c *Catalog) Start(propose func(proposal []byte)) {
 	c.pulsedAt.Store(c.wokeAt.Load())
 	c.loops.Go(c.pulse)
 	c.loops.Go(c.follow)
+	c.loops.Go(c.announceUsers)
 	c.loops.Go(c.persist)
 }
 

@@ -133,7 +133,7 @@ func (c *Catalog) change(ctx context.Context, actor string, entry *catalogpb.Ent
 	return c.View(), nil
 }
 
-// commit returns once the entry is committed and every reachable node has it.
+// commit returns once the entry is committed and every reachable node would act on it.
 func (c *Catalog) commit(ctx context.Context, actor string, entry *catalogpb.Entry) (version uint64, err error) {
 	if entry.Id == nil {
 		entry.Id = []byte(rand.Text())
@@ -160,7 +160,7 @@ func (c *Catalog) commit(ctx context.Context, actor string, entry *catalogpb.Ent
 				c.pull(ctx, d.leader)
 			}
 			if c.View().Version >= d.Version {
-				c.announce(ctx, d.Version)
+				c.publish(ctx, entry, d.Version)
 				return d.Version, nil
 			}
 		case <-time.After(resendInterval):

@@ -53,7 +53,7 @@ func TestAConfirmedChangeIsOnEveryNode(t *testing.T) {
 			for i := range 10 {
 				_, token, err := cluster.Catalog(through+1).AddUser(t.Context(), "admin", fmt.Sprint("a", through, "-", i), catalog.Analyst, never)
 				for node := transport.NodeID(1); err == nil && node <= 7; node++ {
-					_, err = cluster.Catalog(node).View().Authenticate(token, time.Now())
+					_, err = cluster.Catalog(node).Authenticate(token)
 				}
 				if err != nil {
 					t.Error(err)
@@ -62,8 +62,11 @@ func TestAConfirmedChangeIsOnEveryNode(t *testing.T) {
 		})
 	}
 	adders.Wait()
-	if analysts := cluster.Catalog(5).View().Analysts; analysts != 71 {
-		t.Errorf("%d analysts, want 70 and the admin", analysts)
+	must(t, cluster.Catalog(2).RevokeTokens(t.Context(), "admin", "a0-0"))
+	for node := range transport.NodeID(7) {
+		if analysts := cluster.Catalog(node + 1).View().Analysts; analysts != 70 {
+			t.Errorf("node %d counts %d analysts, want 69 and the admin", node+1, analysts)
+		}
 	}
 }
 
@@ -182,17 +185,5 @@ func TestRecordsNameEachChangeAndNoSecret(t *testing.T) {
 	must(t, err)
 	if strings.Contains(string(text), "hash") || strings.Contains(string(text), "digest") {
 		t.Errorf("a secret is in %s", text)
-	}
-}
-
-func BenchmarkAddUser(b *testing.B) {
-	for _, nodes := range []int{3, 200} {
-		b.Run(fmt.Sprint(nodes, "-nodes"), func(b *testing.B) {
-			c := catalogtest.New(b, nodes, max(1, nodes/5), 3).Catalog(2)
-			addUser(b, c, "dials")
-			for i := 0; b.Loop(); i++ {
-				addUser(b, c, fmt.Sprint("a", i))
-			}
-		})
 	}
 }

@@ -12,7 +12,8 @@ const (
 
 // Authenticate returns the user whose token this is. Unlike View.Authenticate
 // it bounds how long a revoked token lives: see Config.StaleAfter. Afterwards,
-// View has every change confirmed before the call, unless the node is cut off.
+// unless the node is cut off, View has every change confirmed before the call
+// but for other new users: Refresh before listing users or looking one up.
 func (c *Catalog) Authenticate(token string) (*User, error) {
 	now := time.Now()
 	if now.Sub(*c.pulsedAt.Load()) > pauseLength || now.Sub(*c.wokeAt.Load()) < settleTime {
@@ -23,7 +24,7 @@ func (c *Catalog) Authenticate(token string) (*User, error) {
 	}
 	user, err := c.View().Authenticate(token, now)
 	if err == ErrUnknownToken {
-		c.Refresh(c.ctx) // it may have been issued while the node was cut off
+		c.Refresh(c.ctx) // it may be newer than this node's copy
 		return c.View().Authenticate(token, now)
 	}
 	return user, err

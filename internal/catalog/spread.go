@@ -15,8 +15,8 @@ import (
 )
 
 // A change reaches nodes in two ways. Its proposer announces it to every node
-// that is up before confirming it. And each node polls one peer a second, which
-// repairs whatever announcements missed, over any path that is left.
+// that is up. And each node polls one peer a second, which repairs whatever
+// announcements missed, over any path that is left.
 //
 // Every reply also says how long ago the sender's copy was known to be the
 // newest. Only the group's leader knows that at first hand. Passing on ages,
@@ -26,7 +26,7 @@ const (
 	pollTimeout     = 500 * time.Millisecond // for one request by a node that has a copy to go on with
 	catchUpTimeout  = 10 * time.Second       // for one request by a node that has none
 	announceTimeout = 5 * time.Second
-	hurryAfter      = 20 * time.Millisecond
+	hurryAfter      = 2 * time.Millisecond
 	// recentAge is the age up to which a peer is worth polling again.
 	recentAge = 3 * time.Second
 	// strangers is how many random peers are asked when the group's members fail.
@@ -72,7 +72,7 @@ func (c *Catalog) search(ctx context.Context) transport.NodeID {
 	if source := c.pullFromAll(ctx, c.up(c.View().Placement[Group])); source != 0 {
 		return source
 	}
-	peers := c.up(slices.AppendSeq(slices.Clone(c.config.Seeds), maps.Keys(c.View().Peers())))
+	peers := c.up(append(c.everyone(), c.config.Seeds...))
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	return c.pullFromAll(ctx, peers[:min(len(peers), strangers)])
 }
@@ -166,11 +166,41 @@ func (c *Catalog) serve(ctx context.Context, from transport.NodeID, payload []by
 	return encode(reply), nil
 }
 
-// announce returns once every node that is up has a version, or has timed out.
-func (c *Catalog) announce(ctx context.Context, version uint64) {
+// publish makes a committed change take effect on every reachable node.
+//
+// Users are added by the thousand, and a node that meets a token or a name that
+// it doesn't know asks the group's members anyway. So only those are waited
+// for, and the other nodes hear of many users at a time.
+func (c *Catalog) publish(ctx context.Context, entry *catalogpb.Entry, version uint64) {
+	if entry.GetAddUser() == nil {
+		c.announce(ctx, version, c.everyone())
+		return
+	}
+	c.announce(ctx, version, c.View().Placement[Group])
+	select {
+	case c.unannounced <- struct{}{}:
+	default:
+	}
+}
+
+// announceUsers tells everyone what publish has told only the group's members.
+func (c *Catalog) announceUsers() {
+	for running := true; running; running = c.sleep(pollInterval / 2) {
+		select {
+		case <-c.unannounced:
+			c.announce(c.ctx, c.View().Version, c.everyone())
+		case <-c.ctx.Done():
+		}
+	}
+}
+
+func (c *Catalog) everyone() []transport.NodeID { return slices.Collect(maps.Keys(c.View().Peers())) }
+
+// announce returns once those of the nodes that are up have a version, or have timed out.
+func (c *Catalog) announce(ctx context.Context, version uint64, nodes []transport.NodeID) {
 	announcement := &catalogpb.Exchange{Version: version, Entries: c.entriesAfter(version - 1)[:1]}
 	var calls sync.WaitGroup
-	for _, peer := range c.up(slices.Collect(maps.Keys(c.View().Peers()))) {
+	for _, peer := range c.up(nodes) {
 		// A node that misses this polls within a second of being reachable.
 		calls.Go(func() { _, _ = c.exchange(ctx, peer, announceTimeout, announcement) })
 	}

@@ -37,6 +37,7 @@ func restart(t *testing.T, cluster *catalogtest.Cluster, node transport.NodeID, 
 func TestARevocationSpreadsWithoutTheGroup(t *testing.T) {
 	cluster := catalogtest.New(t, 4, 1, 1)
 	token := addUser(t, cluster.Catalog(1), "ada")
+	awaitCode(t, cluster.Catalog(4), token, "")
 	cluster.Network.Isolate(4, true)
 	must(t, cluster.Catalog(1).RevokeTokens(t.Context(), "admin", "ada"))
 	cluster.Network.Isolate(1, true) // the group's only member
@@ -74,7 +75,7 @@ func TestALostOrDamagedCopyAnswersOnlyAfterCatchingUp(t *testing.T) {
 
 func TestAnHonestRestartNeedsNoPeer(t *testing.T) {
 	cluster := catalogtest.New(t, 2, 1, 1)
-	token := addUser(t, cluster.Catalog(1), "ada")
+	token := addUser(t, cluster.Catalog(2), "ada")
 	awaitCode(t, restart(t, cluster, 2, func(string) error { return nil }), token, "")
 }
 
