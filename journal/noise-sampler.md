@@ -45,7 +45,7 @@ depends on the scale, which would have lengthened the proof.
 ## Wrong guesses
 
 - I expected `crypto/rand` to be cheap enough to use directly, since Go reads it through the vDSO. A trial
-  needs 16 bytes, and that was three quarters of the time. With AES it is about a sixth. The assumption is of
+  needs 16 bytes, and that was three quarters of the time. With AES it is a quarter or less. The assumption is of
   the same kind as before: the kernel's generator is itself a stream cipher.
 - The Laplace variance, written with `expm1` alone, lost eight digits at tiny scales. The test against
   the summed distribution caught it.
