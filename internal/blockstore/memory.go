@@ -1,20 +1,31 @@
 package blockstore
 
 import (
+	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// smallBytes is the size below which whole pages would waste too much.
-const smallBytes = 64 << 10
+const (
+	// smallBytes is the size below which whole pages would waste too much.
+	smallBytes = 64 << 10
+	// regionBytes is mapped at a time, so that blocks can share huge pages. Only
+	// the part that is used takes memory.
+	regionBytes = 256 << 20
+)
 
 // memory holds blocks outside Go's heap, where they would let as much garbage
-// again pile up between collections.
+// again pile up between collections. Each block is unmapped by itself.
 type memory struct {
 	limit int64
 	used  atomic.Int64
+
+	mutex sync.Mutex
+	free  []byte // the rest of the last region
 }
 
 func (m *memory) hasRoom(size int) bool { return m.used.Load()+int64(size) <= m.limit }
@@ -26,9 +37,34 @@ func (m *memory) allocate(owner *image, size int) ([]byte, error) {
 	if size < smallBytes {
 		return onHeap(size)
 	}
-	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-	if err == nil {
-		runtime.AddCleanup(owner, func(data []byte) { _ = unix.Munmap(data) }, data)
+	page := os.Getpagesize()
+	pages, err := m.carve((size + page - 1) / page * page)
+	if err != nil {
+		return nil, err
 	}
-	return data, err
+	runtime.AddCleanup(owner, unmap, pages)
+	return pages[:size], nil
+}
+
+func (m *memory) carve(size int) ([]byte, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.free) < size {
+		region, err := unix.MmapPtr(-1, 0, nil, regionBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+		if err != nil {
+			return nil, err
+		}
+		unmap(m.free)
+		m.free = unsafe.Slice((*byte)(region), regionBytes)
+		adviseHugePages(m.free)
+	}
+	pages := m.free[:size:size]
+	m.free = m.free[size:]
+	return pages, nil
+}
+
+func unmap(pages []byte) {
+	if len(pages) > 0 {
+		_ = unix.MunmapPtr(unsafe.Pointer(&pages[0]), uintptr(len(pages))) // a failure only leaks them
+	}
 }
