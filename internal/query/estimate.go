@@ -14,20 +14,32 @@ type estimate struct {
 	interval expr.Range
 }
 
-// margin is a noise's 95% half-width for use in sums, where margins add as
-// squares. The exact half-width covers Laplace noise's long tails, and the
-// standard deviation covers noise so narrow that its half-width rounds to 0.
+// margin is a noise's 95% half-width for use beside other noises, where margins
+// add as squares. The exact half-width covers Laplace noise's long tails. The
+// rest covers narrow noise, whose whole steps are large beside its spread.
 func margin(noise privacy.Noise) float64 {
-	const normal95 = 1.959964
-	return max(noise.HalfWidth95(), normal95*math.Sqrt(noise.Variance()))
+	const normal95, negligible = 1.959964, 0.1
+	width := max(noise.HalfWidth95(), normal95*math.Sqrt(noise.Variance()))
+	if width < negligible || noise.Mechanism == privacy.Gaussian && noise.Scale < 0.2 {
+		return 0 // at most one draw in 300 is not 0, and for the Gaussian one in 100,000
+	}
+	return max(1, width+0.5)
 }
 
-// halfWidth returns the error of a count or a sum, in whole units.
+// margin is that of a count or a sum, in whole units.
+func (a *aggregate) margin(noises []privacy.Noise) float64 {
+	if !a.centred {
+		return math.Floor(margin(noises[a.sum]))
+	}
+	return math.Round(math.Hypot(margin(noises[a.sum]), float64(a.low+a.high)*margin(noises[a.rows])) / 2)
+}
+
+// halfWidth returns the error of a count or a sum on its own, in whole units.
 func (a *aggregate) halfWidth(noises []privacy.Noise) float64 {
 	if !a.centred {
 		return noises[a.sum].HalfWidth95()
 	}
-	return math.Round(math.Hypot(margin(noises[a.sum]), float64(a.low+a.high)*margin(noises[a.rows])) / 2)
+	return a.margin(noises)
 }
 
 // estimator derives one aggregate from the noisy statistics.
@@ -35,7 +47,7 @@ type estimator struct {
 	*aggregate
 	noisy [][]privacy.Int128 // by statistic and group
 
-	halfWidth                            float64
+	halfWidth, totalMargin               float64
 	rowsMargin, sumMargin, squaresMargin float64
 	ranks                                []estimate // by group, for a quantile
 }
@@ -44,7 +56,7 @@ func newEstimator(a *aggregate, noises []privacy.Noise, noisy [][]privacy.Int128
 	e := estimator{aggregate: a, noisy: noisy}
 	switch a.kind {
 	case counted, summed:
-		e.halfWidth = a.halfWidth(noises)
+		e.halfWidth, e.totalMargin = a.halfWidth(noises), a.margin(noises)
 	case averaged, spread:
 		e.rowsMargin, e.sumMargin, e.squaresMargin = margin(noises[a.rows]), margin(noises[a.sum]), margin(noises[a.squares])
 	}
@@ -60,7 +72,7 @@ func (e *estimator) estimate(group int) estimate {
 	case ranked:
 		return e.ranks[group]
 	}
-	return e.total(group)
+	return e.total(group, e.totalMargin)
 }
 
 // quotient is exact unless the numerator or denominator is huge.
@@ -76,20 +88,29 @@ func (e *estimator) doubleSum(group int) privacy.Int128 {
 	return e.noisy[e.sum][group].Add(multiply(e.noisy[e.rows][group], privacy.Int128Of(e.low+e.high)))
 }
 
-// total is not clamped, so that it stays unbiased and adds up across groups.
-func (e *estimator) total(group int) estimate {
-	units, scale := e.noisy[e.sum][group], float64(e.scale)
-	if e.centred {
-		double := e.doubleSum(group)
-		units = privacy.Int128{High: double.High >> 1, Low: double.Low>>1 | uint64(double.High)<<63}
+// units returns a count or a sum. It is not clamped, so that it stays unbiased
+// and adds up across groups.
+func (e *estimator) units(group int) privacy.Int128 {
+	if !e.centred {
+		return e.noisy[e.sum][group]
 	}
+	double := e.doubleSum(group)
+	return privacy.Int128{High: double.High >> 1, Low: double.Low>>1 | uint64(double.High)<<63}
+}
+
+func (e *estimator) total(group int, halfWidth float64) estimate {
+	units, scale := e.units(group), float64(e.scale)
 	value := quotient(units, scale)
-	if e.halfWidth >= 0x1p61 {
-		return estimate{value, expr.Between(expr.Real(value.Float()-e.halfWidth/scale), expr.Real(value.Float()+e.halfWidth/scale))}
+	if halfWidth >= 0x1p61 {
+		return estimate{value, expr.Between(expr.Real(value.Float()-halfWidth/scale), expr.Real(value.Float()+halfWidth/scale))}
 	}
-	reach := int64(e.halfWidth)
+	reach := int64(halfWidth)
 	return estimate{value, expr.Between(quotient(units.Add(privacy.Int128Of(-reach)), scale), quotient(units.Add(privacy.Int128Of(reach)), scale))}
 }
+
+// floatSlack widens an interval, relative to the largest value, by more than
+// rounding can shift it. It matters only when the noise is negligible.
+const floatSlack = 1e-13
 
 // centredMeans returns the means μ within ±width that the noisy count and
 // centred sum allow: those with |sum − μ·rows| within that difference's own
@@ -99,7 +120,7 @@ func (e *estimator) centredMeans(rows, sum, width float64) (low, high float64) {
 	if rows <= e.rowsMargin {
 		return -width, width
 	}
-	root := math.Sqrt(a*e.sumMargin*e.sumMargin + sum*sum*e.rowsMargin*e.rowsMargin)
+	root := math.Sqrt(a*e.sumMargin*e.sumMargin+sum*sum*e.rowsMargin*e.rowsMargin) + floatSlack*a*width
 	return clamp((rows*sum-root)/a, -width, width), clamp((rows*sum+root)/a, -width, width)
 }
 
@@ -108,8 +129,10 @@ func clamp(x, low, high float64) float64 { return min(max(x, low), high) }
 // within returns an estimate whose interval is widened, if need be, to hold its value.
 func within(value expr.Value, low, high float64, mayBeNull bool) estimate {
 	interval := expr.Between(expr.Real(low), expr.Real(high))
-	interval.HasNull = mayBeNull
-	return estimate{value, interval.Union(expr.Only(value))}
+	if interval.HasNull = mayBeNull || value.IsNull(); value.Float() <= low || value.Float() >= high {
+		interval = interval.Union(expr.Only(value))
+	}
+	return estimate{value, interval}
 }
 
 func (e *estimator) mean(group int) estimate {
@@ -157,7 +180,7 @@ func (e *estimator) variance(group int) estimate {
 			lowMean, highMean := e.centredMeans(rows, sum, width)
 			drift := max(highMean-mean, mean-lowMean)
 			reach := math.Hypot(math.Hypot(e.squaresMargin/2, 2*mean*e.sumMargin), (2*mean*mean-centredSquares/(2*rows))*e.rowsMargin) / fewRows
-			low, high = variance-reach, variance+reach+drift*drift
+			low, high = variance-reach-floatSlack*width*width, variance+reach+drift*drift+floatSlack*width*width
 		}
 	}
 	return within(value, finish(low, manyRows), finish(high, fewRows), fewRows < fewest)

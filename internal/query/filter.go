@@ -3,6 +3,8 @@ package query
 import (
 	"math"
 	"slices"
+	"sort"
+	"strings"
 
 	"ration/internal/column"
 	"ration/internal/query/expr"
@@ -42,7 +44,11 @@ func (p *planner) filter(n *expr.Node, wanted expr.Truths) *column.Filter {
 	case n.Function == expr.Not:
 		return p.filter(n.Args[0], wanted.Negated())
 	case n.Op == expr.In && n.Args[0].Op == expr.Variable && p.isCategory(n.Reads):
-		return p.listed(n, wanted)
+		return p.among(n.Reads, p.listed(n), wanted)
+	case n.Function == expr.Like && n.Args[0].Op == expr.Variable && isPrefixPattern(n.Args[1].Value.Text()):
+		return p.among(n.Reads, p.prefixed(n), wanted)
+	case (n.Function == expr.Less || n.Function == expr.AtMost) && isPlain(n.Args[0]) && isPlain(n.Args[1]) && n.Reads > dayVariable && !p.isCategory(n.Reads):
+		return p.among(n.Reads, p.beyondThreshold(n), wanted)
 	case n.Op != expr.And && n.Op != expr.Or && n.Reads != expr.ManyVariables:
 		var set []column.Span
 		for _, piece := range p.tabulate(n, math.MaxInt) {
@@ -77,9 +83,9 @@ func (p *planner) filter(n *expr.Node, wanted expr.Truths) *column.Filter {
 	return p.any(options...)
 }
 
-// listed is filter for a category that is tested against a list. It looks up the
+// listed returns the codes of a category that are in a list. It looks up the
 // list rather than evaluate the domain, which may be far longer.
-func (p *planner) listed(n *expr.Node, wanted expr.Truths) *column.Filter {
+func (p *planner) listed(n *expr.Node) []column.Span {
 	c := &p.table.Columns[n.Reads-1]
 	named := make([]column.Span, 0, len(n.Set))
 	for _, value := range n.Set {
@@ -95,7 +101,46 @@ func (p *planner) listed(n *expr.Node, wanted expr.Truths) *column.Filter {
 			p.note("%.40q is not a declared value of %s, so no row has it.", value.Text(), c.Name)
 		}
 	}
-	named = asSet(named)
+	return asSet(named)
+}
+
+func isPlain(n *expr.Node) bool { return n.Op == expr.Variable || n.Op == expr.Constant }
+
+// beyondThreshold returns the codes that pass a comparison of a column with a
+// constant. They lie at one end, so a binary search finds them.
+func (p *planner) beyondThreshold(n *expr.Node) []column.Span {
+	p.spend(n, 100)
+	size, atStart := p.size(n.Reads), p.evalAt(n, 0).IsTrue()
+	flip := uint32(sort.Search(int(size), func(code int) bool { return p.evalAt(n, uint32(code)).IsTrue() != atStart }))
+	if atStart {
+		return complement(nil, flip)
+	}
+	return complement(complement(nil, flip), size)
+}
+
+func isPrefixPattern(pattern string) bool {
+	return strings.HasSuffix(pattern, "%") && !strings.ContainsAny(pattern[:len(pattern)-1], `%_\`)
+}
+
+// prefixed returns the codes of a category that are LIKE a prefix and a %.
+func (p *planner) prefixed(n *expr.Node) (set []column.Span) {
+	c, prefix := &p.table.Columns[n.Reads-1], strings.TrimSuffix(n.Args[1].Value.Text(), "%")
+	p.spend(n, len(c.Values)/8)
+	for code, value := range c.Values {
+		if strings.HasPrefix(value, prefix) {
+			set = extend(set, column.Span{First: uint32(code), Last: uint32(code)})
+		}
+	}
+	if set == nil {
+		p.note("No declared value of %s starts with %.40q.", c.Name, prefix)
+	}
+	return set
+}
+
+// among is filter for a test that is true for the named codes of a column, NULL
+// for NULL, and otherwise false.
+func (p *planner) among(variable int, named []column.Span, wanted expr.Truths) *column.Filter {
+	c := &p.table.Columns[variable-1]
 	var set []column.Span
 	switch wanted &^ expr.Unknown {
 	case expr.True:
@@ -108,7 +153,7 @@ func (p *planner) listed(n *expr.Node, wanted expr.Truths) *column.Filter {
 	if wanted&expr.Unknown != 0 {
 		set = extend(set, column.Span{First: c.Null(), Last: c.Null()})
 	}
-	return p.in(n.Reads, set)
+	return p.in(variable, set)
 }
 
 func (p *planner) in(variable int, set []column.Span) *column.Filter {

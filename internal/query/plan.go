@@ -154,7 +154,7 @@ func (p *planner) checkErrorTarget() {
 		}
 	}
 	for _, o := range p.outputs {
-		if o.noisy && o.value.Op != expr.Variable {
+		if _, plain := p.plainTotal(o); o.noisy && !plain {
 			syntax.Refuse(syntax.ErrorTarget, o.value.Offset, "an error can be promised for plain counts and sums only: select them and do the arithmetic afterwards, or %s", instead)
 		}
 	}
@@ -175,14 +175,19 @@ func (p *Plan) Errors() []ColumnError {
 			continue
 		}
 		accuracy := ColumnError{Column: o.name}
-		if o.value.Op == expr.Variable {
-			if a := &p.aggregates[o.value.Reads-p.firstSlot()]; a.kind == counted || a.kind == summed {
-				accuracy.Error = new(a.halfWidth(p.Noises) / float64(a.scale))
-			}
+		if i, ok := p.plainTotal(o); ok {
+			accuracy.Error = new(p.aggregates[i].halfWidth(p.Noises) / float64(p.aggregates[i].scale))
 		}
 		errors = append(errors, accuracy)
 	}
 	return errors
+}
+
+// plainTotal returns the index of the count or sum that an output shows as it
+// is, or false if it shows anything else.
+func (p *Plan) plainTotal(o output) (int, bool) {
+	i := o.value.Reads - p.firstSlot()
+	return i, o.noisy && o.value.Op == expr.Variable && (p.aggregates[i].kind == counted || p.aggregates[i].kind == summed)
 }
 
 // maxNotes keeps a long list of misspelt values from swelling the answer.

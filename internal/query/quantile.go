@@ -226,9 +226,6 @@ func (t *noisyTree) quantile(a *aggregate, nodeMargin float64) estimate {
 	// whose variance is at most a quarter of the family's.
 	side := max(a.fraction, 1-a.fraction)
 	reach := nodeMargin * math.Sqrt(float64(t.fanout)*(side*side+float64(len(t.levels)-1)/4))
-	if reach < 0.1 {
-		reach = 0 // the noise is whole, so it is all but surely 0
-	}
 	if low := math.Floor(rank - reach); low >= 0 {
 		interval.Low = t.search(low, rows, firstCrossing)
 	}

@@ -36,8 +36,10 @@ func Whole(n int64) Value { return Value{numerator: n, denominator: 1} }
 
 // Fraction returns an exact quotient. The denominator must be positive.
 func Fraction(numerator, denominator int64) Value {
-	common := GCD(numerator, denominator)
-	return Value{numerator: numerator / common, denominator: denominator / common}
+	if common := GCD(numerator, denominator); common > 1 {
+		numerator, denominator = numerator/common, denominator/common
+	}
+	return Value{numerator: numerator, denominator: denominator}
 }
 
 // Real returns a float, or NULL in place of an infinity or NaN.
@@ -123,11 +125,15 @@ func magnitude(n int64) uint64 {
 
 // GCD returns the greatest common divisor of n and a positive number.
 func GCD(n, positive int64) int64 {
-	a, b := uint64(positive), magnitude(n)
-	for b != 0 && a != 1 {
-		a, b = b, a%b
+	if positive == 1 {
+		return 1
 	}
-	return int64(a)
+	a, b := uint64(positive), magnitude(n)%uint64(positive)
+	twos := bits.TrailingZeros64(a | b)
+	for a >>= bits.TrailingZeros64(a); b != 0; a, b = min(a, b), max(a, b)-min(a, b) {
+		b >>= bits.TrailingZeros64(b)
+	}
+	return int64(a << twos)
 }
 
 // product multiplies, unless the result would be too large to add to another.
@@ -138,6 +144,9 @@ func product(a, b int64) (int64, bool) {
 
 // Add returns a + b. Like the rest of the arithmetic, it takes no NULL.
 func Add(a, b Value) Value {
+	if a.denominator == 1 && b.denominator == 1 && magnitude(a.numerator)|magnitude(b.numerator) < 1<<61 {
+		return Whole(a.numerator + b.numerator)
+	}
 	if a.denominator > 0 && b.denominator > 0 {
 		common := GCD(a.denominator, b.denominator)
 		left, leftFits := product(a.numerator, b.denominator/common)
@@ -260,31 +269,39 @@ func parseNumber(text string) (v Value, places int) {
 	return Fraction(digits, PowerOfTen(places)), places
 }
 
+// ShortDigits bounds the whole numbers that are their own shortest form as a float.
+const ShortDigits = 1e15
+
 // AppendNumber writes a number in plain decimals, with the fewest digits that
 // read back as the same float.
 func AppendNumber(text []byte, v Value) []byte {
-	const unit = 1e9
-	size, denominator := magnitude(v.numerator), uint64(v.denominator)
-	switch {
-	case v.denominator == 1 && size < 1e15:
+	if v.denominator == 1 && magnitude(v.numerator) < ShortDigits {
 		return strconv.AppendInt(text, v.numerator, 10)
-	case v.denominator <= 1 || v.denominator > unit || unit%uint32(denominator) != 0:
-		return canonical.AppendFloat(text, v.Float())
 	}
-	// A decimal of up to 15 digits is its own shortest form, and far quicker to print.
-	start := len(text)
-	if v.numerator < 0 {
+	return canonical.AppendFloat(text, v.Float())
+}
+
+// AppendDecimal writes units ÷ 10^places as AppendNumber would, but faster.
+// The units must be below ShortDigits in size.
+func AppendDecimal(text []byte, units int64, places int) []byte {
+	for ; places > 0 && units%10 == 0; places-- {
+		units /= 10
+	}
+	if places == 0 {
+		return strconv.AppendInt(text, units, 10)
+	}
+	var digits [maxPlaces + 4]byte
+	at := len(digits)
+	for size := magnitude(units); size > 0 || places >= 0; size, places = size/10, places-1 {
+		if places == 0 {
+			at--
+			digits[at] = '.'
+		}
+		at--
+		digits[at] = '0' + byte(size%10)
+	}
+	if units < 0 {
 		text = append(text, '-')
 	}
-	text = strconv.AppendUint(text, size/denominator, 10)
-	// Adding the unit pads the fraction behind a leading 1, which becomes the point.
-	point := len(text)
-	text = strconv.AppendUint(text, unit+size%denominator*(unit/denominator), 10)
-	for text[point] = '.'; text[len(text)-1] == '0'; {
-		text = text[:len(text)-1]
-	}
-	if len(text)-start > 16 {
-		return canonical.AppendFloat(text[:start], v.Float())
-	}
-	return text
+	return append(text, digits[at:]...)
 }

@@ -34,14 +34,14 @@ func lex(sql string) []token {
 	if !utf8.ValidString(sql) || strings.IndexByte(sql, 0) >= 0 {
 		Refuse(BadSyntax, Nowhere, "the query must be UTF-8 text without zero bytes")
 	}
-	tokens := make([]token, 0, len(sql)/3+2)
+	tokens, lower := make([]token, 0, len(sql)/3+2), lowerASCII(sql)
 	for at := skipSpace(sql, 0); at < len(sql); at = skipSpace(sql, at) {
 		next := token{offset: at}
 		switch c := sql[at]; {
 		case isLetter(c):
 			for at++; at < len(sql) && (isLetter(sql[at]) || isDigit(sql[at])); at++ {
 			}
-			next.kind, next.text = word, lowerASCII(sql[next.offset:at])
+			next.kind, next.text = word, lower[next.offset:at]
 		case isDigit(c) || c == '.' && at+1 < len(sql) && isDigit(sql[at+1]):
 			at = endOfNumber(sql, at)
 			next.kind, next.text = number, sql[next.offset:at]
@@ -66,14 +66,15 @@ func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 
 func isLetter(c byte) bool { return 'a' <= c|0x20 && c|0x20 <= 'z' || c == '_' || c >= utf8.RuneSelf }
 
-// lowerASCII folds a name as PostgreSQL does, leaving other alphabets alone.
-func lowerASCII(name string) string {
-	return strings.Map(func(r rune) rune {
-		if 'A' <= r && r <= 'Z' {
-			return r | 0x20
+// lowerASCII folds case as PostgreSQL does, leaving other alphabets alone.
+func lowerASCII(text string) string {
+	lower := []byte(text)
+	for i, c := range lower {
+		if 'A' <= c && c <= 'Z' {
+			lower[i] = c | 0x20
 		}
-		return r
-	}, name)
+	}
+	return string(lower)
 }
 
 // skipSpace returns the offset of the next token.

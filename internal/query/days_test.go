@@ -1,0 +1,27 @@
+package query
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestWhereNarrowsTheDays(t *testing.T) {
+	for _, c := range []struct{ where, paying, implied string }{
+		{"age > 5", "2026-12-17 to 2027-02-03", "<nil> <nil>"},
+		{"visit_date >= '2027-01-01' AND age > 5", "2027-01-01 to 2027-02-03", "2027-01-01 <nil>"},
+		{"visit_date >= '2027-01-01' OR age > 5", "2026-12-17 to 2027-02-03", "<nil> <nil>"},
+		{"NOT visit_date > DATE '2027-01-31' - INTERVAL '1 month'", "2026-12-17 to 2026-12-31", "<nil> 2026-12-31"},
+		{"visit_date = '2027-01-05' AND sex = 'F' OR visit_date IN ('2027-01-09', '2026-12-30')", "2026-12-30 to 2027-01-09", "2026-12-30 2027-01-09"},
+		{"EXTRACT(year FROM visit_date) = 2027 AND EXTRACT(dow FROM visit_date) = 1", "2027-01-04 to 2027-02-01", "2027-01-04 2027-12-27"},
+		{"date_trunc('month', visit_date) = '2027-01-01'", "2027-01-01 to 2027-01-31", "2027-01-01 2027-01-31"},
+		{"to_char(visit_date, 'YYYY-MM') = '2027-01'", "2027-01-01 to 2027-01-31", "2027-01-01 2027-01-31"},
+		{"EXTRACT(month FROM visit_date) = 2", "2027-02-01 to 2027-02-03", "<nil> <nil>"},
+	} {
+		statement := must(Parse("SELECT COUNT(*) FROM visits WHERE " + c.where))
+		plan := must(Prepare(statement, clinic, clinicDays, hugeRho))
+		first, last, err := statement.Days(clinic)
+		if implied := fmt.Sprint(first, last); plan.Days.String() != c.paying || plan.Scan.Days != plan.Days || implied != c.implied || err != nil {
+			t.Errorf("%s: pays for %v and implies %s (%v), want %s and %s", c.where, plan.Days, implied, err, c.paying, c.implied)
+		}
+	}
+}

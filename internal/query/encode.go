@@ -1,0 +1,197 @@
+package query
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	"ration/internal/canonical"
+	"ration/internal/query/expr"
+)
+
+// cellWriter says how to write one output.
+type cellWriter struct {
+	*output
+	total  *estimator // if it is a plain count or sum
+	places int        // of total, or −1 if its units are not decimal
+
+	// A date is slow to print, and often repeats from row to row.
+	date     expr.Value
+	dateText []byte
+}
+
+func (r *result) cellWriters() []cellWriter {
+	writers := make([]cellWriter, len(r.outputs))
+	for i := range writers {
+		w := &writers[i]
+		w.output = &r.outputs[i]
+		if index, ok := r.plainTotal(*w.output); ok {
+			if w.total, w.places = &r.estimators[index], r.aggregates[index].places(); expr.PowerOfTen(w.places) != w.total.scale {
+				w.places = -1
+			}
+		}
+	}
+	return writers
+}
+
+// encode writes the rows and their intervals side by side. In both, each
+// element of a list is followed by a comma until closeList.
+func (r *result) encode(groups []int32, notes []string) []byte {
+	rows := append(make([]byte, 0, 512), `{"columns":[`...)
+	for _, o := range r.outputs {
+		rows = append(canonical.AppendString(rows, o.name), ',')
+	}
+	rows = append(closeList(rows), `,"rows":[`...)
+	intervals := append(make([]byte, 0, 256), `,"intervals":[`...)
+
+	var partial []byte
+	writers, headingBytes := r.cellWriters(), len(rows)
+	for row, group := range groups {
+		if sampled := 4; row == sampled { // enough to guess the whole answer's size
+			times := 1.15 * float64(len(groups)) / float64(sampled)
+			rows = slices.Grow(rows, 256+int(times*float64(len(rows)-headingBytes+len(intervals))))
+			intervals = slices.Grow(intervals, int(times*float64(len(intervals))))
+		}
+		if rows, intervals = r.appendRow(rows, intervals, writers, int(group)); r.partial {
+			partial = append(strconv.AppendInt(partial, int64(row), 10), ',')
+		}
+	}
+
+	text := closeList(append(closeList(rows), intervals...))
+	if partial != nil {
+		text = closeList(append(append(text, `,"partial":[`...), partial...))
+	}
+	text = canonical.AppendString(append(text, `,"unit":`...), "patient-day: the rows of one "+r.table.Unit.Column+" on one day")
+	if len(notes) > 0 {
+		text = append(text, `,"notes":[`...)
+		for _, note := range notes {
+			text = append(canonical.AppendString(text, note), ',')
+		}
+		text = closeList(text)
+	}
+	return append(text, '}')
+}
+
+func (r *result) appendRow(rows, intervals []byte, writers []cellWriter, group int) ([]byte, []byte) {
+	r.loadKeys(group)
+	rows, intervals = append(rows, '['), append(intervals, '[')
+	estimated := false
+	for i := range writers {
+		switch w := &writers[i]; {
+		case w.total != nil:
+			rows, intervals = w.appendTotal(rows, intervals, group)
+		case w.noisy:
+			if !estimated {
+				r.loadAggregates(group)
+				estimated = true
+			}
+			rows, intervals = r.appendDerived(rows, intervals, w.value)
+		default:
+			rows, intervals = w.appendKey(rows, w.value.Eval(r.values)), append(intervals, "null"...)
+		}
+		rows, intervals = append(rows, ','), append(intervals, ',')
+	}
+	return append(closeList(rows), ','), append(closeList(intervals), ',')
+}
+
+func (w *cellWriter) appendKey(rows []byte, v expr.Value) []byte {
+	if w.value.Type != expr.Date {
+		return appendValue(rows, v, w.value.Type)
+	}
+	if v != w.date || w.dateText == nil {
+		w.date, w.dateText = v, appendValue(w.dateText[:0], v, expr.Date)
+	}
+	return append(rows, w.dateText...)
+}
+
+func (w *cellWriter) appendTotal(rows, intervals []byte, group int) ([]byte, []byte) {
+	total := w.total.units(group)
+	if w.places < 0 || math.Abs(total.Float64())+w.total.halfWidth >= expr.ShortDigits {
+		estimate := w.total.total(group, w.total.halfWidth)
+		return appendNumber(rows, estimate.value), appendEnds(intervals, estimate.interval)
+	}
+	units, reach := int64(total.Low), int64(w.total.halfWidth)
+	return expr.AppendDecimal(rows, units, w.places), appendDecimalEnds(intervals, units-reach, units+reach, w.places)
+}
+
+// appendDerived gives n the interval of the values that it takes while each
+// aggregate stays within its own. The errors of several aggregates partly
+// cancel, so for those it covers more than 95%.
+func (r *result) appendDerived(rows, intervals []byte, n *expr.Node) ([]byte, []byte) {
+	value := n.Eval(r.values)
+	switch rows = appendValue(rows, value, n.Type); {
+	case !n.Type.IsNumber():
+		return rows, append(intervals, "null"...)
+	case n.Op == expr.Variable:
+		return rows, appendRoundedEnds(intervals, r.ranges[n.Reads])
+	}
+	for slot := r.keySlot(0); slot < len(r.values); slot++ {
+		r.ranges[slot] = expr.Only(r.values[slot])
+	}
+	// A float end and an exact value can round to different sides of a tie.
+	return rows, appendRoundedEnds(intervals, n.Bound(r.ranges).Union(expr.Only(value)))
+}
+
+// appendRoundedEnds rounds an interval outwards, by at most a thousandth of its
+// width at each end. More digits would say nothing, and cost time and space.
+func appendRoundedEnds(text []byte, interval expr.Range) []byte {
+	const steps, mostPlaces = 1000, 12
+	low, high := interval.Low.Float(), interval.High.Float()
+	places, scale := 0, 1.0
+	for ; (high-low)*scale < steps && places <= mostPlaces; places++ {
+		scale *= 10
+	}
+	if !(max(-low, high)*scale < expr.ShortDigits/2) || places > mostPlaces { // also if an end is open
+		return appendEnds(text, interval)
+	}
+	first, last := math.Round(low*scale), math.Round(high*scale)
+	if first/scale > low {
+		first--
+	}
+	if last/scale < high {
+		last++
+	}
+	return appendDecimalEnds(text, int64(first), int64(last), places)
+}
+
+func appendEnds(text []byte, interval expr.Range) []byte {
+	text = append(appendValue(append(text, '['), interval.Low, expr.Numeric), ',')
+	return append(appendValue(text, interval.High, expr.Numeric), ']')
+}
+
+func appendDecimalEnds(text []byte, low, high int64, places int) []byte {
+	text = append(expr.AppendDecimal(append(text, '['), low, places), ',')
+	return append(expr.AppendDecimal(text, high, places), ']')
+}
+
+func closeList(text []byte) []byte {
+	if last := len(text) - 1; text[last] == ',' {
+		text = text[:last]
+	}
+	return append(text, ']')
+}
+
+func appendValue(text []byte, v expr.Value, t expr.Type) []byte {
+	switch {
+	case v.IsNull():
+		return append(text, "null"...)
+	case t.IsNumber():
+		return appendNumber(text, v)
+	case t == expr.Boolean:
+		return strconv.AppendBool(text, v.IsTrue())
+	case t == expr.Date:
+		return canonical.AppendString(text, v.Day().String())
+	}
+	return canonical.AppendString(text, v.Text())
+}
+
+// appendNumber keeps plain decimals short: only arithmetic on a result can leave
+// these sizes, and it is treated as an overflow or an underflow.
+func appendNumber(text []byte, v expr.Value) []byte {
+	if _, _, exact := v.Exact(); !exact && math.Abs(v.Float()) >= 1e60 {
+		return append(text, "null"...)
+	} else if !exact && math.Abs(v.Float()) < 1e-30 {
+		return append(text, '0')
+	}
+	return expr.AppendNumber(text, v)
+}

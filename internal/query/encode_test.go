@@ -1,0 +1,18 @@
+package query
+
+import "testing"
+
+func TestAnswersAreCanonicalJSON(t *testing.T) {
+	data := clinicData(13, 0)
+	plan := data.plan(t, `SELECT date_trunc('year', visit_date) AS "a""b", sex IS NULL AS k, COUNT(*), SUM(cost) - 0.50 AS s, COUNT(*) * -1.5e-9::float AS z,
+		AVG(fever), 1 / COUNT(*) AS r, 1e20 AS big, '<é>' AS t FROM visits WHERE sex <> 'f' GROUP BY 1, 2 LIMIT 1`, hugeRho)
+	const want = `{"columns":["a\"b","k","count","s","z","avg","r","big","t"],` +
+		`"rows":[["2026-01-01",false,0,-0.5,0,null,null,100000000000000000000,"<é>"]],` +
+		`"intervals":[[null,null,[0,0],[-0.5,-0.5],[0,0],[35,42],[null,null],null,null]],` +
+		`"partial":[0],"unit":"patient-day: the rows of one patient_id on one day",` +
+		`"notes":["\"f\" is not a declared value of sex, so no row has it.",` +
+		`"The first period is partial: its days before 2026-12-17 are not counted.","The last period is partial: its days after 2027-02-03 are not counted."]}`
+	if got := string(silenced(plan).Release(data.scan(plan))); got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
