@@ -106,10 +106,11 @@ type request struct {
 	// sink, if set, receives a successful reply's body as it arrives. Once it
 	// has, a broken connection is not retried.
 	sink io.Writer
-	// isJob marks a request for /v1/jobs/{id}. If it is unanswered after
-	// hedgeAfter, it may also go to a second node.
-	isJob      bool
+	// hedgeAfter, if set, is when an unanswered attempt may also go to a second
+	// node. call sets it for every GET.
 	hedgeAfter time.Duration
+	// isJob marks a request for /v1/jobs/{id}, the hot path.
+	isJob bool
 
 	// Set by send, from body.
 	encoded     []byte
@@ -118,6 +119,9 @@ type request struct {
 
 // call makes a request and decodes a successful reply into an Out.
 func call[Out any](ctx context.Context, c *Client, r request) (Out, error) {
+	if r.method == http.MethodGet {
+		r.hedgeAfter = hedgeAfter
+	}
 	var out Out
 	reply, err := c.send(ctx, r)
 	if err != nil {
@@ -158,7 +162,7 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 		return Reply{}, err
 	}
 	attempt := c.attempt
-	if r.isJob && c.nodes.count() > 1 {
+	if r.hedgeAfter > 0 && c.nodes.count() > 1 {
 		attempt = c.hedgedAttempt
 	}
 	var last Reply

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// hedgeAfter is how long past its wait a job's request may go unanswered
+	// hedgeAfter is how long past its wait a job or a read may go unanswered
 	// before it is also sent to a second node.
 	hedgeAfter = 700 * time.Millisecond
 	// silentAfter is how long a node must have served nobody for that.

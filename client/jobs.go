@@ -151,10 +151,10 @@ func (c *Client) Jobs(ctx context.Context, before string, limit int) (JobList, e
 
 // Quote tells what a job would cost and when it would run. It is free.
 func (c *Client) Quote(ctx context.Context, job JobRequest) (Quote, error) {
-	return call[Quote](ctx, c, request{method: http.MethodPost, path: "/v1/quote", body: jobBody(job)})
+	return call[Quote](ctx, c, request{method: http.MethodPost, path: "/v1/quote", body: jobBody(job), hedgeAfter: hedgeAfter})
 }
 
 // DryRun runs a job on dummy data, to show the shape of its answer. It is free.
 func (c *Client) DryRun(ctx context.Context, job JobRequest) (*Job, error) {
-	return decodeJob(c.send(ctx, request{method: http.MethodPost, path: "/v1/dry-run", body: jobBody(job)}))
+	return decodeJob(c.send(ctx, request{method: http.MethodPost, path: "/v1/dry-run", body: jobBody(job), hedgeAfter: hedgeAfter}))
 }

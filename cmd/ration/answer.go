@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -56,13 +57,13 @@ func printWaiting(w io.Writer, job *client.Job) {
 	fmt.Fprintf(w, "Job %s is waiting: %s\n%s", job.ID, printable(job.Reason.Message), describeOffer(job.Offer))
 }
 
-// printAnswer writes an answer as a table, with its first noisy column drawn as error bars.
+// printAnswer writes an answer as a table, with error bars if it has just one noisy column.
 func printAnswer(w io.Writer, job *client.Job) {
 	rows := make([][]string, len(job.Rows))
 	for r := range rows {
 		rows[r] = make([]string, len(job.Columns))
 	}
-	var bars []string
+	var noisy []int
 	for c := range job.Columns {
 		if !isNoisy(job, c) {
 			for r, row := range job.Rows {
@@ -79,12 +80,12 @@ func printAnswer(w io.Writer, job *client.Job) {
 		for r := range rows {
 			rows[r][c] = fmt.Sprintf("%*s %s", width, values[r], margins[r])
 		}
-		if bars == nil && len(rows) > 1 {
-			bars = errorBars(job, c)
-		}
+		noisy = append(noisy, c)
 	}
-	for r, bar := range bars {
-		rows[r] = append(rows[r], bar)
+	if len(noisy) == 1 && len(rows) > 1 {
+		for r, bar := range errorBars(job, noisy[0]) {
+			rows[r] = append(rows[r], bar)
+		}
 	}
 	for _, r := range job.Partial {
 		rows[r][0] += " *"
@@ -153,26 +154,23 @@ func describeEstimate(cell any, interval *client.Interval) (value, margin string
 	}
 	e, ok := readEstimate(cell, interval)
 	if !ok {
-		return value, fmt.Sprintf("[%s, %s]", boundText(interval[0], "-∞"), boundText(interval[1], "∞"))
+		return value, fmt.Sprintf("[%s, %s]", cmp.Or(interval[0], "-∞"), cmp.Or(interval[1], "∞"))
 	}
-	places := 0
-	if strings.ContainsAny(value+string(interval[0]+interval[1]), ".eE") {
-		const mostPlaces = 6
-		places = int(min(max(math.Ceil(1-math.Log10((e.high-e.low)/2)), 0), mostPlaces))
-		value = strconv.FormatFloat(e.value, 'f', places, 64)
-	}
+	given := max(decimals(e.value), decimals(e.low), decimals(e.high))
+	places := int(min(max(math.Ceil(1-math.Log10((e.high-e.low)/2)), 0), float64(given)))
 	format := func(x float64) string { return strconv.FormatFloat(x, 'f', places, 64) }
+	if given > 0 { // an integer keeps its text, which may have more digits than a float
+		value = format(e.value)
+	}
 	if below, above := format(e.value-e.low), format(e.high-e.value); below == above {
 		return value, "± " + above
 	}
 	return value, fmt.Sprintf("[%s, %s]", format(e.low), format(e.high))
 }
 
-func boundText(bound json.Number, missing string) string {
-	if bound == "" {
-		return missing
-	}
-	return string(bound)
+func decimals(x float64) int {
+	_, fraction, _ := strings.Cut(strconv.FormatFloat(x, 'f', -1, 64), ".")
+	return len(fraction)
 }
 
 // errorBars draws each row's interval in one column, all on one scale.

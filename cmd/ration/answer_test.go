@@ -20,14 +20,13 @@ func parseJob(t *testing.T, text string) *client.Job {
 
 func TestAnswerTable(t *testing.T) {
 	job := parseJob(t, `{"id": "a", "from": "2026-12-01", "to": "2026-12-07", "charged": 0.0001, "unit": "patient-day",
-		"columns": ["week", "n", "mean"], "partial": [1],
-		"rows": [["W\u001b[1", 340, 12.345678], ["W2", 50, null]],
-		"intervals": [[null, [290, 390], [12.1, 12.8]], [null, [0, 100], [0, null]]]}`)
+		"columns": ["week", "n"], "partial": [1],
+		"rows": [["W\u001b[1", 340], ["W2", 50]], "intervals": [[null, [290, 390]], [null, [0, 100]]]}`)
 	var got strings.Builder
 	printAnswer(&got, job)
-	const want = `week  n         mean
-W [1  340 ± 50  12.35 [12.10, 12.80]                               ├────●────┤
-W2 *   50 ± 50   NULL [0, ∞]          ├────●────┤
+	const want = `week  n
+W [1  340 ± 50                               ├────●────┤
+W2 *   50 ± 50  ├────●────┤
 
 * Only part of this period is in the range.
 Intervals cover 95%. Protected unit: patient-day
@@ -35,6 +34,25 @@ Job a cost ρ = 0.0001 on each of 7 days, 2026-12-01 to 2026-12-07.
 `
 	if got.String() != want {
 		t.Errorf("got\n%s\nwant\n%s", got.String(), want)
+	}
+}
+
+func TestAnEstimateShowsOnlyMeaningfulDigits(t *testing.T) {
+	for _, test := range []struct {
+		cell     any
+		interval client.Interval
+		want     string
+	}{
+		{json.Number("12.345678"), client.Interval{"12.1", "12.8"}, "12.35 [12.10, 12.80]"},
+		{json.Number("1540.27"), client.Interval{"1527.1", "1553.4"}, "1540 ± 13"},
+		{json.Number("0.7"), client.Interval{"0", "1.4"}, "0.7 ± 0.7"},
+		{json.Number("1.25e-9"), client.Interval{"1e-9", "1.5e-9"}, "0.00000000125 ± 0.00000000025"},
+		{json.Number("9007199254740993"), client.Interval{"9007199254740993", "9007199254740993"}, "9007199254740993 ± 0"},
+		{nil, client.Interval{"0", ""}, "NULL [0, ∞]"},
+	} {
+		if value, margin := describeEstimate(test.cell, &test.interval); value+" "+margin != test.want {
+			t.Errorf("got %s %s, want %s", value, margin, test.want)
+		}
 	}
 }
 

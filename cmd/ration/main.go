@@ -56,11 +56,27 @@ New here? Run "ration demo".`,
 		command := r.build()
 		command.GroupID = r.group
 		root.AddCommand(command)
+		showUsageOnBadArguments(command)
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see %s --help)", err, command.CommandPath())
 	})
 	return root
+}
+
+// showUsageOnBadArguments adds to cobra's count of arguments what they should be.
+func showUsageOnBadArguments(command *cobra.Command) {
+	if check := command.Args; check != nil {
+		command.Args = func(command *cobra.Command, args []string) error {
+			if err := check(command, args); err != nil {
+				return fmt.Errorf("%w\nUsage: %s (quote an argument that has spaces; see --help)", err, command.UseLine())
+			}
+			return nil
+		}
+	}
+	for _, child := range command.Commands() {
+		showUsageOnBadArguments(child)
+	}
 }
 
 // parent returns a command that only holds others. Without its RunE, cobra

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
+	"ration/internal/wire"
 )
 
 func wantsJSON(command *cobra.Command) bool {
@@ -67,7 +68,14 @@ func printable(text string) string {
 // also goes to standard output, as the API gave it.
 func printError(command *cobra.Command, err error) {
 	if failure, ok := errors.AsType[*client.Error](err); ok && wantsJSON(command) {
-		printJSON(command.OutOrStdout(), failure.Failure())
+		body := struct {
+			ID string `json:"id,omitempty"`
+			wire.Failure
+		}{Failure: failure.Failure()}
+		if job, ok := errors.AsType[*client.JobError](err); ok {
+			body.ID = job.ID
+		}
+		printJSON(command.OutOrStdout(), body)
 	}
 	fmt.Fprintln(command.ErrOrStderr(), "ration:", err)
 }

@@ -99,12 +99,15 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 		if noWait {
 			answer, err = cluster.Submit(command.Context(), id, request, 0)
 		} else {
-			answer, err = cluster.Run(command.Context(), id, request, waitReporter(command, limit))
+			answer, err = cluster.Run(command.Context(), id, request, waitReporter(command, cluster, request))
 		}
 		if err == nil {
 			err = printJob(command, answer)
 		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.Retryable() {
+			if refusal.State == client.Cancelled || refusal.State == client.Expired {
+				return err
+			}
 			return withHints(refusal, request.SQL)
 		}
 		if err != nil {
@@ -121,14 +124,17 @@ func recoveryAdvice(id string) string {
 or run the same command again with --id %[1]s`, id)
 }
 
-// waitReporter tells why a job waits, and again when the cause changes.
-func waitReporter(command *cobra.Command, patience time.Duration) func(*client.Job) {
+// waitReporter tells why a job waits and what would run now, and again when the cause changes.
+func waitReporter(command *cobra.Command, cluster *client.Client, request client.JobRequest) func(*client.Job) {
 	var told string
 	return func(job *client.Job) {
 		if job.Reason != nil && job.Reason.Code != told {
 			told = job.Reason.Code
+			if quote, err := cluster.Quote(command.Context(), request); err == nil {
+				job.Offer = quote.Offer
+			}
 			printWaiting(command.ErrOrStderr(), job)
-			if job.Reason.WaitSeconds > patience.Seconds() {
+			if job.Reason.WaitSeconds > *request.Patience {
 				fmt.Fprintf(command.ErrOrStderr(), "It will most likely expire first, after its --patience of %s, and cost nothing.\n", command.Flag("patience").Value)
 			}
 		}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"reflect"
@@ -21,8 +22,9 @@ const openAPIPath = "/v1/openapi.json"
 
 // Stand-ins for the types whose JSON form differs from their Go form.
 type (
-	dateSchema   string
-	numberSchema float64
+	dateSchema     string
+	numberSchema   float64
+	intervalSchema [2]*float64
 )
 
 func (dateSchema) Schema(huma.Registry) *huma.Schema {
@@ -36,7 +38,7 @@ func schemaName(t reflect.Type, hint string) string {
 	for t.Kind() == reflect.Pointer {
 		t = t.Elem()
 	}
-	name := huma.DefaultSchemaNamer(t, hint)
+	name := cmp.Or(huma.DefaultSchemaNamer(t, hint), "Empty")
 	pkg := t.PkgPath()[strings.LastIndexByte(t.PkgPath(), '/')+1:]
 	if pkg == "wire" || pkg == "api" || pkg == "" || strings.EqualFold(pkg, name) {
 		return name
@@ -47,9 +49,9 @@ func schemaName(t reflect.Type, hint string) string {
 func newOpenAPI() *huma.OpenAPI {
 	registry := huma.NewMapRegistry("#/components/schemas/", schemaName)
 	registry.RegisterTypeAlias(reflect.TypeFor[day.Day](), reflect.TypeFor[dateSchema]())
-	registry.RegisterTypeAlias(reflect.TypeFor[*day.Day](), reflect.TypeFor[dateSchema]())
 	registry.RegisterTypeAlias(reflect.TypeFor[privacy.Rho](), reflect.TypeFor[numberSchema]())
 	registry.RegisterTypeAlias(reflect.TypeFor[json.Number](), reflect.TypeFor[numberSchema]())
+	registry.RegisterTypeAlias(reflect.TypeFor[wire.Interval](), reflect.TypeFor[intervalSchema]())
 	return &huma.OpenAPI{
 		OpenAPI: "3.1.0",
 		Info: &huma.Info{

@@ -30,9 +30,9 @@ func TestTheDocumentDescribesEveryRoute(t *testing.T) {
 	}
 	schemas := document.Components.Schemas
 	text := string(f.ask("analyst", "GET "+openAPIPath, "").Body)
-	for _, reference := range regexp.MustCompile(`#/components/schemas/(\w+)`).FindAllStringSubmatch(text, -1) {
-		if _, defined := schemas[reference[1]]; !defined {
-			t.Errorf("%s is not defined", reference[1])
+	for _, reference := range regexp.MustCompile(`#/components/schemas/(\w*)`).FindAllStringSubmatch(text, -1) {
+		if _, defined := schemas[reference[1]]; !defined || reference[1] == "" {
+			t.Errorf("%q is not a schema's name", reference[1])
 		}
 	}
 	for name, want := range map[string]property{
@@ -46,6 +46,9 @@ func TestTheDocumentDescribesEveryRoute(t *testing.T) {
 		if got := schemas[schema].Properties[field]; got != want {
 			t.Errorf("%s is %v, want %v", name, got, want)
 		}
+	}
+	if !strings.Contains(text, `"type":["number","null"]},"maxItems":2`) {
+		t.Error("an interval's ends are not nullable")
 	}
 	if got := schemas["JobRequest"].Required; !slices.Equal(got, []string{"sql"}) {
 		t.Errorf("a job requires %v", got)

@@ -117,5 +117,5 @@ func checkWaitsAndRefusals(b *tab) {
 	b.click("#jobs tbody button")
 	b.expect("#jobs tbody tr:first-child", "cancelled")
 	b.click("#jobs tbody tr:last-child a")
-	b.expect("#answer", "medicare")
+	b.expect("#answer", "GROUP BY payer", "medicare")
 }

@@ -54,6 +54,7 @@ export function answerCard(job, dummy = false) {
       measures.length > 1 && choice,
       !dummy && button("CSV", () => download(`${job.id}.csv`, toCSV(job, measures)), { id: "csv" }),
       !dummy && button("JSON with receipt", () => download(`${job.id}.json`, job.raw))),
+    job.receipt && el("pre.sql.muted", job.receipt.request.sql),
     (job.notes ?? []).map((note) => notice("info", note)),
     picture,
     answerTable(job, measures),

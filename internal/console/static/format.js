@@ -3,6 +3,7 @@
 const formatter = (options) => new Intl.NumberFormat("en-US", options).format;
 
 export const number = formatter({ maximumFractionDigits: 6 });
+const everyDigit = formatter({ maximumFractionDigits: 20 });
 export const rough = formatter({ maximumSignificantDigits: 3 });
 export const compact = formatter({ notation: "compact", maximumSignificantDigits: 4 });
 export const percent = formatter({ style: "percent", maximumSignificantDigits: 3 });
@@ -30,7 +31,7 @@ export function duration(seconds) {
 export function estimate(value, interval) {
   const [low, high] = interval ?? [];
   const halfWidth = low == null || high == null ? 0 : (high - low) / 2;
-  const places = Math.min(Math.max(Math.ceil(1 - Math.log10(halfWidth)), 0), 6);
-  const text = (x, missing) => (x == null ? missing : number(Number(x.toFixed(places)) + 0));
+  const places = Math.min(Math.max(Math.ceil(1 - Math.log10(halfWidth)), 0), 20);
+  const text = (x, missing) => (x == null ? missing : everyDigit(Number(x.toFixed(places)) + 0));
   return [text(value, "NULL"), interval ? `${text(low, "−∞")} to ${text(high, "∞")}` : ""];
 }

@@ -59,7 +59,7 @@ function bars(name, points) {
   };
   const options = {
     scales: {
-      x: { time: false, range: (_, low, high) => [low - 0.5, high + 0.5] },
+      x: { time: false, range: (_, low, high) => [Math.max(low, 0) - 0.5, Math.min(high, points.length - 1) + 0.5] },
       y: { range: (_, low, high) => uPlot.rangeNum(Math.min(low, 0), Math.max(high, 0), 0.08, true) },
     },
     axes: [

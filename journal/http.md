@@ -1,0 +1,52 @@
+# What HTTP costs a job, and how a client gets past a silent node
+
+## The problem
+
+The ledger alone should hold 50,000 jobs a second on 16 cores that also run the load. That leaves 320 µs of CPU for a
+job in all, so HTTP at both ends matters. `BenchmarkSubmit` in `internal/api` sends jobs from the Go client over loopback
+to the real API with a job service that answers at once, and reports the CPU of both ends and the kernel.
+
+    go test ./internal/api -run '^$' -bench Submit -cpu 4
+
+Figures are from four cores of a shared 32-core AMD EPYC at a load average of about 30, so they are noisy. The two
+designs ran alternately, three times each.
+
+| Client | CPU a job, µs | With `GOGC=800` | Allocations |
+|---|---|---|---|
+| `http.Transport` (c91222d) | 149, 141, 151 | 119, 107, 111 | 122 |
+| The caller's own connection (e3da5e0) | 97, 107, 79 | 79, 76, 79 | 81 |
+
+An earlier run of the first design alone gave 117 to 122 µs, which shows the size of the noise.
+
+## What the profile said
+
+I expected JSON and authentication to matter, and was ready to hand-write a decoder. With `http.Transport` the whole
+handler, token hash and JSON included, was 9% of the samples, and decoding 5%. System calls were 26%. The Transport's
+read and write goroutines were 31% (their system calls included), before counting the scheduler's work to hand each
+request to one and take its reply from the other. So the decoder stayed `encoding/json`, and the client changed.
+
+A job's caller now takes a pooled connection, writes the request in one call, and parses the reply with
+`http.ReadResponse`. The danger in owning a pool is giving one request another's reply, so a connection goes back only
+after its whole reply was read and its context did not end. The test for that found a different fault: a dial sees a
+deadline pass just before the context does, so a caller's short deadline got a healthy node shunned.
+
+Other calls stay on the Transport. They have large or streamed bodies, where a node may reply before it has read the
+request.
+
+Not built, so not measured: fasthttp, whose client can't be cancelled by a context, which hedging and Ctrl-C need; and
+huma's handlers, which parse a body twice (once to validate) and would need their errors reshaped. huma only builds the
+OpenAPI document, from the same route table that dispatches requests and checks roles.
+
+## A paused node
+
+A paused node accepts connections and says nothing, and a job that waits for budget also says nothing. The first client
+could only time out after the wait plus 10 seconds. Now the first request for a job has no wait, so a healthy node always
+replies soon, and after 700 ms of silence the request also goes to a second node. The job's ID makes that safe.
+
+A budget of hedges (say 10% of requests) was the obvious guard against doubling an overload, but it is wrong here: when
+one node of three pauses, a third of all requests need a hedge at once. What tells the two cases apart is that an
+overloaded node still replies to somebody. So a request is hedged only if its node has served nobody for 500 ms.
+
+With one node of three stopped by SIGSTOP, eight runs of `ration query` took 46 to 60 ms when they began at a healthy
+node (five) and 744 to 766 ms when they began at the stopped one (three). `ration whoami` still took 10 s there, so
+reads are now hedged too. Changes to users and datasets are not, since a second copy would be refused as a duplicate.
