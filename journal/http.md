@@ -20,7 +20,7 @@ An earlier run of the first design alone gave 117 to 122 µs, which shows the si
 
 ## What the profile said
 
-I expected JSON and authentication to matter, and was ready to hand-write a decoder. With `http.Transport` the whole
+JSON and authentication are the usual suspects, and were not the cost. With `http.Transport` the whole
 handler, token hash and JSON included, was 9% of the samples, and decoding 5%. System calls were 26%. The Transport's
 read and write goroutines were 31% (their system calls included), before counting the scheduler's work to hand each
 request to one and take its reply from the other. So the decoder stayed `encoding/json`, and the client changed.
@@ -47,6 +47,6 @@ A budget of hedges (say 10% of requests) was the obvious guard against doubling 
 one node of three pauses, a third of all requests need a hedge at once. What tells the two cases apart is that an
 overloaded node still replies to somebody. So a request is hedged only if its node has served nobody for 500 ms.
 
-With one node of three stopped by SIGSTOP, eight runs of `ration query` took 46 to 60 ms when they began at a healthy
-node (five) and 744 to 766 ms when they began at the stopped one (three). `ration whoami` still took 10 s there, so
-reads are now hedged too. Changes to users and datasets are not, since a second copy would be refused as a duplicate.
+With one node of three stopped by SIGSTOP, five of eight runs of `ration query` took 46 to 60 ms, and three 744 to
+766 ms (each run starts at a random node). One `ration whoami` of three still took 10 s, so reads are now hedged
+too. Changes to users and datasets are not, since a second copy would be refused as a duplicate.

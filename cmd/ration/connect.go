@@ -91,11 +91,3 @@ func (f *dayFlag) String() string {
 }
 
 func (f *dayFlag) Type() string { return "date" }
-
-// pointer returns nil if the flag was not given.
-func (f *dayFlag) pointer() *day.Day {
-	if !f.set {
-		return nil
-	}
-	return &f.day
-}

@@ -31,7 +31,8 @@ func (s *Server) addUserRoutes() {
 	}, s.revokeTokens)
 }
 
-func (s *Server) listUsers(*call, none) (wire.UserList, error) {
+func (s *Server) listUsers(c *call, _ none) (wire.UserList, error) {
+	s.Catalog.Refresh(c.context()) // a user added through another node may not have arrived yet
 	var list wire.UserList
 	for _, user := range s.Catalog.View().Users() {
 		list.Users = append(list.Users, describeUser(user))
