@@ -14,6 +14,8 @@ import (
 
 func init() { register(groupOperator, newNodeCommand) }
 
+const ballastBytesPerCore = 12 << 20
+
 func newNodeCommand() *cobra.Command {
 	var dir string
 	var cores int
@@ -29,6 +31,10 @@ requests and hands over its leaderships, which takes a few seconds at most.`,
 			signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)
 			// With one thread, a long scan would keep Raft from hearing the network.
 			runtime.GOMAXPROCS(max(2, cmp.Or(cores, runtime.GOMAXPROCS(0))))
+			// A node's live heap is small and its garbage plenty, so by default it would
+			// collect many times a second. Untouched, the ballast takes no memory.
+			ballast := make([]byte, min(runtime.GOMAXPROCS(0), 12)*ballastBytesPerCore)
+			defer runtime.KeepAlive(ballast)
 			return node.Run(command.Context(), dir)
 		},
 	}
