@@ -120,6 +120,9 @@ func (e *estimator) centredMeans(rows, sum, width float64) (low, high float64) {
 	if rows <= e.rowsMargin {
 		return -width, width
 	}
+	// Noise can carry the sum past what any rows could give. Cutting the interval
+	// there would leave a sliver that claims certainty, so it is moved inside.
+	sum = clamp(sum, -width*rows, width*rows)
 	root := math.Sqrt(a*e.sumMargin*e.sumMargin+sum*sum*e.rowsMargin*e.rowsMargin) + floatSlack*a*width
 	return clamp((rows*sum-root)/a, -width, width), clamp((rows*sum+root)/a, -width, width)
 }
@@ -173,7 +176,7 @@ func (e *estimator) variance(group int) estimate {
 	fewRows, manyRows := math.Ceil(rows-e.rowsMargin), math.Floor(rows+e.rowsMargin)
 	value, low, high := expr.Null, 0.0, width*width
 	if rows >= fewest {
-		variance := ((centredSquares+width*width*rows)/2*rows - sum*sum) / (rows * rows)
+		variance := clamp(((centredSquares+width*width*rows)/2*rows-sum*sum)/(rows*rows), 0, width*width)
 		value = expr.Real(finish(variance, rows))
 		if fewRows >= 1 {
 			mean := sum / rows

@@ -93,3 +93,17 @@ func TestNoiseHasTheStatedSpread(t *testing.T) {
 		t.Errorf("mean %v and variance %v, want 0 and %v", sum/n, squares/n, variance)
 	}
 }
+
+func TestAnIntervalAtABoundKeepsItsWidth(t *testing.T) {
+	data := clinicData(3, 60)
+	// These rows all have the least cost, so noise takes half the estimates below it.
+	plan := data.plan(t, "SELECT AVG(CASE WHEN stay > 0 THEN cost ELSE 0 END), STDDEV(CASE WHEN stay > 0 THEN cost ELSE 0 END) FROM visits WHERE stay * 2 < fever - 35 AND fever < 36", privacy.Ask{Rho: "1"})
+	exact := data.scan(plan)
+	for range 500 {
+		for c, interval := range decodeAnswer(plan.Release(exact)).Intervals[0] {
+			if *interval[0] < 0 || *interval[1] < 500 {
+				t.Fatalf("column %d: got [%v, %v]", c, *interval[0], *interval[1])
+			}
+		}
+	}
+}
