@@ -8,17 +8,21 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/synth"
+	"ration/internal/trace"
 )
 
 var (
@@ -34,13 +38,24 @@ func everyFew(name string) string {
 	return fmt.Sprintf("%s IN ('%s')", name, strings.Join(values[:len(values)/4], "', '"))
 }
 
-var shapes = []struct{ name, sql string }{
+func someCosts(count int) string {
+	random, costs := rand.New(rand.NewPCG(2, 2)), make([]string, count)
+	for i := range costs {
+		costs[i] = fmt.Sprintf("%d.%02d", random.IntN(50_000), random.IntN(100))
+	}
+	return strings.Join(costs, ", ")
+}
+
+type shape struct{ name, sql string }
+
+var shapes = []shape{
 	{"mix-count", "SELECT COUNT(*) FROM visits WHERE age >= 41 AND visit_type = 'emergency'"},
 	{"mix-region", "SELECT region, COUNT(*) FROM visits WHERE age BETWEEN 19 AND 64 GROUP BY 1"},
 	{"mix-average", "SELECT visit_type, payer, AVG(cost) FROM visits WHERE age >= 41 AND wait_minutes < 91 GROUP BY 1, 2"},
 	{"mix-diagnosis", "SELECT diagnosis, COUNT(*) FROM visits GROUP BY 1"},
 	{"like", "SELECT COUNT(*) FROM visits WHERE diagnosis LIKE 'J1%'"},
 	{"five-terms", "SELECT COUNT(*) FROM visits WHERE " + everyFew("facility") + " AND " + everyFew("diagnosis") + " AND age >= 19 AND cost > 100 AND wait_minutes < 91"},
+	{"thousand-costs", "SELECT COUNT(*) FROM visits WHERE cost IN (" + someCosts(1000) + ")"},
 	{"sum", "SELECT SUM(cost) FROM visits"},
 	{"variance", "SELECT VARIANCE(cost) FROM visits"},
 	{"count-facility", "SELECT facility, COUNT(*) FROM visits GROUP BY 1"},
@@ -102,17 +117,21 @@ func plan(sql string, days day.Range) *column.Scan {
 	return must(query.Prepare(must(query.Parse(sql)), visits, days, privacy.Ask{Rho: "0.001"})).Scan
 }
 
-// job does all that a data node does for a scan.
-func job(scan *column.Scan) *column.Partial {
+// run does all that a node does for a scan, given its days' blocks.
+func run(scan *column.Scan, blocks []*column.Block) *column.Partial {
 	program := must(column.Compile(visits, scan))
-	partial, all := program.NewPartial(), blocks()
-	for d := scan.Days.First; d <= scan.Days.Last; d++ {
-		program.Add(partial, d, all[d-threeYears.First])
+	partial := program.NewPartial()
+	for i, block := range blocks {
+		program.Add(partial, scan.Days.First+day.Day(i), block)
 	}
 	for measure := range scan.Measures {
 		partial.Cells(measure)
 	}
 	return partial
+}
+
+func job(scan *column.Scan) *column.Partial {
+	return run(scan, blocks()[scan.Days.First-threeYears.First:][:scan.Days.Len()])
 }
 
 // BenchmarkThreeYears reports each shape's time for a row. Run it with -cpu 1.
@@ -167,11 +186,80 @@ func timeDuckDB(b *testing.B) []float64 {
 	best := make([]float64, len(shapes))
 	for i := range best {
 		best[i] = math.Inf(1)
-		for _, time := range times[runs*i:][:runs] {
-			best[i] = min(best[i], must(strconv.ParseFloat(string(time[1]), 64)))
+		for _, match := range times[runs*i:][:runs] {
+			best[i] = min(best[i], must(strconv.ParseFloat(string(match[1]), 64)))
 		}
 	}
 	return best
+}
+
+// BenchmarkWorkloads runs the scans of traces, on as many cores as -cpu says.
+func BenchmarkWorkloads(b *testing.B) {
+	for _, workload := range []string{"mix", "filters", "cells"} {
+		_, jobs, err := trace.Generate(workload, trace.Options{Seed: *benchmarkSeed, Blocks: len(blocks()), Analysts: 100, Rate: 1000, Seconds: 4, Rho: 1e-6})
+		if err != nil {
+			b.Fatal(err)
+		}
+		var scans []*column.Scan
+		for j := range jobs {
+			scans = append(scans, plan(j.SQL, day.Range{First: threeYears.First + day.Day(j.First), Last: threeYears.First + day.Day(j.Last)}))
+		}
+		b.Run(workload, func(b *testing.B) {
+			var done, days atomic.Int64
+			b.RunParallel(func(runs *testing.PB) {
+				for runs.Next() {
+					scan := scans[done.Add(1)%int64(len(scans))]
+					job(scan)
+					days.Add(int64(scan.Days.Len()))
+				}
+			})
+			rows := float64(days.Load()) * float64(*benchmarkRows) / float64(threeYears.Len())
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "jobs/s")
+			b.ReportMetric(float64(b.Elapsed())*float64(runtime.GOMAXPROCS(0))/rows, "core-ns/row")
+		})
+	}
+}
+
+// BenchmarkSelectivity compares filters of one form that match no row, one row,
+// and nearly half of them. They take turns, so that drift hits all alike, and
+// the figures are medians of each turn's time relative to matching no row.
+func BenchmarkSelectivity(b *testing.B) {
+	const days = 30
+	month := day.Range{First: threeYears.Last - days + 1, Last: threeYears.Last}
+	age, cost := visits.Index("age"), visits.Index("cost")
+	for _, name := range []string{"mix-count", "mix-average", "mix-diagnosis", "count-region-sex-age", "variance-facility", "distinct"} {
+		// The query stays the same and the rows differ, as in neighbouring data sets.
+		scan := plan(shapes[slices.IndexFunc(shapes, func(s shape) bool { return s.name == name })].sql, month)
+		scan.Where = column.And(column.In(age, column.Span{First: 110, Last: 110}), column.In(cost, column.Span{Last: 4_000_000}))
+		var variants [3][days]*column.Block
+		for i := range days {
+			rows := generator().Day(month.First + day.Day(i))
+			for v := range variants {
+				for row, code := range rows.Codes[age] {
+					if rows.Codes[age][row] = min(code, 109); v == 1 && i+row == 0 || v == 2 && row%2 == 0 {
+						rows.Codes[age][row], rows.Codes[cost][row] = 110, min(rows.Codes[cost][row], 4_000_000)
+					}
+				}
+				variants[v][i] = must(column.Open(visits, must(column.Build(visits, rows))))
+			}
+		}
+		b.Run(name, func(b *testing.B) {
+			var one, half []float64
+			for b.Loop() {
+				var took [len(variants)]float64
+				for _, v := range rand.Perm(len(variants)) {
+					began := time.Now()
+					must(run(scan, variants[v][:]).MarshalBinary())
+					took[v] = float64(time.Since(began))
+				}
+				one, half = append(one, took[1]/took[0]), append(half, took[2]/took[0])
+			}
+			slices.Sort(one)
+			slices.Sort(half)
+			b.ReportMetric(one[b.N/2], "one/none")
+			b.ReportMetric(half[b.N/2], "half/none")
+		})
+	}
 }
 
 // BenchmarkOneWeek shows the fixed costs, on blocks that are in the cache.

@@ -111,6 +111,14 @@ func (b *Block) plane(column, bit, tile int) *vector {
 	return (*vector)(unsafe.Pointer((*[tileBytes]byte)(b.data[b.planeOffset(column, bit, tile):])))
 }
 
+// planes appends all of a column's planes in a tile.
+func (b *Block) planes(list []*vector, column, tile int) []*vector {
+	for bit := range b.columns[column].planes {
+		list = append(list, b.plane(column, bit, tile))
+	}
+	return list
+}
+
 // patientBytes returns the patients from a row on, and whatever follows them.
 func (b *Block) patientBytes(row int) []byte { return b.data[b.patients+8*row:] }
 
@@ -162,7 +170,7 @@ func (b *Block) Rows() Rows {
 	for row := range rows.Patients {
 		rows.Patients[row] = binary.LittleEndian.Uint64(b.patientBytes(row))
 	}
-	for c, place := range b.columns {
+	for c := range b.columns {
 		codes := make([]uint32, ceilingDivide(b.rows, chunkRows)*chunkRows)
 		rows.Codes[c] = codes[:b.rows]
 		if c == b.runColumn {
@@ -173,12 +181,8 @@ func (b *Block) Rows() Rows {
 			}
 			continue
 		}
-		planes := make([]*vector, place.planes)
 		for tile := range b.tiles() {
-			for bit := range planes {
-				planes[bit] = b.plane(c, bit, tile)
-			}
-			fastest.decode(planes, 0, codes[tile*tileRows:min(len(codes), (tile+1)*tileRows)])
+			fastest.decode(b.planes(nil, c, tile), 0, codes[tile*tileRows:min(len(codes), (tile+1)*tileRows)])
 		}
 	}
 	return rows

@@ -34,11 +34,11 @@ func (d *directCounter) add(w *worker, t *totals) {
 			}
 			return
 		}
-		leftOut := uint32(t.patients.groups)
+		cells, offset, leftOut := d.cells, uint32(t.offset), uint32(t.patients.groups)
 		for i, lane := range lanes {
-			cell := d.cells[lane>>1]
+			cell := cells[lane>>1]
 			counts := -(lane & 1) &^ uint32(cell>>31)
-			lanes[i] = (uint32(cell)+uint32(t.offset))&counts | leftOut&^counts
+			lanes[i] = (uint32(cell)+offset)&counts | leftOut&^counts
 		}
 		t.patients.add(w.block.patientBytes(w.tile*tileRows+firstRow), lanes)
 	})

@@ -22,10 +22,13 @@ func (c *compiler) codes(column int) number {
 }
 
 func (c *compiler) in(column int, spans ...Span) wire {
-	if column != c.runColumn {
-		return c.within(c.codes(column), 0, c.null(column), spans)
+	switch {
+	case column == c.runColumn:
+		return c.input(input{kind: inputRuns, column: column, spans: spans})
+	case c.looksUp(column, spans):
+		return c.input(input{kind: inputLookup, column: column, members: newLookup(spans, c.null(column))})
 	}
-	return c.input(input{kind: inputRuns, column: column, spans: slices.Clone(spans)})
+	return c.within(c.codes(column), 0, c.null(column), spans)
 }
 
 // declared passes the rows in which a column is not NULL.

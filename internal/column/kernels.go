@@ -104,7 +104,7 @@ var portable = kernels{
 		}
 	},
 	prefetch: func([]*vector) {},
-	costs:    costs{gate: 85, quad: 1200, runs: 400, runPlane: 500, scatterCounts: 14000, scatterSums: 27000, scatterMoments: 31000},
+	costs:    costs{gate: 85, quad: 1200, runs: 900, runPlane: 500, scatterCounts: 14000, scatterSums: 27000, scatterMoments: 31000},
 }
 
 // fastest is the best that this processor can run.

@@ -43,7 +43,8 @@ func (in instruction) operand() operand { return operand(in >> opcodeBits) }
 type input struct {
 	kind        inputKind
 	column, bit int
-	spans       []Span // for inputRuns
+	spans       []Span   // for inputRuns
+	members     []uint64 // for inputLookup
 	operand     operand
 }
 
@@ -54,6 +55,7 @@ const (
 	inputPlane                    // a bit of a stored column, or of the day's code
 	inputRuns                     // the rows whose code in the run column is in spans
 	inputRunBit                   // a bit of the run column
+	inputLookup                   // the rows whose code in a stored column is a member
 )
 
 // machine is a circuit made ready to run. Gates that no output needs are gone.

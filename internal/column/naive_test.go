@@ -176,7 +176,7 @@ func (m *maker) column() int { return m.IntN(len(m.schema.Columns)+1) - 1 }
 
 func (m *maker) spans(column int) []Span {
 	var edges []uint32
-	for range pick(m, 0, 1, 2, 2, 3, 8, 200) {
+	for range pick(m, 0, 1, 2, 2, 3, 8, 8, 600) {
 		edges = append(edges, m.code(column)+uint32(pick(m, 0, 0, 0, 0, 1, 9)))
 	}
 	slices.Sort(edges)

@@ -23,19 +23,24 @@ import (
 type patientSet struct {
 	groups int
 	parts  [][]uint64
-	table  []uint64 // scratch for add
+
+	// Entries reach their part a few cache lines at a time, which lets the
+	// misses overlap. These are nil when nothing waits.
+	waiting [][waitingEntries]uint64
+	waits   []uint8 // how many, by part
+	table   []uint64
 }
 
 const (
-	partBits = 9
-	partMask = 1<<partBits - 1
+	partBits       = 10
+	partMask       = 1<<partBits - 1
+	waitingEntries = 32
 
 	// spread is odd, so multiplying by it permutes the hashes.
 	spread = 0x9e3779b97f4a7c15
 
 	// A full part is given partGrowth times the room of its distinct entries.
-	partGrowth     = 4
-	leastPartWords = 64
+	partGrowth = 4
 )
 
 func newPatientSet(groups int) *patientSet {
@@ -44,38 +49,59 @@ func newPatientSet(groups int) *patientSet {
 
 // add records that each stored patient is in the group at the same position.
 func (s *patientSet) add(patients []byte, groups []uint32) {
-	parts := s.parts
+	if s.waiting == nil {
+		s.waiting, s.waits = make([][waitingEntries]uint64, len(s.parts)), make([]uint8, len(s.parts))
+	}
+	waiting, waits := s.waiting, s.waits[:len(s.waiting)]
 	for i, group := range groups {
-		hash := binary.LittleEndian.Uint64(patients[8*i:]) * spread
-		part := &parts[uint64(group&^partMask)|hash>>(64-partBits)]
-		if len(*part) == cap(*part) {
-			kept := dropRepeats(*part, &s.table)
-			*part = slices.Grow(kept, max(leastPartWords, (partGrowth-1)*len(kept)))
+		hash := binary.LittleEndian.Uint64(patients[8*i:8*i+8]) * spread
+		part := int(group&^partMask) | int(hash>>(64-partBits))
+		at := waits[part] % waitingEntries
+		waiting[part][at], waits[part] = hash<<partBits|uint64(group&partMask), (at+1)%waitingEntries
+		if at == waitingEntries-1 {
+			s.extend(part, waiting[part][:], &s.table)
 		}
-		*part = append(*part, hash<<partBits|uint64(group&partMask))
 	}
 }
 
-// dropRepeats keeps the first of equal entries, in place.
+// extend makes room in a full part by dropping repeats before it grows it.
+func (s *patientSet) extend(part int, more []uint64, table *[]uint64) {
+	entries := s.parts[part]
+	if len(entries)+len(more) > cap(entries) {
+		entries = dropRepeats(entries, table)
+		if len(more)+2*len(entries) > cap(entries) {
+			entries = slices.Grow(entries, len(more)+(partGrowth-1)*len(entries))
+		}
+	}
+	s.parts[part] = append(entries, more...)
+}
+
+func (s *patientSet) stopWaiting() {
+	for part, count := range s.waits {
+		s.extend(part, s.waiting[part][:count], &s.table)
+	}
+	s.waiting, s.waits = nil, nil
+}
+
+// dropRepeats keeps one of equal entries, in place.
 func dropRepeats(entries []uint64, scratch *[]uint64) []uint64 {
-	tableBits := bits.Len(uint(2 * len(entries)))
+	tableBits := bits.Len(uint(2*len(entries)) | 1)
 	*scratch = slices.Grow((*scratch)[:0], 1<<tableBits)
-	table := (*scratch)[:1<<tableBits]
+	table, shift := (*scratch)[:1<<tableBits], uint(64-tableBits)%64
 	clear(table)
-	kept, sawZero := 0, false
+	kept, sawZero := uint64(0), false
 	for _, entry := range entries {
 		if entry == 0 { // which marks an empty slot
 			sawZero = true
 			continue
 		}
-		at := entry * spread >> (64 - tableBits)
-		for table[at] != 0 && table[at] != entry {
+		// Whether an entry is new cannot be predicted, so nothing branches on it.
+		at := entry * spread >> shift
+		for isZero(table[at])|isZero(table[at]^entry) == 0 {
 			at = (at + 1) & uint64(len(table)-1)
 		}
 		entries[kept] = entry
-		if table[at] == 0 {
-			kept++
-		}
+		kept += isZero(table[at])
 		table[at] = entry
 	}
 	if sawZero {
@@ -84,45 +110,39 @@ func dropRepeats(entries []uint64, scratch *[]uint64) []uint64 {
 	return entries[:kept]
 }
 
-// eachPart visits every part once, on all cores. Workers count from 0.
-func (s *patientSet) eachPart(workers int, visit func(worker, part int)) {
+func isZero(word uint64) uint64 { return (word - 1) &^ word >> 63 }
+
+// eachPart visits every part once, on several cores, each with its own scratch table.
+func (s *patientSet) eachPart(visit func(part int, table *[]uint64)) {
+	const mostCores = 8
 	var wait sync.WaitGroup
-	for worker := range workers {
+	cores := min(mostCores, runtime.GOMAXPROCS(0))
+	for core := range cores {
 		wait.Go(func() {
-			for part := worker; part < len(s.parts); part += workers {
-				visit(worker, part)
+			var table []uint64
+			for part := core; part < len(s.parts); part += cores {
+				visit(part, &table)
 			}
 		})
 	}
 	wait.Wait()
 }
 
-func partWorkers() int { return min(8, runtime.GOMAXPROCS(0)) }
-
 func entryGroup(part int, entry uint64) int { return part&^partMask | int(entry&partMask) }
 
 func (s *patientSet) merge(other *patientSet) {
-	tables := make([][]uint64, partWorkers())
-	s.eachPart(len(tables), func(worker, part int) {
-		entries, more := s.parts[part], other.parts[part]
-		if len(entries)+len(more) > cap(entries) {
-			entries = dropRepeats(entries, &tables[worker])
-			entries = slices.Grow(entries, len(more)+(partGrowth-1)*len(entries))
-		}
-		s.parts[part] = append(entries, more...)
-	})
+	other.stopWaiting()
+	s.eachPart(func(part int, table *[]uint64) { s.extend(part, other.parts[part], table) })
 }
 
 // compact drops repeats, and the rows that were left out.
 func (s *patientSet) compact() {
-	tables := make([][]uint64, partWorkers())
-	s.eachPart(len(tables), func(worker, part int) {
-		entries, kept := dropRepeats(s.parts[part], &tables[worker]), 0
+	s.stopWaiting()
+	s.eachPart(func(part int, table *[]uint64) {
+		entries, kept := dropRepeats(s.parts[part], table), uint64(0)
 		for _, entry := range entries {
 			entries[kept] = entry
-			if entryGroup(part, entry) < s.groups {
-				kept++
-			}
+			kept += uint64(entryGroup(part, entry)-s.groups) >> 63
 		}
 		s.parts[part] = entries[:kept]
 	})

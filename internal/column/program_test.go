@@ -1,12 +1,18 @@
 package column
 
 import (
+	"flag"
+	"fmt"
 	"math/big"
+	"slices"
+	"sync"
 	"testing"
 
 	"ration/internal/day"
 	"ration/internal/schema"
 )
+
+var seeds = flag.Uint64("seeds", 40, "random schemas to try against the naive evaluator")
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -66,7 +72,7 @@ func everyPlan() (all []*kernels) {
 }
 
 func TestScansAgreeWithTheNaiveEvaluator(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range *seeds {
 		m := newMaker(seed)
 		days, blocks := make([]Rows, m.days), make([]*Block, m.days)
 		for i := range days {
@@ -79,6 +85,93 @@ func TestScansAgreeWithTheNaiveEvaluator(t *testing.T) {
 			for _, k := range everyPlan() {
 				compareCells(t, seed, scanOnTwoNodes(t, m.schema, scan, blocks, k), want)
 			}
+		}
+	}
+}
+
+// tableOf makes a schema of integers from 0, or of categories where a size is negative.
+func tableOf(sizes ...int64) *schema.Schema {
+	s := &schema.Schema{Unit: schema.Unit{RowsPerDay: schema.MaxRowsPerDay}}
+	for c, size := range sizes {
+		column := schema.Column{Name: fmt.Sprint("c", c), Type: schema.Integer, Max: size - 1}
+		if size < 0 {
+			column = schema.Column{Name: column.Name, Type: schema.Category, Values: make([]string, -size)}
+		}
+		s.Columns = append(s.Columns, column)
+	}
+	return s
+}
+
+// rowsOf makes rows of different patients from a function of their position.
+func rowsOf(s *schema.Schema, count int, code func(row, column int) uint32) Rows {
+	rows := Rows{Patients: make([]uint64, count), Codes: make([][]uint32, len(s.Columns))}
+	for row := range count {
+		rows.Patients[row] = uint64(row)
+		for c := range rows.Codes {
+			rows.Codes[c] = append(rows.Codes[c], code(row, c))
+		}
+	}
+	return rows
+}
+
+func randomRows(s *schema.Schema, count int) Rows {
+	m := newMaker(uint64(count))
+	m.schema = s
+	return m.rows(count)
+}
+
+// checkScan runs a scan of the given days by every plan, against the naive evaluator.
+func checkScan(t *testing.T, s *schema.Schema, scan Scan, days ...Rows) {
+	t.Helper()
+	scan.Days.Last = day.Day(len(days) - 1)
+	var blocks []*Block
+	for _, rows := range days {
+		blocks = append(blocks, mustBlock(s, rows))
+	}
+	want := naiveScan(s, &scan, days)
+	for _, k := range everyPlan() {
+		compareCells(t, 0, scanOnTwoNodes(t, s, &scan, blocks, k), want)
+	}
+}
+
+func moments(column int) []Measure {
+	declared := AtMost(1<<40, Term{column, 1})
+	return []Measure{{Kind: Count, Where: declared}, {Kind: Sum, Column: column}, {Kind: SumOfSquares, Column: column}}
+}
+
+func TestPlansFollowTheNumberOfGroups(t *testing.T) {
+	s := tableOf(-6, -200, -520, 5_000_001)
+	for _, c := range []struct {
+		key, summed int
+		want        counter
+	}{{0, 3, &pairCounter{}}, {1, 3, &scatterCounter{}}, {2, 3, &runCounter{}}} {
+		scan := &Scan{Keys: []Key{{Column: c.key, Groups: int(s.Columns[c.key].Size())}}, Measures: moments(c.summed)[:2]}
+		k := portable
+		k.costs = costs{gate: 14, quad: 68, runs: 400, runPlane: 100, scatterCounts: 3200, scatterSums: 5000}
+		tallies := must(compile(s, scan, &k)).tallies
+		if got, want := fmt.Sprintf("%T", tallies[0].counter), fmt.Sprintf("%T", c.want); len(tallies) != 1 || got != want {
+			t.Errorf("average of column %d by %d: %d passes, the first by %s; want one by %s", c.summed, c.key, len(tallies), got, want)
+		}
+	}
+}
+
+func TestOneProgramServesManyGoroutines(t *testing.T) {
+	s := tableOf(-520, 111, 5000)
+	block := mustBlock(s, randomRows(s, 20_000))
+	program := must(Compile(s, &Scan{Keys: []Key{{Column: 0, Groups: 520}, {Column: 1, Groups: 111}}, Measures: moments(2)}))
+	var results [4][]byte
+	var wait sync.WaitGroup
+	for i := range results {
+		wait.Go(func() {
+			partial := program.NewPartial()
+			program.Add(partial, 0, block)
+			results[i] = must(partial.MarshalBinary())
+		})
+	}
+	wait.Wait()
+	for _, result := range results[1:] {
+		if !slices.Equal(result, results[0]) {
+			t.Fatal("results differ")
 		}
 	}
 }

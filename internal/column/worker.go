@@ -169,6 +169,8 @@ func (w *worker) provideInputs(dayCode uint32) {
 				clear(present[w.rows/64:])
 				present[w.rows/64] = 1<<(w.rows%64) - 1
 			}
+		case in.kind == inputLookup:
+			w.lookUp(w.operands[in.operand], in.column, in.members)
 		case in.kind != inputPlane:
 			w.fillers[i].fill(w.operands[in.operand], w.block, w.tile)
 		case in.column == DayColumn:

@@ -1,0 +1,290 @@
+#include "go_asm.h"
+#include "textflag.h"
+
+// Each function is defined by its portable twin in kernels.go.
+
+// EACH_PIECE applies a macro to a quarter of a tile and to Y0 to Y7.
+#define EACH_PIECE(F) \
+	F(0, Y0); F(32, Y1); F(64, Y2); F(96, Y3); \
+	F(128, Y4); F(160, Y5); F(192, Y6); F(224, Y7)
+
+#define LOAD(at, Y)        VMOVDQU at(DI), Y
+#define STORE(at, Y)       VMOVDQU Y, at(DI)
+#define XOR(at, Y)         VPXOR at(DI), Y, Y
+#define AND(at, Y)         VPAND at(DI), Y, Y
+#define NOT_OPERAND(at, Y) VPXOR at(DI), Y15, Y8; VPAND Y8, Y, Y
+#define NOT_HELD(at, Y)    VPANDN at(DI), Y, Y
+#define NOT_EITHER(at, Y)  VPOR at(DI), Y, Y; VPXOR Y15, Y, Y
+#define ZERO(at, Y)        VPXOR Y, Y, Y
+
+// func executeAVX2(code []instruction, operands []*vector)
+//
+// The registers hold a quarter of a vector, so the code runs four times.
+TEXT ·executeAVX2(SB), NOSPLIT, $0-48
+	MOVQ     operands_base+24(FP), DX
+	VPCMPEQB Y15, Y15, Y15
+	XORL     R8, R8
+
+quarter:
+	MOVQ code_base+0(FP), SI
+	MOVQ code_len+8(FP), CX
+
+next:
+	DECQ CX
+	JMI  done
+	MOVL (SI), AX
+	ADDQ $4, SI
+	MOVL AX, BX
+	SHRL $const_opcodeBits, BX
+	MOVQ (DX)(BX*8), DI
+	ADDQ R8, DI
+	ANDL $((1<<const_opcodeBits)-1), AX
+	CMPL AX, $const_opLoad
+	JEQ  load
+	JHI  storeOrXor
+	CMPL AX, $const_negateHeld
+	JEQ  notHeld
+	JHI  notEither
+	CMPL AX, $const_negateOperand
+	JEQ  notOperand
+	EACH_PIECE(AND)
+	JMP  next
+
+notOperand:
+	EACH_PIECE(NOT_OPERAND)
+	JMP next
+
+notHeld:
+	EACH_PIECE(NOT_HELD)
+	JMP next
+
+notEither:
+	EACH_PIECE(NOT_EITHER)
+	JMP next
+
+load:
+	EACH_PIECE(LOAD)
+	JMP next
+
+storeOrXor:
+	CMPL AX, $const_opXor
+	JEQ  xor
+	EACH_PIECE(STORE)
+	JMP  next
+
+xor:
+	EACH_PIECE(XOR)
+	JMP next
+
+done:
+	ADDQ $(const_tileBytes/4), R8
+	CMPQ R8, $const_tileBytes
+	JLT  quarter
+	VZEROUPPER
+	RET
+
+// The set bits of each value of a nibble.
+DATA nibbleCounts<>+0(SB)/8, $0x0302020102010100
+DATA nibbleCounts<>+8(SB)/8, $0x0403030203020201
+GLOBL nibbleCounts<>(SB), RODATA|NOPTR, $16
+
+// Every second bit, pair and nibble.
+DATA alternate<>+0(SB)/4, $0x55555555
+DATA alternate<>+4(SB)/4, $0x33333333
+DATA alternate<>+8(SB)/4, $0x0f0f0f0f
+GLOBL alternate<>(SB), RODATA|NOPTR, $12
+
+#define OPERAND(AT, R) \
+	MOVL AT, R; \
+	MOVQ (DX)(R*8), R
+
+// COUNT_PAIR counts b against the low nibbles of a in Y8 and the high ones in
+// Y9. They are summed apart because a whole tile would just overflow one byte.
+#define COUNT_PAIR(B, LOW, HIGH) \
+	VMOVDQU (B)(CX*1), Y10; \
+	VPSRLW  $4, Y10, Y11; \
+	VPAND   Y8, Y10, Y10; \
+	VPAND   Y9, Y11, Y11; \
+	VPSHUFB Y10, Y14, Y10; \
+	VPSHUFB Y11, Y14, Y11; \
+	VPADDB  Y10, LOW, LOW; \
+	VPADDB  Y11, HIGH, HIGH
+
+#define ADD_PAIR(at, LOW, HIGH) \
+	VPSADBW Y12, LOW, LOW; \
+	VPSADBW Y12, HIGH, HIGH; \
+	VPADDQ  HIGH, LOW, LOW; \
+	VPADDQ  at(DI), LOW, LOW; \
+	VMOVDQU LOW, at(DI)
+
+// func countPairsAVX2(quads []quad, operands []*vector, chunks int, sums []uint64, ahead []*vector)
+TEXT ·countPairsAVX2(SB), NOSPLIT, $0-104
+	MOVQ           quads_base+0(FP), SI
+	MOVQ           operands_base+24(FP), DX
+	MOVQ           chunks+48(FP), R14
+	SHLQ           $6, R14
+	MOVQ           sums_base+56(FP), DI
+	VPXOR          Y12, Y12, Y12
+	VPBROADCASTD   alternate<>+8(SB), Y13
+	VBROADCASTI128 nibbleCounts<>(SB), Y14
+	XORL           R15, R15
+
+quad:
+	CMPQ R15, quads_len+8(FP)
+	JEQ  done
+	OPERAND(16(SI), R10)
+	OPERAND(20(SI), R11)
+	OPERAND(24(SI), R12)
+	OPERAND(28(SI), R13)
+	XORL BX, BX
+	MOVQ R10, R8 // with no plane left to fetch, fetch one that is here
+	CMPQ R15, ahead_len+88(FP)
+	JGE  row
+	MOVQ ahead_base+80(FP), R8
+	MOVQ (R8)(R15*8), R8
+
+row:
+	OPERAND((SI)(BX*4), AX)
+	EACH_PIECE(ZERO)
+	XORL CX, CX
+
+piece:
+	PREFETCHT0 (R8)(CX*1)
+	VMOVDQU    (AX)(CX*1), Y8
+	VPSRLW     $4, Y8, Y9
+	VPAND      Y13, Y8, Y8
+	VPAND      Y13, Y9, Y9
+	COUNT_PAIR(R10, Y0, Y1)
+	COUNT_PAIR(R11, Y2, Y3)
+	COUNT_PAIR(R12, Y4, Y5)
+	COUNT_PAIR(R13, Y6, Y7)
+	ADDQ       $32, CX
+	CMPQ       CX, R14
+	JLT        piece
+
+	ADD_PAIR(0, Y0, Y1)
+	ADD_PAIR(64, Y2, Y3)
+	ADD_PAIR(128, Y4, Y5)
+	ADD_PAIR(192, Y6, Y7)
+	ADDQ $256, DI
+	INCQ BX
+	CMPQ BX, $4
+	JLT  row
+	INCQ R15
+	ADDQ $quad__size, SI
+	JMP  quad
+
+done:
+	VZEROUPPER
+	RET
+
+// Unpacking works within 128-bit halves, which this undoes in advance:
+// doubleword 4h+k takes doubleword 2k+h.
+DATA doublewordOrder<>+0(SB)/8, $0x0705030106040200
+GLOBL doublewordOrder<>(SB), RODATA|NOPTR, $8
+
+#define PLANE(at, Y) \
+	MOVQ    at(BX), AX; \
+	VMOVDQU (AX)(SI*1), Y
+
+// SWAP is swapBits, with the mask in Y9.
+#define SWAP(A, B, shift) \
+	VPSRLQ $shift, A, Y8; \
+	VPXOR  B, Y8, Y8; \
+	VPAND  Y9, Y8, Y8; \
+	VPXOR  Y8, B, B; \
+	VPSLLQ $shift, Y8, Y8; \
+	VPXOR  Y8, A, A
+
+#define UNPACK(LOW, HIGH, A, B, L, H) \
+	LOW  B, A, L; \
+	HIGH B, A, H
+
+#define PUT_HALVES(Y, at) \
+	VEXTRACTI128 $0, Y, at(R10); \
+	VEXTRACTI128 $1, Y, (128+at)(R10)
+
+// func decodeAVX2(planes *[32]*vector, laneBytes, firstChunk int, lanes []uint32)
+//
+// For each 256 rows, every 8 planes become one byte of each row on the stack,
+// and then the four bytes of each row are brought together.
+TEXT ·decodeAVX2(SB), 0, $1056-48
+	MOVQ  firstChunk+16(FP), SI
+	SHLQ  $6, SI
+	MOVQ  lanes_base+24(FP), DI
+	MOVQ  lanes_len+32(FP), CX
+	LEAQ  31(SP), R8
+	ANDQ  $-32, R8
+	MOVQ  laneBytes+8(FP), DX
+	SHLQ  $8, DX
+	ADDQ  R8, DX // the end of the bytes that have planes
+	LEAQ  1024(R8), R9
+	VPXOR Y0, Y0, Y0
+	MOVQ  DX, R10
+
+zero:
+	CMPQ    R10, R9
+	JEQ     piece
+	VMOVDQA Y0, (R10)
+	ADDQ    $32, R10
+	JMP     zero
+
+piece:
+	MOVQ planes+0(FP), BX
+	MOVQ R8, R10
+
+byte:
+	CMPQ R10, DX
+	JEQ  join
+	PLANE(0, Y0); PLANE(8, Y1); PLANE(16, Y2); PLANE(24, Y3)
+	PLANE(32, Y4); PLANE(40, Y5); PLANE(48, Y6); PLANE(56, Y7)
+	VPBROADCASTD alternate<>+8(SB), Y9
+	SWAP(Y0, Y4, 4); SWAP(Y1, Y5, 4); SWAP(Y2, Y6, 4); SWAP(Y3, Y7, 4)
+	VPBROADCASTD alternate<>+4(SB), Y9
+	SWAP(Y0, Y2, 2); SWAP(Y1, Y3, 2); SWAP(Y4, Y6, 2); SWAP(Y5, Y7, 2)
+	VPBROADCASTD alternate<>+0(SB), Y9
+	SWAP(Y0, Y1, 1); SWAP(Y2, Y3, 1); SWAP(Y4, Y5, 1); SWAP(Y6, Y7, 1)
+
+	// Byte i of register j is now row 8i+j.
+	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Y0, Y1, Y8, Y9)
+	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Y2, Y3, Y10, Y11)
+	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Y4, Y5, Y12, Y13)
+	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Y6, Y7, Y14, Y15)
+	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Y8, Y10, Y0, Y1)
+	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Y9, Y11, Y2, Y3)
+	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Y12, Y14, Y4, Y5)
+	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Y13, Y15, Y6, Y7)
+	UNPACK(VPUNPCKLDQ, VPUNPCKHDQ, Y0, Y4, Y8, Y9)
+	UNPACK(VPUNPCKLDQ, VPUNPCKHDQ, Y1, Y5, Y10, Y11)
+	UNPACK(VPUNPCKLDQ, VPUNPCKHDQ, Y2, Y6, Y12, Y13)
+	UNPACK(VPUNPCKLDQ, VPUNPCKHDQ, Y3, Y7, Y14, Y15)
+	PUT_HALVES(Y8, 0); PUT_HALVES(Y9, 16); PUT_HALVES(Y10, 32); PUT_HALVES(Y11, 48)
+	PUT_HALVES(Y12, 64); PUT_HALVES(Y13, 80); PUT_HALVES(Y14, 96); PUT_HALVES(Y15, 112)
+	ADDQ $64, BX
+	ADDQ $256, R10
+	JMP  byte
+
+join:
+	VPMOVZXBD doublewordOrder<>(SB), Y8
+	XORL      AX, AX
+
+rows:
+	VPERMD (R8)(AX*1), Y8, Y0
+	VPERMD 256(R8)(AX*1), Y8, Y1
+	VPERMD 512(R8)(AX*1), Y8, Y2
+	VPERMD 768(R8)(AX*1), Y8, Y3
+	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Y0, Y1, Y4, Y5)
+	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Y2, Y3, Y6, Y7)
+	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Y4, Y6, Y0, Y1)
+	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Y5, Y7, Y2, Y3)
+	STORE(0, Y0); STORE(32, Y1); STORE(64, Y2); STORE(96, Y3)
+	ADDQ   $128, DI
+	ADDQ   $32, AX
+	CMPQ   AX, $256
+	JLT    rows
+
+	ADDQ $32, SI
+	SUBQ $256, CX
+	JGT  piece
+	VZEROUPPER
+	RET

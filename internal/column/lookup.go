@@ -1,0 +1,45 @@
+package column
+
+import "math/bits"
+
+// Gates for a list of codes grow with the list and with the column's width.
+// Past these sizes, looking each row's code up in a bitmap is cheaper.
+const (
+	leastLookupSpans = 128
+	leastLookupBits  = 13
+	mostLookupBits   = 24
+)
+
+func (c *compiler) looksUp(column int, spans []Span) bool {
+	width := bits.Len32(c.null(column))
+	return column != DayColumn && len(spans) >= leastLookupSpans && leastLookupBits <= width && width <= mostLookupBits
+}
+
+// newLookup returns a bit for every number that a column's planes can spell.
+func newLookup(spans []Span, null uint32) []uint64 {
+	members := make([]uint64, 1<<bits.Len32(null)/64)
+	for _, span := range spans {
+		for code, last := span.First, min(span.Last, null); code <= last; {
+			count := min(64-code%64, last-code+1)
+			members[code/64] |= (1<<count - 1) << (code % 64)
+			code += count
+		}
+	}
+	return members
+}
+
+// lookUp sets the rows of the tile whose code is a member.
+func (w *worker) lookUp(v *vector, column int, members []uint64) {
+	planes := w.block.planes(w.lists[0][:0], column, w.tile)
+	w.lists[0] = planes
+	for chunk := range ceilingDivide(w.rows, chunkRows) {
+		w.kernels.decode(planes, chunk, w.lanes[:chunkRows])
+		for at := range chunkRows / 64 {
+			var word uint64
+			for row, code := range (*[64]uint32)(w.lanes[64*at:]) {
+				word |= members[code/64] >> (code % 64) & 1 << row
+			}
+			v[chunk*chunkRows/64+at] = word
+		}
+	}
+}
