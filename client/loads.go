@@ -63,7 +63,10 @@ type LoadReport struct {
 }
 
 const (
-	uploadBytes  = 4 << 20 // days are sent together up to this size
+	uploadBytes = 4 << 20 // days are sent together up to this size
+	// flyingBytes bounds the uploads in progress, each of which takes about eight
+	// times its size in memory. A larger day goes alone.
+	flyingBytes  = 64 << 20
 	loadAttempts = 20
 )
 
@@ -156,7 +159,7 @@ func (l *loader) publish(ctx context.Context) (*LoadReport, error) {
 func (l *loader) uploadAll(ctx context.Context, id string) (counts wire.Upload, err error) {
 	var mutex sync.Mutex
 	var doneDays int64
-	memory := semaphore.NewWeighted(ingest.MaxDayBytes)
+	memory := semaphore.NewWeighted(flyingBytes)
 	uploads, running := errgroup.WithContext(ctx)
 	uploads.SetLimit(min(max(runtime.GOMAXPROCS(0), 4), 16))
 	for next := l.days.First; next <= l.days.Last; {
@@ -164,11 +167,12 @@ func (l *loader) uploadAll(ctx context.Context, id string) (counts wire.Upload, 
 		for next++; next <= l.days.Last && days.Len() < wire.MaxUploadDays && size+l.rows.Bytes(next) <= uploadBytes; next++ {
 			days.Last, size = next, size+l.rows.Bytes(next)
 		}
-		if memory.Acquire(running, int64(size)) != nil {
+		weight := int64(min(size, flyingBytes))
+		if memory.Acquire(running, weight) != nil {
 			break
 		}
 		uploads.Go(func() error {
-			defer memory.Release(int64(size))
+			defer memory.Release(weight)
 			reply, err := l.upload(running, id, days, size)
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -104,7 +104,7 @@ func printLoadReport(w io.Writer, report *client.LoadReport, dryRun bool) {
 			fmt.Fprintf(w, "With the stored rows, %s went beyond rows_per_day: dropped.\n", counted(int64(appended.OverLimit), "row"))
 		}
 	case report.LoadedDays > 0 && !dryRun:
-		fmt.Fprintf(w, "They replace the earlier rows of %s; spend is unchanged.\n", counted(int64(report.LoadedDays), "day"))
+		fmt.Fprintf(w, "This replaces the earlier rows of %s; spend is unchanged.\n", counted(int64(report.LoadedDays), "day"))
 	}
 	if !report.Ready && !dryRun {
 		fmt.Fprintln(w, "Part of the ledger is unreachable. Its days open for jobs when it returns.")

@@ -92,8 +92,16 @@ columns:
 	if len(leftOut) > 0 {
 		text = fmt.Appendf(text, "\n  # Left out as identifiers, dates or free text: %s\n", strings.Join(leftOut, ", "))
 	}
-	return text
+	return append(text, derivedHelp...)
 }
+
+const derivedHelp = `
+  # A column can also come from a patient file, or from two dates:
+  # sex: {type: category, values: [F, M], source: patients.GENDER}
+  # age: {type: integer, min: 0, max: 110, years_between: [patients.BIRTHDATE, START]}
+  # stay: {type: integer, min: 0, max: 60, days_between: [START, STOP]}
+# patients: {key: Id}
+`
 
 // likeliest returns the heading that matches the earliest pattern, if any does.
 func likeliest(header []string, patterns []*regexp.Regexp) string {

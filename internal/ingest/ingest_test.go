@@ -193,3 +193,28 @@ func TestEveryFormatAndOrderGivesTheGeneratedRows(t *testing.T) {
 		t.Error("the rows differ from those generated")
 	}
 }
+
+func FuzzRead(f *testing.F) {
+	f.Add("id,date,n,c\n1,2026-12-01T10:00:00+01:00,\"1,234.5\",a\n")
+	f.Add("title\r\nID;DATE;N;C\r\n\"a\"\"b\";01-Dec-2026 4:17 PM UTC;(1e3);A\r\n")
+	f.Fuzz(func(t *testing.T, content string) {
+		s := testSchema(t, "columns: {n: {type: decimal, min: -5, max: 5, places: 1}, c: {type: category, values: [a]}}")
+		path := write(t, content)
+		if text, err := Draft(path); err == nil && len(text) == 0 {
+			t.Error("an empty draft")
+		}
+		days, report, err := readDays(s, path, Options{Days: december})
+		if err != nil {
+			return
+		}
+		for _, rows := range days {
+			if _, err := column.Build(s, rows); err != nil {
+				t.Fatal(err)
+			}
+			report.Kept -= int64(len(rows.Patients))
+		}
+		if report.Kept != 0 || report.Dropped < 0 {
+			t.Errorf("the report doesn't add up: %+v", report)
+		}
+	})
+}

@@ -13,9 +13,9 @@ import (
 	"ration/internal/schema"
 )
 
-// MaxDayBytes bounds one day's coded rows, so that a day fits in memory and in
+// maxDayBytes bounds one day's coded rows, so that a day fits in memory and in
 // a message. A row takes 8 bytes, and 1 to 4 for each column.
-const MaxDayBytes = 192 << 20
+const maxDayBytes = 192 << 20
 
 // segmentBytes is how much a goroutine gathers before it writes.
 const segmentBytes = 4 << 20
@@ -134,8 +134,8 @@ func (s *spill) reserve(counts []int) (offsetBytes int64, err error) {
 			continue
 		}
 		s.extents[d], s.rows[d] = append(s.extents[d], extent{s.sizeBytes, rows}), s.rows[d]+rows
-		if of := s.days.First + day.Day(d); s.codedBytes(of) > MaxDayBytes {
-			return 0, fmt.Errorf("%s has more than %d rows, the most that a day of this schema can hold; check the day's column, or split the data into several datasets", of, MaxDayBytes/(s.recordBytes-lineBytes))
+		if of := s.days.First + day.Day(d); s.codedBytes(of) > maxDayBytes {
+			return 0, fmt.Errorf("%s has more than %d rows, the most that a day of this schema can hold; check the day's column, or split the data into several datasets", of, maxDayBytes/(s.recordBytes-lineBytes))
 		}
 		counts[d] = int(s.sizeBytes - offsetBytes)
 		s.sizeBytes += int64(rows * s.recordBytes)

@@ -128,7 +128,7 @@ func (p *parser) cap(node *yaml.Node) (limit privacy.Cap) {
 	switch {
 	case len(fields) == 1 && fields["rho"] != nil:
 		limit, err = privacy.RhoCap(p.text(fields["rho"]))
-	case len(fields) == 2 && fields["rho"] == nil:
+	case len(fields) == 2 && fields["epsilon"] != nil && fields["delta"] != nil:
 		limit, err = privacy.EpsilonCap(p.float(fields["epsilon"]), p.float(fields["delta"]))
 	default:
 		err = errors.New("write the cap as {epsilon: 10, delta: 1.0e-7} or {rho: 0.3}")

@@ -49,6 +49,7 @@ func TestParseExplainsMistakes(t *testing.T) {
 		{"rows_per_day: 2", "rows_per_day: 0", "from 1 to 1000"},
 		{"cap: {epsilon: 10, delta: 1.0e-7}\n", "", "needs cap"},
 		{", delta: 1.0e-7", "", "line 2: write the cap as"},
+		{"epsilon: 10", "eps: 10", `cap has no setting "eps"`},
 		{"epsilon: 10", "rho: 1, epsilon: 10", "write the cap as"},
 		{"epsilon: 10", "epsilon: NaN", "epsilon must be above 0"},
 		{"America/New_York", "Local", "name a zone"},

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"ration/client"
+	"ration/internal/ingest"
+)
+
+func TestLoadReportNamesLinesAndKeepsValuesText(t *testing.T) {
+	report := &client.LoadReport{Dataset: "visits", From: client.Date(2026, 12, 1), To: client.Date(2026, 12, 7), LoadedDays: 1}
+	report.Ready = true
+	report.Report = ingest.Report{Rows: 10, Kept: 7, OtherDays: 2, Dropped: 1, EmptyDays: 3, Findings: []client.Finding{
+		{InPatientFile: true, Column: "sex", Problem: ingest.Undeclared, Count: 1, Examples: []ingest.Example{{Line: 4, Value: "\x1b[31mU"}}},
+		{Problem: ingest.OverLimit, Count: 1, Examples: []ingest.Example{{Line: 9}}},
+	}}
+	var text strings.Builder
+	printLoadReport(&text, report, false)
+	const want = `Loaded 7 rows into visits, 2026-12-01 to 2026-12-07 (7 days).
+The file has 10 rows: 2 on other days, and 1 dropped.
+The file has no rows on 3 of these days.
+This replaces the earlier rows of 1 day; spend is unchanged.
+
+COLUMN        ROWS  PROBLEM                               LINES
+patients.sex  1     not a declared value: stored as NULL  4 ("\x1b[31mU")
+(row)         1     beyond rows_per_day: dropped          9
+`
+	if text.String() != want {
+		t.Errorf("got:\n%s", text.String())
+	}
+}
