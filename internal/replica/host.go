@@ -171,10 +171,20 @@ func (h *Host) Close() {
 	h.Abandon()
 }
 
-// Abandon stops without handing over.
+// Abandon stops without handing over. It does not wait for ever on a disk that is
+// full or hangs, since nothing that was acknowledged depends on closing.
 func (h *Host) Abandon() {
 	h.cancel()
-	h.tasks.Wait()
+	stopped := make(chan struct{})
+	go func() {
+		h.tasks.Wait()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(2 * closeTimeout):
+		h.config.Logger.Warn("gave up waiting for the disk")
+	}
 }
 
 // begin opens a session. cause is why the last one ended.

@@ -112,7 +112,9 @@ func (m *model) observe(shard int, batch *pb.Batch) {
 	// An entry's answers come first, since they may be why it reuses or refuses.
 	var records []*pb.Record
 	for _, reply := range replies[1:] {
-		records = append(records, decode(reply.Record, &pb.Record{}))
+		if record := decode(reply.Record, &pb.Record{}); record.State != pb.State_STATE_WAITING {
+			records = append(records, record)
+		}
 	}
 	slices.SortStableFunc(records, func(a, b *pb.Record) int { return cmp.Compare(a.State, b.State) })
 	for _, record := range records {

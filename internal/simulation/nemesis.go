@@ -52,6 +52,8 @@ var faults = []fault{
 		w.weather = weather{pick(w, 0, 0.02, 0.3), pick(w, 0, 0.05, 0.4), pick(w, 0, 0.05, 0.5), pick(w, 0, 0.01, 0.1)}
 		w.undoLater(func() { w.weather = weather{} })
 	}},
+	{"fault: link stalled", func(w *world, n *node) { w.stall(n, pick(w, w.nodes...), w.between(0, 4*time.Second)) }},
+	{"fault: aimed at a late reservation", (*world).plotLateReservation},
 	{clockJump, func(w *world, n *node) {
 		reach := pick(w, 5*time.Second, time.Hour, 10*365*24*time.Hour)
 		n.clockOffset = pick(w, 0, w.between(-reach, reach), w.between(-reach, reach))
@@ -159,8 +161,8 @@ func (w *world) heal() {
 	for _, n := range w.nodes {
 		n.fuse = 0
 	}
-	for _, undo := range w.undos {
-		runOnce(undo)
+	for i := 0; i < len(w.undos); i++ { // the second half of a plot may add more
+		runOnce(w.undos[i])
 	}
 	w.undos = nil
 	for _, n := range w.nodes {
@@ -206,6 +208,25 @@ func (w *world) cut(senders, receivers []*node, bothWays bool) (mend func()) {
 			link.cuts--
 		}
 	}
+}
+
+// stall holds back a link's messages, though both ends seem to be up.
+func (w *world) stall(from, to *node, duration time.Duration) {
+	link := w.link(from.id, to.id)
+	link.clearAt = max(link.clearAt, w.now+duration)
+	w.undoAfter(duration, func() { link.clearAt = 0 })
+}
+
+// plotLateReservation has one shard of a wide job lose touch with the home, and
+// ask another that is still to get its reservation.
+func (w *world) plotLateReservation(*node) {
+	j := w.newJob(0, w.days-1)
+	home := w.leader(j.home)
+	w.stall(home, w.leader(pick(w, j.shards...)), w.between(time.Second, 3*time.Second))
+	w.submit(j)
+	w.undoAfter(w.between(0, 50*time.Millisecond), func() {
+		w.undoAfter(w.between(2*time.Second, 5*time.Second), w.cut([]*node{home}, []*node{w.leader(pick(w, j.shards...))}, true))
+	})
 }
 
 // movePlacement gives a shard new nodes, which the nodes learn one by one.

@@ -99,7 +99,8 @@ func (w *world) work(duration time.Duration) {
 
 func (w *world) act() {
 	if len(w.jobs) == 0 || w.chance(0.65) {
-		j := w.newJob()
+		last := w.days - 1 - pick(w, 0, 0, w.random.Int32N(w.days))
+		j := w.newJob(max(0, last-pick(w, 6, day.RunDays, w.random.Int32N(w.days), w.days)), last)
 		for range pick(w, 1, 1, 1, 2) {
 			w.submit(j)
 		}
@@ -119,11 +120,10 @@ func (w *world) act() {
 	}
 }
 
-func (w *world) newJob() *job {
-	last := w.days - 1 - pick(w, 0, 0, w.random.Int32N(w.days))
+func (w *world) newJob(first, last int32) *job {
 	claim := &pb.Claim{
 		Dataset: datasetID, Analyst: 1 + w.random.Uint32N(analysts), Cost: 1 + w.random.Int64N(2*w.meanCost),
-		First: max(0, last-pick(w, 6, day.RunDays, w.random.Int32N(w.days), w.days)), Last: last,
+		First: first, Last: last,
 	}
 	id, days := fmt.Sprint(len(w.jobs)), ledger.Days(claim.First, claim.Last)
 	j := &job{

@@ -80,8 +80,9 @@ func (t *Transport) answer(ctx context.Context, from NodeID, request frame) fram
 	return reply
 }
 
+// laneFor keeps to the urgent lane for a peer to which no other can be dialled.
 func (p *peer) laneFor(f frame) *lane {
-	if len(f.payload) > maxUrgentCallBytes {
+	if len(f.payload) > maxUrgentCallBytes && p.transport.address(p.node) != "" {
 		return p.lanes[bulk]
 	}
 	return p.lanes[urgent]

@@ -52,7 +52,7 @@ func (l *lane) offer(f frame) (retry <-chan struct{}) {
 		l.writing = l.peer.transport.spawn(l.write)
 	}
 	if f.verb != verbPing && f.verb != verbPong {
-		l.peer.used.Store(true)
+		l.peer.owed.Store(true)
 	}
 	nudge(l.wake)
 	return nil
@@ -108,30 +108,31 @@ func (l *lane) write() {
 	}
 }
 
-// connect returns the oldest open stream, and dials if there is none.
+// connect dials if there is no open stream. It prefers the newest, since a peer
+// that dials again has given up on the older ones, perhaps without our knowing.
 func (l *lane) connect() (*link, error) {
-	if link := l.oldest(); link != nil {
+	if link := l.newest(); link != nil {
 		return link, nil
 	}
 	link, err := l.dial()
-	if accepted := l.oldest(); accepted != nil {
+	if accepted := l.newest(); accepted != nil {
 		return accepted, nil
 	}
 	return link, err
 }
 
-func (l *lane) oldest() *link {
+func (l *lane) newest() *link {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.links) == 0 {
 		return nil
 	}
-	return l.links[0]
+	return l.links[len(l.links)-1]
 }
 
 // broke records that frames may have been lost in either direction.
 func (l *lane) broke(cause error) {
-	if l.index == urgent && l.oldest() == nil && l.peer.setDown(true) && l.peer.transport.ctx.Err() == nil {
+	if l.index == urgent && l.newest() == nil && l.peer.setDown(true) && l.peer.transport.ctx.Err() == nil {
 		l.peer.transport.config.Logger.Info("lost the connection to a node", "peer", l.peer.node, "error", cause)
 	}
 	l.peer.failCalls()

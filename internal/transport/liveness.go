@@ -17,7 +17,7 @@ const (
 )
 
 type liveness struct {
-	used  atomic.Bool // something was queued since the last beat
+	owed  atomic.Bool // something was queued after the last thing arrived
 	heard atomic.Bool // something arrived since the last beat
 	down  atomic.Bool
 
@@ -44,6 +44,7 @@ func (t *Transport) OnChange(watcher func(node NodeID, up bool)) {
 }
 
 func (p *peer) hear() {
+	p.owed.Store(false)
 	p.heard.Store(true)
 	p.setDown(false)
 }
@@ -89,12 +90,11 @@ func (t *Transport) monitor() {
 
 // beat pings a peer only if it is down, or in use and silent.
 func (p *peer) beat() {
-	used := p.used.Swap(false)
 	if p.heard.Swap(false) {
 		p.silentBeats = 0
 		return
 	}
-	if !used && p.silentBeats == 0 && !p.down.Load() && !p.awaiting() {
+	if !p.owed.Load() && !p.down.Load() && !p.awaiting() {
 		return
 	}
 	p.silentBeats++

@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -53,7 +55,6 @@ type DB struct {
 func Open(fs vfs.FS, path string, logger *slog.Logger, fail func(error)) (*DB, error) {
 	db := &DB{fail: func(err error) { fail(classify(err)) }, open: map[uint64]*Store{}, committed: map[uint64]uint64{}}
 	options := &pebble.Options{
-		FS:                          fs,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
 		CacheSize:                   64 << 20,
@@ -78,14 +79,18 @@ func Open(fs vfs.FS, path string, logger *slog.Logger, fail func(error)) (*DB, e
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 1000, RewriteMinimumAge: time.Hour, TargetGarbageRatio: 0.3}
 	}
 	var err error
-	if db.pebble, err = pebble.Open(path, options); err != nil {
+	switch db.pebble, err = openWithBlobs(fs, path, options); {
+	case err == nil:
+		return db, nil
+	case errors.As(err, new(syscall.Errno)):
 		return nil, classify(err)
 	}
-	return db, nil
+	// The system could read the files, and Pebble could not make sense of them.
+	return nil, fmt.Errorf("%w: %w", raftlog.ErrUntrusted, err)
 }
 
 func classify(err error) error {
-	if pebble.IsCorruptionError(err) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%w: %w", raftlog.ErrUntrusted, err)
 	}
 	return err

@@ -21,6 +21,7 @@ type Network struct {
 	mutex       sync.Mutex
 	transports  map[transport.NodeID]*transport.Transport
 	addresses   map[transport.NodeID]string
+	silenced    map[transport.NodeID]bool
 	isolated    map[transport.NodeID]bool
 	connections map[transport.NodeID][]net.Conn // by either end
 }
@@ -37,6 +38,7 @@ func New(t testing.TB, count int) *Network {
 		authority:   authority,
 		transports:  map[transport.NodeID]*transport.Transport{},
 		addresses:   map[transport.NodeID]string{},
+		silenced:    map[transport.NodeID]bool{},
 		isolated:    map[transport.NodeID]bool{},
 		connections: map[transport.NodeID][]net.Conn{},
 	}
@@ -99,6 +101,34 @@ func (n *Network) Isolate(node transport.NodeID, isolated bool) {
 	}
 }
 
+// Silence loses all that a node sends and is sent, without resetting anything, or
+// stops doing so.
+func (n *Network) Silence(node transport.NodeID, silenced bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.silenced[node] = silenced
+}
+
+type silenceable struct {
+	net.Conn
+	silenced func() bool
+}
+
+func (c silenceable) Write(data []byte) (int, error) {
+	if c.silenced() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func (c silenceable) Read(buffer []byte) (int, error) {
+	for {
+		if count, err := c.Conn.Read(buffer); err != nil || !c.silenced() {
+			return count, err
+		}
+	}
+}
+
 func (n *Network) dial(ctx context.Context, from transport.NodeID, address string) (net.Conn, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -109,7 +139,11 @@ func (n *Network) dial(ctx context.Context, from transport.NodeID, address strin
 				n.connections[from] = append(n.connections[from], connection)
 				n.connections[to] = append(n.connections[to], connection)
 			}
-			return connection, err
+			return silenceable{connection, func() bool {
+				n.mutex.Lock()
+				defer n.mutex.Unlock()
+				return n.silenced[from] || n.silenced[to]
+			}}, err
 		}
 	}
 	return nil, errors.New("cut off by the test")

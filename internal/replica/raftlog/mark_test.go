@@ -1,0 +1,59 @@
+package raftlog
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestRolledBackDiskNeverCatchesUpWithALostMark(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	l := open(t, fs)
+	save(t, l, 0, 1, 1, "kept")
+	kept, backup := l.Mark(), fs.CrashClone(vfs.CrashCloneCfg{})
+	save(t, l, 0, 2, 1, "lost")
+	lost := l.Mark()
+
+	if honest := open(t, fs.CrashClone(vfs.CrashCloneCfg{})); !honest.Covers(kept) || !honest.Covers(lost) {
+		t.Error("an honest restart does not cover its marks")
+	}
+	restored := open(t, backup)
+	for index := range uint64(5) {
+		save(t, restored, 0, index+2, 2, "other")
+		if !restored.Covers(kept) || restored.Covers(lost) {
+			t.Fatalf("at %+v, covers the kept mark: %v, and the lost one: %v", restored.Mark(), restored.Covers(kept), restored.Covers(lost))
+		}
+	}
+}
+
+func TestPeerMustVouchAfterARestart(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	l := open(t, fs)
+	before, after := Mark{Disk: 5, Boot: 1, Sequence: 10}, Mark{Disk: 5, Boot: 2, Sequence: 20}
+	l.Remember(before, Mark{})
+	save(t, l, 0, 1, 1, "carries the mark")
+	l = open(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	if l.Remember(after, Mark{}) || l.Remember(after, Mark{5, 1, 9}) || l.PeerMark(5) != before {
+		t.Error("a new boot was believed without covering the remembered mark")
+	}
+	if !l.Remember(after, before) || l.PeerMark(5) != after {
+		t.Error("a new boot was not believed after it vouched")
+	}
+}
+
+func TestCondemnedDiskStaysRefusedAndItsSuccessorIsNotOriginal(t *testing.T) {
+	fs := vfs.NewMem()
+	l := open(t, fs)
+	if !l.Original() {
+		t.Error("a first disk is not original")
+	}
+	must(t, Condemn(l.config.MarkFile))
+	if _, err := tryOpen(t, fs); !errors.Is(err, ErrUntrusted) {
+		t.Errorf("opening a condemned disk gave %v", err)
+	}
+	must(t, fs.RemoveAll("/data"))
+	if next := open(t, fs); next.Original() || next.Mark().Disk == l.Mark().Disk {
+		t.Error("a second disk passes for the first")
+	}
+}
