@@ -40,7 +40,9 @@ type View struct {
 	datasets  []*Dataset
 }
 
-var userName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@+-]{0,127}$`)
+const maxUserNameBytes = 128
+
+var userName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@+-]*$`)
 
 // apply returns the View that follows v by one change, or the refusal. It is a
 // pure function of the entries so far, since every replica must agree on it.
@@ -91,8 +93,8 @@ func (v *View) found(change *catalogpb.Found) error {
 func (v *View) addUser(change *catalogpb.AddUser) error {
 	roles := Roles(change.Roles)
 	switch {
-	case !userName.MatchString(change.Name):
-		return refuse(CodeInvalid, "a user's name is 1 to 128 letters, digits and . _ @ + -, and starts with a letter or digit")
+	case len(change.Name) > maxUserNameBytes || !userName.MatchString(change.Name):
+		return refuse(CodeInvalid, "a user's name is up to %d bytes of letters, digits and . _ @ + -, and starts with a letter or digit", maxUserNameBytes)
 	case roles == 0 || roles&^AllRoles != 0:
 		return refuse(CodeInvalid, "give the user at least one role: analyst, steward, auditor or operator")
 	case v.UserNamed(change.Name) != nil:

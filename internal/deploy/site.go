@@ -33,11 +33,13 @@ func ParseSite(text string) (Site, error) {
 	return site, site.Validate()
 }
 
-var hostName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,239}$`)
+const maxHostBytes = 240
+
+var hostName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
 
 // Validate says what is wrong with a site.
 func (s Site) Validate() error {
-	if net.ParseIP(s.Host) == nil && !hostName.MatchString(s.Host) {
+	if net.ParseIP(s.Host) == nil && (len(s.Host) > maxHostBytes || !hostName.MatchString(s.Host)) {
 		return fmt.Errorf("%q is not a host name or an IP address; write a node as HOST, HOST:PORT or HOST:PORT@ZONE", s.Host)
 	}
 	if min(s.Port, s.PeerPort) < 1 || max(s.Port, s.PeerPort) > maxPort {

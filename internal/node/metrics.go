@@ -92,6 +92,12 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("blocks_missing", "Blocks that this node should have a copy of, and lacks.", float64(blocks.Missing), nil)
 	gauge("blocks_damaged", "Copies that the last check found unreadable.", float64(blocks.Damaged), nil)
 	gauge("scans_waiting", "Scans queued for a core.", float64(blocks.Waiting), nil)
+	counter := func(name, help string, value uint64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ration_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
+	}
+	counter("blocks_fetched_total", "Copies of blocks fetched or rebuilt.", blocks.Fetched)
+	counter("scan_calls_total", "Calls to other nodes to scan their blocks.", blocks.Calls)
+	counter("scan_hedges_total", "Slow scan calls that were repeated elsewhere.", blocks.Hedges)
 	for _, state := range []catalog.NodeState{catalog.Active, catalog.Draining, catalog.Lost} {
 		gauge("nodes", "The cluster's nodes.", float64(len(view.NodesIn(state))), prometheus.Labels{"state": state.String()})
 	}
