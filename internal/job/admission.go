@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"ration/internal/query"
 	"ration/internal/wire"
 )
 
@@ -17,6 +18,13 @@ const (
 	longestQueueing = time.Second
 	shedAfter       = 50 * time.Millisecond
 	maxQueued       = 2000
+
+	// A job takes one of the node's slots, and more for a large result or, while
+	// it scans, for a wide range. Otherwise wide jobs, which are the last to
+	// finish, would come to hold every slot.
+	nodeSlots    = 384
+	cellsPerSlot = 10_000
+	daysPerSlot  = 32
 )
 
 var errOverloaded = wire.Errorf(http.StatusTooManyRequests, "overloaded",
@@ -56,8 +64,34 @@ func newAdmission(slots int) *admission {
 	return &admission{free: slots, lines: map[uint32]*line{}}
 }
 
-// enter waits for a job's turn. If it succeeds, leave must follow with the same
-// slots, which stand for the job's memory as work does for its time.
+// turn is the slots that one job has. Only the job's goroutine uses it.
+type turn struct {
+	admission        *admission
+	slots, scanSlots int // scanSlots are among slots
+}
+
+// admit waits for a job's turn, which the caller must end.
+func (a *admission) admit(ctx context.Context, analyst uint32, plan *query.Plan) (*turn, error) {
+	t := &turn{admission: a, scanSlots: min(plan.Days.Len()/daysPerSlot, nodeSlots/8)}
+	t.slots = 1 + plan.Cells/cellsPerSlot + t.scanSlots
+	// Work is in days scanned. A hundred cells cost about as much as a day, and
+	// the rest of a job as much as ten.
+	return t, a.enter(ctx, analyst, t.slots, int64(plan.Days.Len()+plan.Cells/100+10))
+}
+
+func (t *turn) scanned() { t.giveBack(t.scanSlots) }
+
+// end may be called again.
+func (t *turn) end() { t.giveBack(t.slots) }
+
+func (t *turn) giveBack(slots int) {
+	if slots > 0 {
+		t.admission.leave(slots)
+		t.slots, t.scanSlots = t.slots-slots, 0
+	}
+}
+
+// enter takes slots, which leave must give back.
 func (a *admission) enter(ctx context.Context, analyst uint32, slots int, work int64) error {
 	a.mutex.Lock()
 	if a.free > 0 {

@@ -54,11 +54,11 @@ func (s *Service) DryRun(ctx context.Context, user *catalog.User, request wire.J
 	if err != nil {
 		return failure(err)
 	}
-	done, err := s.admit(ctx, user, p.Plan)
+	turn, err := s.admission.admit(ctx, user.ID, p.Plan)
 	if err != nil {
 		return failure(err)
 	}
-	defer done()
+	defer turn.end()
 	answer, err := p.Rehearse()
 	if err != nil {
 		return failure(refusal(err))

@@ -9,7 +9,6 @@ package job
 import (
 	"context"
 	"crypto/ed25519"
-	"runtime"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -48,7 +47,7 @@ func New(config Config) *Service {
 	shards := config.Catalog.View().Shards
 	s := &Service{
 		Config: config, shards: shards, ledger: newShardClient(shards),
-		admission: newAdmission(min(64*runtime.GOMAXPROCS(0), 256)), offers: make(chan struct{}, 8),
+		admission: newAdmission(nodeSlots), offers: make(chan struct{}, 8),
 		metrics: newMetrics(config.Registry),
 	}
 	config.Transport.Handle(transport.JobReply, s.ledger.receive)

@@ -22,8 +22,9 @@ const (
 	// Resends cover lost messages, and slow down so as not to feed an overload.
 	// A change of leader resends at once.
 	firstResend, longestResend = 300 * time.Millisecond, 2 * time.Second
+	stallAfter                 = 150 * time.Millisecond
 	// maxCallsPerShard bounds what piles up behind a shard that has stalled.
-	maxCallsPerShard = 20_000
+	maxCallsPerShard = 8000
 )
 
 // patience says when a call gives up: once its shard has seemed to have no
@@ -49,9 +50,10 @@ type shardClient struct {
 }
 
 type shardCalls struct {
-	epoch atomic.Uint64
-	mutex sync.Mutex
-	calls map[uint64]*call
+	epoch   atomic.Uint64
+	replies atomic.Uint64
+	mutex   sync.Mutex
+	calls   map[uint64]*call
 	// downSince is when a sweep first found the shard unreachable, or zero.
 	downSince time.Time
 }
@@ -184,6 +186,26 @@ func (p *call) wait(ctx context.Context) (*pb.Reply, error) {
 	}
 }
 
+// waitOrStall is wait, but calls stalled if the shard says nothing to this node
+// for stallAfter. A shard that is only busy keeps replying to others.
+func (p *call) waitOrStall(ctx context.Context, stalled func()) (*pb.Reply, error) {
+	replies := &p.client.shards[p.shard].replies
+	timer := time.NewTimer(stallAfter)
+	defer timer.Stop()
+	for seen := replies.Load(); ; timer.Reset(stallAfter) {
+		select {
+		case result := <-p.done:
+			return result.reply, result.err
+		case <-timer.C:
+		}
+		before := seen
+		if seen = replies.Load(); seen == before || ctx.Err() != nil {
+			stalled()
+			return p.wait(ctx)
+		}
+	}
+}
+
 func (c *shardClient) receive(_ transport.NodeID, payload []byte) {
 	var message pb.Message
 	if proto.Unmarshal(payload, &message) != nil {
@@ -191,6 +213,7 @@ func (c *shardClient) receive(_ transport.NodeID, payload []byte) {
 	}
 	for _, reply := range message.Replies {
 		state := &c.shards[reply.Call%uint64(len(c.shards))]
+		state.replies.Add(1)
 		state.mutex.Lock()
 		pending := state.calls[reply.Call]
 		if pending != nil && reply.Status == pb.Status_STATUS_BEHIND {

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"net/http"
-	"sync"
 	"time"
 
 	"ration/internal/blockstore"
@@ -14,7 +13,6 @@ import (
 	"ration/internal/ledger"
 	pb "ration/internal/ledger/ledgerpb"
 	"ration/internal/privacy"
-	"ration/internal/query"
 	"ration/internal/receipt"
 	"ration/internal/wire"
 )
@@ -23,11 +21,7 @@ const (
 	// A job of at most cheapScanDays is scanned without first asking whether it
 	// is a retry, when asking would cost a log entry of its own.
 	cheapScanDays = 100
-	// stallAfter is when a job that waits on a shard gives its turn to others,
-	// so that a shard between leaders does not hold up jobs on the rest.
-	stallAfter   = 100 * time.Millisecond
-	cellsPerSlot = 10_000
-	maxRescans   = 3
+	maxRescans    = 3
 )
 
 var (
@@ -63,29 +57,18 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id string, req
 	if err != nil {
 		return nil, err
 	}
-	leave, err := s.admit(ctx, user, p.Plan)
+	turn, err := s.admission.admit(ctx, user.ID, p.Plan)
 	if err != nil {
 		return nil, err
 	}
-	defer leave()
+	defer turn.end()
 
-	run := &run{Service: s, prepared: p, job: p.job(user, id, request), home: ledger.Home(p.Days, s.shards), leave: leave}
+	run := &run{Service: s, prepared: p, job: p.job(user, id, request), home: ledger.Home(p.Days, s.shards), turn: turn}
 	record, err := run.submit(ctx)
 	if err == nil && !bytes.Equal(record.Job.Digest, run.job.Digest) {
 		return nil, errConflict
 	}
 	return record, err
-}
-
-// admit waits for a job's turn. leave gives it up, and may be called twice.
-func (s *Service) admit(ctx context.Context, user *catalog.User, plan *query.Plan) (leave func(), err error) {
-	// Work is in days scanned. A hundred cells cost about as much as a day, and
-	// the rest of a job as much as ten.
-	slots, work := 1+plan.Cells/cellsPerSlot, plan.Days.Len()+plan.Cells/100+10
-	if err := s.admission.enter(ctx, user.ID, slots, int64(work)); err != nil {
-		return nil, err
-	}
-	return sync.OnceFunc(func() { s.admission.leave(slots) }), nil
 }
 
 // retryOfUnknown refuses a request for data that this node does not know of,
@@ -106,9 +89,9 @@ func (s *Service) retryOfUnknown(ctx context.Context, user *catalog.User, id str
 type run struct {
 	*Service
 	prepared
-	job   *pb.Job
-	home  int
-	leave func() // gives up the job's turn; it may be called again
+	job  *pb.Job
+	home int
+	turn *turn
 }
 
 // submit claims the job's ID while it scans, and then offers the candidate to
@@ -154,6 +137,7 @@ func (r *run) submit(ctx context.Context) (*pb.Record, error) {
 // candidate computes an answer that nobody outside may see unless it is paid for.
 func (r *run) candidate(ctx context.Context) (*pb.Release, error) {
 	exact, err := r.Store.Scan(ctx, r.dataset, r.Scan)
+	r.turn.scanned()
 	if errors.Is(err, blockstore.ErrBusy) {
 		return nil, errOverloaded
 	}
@@ -199,7 +183,9 @@ func (r *run) earlier(ctx context.Context) (*pb.Record, error) {
 	return recordIn(r.wait(ctx, r.ledger.begin(r.home, required, lookupRequest(r.job.Claim.Analyst, r.job.Id, false), nil)))
 }
 
+// wait keeps the job's turn while the ledger is busy, which is how its load
+// reaches admission, but not while a shard is between leaders, which would hold
+// up jobs on the others.
 func (r *run) wait(ctx context.Context, pending *call) (*pb.Reply, error) {
-	defer time.AfterFunc(stallAfter, r.leave).Stop()
-	return pending.wait(ctx)
+	return pending.waitOrStall(ctx, r.turn.end)
 }

@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxEntriesInFlight is what makes batches: commands gather while earlier
-	// entries commit, and an idle shard proposes at once.
+	// entries commit, and an idle shard proposes at once. A full entry does not wait.
 	maxEntriesInFlight = 2
 	// An entry is closed once it passes either size.
 	entryBytes    = 1 << 20
@@ -70,11 +70,11 @@ func (l *leader) barrier(then func()) {
 }
 
 func (l *leader) nextEntry() []byte {
-	if l.inFlight == len(l.entries) || l.inFlight == maxEntriesInFlight {
+	if l.inFlight == len(l.entries) {
 		return nil
 	}
-	next := l.entries[l.inFlight]
-	if l.inFlight == len(l.entries)-1 && l.pending(next.dueAt, lazyDelay) {
+	next, open := l.entries[l.inFlight], l.inFlight == len(l.entries)-1
+	if open && (l.inFlight >= maxEntriesInFlight || l.pending(next.dueAt, lazyDelay)) {
 		return nil
 	}
 	l.inFlight++
