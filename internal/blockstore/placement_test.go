@@ -2,10 +2,16 @@ package blockstore
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"ration/internal/catalog"
+	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/transport"
 )
 
@@ -69,5 +75,49 @@ func TestLosingANodeMovesFewCopies(t *testing.T) {
 	mean := float64(moved) / 195
 	if t.Logf("%.1f of 190 copies of stripes move", mean); mean > 10 {
 		t.Fail()
+	}
+}
+
+// BenchmarkFanOut measures what placement costs a job on 100 nodes. The blocks
+// are tiny, so nearly all of the time goes to calls, at both of their ends.
+func BenchmarkFanOut(b *testing.B) {
+	const nodes = 100
+	c := startCluster(b, nodes, 5, func(c *cluster) { c.limits = standardLimits })
+	loaded := day.Range{First: 0, Last: 1099}
+	c.load(1, loaded)
+	c.settle(0)
+	totals := func() (calls, copies float64, processor time.Duration) {
+		for _, store := range c.stores {
+			calls, copies = calls+float64(store.Status().Calls), copies+float64(store.Status().Blocks)
+		}
+		var usage unix.Rusage
+		c.must(unix.Getrusage(unix.RUSAGE_SELF, &usage))
+		return calls, copies, time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	job := func(node int, days day.Range) {
+		scan := &column.Scan{Days: days, Measures: []column.Measure{{Kind: column.Count}}}
+		_, err := c.stores[transport.NodeID(1+node)].Scan(b.Context(), c.dataset(), scan)
+		c.must(err)
+	}
+	for node := range nodes {
+		job(node, loaded) // opens the connections
+	}
+	mix := slices.Concat(slices.Repeat([]day.Day{7}, 50), slices.Repeat([]day.Day{30}, 25),
+		slices.Repeat([]day.Day{90}, 12), slices.Repeat([]day.Day{365}, 8), slices.Repeat([]day.Day{1095}, 5))
+	for name, widths := range map[string][]day.Day{"mix": mix, "three years": {1095}} {
+		b.Run(name, func(b *testing.B) {
+			callsBefore, copies, processorBefore := totals()
+			for b.Loop() {
+				width, last := widths[rand.IntN(len(widths))], loaded.Last
+				if rand.IntN(100) >= 85 {
+					last -= rand.N(day.Day(loaded.Len()) - width)
+				}
+				job(rand.IntN(nodes), day.Range{First: last - width + 1, Last: last})
+			}
+			calls, _, processor := totals()
+			b.ReportMetric((calls-callsBefore)/float64(b.N), "calls/op")
+			b.ReportMetric(float64((processor-processorBefore).Microseconds())/float64(b.N), "cpu-µs/op")
+			b.ReportMetric(copies/float64(loaded.Len()), "copies/block")
+		})
 	}
 }

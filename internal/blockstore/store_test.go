@@ -29,7 +29,7 @@ var (
 // Node 1 decides the catalog, so tests leave it running.
 type cluster struct {
 	*catalogtest.Cluster
-	t           *testing.T
+	t           testing.TB
 	limits      limits
 	memoryBytes int64
 	stores      map[transport.NodeID]*Store
@@ -46,6 +46,10 @@ func testSchema(t testing.TB) *schema.Schema {
 
 func newCluster(t *testing.T, nodes, replicas int, options ...func(*cluster)) *cluster {
 	t.Parallel()
+	return startCluster(t, nodes, replicas, options...)
+}
+
+func startCluster(t testing.TB, nodes, replicas int, options ...func(*cluster)) *cluster {
 	c := &cluster{Cluster: catalogtest.New(t, nodes, 1, replicas), t: t, limits: testLimits, stores: map[transport.NodeID]*Store{}}
 	for _, option := range options {
 		option(c)
@@ -188,7 +192,7 @@ func (c *cluster) eventually(what string, done func() bool) {
 // that placement wants there.
 func (c *cluster) settle(except transport.NodeID) {
 	c.t.Helper()
-	keys, _ := currentKeys(c.dataset(), allDays)
+	keys, _ := currentKeys(c.dataset(), c.dataset().Loads[0].Days)
 	for node, store := range c.stores {
 		c.eventually(fmt.Sprint("node ", node, " has the right blocks"), func() bool {
 			for _, k := range keys {
