@@ -17,15 +17,19 @@ const (
 	forever = time.Duration(math.MaxInt64)
 	// Each round reads this many bytes of files not read for limits.scrubAge.
 	scrubBytes = 64 << 20
+	// A round looks at every file, so with nothing to do rounds are one pause
+	// further apart for each this many blocks.
+	blocksPerPause = 2000
 )
 
 // maintain brings this node's copies in line with the catalog, round by round.
 // Each node fetches and drops only its own copies, so there is no coordinator.
 func (s *Store) maintain() {
 	for {
-		pause := s.limits.round
-		if status := s.round(s.catalog.View()); status.Missing+status.Surplus > 0 {
-			pause /= 5
+		status := s.round(s.catalog.View())
+		pause := s.limits.round * time.Duration(1+status.Blocks/blocksPerPause)
+		if status.Missing+status.Surplus > 0 {
+			pause = s.limits.round / 5
 		}
 		select {
 		case <-s.ctx.Done():
@@ -48,7 +52,7 @@ func (s *Store) round(view *catalog.View) Status {
 	s.steering.Store(view)
 	current := s.collect(view)
 	absent, unwanted := s.survey(view, current)
-	status := Status{Version: view.Version, Damaged: s.report.Load().Damaged}
+	status := Status{Version: view.Version, Blocks: len(current), Damaged: s.report.Load().Damaged}
 	for _, keys := range absent {
 		status.Missing += len(keys)
 	}

@@ -76,6 +76,12 @@ func (s *shelf) list() []*blockCopy {
 	return slices.Collect(maps.Values(s.copies))
 }
 
+func (s *shelf) count() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.copies)
+}
+
 // write syncs a file for each key, unless the shelf has that file already.
 func (s *shelf) write(keys []key, files [][]byte) error {
 	if len(keys) != len(files) {

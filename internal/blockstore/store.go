@@ -156,7 +156,7 @@ type Status struct {
 // Status returns figures for operators.
 func (s *Store) Status() Status {
 	status := *s.report.Load()
-	status.Blocks, status.Waiting, status.Fetched = len(s.shelf.list()), s.cores.queued(), s.rebuilt.Load()
+	status.Blocks, status.Waiting, status.Fetched = s.shelf.count(), s.cores.queued(), s.rebuilt.Load()
 	s.peers.mutex.Lock()
 	defer s.peers.mutex.Unlock()
 	status.Calls, status.Hedges = s.peers.calls, s.peers.hedges
