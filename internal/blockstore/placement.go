@@ -15,10 +15,10 @@ import (
 const (
 	// Runs of days are dealt in turn to this many stripes, and all of a stripe
 	// lives on the same nodes. So no job, however wide, needs more calls.
-	stripes = 40
+	stripes = 10
 	// Every node holds this many of a dataset's newest days, which most jobs
 	// read and nothing else. Such jobs need no call at all.
-	everywhereDays = 0
+	everywhereDays = 35
 )
 
 // placement says which nodes should hold which blocks. It is a function of the
