@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/synth"
@@ -58,7 +59,7 @@ func BenchmarkParseAndPrepare(b *testing.B) {
 	}
 }
 
-// BenchmarkRelease has a million rows behind each answer, as three weeks have.
+// BenchmarkRelease has a million rows behind each answer.
 func BenchmarkRelease(b *testing.B) {
 	visits := must(synth.New(synth.Spec{From: threeYears.First, Days: 1, Rows: 1000, Seed: 1}))
 	data := newDataset(synth.Schema(), day.Range{First: threeYears.First, Last: threeYears.First}, visits.Day)
@@ -72,6 +73,23 @@ func BenchmarkRelease(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				plan.Release(exact)
+			}
+		})
+	}
+}
+
+// BenchmarkWholeQuery plans, scans and releases each shape over 60 million rows, on one core.
+func BenchmarkWholeQuery(b *testing.B) {
+	visits := must(synth.New(synth.Spec{From: threeYears.First, Days: threeYears.Len(), Rows: 60_000_000, Seed: 1}))
+	data := &dataset{table: synth.Schema(), days: threeYears}
+	for today := threeYears.First; today <= threeYears.Last; today++ {
+		data.blocks = append(data.blocks, must(column.Open(data.table, must(column.Build(data.table, visits.Day(today))))))
+	}
+	for _, shape := range shapes {
+		b.Run(shape.name, func(b *testing.B) {
+			for b.Loop() {
+				plan := data.plan(b, shape.sql, modestRho)
+				plan.Release(data.scan(plan))
 			}
 		})
 	}

@@ -49,10 +49,15 @@ func (p *planner) narrowDays(where *expr.Node) {
 
 // outermostDay returns the earliest or latest of the days on which where may be true.
 func (p *planner) outermostDay(where *expr.Node, days day.Range, latest bool) (day.Day, bool) {
-	p.spend(where, where.Size)
-	p.ranges[dayVariable] = expr.Between(expr.Whole(int64(days.First)), expr.Whole(int64(days.Last)))
-	if possible := where.Bound(p.ranges).Truths()&expr.True != 0; !possible || days.Len() == 1 {
-		return days.First, possible
+	// Short runs go straight to their days, which nearly halves the work on a
+	// condition that has no bounds over a run, such as one on to_char.
+	const shortRun = 16
+	if days.Len() == 1 || days.Len() > shortRun {
+		p.spend(where, where.Size)
+		p.ranges[dayVariable] = expr.Between(expr.Whole(int64(days.First)), expr.Whole(int64(days.Last)))
+		if possible := where.Bound(p.ranges).Truths()&expr.True != 0; !possible || days.Len() == 1 {
+			return days.First, possible
+		}
 	}
 	middle := days.First + day.Day(days.Len()/2)
 	near, far := day.Range{First: days.First, Last: middle - 1}, day.Range{First: middle, Last: days.Last}

@@ -35,7 +35,7 @@ var grammar = map[string][]string{
 		"visit_date BETWEEN '2026-12-2<d>' AND DATE '2027-01-1<d>'", "age = '4<d>'"},
 	"key0": {"<text>", "<text>", "<step>", "<step>", "<bool>", "<date>", "<int>", "<text0>", "readmitted", "fever"},
 	"aggregate0": {"COUNT(*)", "COUNT(<amount>)", "COUNT(<text>)", "COUNT(DISTINCT patient_id)", "COUNT(patient_id)", "SUM(<int>)", "SUM(<amount>)", "AVG(<amount>)", "AVG(<int>)",
-		"VARIANCE(<amount>)", "STDDEV(<int>)", "VAR_POP(<amount0>)", "STDDEV_POP(<step>)", "COUNT(DISTINCT CASE WHEN <bool> THEN patient_id END)",
+		"AVG(cost / NULLIF(age, 0))", "SUM(LN(age + 1))", "VARIANCE(<amount>)", "STDDEV(<int>)", "VAR_POP(<amount0>)", "STDDEV_POP(<step>)", "COUNT(DISTINCT CASE WHEN <bool> THEN patient_id END)",
 		"PERCENTILE_CONT(0.<n>) WITHIN GROUP (ORDER BY <int> <direction>)", "PERCENTILE_DISC(0.<d>) WITHIN GROUP (ORDER BY <int> <direction>)",
 		"PERCENTILE_CONT(<end>) WITHIN GROUP (ORDER BY fever)", "PERCENTILE_DISC(<end>) WITHIN GROUP (ORDER BY <step>)"},
 	"counted0": {"COUNT(*)", "COUNT(*) FILTER (WHERE <bool>)", "COUNT(age)", "SUM(stay)"},

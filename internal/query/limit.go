@@ -16,8 +16,7 @@ const (
 	// one column's values is one test.
 	MaxFilterTerms = 2_000
 
-	maxMeasures  = 400
-	maxScanCells = column.MaxCells / 2
+	maxMeasures = 400
 	// maxBindSteps and maxSteps bound the work of planning, in nodes bound and
 	// nodes evaluated, and maxResultSteps that of the expressions in a result.
 	maxBindSteps   = 100_000
@@ -38,20 +37,6 @@ func (p *planner) checkLimits(keys []*expr.Node) {
 	if rows := min(groups, p.limit); rows*len(p.outputs) > MaxResultCells {
 		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "the answer would have %d rows of %d columns and the limit is %d cells: group more coarsely, or add LIMIT", rows, len(p.outputs), MaxResultCells)
 	}
-	steps := 0
-	for _, o := range p.outputs {
-		steps += o.value.Size
-	}
-	for _, o := range p.order {
-		steps += o.value.Size
-	}
-	for _, key := range keys {
-		steps += key.Size
-	}
-	if p.having != nil {
-		steps += p.having.Size
-	}
-
 	terms := filterTerms(MaxFilterTerms)
 	terms.add(p.Scan.Where, 1)
 	for _, key := range p.Scan.Keys {
@@ -68,9 +53,34 @@ func (p *planner) checkLimits(keys []*expr.Node) {
 			}
 		}
 	}
-	if p.Cells > maxScanCells || groups*steps > maxResultSteps {
+	if p.Cells > column.MaxCells || groups*p.stepsPerGroup(keys) > maxResultSteps {
 		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "%d groups are too many for these columns: group more coarsely, or ask for fewer aggregates; percentiles weigh most", groups)
 	}
+}
+
+// stepsPerGroup weighs the time and memory of a release, in nodes evaluated.
+func (p *planner) stepsPerGroup(keys []*expr.Node) int {
+	const perSortKey, perQuantile, termsPerStep = 3, 50, 4
+	steps := len(p.aggregates)
+	for _, o := range p.outputs {
+		steps += o.value.Size
+	}
+	for _, o := range p.order {
+		steps += o.value.Size + perSortKey
+	}
+	for _, key := range keys {
+		steps += key.Size
+	}
+	if p.having != nil {
+		steps += p.having.Size
+	}
+	for i := range p.trees {
+		steps += perQuantile * len(p.trees[i].aggregates)
+	}
+	for i := range p.statistics {
+		steps += len(p.statistics[i].terms) / termsPerStep
+	}
+	return steps
 }
 
 // filterTerms counts down the terms that a scan may still have.

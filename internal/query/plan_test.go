@@ -52,7 +52,7 @@ func TestRefusalsPointAtThePlaceAndSayWhatToDo(t *testing.T) {
 		{"SELECT PERCENTILE_CONT(▸90) WITHIN GROUP (ORDER BY age) FROM visits", syntax.WrongType, "0.9"},
 		{"SELECT COUNT(*) FROM visits GROUP BY ▸cost", syntax.TooLarge, "FLOOR"},
 		{"SELECT COUNT(*) FROM visits WHERE ▸cost % 0.02 = 0", syntax.TooComplex, "band"},
-		{"SELECT SUM(▸cost * 1e12) FROM visits", syntax.TooComplex, "scale"},
+		{"SELECT SUM(▸cost * 1e14) FROM visits", syntax.TooComplex, "scale"},
 		{"SELECT age, fever, change, COUNT(*) FROM visits GROUP BY 1, 2, ▸change", syntax.TooLarge, "fewer"},
 		{"SELECT age, fever, stay, sex IS NULL, COUNT(*) FROM visits GROUP BY 1, 2, 3, 4", syntax.TooLarge, "LIMIT"},
 	} {

@@ -32,11 +32,11 @@ type part struct {
 }
 
 const (
-	// maxUnits keeps a sum of 2^34 squares within 128 bits.
-	maxUnits = 1 << 45
-	// roundedScale is for values that no common denominator makes whole, such as logarithms.
-	roundedScale = 1e9
-	maxTable     = 5000
+	// These keep a row's amount within 64 bits, and a sum of 2^34 squares within 128.
+	maxUnits, maxSquaredUnits = 1 << 59, 1 << 45
+	// minRoundedUnits keeps seven digits of a factor that has to be rounded.
+	minRoundedUnits = 1e7
+	maxTable        = 5000
 	// A table of so few values is scanned faster as filtered counts.
 	fewValues = 4
 )
@@ -45,24 +45,11 @@ const (
 // more than one column, since a scan does not multiply columns.
 func (p *planner) quantify(n *expr.Node, when *column.Filter, squares bool) (q quantity) {
 	q.parts = p.appendParts(nil, n, when, squares)
-	formScale, tableScale, reach := int64(1), int64(1), 0.0
-	for _, part := range q.parts {
-		if part.form.terms != nil {
-			formScale, reach = part.form.widenScale(formScale), max(reach, p.reach(part.form))
-		}
-		for _, v := range part.constants() {
-			if !v.IsNull() {
-				tableScale, reach = widenScale(tableScale, v), max(reach, math.Abs(v.Float()))
-			}
-		}
+	limit := float64(maxUnits)
+	if squares {
+		limit = maxSquaredUnits
 	}
-	if tableScale == 0 || reach*float64(tableScale) > maxUnits {
-		for tableScale = roundedScale; tableScale > 1e3 && reach*float64(tableScale) > maxUnits/1e3; {
-			tableScale /= 10
-		}
-	}
-	q.scale = nearPowerOfTen(widenScale(formScale, expr.Fraction(1, tableScale)))
-	if q.scale == 0 || reach*float64(q.scale) > maxUnits {
+	if q.scale = p.chooseScale(q.parts, limit); q.scale == 0 {
 		syntax.Refuse(syntax.TooComplex, n.Offset, "these values have too many digits to be added exactly: scale or round them inside the aggregate, and scale the result outside it")
 	}
 
@@ -82,6 +69,37 @@ func (p *planner) quantify(n *expr.Node, when *column.Filter, squares bool) (q q
 		q.low, q.high = 0, 0
 	}
 	return q
+}
+
+// chooseScale returns units in which the parts are whole and within limit. If
+// there are none, as for logarithms, it returns the finest decimal units within
+// limit, to which they are rounded, or 0 if those are too coarse.
+func (p *planner) chooseScale(parts []part, limit float64) int64 {
+	scale, reach, leastFactor := int64(1), 0.0, 1.0
+	for _, part := range parts {
+		if part.form.terms != nil {
+			scale, reach = part.form.widenScale(scale), max(reach, p.reach(part.form))
+		}
+		for _, t := range part.form.terms {
+			if factor := math.Abs(t.factor.Float()); factor > 0 {
+				leastFactor = min(leastFactor, factor)
+			}
+		}
+		for _, v := range part.constants() {
+			if !v.IsNull() {
+				scale, reach = widenScale(scale, v), max(reach, math.Abs(v.Float()))
+			}
+		}
+	}
+	if scale = nearPowerOfTen(scale); scale > 0 && reach*float64(scale) <= limit {
+		return scale
+	}
+	for scale = maxScale; leastFactor*float64(scale) >= minRoundedUnits; scale /= 10 {
+		if reach*float64(scale) <= limit {
+			return scale
+		}
+	}
+	return 0
 }
 
 // nearPowerOfTen returns a multiple of scale that is a power of ten, or at most

@@ -83,27 +83,35 @@ func (r *result) loadKeys(group int) {
 func (r *result) selectGroups() []int32 {
 	groups := make([]int32, 0, r.groups)
 	sortKeys := make([]expr.Value, r.groups*len(r.order))
-	for group := range r.groups {
-		if r.having != nil || r.order != nil {
-			r.loadKeys(group)
-			r.loadAggregates(group)
-		}
-		if r.having == nil || r.having.Eval(r.values).IsTrue() {
-			groups = append(groups, int32(group))
-			for i, o := range r.order {
-				sortKeys[group*len(r.order)+i] = o.value.Eval(r.values)
+	order := func(a, b int32) int {
+		for i, o := range r.order {
+			if order := o.compare(sortKeys[int(a)*len(r.order)+i], sortKeys[int(b)*len(r.order)+i]); order != 0 {
+				return order
 			}
+		}
+		return int(a - b)
+	}
+	// Under a small LIMIT the list is cut whenever it has doubled, and groups that
+	// rank after the first one cut are passed over.
+	wanted, firstCut := min(r.skip, r.groups)+min(r.limit, r.groups), int32(-1)
+	for group := range int32(r.groups) {
+		if r.having != nil || r.order != nil {
+			r.loadKeys(int(group))
+			r.loadAggregates(int(group))
+		}
+		for i, o := range r.order {
+			sortKeys[int(group)*len(r.order)+i] = o.value.Eval(r.values)
+		}
+		if r.having != nil && !r.having.Eval(r.values).IsTrue() || firstCut >= 0 && order(group, firstCut) > 0 {
+			continue
+		}
+		if groups = append(groups, group); len(groups) > 2*wanted {
+			slices.SortFunc(groups, order)
+			groups, firstCut = groups[:wanted], groups[wanted]
 		}
 	}
 	if r.order != nil {
-		slices.SortFunc(groups, func(a, b int32) int {
-			for i, o := range r.order {
-				if order := o.compare(sortKeys[int(a)*len(r.order)+i], sortKeys[int(b)*len(r.order)+i]); order != 0 {
-					return order
-				}
-			}
-			return int(a - b)
-		})
+		slices.SortFunc(groups, order)
 	}
 	groups = groups[min(r.skip, len(groups)):]
 	return groups[:min(r.limit, len(groups))]

@@ -12,7 +12,7 @@ import (
 
 // statistic is one integer for each group, which gets noise of one scale. It
 // is a weighted sum of the scan's cells, and adds up a bounded amount per row.
-// The levels of a tree have no terms, and are drawn in quantile.go.
+// The levels of a tree have no terms, and are drawn in rank.go.
 type statistic struct {
 	terms       []term
 	sensitivity privacy.Sensitivity

@@ -109,7 +109,7 @@ func build(n Node) *Node {
 	}
 	n.Reads, n.Size = NoVariable, 1
 	for _, arg := range n.Args {
-		if n.Size += arg.Size; arg.Op == Constant {
+		if n.Size, n.Offset = n.Size+arg.Size, min(n.Offset, arg.Offset); arg.Op == Constant {
 			if n.Op == Apply && arg.Value.IsNull() || n.Op == And && arg.Value == Bool(false) || n.Op == Or && arg.Value.IsTrue() {
 				return NewConstant(arg.Value, n.Type, n.Offset)
 			}
@@ -119,8 +119,11 @@ func build(n Node) *Node {
 			n.Reads = ManyVariables
 		}
 	}
-	if n.Function == Like && n.Args[1].Op == Constant {
+	switch n.Function {
+	case Like:
 		n.Size += n.Args[0].Size * n.Args[1].Size
+	case toChar:
+		n.Size += len(n.Args[1].Value.text)
 	}
 	if n.Size > MaxSize {
 		syntax.Refuse(syntax.TooComplex, n.Offset, "this expression expands to more than %d terms: simplify it, most of all nested COALESCE, GREATEST and LEAST", MaxSize)

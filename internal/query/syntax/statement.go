@@ -90,9 +90,7 @@ func (p *parser) statement() *Select {
 	}
 	p.accept("all")
 	s := &Select{Limit: NoLimit, Items: make([]Item, 0, 4)}
-	for more := true; more; more = p.accept(",") {
-		s.Items = append(s.Items, p.item())
-	}
+	p.terms(func() { s.Items = append(s.Items, p.item()) })
 	if !p.accept("from") {
 		p.expected("a comma or FROM")
 	}
@@ -105,16 +103,14 @@ func (p *parser) statement() *Select {
 		if t := p.peek(); t.is("grouping") && p.second().is("sets") || (t.is("rollup") || t.is("cube")) && p.second().is("(") {
 			Refuse(Unsupported, t.offset, "ROLLUP, CUBE and GROUPING SETS are not supported: group by the finest level and add up its rows, which is free")
 		}
-		s.GroupBy = p.list(nil)
+		p.terms(func() { s.GroupBy = append(s.GroupBy, p.expr(lowest)) })
 	}
 	if p.accept("having") {
 		s.Having = p.expr(lowest)
 	}
 	if p.accept("order") {
 		p.expect("by")
-		for more := true; more; more = p.accept(",") {
-			s.OrderBy = append(s.OrderBy, p.order())
-		}
+		p.terms(func() { s.OrderBy = append(s.OrderBy, p.order()) })
 	}
 	p.limits(s)
 	for p.accept(";") {
@@ -123,6 +119,16 @@ func (p *parser) statement() *Select {
 		p.expected("the end of the query; clauses go in the order WHERE, GROUP BY, HAVING, ORDER BY, LIMIT")
 	}
 	return s
+}
+
+// terms reads a clause's list.
+func (p *parser) terms(read func()) {
+	for count := 0; count == 0 || p.accept(","); count++ {
+		if count == MaxTerms {
+			Refuse(TooLong, p.peek().offset, "a clause has at most %d terms: split the query in two", MaxTerms)
+		}
+		read()
+	}
 }
 
 func (p *parser) item() Item {

@@ -44,6 +44,7 @@ func TestLimitsOnTheText(t *testing.T) {
 		strings.Repeat("NOT ", 100) + "a":                       TooDeep,
 		strings.Repeat("1 + ", 100) + "1":                       TooDeep,
 		strings.Repeat(" ", MaxBytes) + "1":                     TooLong,
+		strings.Repeat("1, ", MaxTerms) + "1":                   TooLong,
 		"'\xff'":                                                BadSyntax,
 	} {
 		_, err := Parse("SELECT " + sql + " FROM t")

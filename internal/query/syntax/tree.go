@@ -8,6 +8,8 @@ const (
 	// MaxDepth bounds the nesting of expressions. Lists, and chains of AND or
 	// of OR, do not nest.
 	MaxDepth = 64
+	// MaxTerms bounds the lists after SELECT, GROUP BY and ORDER BY.
+	MaxTerms = 256
 )
 
 // Select is a parsed statement.
