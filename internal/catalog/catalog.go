@@ -56,8 +56,8 @@ type Catalog struct {
 	refreshed   chan time.Time            // holds when the last Refresh began to search; empty during one
 
 	mutex   sync.Mutex
-	entries []*catalogpb.Entry // entries[i] has version i+1
-	changed chan struct{}      // closed and replaced when view changes
+	entries [][]byte      // encoded, to save memory; entries[i] has version i+1
+	changed chan struct{} // closed and replaced when view changes
 	file    *file
 
 	ctx   context.Context // ends at Close
@@ -76,10 +76,10 @@ func Open(config Config) (*Catalog, error) {
 		changed: make(chan struct{}), refreshed: make(chan time.Time, 1), unannounced: make(chan struct{}, 1),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.entries = append([]*catalogpb.Entry{config.Founding}, stored...)
+	c.entries = append([][]byte{encode(config.Founding)}, stored...)
 	view := new(View)
 	for _, entry := range c.entries {
-		view = view.replay(entry)
+		view = view.replay(decodeEntry(entry))
 	}
 	c.view.Store(view)
 	c.confirmedAt.Store(new(file.confirmed(view.Version)))
@@ -157,21 +157,21 @@ func (c *Catalog) awaitLocal(ctx context.Context, version uint64) error {
 }
 
 // entriesAfter returns the entries that follow a version.
-func (c *Catalog) entriesAfter(version uint64) []*catalogpb.Entry {
+func (c *Catalog) entriesAfter(version uint64) [][]byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return slices.Clip(c.entries[min(version, uint64(len(c.entries))):])
 }
 
 // accept adds those of some committed entries that continue this node's copy.
-func (c *Catalog) accept(entries []*catalogpb.Entry) {
+func (c *Catalog) accept(entries [][]byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	view, known := c.View(), len(c.entries)
-	for _, entry := range entries {
-		if entry.Version == view.Version+1 {
+	for _, encoded := range entries {
+		if entry := decodeEntry(encoded); entry.Version == view.Version+1 {
 			view = view.replay(entry)
-			c.entries = append(c.entries, entry)
+			c.entries = append(c.entries, encoded)
 		}
 	}
 	if len(c.entries) == known {

@@ -9,8 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"time"
-
-	"ration/internal/catalog/catalogpb"
 )
 
 // The files of stored format 1.
@@ -28,7 +26,7 @@ type file struct {
 	entries *os.File
 }
 
-func openFile(dir string) (*file, []*catalogpb.Entry, error) {
+func openFile(dir string) (*file, [][]byte, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, nil, err
 	}
@@ -47,7 +45,7 @@ func openFile(dir string) (*file, []*catalogpb.Entry, error) {
 	return &file{dir, handle}, entries, nil
 }
 
-func readRecords(data []byte) (entries []*catalogpb.Entry, intactBytes int) {
+func readRecords(data []byte) (entries [][]byte, intactBytes int) {
 	for rest := data; len(rest) >= headerBytes; rest = data[intactBytes:] {
 		size := int(binary.BigEndian.Uint32(rest))
 		if size == 0 || size > len(rest)-headerBytes {
@@ -57,20 +55,18 @@ func readRecords(data []byte) (entries []*catalogpb.Entry, intactBytes int) {
 		if crc32.ChecksumIEEE(record) != binary.BigEndian.Uint32(rest[4:]) {
 			break
 		}
-		entry := decode(record, new(catalogpb.Entry))
-		if entry.Version != uint64(len(entries)+2) {
+		if decodeEntry(record).Version != uint64(len(entries)+2) {
 			break
 		}
-		entries = append(entries, entry)
+		entries = append(entries, record)
 		intactBytes += headerBytes + size
 	}
 	return entries, intactBytes
 }
 
-func (f *file) append(entries []*catalogpb.Entry) error {
+func (f *file) append(entries [][]byte) error {
 	var data []byte
-	for _, entry := range entries {
-		record := encode(entry)
+	for _, record := range entries {
 		data = binary.BigEndian.AppendUint32(data, uint32(len(record)))
 		data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(record))
 		data = append(data, record...)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -36,12 +37,12 @@ type machine struct {
 // Machine returns the state machine of a replica of Group.
 func (c *Catalog) Machine(store kv.Store) replica.Machine {
 	m := &machine{catalog: c, store: store, view: new(View)}
-	entries := []*catalogpb.Entry{c.config.Founding}
+	entries := [][]byte{encode(c.config.Founding)}
 	for _, value := range store.Range([]byte{entryPrefix}, []byte{entryPrefix + 1}) {
-		entries = append(entries, decode(value, new(catalogpb.Entry)))
+		entries = append(entries, slices.Clone(value))
 	}
 	for _, entry := range entries {
-		m.view = m.view.replay(entry)
+		m.view = m.view.replay(decodeEntry(entry))
 	}
 	c.accept(entries)
 	return m
@@ -71,8 +72,9 @@ func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
 		return &catalogpb.Outcome{Id: entry.Id, Code: err.(*Error).Code, Message: err.Error()}
 	}
 	m.view, entry.Version = next, next.Version
-	m.store.Set(binary.BigEndian.AppendUint64([]byte{entryPrefix}, entry.Version), encode(entry))
-	m.catalog.accept([]*catalogpb.Entry{entry})
+	encoded := encode(entry)
+	m.store.Set(binary.BigEndian.AppendUint64([]byte{entryPrefix}, entry.Version), encoded)
+	m.catalog.accept([][]byte{encoded})
 	return &catalogpb.Outcome{Id: entry.Id, Version: entry.Version}
 }
 
@@ -111,6 +113,8 @@ func (v *View) replay(entry *catalogpb.Entry) *View {
 	}
 	return next
 }
+
+func decodeEntry(data []byte) *catalogpb.Entry { return decode(data, new(catalogpb.Entry)) }
 
 // decode unmarshals what this package encoded and a checksum has covered since.
 func decode[M proto.Message](data []byte, message M) M {

@@ -43,7 +43,7 @@ type NodeRecord struct {
 func (c *Catalog) Changes(after uint64) []Record {
 	var records []Record
 	for _, entry := range c.entriesAfter(after) {
-		records = append(records, newRecord(entry))
+		records = append(records, newRecord(decodeEntry(entry)))
 	}
 	return records
 }

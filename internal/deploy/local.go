@@ -119,7 +119,8 @@ func (f *Folder) Processes(binary string) (processes []Process, err error) {
 		config := configs[i].Resolved(f.ConfigDir(id))
 		processes = append(processes, Process{
 			ID: id, URL: config.URL, Dir: config.DataDir, Log: filepath.Join(f.Dir, "logs", nodeName(id)+".log"),
-			Command: f.nodeCommand(binary, id, len(ids)), addresses: []string{config.Listen, config.PeerListen},
+			Command:   f.nodeCommand(binary, id, len(ids)),
+			configDir: f.ConfigDir(id), addresses: []string{config.Listen, config.PeerListen},
 		})
 	}
 	return processes, err

@@ -24,6 +24,7 @@ type Process struct {
 	Log     string           `json:"log"`
 	Command []string         `json:"command"`
 
+	configDir string
 	addresses []string // that it listens on
 }
 

@@ -7,10 +7,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"ration/internal/node"
 )
 
 // ManifestFile is written in a local cluster's folder once the cluster serves.
@@ -152,6 +155,10 @@ func (c *Cluster) await(ctx context.Context) error {
 		}
 		select {
 		case exit := <-c.Exits:
+			if node.Removed(exit.configDir) { // while it was down, and it has only now heard
+				c.Nodes, i = slices.DeleteFunc(c.Nodes, func(p Process) bool { return p.ID == exit.ID }), 0
+				continue
+			}
 			log, _ := os.ReadFile(exit.Log) // the error names the file anyway
 			text := strings.TrimSpace(string(log))
 			return fmt.Errorf("%w, and ends:\n%s", exit, text[strings.LastIndex(text, "\n")+1:])

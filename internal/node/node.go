@@ -132,6 +132,7 @@ func Run(ctx context.Context, dir string) (err error) {
 	defer stop(nil)
 	n.followArrangement(stop)
 	loops.Go(func() { n.replaceSilentNodes(ctx) })
+	loops.Go(func() { returnMemoryWhenIdle(ctx) })
 
 	n.logger.Info("started", "url", n.config.URL, "version", version())
 	err = n.serve(ctx, clients, api.New(api.Config{
