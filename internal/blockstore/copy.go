@@ -21,8 +21,9 @@ import (
 // the file would be cheaper to set up, but damage done to the file later would
 // show through it, into answers.
 type blockCopy struct {
-	key   key
-	shelf *shelf
+	key     key
+	shelf   *shelf
+	sameDay *blockCopy // the next in the index's list
 
 	// damaged says that the last read failed. The file stays until it is
 	// replaced, since the fault may pass and the copy may be the last one.

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -135,6 +136,9 @@ func (c *cores) dequeue(i int) {
 func (c *cores) await(ctx context.Context, scan *claimant) error {
 	select {
 	case <-scan.granted:
+		// Go runs a woken goroutine next, ahead of those that the network has woken.
+		// Without this, scans would pass the cores round and no request be read.
+		runtime.Gosched()
 		return nil
 	case <-ctx.Done():
 	}

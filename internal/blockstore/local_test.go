@@ -14,9 +14,8 @@ import (
 
 func TestCoresAreSharedAndReturnedWhateverIsCancelled(t *testing.T) {
 	const rows, cores = 20_000, 4
-	c := newCluster(t, 1, 1)
+	c := newCluster(t, 1, 1, func(c *cluster) { c.cores = cores })
 	store, days := c.stores[1], day.Range{First: 0, Last: 99}
-	store.cores = newCores(cores)
 	block, blocks := testBlock(t, c.dataset().Schema, 1, rows), map[day.Day][]byte{}
 	for d := range days.Last + 1 {
 		blocks[d] = block

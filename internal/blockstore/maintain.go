@@ -15,21 +15,26 @@ import (
 
 const (
 	forever = time.Duration(math.MaxInt64)
-	// Each round reads this many bytes of files not read for limits.scrubAge.
+	// Each full scrub reads this many bytes of files not read for limits.scrubAge.
 	scrubBytes = 64 << 20
-	// A round looks at every file, so with nothing to do rounds are one pause
-	// further apart for each this many blocks.
+	// A full scrub looks at every file, so they are one pause further apart for
+	// each this many blocks.
 	blocksPerPause = 2000
 )
 
 // maintain brings this node's copies in line with the catalog, round by round.
 // Each node fetches and drops only its own copies, so there is no coordinator.
 func (s *Store) maintain() {
+	var scrubAt time.Time
 	for {
-		status := s.round(s.catalog.View())
-		pause := s.limits.round * time.Duration(1+status.Blocks/blocksPerPause)
+		due := !time.Now().Before(scrubAt)
+		status := s.round(s.catalog.View(), due)
+		if due {
+			scrubAt = time.Now().Add(s.limits.round * time.Duration(1+status.Blocks/blocksPerPause))
+		}
+		pause := time.Until(scrubAt)
 		if status.Missing+status.Surplus > 0 {
-			pause = s.limits.round / 5
+			pause = min(pause, s.limits.round/5)
 		}
 		select {
 		case <-s.ctx.Done():
@@ -48,7 +53,7 @@ func (s *Store) nudge() {
 	}
 }
 
-func (s *Store) round(view *catalog.View) Status {
+func (s *Store) round(view *catalog.View, scrubAll bool) Status {
 	s.steering.Store(view)
 	current := s.collect(view)
 	absent, unwanted := s.survey(view, current)
@@ -69,7 +74,7 @@ func (s *Store) round(view *catalog.View) Status {
 	for _, keys := range unwanted {
 		status.Surplus -= s.handOver(view, keys, current)
 	}
-	status.Damaged = s.scrub(current)
+	status.Damaged = s.scrub(current, scrubAll)
 	s.report.Store(new(status))
 	return status
 }
@@ -157,13 +162,17 @@ func (s *Store) warm(view *catalog.View, current map[key]*blockCopy) {
 	}
 }
 
-// scrub checks the files that have changed, and some of those not read for
-// long. It rewrites a damaged one from memory if it can, and counts the others.
-func (s *Store) scrub(current map[key]*blockCopy) (damaged int) {
+// scrub checks the files that are not known to be sound. With all, it also checks
+// those that have changed, and some not read for long. It rewrites a damaged one
+// from memory if it can, and counts the others.
+func (s *Store) scrub(current map[key]*blockCopy, all bool) (damaged int) {
 	budget := int64(scrubBytes)
 	for _, c := range current {
-		maxAge := forever
-		if last := c.checked.Load(); budget > 0 && last != nil && time.Since(last.at) > s.limits.scrubAge {
+		maxAge, last := forever, c.checked.Load()
+		if !all && last != nil {
+			continue
+		}
+		if budget > 0 && last != nil && time.Since(last.at) > s.limits.scrubAge {
 			maxAge, budget = 0, budget-last.info.Size()
 		}
 		if s.ctx.Err() != nil || c.sound(maxAge) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,7 +27,7 @@ type shelf struct {
 	changing sync.RWMutex
 
 	mutex  sync.RWMutex
-	copies map[key]*blockCopy
+	copies index
 	leases map[uint64]time.Time // by load: when it last showed signs of life
 }
 
@@ -41,10 +40,11 @@ func openShelf(dir string, logger *slog.Logger, nudge func()) (*shelf, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &shelf{dir: dir, logger: logger, nudge: nudge, copies: make(map[key]*blockCopy, len(files)), leases: map[uint64]time.Time{}}
+	s := &shelf{dir: dir, logger: logger, nudge: nudge, copies: index{}, leases: map[uint64]time.Time{}}
 	for _, file := range files {
 		if k, ok := parseFileName(file.Name()); ok {
-			s.copies[k], s.leases[k.load] = &blockCopy{key: k, shelf: s}, time.Now()
+			s.copies.put(&blockCopy{key: k, shelf: s})
+			s.leases[k.load] = time.Now()
 		} else if strings.HasPrefix(file.Name(), temporaryPrefix) {
 			err = errors.Join(err, os.Remove(filepath.Join(dir, file.Name())))
 		}
@@ -59,8 +59,8 @@ func (s *shelf) find(keys []key) (found []*blockCopy, absent []key) {
 	found = make([]*blockCopy, 0, len(keys))
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for _, k := range keys {
-		if c := s.copies[k]; c != nil && !c.damaged.Load() {
+	for k, c := range s.copies.lookUp(keys) {
+		if c != nil && !c.damaged.Load() {
 			found = append(found, c)
 		} else {
 			absent = append(absent, k)
@@ -73,13 +73,7 @@ func (s *shelf) find(keys []key) (found []*blockCopy, absent []key) {
 func (s *shelf) list() []*blockCopy {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return slices.Collect(maps.Values(s.copies))
-}
-
-func (s *shelf) count() int {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return len(s.copies)
+	return slices.Collect(s.copies.all)
 }
 
 // write syncs a file for each key, unless the shelf has that file already.
@@ -107,7 +101,7 @@ func (s *shelf) write(keys []key, files [][]byte) error {
 	defer s.mutex.Unlock()
 	for _, c := range written {
 		if c != nil {
-			s.copies[c.key] = c
+			s.copies.put(c)
 		}
 	}
 	return failure
@@ -139,10 +133,7 @@ func (s *shelf) remove(copies []*blockCopy) {
 	for _, c := range copies {
 		s.changing.Lock()
 		s.mutex.Lock()
-		current := s.copies[c.key] == c
-		if current {
-			delete(s.copies, c.key)
-		}
+		current := s.copies.remove(c)
 		s.mutex.Unlock()
 		if current {
 			if err := os.Remove(c.path()); err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -10,6 +10,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,9 @@ type Config struct {
 	// MemoryBytes bounds the blocks kept in memory. Zero means half of what the
 	// machine or its container has.
 	MemoryBytes int64
+	// Cores bounds the threads that scan at once. Zero means all of Go's
+	// processors but one, which is left to Raft and the network poller.
+	Cores int
 }
 
 // limits are the same on every node. Only tests shorten them.
@@ -105,10 +109,9 @@ func open(config Config, limits limits) (*Store, error) {
 	s := &Store{
 		self: config.Transport.Self(), transport: config.Transport, catalog: config.Catalog, limits: limits,
 		memory: memory{limit: config.MemoryBytes},
-		// One of Go's processors is left to Raft and the network poller.
-		cores: newCores(max(1, runtime.GOMAXPROCS(0)-1)),
-		peers: peers{flying: map[transport.NodeID]int{}, shunned: map[transport.NodeID]time.Time{}},
-		wake:  make(chan struct{}, 1),
+		cores:  newCores(cmp.Or(config.Cores, max(1, runtime.GOMAXPROCS(0)-1))),
+		peers:  peers{flying: map[transport.NodeID]int{}, shunned: map[transport.NodeID]time.Time{}},
+		wake:   make(chan struct{}, 1),
 	}
 	var err error
 	if s.shelf, err = openShelf(config.Dir, config.Logger, s.nudge); err != nil {
@@ -156,7 +159,7 @@ type Status struct {
 // Status returns figures for operators.
 func (s *Store) Status() Status {
 	status := *s.report.Load()
-	status.Blocks, status.Waiting, status.Fetched = s.shelf.count(), s.cores.queued(), s.rebuilt.Load()
+	status.Blocks, status.Waiting, status.Fetched = len(s.shelf.list()), s.cores.queued(), s.rebuilt.Load()
 	s.peers.mutex.Lock()
 	defer s.peers.mutex.Unlock()
 	status.Calls, status.Hedges = s.peers.calls, s.peers.hedges

@@ -32,6 +32,7 @@ type cluster struct {
 	t           testing.TB
 	limits      limits
 	memoryBytes int64
+	cores       int
 	stores      map[transport.NodeID]*Store
 }
 
@@ -70,7 +71,7 @@ func (c *cluster) open(node transport.NodeID) {
 	}
 	store, err := open(Config{
 		Dir: filepath.Join(c.Dir(node), "blocks"), Transport: c.Transport(node), Catalog: c.Catalog(node),
-		Logger: slog.New(slog.DiscardHandler), MemoryBytes: c.memoryBytes,
+		Logger: slog.New(slog.DiscardHandler), MemoryBytes: c.memoryBytes, Cores: c.cores,
 	}, c.limits)
 	if err != nil {
 		c.t.Fatal(err)
