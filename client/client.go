@@ -104,7 +104,7 @@ type request struct {
 	// timeout bounds one attempt at one node. Zero means defaultTimeout.
 	timeout time.Duration
 	// sink, if set, receives a successful reply's body as it arrives. Once it
-	// has, a broken connection is not retried.
+	// has, a broken connection is not retried. With it, timeout bounds a silence.
 	sink io.Writer
 	// hedgeAfter, if set, is when an unanswered attempt may also go to a second
 	// node. call sets it for every GET.
@@ -152,7 +152,8 @@ func decode(body []byte, out any) error {
 	return nil
 }
 
-var errSinkUsed = errors.New("the download was cut short")
+// ErrCutShort means that a download failed after a part of it was written.
+var ErrCutShort = errors.New("the download was cut short")
 
 // send tries the nodes in turn until one gives a definite reply. When time is
 // up it returns the last reply that any node gave, which says more than a
@@ -175,7 +176,7 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 			return reply, nil
 		case ctx.Err() != nil:
 			return Reply{}, context.Cause(ctx)
-		case errors.Is(err, errSinkUsed):
+		case errors.Is(err, ErrCutShort):
 			return Reply{}, err
 		case err == nil:
 			last = reply
@@ -238,8 +239,10 @@ func (c *Client) attempt(ctx context.Context, node *node, r request) (Reply, err
 }
 
 func (c *Client) exchange(ctx context.Context, node *node, r request) (Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(r.timeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	target := *node.url
 	target.Path += r.path
 	target.RawQuery = r.query.Encode()
@@ -256,12 +259,25 @@ func (c *Client) exchange(ctx context.Context, node *node, r request) (Reply, er
 	defer response.Body.Close()
 
 	if r.sink != nil && response.StatusCode == http.StatusOK {
-		if _, err := io.Copy(r.sink, response.Body); err != nil {
-			return Reply{}, fmt.Errorf("%w: %w", errSinkUsed, err)
+		if _, err := io.Copy(r.sink, timedBody{response.Body, timer, r.timeout}); err != nil {
+			return Reply{}, fmt.Errorf("%w: %w", ErrCutShort, err)
 		}
 		return Reply{Status: response.StatusCode}, nil
 	}
 	return readReply(response)
+}
+
+// timedBody runs a timer only while it waits for more of a body.
+type timedBody struct {
+	body    io.Reader
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+func (b timedBody) Read(data []byte) (int, error) {
+	b.timer.Reset(b.timeout)
+	defer b.timer.Stop()
+	return b.body.Read(data)
 }
 
 func readReply(response *http.Response) (Reply, error) {

@@ -30,6 +30,7 @@ var access = map[string]string{
 	"GET /v1/datasets/{name}/usage":    "steward auditor",
 	"GET /v1/datasets/{name}/forecast": "steward auditor",
 	"GET /v1/datasets/{name}/policy":   "steward auditor",
+	"GET /v1/datasets/{name}/audit":    "steward auditor",
 	"PATCH /v1/datasets/{name}/policy": "steward",
 	"POST /v1/datasets/{name}/unlock":  "steward",
 

@@ -7,6 +7,7 @@ package api
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net/http"
 	"time"
@@ -29,6 +30,7 @@ type Jobs interface {
 	Budget(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, days day.Range) (wire.Budget, error)
 	Usage(ctx context.Context, dataset *catalog.Dataset, days day.Range) (wire.Usage, error)
 	Holds(ctx context.Context) (wire.Holds, error)
+	Export(ctx context.Context, dataset *catalog.Dataset, w io.Writer) error
 	AwaitLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, version uint64) error
 }
 

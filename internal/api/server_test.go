@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -25,7 +26,8 @@ type recordingJobs struct {
 	request wire.JobRequest
 	wait    time.Duration
 	days    day.Range
-	err     error // returned by the methods that return one
+	export  string // what Export writes before it returns err
+	err     error  // returned by the methods that return one
 }
 
 var cannedAnswer = wire.Reply{Status: http.StatusOK, Body: []byte(`{"state": "answered",  "charged": 0.100000000000}`)}
@@ -66,6 +68,13 @@ func (j *recordingJobs) Usage(context.Context, *catalog.Dataset, day.Range) (wir
 }
 
 func (j *recordingJobs) Holds(context.Context) (wire.Holds, error) { return wire.Holds{}, j.err }
+
+func (j *recordingJobs) Export(_ context.Context, _ *catalog.Dataset, w io.Writer) error {
+	if j.export != "" {
+		io.WriteString(w, j.export)
+	}
+	return j.err
+}
 
 func (j *recordingJobs) AwaitLoad(context.Context, *catalog.Dataset, day.Range, uint64) error {
 	return j.err

@@ -1,0 +1,136 @@
+// Package audit writes a dataset's ledger as a signed file, and checks such a
+// file offline, by itself and against the answers that analysts were given.
+// docs/auditor.md specifies the file.
+//
+// The simple version stops the world and copies every shard. A live cluster's
+// shards are read at different moments, so a job that spans shards can show on
+// one and not yet on another. The exporter therefore reads every shard twice.
+// The first round only notes each log's length, as Shard.Settled. A charge
+// within that length was decided before the second round began, and a job is
+// decided only once all its shards hold it. So:
+//
+//   - A job with a charge within any shard's Settled has, in the export, its
+//     home's charge, and a charge or an open hold on each of its other shards.
+//   - Every answer released before the export began is such a job.
+//   - Any other job that shows at all was decided during the export. It may
+//     lack parts, and still counts on all its days.
+package audit
+
+import (
+	"bufio"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"strconv"
+	"time"
+
+	"ration/internal/budget"
+	"ration/internal/canonical"
+	"ration/internal/catalog"
+	"ration/internal/ledger"
+)
+
+// FormatV1 numbers the lines of an export.
+const FormatV1 = 1
+
+// Export is one dataset's ledger, as read from a live cluster.
+type Export struct {
+	Dataset string
+	Taken   time.Time
+	// Changes is the whole catalog, read after the shards.
+	Changes []catalog.Record
+	Shards  []Shard
+}
+
+// Shard is one shard's state at one moment.
+type Shard struct {
+	// Settled is how long the log was before any shard's state was read.
+	Settled uint64
+	Charges uint64
+	Chain   []byte
+	// Log yields the Charges entries, or ends with an error.
+	Log    iter.Seq2[ledger.Charge, error]
+	Holds  []ledger.Charge
+	Blocks []budget.Block
+}
+
+// Write streams the export as JSON Lines. Only a complete one ends with a
+// signature, so what was written before an error never verifies.
+func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
+	digest := sha256.New()
+	// The buffer keeps its first error, which the check of each charge and Flush report.
+	out := bufio.NewWriterSize(io.MultiWriter(digest, w), 256<<10)
+	fmt.Fprintf(out, `{"type":"header","format":%d,"dataset":%s,"shards":%d,"public_key":"%x","taken":"%s"}`+"\n",
+		FormatV1, canonical.AppendString(nil, e.Dataset), len(e.Shards), key.Public(), e.Taken.UTC().Format(time.RFC3339))
+	for _, change := range e.Changes {
+		text, err := json.Marshal(change)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(out, `{"type":"change",%s`+"\n", text[1:])
+	}
+	for index, shard := range e.Shards {
+		fmt.Fprintf(out, `{"type":"shard","shard":%d,"settled":%d,"charges":%d,"chain":"%x"}`+"\n", index, shard.Settled, shard.Charges, shard.Chain)
+		for charge, err := range shard.Log {
+			if err == nil {
+				_, err = out.Write(appendCharge(out.AvailableBuffer(), "charge", charge))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		for _, hold := range shard.Holds {
+			out.Write(appendCharge(out.AvailableBuffer(), "hold", hold))
+		}
+		for _, b := range shard.Blocks {
+			fmt.Fprintf(out, `{"type":"block","day":"%s","cap":"%s","unlocked":"%s","held":"%s","spent":"%s"}`+"\n", b.Day, b.Cap, b.Unlocked, b.Held, b.Spent)
+		}
+	}
+	if err := out.Flush(); err != nil {
+		return err
+	}
+	_, err := io.WriteString(w, endLine(digest.Sum(nil), key))
+	return err
+}
+
+func endLine(digest []byte, key ed25519.PrivateKey) string {
+	signature := base64.StdEncoding.EncodeToString(ed25519.Sign(key, statement(digest)))
+	return fmt.Sprintf(`{"type":"end","sha256":"%x","signature":"%s"}`+"\n", digest, signature)
+}
+
+// statement is what an export's signature covers. No receipt starts like it.
+func statement(digest []byte) []byte { return fmt.Appendf(nil, "ration audit export %x", digest) }
+
+func appendCharge(line []byte, kind string, c ledger.Charge) []byte {
+	line = append(append(line, `{"type":"`...), kind...)
+	line = strconv.AppendUint(append(line, `","millis":`...), uint64(c.Millis), 10)
+	line = strconv.AppendUint(append(line, `,"analyst":`...), uint64(c.Analyst), 10)
+	line = c.Days.First.Append(append(line, `,"from":"`...))
+	line = c.Days.Last.Append(append(line, `","to":"`...))
+	line = c.Cost.Append(append(line, `","cost":"`...))
+	line = strconv.AppendUint(append(line, `","home":`...), uint64(c.Home), 10)
+	line = strconv.AppendUint(append(line, `,"term":`...), c.Term, 10)
+	line = strconv.AppendUint(append(line, `,"sequence":`...), c.Sequence, 10)
+	if len(c.Seal) > 0 {
+		line = hex.AppendEncode(append(line, `,"seal":"`...), c.Seal)
+		line = canonical.AppendString(append(line, `","job":`...), c.ID)
+	}
+	return append(line, "}\n"...)
+}
+
+func readCharge(line canonical.Value) ledger.Charge {
+	charge := ledger.Charge{
+		Millis: int64(line.Get("millis").Whole(64)), Analyst: uint32(line.Get("analyst").Whole(32)), Days: line.Days(), Cost: line.Get("cost").Rho(),
+		Home: uint32(line.Get("home").Whole(32)), Term: line.Get("term").Whole(64), Sequence: line.Get("sequence").Whole(64),
+	}
+	if line.Get("seal").Present() {
+		seal := line.Get("seal").Hash()
+		charge.Seal, charge.ID = seal[:], line.Get("job").Text()
+	}
+	return charge
+}

@@ -1,0 +1,85 @@
+package audit
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger"
+	"ration/internal/privacy"
+	"ration/internal/schema"
+)
+
+// history is what the catalog's changes say about the dataset and its users.
+type history struct {
+	schema *schema.Schema
+	names  []string // of users, whose IDs count from 1
+	ids    map[string]uint32
+	loads  map[uint64]day.Range // by version
+	loaded day.Range            // from the oldest loaded day to the newest
+}
+
+func newHistory() history {
+	return history{ids: map[string]uint32{}, loads: map[uint64]day.Range{}, loaded: day.Range{First: 1}}
+}
+
+func (v *verifier) change(text []byte) error {
+	var change catalog.Record
+	if err := json.Unmarshal(text, &change); err != nil {
+		return err
+	}
+	v.changes = mark{v.changes.length + 1, ledger.Chain(v.changes.chain, text)}
+	if change.Version != v.changes.length {
+		return fmt.Errorf("it is change %d, where change %d should be", change.Version, v.changes.length)
+	}
+	if v.earlier != nil && v.changes.length == v.earlier.changes.length && v.changes != v.earlier.changes {
+		v.fail(CodeRolledBack, "the catalog's first %d changes are not those of the earlier export", v.changes.length)
+	}
+	switch ours := change.Dataset == v.dataset; {
+	case change.Kind == "found" || change.Kind == "add_user":
+		if v.ids[change.User] != 0 {
+			return fmt.Errorf("it adds %q a second time", change.User)
+		}
+		v.names = append(v.names, change.User)
+		v.ids[change.User] = uint32(len(v.names))
+	case ours && change.Kind == "create_dataset":
+		if v.schema != nil {
+			return fmt.Errorf("it creates %s a second time", v.dataset)
+		}
+		v.schema = new(schema.Schema)
+		if err := json.Unmarshal(change.Schema, v.schema); err != nil {
+			return err
+		}
+		return v.checkCap(v.schema.Cap)
+	case ours && (change.Kind == "load" || change.Kind == "append"):
+		if change.From == nil || change.To == nil {
+			return fmt.Errorf("it loads no days")
+		}
+		days := day.Range{First: *change.From, Last: *change.To}
+		if len(v.loads) == 0 {
+			v.loaded = days
+		}
+		v.loads[change.Version] = days
+		v.loaded = day.Range{First: min(v.loaded.First, days.First), Last: max(v.loaded.Last, days.Last)}
+	}
+	return nil
+}
+
+// checkCap requires a full block to stay within the stated (ε, δ). The order
+// need not be the best one: any that was fixed in advance is sound.
+func (v *verifier) checkCap(limit privacy.Cap) error {
+	if limit.Rho < 1 || limit.Rho > privacy.MaxRho {
+		return fmt.Errorf("its cap is out of range")
+	}
+	if limit == (privacy.Cap{Rho: limit.Rho}) {
+		return nil
+	}
+	if !(limit.Order > 1 && limit.Order < 1e100 && limit.Delta > 0 && limit.Delta < 1) {
+		return fmt.Errorf("its cap's order or delta is out of range")
+	}
+	if epsilon, _ := limit.Guarantee(limit.Rho, 1); epsilon > limit.Epsilon {
+		v.fail(CodeWrongCap, "the cap of ρ = %s allows ε = %g, which is above the stated ε = %g", limit.Rho, epsilon, limit.Epsilon)
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package audit
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+
+	"ration/internal/canonical"
+)
+
+const (
+	batchBytes   = 128 << 10
+	maxLineBytes = 256 << 20
+)
+
+var readers = sync.Pool{New: func() any { return new(canonical.Reader) }}
+
+// eachLine parses a file's lines on every core, and hands the results to use in
+// order, on the caller's goroutine, until that returns false. Lines count from
+// 1 and keep their newline.
+func eachLine[T any](file io.Reader, parse func(*canonical.Reader, []byte) T, use func(number int, line []byte, parsed *T) bool) error {
+	type batch struct {
+		text   []byte
+		parsed chan []T
+	}
+	scanner := bufio.NewScanner(file)
+	scanner.Buffer(make([]byte, batchBytes), maxLineBytes)
+	scanner.Split(wholeLines)
+	var queue []batch
+	for number, more := 0, true; ; queue = queue[1:] {
+		for more && len(queue) < 4*runtime.GOMAXPROCS(0) {
+			if more = scanner.Scan(); more {
+				b := batch{bytes.Clone(scanner.Bytes()), make(chan []T, 1)}
+				queue = append(queue, b)
+				go func() { b.parsed <- parseLines(b.text, parse) }()
+			}
+		}
+		if len(queue) == 0 {
+			if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+				return fmt.Errorf("line %d is longer than %d MiB: the file must be JSON Lines", number+1, maxLineBytes>>20)
+			}
+			return scanner.Err()
+		}
+		parsed := <-queue[0].parsed
+		for line := range bytes.Lines(queue[0].text) {
+			if number++; !use(number, line, &parsed[0]) {
+				return nil
+			}
+			parsed = parsed[1:]
+		}
+	}
+}
+
+func parseLines[T any](text []byte, parse func(*canonical.Reader, []byte) T) []T {
+	reader := readers.Get().(*canonical.Reader)
+	defer readers.Put(reader)
+	parsed := make([]T, 0, bytes.Count(text, []byte("\n"))+1)
+	for line := range bytes.Lines(text) {
+		parsed = append(parsed, parse(reader, line))
+	}
+	return parsed
+}
+
+// wholeLines is a bufio.SplitFunc that takes all the complete lines at hand.
+func wholeLines(data []byte, atEOF bool) (int, []byte, error) {
+	end := bytes.LastIndexByte(data, '\n') + 1
+	if atEOF {
+		end = len(data)
+	}
+	if end == 0 {
+		return 0, nil, nil
+	}
+	return end, data[:end], nil
+}

@@ -1,0 +1,118 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+
+	"ration/internal/budget"
+	"ration/internal/day"
+	"ration/internal/ledger"
+)
+
+// shardLog is the shard whose lines are being read.
+type shardLog struct {
+	index       int
+	settled     uint64
+	at          mark
+	spent, held totals
+	blocks      map[day.Day]budget.Block
+	encoded     []byte
+}
+
+func (v *verifier) openShard(head mark, settled uint64) {
+	v.shard = &shardLog{index: len(v.heads), settled: settled, spent: totals{}, held: totals{}, blocks: map[day.Day]budget.Block{}}
+	v.heads, v.paid = append(v.heads, head), append(v.paid, nil)
+}
+
+func (v *verifier) charge(charge ledger.Charge, job shortHash) {
+	s := v.shard
+	s.encoded = charge.Append(s.encoded[:0])
+	s.at = mark{s.at.length + 1, ledger.Chain(s.at.chain, s.encoded)}
+	v.report.Charges++
+	if v.earlier != nil {
+		if was := v.earlier.heads[s.index]; was.length == s.at.length && was != s.at {
+			v.fail(CodeRolledBack, "the first %d charges of shard %d are not those of the earlier export", was.length, s.index)
+		}
+	}
+	if fault := v.faultOf(charge, int(charge.Home) == s.index); fault != "" {
+		v.fail(CodeBadCharge, "charge %d of shard %d %s", s.at.length, s.index, fault)
+		return
+	}
+	s.spent.add(charge.Days, charge.Cost)
+	v.addCharge(charge, job)
+}
+
+func (v *verifier) hold(hold ledger.Charge) {
+	v.report.Holds++
+	fault := v.faultOf(hold, false)
+	if fault == "" && v.shardsOf(hold.Days) == 1 {
+		fault = "is for a job within one shard"
+	}
+	if fault != "" {
+		v.fail(CodeBadCharge, "a hold of shard %d %s", v.shard.index, fault)
+		return
+	}
+	v.shard.held.add(hold.Days, hold.Cost)
+	index := v.attemptOf(hold)
+	v.attempts[index].held++
+}
+
+// faultOf says why a charge or a hold cannot be in this shard, if it cannot.
+func (v *verifier) faultOf(c ledger.Charge, sealed bool) string {
+	runsToShard := (v.shard.index - c.Days.First.Run().Shard(v.shards) + v.shards) % v.shards
+	switch {
+	case c.Cost < 1:
+		return "costs nothing"
+	case c.Analyst == 0 || int(c.Analyst) > len(v.names):
+		return "is by a user who was never added"
+	case c.Days.Intersect(v.loaded) != c.Days:
+		return "covers days that were never loaded"
+	case runsToShard >= v.shardsOf(c.Days) || int(c.Home) != ledger.Home(c.Days, v.shards):
+		return "belongs to another shard"
+	case sealed != (c.Seal != nil):
+		return "has a seal where there is none, or none where there is one"
+	}
+	return ""
+}
+
+// shardsOf counts the shards that meter days.
+func (v *verifier) shardsOf(days day.Range) int {
+	return min(v.shards, int(days.Last.Run()-days.First.Run())+1)
+}
+
+func (v *verifier) block(block budget.Block) {
+	s := v.shard
+	if _, twice := s.blocks[block.Day]; twice || block.Day.Run().Shard(v.shards) != s.index {
+		v.fail(CodeWrongTotal, "%s is listed twice, or under the wrong shard", block.Day)
+		return
+	}
+	s.blocks[block.Day], v.days = block, append(v.days, block.Day)
+	switch limit := v.schema.Cap.Rho; {
+	case block.Cap != limit:
+		v.fail(CodeWrongCap, "%s has a cap of %s, and the dataset's is %s", block.Day, block.Cap, limit)
+	case block.Unlocked > limit || block.Spent > block.Unlocked-block.Held:
+		v.fail(CodeOverCap, "%s has %s spent and %s held, with %s unlocked of a cap of %s", block.Day, block.Spent, block.Held, block.Unlocked, limit)
+	}
+}
+
+// closeShard compares what the shard says of itself with what its lines add up to.
+func (v *verifier) closeShard() {
+	s := v.shard
+	if s == nil {
+		return
+	}
+	if head := v.heads[s.index]; s.at != head || s.settled > head.length {
+		v.fail(CodeBrokenChain, "the %d charges listed for shard %d are not the %d that its hash chain covers", s.at.length, s.index, head.length)
+	}
+	if v.earlier != nil && s.at.length < v.earlier.heads[s.index].length {
+		v.fail(CodeRolledBack, "shard %d has %d charges, and had %d in the earlier export", s.index, s.at.length, v.earlier.heads[s.index].length)
+	}
+	spent, held := s.spent.byDay(), s.held.byDay()
+	days := slices.Concat(slices.Collect(maps.Keys(spent)), slices.Collect(maps.Keys(held)), slices.Collect(maps.Keys(s.blocks)))
+	slices.Sort(days)
+	for _, d := range slices.Compact(days) {
+		if block := s.blocks[d]; d.Run().Shard(v.shards) == s.index && (block.Spent != spent[d] || block.Held != held[d]) {
+			v.fail(CodeWrongTotal, "%s shows %s spent and %s held, but its charges come to %s and its holds to %s", d, block.Spent, block.Held, spent[d], held[d])
+		}
+	}
+}

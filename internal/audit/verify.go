@@ -1,0 +1,208 @@
+package audit
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"hash"
+	"io"
+
+	"ration/internal/budget"
+	"ration/internal/canonical"
+	"ration/internal/day"
+	"ration/internal/ledger"
+)
+
+// Options name the evidence from outside the export. All of it is optional, but
+// without any, a ledger that lost whole jobs looks sound.
+type Options struct {
+	// Answers holds job replies, one to a line, received before the export began.
+	Answers io.Reader
+	// Earlier is an older export, which this one must extend.
+	Earlier io.Reader
+	// PublicKey is the key that must have signed everything.
+	PublicKey ed25519.PublicKey
+	// PatientDays lists the k for which to bound a patient seen on k days.
+	PatientDays []int
+}
+
+// Verify checks an export. Whatever is wrong with the evidence is in the
+// report's Problems; an error means that a file could not be read.
+func Verify(export io.Reader, options Options) (*Report, error) {
+	v := newVerifier()
+	if options.Earlier != nil {
+		earlier := newVerifier()
+		if err := earlier.read(options.Earlier); err != nil {
+			return nil, fmt.Errorf("read the earlier export: %w", err)
+		}
+		if problems := earlier.report.Problems; len(problems) > 0 {
+			v.fail(CodeBadEarlier, "the earlier export fails by itself: %s", problems[0].Message)
+		} else {
+			v.earlier = new(earlier.marks)
+		}
+	}
+	if err := v.read(export); err != nil {
+		return nil, fmt.Errorf("read the export: %w", err)
+	}
+	if !v.ended {
+		return v.report, nil
+	}
+	if options.PublicKey != nil && !options.PublicKey.Equal(v.key) {
+		v.fail(CodeWrongKey, "the export is signed with the key %x, not with %x", v.key, options.PublicKey)
+	}
+	if options.Answers != nil {
+		if err := v.readAnswers(options.Answers); err != nil {
+			return nil, fmt.Errorf("read the answers: %w", err)
+		}
+	}
+	v.conclude(options.PatientDays)
+	return v.report, nil
+}
+
+// mark is a point in a hash-chained log.
+type mark struct {
+	length uint64
+	chain  [sha256.Size]byte
+}
+
+// marks are all that a later export must agree with.
+type marks struct {
+	key     ed25519.PublicKey
+	dataset string
+	changes mark
+	heads   []mark // one for each shard read so far
+}
+
+type verifier struct {
+	marks
+	history
+	jobs
+	report  *Report
+	earlier *marks
+	digest  hash.Hash // of the lines so far
+	shards  int
+	shard   *shardLog // the one being read
+	days    []day.Day // those with a block line
+	// broken means that a line could not be read, and the rest was not tried.
+	broken, ended bool
+}
+
+func newVerifier() *verifier {
+	return &verifier{report: &Report{Problems: []Problem{}}, digest: sha256.New(), history: newHistory(), jobs: newJobs()}
+}
+
+// line is any line of an export, with the fields of its type.
+type line struct {
+	kind   string
+	err    error
+	charge ledger.Charge
+	job    shortHash
+	other  *otherLine
+}
+
+// otherLine keeps the fields of the rare lines out of the many charges.
+type otherLine struct {
+	format, shards, shard, settled uint64
+	dataset, taken, signature      string
+	hash                           [sha256.Size]byte
+	head                           mark
+	block                          budget.Block
+}
+
+func parseLine(reader *canonical.Reader, text []byte) line {
+	object := reader.Read(text)
+	l := line{kind: object.Get("type").Text()}
+	switch get := object.Get; l.kind {
+	case "charge", "hold":
+		if l.charge = readCharge(object); l.charge.Seal != nil {
+			l.job = jobKey(l.charge.Analyst, l.charge.ID)
+		}
+	case "header":
+		l.other = &otherLine{format: get("format").Whole(32), dataset: get("dataset").Text(), shards: get("shards").Whole(16), hash: get("public_key").Hash(), taken: get("taken").Text()}
+	case "shard":
+		l.other = &otherLine{shard: get("shard").Whole(16), settled: get("settled").Whole(64), head: mark{get("charges").Whole(64), get("chain").Hash()}}
+	case "block":
+		l.other = &otherLine{block: budget.Block{Day: get("day").Day(), Cap: get("cap").Rho(), Unlocked: get("unlocked").Rho(), Held: get("held").Rho(), Spent: get("spent").Rho()}}
+	case "end":
+		l.other = &otherLine{hash: get("sha256").Hash(), signature: get("signature").Text()}
+	}
+	l.err = reader.Err()
+	return l
+}
+
+func (v *verifier) read(export io.Reader) error {
+	err := eachLine(export, parseLine, func(number int, text []byte, l *line) bool {
+		if l.err == nil {
+			l.err = v.take(number, text, l)
+		}
+		if v.broken = l.err != nil; v.broken {
+			v.fail(CodeMalformed, "line %d of the export is unusable: %v", number, l.err)
+		}
+		v.digest.Write(text)
+		return !v.broken
+	})
+	if !v.broken && !v.ended {
+		v.fail(CodeIncomplete, "the export has no end line, so it was cut short: export again")
+	}
+	return err
+}
+
+// take checks one line. It returns an error if the line does not belong here.
+func (v *verifier) take(number int, text []byte, l *line) error {
+	switch {
+	case v.ended:
+		return fmt.Errorf("it follows the end line")
+	case l.kind == "header" && number == 1:
+		return v.begin(l.other)
+	case number == 1:
+		return fmt.Errorf("it is not the header of an export")
+	case l.kind == "change" && v.shard == nil:
+		return v.change(text)
+	case l.kind == "shard" && l.other.shard == uint64(len(v.heads)) && len(v.heads) < v.shards && v.schema != nil:
+		v.closeShard()
+		v.openShard(l.other.head, l.other.settled)
+	case l.kind == "charge" && v.shard != nil:
+		v.charge(l.charge, l.job)
+	case l.kind == "hold" && v.shard != nil:
+		v.hold(l.charge)
+	case l.kind == "block" && v.shard != nil:
+		v.block(l.other.block)
+	case l.kind == "end" && len(v.heads) == v.shards:
+		v.closeShard()
+		v.end(l.other)
+	default:
+		return fmt.Errorf("a line of type %.20q cannot come here, so lines are missing or out of order", l.kind)
+	}
+	return nil
+}
+
+func (v *verifier) begin(header *otherLine) error {
+	if header.format != FormatV1 {
+		return fmt.Errorf("it has format %d: use a newer version of Ration", header.format)
+	}
+	if header.shards == 0 {
+		return fmt.Errorf("it names no shards")
+	}
+	v.key, v.dataset, v.shards = header.hash[:], header.dataset, int(header.shards)
+	v.report.Dataset, v.report.Taken, v.report.PublicKey, v.report.Shards = v.dataset, header.taken, hex.EncodeToString(v.key), v.shards
+	if e := v.earlier; e != nil && (!e.key.Equal(v.key) || e.dataset != v.dataset || len(e.heads) != v.shards) {
+		v.fail(CodeBadEarlier, "the earlier export is of another cluster or dataset")
+		v.earlier = nil
+	}
+	return nil
+}
+
+func (v *verifier) end(end *otherLine) {
+	v.ended = true
+	signature, err := base64.StdEncoding.DecodeString(end.signature)
+	if digest := v.digest.Sum(nil); err != nil || !bytes.Equal(digest, end.hash[:]) || !ed25519.Verify(v.key, statement(digest), signature) {
+		v.fail(CodeBadSignature, "the export was changed after it was signed")
+	}
+	if v.earlier != nil && v.changes.length < v.earlier.changes.length {
+		v.fail(CodeRolledBack, "the catalog has %d changes, and had %d in the earlier export", v.changes.length, v.earlier.changes.length)
+	}
+	v.closeJobs()
+}

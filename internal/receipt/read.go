@@ -1,0 +1,118 @@
+package receipt
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+
+	"ration/internal/canonical"
+	"ration/internal/privacy"
+)
+
+// The ways in which a well-formed reply can be false.
+var (
+	ErrSignature = errors.New("its receipt was altered, or is from another cluster")
+	ErrAltered   = errors.New("it is not the answer that its receipt was signed for")
+)
+
+// Opened is a receipt that is genuine and belongs to the answer it came with.
+type Opened struct {
+	Receipt
+	Noises    []privacy.Noise
+	Seal      [sha256.Size]byte
+	Signature []byte
+}
+
+// Open checks an answered job's reply against its receipt. The reply may have
+// been through any JSON library that keeps the values. It returns nil for a
+// reply that releases nothing.
+func Open(reader *canonical.Reader, json []byte, key ed25519.PublicKey) (*Opened, error) {
+	reply := reader.Read(json)
+	signed, state := reply.Get("receipt"), reply.Get("state")
+	if !signed.Present() && !reply.Get("rows").Present() && (!state.Present() || state.Text() != "answered") {
+		return nil, reader.Err()
+	}
+	if !signed.Present() {
+		return nil, errors.New("it is an answer without a receipt")
+	}
+	if format := signed.Get("format").Whole(32); reader.Err() == nil && format != FormatV1 {
+		return nil, fmt.Errorf("its receipt has format %d: use a newer version of Ration", format)
+	}
+	opened := read(signed)
+	signed.Remove("signature")
+	text := signed.Append(make([]byte, 0, len(json)))
+	genuine := ed25519.Verify(key, text, opened.Signature)
+	opened.Seal = sha256.Sum256(signed.Get("release").Append(text[:0]))
+
+	// A library that reads numbers as floats may have rounded the charge.
+	charged := 0.0
+	if opened.Charge != nil {
+		charged = opened.Release.Cost.Float64()
+	}
+	gap := reply.Get("charged").Float() - charged
+	intact := sha256.Sum256(appendAnswer(text[:0], reply)) == opened.Release.AnswerSHA256 &&
+		reply.Get("id").Text() == opened.Job && max(gap, -gap) <= charged*1e-15 &&
+		(!reply.Get("from").Present() || reply.Days() == opened.Release.Days) &&
+		(!reply.Get("reused").True() || opened.Charge == nil)
+	switch {
+	case reader.Err() != nil:
+		return nil, reader.Err()
+	case !genuine:
+		return nil, ErrSignature
+	case !intact:
+		return nil, ErrAltered
+	}
+	return opened, nil
+}
+
+func read(signed canonical.Value) *Opened {
+	release := signed.Get("release")
+	opened := &Opened{Receipt: Receipt{
+		Analyst: signed.Get("analyst").Text(), Job: signed.Get("job").Text(), Request: signed.Get("request").Append(nil),
+		Release: Release{
+			AnswerSHA256: release.Get("answer_sha256").Hash(), Cost: release.Get("cost").Rho(), DataVersion: release.Get("data_version").Whole(64),
+			Dataset: release.Get("dataset").Text(), Days: release.Days(), Noise: release.Get("noise").Append(nil),
+		},
+	}}
+	for _, noise := range release.Get("noise").List() {
+		opened.Noises = append(opened.Noises, privacy.Noise{
+			Mechanism: privacy.Mechanism(noise.Get("mechanism").Text()), Scale: noise.Get("scale").Float(), Sensitivity: noise.Get("sensitivity").Float(),
+		})
+	}
+	if charge := signed.Get("charge"); charge.Present() {
+		chain := charge.Get("chain").Hash()
+		opened.Charge = &Charge{Chain: chain[:], Charges: charge.Get("charges").Whole(64), Shard: int(charge.Get("shard").Whole(31))}
+	}
+	if signature, err := base64.StdEncoding.DecodeString(signed.Get("signature").Text()); err == nil {
+		opened.Signature = signature
+	}
+	return opened
+}
+
+// appendAnswer rebuilds the object that Release.AnswerSHA256 covers. Libraries
+// differ on whether an empty list is written, so absent and empty are the same.
+func appendAnswer(json []byte, reply canonical.Value) []byte {
+	list := func(name string, always bool) {
+		before := len(json)
+		json = append(append(append(json, '"'), name...), `":`...)
+		start := len(json)
+		switch json = reply.Get(name).Append(json); {
+		case string(json[start:]) != "null" && string(json[start:]) != "[]":
+			json = append(json, ',')
+		case always:
+			json = append(json[:start], "[],"...)
+		default:
+			json = json[:before]
+		}
+	}
+	json = append(json, '{')
+	list("columns", true)
+	list("rows", true)
+	list("intervals", true)
+	list("partial", false)
+	json = append(reply.Get("unit").Append(append(json, `"unit":`...)), ',')
+	list("notes", false)
+	return append(json[:len(json)-1], '}')
+}
