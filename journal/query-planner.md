@@ -38,7 +38,7 @@ combine columns far more than people do, are refused as too complex.
 
 ## What the checks found
 
-- Against PostgreSQL 18, two runs of 15,000 random queries on new seeds agreed in all 28,654 that were accepted.
+- Against PostgreSQL 18, three runs of 15,000 random queries on new seeds agreed in all 42,954 that were accepted.
   The comparison sets the noise to zero, so it can demand seven digits.
 - I expected exact noise to dominate a large answer. It was a fifth of the time. The rest was printing: reducing
   fractions, shortest-float formatting, and garbage-collector write barriers from appending to slices held in a

@@ -29,6 +29,7 @@ func TestRefusalsPointAtThePlaceAndSayWhatToDo(t *testing.T) {
 		{"SELECT COUNT(*) FROM visits; ▸DROP TABLE visits", syntax.BadSyntax, "end of the query"},
 		{"SELECT COUNT(*) FROM visits ▸UNION SELECT 1", syntax.Unsupported, "one by one"},
 		{"SELECT SUM(COUNT(*)) ▸OVER () FROM visits", syntax.Unsupported, "free"},
+		{"SELECT COUNT(*) FROM visits WHERE age = ▸ANY (ARRAY[1, 2])", syntax.Unsupported, "IN (...)"},
 		{"SELECT COUNT(*) FROM ▸labs", syntax.UnknownDataset, "FROM visits"},
 		{"SELECT 'é',\n  AVG(▸agee) FROM visits", syntax.UnknownColumn, "line 2, column 7"},
 		{`SELECT COUNT(*) FROM visits WHERE sex = ▸"F"`, syntax.UnknownColumn, "single quotes"},

@@ -195,7 +195,7 @@ func (p *parser) prefix() *Expr {
 	case t.is("*"):
 		refuseStar(t.offset)
 	case t.is("any") || t.is("all") || t.is("some") || t.is("array"):
-		Refuse(Unsupported, t.offset, "arrays, ANY and ALL are not supported: use IN (...), or LIKE with OR")
+		Refuse(Unsupported, t.offset, "arrays, ANY and ALL are not supported: use IN (...), LIKE with OR, or one call for each percentile")
 	}
 	p.expected("a value, a column or a function; a column that is named like a keyword needs double quotes")
 	return nil

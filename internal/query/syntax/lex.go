@@ -146,7 +146,7 @@ func endOfSymbol(sql string, at int) int {
 		return at + 2
 	}
 	switch sql[at] {
-	case '(', ')', ',', '.', ';', '+', '-', '*', '/', '%', '^', '<', '>', '=':
+	case '(', ')', ',', '.', ';', '+', '-', '*', '/', '%', '^', '<', '>', '=', '[', ']':
 	case '~':
 		Refuse(Unsupported, at, "regular expressions are not supported: use LIKE, as in diagnosis LIKE 'J1%%'")
 	case '`':
