@@ -21,7 +21,7 @@ the newest 35 days, so a week or a month up to today needs none.
 
 `go test ./internal/blockstore -run none -bench FanOut`, with the two constants changed: 100 stores in one
 process over TLS sockets, R = 5, tiny blocks, medians of 3. Processor time includes the idle nodes' own
-background work, the same in each row.
+background work.
 
 | Stripes | Days everywhere | Copies of a block | Mix: calls | Mix: CPU µs | Three years: calls | Three years: CPU µs |
 |---|---|---|---|---|---|---|

@@ -69,6 +69,7 @@ func TestScanFailsOverUntilNoCopyIsLeft(t *testing.T) {
 func TestScanHedgesAndCancelsStuckCalls(t *testing.T) {
 	c := newCluster(t, 6, 3)
 	c.load(1, allDays)
+	c.settle(0) // after a slow write, node 1 may hold a substitute's copy
 	d := c.awayFromNode1()
 	var stuck, released atomic.Int32
 	for _, node := range c.holders(d) {
