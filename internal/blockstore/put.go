@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,6 +22,10 @@ const (
 	// stragglerTime is how long a write is waited for before another node is
 	// asked in its place, or it is given up because there are enough copies.
 	stragglerTime = 2 * time.Second
+	// A step of a load that lacks nodes is tried for this long. A busy node can
+	// seem down for a moment, and a failure would cost the steward the whole load.
+	patience   = 5 * time.Second
+	retryPause = 250 * time.Millisecond
 )
 
 // Put stores blocks of a load that is not yet committed, as column.Build made
@@ -50,11 +55,25 @@ func (s *Store) Put(ctx context.Context, dataset *catalog.Dataset, load uint64, 
 				for _, k := range batch {
 					request.Files = append(request.Files, seal(k, blocks[k.day]))
 				}
-				return s.replicate(ctx, placement, placement.ranking(batch), request)
+				return persist(ctx, func() error { return s.replicate(ctx, placement, placement.ranking(batch), request) })
 			})
 		}
 	}
 	return batches.Wait()
+}
+
+// persist repeats an attempt that fails for lack of nodes, with limited patience.
+func persist(ctx context.Context, attempt func() error) error {
+	err := attempt()
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrIncomplete)); {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(retryPause):
+			err = attempt()
+		}
+	}
+	return err
 }
 
 // replicate writes to the head of the stripe's ranking, and moves down it for
@@ -124,6 +143,10 @@ func (s *Store) replicate(ctx context.Context, p *placement, ranking []transport
 // Confirm checks that a load has enough synced copies of every day, and renews
 // their lease. The load must be committed right afterwards, or confirmed again.
 func (s *Store) Confirm(ctx context.Context, dataset *catalog.Dataset, load uint64, days day.Range) error {
+	return persist(ctx, func() error { return s.countCopies(ctx, dataset, load, days) })
+}
+
+func (s *Store) countCopies(ctx context.Context, dataset *catalog.Dataset, load uint64, days day.Range) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	view := s.catalog.View()

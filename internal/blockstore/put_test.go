@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"ration/internal/day"
 	"ration/internal/transport"
@@ -49,6 +50,20 @@ func TestLoadDoesNotWaitForAStuckDisk(t *testing.T) {
 	if count := c.copies(c.key(1, 3)); count < 2 {
 		t.Errorf("%d copies", count)
 	}
+}
+
+func TestLoadOutlivesAShortPartition(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	days := day.Range{First: 1, Last: 5}
+	cutOffBriefly := func() {
+		c.Network.Isolate(1, true)
+		time.AfterFunc(2*retryPause, func() { c.Network.Isolate(1, false) })
+	}
+	cutOffBriefly()
+	c.must(c.put(1, days))
+	cutOffBriefly()
+	c.commit(1, days)
+	c.must(c.scan(1, c.dataset(), days))
 }
 
 func TestLoadNeedsAMajorityOfCopies(t *testing.T) {
