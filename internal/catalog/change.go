@@ -18,7 +18,7 @@ import (
 
 const (
 	resendInterval = 200 * time.Millisecond
-	changeTimeout  = 10 * time.Second
+	decideTimeout  = 4 * time.Second // many elections, and well within a client's wait for one reply
 )
 
 // Found returns the first entry of a new cluster's catalog, and the token of
@@ -139,7 +139,7 @@ func (c *Catalog) commit(ctx context.Context, actor string, entry *catalogpb.Ent
 		entry.Id = []byte(rand.Text())
 	}
 	entry.Actor, entry.UnixMillis = actor, time.Now().UnixMilli()
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	deciding, cancel := context.WithTimeout(ctx, decideTimeout)
 	defer cancel()
 
 	proposal, err := proto.Marshal(entry)
@@ -164,8 +164,8 @@ func (c *Catalog) commit(ctx context.Context, actor string, entry *catalogpb.Ent
 				return d.Version, nil
 			}
 		case <-time.After(resendInterval):
-		case <-ctx.Done():
-			return 0, refuse(CodeUnavailable, "the catalog has no reachable majority, and the change may or may not be made: see `ration status`, and check before you repeat it")
+		case <-deciding.Done():
+			return 0, refuse(CodeUnavailable, "the catalog has no reachable majority, and the change may or may not be made: see \"ration status\", and check before you repeat it")
 		}
 	}
 }
