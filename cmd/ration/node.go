@@ -18,7 +18,7 @@ const ballastBytesPerCore = 12 << 20
 
 func newNodeCommand() *cobra.Command {
 	var dir string
-	var cores int
+	var cores, scanCores uint16
 	command := &cobra.Command{
 		Use:   "node --config DIR",
 		Short: "Run one node",
@@ -30,16 +30,17 @@ requests and hands over its leaderships, which takes a few seconds at most.`,
 			// Ctrl-C on "ration up" signals a node twice: by the terminal, and by up.
 			signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)
 			// With one thread, a long scan would keep Raft from hearing the network.
-			runtime.GOMAXPROCS(max(2, cmp.Or(cores, runtime.GOMAXPROCS(0))))
+			runtime.GOMAXPROCS(max(2, cmp.Or(int(cores), runtime.GOMAXPROCS(0))))
 			// A node's live heap is small and its garbage plenty, so by default it would
 			// collect many times a second. Untouched, the ballast takes no memory.
 			ballast := make([]byte, min(runtime.GOMAXPROCS(0), 12)*ballastBytesPerCore)
 			defer runtime.KeepAlive(ballast)
-			return node.Run(command.Context(), dir)
+			return node.Run(command.Context(), dir, min(int(scanCores), runtime.GOMAXPROCS(0)-1))
 		},
 	}
 	command.Flags().StringVar(&dir, "config", "", "the node's configuration `folder`")
-	command.Flags().IntVar(&cores, "cores", 0, "how many cores to use (default all)")
+	command.Flags().Uint16Var(&cores, "cores", 0, "how many cores to use (default all)")
+	command.Flags().Uint16Var(&scanCores, "scan-cores", 0, "how many of them may scan at once (default all but one)")
 	command.MarkFlagRequired("config")
 	return command
 }

@@ -127,12 +127,16 @@ func (f *Folder) Processes(binary string) (processes []Process, err error) {
 }
 
 // nodeCommand returns the command that runs one of several nodes on this
-// machine. Each may use twice its share of the cores, since they are seldom all
-// busy; giving each all of them would spend the machine on idle threads spinning.
+// machine. Scans get a node's share of the cores, since beyond that they would
+// make every Raft message wait in the kernel. The rest of the node may use twice
+// its share; with all of them, idle threads would spend the machine spinning.
 func (f *Folder) nodeCommand(binary string, id transport.NodeID, nodes int) []string {
 	cores := runtime.GOMAXPROCS(0)
-	share := min(cores, max(2, (2*cores+nodes-1)/nodes))
-	return []string{binary, "node", "--config", f.ConfigDir(id), "--cores", strconv.Itoa(share)}
+	return []string{
+		binary, "node", "--config", f.ConfigDir(id),
+		"--cores", strconv.Itoa(min(cores, max(2, (2*cores+nodes-1)/nodes))),
+		"--scan-cores", strconv.Itoa(max(1, cores/nodes)),
+	}
 }
 
 // FreePort returns the lowest port, from a given one, at which a new local

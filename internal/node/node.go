@@ -49,7 +49,8 @@ type node struct {
 
 // Run runs the node of a configuration folder, and logs to standard error. When
 // ctx ends it finishes its requests, hands over its leaderships and returns nil.
-func Run(ctx context.Context, dir string) (err error) {
+// scanCores bounds the threads that scan at once; 0 is all but one.
+func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	config, err := ReadConfig(dir)
 	if err != nil {
 		return err
@@ -103,7 +104,7 @@ func Run(ctx context.Context, dir string) (err error) {
 
 	n.store, err = blockstore.Open(blockstore.Config{
 		Dir: filepath.Join(n.config.DataDir, "blocks"), Transport: n.transport, Catalog: n.catalog,
-		MemoryBytes: int64(n.config.BlockMemoryMiB) << 20, Logger: n.logger,
+		MemoryBytes: int64(n.config.BlockMemoryMiB) << 20, Cores: scanCores, Logger: n.logger,
 	})
 	if err != nil {
 		return err
