@@ -11,7 +11,7 @@ import (
 // that was itself paused or starved does not blame its peers.
 const (
 	beat        = 125 * time.Millisecond
-	pingBeats   = 2  // of silence after we sent something
+	pingBeats   = 3  // of silence after we sent something
 	downBeats   = 8  // of silence before the peer counts as down
 	hangUpBeats = 32 // of silence before dialling anew, as TCP's retries grow minutes apart
 )
@@ -106,7 +106,7 @@ func (p *peer) beat() {
 			lane.hangUp()
 		}
 	}
-	if p.silentBeats == pingBeats || p.silentBeats%(downBeats/2) == 0 {
+	if p.silentBeats%pingBeats == 0 {
 		p.lanes[urgent].offer(frame{verb: verbPing})
 	}
 }

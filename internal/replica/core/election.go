@@ -12,7 +12,7 @@ import (
 // another in the order of preference, so votes rarely split. Timing affects only
 // how soon there is a leader, never safety.
 const (
-	heartbeatTicks = 2
+	heartbeatTicks = 4
 	leaseTicks     = 16 // without the leader, before a follower will vote for another
 	electionTicks  = 20 // without the leader, before the first follower stands
 	staggerTicks   = 2  // between one follower and the next

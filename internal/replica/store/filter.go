@@ -1,21 +1,20 @@
 package store
 
-import (
-	"hash/maphash"
-	"slices"
-)
+import "hash/maphash"
 
 // A filter is a Bloom filter that grows: a chain of levels, each twice the size of
-// the one before. A key sets five bits of one word, so a level costs one cache
-// miss and gives about 0.5% false positives when full.
+// the one before. A key sets one bit in each word of a block, so a level costs one
+// cache miss, and gives about 0.1% false positives when full.
 type filter struct {
-	levels [][]uint64
+	levels [][]block
 	room   int // keys that the last level can still take
 }
 
+type block [8]uint64
+
 const (
-	firstLevelWords = 1 << 12
-	keysPerWord     = 4
+	firstLevelBlocks = 1 << 9
+	keysPerBlock     = 32
 )
 
 // The seed is secret, so analysts cannot choose job IDs that collide.
@@ -23,18 +22,21 @@ var filterSeed = maphash.MakeSeed()
 
 func hashKey(key []byte) uint64 { return maphash.Bytes(filterSeed, key) }
 
-// place gives a hash its word and bits in a level. Each level mixes the hash
-// differently, so that their false positives are independent.
-func place(hash uint64, level []uint64) (word *uint64, bits uint64) {
-	hash = (hash ^ uint64(len(level))) * 0x9e3779b97f4a7c15
-	hash ^= hash >> 32
-	bits = 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63) | 1<<(hash>>34&63)
-	return &level[hash&uint64(len(level)-1)], bits
+// place gives a hash its block in a level, and six bits for each word that say
+// which bit is its own. Levels mix differently, so they err on different keys.
+func place(hash uint64, level []block) (words *block, choices uint64) {
+	return &level[hash&uint64(len(level)-1)], (hash ^ uint64(len(level))) * 0x9e3779b97f4a7c15 >> 16
 }
 
 func (f *filter) mayHave(hash uint64) bool {
-	for _, level := range slices.Backward(f.levels) {
-		if word, bits := place(hash, level); *word&bits == bits {
+	for _, level := range f.levels {
+		words, choices := place(hash, level)
+		all := uint64(1)
+		for _, word := range words {
+			all &= word >> (choices & 63)
+			choices >>= 6
+		}
+		if all != 0 {
 			return true
 		}
 	}
@@ -46,10 +48,13 @@ func (f *filter) add(hash uint64) {
 		return
 	}
 	if f.room == 0 {
-		words := firstLevelWords << len(f.levels)
-		f.levels, f.room = append(f.levels, make([]uint64, words)), words*keysPerWord
+		blocks := firstLevelBlocks << len(f.levels)
+		f.levels, f.room = append(f.levels, make([]block, blocks)), blocks*keysPerBlock
 	}
-	word, bits := place(hash, f.levels[len(f.levels)-1])
-	*word |= bits
+	words, choices := place(hash, f.levels[len(f.levels)-1])
+	for i := range words {
+		words[i] |= 1 << (choices & 63)
+		choices >>= 6
+	}
 	f.room--
 }

@@ -21,7 +21,7 @@ func TestFilterHasEveryKeyAndFewOthers(t *testing.T) {
 			falsePositives++
 		}
 	}
-	if falsePositives > count/20 {
+	if falsePositives > count/100 {
 		t.Errorf("%d false positives in %d", falsePositives, count)
 	}
 }
