@@ -15,8 +15,6 @@ import (
 const (
 	checkpointBytes = 4 << 20
 	keptSegments    = 8
-	// markPauseFactor keeps syncs of the mark file to a twentieth of the disk's time.
-	markPauseFactor = 19
 	// flushInterval bounds how long a quiet node goes without trimming its log.
 	flushInterval = time.Minute
 )
@@ -38,9 +36,9 @@ type session struct {
 	mutex sync.RWMutex // held to start a task from outside another
 	wakes map[GroupID]chan struct{}
 
-	syncDue, markDue, trimDue chan struct{}
-	largeSnapshots            chan struct{} // a semaphore
-	arrivals                  arrivals
+	syncDue, trimDue chan struct{}
+	largeSnapshots   chan struct{} // a semaphore
+	arrivals         arrivals
 }
 
 // random is never 0, which means "none" in every ID.
@@ -51,7 +49,6 @@ func (h *Host) openSession() (*session, error) {
 		host:           h,
 		wakes:          map[GroupID]chan struct{}{},
 		syncDue:        make(chan struct{}, 1),
-		markDue:        make(chan struct{}, 1),
 		trimDue:        make(chan struct{}, 1),
 		largeSnapshots: make(chan struct{}, maxLargeSnapshots),
 		arrivals:       arrivals{byStore: map[uint64]arrival{}},
@@ -62,7 +59,6 @@ func (h *Host) openSession() (*session, error) {
 		return nil, errors.Join(err, s.closeFiles())
 	}
 	s.tasks.Go(s.syncLog)
-	s.tasks.Go(s.syncMark)
 	s.tasks.Go(s.trimLog)
 	return s, nil
 }
@@ -149,23 +145,6 @@ func (s *session) syncLog() {
 			s.Fail(err)
 		} else if rotated {
 			nudge(s.trimDue)
-		}
-		nudge(s.markDue)
-	}
-}
-
-// syncMark follows the log without holding up a commit. A power cut then takes
-// only the last few milliseconds from the mark, and it still exposes an old copy
-// of the data that is restored afterwards.
-func (s *session) syncMark() {
-	for s.await(s.markDue) {
-		began := time.Now()
-		if err := s.host.markFile.SyncData(); err != nil {
-			s.Fail(err)
-		}
-		select {
-		case <-time.After(min(markPauseFactor*time.Since(began), time.Second)):
-		case <-s.ctx.Done():
 		}
 	}
 }

@@ -219,9 +219,7 @@ func (p *process) syncSoon() {
 	p.later(p.diskDelay(), func() {
 		p.syncDue = false
 		rotated, err := p.log.Sync()
-		if p.failure = err; p.chance(0.5) {
-			p.mark.sync()
-		}
+		p.failure = err
 		if rotated {
 			p.later(p.diskDelay(), func() { p.failure = p.log.Trim(p.stores.flush()) })
 		}

@@ -62,6 +62,9 @@ var plantedBugs = map[string]patch{
 	"old disk trusted": {
 		"replica/raftlog/mark.go", "func (l *Log) Covers(mark Mark) bool {", "func (l *Log) Covers(mark Mark) bool {\nif mark.Disk == l.identity.Disk { return true }",
 	},
+	"high-water mark not synced": {
+		"replica/raftlog/mark.go", "err = file.SyncData()", "",
+	},
 	"empty disks found a group again": {
 		"replica/raftlog/open.go", "Original: mark == Mark{}", "Original: true",
 	},

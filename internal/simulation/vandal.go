@@ -32,7 +32,6 @@ func (w *world) harmDisk(n *node) {
 	if !w.mayHarm() || len(n.disk.files) == 0 {
 		return
 	}
-	n.mark.sync()
 	w.takeDown(n, w.chance(0.5))
 	switch kind := w.random.IntN(6); {
 	case kind == 0 && !w.replacedMachine && !w.reckless:

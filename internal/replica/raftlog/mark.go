@@ -41,10 +41,15 @@ func readMark(file File) (Mark, error) {
 	return DecodeMark(data[:]), nil
 }
 
-// writeMark does not sync, which would double the cost of a commit. A mark that
-// is behind the log after a power cut never refuses an honest disk.
+// writeMark must follow the log's sync, or a power cut could leave an honest log
+// behind its mark. It has a sync of its own, or a power cut could roll the mark
+// back to where an old copy of the data passes.
 func writeMark(file File, mark Mark) error {
-	if _, err := file.WriteAt(mark.Append(nil), 0); err != nil {
+	_, err := file.WriteAt(mark.Append(nil), 0)
+	if err == nil {
+		err = file.SyncData()
+	}
+	if err != nil {
 		return fmt.Errorf("writing the high-water mark: %w", err)
 	}
 	return nil
@@ -53,10 +58,7 @@ func writeMark(file File, mark Mark) error {
 // Condemn writes a mark that no log covers, so that the node's present data is
 // never opened again and its next disk is not its original one.
 func Condemn(markFile File) error {
-	if err := writeMark(markFile, Mark{Sequence: math.MaxUint64}); err != nil {
-		return err
-	}
-	return markFile.SyncData()
+	return writeMark(markFile, Mark{Sequence: math.MaxUint64})
 }
 
 // Mark is at or after every write that has been reported done.

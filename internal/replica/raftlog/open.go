@@ -35,10 +35,7 @@ func (l *Log) open() error {
 	if err := l.beginSegment(); err != nil {
 		return err
 	}
-	if err := l.advanceMark(); err != nil {
-		return err
-	}
-	return l.config.MarkFile.SyncData()
+	return l.advanceMark()
 }
 
 func (l *Log) readSegments() error {

@@ -18,7 +18,6 @@ func TestNoFlippedBitLosesAWriteSilently(t *testing.T) {
 	for index := range uint64(count) {
 		save(t, l, 0, index+1, 1, data)
 	}
-	must(t, l.config.MarkFile.SyncData())
 	names, err := fs.List("/data/log")
 	must(t, err)
 	for _, name := range names {
