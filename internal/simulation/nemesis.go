@@ -34,6 +34,7 @@ var faults = []fault{
 			w.takeDown(n, true)
 		}
 	}},
+	{"fault: shutdown with hand-over", (*world).shutDown},
 	{"fault: fuse lit", func(w *world, n *node) { n.fuse = 1 + w.random.IntN(pick(w, 5, 100)) }},
 	{"fault: pause", func(w *world, n *node) {
 		n.pauses++
@@ -177,6 +178,17 @@ func (w *world) takeDown(n *node, powerCut bool) {
 		n.keptDown--
 		n.start()
 	})
+}
+
+func (w *world) shutDown(n *node) {
+	if p := n.process; p != nil && p.replicas != nil {
+		p.later(0, p.replicas.Retire)
+		w.undoAfter(w.between(0, time.Second), func() {
+			if n.process == p {
+				w.takeDown(n, false)
+			}
+		})
+	}
 }
 
 func (w *world) isolate(n *node) { w.undoLater(w.cut([]*node{n}, w.nodes, true)) }
