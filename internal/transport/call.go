@@ -13,6 +13,9 @@ type RemoteError string
 
 func (e RemoteError) Error() string { return string(e) }
 
+// ErrExcluded ends a call to or from a node that has been removed from the cluster.
+const ErrExcluded = RemoteError("the node has been removed from the cluster")
+
 // Serve sets what answers the calls of a kind. Each call has its own goroutine,
 // and its context ends when the caller gives up.
 func (t *Transport) Serve(kind Kind, server func(ctx context.Context, from NodeID, payload []byte) ([]byte, error)) {
@@ -24,6 +27,9 @@ func (t *Transport) Serve(kind Kind, server func(ctx context.Context, from NodeI
 func (t *Transport) Call(ctx context.Context, to NodeID, kind Kind, payload []byte) ([]byte, error) {
 	if len(payload) > MaxPayloadBytes {
 		return nil, ErrTooLarge
+	}
+	if t.excludes(to) {
+		return nil, ErrExcluded
 	}
 	request := frame{verb: verbCall, kind: kind, payload: payload}
 	if to == t.self {
@@ -69,7 +75,9 @@ func (f frame) result() ([]byte, error) {
 func (t *Transport) answer(ctx context.Context, from NodeID, request frame) frame {
 	reply := frame{verb: verbReply, kind: request.kind, call: request.call}
 	var err error
-	if server := t.servers[request.kind].Load(); server == nil {
+	if t.excludes(from) {
+		err = ErrExcluded
+	} else if server := t.servers[request.kind].Load(); server == nil {
 		err = fmt.Errorf("node %d does not serve calls of kind %d yet", t.self, request.kind)
 	} else if reply.payload, err = (*server)(ctx, from, request.payload); len(reply.payload) > MaxPayloadBytes {
 		err = ErrTooLarge

@@ -77,6 +77,19 @@ func TestCallEndsOnBothSides(t *testing.T) {
 	}
 }
 
+func TestExcludedNodeIsNeitherHeardNorServed(t *testing.T) {
+	network := transporttest.New(t, 2)
+	network.Node(1).Serve(transport.Scan, echo)
+	network.Node(1).Handle(transport.Job, func(transport.NodeID, []byte) { t.Error("a message from an excluded node was delivered") })
+	network.Node(1).Exclude([]transport.NodeID{2})
+	network.Node(2).Send(1, transport.Job, nil)
+	for from, to := range map[transport.NodeID]transport.NodeID{1: 2, 2: 1} {
+		if _, err := network.Node(from).Call(t.Context(), to, transport.Scan, nil); !errors.Is(err, transport.ErrExcluded) {
+			t.Errorf("a call from node %d gave %v", from, err)
+		}
+	}
+}
+
 func BenchmarkLoneCall(b *testing.B) {
 	network := transporttest.New(b, 2)
 	network.Node(2).Serve(transport.Scan, echo)

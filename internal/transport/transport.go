@@ -13,6 +13,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -72,6 +73,7 @@ type Transport struct {
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
 	handlers [256]atomic.Pointer[func(NodeID, []byte)]
+	excluded atomic.Pointer[[]NodeID]
 	servers  [256]atomic.Pointer[func(context.Context, NodeID, []byte) ([]byte, error)]
 
 	mutex     sync.RWMutex
@@ -125,6 +127,16 @@ func (t *Transport) SetPeers(addresses map[NodeID]string) {
 	t.addresses = addresses
 }
 
+// Exclude replaces the nodes that have been removed from the cluster, and keeps
+// the slice. Though their certificates are valid, no message passes to or from
+// them, and calls either way fail with ErrExcluded.
+func (t *Transport) Exclude(nodes []NodeID) { t.excluded.Store(&nodes) }
+
+func (t *Transport) excludes(node NodeID) bool {
+	nodes := t.excluded.Load()
+	return nodes != nil && slices.Contains(*nodes, node)
+}
+
 // Handle sets what receives the messages of a kind. It must not block, and runs
 // on the sender's goroutine when a node sends to itself.
 func (t *Transport) Handle(kind Kind, handler func(from NodeID, payload []byte)) {
@@ -136,13 +148,13 @@ func (t *Transport) Handle(kind Kind, handler func(from NodeID, payload []byte))
 func (t *Transport) Send(to NodeID, kind Kind, payload []byte) {
 	if to == t.self {
 		t.deliver(to, kind, payload)
-	} else if len(payload) <= MaxPayloadBytes {
+	} else if len(payload) <= MaxPayloadBytes && !t.excludes(to) {
 		t.peer(to).lanes[urgent].offer(frame{verb: verbMessage, kind: kind, payload: payload})
 	}
 }
 
 func (t *Transport) deliver(from NodeID, kind Kind, payload []byte) {
-	if handler := t.handlers[kind].Load(); handler != nil {
+	if handler := t.handlers[kind].Load(); handler != nil && !t.excludes(from) {
 		(*handler)(from, payload)
 	}
 }
