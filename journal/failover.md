@@ -1,0 +1,51 @@
+# Failover and the transport
+
+## The problem
+
+After its leader is killed etcd stalls for 1,224 ms, because its followers wait out a random one to two election timeouts. The target
+is half of that, with no needless elections on an overloaded node. Shorter timeouts would buy the first with the second.
+
+## Decisions
+
+**A reset connection is news.** A killed process's sockets close at once. Its followers then forget the leader, which frees them to
+vote, and stand. A reset that means nothing does no harm: pre-votes fail while the others still hear the leader.
+
+**Followers stand in turn,** in the placement's order and 50 to 100 ms apart, and Raft's random timer is never ticked. Votes then rarely
+split, the wait after silence is one timeout and not one and a bit, and a seed replays without touching `crypto/rand`.
+
+**Timeouts count ticks, and missed ticks are dropped.** A node that was starved or paused has not seen time pass, and it reads its
+mailbox before it ticks. Checkpoints and Pebble's stalls are on other goroutines, so they cannot hold up a heartbeat.
+
+**A new leader calls those who asked.** Senders that lose a leader ask every member, and each member remembers who did. Polling alone
+would add half its interval.
+
+**Leadership goes back to the preferred node** only after that has said for 1.5 seconds that it is caught up and reaches a majority.
+Otherwise a restarted node would take over while it still replays, and a half-connected one would do so for ever.
+
+| From the loss of the leader of five to the next commit, seen from a sixth node; 8 trials, one busy machine | Median | Worst |
+|---|---|---|
+| Connections reset | 8.5 ms | 99 ms |
+| Silent, as when paused or cut off | 972 ms | 1,011 ms |
+
+## The transport
+
+A lone call took 81 µs there and back, and a message in a busy stream 2.1 µs. So a pair of nodes shares one gRPC stream for everything
+urgent, and whatever queues during a write is the next batch. There is no timer. Large calls have a second TCP connection, since HTTP/2
+interleaves streams only above the socket's buffer.
+
+What reading gRPC's documentation changed: a fixed window, which turns off the bandwidth probe that follows lone messages; a new client
+for each dial, since its back-off reaches 120 s; our own pings, since its keep-alive cannot go below 10 s; and our own codec, so that
+payloads are not copied twice more.
+
+Two mistakes:
+
+- The monitor cleared "in use" whenever anything had arrived in the same beat. A message sent just after a reply was then never followed
+  by a ping, and a silent peer stayed up for ever. A test found it. Now a peer owes a sign of life from our last send to its next word.
+- A lane wrote to its oldest stream, to keep order when both sides dial. But a peer that dials again has given up on the old stream, and
+  hearing it on the new one would hide that. I found that by reading. It is now the newest.
+
+## Idle cost
+
+With a heartbeat every 100 ms, an idle node among 40 used 2.8% of a core. At 200 ms it uses 2.0%, and still has five heartbeats to a timeout.
+I did not profile the rest; I take it to be the 28 timer wake-ups a second. Letting idle groups sleep would remove most of that, but a paused
+leader would then be noticed only after the next job arrived. I kept the failover.
