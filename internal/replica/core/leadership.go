@@ -77,7 +77,8 @@ func (r *replica) receiveAsLeader(from NodeID, m message) {
 	switch m.verb {
 	case verbOffer:
 		if nodeOf(m.replica) == from {
-			r.leadership.offered[from] = m.replica
+			// It may have been gone, if an operator has put back a disk that lost nothing.
+			r.leadership.offered[from], r.leadership.follower(m.replica).gone = m.replica, false
 		}
 	case verbGone:
 		r.leadership.follower(m.replica).gone = true
