@@ -52,4 +52,4 @@ in compiled regular expressions, from a user-name pattern that repeated a Unicod
 
 After a burst of 500 jobs/s, three idle nodes stayed at 210 to 272 MiB, since the runtime keeps what its last target allowed. Returning memory after
 ten quiet seconds brought them to 92 to 105 MiB, from 43 when fresh. With 200 nodes, 10,000 users and 1,100 loads, and before both fixes, the median node
-had 96 MB and the entry node, which is connected to all the others, was presumably the largest at 135 MB.
+had 96 MB and the largest 135 MB. That run takes eight minutes, and was not repeated afterwards.

@@ -28,3 +28,7 @@ half the nodes are silent: in a partition, copying everything onto one side woul
 **A drill.** 60 million visits, 4 nodes, 7 shards of 3, the standard mix at 200 jobs/s for 45 s, on a busy 32-core machine. Each node was restarted
 in turn (160 to 240 ms to stop), a fifth was added (healthy in 4 s), and one was drained and removed (1 s). All 9,078 jobs were answered, and the answers and
 each block's spend checked. The slowest job during the changes took 64 ms. The slowest of the run, 119 ms, came 20 s after them.
+
+**A removed node** first kept a working certificate, with a line in the manual telling operators to erase it. A note is no fix, since that certificate can ask
+for exact results, so the transport now shuts removed nodes out. The refusal is also how such a node learns to stop. Calls *to* a removed node fail with the
+same error, and my first wiring would have retired any healthy node that happened to poll one. It now checks which end its own catalog calls removed.

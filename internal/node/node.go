@@ -87,20 +87,22 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	}
 	defer n.transport.Close()
 
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	founding := new(catalogpb.Entry)
 	if err := proto.Unmarshal(identity.Founding, founding); err != nil {
 		return fmt.Errorf("%s is damaged: %w", IdentityFile, err)
 	}
 	n.catalog, err = catalog.Open(catalog.Config{
 		Dir: filepath.Join(n.config.DataDir, "catalog"), Self: n.transport.Self(), Founding: founding,
-		Seeds: slices.Collect(maps.Keys(n.config.Peers)), Network: n.transport,
+		Seeds: slices.Collect(maps.Keys(n.config.Peers)), Network: removalWatch{n.transport, n, stop},
 		StaleAfter: n.config.CatalogStaleAfter, Logger: n.logger,
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.catalog.Close()) }()
-	n.transport.SetPeers(n.peers(n.catalog.View()))
+	n.setPeers(n.catalog.View())
 
 	n.store, err = blockstore.Open(blockstore.Config{
 		Dir: filepath.Join(n.config.DataDir, "blocks"), Transport: n.transport, Catalog: n.catalog,
@@ -127,10 +129,9 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	n.catalog.Start(func(proposal []byte) { n.host.Send(catalog.Group, proposal) })
 	n.transport.Serve(transport.Status, n.serveReport)
 
-	ctx, stop := context.WithCancelCause(ctx)
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	defer stop(nil)
+	defer stop(nil) // ends the loops
 	n.followArrangement(stop)
 	loops.Go(func() { n.replaceSilentNodes(ctx) })
 	loops.Go(func() { returnMemoryWhenIdle(ctx) })
@@ -150,32 +151,4 @@ func (n *node) machine(group replica.GroupID, store kv.Store) replica.Machine {
 		return n.catalog.Machine(store)
 	}
 	return n.jobs.Machine(group, store)
-}
-
-// followArrangement passes changes of nodes and placement on to the transport
-// and the replicas.
-func (n *node) followArrangement(stop context.CancelCauseFunc) {
-	var arranged uint64
-	n.catalog.Watch(func(view *catalog.View) {
-		if view.Arranged == arranged {
-			return
-		}
-		arranged = view.Arranged
-		n.transport.SetPeers(n.peers(view))
-		n.host.SetPlacement(view.Placement)
-		if self := view.Node(n.transport.Self()); self != nil && self.State == catalog.Removed {
-			stop(ErrRemoved)
-		}
-	})
-}
-
-// peers returns the addresses to dial.
-func (n *node) peers(view *catalog.View) map[transport.NodeID]string {
-	peers := view.Peers()
-	for id, address := range n.config.Peers {
-		if known := view.Node(id); known == nil || known.State != catalog.Removed {
-			peers[id] = address
-		}
-	}
-	return peers
 }
