@@ -10,6 +10,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"ration/client"
+	"ration/internal/audit"
 	"ration/internal/clustertest"
 	"ration/internal/synth"
 )
@@ -64,6 +65,10 @@ func TestPages(t *testing.T) {
 	b.signIn(addUser("privacy-office", "auditor"))
 	b.expect("#budget", "2024-01-01 to 2026-12-31", "surveillance", "Runs out", "Unlocked and free")
 	b.screenshot("budget")
+	report, err := audit.Verify(strings.NewReader(b.download("#audit", "visits-audit.jsonl")), audit.Options{})
+	if clustertest.Must(t, err); !report.Valid || report.Jobs < 30 {
+		t.Errorf("the audit has %d jobs and the problems %v", report.Jobs, report.Problems)
+	}
 	b.signOut()
 
 	b.signIn(addUser("on-call", "operator"))

@@ -1,0 +1,259 @@
+package audit
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"ration/internal/budget"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger"
+	"ration/internal/privacy"
+	"ration/internal/receipt"
+	"ration/internal/schema"
+)
+
+const (
+	shardCount  = 3
+	loadVersion = 4
+)
+
+var (
+	key       = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
+	strangers = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{2}, ed25519.SeedSize))
+	measures  = []privacy.Sensitivity{{L1: 1, L2: 1}, {L1: 110, L2: 55}}
+	// loaded has two runs on each shard, on either side of 1970-01-01.
+	loaded = day.Range{First: -3 * day.RunDays, Last: 3*day.RunDays - 1}
+)
+
+// weekOn returns days that only one shard meters.
+func weekOn(shard day.Run) day.Range {
+	return day.Range{First: shard.Days().First, Last: shard.Days().First + 6}
+}
+
+// books stands in for a cluster. Whatever a test does to its logs, export
+// writes chains, totals and a signature to match, as a forger with the key would.
+type books struct {
+	t        testing.TB
+	key      ed25519.PrivateKey
+	dataset  string
+	limit    privacy.Cap
+	changes  []catalog.Record
+	logs     [shardCount][]ledger.Charge
+	chains   [shardCount][sha256.Size]byte // as receipts quoted them
+	holds    [shardCount][]ledger.Charge
+	late     [shardCount]int // charges at the end of each log that came during the export
+	sequence uint64
+	answers  []string
+}
+
+func newBooks(t testing.TB, limit privacy.Cap) *books {
+	b := &books{t: t, key: key, dataset: "visits", changes: []catalog.Record{
+		{Version: 1, Kind: "found", User: "admin"},
+		{Version: 2, Kind: "add_user", User: "ada"},
+		{Version: 3, Kind: "create_dataset", Dataset: "visits"},
+		{Version: loadVersion, Kind: "load", Dataset: "visits", From: &loaded.First, To: &loaded.Last},
+		{Version: 5, Kind: "revoke_tokens", User: "ada"},
+	}}
+	b.setCap(limit)
+	return b
+}
+
+func epsilonCap(t testing.TB) privacy.Cap {
+	limit, err := privacy.EpsilonCap(10, 1e-7)
+	must(t, err)
+	return limit
+}
+
+// usualBooks has jobs of each width and kind of noise, and then a reused answer.
+func usualBooks(t testing.TB) *books {
+	b := newBooks(t, epsilonCap(t))
+	b.answer("narrow", weekOn(0), privacy.Ask{Rho: "0.000001"})
+	wide := b.answer("wide \"é\"", loaded, privacy.Ask{Rho: "0.1"})
+	b.answer("laplace", day.Range{First: 20, Last: 40}, privacy.Ask{Epsilon: "0.3"})
+	b.answer("middle", weekOn(1), privacy.Ask{Error: "2500"})
+	b.answer("last", weekOn(2), privacy.Ask{Rho: "0.2"})
+	b.reply("again", wide, nil)
+	return b
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (b *books) setCap(limit privacy.Cap) {
+	declared, err := json.Marshal(schema.Schema{Name: "visits", Cap: limit, Unit: schema.Unit{Column: "patient_id", RowsPerDay: 1}})
+	must(b.t, err)
+	b.limit, b.changes[2].Schema = limit, declared
+}
+
+const answerText = `"columns":["sex","n"],"rows":[["F<\u000a😀",3],["M",-0.000001]],"intervals":[[null,[1,5.25]],[null,[null,1000000000000000000000]]],"partial":[1],"unit":"patient-day"`
+
+func (b *books) release(days day.Range, ask privacy.Ask) receipt.Release {
+	cost, noises, err := privacy.Calibrate(b.limit, ask, measures)
+	must(b.t, err)
+	return receipt.Release{
+		AnswerSHA256: sha256.Sum256([]byte("{" + answerText + "}")), Cost: cost, DataVersion: loadVersion,
+		Dataset: b.dataset, Days: days, Noise: receipt.AppendNoise(nil, noises),
+	}
+}
+
+func (b *books) answer(id string, days day.Range, ask privacy.Ask) receipt.Release {
+	release := b.release(days, ask)
+	b.reply(id, release, b.charge(id, release))
+	return release
+}
+
+func (b *books) charge(id string, release receipt.Release) *receipt.Charge {
+	home, shards := ledger.Home(release.Days, shardCount), ledger.ShardsOf(release.Days, shardCount)
+	part := ledger.Charge{Millis: 1.8e12, Analyst: 2, Days: release.Days, Cost: release.Cost, Home: uint32(home)}
+	if len(shards) > 1 {
+		b.sequence++
+		part.Term, part.Sequence = 1, b.sequence
+	}
+	for _, shard := range shards {
+		charge := part
+		if shard == home {
+			charge.Seal, charge.ID = release.Seal(), id
+		}
+		b.logs[shard], b.chains[shard] = append(b.logs[shard], charge), ledger.Chain(b.chains[shard], charge.Append(nil))
+	}
+	return &receipt.Charge{Chain: slices.Clone(b.chains[home][:]), Charges: uint64(len(b.logs[home])), Shard: home}
+}
+
+func (b *books) reply(id string, release receipt.Release, charge *receipt.Charge) {
+	charged := release.Cost.String()
+	if charge == nil {
+		charged = `0,"reused":true`
+	}
+	text := fmt.Appendf(nil, `{"id":%q,"state":"answered","from":"%s","to":"%s",%s,"charged":%s,"receipt":`, id, release.Days.First, release.Days.Last, answerText, charged)
+	signed := receipt.Receipt{Analyst: "ada", Charge: charge, Job: id, Release: release, Request: []byte(`{"rho":0.000001,"sql":"SELECT 1 < 2"}`)}
+	b.answers = append(b.answers, string(signed.AppendSigned(text, b.key))+"}")
+}
+
+func (b *books) build() *Export {
+	export := &Export{Dataset: b.dataset, Changes: b.changes}
+	for index, log := range b.logs {
+		var chain [sha256.Size]byte
+		for _, charge := range log {
+			chain = ledger.Chain(chain, charge.Append(nil))
+		}
+		shard := Shard{Settled: uint64(len(log) - b.late[index]), Charges: uint64(len(log)), Chain: chain[:], Holds: b.holds[index]}
+		shard.Log = func(yield func(ledger.Charge, error) bool) {
+			for i := 0; i < len(log) && yield(log[i], nil); i++ {
+			}
+		}
+		for d := loaded.First; d <= loaded.Last; d++ {
+			if d.Run().Shard(shardCount) == index {
+				shard.Blocks = append(shard.Blocks, budget.Block{Day: d, Cap: b.limit.Rho, Unlocked: b.limit.Rho, Held: sum(shard.Holds, d), Spent: sum(log, d)})
+			}
+		}
+		export.Shards = append(export.Shards, shard)
+	}
+	return export
+}
+
+func sum(charges []ledger.Charge, d day.Day) (total privacy.Rho) {
+	for i := range charges {
+		if charges[i].Days.Contains(d) {
+			total += charges[i].Cost
+		}
+	}
+	return total
+}
+
+func (b *books) export() string {
+	var text strings.Builder
+	must(b.t, b.build().Write(&text, b.key))
+	return text.String()
+}
+
+// evidence is what an auditor has. All but the export may be empty.
+type evidence struct {
+	export, earlier string
+	answers         []string
+	key             ed25519.PublicKey
+}
+
+// verifyBoth requires both verifiers to find these codes, among others, or no
+// problem at all if there are none. It returns the Go verifier's report.
+func verifyBoth(t *testing.T, e evidence, codes ...string) *Report {
+	t.Helper()
+	folder, options := t.TempDir(), Options{PublicKey: e.key, PatientDays: []int{1, 7}}
+	arguments := []string{"../../verifier/verify.py", "--json", "--patient-days=1,7"}
+	give := func(flag, text string) io.Reader {
+		path := filepath.Join(folder, fmt.Sprint(len(arguments)))
+		must(t, os.WriteFile(path, []byte(text), 0o600))
+		arguments = append(arguments, flag+path)
+		return strings.NewReader(text)
+	}
+	if e.answers != nil {
+		options.Answers = give("--answers=", strings.Join(e.answers, "\n"))
+	}
+	if e.earlier != "" {
+		options.Earlier = give("--earlier=", e.earlier)
+	}
+	if e.key != nil {
+		arguments = append(arguments, "--key="+hex.EncodeToString(e.key))
+	}
+	report, err := Verify(give("", e.export), options)
+	must(t, err)
+	expect := func(t *testing.T, report *Report) {
+		t.Helper()
+		if report.Valid != (len(codes) == 0) || slices.ContainsFunc(codes, func(code string) bool { return report.ProblemCounts[code] == 0 }) {
+			t.Fatalf("want %q, got %q: %q", codes, slices.Sorted(maps.Keys(report.ProblemCounts)), report.Problems)
+		}
+	}
+	expect(t, report)
+
+	t.Run("python", func(t *testing.T) {
+		if _, err := exec.LookPath("python3"); err != nil {
+			t.Skip(err)
+		}
+		command := exec.Command("python3", arguments...)
+		command.Stderr, command.Env = t.Output(), append(os.Environ(), "PYTHON_CPU_COUNT=2")
+		output, err := command.Output()
+		if (err == nil) != (len(codes) == 0) {
+			t.Errorf("it ended with %v", err)
+		}
+		second := new(Report)
+		must(t, json.Unmarshal(spentAsText.ReplaceAll(output, []byte(`"spent": $1`)), second))
+		if expect(t, second); second.Valid {
+			compareReports(t, report, second)
+		}
+	})
+	return report
+}
+
+var spentAsText = regexp.MustCompile(`"spent": "([0-9.]+)"`)
+
+func compareReports(t *testing.T, first, second *Report) {
+	near := func(a, b Guarantee) bool {
+		return a.Delta == b.Delta && math.Abs(a.Epsilon-b.Epsilon) <= 1e-9*a.Epsilon
+	}
+	same := first.Unit == second.Unit && first.Jobs == second.Jobs && slices.Equal(first.SharedIDs, second.SharedIDs) &&
+		reflect.DeepEqual(first.Answers, second.Answers) &&
+		slices.EqualFunc(first.Blocks, second.Blocks, func(a, b Block) bool { return a.Day == b.Day && a.Spent == b.Spent && near(a.Guarantee, b.Guarantee) }) &&
+		slices.EqualFunc(first.Patients, second.Patients, func(a, b Patient) bool { return near(a.Guarantee, b.Guarantee) })
+	if !same {
+		t.Errorf("the verifiers differ:\n%+v\n%+v", first, second)
+	}
+}
