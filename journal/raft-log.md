@@ -35,7 +35,7 @@ Three things that no benchmark shows settled it:
 - A full memtable can no longer delay a vote or an acknowledgement.
 - The log has no goroutine and sees the disk through seven methods, so the simulator runs the real thing, torn writes included.
 
-The price is about 850 lines. The awkward part is that one file holds all groups, so a group that has lost its majority would pin
+The price is about 1,000 lines. The awkward part is that one file holds all groups, so a group that has lost its majority would pin
 the oldest segment for ever with its uncommitted tail. Trimming writes that tail again at the head.
 
 ## State

@@ -8,7 +8,7 @@ A simulator proves something only about the code that it runs, and a run without
 
 **The line is drawn at the file and the socket.** The first plan gave the replicas a fake log. But marks, torn frames and trimming
 are where a disk's promises are kept, so the log was written without goroutines and runs as it is. Pebble is a map with delayed commits and
-flushes: it has threads of its own, and a property test holds the real store to the same contract. The one real failure found was in the log's mark.
+flushes: it has threads of its own, and a property test holds the real store to the same contract. The one loss of data that it found was in the log's mark.
 
 **The model shares no accounting with the ledger.** It adds up the costs of the committed answers, and compares them with the balances after
 every entry. It reads those from a replica that never restarts, through ordinary requests, so it needs nothing unexported.
@@ -29,8 +29,13 @@ The first 10,000 seeds all passed, which I did not believe. So I planted 13 bugs
   what that says about waiting jobs, and catches the stale reply itself. So read the violation, and not only the verdict.
 - *A home depends on the scheduler* took 2,374 seeds. A job must come to fit during an outage of just the scheduler's shard.
 
-The first long run then failed once, on seed 48099, with a real loss of a committed entry: see `lost-disks.md`. No seed has found a fault in the ledger
-or the scheduler.
+The first long run then failed once, on seed 48099, with a real loss of a committed entry: see `lost-disks.md`.
+
+The second failed on three of its first 11,000 seeds, with a group that never became whole. A machine had been rolled back to an earlier disk of its own, which
+had lost nothing, so a replica that the leader knew as gone came back. The leader added it on its offer and removed it as gone, five times a second.
+A heartbeat's answer would have cleared the flag, but I had just made heartbeats rarer. An offer now clears it.
+
+No seed has found a fault in the ledger or the scheduler.
 
 ## What it cannot see
 

@@ -33,9 +33,11 @@ type (
 
 const (
 	defaultSegmentBytes = 64 << 20
-	reopenPause         = 2 * time.Second // after the disk has failed
-	handOverTimeout     = time.Second
-	closeTimeout        = 10 * time.Second
+	// After the disk has failed it is tried again, each time after a tenth of the
+	// time that it has been failing, within these bounds.
+	leastReopenPause, mostReopenPause = 2 * time.Second, time.Minute
+	handOverTimeout                   = time.Second
+	closeTimeout                      = 10 * time.Second
 )
 
 var errNotStarted = errors.New("the node is starting")
@@ -215,27 +217,27 @@ func (h *Host) begin(cause error) error {
 func (h *Host) supervise(lock io.Closer) {
 	defer lock.Close()
 	defer h.markFile.Close()
-	for {
-		cause := h.serve(h.session.Load())
-		for cause != nil {
-			if h.ctx.Err() != nil {
-				return
-			}
-			if !errors.Is(cause, raftlog.ErrUntrusted) {
-				h.config.Logger.Error("the replicas are stopped until the disk works again", "error", cause)
-				select {
-				case <-time.After(reopenPause):
-				case <-h.ctx.Done():
-					return
-				}
-			}
-			if err := h.begin(cause); err != nil {
-				cause = errors.New(err.Error()) // the next attempt finds out for itself, after a pause
-			} else {
-				cause = nil
+	for h.restart(h.serve(h.session.Load())) {
+	}
+}
+
+// restart returns true once there is a session again, or false at Close.
+func (h *Host) restart(cause error) bool {
+	failedAt := time.Now()
+	for err := cause; h.ctx.Err() == nil; {
+		if err != cause || !errors.Is(cause, raftlog.ErrUntrusted) {
+			h.config.Logger.Error("the replicas are stopped until the disk works again", "error", err)
+			select {
+			case <-time.After(min(max(time.Since(failedAt)/10, leastReopenPause), mostReopenPause)):
+			case <-h.ctx.Done():
+				return false
 			}
 		}
+		if err = h.begin(cause); err == nil {
+			return true
+		}
 	}
+	return false
 }
 
 // serve waits for a session to end, and returns why it did.

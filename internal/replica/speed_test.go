@@ -54,6 +54,12 @@ func commit(b *testing.B, c *counters, nodes, groups, clientCount int) {
 	clients.Wait()
 	b.StopTimer()
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "commits/s")
+	const foundingTerm = 2
+	var elections uint64
+	for group := range replica.GroupID(groups) {
+		elections += c.Leader(group).Term - foundingTerm
+	}
+	b.ReportMetric(float64(elections), "elections")
 	reportWaits(b, waits)
 }
 

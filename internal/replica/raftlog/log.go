@@ -189,7 +189,7 @@ func (l *Log) write(frame *Frame, entries []*pb.Entry, cache bool) error {
 		return err
 	}
 	length := int64(len(encoded))
-	if padding := l.config.SegmentBytes / paddingShare; s.size+length > s.padded && length < padding/16 {
+	if padding := l.config.SegmentBytes / paddingShare; s.size > 0 && s.size+length > s.padded && length < padding/16 {
 		encoded = append(encoded, make([]byte, padding)...)
 	}
 	if _, err := s.file.WriteAt(encoded, s.size); err != nil {

@@ -195,7 +195,7 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 	l.logger.Error(fmt.Sprintf(format, args...))
 }
 
-// Fatalf must not return. Pebble calls it when its manifest cannot be written.
+// Fatalf ends the process, as Pebble requires when its manifest cannot be written.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	l.Errorf(format, args...)
 	pebble.DefaultLogger.Fatalf(format, args...)

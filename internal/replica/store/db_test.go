@@ -5,14 +5,37 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
+	"os"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"ration/internal/replica/raftlog"
 )
+
+// fill makes two checkpoints in store 1, and returns its pairs at each from 0.
+func fill(t *testing.T, fs vfs.FS) [][]string {
+	db := openDB(t, fs)
+	s, _ := openStore(t, db, 1)
+	checkpoints := [][]string{nil}
+	for index := range byte(2) {
+		s.Set([]byte{index}, bytes.Repeat([]byte{index}, 1000))
+		s.Commit(&pb.SnapshotMetadata{Index: new(uint64(index + 1))})
+		s.(*Store).committing.Wait()
+		_, err := db.Flush(nil)
+		must(t, err)
+		checkpoints = append(checkpoints, everything(s))
+	}
+	must(t, db.Close())
+	return checkpoints
+}
 
 // readBack returns store 1's pairs and the index of its checkpoint.
 func readBack(fs vfs.FS) (pairs []string, index uint64, err error) {
@@ -29,22 +52,35 @@ func readBack(fs vfs.FS) (pairs []string, index uint64, err error) {
 	return list(contents.Pairs()), at.GetIndex(), contents.Close()
 }
 
+// A disk that fails for a while, perhaps on every node at once, has lost nothing.
+func TestFailingDiskIsNeverTakenForDamage(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	want := fill(t, fs)
+	for failing, reached := int64(1), true; reached; failing++ {
+		var operations atomic.Int64
+		disk := fs.CrashClone(vfs.CrashCloneCfg{})
+		_, _, err := readBack(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			endsProcess := op.Kind.ReadOrWrite() == errorfs.OpIsWrite && (op.Path == "state" || strings.Contains(op.Path, "MANIFEST"))
+			if !endsProcess && operations.Add(1) == failing {
+				return &os.PathError{Op: "operation", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		})))
+		if errors.Is(err, raftlog.ErrUntrusted) {
+			t.Errorf("an error in operation %d gave %v", failing, err)
+		}
+		if pairs, _, err := readBack(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})); err != nil || !slices.Equal(pairs, want[len(want)-1]) {
+			t.Errorf("after an error in operation %d there are %d pairs: %v", failing, len(pairs), err)
+		}
+		reached = operations.Load() >= failing
+	}
+}
+
 // An older checkpoint is allowed here: the Raft log then either has the rest or
 // shows the gap.
 func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	db := openDB(t, fs)
-	s, _ := openStore(t, db, 1)
-	checkpoints := [][]string{nil}
-	for index := range byte(2) {
-		s.Set([]byte{index}, bytes.Repeat([]byte{index}, 1000))
-		s.Commit(&pb.SnapshotMetadata{Index: new(uint64(index + 1))})
-		s.(*Store).committing.Wait()
-		_, err := db.Flush(nil)
-		must(t, err)
-		checkpoints = append(checkpoints, everything(s))
-	}
-	must(t, db.Close())
+	checkpoints := fill(t, fs)
 	names, err := fs.List("state")
 	must(t, err)
 	for _, name := range names {
