@@ -1,19 +1,29 @@
 package budget
 
-import "ration/internal/privacy"
+import (
+	"math"
 
-// fewestSharers keeps the first analysts of a cluster from drawing a block's
-// whole life in advance: an equal share is at most a quarter of the cap.
-const fewestSharers = 4
+	"ration/internal/privacy"
+)
 
-// terms are the rules for one analyst's claims.
-type terms struct {
-	cap      privacy.Rho
-	share    privacy.Rho
-	advances bool
-	limited  bool
-	limit    privacy.Rho
-}
+const (
+	// OpenLevel is the level of a block that nobody need be turned away from.
+	OpenLevel = 2 * privacy.MaxRho
+	// RateDays is the period over which an analyst's jobs are counted. It is
+	// about a block's life, so that an appetite compares with a block's cap.
+	RateDays = 1000
+	maxRate  = 1 << 30
+
+	// A block's advance is at most its cap over advanceParts, and so is an equal
+	// share. That keeps a cluster's first analysts from drawing a block's life.
+	advanceParts = 4
+	// Until a step has seen demand, the level is the cap over firstLevelParts.
+	firstLevelParts = 10
+	// An analyst can have the level over floorParts whatever their appetite, and
+	// nothing more once they have ceilingLevels times the level.
+	floorParts    = 8
+	ceilingLevels = 4
+)
 
 // Share returns an analyst's equal share of one block's cap, by weight.
 func (b *Book) Share(analyst Analyst) privacy.Rho {
@@ -21,24 +31,87 @@ func (b *Book) Share(analyst Analyst) privacy.Rho {
 	return scale(b.cap, weight, max(b.totalWeight, weight))
 }
 
-func (b *Book) termsFor(analyst Analyst) terms {
-	t := terms{cap: b.cap, share: min(b.Share(analyst), b.cap/fewestSharers), advances: b.settings.PolicyName() == PolicyFair}
-	t.limit, t.limited = b.settings.Limit(analyst)
+// OrdinaryShare returns what an analyst of ordinary weight may always draw.
+func (b *Book) OrdinaryShare() privacy.Rho {
+	return min(scale(b.cap, OrdinaryWeight, max(b.totalWeight, OrdinaryWeight)), b.MaxAdvance())
+}
+
+// MaxAdvance returns the most that one claim can draw on a locked block.
+func (b *Book) MaxAdvance() privacy.Rho { return b.cap / advanceParts }
+
+// terms are the rules for one claim.
+type terms struct {
+	*Book
+	cost     privacy.Rho
+	advances bool
+	weight   int64
+	share    privacy.Rho
+	limit    privacy.Rho
+	// appetite is what the analyst would take of every block over its life if
+	// all their jobs were like this one: cost × days × jobs a day.
+	appetite privacy.Rho
+}
+
+func (b *Book) termsFor(claim Claim) terms {
+	t := terms{Book: b, cost: claim.Cost, advances: b.settings.PolicyName() == PolicyFair, weight: b.settings.Weight(claim.Analyst), limit: math.MaxInt64}
+	if limit, limited := b.settings.Limit(claim.Analyst); limited {
+		t.limit = limit
+	}
+	if t.advances {
+		t.share = min(b.Share(claim.Analyst), b.MaxAdvance())
+		t.appetite = scale(max(0, claim.Cost), int64(claim.Days.Len())*int64(b.rates[claim.Analyst]+1), RateDays)
+	}
 	return t
 }
 
-// allow reports whether a block can take a cost of at most its cap from an
-// analyst who already has own on it.
-func (t *terms) allow(unlocked, used, own, cost privacy.Rho) bool {
-	switch {
-	case used+cost > t.cap, t.limited && own+cost > t.limit:
-		return false
-	case used+cost <= unlocked:
-		return true
-	case !t.advances:
-		return false
-	case own+cost <= t.share:
-		return true
+// room returns the largest cost that a block would take from the analyst on
+// these days. It stops looking once it has found room for the claim's own.
+//
+// What is unlocked and unused is anyone's. Beyond that, an analyst may draw in
+// advance:
+//
+//   - a modest claim, with which they have asked the block for no more than an
+//     equal share, and in any case half of that share;
+//   - within the bound on the block's advance, what its level entitles them to.
+//
+// A lower level, a higher rate or more spend never gives more room, which is
+// what lets a pass rule jobs out before it has read their analysts' accounts.
+func (t *terms) room(r *run, i int, own *account) privacy.Rho {
+	used, mine := r.used[i], own.used[i]
+	room := r.unlocked[i] - used
+	if t.advances {
+		room = max(room, t.share-max(mine, own.asked[i]), t.share/2-mine)
+		if room < t.cost {
+			room = max(room, min(t.entitlement(r.levels[i], mine, own.asked[i]), t.ceiling(r.unlocked[i])-used))
+		}
 	}
-	return own+cost <= (t.cap-unlocked)/10-max(0, used-unlocked)
+	return min(room, t.cap-used, t.limit-mine)
+}
+
+// ceiling returns how much of a block may be in use once the level has let a
+// claim draw on it. Half of what is locked stays for modest claims, whatever
+// the scheduler has said.
+func (t *terms) ceiling(unlocked privacy.Rho) privacy.Rho {
+	return unlocked + min(t.MaxAdvance(), (t.cap-unlocked)/2)
+}
+
+// entitlement returns the largest cost that a block's level allows an analyst
+// who has mine on it.
+func (t *terms) entitlement(level, mine, asked privacy.Rho) privacy.Rho {
+	if t.weight != OrdinaryWeight {
+		level = min(scale(level, t.weight, OrdinaryWeight), OpenLevel)
+	}
+	most := level/floorParts - mine
+	if asked <= t.share/2 {
+		// Someone who has asked little of this block is judged by cost alone, so
+		// that small jobs from those who have had more cannot starve a large one.
+		most = level - mine
+	}
+	switch {
+	case mine > ceilingLevels*level:
+		return most
+	case t.appetite <= level || level == OpenLevel:
+		return t.cost
+	}
+	return max(most, scale(t.cost, int64(level), int64(t.appetite)))
 }

@@ -41,7 +41,8 @@ type run struct {
 	unlocked amounts // ≤ cap, never falls
 	used     amounts // held + spent, ≤ cap
 	held     amounts
-	pace     amounts             // what the last step unlocked
+	levels   amounts             // see terms.room
+	pace     amounts             // what the last step unlocked, besides repaying advances
 	steps    [day.RunDays]uint64 // unlock steps since the day was first loaded
 	accounts map[Analyst]*account
 
@@ -49,10 +50,10 @@ type run struct {
 	changedAccounts []Analyst
 }
 
-// account is what one analyst holds or has spent on a run. A run's accounts
-// add up to its used.
+// account is one analyst's record on a run.
 type account struct {
-	used    amounts
+	used    amounts // held + spent; a run's accounts add up to its own used
+	asked   amounts // granted or not, as far as steps have told; at most the cap
 	changed bool
 }
 
@@ -78,13 +79,15 @@ type Book struct {
 	newest        day.Day
 	step          uint64
 	forecast      []byte
-	changed       bool // the fields above, runs apart, since the last checkpoint
+	freshLevel    privacy.Rho
+	rates         map[Analyst]uint64 // jobs in RateDays
+	changed       bool               // the fields above, runs apart, since the last checkpoint
 }
 
 // NewBook returns an empty book for one of a cluster's shards. Shard 0 of 1
 // holds every day.
 func NewBook(cap privacy.Rho, shard, shards int) *Book {
-	return &Book{cap: cap, shard: shard, shards: shards, newest: math.MinInt32, changed: true}
+	return &Book{cap: cap, shard: shard, shards: shards, newest: math.MinInt32, freshLevel: cap / firstLevelParts, rates: map[Analyst]uint64{}, changed: true}
 }
 
 // Cap returns the cap of each block.
@@ -123,6 +126,9 @@ func (b *Book) Open(days day.Range, version uint64, newest day.Day) {
 		r := b.ensureRun(number)
 		r.changed = true
 		for i, end := offsets(number, part); i < end; i++ {
+			if r.versions[i] == 0 {
+				r.levels[i] = b.freshLevel
+			}
 			r.loaded |= 1 << i
 			r.versions[i] = max(r.versions[i], version, 1)
 			if !b.settings.Paced() {
@@ -179,11 +185,13 @@ func (b *Book) Spend(analyst Analyst, days day.Range) (spend []privacy.Rho) {
 	return spend
 }
 
-// Analysts returns, in order, everyone with an account on a run that days touch.
+// Analysts returns, in order, everyone who has used a run that days touch.
 func (b *Book) Analysts(days day.Range) (analysts []Analyst) {
 	for _, r := range b.overlapping(days) {
-		for analyst := range r.accounts {
-			analysts = append(analysts, analyst)
+		for analyst, own := range r.accounts {
+			if own.used != emptyAccount.used {
+				analysts = append(analysts, analyst)
+			}
 		}
 	}
 	slices.Sort(analysts)

@@ -361,7 +361,13 @@ type Step struct {
 	First    int32   `protobuf:"zigzag32,2,opt,name=first,proto3" json:"first,omitempty"`
 	Unlocked []int64 `protobuf:"varint,3,rep,packed,name=unlocked,proto3" json:"unlocked,omitempty"`
 	// What the scheduler wants its successor to know. Books keep it unread.
-	Forecast      []byte `protobuf:"bytes,4,opt,name=forecast,proto3" json:"forecast,omitempty"`
+	Forecast []byte `protobuf:"bytes,4,opt,name=forecast,proto3" json:"forecast,omitempty"`
+	// levels[i] is the new level of day first+i. Zero leaves it as it is.
+	Levels  []int64  `protobuf:"varint,5,rep,packed,name=levels,proto3" json:"levels,omitempty"`
+	Outlook *Outlook `protobuf:"bytes,6,opt,name=outlook,proto3" json:"outlook,omitempty"`
+	// Claims made since the last step, granted or not. Some may be left out,
+	// and a book counts each once, whatever its weight.
+	Asks          []*Ask `protobuf:"bytes,7,rep,name=asks,proto3" json:"asks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +430,167 @@ func (x *Step) GetForecast() []byte {
 	return nil
 }
 
+func (x *Step) GetLevels() []int64 {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
+}
+
+func (x *Step) GetOutlook() *Outlook {
+	if x != nil {
+		return x.Outlook
+	}
+	return nil
+}
+
+func (x *Step) GetAsks() []*Ask {
+	if x != nil {
+		return x.Asks
+	}
+	return nil
+}
+
+// Ask is a claim that stands for weight claims like it.
+type Ask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Analyst       uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
+	First         int32                  `protobuf:"zigzag32,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          int32                  `protobuf:"zigzag32,3,opt,name=last,proto3" json:"last,omitempty"`
+	Cost          int64                  `protobuf:"varint,4,opt,name=cost,proto3" json:"cost,omitempty"`
+	Weight        uint32                 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ask) Reset() {
+	*x = Ask{}
+	mi := &file_internal_budget_budget_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ask) ProtoMessage() {}
+
+func (x *Ask) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_budget_budget_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ask.ProtoReflect.Descriptor instead.
+func (*Ask) Descriptor() ([]byte, []int) {
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Ask) GetAnalyst() uint32 {
+	if x != nil {
+		return x.Analyst
+	}
+	return 0
+}
+
+func (x *Ask) GetFirst() int32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Ask) GetLast() int32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Ask) GetCost() int64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *Ask) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+// Outlook is the part of a step that is not about one block.
+type Outlook struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The level of a day that is loaded before the next step.
+	FreshLevel int64 `protobuf:"varint,1,opt,name=fresh_level,json=freshLevel,proto3" json:"fresh_level,omitempty"`
+	// How many jobs each of these analysts, in order, sends in 1,000 days.
+	Analysts      []uint32 `protobuf:"varint,2,rep,packed,name=analysts,proto3" json:"analysts,omitempty"`
+	Rates         []uint64 `protobuf:"varint,3,rep,packed,name=rates,proto3" json:"rates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outlook) Reset() {
+	*x = Outlook{}
+	mi := &file_internal_budget_budget_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outlook) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outlook) ProtoMessage() {}
+
+func (x *Outlook) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_budget_budget_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outlook.ProtoReflect.Descriptor instead.
+func (*Outlook) Descriptor() ([]byte, []int) {
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Outlook) GetFreshLevel() int64 {
+	if x != nil {
+		return x.FreshLevel
+	}
+	return 0
+}
+
+func (x *Outlook) GetAnalysts() []uint32 {
+	if x != nil {
+		return x.Analysts
+	}
+	return nil
+}
+
+func (x *Outlook) GetRates() []uint64 {
+	if x != nil {
+		return x.Rates
+	}
+	return nil
+}
+
 // Snapshot is part of one shard's book, or in a checkpoint one record of it.
 type Snapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -434,13 +601,14 @@ type Snapshot struct {
 	Forecast      []byte                 `protobuf:"bytes,5,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	Runs          []*RunState            `protobuf:"bytes,6,rep,name=runs,proto3" json:"runs,omitempty"`
 	Analysts      []*AnalystState        `protobuf:"bytes,7,rep,name=analysts,proto3" json:"analysts,omitempty"`
+	Outlook       *Outlook               `protobuf:"bytes,8,opt,name=outlook,proto3" json:"outlook,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_budget_budget_proto_msgTypes[3]
+	mi := &file_internal_budget_budget_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +620,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[3]
+	mi := &file_internal_budget_budget_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +633,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{3}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Snapshot) GetCap() int64 {
@@ -517,6 +685,13 @@ func (x *Snapshot) GetAnalysts() []*AnalystState {
 	return nil
 }
 
+func (x *Snapshot) GetOutlook() *Outlook {
+	if x != nil {
+		return x.Outlook
+	}
+	return nil
+}
+
 // RunState holds the blocks of one run. Each list has one entry for each day.
 type RunState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -528,13 +703,14 @@ type RunState struct {
 	Held          []int64  `protobuf:"varint,5,rep,packed,name=held,proto3" json:"held,omitempty"`
 	Pace          []int64  `protobuf:"varint,6,rep,packed,name=pace,proto3" json:"pace,omitempty"`
 	Steps         []uint64 `protobuf:"varint,7,rep,packed,name=steps,proto3" json:"steps,omitempty"`
+	Levels        []int64  `protobuf:"varint,8,rep,packed,name=levels,proto3" json:"levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunState) Reset() {
 	*x = RunState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[4]
+	mi := &file_internal_budget_budget_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +722,7 @@ func (x *RunState) String() string {
 func (*RunState) ProtoMessage() {}
 
 func (x *RunState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[4]
+	mi := &file_internal_budget_budget_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +735,7 @@ func (x *RunState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunState.ProtoReflect.Descriptor instead.
 func (*RunState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{4}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunState) GetRun() int32 {
@@ -611,20 +787,29 @@ func (x *RunState) GetSteps() []uint64 {
 	return nil
 }
 
+func (x *RunState) GetLevels() []int64 {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
+}
+
 // AnalystState is what one analyst holds or has spent on one run.
 type AnalystState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Run     int32                  `protobuf:"zigzag32,1,opt,name=run,proto3" json:"run,omitempty"`
 	Analyst uint32                 `protobuf:"varint,2,opt,name=analyst,proto3" json:"analyst,omitempty"`
 	// Each day's amount less the day before's, which is mostly zero.
-	Changes       []int64 `protobuf:"zigzag64,3,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	Changes []int64 `protobuf:"zigzag64,3,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	// The same for what the analyst has asked.
+	AskedChanges  []int64 `protobuf:"zigzag64,4,rep,packed,name=asked_changes,json=askedChanges,proto3" json:"asked_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnalystState) Reset() {
 	*x = AnalystState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_budget_budget_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +821,7 @@ func (x *AnalystState) String() string {
 func (*AnalystState) ProtoMessage() {}
 
 func (x *AnalystState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_budget_budget_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +834,7 @@ func (x *AnalystState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalystState.ProtoReflect.Descriptor instead.
 func (*AnalystState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{5}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AnalystState) GetRun() int32 {
@@ -669,6 +854,13 @@ func (x *AnalystState) GetAnalyst() uint32 {
 func (x *AnalystState) GetChanges() []int64 {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *AnalystState) GetAskedChanges() []int64 {
+	if x != nil {
+		return x.AskedChanges
 	}
 	return nil
 }
@@ -704,12 +896,26 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x04days\x18\x04 \x01(\rR\x04days\x12\x1a\n" +
 	"\btightest\x18\x05 \x01(\x11R\btightest\x12\x12\n" +
 	"\x04free\x18\x06 \x01(\x03R\x04free\x12\x14\n" +
-	"\x05steps\x18\a \x01(\rR\x05steps\"l\n" +
+	"\x05steps\x18\a \x01(\rR\x05steps\"\xde\x01\n" +
 	"\x04Step\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x1a\n" +
 	"\bunlocked\x18\x03 \x03(\x03R\bunlocked\x12\x1a\n" +
-	"\bforecast\x18\x04 \x01(\fR\bforecast\"\xff\x01\n" +
+	"\bforecast\x18\x04 \x01(\fR\bforecast\x12\x16\n" +
+	"\x06levels\x18\x05 \x03(\x03R\x06levels\x120\n" +
+	"\aoutlook\x18\x06 \x01(\v2\x16.ration.budget.OutlookR\aoutlook\x12&\n" +
+	"\x04asks\x18\a \x03(\v2\x12.ration.budget.AskR\x04asks\"u\n" +
+	"\x03Ask\x12\x18\n" +
+	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x11R\x04last\x12\x12\n" +
+	"\x04cost\x18\x04 \x01(\x03R\x04cost\x12\x16\n" +
+	"\x06weight\x18\x05 \x01(\rR\x06weight\"\\\n" +
+	"\aOutlook\x12\x1f\n" +
+	"\vfresh_level\x18\x01 \x01(\x03R\n" +
+	"freshLevel\x12\x1a\n" +
+	"\banalysts\x18\x02 \x03(\rR\banalysts\x12\x14\n" +
+	"\x05rates\x18\x03 \x03(\x04R\x05rates\"\xb1\x02\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\x03R\x03cap\x123\n" +
 	"\bsettings\x18\x02 \x01(\v2\x17.ration.budget.SettingsR\bsettings\x12\x16\n" +
@@ -717,7 +923,8 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x04step\x18\x04 \x01(\x04R\x04step\x12\x1a\n" +
 	"\bforecast\x18\x05 \x01(\fR\bforecast\x12+\n" +
 	"\x04runs\x18\x06 \x03(\v2\x17.ration.budget.RunStateR\x04runs\x127\n" +
-	"\banalysts\x18\a \x03(\v2\x1b.ration.budget.AnalystStateR\banalysts\"\xa6\x01\n" +
+	"\banalysts\x18\a \x03(\v2\x1b.ration.budget.AnalystStateR\banalysts\x120\n" +
+	"\aoutlook\x18\b \x01(\v2\x16.ration.budget.OutlookR\aoutlook\"\xbe\x01\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
@@ -725,11 +932,13 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x04used\x18\x04 \x03(\x03R\x04used\x12\x12\n" +
 	"\x04held\x18\x05 \x03(\x03R\x04held\x12\x12\n" +
 	"\x04pace\x18\x06 \x03(\x03R\x04pace\x12\x14\n" +
-	"\x05steps\x18\a \x03(\x04R\x05steps\"T\n" +
+	"\x05steps\x18\a \x03(\x04R\x05steps\x12\x16\n" +
+	"\x06levels\x18\b \x03(\x03R\x06levels\"y\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x18\n" +
-	"\achanges\x18\x03 \x03(\x12R\achanges*7\n" +
+	"\achanges\x18\x03 \x03(\x12R\achanges\x12#\n" +
+	"\rasked_changes\x18\x04 \x03(\x12R\faskedChanges*7\n" +
 	"\x05Reuse\x12\x10\n" +
 	"\fREUSE_ANYONE\x10\x00\x12\r\n" +
 	"\tREUSE_OWN\x10\x01\x12\r\n" +
@@ -754,32 +963,37 @@ func file_internal_budget_budget_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_budget_budget_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_budget_budget_proto_goTypes = []any{
 	(Reuse)(0),           // 0: ration.budget.Reuse
 	(Obstacle)(0),        // 1: ration.budget.Obstacle
 	(*Settings)(nil),     // 2: ration.budget.Settings
 	(*Verdict)(nil),      // 3: ration.budget.Verdict
 	(*Step)(nil),         // 4: ration.budget.Step
-	(*Snapshot)(nil),     // 5: ration.budget.Snapshot
-	(*RunState)(nil),     // 6: ration.budget.RunState
-	(*AnalystState)(nil), // 7: ration.budget.AnalystState
-	nil,                  // 8: ration.budget.Settings.WeightsEntry
-	nil,                  // 9: ration.budget.Settings.LimitsEntry
+	(*Ask)(nil),          // 5: ration.budget.Ask
+	(*Outlook)(nil),      // 6: ration.budget.Outlook
+	(*Snapshot)(nil),     // 7: ration.budget.Snapshot
+	(*RunState)(nil),     // 8: ration.budget.RunState
+	(*AnalystState)(nil), // 9: ration.budget.AnalystState
+	nil,                  // 10: ration.budget.Settings.WeightsEntry
+	nil,                  // 11: ration.budget.Settings.LimitsEntry
 }
 var file_internal_budget_budget_proto_depIdxs = []int32{
-	8, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
-	9, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
-	0, // 2: ration.budget.Settings.reuse:type_name -> ration.budget.Reuse
-	1, // 3: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
-	2, // 4: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
-	6, // 5: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
-	7, // 6: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	10, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
+	11, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
+	0,  // 2: ration.budget.Settings.reuse:type_name -> ration.budget.Reuse
+	1,  // 3: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
+	6,  // 4: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
+	5,  // 5: ration.budget.Step.asks:type_name -> ration.budget.Ask
+	2,  // 6: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
+	8,  // 7: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
+	9,  // 8: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
+	6,  // 9: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_budget_budget_proto_init() }
@@ -793,7 +1007,7 @@ func file_internal_budget_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_budget_budget_proto_rawDesc), len(file_internal_budget_budget_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

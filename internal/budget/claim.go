@@ -2,7 +2,6 @@ package budget
 
 import (
 	"fmt"
-	"math"
 
 	"ration/internal/day"
 	"ration/internal/privacy"
@@ -15,23 +14,17 @@ func (b *Book) Fits(claim Claim) bool {
 	if claim.Cost <= 0 || claim.Cost > b.cap || len(runs) != b.ownedRuns(claim.Days) {
 		return false
 	}
-	terms := b.termsFor(claim.Analyst)
-	// The newest days are the likeliest to be short, so they come first.
+	terms := b.termsFor(claim)
+	// The newest runs are the likeliest to be short, so they come first.
 	for at := len(runs) - 1; at >= 0; at-- {
 		r := runs[at]
 		from, to := offsets(r.number, claim.Days)
 		if wanted := uint32(1)<<to - uint32(1)<<from; r.loaded&wanted != wanted {
 			return false
 		}
-		var own *account
-		for i := to - 1; i >= from; i-- {
-			if r.unlocked[i]-r.used[i] >= claim.Cost && !terms.limited {
-				continue
-			}
-			if own == nil {
-				own = r.accountOf(claim.Analyst)
-			}
-			if !terms.allow(r.unlocked[i], r.used[i], own.used[i], claim.Cost) {
+		own := r.accountOf(claim.Analyst)
+		for i := from; i < to; i++ {
+			if terms.room(r, i, own) < claim.Cost {
 				return false
 			}
 		}
@@ -61,7 +54,7 @@ func (b *Book) Check(claim Claim) *Verdict {
 		return missing
 	}
 	verdict := &Verdict{}
-	terms := b.termsFor(claim.Analyst)
+	terms := b.termsFor(claim)
 	for _, r := range b.overlapping(claim.Days) {
 		own := r.accountOf(claim.Analyst)
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
@@ -69,10 +62,12 @@ func (b *Book) Check(claim Claim) *Verdict {
 			switch {
 			case claim.Cost <= 0 || claim.Cost > unspent:
 				verdict.add(Obstacle_OBSTACLE_NEVER_FITS, r.day(i), unspent, 0)
-			case terms.limited && claim.Cost > terms.limit-own.used[i]:
+			case claim.Cost > terms.limit-own.used[i]:
 				verdict.add(Obstacle_OBSTACLE_OVER_LIMIT, r.day(i), max(0, terms.limit-own.used[i]), 0)
-			case !terms.allow(r.unlocked[i], r.used[i], own.used[i], claim.Cost):
-				verdict.add(Obstacle_OBSTACLE_SHORT, r.day(i), max(0, r.unlocked[i]-r.used[i]), b.stepsUntil(r, i, terms, own.used[i], claim.Cost))
+			default:
+				if room := terms.room(r, i, own); room < claim.Cost {
+					verdict.add(Obstacle_OBSTACLE_SHORT, r.day(i), max(0, room), terms.stepsUntilRoom(r, i, own))
+				}
 			}
 		}
 	}
@@ -103,17 +98,6 @@ func (b *Book) missing(days day.Range) *Verdict {
 		}
 	}
 	return verdict
-}
-
-// stepsUntil estimates how many steps a short block needs to take a cost.
-func (b *Book) stepsUntil(r *run, i int, _ terms, _, cost privacy.Rho) uint32 {
-	lacking := r.used[i] - r.held[i] + cost - r.unlocked[i]
-	if lacking <= 0 {
-		return 0
-	}
-	lifeSteps := privacy.Rho(b.settings.Horizon() * StepsPerDay)
-	pace := max(r.pace[i], b.cap/lifeSteps, 1)
-	return uint32(min((lacking+pace-1)/pace, math.MaxInt32))
 }
 
 // Hold reserves the claim on all of its blocks, or on none and says why.

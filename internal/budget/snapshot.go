@@ -3,6 +3,7 @@ package budget
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -30,7 +31,9 @@ func (b *Book) Checkpoint(put func(key, value []byte)) {
 		put(key, value)
 	}
 	if b.changed {
-		write([]byte{keyHeaderV1}, b.header())
+		header := b.header(slices.Sorted(maps.Keys(b.rates)))
+		header.Forecast = b.forecast
+		write([]byte{keyHeaderV1}, header)
 		b.changed = false
 	}
 	for _, r := range b.runs {
@@ -63,9 +66,9 @@ func (b *Book) Restore(key, value []byte) error {
 	return nil
 }
 
-// Export copies the runs that days touch, with the named analysts' spend.
+// Export copies the runs that days touch, with the named analysts' accounts.
 func (b *Book) Export(days day.Range, analysts []Analyst) *Snapshot {
-	snapshot := b.header()
+	snapshot := b.header(analysts)
 	for _, r := range b.overlapping(days) {
 		snapshot.Runs = append(snapshot.Runs, r.state())
 		for _, analyst := range analysts {
@@ -73,6 +76,19 @@ func (b *Book) Export(days day.Range, analysts []Analyst) *Snapshot {
 				snapshot.Analysts = append(snapshot.Analysts, r.analystState(analyst))
 			}
 		}
+	}
+	return snapshot
+}
+
+// Survey copies all that a scheduler needs besides accounts: every block, every
+// analyst's rate, and for a step the forecast.
+func (b *Book) Survey(forStep bool) *Snapshot {
+	snapshot := b.header(slices.Sorted(maps.Keys(b.rates)))
+	for _, r := range b.runs {
+		snapshot.Runs = append(snapshot.Runs, r.state())
+	}
+	if forStep {
+		snapshot.Forecast = b.forecast
 	}
 	return snapshot
 }
@@ -95,13 +111,18 @@ func Assemble(snapshots ...*Snapshot) *Book {
 	return b
 }
 
-func (b *Book) header() *Snapshot {
-	return &Snapshot{Cap: int64(b.cap), Settings: b.settings, Newest: int32(b.newest), Step: b.step, Forecast: b.forecast}
+func (b *Book) header(analysts []Analyst) *Snapshot {
+	outlook := &Outlook{FreshLevel: int64(b.freshLevel)}
+	for _, analyst := range analysts {
+		outlook.Analysts, outlook.Rates = append(outlook.Analysts, uint32(analyst)), append(outlook.Rates, b.rates[analyst])
+	}
+	return &Snapshot{Cap: int64(b.cap), Settings: b.settings, Newest: int32(b.newest), Step: b.step, Outlook: outlook}
 }
 
 func (b *Book) absorbHeader(s *Snapshot) {
 	b.cap, b.settings, b.totalWeight = privacy.Rho(s.Cap), s.Settings, s.Settings.totalWeight()
 	b.newest, b.step, b.forecast = max(b.newest, day.Day(s.Newest)), s.Step, s.Forecast
+	b.absorbOutlook(s.Outlook)
 }
 
 func (b *Book) absorbRuns(s *Snapshot) {
@@ -110,6 +131,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		copy(r.versions[:], state.Versions)
 		copy(r.steps[:], state.Steps)
 		r.unlocked, r.used, r.held, r.pace = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held), toAmounts(state.Pace)
+		r.levels = toAmounts(state.Levels)
 		for i, version := range r.versions {
 			if version != 0 {
 				r.loaded |= 1 << i
@@ -117,10 +139,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		}
 	}
 	for _, state := range s.Analysts {
-		own := &account{used: toAmounts(state.Changes)}
-		for i := 1; i < day.RunDays; i++ {
-			own.used[i] += own.used[i-1]
-		}
+		own := &account{used: fromChanges(state.Changes), asked: fromChanges(state.AskedChanges)}
 		b.ensureRun(day.Run(state.Run)).accounts[Analyst(state.Analyst)] = own
 	}
 }
@@ -128,16 +147,29 @@ func (b *Book) absorbRuns(s *Snapshot) {
 func (r *run) state() *RunState {
 	return &RunState{
 		Run: int32(r.number), Versions: slices.Clone(r.versions[:]), Steps: slices.Clone(r.steps[:]),
-		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Pace: r.pace.list(),
+		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Pace: r.pace.list(), Levels: r.levels.list(),
 	}
 }
 
 func (r *run) analystState(analyst Analyst) *AnalystState {
-	changes := r.accounts[analyst].used.list()
-	for i := day.RunDays - 1; i > 0; i-- {
+	own := r.accounts[analyst]
+	return &AnalystState{Run: int32(r.number), Analyst: uint32(analyst), Changes: own.used.changes(), AskedChanges: own.asked.changes()}
+}
+
+func (a *amounts) changes() []int64 {
+	changes := a.list()
+	for i := len(changes) - 1; i > 0; i-- {
 		changes[i] -= changes[i-1]
 	}
-	return &AnalystState{Run: int32(r.number), Analyst: uint32(analyst), Changes: changes}
+	return changes
+}
+
+func fromChanges(changes []int64) amounts {
+	a := toAmounts(changes)
+	for i := 1; i < len(a); i++ {
+		a[i] += a[i-1]
+	}
+	return a
 }
 
 func (a *amounts) list() []int64 {

@@ -24,19 +24,56 @@ func (b *Book) Unlock(step *Step) bool {
 		return false
 	}
 	b.step, b.forecast, b.changed = step.Number, step.Forecast, true
+	clear(b.rates)
+	b.absorbOutlook(step.Outlook)
 	most := b.cap/fewestSteps + 1
 	if b.settings.GetPolicy() == PolicyDPFN {
 		most = b.cap // arrivals set its pace, and a step may carry any number of them
 	}
 	days := day.Range{First: day.Day(step.First), Last: day.Day(int(step.First) + len(step.Unlocked) - 1)}
 	for r, i := range b.loadedDays(days) {
-		wanted := max(r.unlocked[i], privacy.Rho(step.Unlocked[r.day(i)-days.First]))
-		r.pace[i] = min(wanted-r.unlocked[i], most, b.cap-r.unlocked[i])
-		r.unlocked[i] += r.pace[i]
+		at, before := int(r.day(i)-days.First), r.unlocked[i]
+		r.unlocked[i] = max(before, min(privacy.Rho(step.Unlocked[at]), before+most, b.cap))
+		r.pace[i] = max(0, r.unlocked[i]-max(before, r.used[i]-r.held[i]))
+		if at < len(step.Levels) && step.Levels[at] > 0 {
+			r.levels[i] = min(privacy.Rho(step.Levels[at]), OpenLevel)
+		}
 		r.steps[i]++
 		r.changed = true
 	}
+	for _, ask := range step.Asks {
+		b.recordAsk(ask.Claim())
+	}
 	return true
+}
+
+// Claim returns what was asked.
+func (a *Ask) Claim() Claim {
+	return Claim{Analyst(a.Analyst), day.Range{First: day.Day(a.First), Last: day.Day(a.Last)}, privacy.Rho(a.Cost)}
+}
+
+// recordAsk adds a claim to what its analyst has asked. One that is too large
+// for any advance is a mistake more often than not, and is not held against them.
+func (b *Book) recordAsk(claim Claim) {
+	if claim.Cost <= 0 || claim.Cost > b.MaxAdvance() {
+		return
+	}
+	for _, r := range b.overlapping(claim.Days) {
+		r.changed = true
+		own := r.changeAccount(claim.Analyst)
+		for i, end := offsets(r.number, claim.Days); i < end; i++ {
+			own.asked[i] = min(b.cap, own.asked[i]+claim.Cost)
+		}
+	}
+}
+
+func (b *Book) absorbOutlook(outlook *Outlook) {
+	if outlook.GetFreshLevel() > 0 {
+		b.freshLevel = min(privacy.Rho(outlook.FreshLevel), OpenLevel)
+	}
+	for i := range min(len(outlook.GetAnalysts()), len(outlook.GetRates())) {
+		b.rates[Analyst(outlook.Analysts[i])] = min(outlook.Rates[i], maxRate)
+	}
 }
 
 // UnlockEarly raises what is unlocked of the loaded days among days to at

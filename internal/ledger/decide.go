@@ -38,7 +38,7 @@ func (s *shard) decide(decide *pb.Decide) result {
 		record.Obstacle = s.charge(d, record.Job.Claim, decide.Attempt)
 	}
 	if stored == nil && !record.Obstacle.GetVerdict().Final() {
-		d.demand.Observe(ClaimOf(job.Claim), d.book.Newest())
+		d.demand.Observe(ClaimOf(job.Claim))
 	}
 	switch {
 	case record.Obstacle == nil:

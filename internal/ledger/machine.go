@@ -7,6 +7,7 @@ import (
 
 	"ration/internal/kv"
 	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/scheduler"
 )
 
 // Env is the world as a shard's leader sees it. No method blocks or calls back
@@ -56,7 +57,13 @@ func (m *Machine) Checkpoint() { m.shard.checkpoint() }
 
 // Lead starts a term as leader. An entry of that term must have been applied,
 // so that every earlier attempt's outcome is in the state.
-func (m *Machine) Lead(term uint64) { m.leader = newLeader(m.shard, term, m.env) }
+func (m *Machine) Lead(term uint64) {
+	// Demand that this replica saw as a follower was the last leader's to report.
+	for _, d := range m.shard.datasets {
+		d.demand = scheduler.Demand{}
+	}
+	m.leader = newLeader(m.shard, term, m.env)
+}
 
 // Follow drops all that the leader had under way. Senders try again elsewhere.
 func (m *Machine) Follow() { m.leader = nil }

@@ -120,7 +120,7 @@ func (l *leader) survey(from caller, survey *pb.Survey) {
 		return
 	}
 	if survey.Blocks {
-		reply.Snapshot = d.book.Export(d.book.Span(), nil)
+		reply.Snapshot = d.book.Survey(survey.Demand)
 	}
 	if survey.Demand {
 		reply.Demand = d.demand.Export()

@@ -2,53 +2,55 @@ package scheduler
 
 import (
 	"ration/internal/budget"
-	"ration/internal/day"
 )
 
-// Demand collects what jobs have asked for, by the age of their blocks. Each
-// home keeps one for each dataset. For a step, the dataset's scheduler merges
-// every home's Export into an empty one. Losing any of it costs one step's
-// observations, since the ledger keeps the forecast. The zero value is empty.
+// maxAsks bounds what one home reports for one step.
+const maxAsks = 4096
+
+// Demand collects what jobs have asked for: all of them, or at high rates a
+// weighted sample. Each home keeps one for each dataset. For a step, the
+// dataset's scheduler merges every home's Export into an empty one. Losing it
+// costs one step's observations, since the ledger keeps the forecast. The zero
+// value is empty.
 type Demand struct {
-	cost     []float64
-	arrivals []int64
+	asks     []*budget.Ask
+	seen     uint64
+	halvings uint // one claim in 2^halvings is kept
 }
 
 // Observe counts a job once, when it first arrives, whatever becomes of it.
-func (d *Demand) Observe(claim budget.Claim, newest day.Day) {
-	youngest, end := max(0, int(newest-claim.Days.Last)), int(newest-claim.Days.First)+1
-	if end <= youngest {
+func (d *Demand) Observe(claim budget.Claim) {
+	if d.seen++; scatter(d.seen)>>(64-d.halvings) != 0 {
 		return
 	}
-	d.grow(end + 1)
-	d.cost[youngest] += float64(claim.Cost)
-	d.cost[end] -= float64(claim.Cost)
-	d.arrivals[youngest]++
-	d.arrivals[end]--
+	d.asks = append(d.asks, &budget.Ask{
+		Analyst: uint32(claim.Analyst), First: int32(claim.Days.First), Last: int32(claim.Days.Last), Cost: int64(claim.Cost), Weight: 1 << d.halvings,
+	})
+	if len(d.asks) == maxAsks {
+		d.halve()
+	}
 }
 
-func (d *Demand) grow(length int) {
-	if more := length - len(d.cost); more > 0 {
-		d.cost = append(d.cost, make([]float64, more)...)
-		d.arrivals = append(d.arrivals, make([]int64, more)...)
+// scatter spreads a counter evenly over all values, so that sampling by it
+// does not fall in step with a repeating pattern of jobs.
+func scatter(counter uint64) uint64 { return counter * 0x9e3779b97f4a7c15 }
+
+func (d *Demand) halve() {
+	d.halvings++
+	for pair := range len(d.asks) / 2 {
+		d.asks[pair] = d.asks[2*pair+int(scatter(uint64(pair))>>63)]
+		d.asks[pair].Weight *= 2
 	}
+	d.asks = d.asks[:len(d.asks)/2]
 }
 
 // Export returns what was observed since the last Export, and forgets it.
 // Call it only to make a step.
 func (d *Demand) Export() *Report {
-	report := &Report{Cost: d.cost, Arrivals: d.arrivals}
-	d.cost, d.arrivals = nil, nil
+	report := &Report{Asks: d.asks}
+	*d = Demand{}
 	return report
 }
 
 // Merge adds another home's report, which may be nil.
-func (d *Demand) Merge(report *Report) {
-	d.grow(max(len(report.GetCost()), len(report.GetArrivals())))
-	for age, change := range report.GetCost() {
-		d.cost[age] += change
-	}
-	for age, change := range report.GetArrivals() {
-		d.arrivals[age] += change
-	}
-}
+func (d *Demand) Merge(report *Report) { d.asks = append(d.asks, report.GetAsks()...) }

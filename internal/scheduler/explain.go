@@ -40,7 +40,7 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, settings *budget.Setti
 	}
 	millis := float64(verdict.Steps) * float64(settings.DayMillis()) / budget.StepsPerDay
 	wait = time.Duration(min(millis, math.MaxInt64/2e6)) * time.Millisecond
-	return CodeBudgetLocked, fmt.Sprintf("Not enough budget is unlocked yet on %s: this job asks for rho %s a day, and %s has %s free. It is likely to run in %s. A lower cost would run sooner.",
+	return CodeBudgetLocked, fmt.Sprintf("Not enough budget is open to you yet on %s: this job asks for rho %s a day, and %s has %s free for it. It is %s. A lower cost would run sooner.",
 		days, claim.Cost, tightest, free, describeWait(wait)), wait
 }
 
@@ -53,12 +53,14 @@ func describeDays(verdict *budget.Verdict) string {
 
 func describeWait(wait time.Duration) string {
 	switch {
+	case wait > 100*24*time.Hour:
+		return "not likely to run in the next three months"
 	case wait >= 48*time.Hour:
-		return fmt.Sprintf("about %.0f days", wait.Hours()/24)
+		return fmt.Sprintf("likely to run in about %.0f days", wait.Hours()/24)
 	case wait >= 90*time.Minute:
-		return fmt.Sprintf("about %.0f hours", wait.Hours())
+		return fmt.Sprintf("likely to run in about %.0f hours", wait.Hours())
 	case wait >= 90*time.Second:
-		return fmt.Sprintf("about %.0f minutes", wait.Minutes())
+		return fmt.Sprintf("likely to run in about %.0f minutes", wait.Minutes())
 	}
-	return "about a minute or less"
+	return "likely to run in a minute or so"
 }

@@ -9,6 +9,7 @@ package scheduler
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	budget "ration/internal/budget"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -23,10 +24,8 @@ const (
 
 // Report is the demand that one home has seen since its last report.
 type Report struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// By age in days, as changes: entry i is age i's amount less age i-1's.
-	Cost          []float64 `protobuf:"fixed64,1,rep,packed,name=cost,proto3" json:"cost,omitempty"`
-	Arrivals      []int64   `protobuf:"zigzag64,2,rep,packed,name=arrivals,proto3" json:"arrivals,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asks          []*budget.Ask          `protobuf:"bytes,1,rep,name=asks,proto3" json:"asks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -61,28 +60,138 @@ func (*Report) Descriptor() ([]byte, []int) {
 	return file_internal_scheduler_scheduler_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Report) GetCost() []float64 {
+func (x *Report) GetAsks() []*budget.Ask {
 	if x != nil {
-		return x.Cost
+		return x.Asks
 	}
 	return nil
 }
 
-func (x *Report) GetArrivals() []int64 {
+// Forecast is what a step leaves in the ledger for the next one. Its amounts
+// are decaying means per day, and its costs are parts of the cap.
+type Forecast struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A forecast of another format is dropped, and learnt again.
+	Format uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	// How many steps have passed since the first job.
+	Steps uint64 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`
+	// The analysts who have asked of late, in order, and their number of jobs.
+	Analysts []uint32  `protobuf:"varint,3,rep,packed,name=analysts,proto3" json:"analysts,omitempty"`
+	Jobs     []float32 `protobuf:"fixed32,4,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	// For each analyst and each milestone, what they ask of a block up to that age.
+	Lifetimes []float32 `protobuf:"fixed32,5,rep,packed,name=lifetimes,proto3" json:"lifetimes,omitempty"`
+	// For each age band and each class, what is asked of one block: over the last
+	// months and over the last days.
+	Usual  []float32 `protobuf:"fixed32,6,rep,packed,name=usual,proto3" json:"usual,omitempty"`
+	Recent []float32 `protobuf:"fixed32,7,rep,packed,name=recent,proto3" json:"recent,omitempty"`
+	// What modest jobs ask of the dataset's first day.
+	CutShort      float32 `protobuf:"fixed32,8,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forecast) Reset() {
+	*x = Forecast{}
+	mi := &file_internal_scheduler_scheduler_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forecast) ProtoMessage() {}
+
+func (x *Forecast) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_scheduler_scheduler_proto_msgTypes[1]
 	if x != nil {
-		return x.Arrivals
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
+func (*Forecast) Descriptor() ([]byte, []int) {
+	return file_internal_scheduler_scheduler_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Forecast) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Forecast) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *Forecast) GetAnalysts() []uint32 {
+	if x != nil {
+		return x.Analysts
 	}
 	return nil
+}
+
+func (x *Forecast) GetJobs() []float32 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *Forecast) GetLifetimes() []float32 {
+	if x != nil {
+		return x.Lifetimes
+	}
+	return nil
+}
+
+func (x *Forecast) GetUsual() []float32 {
+	if x != nil {
+		return x.Usual
+	}
+	return nil
+}
+
+func (x *Forecast) GetRecent() []float32 {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+func (x *Forecast) GetCutShort() float32 {
+	if x != nil {
+		return x.CutShort
+	}
+	return 0
 }
 
 var File_internal_scheduler_scheduler_proto protoreflect.FileDescriptor
 
 const file_internal_scheduler_scheduler_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/scheduler/scheduler.proto\x12\x10ration.scheduler\"8\n" +
-	"\x06Report\x12\x12\n" +
-	"\x04cost\x18\x01 \x03(\x01R\x04cost\x12\x1a\n" +
-	"\barrivals\x18\x02 \x03(\x12R\barrivalsB\x1bZ\x19ration/internal/schedulerb\x06proto3"
+	"\"internal/scheduler/scheduler.proto\x12\x10ration.scheduler\x1a\x1cinternal/budget/budget.proto\"0\n" +
+	"\x06Report\x12&\n" +
+	"\x04asks\x18\x01 \x03(\v2\x12.ration.budget.AskR\x04asks\"\xd1\x01\n" +
+	"\bForecast\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
+	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12\x1a\n" +
+	"\banalysts\x18\x03 \x03(\rR\banalysts\x12\x12\n" +
+	"\x04jobs\x18\x04 \x03(\x02R\x04jobs\x12\x1c\n" +
+	"\tlifetimes\x18\x05 \x03(\x02R\tlifetimes\x12\x14\n" +
+	"\x05usual\x18\x06 \x03(\x02R\x05usual\x12\x16\n" +
+	"\x06recent\x18\a \x03(\x02R\x06recent\x12\x1b\n" +
+	"\tcut_short\x18\b \x01(\x02R\bcutShortB\x1bZ\x19ration/internal/schedulerb\x06proto3"
 
 var (
 	file_internal_scheduler_scheduler_proto_rawDescOnce sync.Once
@@ -96,16 +205,19 @@ func file_internal_scheduler_scheduler_proto_rawDescGZIP() []byte {
 	return file_internal_scheduler_scheduler_proto_rawDescData
 }
 
-var file_internal_scheduler_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_scheduler_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_scheduler_scheduler_proto_goTypes = []any{
-	(*Report)(nil), // 0: ration.scheduler.Report
+	(*Report)(nil),     // 0: ration.scheduler.Report
+	(*Forecast)(nil),   // 1: ration.scheduler.Forecast
+	(*budget.Ask)(nil), // 2: ration.budget.Ask
 }
 var file_internal_scheduler_scheduler_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: ration.scheduler.Report.asks:type_name -> ration.budget.Ask
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_scheduler_scheduler_proto_init() }
@@ -119,7 +231,7 @@ func file_internal_scheduler_scheduler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_scheduler_scheduler_proto_rawDesc), len(file_internal_scheduler_scheduler_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"encoding/binary"
 	"math"
 
 	"ration/internal/budget"
@@ -21,56 +20,48 @@ func StepMillis(settings *budget.Settings) int64 {
 
 // Step returns the next round of unlocking for the blocks in book, given the
 // demand since the last step, which it consumes.
-func Step(book *budget.Book, demand *Demand) *budget.Step {
-	number, forecast := book.LastStep()
-	step := &budget.Step{Number: number + 1}
-	settings := book.Settings()
-	report := demand.Export()
-	parameter := privacy.Rho(settings.PolicyParameter())
-	days := book.Span()
-	more := func(budget.Block) privacy.Rho { return book.Cap()/(parameter*budget.StepsPerDay) + 1 }
-	switch settings.PolicyName() {
-	case budget.PolicyDPFN:
-		for age := 1; age < len(report.Arrivals); age++ {
-			report.Arrivals[age] += report.Arrivals[age-1]
-		}
-		days.First = book.Newest() - day.Day(len(report.Arrivals)-1)
-		more = func(block budget.Block) privacy.Rho {
-			return (block.Cap + parameter - 1) / parameter * min(parameter, privacy.Rho(report.Arrivals[book.Newest()-block.Day]))
-		}
+func Step(book *budget.Book, demand *Demand) (step *budget.Step) {
+	asks, parameter := demand.Export().Asks, privacy.Rho(book.Settings().PolicyParameter())
+	switch book.Settings().PolicyName() {
 	case budget.PolicyFair:
-		horizon := settings.Horizon()
-		rates, later := make([]float64, horizon), make([]float64, horizon+1)
-		asked, total := 0.0, 0.0
-		for age := range rates {
-			if age < len(report.Cost) {
-				asked += report.Cost[age]
-			}
-			if 8*age < len(forecast) {
-				rates[age] = math.Float64frombits(binary.LittleEndian.Uint64(forecast[8*age:])) * (1 - 1.0/(30*budget.StepsPerDay))
-			}
-			rates[age] += max(0, asked)
-			total += rates[age]
-			step.Forecast = binary.LittleEndian.AppendUint64(step.Forecast, math.Float64bits(rates[age]))
-		}
-		for age := horizon - 1; age >= 0; age-- {
-			rates[age] += 0.1*total/float64(horizon) + 1
-			later[age] = later[age+1] + rates[age]
-		}
-		more = func(block budget.Block) privacy.Rho {
-			age := min(int(book.Newest()-block.Day), max(0, horizon-30))
-			return privacy.Rho(float64(block.Cap-block.Unlocked+block.Advanced)*rates[age]/later[age]/budget.StepsPerDay) + 1
+		step = fairStep(book, asks)
+	case budget.PolicyDPFN:
+		step = arrivalStep(book, asks, parameter)
+	default:
+		each := book.Cap()/(parameter*budget.StepsPerDay) + 1
+		step = raise(book, book.Span(), func(day.Day) privacy.Rho { return each })
+	}
+	last, _ := book.LastStep()
+	step.Number = last + 1
+	return step
+}
+
+// arrivalStep unlocks 1/n of the cap of each block for each job that asked for it.
+func arrivalStep(book *budget.Book, asks []*budget.Ask, n privacy.Rho) *budget.Step {
+	days := day.Range{First: math.MaxInt32, Last: math.MinInt32}
+	for _, ask := range asks {
+		days = day.Range{First: min(days.First, day.Day(ask.First)), Last: max(days.Last, day.Day(ask.Last))}
+	}
+	days = days.Intersect(book.Span())
+	arrivals := make([]privacy.Rho, days.Len()+1)
+	for _, ask := range asks {
+		if part := ask.Claim().Days.Intersect(days); part.Len() > 0 {
+			arrivals[part.First-days.First] += privacy.Rho(ask.Weight)
+			arrivals[part.Last-days.First+1] -= privacy.Rho(ask.Weight)
 		}
 	}
+	for i := 1; i < len(arrivals); i++ {
+		arrivals[i] += arrivals[i-1]
+	}
+	each := (book.Cap() + n - 1) / n
+	return raise(book, days, func(d day.Day) privacy.Rho { return each * min(n, arrivals[d-days.First]) })
+}
+
+// raise returns a step that unlocks more of each loaded day among days.
+func raise(book *budget.Book, days day.Range, more func(day.Day) privacy.Rho) *budget.Step {
+	step := &budget.Step{First: int32(days.First), Unlocked: make([]int64, days.Len())}
 	for block := range book.All(days) {
-		unlocked := block.Unlocked - block.Advanced
-		if len(step.Unlocked) == 0 {
-			if unlocked == block.Cap {
-				continue
-			}
-			step.First, step.Unlocked = int32(block.Day), make([]int64, 0, days.Last-block.Day+1)
-		}
-		step.Unlocked = append(step.Unlocked[:block.Day-day.Day(step.First)], int64(min(block.Cap, unlocked+more(block))))
+		step.Unlocked[block.Day-days.First] = int64(block.Unlocked - block.Advanced + more(block.Day))
 	}
 	return step
 }

@@ -45,23 +45,35 @@ func (w *Workload) Compare(workers int) []Entry {
 	return best
 }
 
+// Parameter returns the parameter in force, if the policy has one. DPF-N's
+// default is the true number of jobs per block.
+func (w *Workload) Parameter(settings *budget.Settings) uint32 {
+	switch policy := settings.PolicyName(); {
+	case policy == budget.PolicyFair || policy == budget.PolicyFirstCome:
+		return 0
+	case policy == budget.PolicyDPFN && settings.Parameter == 0:
+		return uint32(max(1, w.jobsPerBlock()))
+	}
+	return uint32(settings.PolicyParameter())
+}
+
 // parameters returns the values worth trying for a policy.
 func (w *Workload) parameters(policy string) []uint32 {
 	switch policy {
 	case budget.PolicyDPFT, budget.PolicyDPack:
-		return []uint32{1, 3, 7, 14, 30, 90, 365}
+		return []uint32{1, 7, 14, 30, 90, 365}
 	case budget.PolicyDPFN:
 		var values []uint32
-		for _, part := range []float64{1.0 / 64, 1.0 / 16, 1.0 / 8, 1.0 / 4, 1.0 / 2, 3.0 / 4, 1, 3.0 / 2} {
-			values = append(values, uint32(max(1, part*w.JobsPerBlock())))
+		for _, part := range []float64{1.0 / 8, 1.0 / 4, 1.0 / 2, 3.0 / 4, 1, 3.0 / 2} {
+			values = append(values, uint32(max(1, part*w.jobsPerBlock())))
 		}
 		return values
 	}
 	return []uint32{0}
 }
 
-// JobsPerBlock returns how many jobs ask for the mean block.
-func (w *Workload) JobsPerBlock() float64 {
+// jobsPerBlock returns how many jobs ask for the mean block.
+func (w *Workload) jobsPerBlock() float64 {
 	touches := 0
 	for index := range w.Jobs {
 		touches += w.Jobs[index].Days.Len()

@@ -4,16 +4,15 @@ import "math"
 
 const hindsightRounds = 400
 
-// Hindsight returns a bound on Score.AverageAnalyst that no schedule can pass
-// without reuse, even one that knows the whole trace, unlocks everything and
-// grants parts of jobs. With keepModest it bounds the schedules that answer
-// every modest job.
+// Hindsight returns a bound on Score.AverageAnalyst for schedules that answer
+// every modest job, without reuse. It holds even for one that knows the whole
+// trace, unlocks everything and grants parts of jobs.
 //
 // The best schedule solves a linear program: a job is worth one over its
 // analyst's number of jobs, and each block is a constraint. By weak duality any
 // prices on the blocks give a bound: the price of all caps, plus each job's
 // worth above its price. The rounds only look for prices that give a tight one.
-func (w *Workload) Hindsight(keepModest bool) float64 {
+func (w *Workload) Hindsight() float64 {
 	type item struct {
 		first, end  int32
 		cost, worth float64
@@ -28,7 +27,7 @@ func (w *Workload) Hindsight(keepModest bool) float64 {
 		if job := &w.Jobs[index]; w.scored(job) && w.possible(job) {
 			items = append(items, item{
 				int32(job.Days.First), int32(job.Days.Last + 1), float64(job.Cost) / float64(w.Cap),
-				100 / float64(analysts*jobsOf[job.Analyst]), keepModest && job.Modest,
+				100 / float64(analysts*jobsOf[job.Analyst]), job.Modest,
 			})
 		}
 	}

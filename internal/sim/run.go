@@ -1,9 +1,6 @@
 package sim
 
 import (
-	"math"
-	"slices"
-
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/budget"
@@ -11,19 +8,6 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/scheduler"
 )
-
-// Never is the time at which a job that is not answered is granted.
-var Never = math.Inf(1)
-
-// Outcome is what became of a Workload's jobs, by index.
-type Outcome struct {
-	GrantedAt []float64
-	// Reused marks the jobs that were given an earlier answer.
-	Reused []bool
-	// Estimates holds the wait, in seconds, that each job was told to expect
-	// when it was queued, and zero for the others.
-	Estimates []float32
-}
 
 // release names a question on a range of blocks, and whose answer it was if
 // reuse is limited to an analyst's own.
@@ -58,7 +42,7 @@ func Run(w *Workload, settings *budget.Settings) Outcome {
 	settings.Analysts = uint32(len(w.Analysts))
 	r := &replay{
 		Workload: w, book: budget.NewBook(w.Cap, 0, 1), released: map[release]privacy.Rho{},
-		Outcome: Outcome{slices.Repeat([]float64{Never}, len(w.Jobs)), make([]bool, len(w.Jobs)), make([]float32, len(w.Jobs))},
+		Outcome: newOutcome(len(w.Jobs)),
 		newest:  w.Header.Blocks - 1, stepSeconds: w.Header.DaySeconds / budget.StepsPerDay,
 	}
 	r.book.Configure(settings)
@@ -128,7 +112,7 @@ func (r *replay) arrive(index int) {
 		r.GrantedAt[index], r.Reused[index] = job.At, true
 		return
 	}
-	r.demand.Observe(job.Claim, day.Day(r.newest))
+	r.demand.Observe(job.Claim)
 	if r.watch != nil {
 		r.arriveUnderDPFN(index)
 		return

@@ -9,9 +9,7 @@ import (
 )
 
 const (
-	// promptParts is how many times five minutes go into a day. A trace with
-	// shortened days is judged on a time shortened alike.
-	promptParts   = 24 * 60 / 5
+	promptSeconds = 5 * 60
 	yearDays      = 365
 	threeYearDays = 3 * yearDays
 	// A block is exhausted when less than this part of an equal share is left.
@@ -82,8 +80,7 @@ type Score struct {
 	Saved  float64 `json:"saved_by_reuse_percent"`
 }
 
-// Score scores an outcome, from the simulator or from a cluster. It needs
-// GrantedAt only.
+// Score scores an outcome, from the simulator or from a cluster.
 func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 	var s Score
 	perAnalyst, jobsOf := make([]Count, len(w.Analysts)), w.jobsOf()
@@ -94,7 +91,7 @@ func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 	for index := range w.Jobs {
 		job := &w.Jobs[index]
 		wait, width := outcome.GrantedAt[index]-job.At, job.Days.Len()
-		answered, reused := wait != Never, outcome.Reused != nil && outcome.Reused[index]
+		answered, reused := wait != Never, outcome.Reused[index]
 		area := float64(job.Cost) * float64(width)
 		asked += area
 		if reused {
@@ -116,12 +113,12 @@ func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 			waits = append(waits, wait)
 		}
 		if job.Modest {
-			s.addModest(width, answered, wait <= w.Header.DaySeconds/promptParts)
+			s.addModest(width, answered, wait <= promptSeconds)
 		}
 		if job.Cost > w.share() && jobsOf[job.Analyst] <= rare {
 			s.Large.add(answered)
 		}
-		if outcome.Estimates != nil && outcome.Estimates[index] > 0 {
+		if outcome.Estimates[index] > 0 {
 			s.addEstimate(float64(outcome.Estimates[index]), wait, job.Deadline-job.At, w.Header.DaySeconds/24)
 		}
 	}

@@ -76,17 +76,6 @@ func Load(header trace.Header, jobs iter.Seq2[trace.Job, error]) (*Workload, err
 	return w, nil
 }
 
-// Generate returns a generated trace as a Workload.
-func Generate(name string, options trace.Options) (*Workload, error) {
-	header, jobs, err := trace.Generate(name, options)
-	if err != nil {
-		return nil, err
-	}
-	return Load(header, func(yield func(trace.Job, error) bool) {
-		jobs(func(job trace.Job) bool { return yield(job, nil) })
-	})
-}
-
 // blocks returns how many blocks exist when the last job arrives.
 func (w *Workload) blocks() int {
 	if len(w.Jobs) == 0 {

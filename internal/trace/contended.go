@@ -19,6 +19,8 @@ type scenario struct {
 	// students is the part of the analysts who run wide studies and the rest
 	// watch recent weeks. If it is zero, all follow the standard mix.
 	students float64
+	// watchers makes everyone watch recent weeks.
+	watchers bool
 	// A job's cost is proportional to width^-thrift, times a log-normal factor
 	// for its analyst and another for itself, of these deviations.
 	thrift, analystSpread, jobSpread float64
@@ -76,6 +78,8 @@ func contendedWorkloads() []Workload {
 			scenario{load: 4, skew: 1.1, students: 0.2, thrift: 0.9, jobSpread: 0.5, patience: hoursToWeek, occasional: true}),
 		workload("famine", "the standard mix at five times the supply",
 			scenario{load: 5, analysts: 900, skew: 1, thrift: 0.3, analystSpread: 1, jobSpread: 0.5, patience: minutesToDays}),
+		workload("alike", "a young dataset whose analysts all ask for recent weeks, as often and at the same cost",
+			scenario{load: 1.5, blocks: 30, watchers: true, thrift: 1, patience: oneDay}),
 		workload("dashboards", "two jobs in five repeat one of sixty standing queries",
 			scenario{load: 2.5, skew: 1, students: 0.25, thrift: 0.7, jobSpread: 0.8, patience: oneDay, dashboards: 0.4}),
 	}
@@ -140,7 +144,7 @@ func (s scenario) people(random *rand.Rand, o Options) ([]person, lottery) {
 	total := newLottery(rates...).total()
 	for i := range people {
 		p := person{name: analystName(i), widths: standardWidths, size: math.Exp(s.analystSpread * random.NormFloat64()), quits: 1}
-		if s.students > 0 {
+		if s.students > 0 || s.watchers {
 			p.widths = watcherWidths
 			if random.Float64() < s.students {
 				p.widths = studentWidths

@@ -22,6 +22,7 @@ type speed struct {
 func speedWorkloads() []Workload {
 	return []Workload{
 		{Name: "mix", Summary: "the standard mix", generate: speed{}.generate},
+		{Name: "ledger", Summary: "one cheap query with an answer of about 500 bytes", generate: speed{query: ledgerQuery}.generate},
 		{Name: "bursts", Summary: "one second in ten at ten times the rate of the others", generate: speed{bursty: true}.generate},
 		{Name: "wide", Summary: "a third of jobs span three years", generate: speed{widths: newLottery(50, 25, 12, 8, 47.5)}.generate},
 		{Name: "filters", Summary: "five-term filters with long IN lists", generate: speed{query: filterQuery}.generate},

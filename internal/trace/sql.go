@@ -54,6 +54,8 @@ func standardQuery(random *rand.Rand) string {
 	return "SELECT diagnosis, COUNT(*) FROM visits GROUP BY diagnosis"
 }
 
+func ledgerQuery(*rand.Rand) string { return "SELECT region, COUNT(*) FROM visits GROUP BY region" }
+
 func filterQuery(random *rand.Rand) string {
 	where := fmt.Sprintf("diagnosis IN %s AND facility IN %s AND %s AND (payer = '%s' OR NOT wait_minutes > %d)",
 		list(random, diagnoses, 20+random.IntN(180)), list(random, facilities, 10+random.IntN(90)),

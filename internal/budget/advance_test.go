@@ -1,0 +1,68 @@
+package budget
+
+import (
+	"slices"
+	"testing"
+
+	"ration/internal/privacy"
+)
+
+func TestFirstQueryOnFreshDataRuns(t *testing.T) {
+	for _, analysts := range []uint32{0, 1, 10, 10_000} {
+		b := openBook(privacy.One, &Settings{Analysts: analysts})
+		if b.Fits(Claim{1, days(0, 99), privacy.One / 2}) {
+			t.Errorf("%d analysts: half of the cap was open at once", analysts)
+		}
+		if verdict := b.Charge(Claim{1, days(0, 99), privacy.One / 10}); verdict != nil {
+			t.Errorf("%d analysts: %v", analysts, verdict)
+		}
+	}
+}
+
+func TestReleaseUndoesAnAdvance(t *testing.T) {
+	b, claim := openBook(1000, nil), Claim{1, days(5, 5), 30}
+	before := b.Blocks(claim.Days)[0]
+	b.Hold(claim)
+	if block := b.Blocks(claim.Days)[0]; block.Unlocked != 30 || block.Advanced != 30 {
+		t.Errorf("while held: %+v", block)
+	}
+	b.Release(claim)
+	if after := b.Blocks(claim.Days)[0]; after != before {
+		t.Errorf("got %+v, want %+v", after, before)
+	}
+}
+
+func TestWhatALevelAllows(t *testing.T) {
+	// The share is 1,000 and the level 16,000. Analysts 1 and 2 send ten jobs a
+	// day, and have asked for more than their share of the days from 50 on.
+	b := openBook(1_000_000, &Settings{Analysts: 999, Weights: map[uint32]uint32{2: 200}})
+	b.Unlock(&Step{
+		Number: 1, Unlocked: make([]int64, 100), Levels: slices.Repeat([]int64{16_000}, 100),
+		Outlook: &Outlook{Analysts: []uint32{1, 2}, Rates: []uint64{9999, 9999}},
+		Asks:    []*Ask{{Analyst: 1, First: 50, Last: 99, Cost: 5000}, {Analyst: 2, First: 50, Last: 99, Cost: 5000}},
+	})
+	largest := func(claim Claim) privacy.Rho { return privacy.Rho(b.Check(claim).GetFree()) }
+	if got := largest(Claim{1, days(0, 9), 100_000}); got != 16_000 {
+		t.Errorf("having asked nothing, an analyst can have %d, want the level", got)
+	}
+	if got := largest(Claim{1, days(60, 69), 100_000}); got != 2000 {
+		t.Errorf("with a large appetite, an analyst can have %d, want an eighth of the level", got)
+	}
+	b.Charge(Claim{1, days(60, 69), 2000})
+	b.Charge(Claim{2, days(60, 69), 4000})
+	for analyst, want := range map[Analyst]privacy.Rho{1: 160, 2: 320} {
+		if got := largest(Claim{analyst, days(60, 69), 100_000}); got != want || !b.Fits(Claim{analyst, days(60, 69), want}) {
+			t.Errorf("past the floor, analyst %d can have %d, want %d", analyst, got, want)
+		}
+	}
+}
+
+func TestOpenLevelLeavesRoomForModestClaims(t *testing.T) {
+	b := openBook(1000, &Settings{Analysts: 100})
+	b.Unlock(&Step{Number: 1, Unlocked: []int64{0}, Levels: []int64{int64(OpenLevel)}})
+	for b.Charge(Claim{1, days(0, 0), 1}) == nil {
+	}
+	if spent := b.Blocks(days(0, 0))[0].Spent; spent != 250 || !b.Fits(Claim{2, days(0, 0), 10}) {
+		t.Errorf("one analyst drew %d of 1000 within a step", spent)
+	}
+}

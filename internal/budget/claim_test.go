@@ -1,0 +1,67 @@
+package budget
+
+import (
+	"testing"
+
+	"ration/internal/privacy"
+)
+
+func TestCostsFillTheCapExactly(t *testing.T) {
+	b := openBook(privacy.One, &Settings{Immediate: true})
+	for _, cost := range []privacy.Rho{privacy.One / 10, privacy.One / 10 * 9} {
+		if verdict := b.Charge(Claim{1, days(20, 40), cost}); verdict != nil {
+			t.Fatal(verdict)
+		}
+	}
+	verdict := b.Charge(Claim{2, days(0, 25), 1})
+	if verdict.GetObstacle() != Obstacle_OBSTACLE_NEVER_FITS || verdict.Range() != days(20, 25) || b.Blocks(days(0, 0))[0].Spent != 0 {
+		t.Errorf("one unit more: %v", verdict)
+	}
+}
+
+func TestObstacles(t *testing.T) {
+	b := openBook(100, &Settings{Immediate: true, Limits: map[uint32]int64{7: 10}})
+	b.Hold(Claim{1, days(3, 4), 60})
+	for _, test := range []struct {
+		claim Claim
+		want  Obstacle
+		free  int64
+	}{
+		{Claim{2, days(0, 9), 41}, Obstacle_OBSTACLE_SHORT, 40},
+		{Claim{2, days(0, 9), 101}, Obstacle_OBSTACLE_NEVER_FITS, 100},
+		{Claim{2, days(0, 9), 0}, Obstacle_OBSTACLE_NEVER_FITS, 100},
+		{Claim{2, days(0, 9), -1}, Obstacle_OBSTACLE_NEVER_FITS, 100},
+		{Claim{7, days(0, 9), 11}, Obstacle_OBSTACLE_OVER_LIMIT, 10},
+		{Claim{2, days(90, 100), 1}, Obstacle_OBSTACLE_MISSING_DAY, 0},
+		{Claim{2, days(-500, 0), 1}, Obstacle_OBSTACLE_MISSING_DAY, 0},
+	} {
+		if verdict := b.Hold(test.claim); verdict.GetObstacle() != test.want || verdict.Free != test.free || verdict.Steps != 0 {
+			t.Errorf("%+v: got %v, want %v with %d free", test.claim, verdict, test.want, test.free)
+		}
+	}
+}
+
+func TestSpendCannotBeReleased(t *testing.T) {
+	b, claim := openBook(100, &Settings{Immediate: true}), Claim{1, days(3, 4), 60}
+	b.Charge(claim)
+	defer func() {
+		if recover() == nil || b.Blocks(claim.Days)[0].Spent != 60 {
+			t.Error("a charge was refunded")
+		}
+	}()
+	b.Release(claim)
+}
+
+func BenchmarkChargeThreeYears(b *testing.B) {
+	for name, settings := range map[string]*Settings{"unlocked": {Immediate: true}, "advance": {Analysts: 900}} {
+		b.Run(name, func(b *testing.B) {
+			book := openBook(privacy.MaxRho, settings)
+			book.Open(days(0, 1094), 1, 1094)
+			for b.Loop() {
+				if verdict := book.Charge(Claim{1, days(0, 1094), 1}); verdict != nil {
+					b.Fatal(verdict)
+				}
+			}
+		})
+	}
+}
