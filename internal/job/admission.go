@@ -22,7 +22,6 @@ const (
 	// A job takes one of the node's slots, and more for a large result or, while
 	// it scans, for a wide range. Otherwise wide jobs, which are the last to
 	// finish, would come to hold every slot.
-	nodeSlots    = 384
 	cellsPerSlot = 10_000
 	daysPerSlot  = 32
 )
@@ -34,11 +33,12 @@ var errOverloaded = wire.Errorf(http.StatusTooManyRequests, "overloaded",
 // analyst, and the analyst who has been given the least work goes next, so a
 // flood delays and sheds only the flooder's own jobs.
 type admission struct {
-	mutex  sync.Mutex
-	free   int // below zero while a heavy job has more than was left
-	queued int
-	lines  map[uint32]*line // of the analysts with jobs queued
-	order  lineHeap
+	mutex    sync.Mutex
+	capacity int
+	free     int // below zero while a heavy job has more than was left
+	queued   int
+	lines    map[uint32]*line // of the analysts with jobs queued
+	order    lineHeap
 	// served is the work of the line last served. A new line starts there, so
 	// idleness earns no credit.
 	served int64
@@ -60,8 +60,12 @@ type ticket struct {
 	left     bool // it gave up, or was admitted
 }
 
+// slotsAmong returns a node's slots in a cluster of this many. Most jobs meet at
+// one home, so the cluster's total is bounded as well as each node's.
+func slotsAmong(nodes int) int { return min(max(2400/max(nodes, 1), 12), 384) }
+
 func newAdmission(slots int) *admission {
-	return &admission{free: slots, lines: map[uint32]*line{}}
+	return &admission{capacity: slots, free: slots, lines: map[uint32]*line{}}
 }
 
 // turn is the slots that one job has. Only the job's goroutine uses it.
@@ -72,7 +76,7 @@ type turn struct {
 
 // admit waits for a job's turn, which the caller must end.
 func (a *admission) admit(ctx context.Context, analyst uint32, plan *query.Plan) (*turn, error) {
-	t := &turn{admission: a, scanSlots: min(plan.Days.Len()/daysPerSlot, nodeSlots/8)}
+	t := &turn{admission: a, scanSlots: min(plan.Days.Len()/daysPerSlot, a.capacity/8)}
 	t.slots = 1 + plan.Cells/cellsPerSlot + t.scanSlots
 	// Work is in days scanned. A hundred cells cost about as much as a day, and
 	// the rest of a job as much as ten.

@@ -91,7 +91,7 @@ func (s *Service) chargeLog(ctx context.Context, view *catalog.View, dataset *ca
 // deposed leader may lack them, and is asked until its successor is found.
 func (s *Service) chargesAfter(ctx context.Context, dataset *catalog.Dataset, shard int, done uint64) ([]ledger.Charge, error) {
 	request := &pb.Request{Kind: &pb.Request_Charges{Charges: &pb.ReadCharges{Dataset: dataset.ID, Page: done / ledger.ChargesPerPage}}}
-	for deadline := time.Now().Add(required.total); time.Now().Before(deadline); time.Sleep(firstResend) {
+	for deadline := time.Now().Add(required.total); time.Now().Before(deadline); time.Sleep(resendInterval) {
 		reply, err := s.ledger.call(ctx, shard, required, request)
 		if err != nil {
 			return nil, err

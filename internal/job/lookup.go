@@ -146,5 +146,8 @@ func recordIn(reply *pb.Reply, err error) (*pb.Record, error) {
 	if reply.Obstacle != nil && record.State == pb.State_STATE_WAITING {
 		record.Obstacle = reply.Obstacle
 	}
+	if err := unpack(record.Release); err != nil {
+		return nil, err
+	}
 	return record, nil
 }

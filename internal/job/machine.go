@@ -13,6 +13,7 @@ import (
 	"ration/internal/kv"
 	"ration/internal/ledger"
 	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/relay"
 	"ration/internal/replica"
 	"ration/internal/transport"
 )
@@ -23,28 +24,40 @@ func groupOf(shard int) replica.GroupID { return replica.GroupID(shard + 1) }
 // Machine returns the state machine of one of this node's ledger replicas.
 func (s *Service) Machine(group replica.GroupID, store kv.Store) replica.Machine {
 	shard := int(group) - 1
-	return machine{ledger.NewMachine(shard, s.shards, store, &environment{service: s, shard: shard})}
+	e := &environment{service: s, shard: shard, desk: s.ledger.post.NewDesk(shard)}
+	return machine{ledger.NewMachine(shard, s.shards, store, e), e}
 }
 
-type machine struct{ *ledger.Machine }
+type machine struct {
+	*ledger.Machine
+	environment *environment
+}
 
-func (m machine) Receive(from transport.NodeID, payload []byte) {
-	m.Machine.Receive(uint32(from), payload)
+func (m machine) Receive(_ transport.NodeID, bundle []byte) {
+	m.environment.desk.Receive(bundle, m.Machine.Receive)
+}
+
+func (m machine) Turn(now time.Time) []byte {
+	if rest := m.environment.desk.Rest(now); rest > 0 {
+		m.environment.Wake(rest)
+		return nil
+	}
+	defer m.environment.desk.Flush()
+	return m.Machine.Turn(now)
 }
 
 // environment is the ledger.Env of one replica.
 type environment struct {
 	service *Service
 	shard   int
+	desk    *relay.Desk
 	waking  atomic.Bool // a timer for Wake is running
 }
 
-func (e *environment) SendShard(shard int, message []byte) {
-	e.service.ledger.host.Send(groupOf(shard), message)
-}
+func (e *environment) SendShard(shard int, message []byte) { e.desk.SendShard(shard, message) }
 
 func (e *environment) SendNode(node uint32, message []byte) {
-	e.service.Transport.Send(transport.NodeID(node), transport.JobReply, message)
+	e.desk.SendNode(transport.NodeID(node), message)
 }
 
 func (e *environment) Route(shard int) (epoch uint64, reachable bool) {
@@ -53,12 +66,12 @@ func (e *environment) Route(shard int) (epoch uint64, reachable bool) {
 
 func (e *environment) Go(work func()) { go work() }
 
-// Wake sends the shard an empty message, since a turn follows every message.
+// Wake sends the shard an empty bundle, since a turn follows every message.
 func (e *environment) Wake(after time.Duration) {
 	if e.waking.CompareAndSwap(false, true) {
 		time.AfterFunc(after, func() {
 			e.waking.Store(false)
-			e.SendShard(e.shard, []byte{})
+			e.service.ledger.SendShard(e.shard, []byte{})
 		})
 	}
 }

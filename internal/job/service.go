@@ -44,14 +44,22 @@ type Service struct {
 
 // New returns a service that can build machines at once, and serves after Start.
 func New(config Config) *Service {
-	shards := config.Catalog.View().Shards
+	view := config.Catalog.View()
 	s := &Service{
-		Config: config, shards: shards, ledger: newShardClient(shards),
-		admission: newAdmission(nodeSlots), offers: make(chan struct{}, 8),
+		Config: config, shards: view.Shards, ledger: newShardClient(config.Transport, view.Shards),
+		admission: newAdmission(slotsAmong(len(view.NodesIn(catalog.Active)))), offers: make(chan struct{}, 8),
 		metrics: newMetrics(config.Registry),
 	}
-	config.Transport.Handle(transport.JobReply, s.ledger.receive)
+	config.Catalog.Watch(s.arrangeRelays)
 	return s
+}
+
+func (s *Service) arrangeRelays(view *catalog.View) {
+	var nodes []transport.NodeID
+	for _, node := range view.NodesIn(catalog.Active) {
+		nodes = append(nodes, node.ID)
+	}
+	s.ledger.post.Arrange(nodes, func(shard int) []transport.NodeID { return view.Placement[groupOf(shard)] })
 }
 
 // Start connects the service to the node's replicas. It must come before the

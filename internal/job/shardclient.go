@@ -12,6 +12,7 @@ import (
 
 	"ration/internal/ledger"
 	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/relay"
 	"ration/internal/replica"
 	"ration/internal/transport"
 	"ration/internal/wire"
@@ -19,10 +20,11 @@ import (
 
 const (
 	sweepInterval = 10 * time.Millisecond
-	// Resends cover lost messages, and slow down so as not to feed an overload.
-	// A change of leader resends at once.
-	firstResend, longestResend = 300 * time.Millisecond, 2 * time.Second
-	stallAfter                 = 150 * time.Millisecond
+	// Resends cover lost messages, and are slow so as not to feed an overload. A
+	// change of leader resends at once. Every fourth goes round the relays.
+	resendInterval = 600 * time.Millisecond
+	directEvery    = 4
+	stallAfter     = 150 * time.Millisecond
 	// maxCallsPerShard bounds what piles up behind a shard that has stalled.
 	maxCallsPerShard = 8000
 )
@@ -41,7 +43,9 @@ var (
 // shardClient calls the leaders of the ledger's shards. Every request is safe
 // to repeat, so it resends until there is a reply.
 type shardClient struct {
+	*transport.Transport
 	host   *replica.Host
+	post   *relay.Post
 	shards []shardCalls
 	number atomic.Uint64
 	// changed wakes the sweeper when there are calls again.
@@ -72,7 +76,7 @@ type call struct {
 	// Guarded by the shard's mutex.
 	epoch              uint64
 	resendAt, deadline time.Time
-	resendAfter        time.Duration
+	resends            int
 }
 
 type callResult struct {
@@ -80,18 +84,27 @@ type callResult struct {
 	err   error
 }
 
-func newShardClient(shards int) *shardClient {
-	c := &shardClient{shards: make([]shardCalls, shards), changed: make(chan struct{}, 1), closed: make(chan struct{})}
+func newShardClient(network *transport.Transport, shards int) *shardClient {
+	c := &shardClient{Transport: network, shards: make([]shardCalls, shards), changed: make(chan struct{}, 1), closed: make(chan struct{})}
 	for i := range c.shards {
 		c.shards[i].calls = map[uint64]*call{}
 	}
 	// A reply to this node's previous run must not match a call of this one.
 	c.number.Store(rand.Uint64() >> 2 / uint64(shards))
+	c.post = relay.NewPost(network.Self(), shards, c, c.receive)
 	return c
+}
+
+// SendShard and SendNode make the client a relay.Network.
+func (c *shardClient) SendShard(shard int, bundle []byte) { c.host.Send(groupOf(shard), bundle) }
+
+func (c *shardClient) SendNode(node transport.NodeID, bundle []byte) {
+	c.Send(node, transport.JobReply, bundle)
 }
 
 func (c *shardClient) start(host *replica.Host) {
 	c.host = host
+	c.Handle(transport.JobReply, func(_ transport.NodeID, bundle []byte) { c.post.Receive(bundle) })
 	host.OnLeader(func(group replica.GroupID) {
 		if group > 0 {
 			c.shards[group-1].epoch.Add(1)
@@ -152,7 +165,7 @@ func (c *shardClient) begin(shard int, patience patience, request *pb.Request, o
 	pending := &call{
 		client: c, shard: shard, number: number, patience: patience, onReply: onReply, done: make(chan callResult, 1),
 		message: ledger.Encode(&pb.Message{Requests: []*pb.Request{{Call: number, Kind: request.Kind}}}),
-		epoch:   state.epoch.Load(), resendAt: now.Add(firstResend), resendAfter: firstResend, deadline: now.Add(patience.total),
+		epoch:   state.epoch.Load(), resendAt: now.Add(resendInterval), deadline: now.Add(patience.total),
 	}
 	state.mutex.Lock()
 	others := len(state.calls)
@@ -167,7 +180,7 @@ func (c *shardClient) begin(shard int, patience patience, request *pb.Request, o
 	if others == 0 {
 		c.wake()
 	}
-	c.host.Send(groupOf(shard), pending.message)
+	c.post.Send(shard, pending.message)
 	return pending
 }
 
@@ -206,7 +219,7 @@ func (p *call) waitOrStall(ctx context.Context, stalled func()) (*pb.Reply, erro
 	}
 }
 
-func (c *shardClient) receive(_ transport.NodeID, payload []byte) {
+func (c *shardClient) receive(payload []byte) {
 	var message pb.Message
 	if proto.Unmarshal(payload, &message) != nil {
 		return
@@ -217,7 +230,7 @@ func (c *shardClient) receive(_ transport.NodeID, payload []byte) {
 		state.mutex.Lock()
 		pending := state.calls[reply.Call]
 		if pending != nil && reply.Status == pb.Status_STATUS_BEHIND {
-			pending.resendAt, pending.resendAfter, pending = time.Time{}, firstResend/2, nil
+			pending.resendAt, pending = time.Time{}, nil
 		} else {
 			delete(state.calls, reply.Call)
 		}
@@ -262,7 +275,7 @@ func (c *shardClient) sweep(shard int, now time.Time) bool {
 		return false
 	}
 	epoch, reachable := c.route(shard)
-	var resend [][]byte
+	var resend, direct [][]byte
 	state.mutex.Lock()
 	if reachable {
 		state.downSince = time.Time{}
@@ -274,14 +287,20 @@ func (c *shardClient) sweep(shard int, now time.Time) bool {
 			delete(state.calls, number)
 			pending.done <- callResult{err: errNoMajority(shard)}
 		} else if pending.epoch != epoch || now.After(pending.resendAt) {
-			pending.resendAfter = min(2*pending.resendAfter, longestResend)
-			pending.epoch, pending.resendAt = epoch, now.Add(pending.resendAfter)
-			resend = append(resend, pending.message)
+			pending.epoch, pending.resendAt, pending.resends = epoch, now.Add(resendInterval), pending.resends+1
+			if pending.resends%directEvery == 0 {
+				direct = append(direct, pending.message)
+			} else {
+				resend = append(resend, pending.message)
+			}
 		}
 	}
 	state.mutex.Unlock()
 	for _, message := range resend {
-		c.host.Send(groupOf(shard), message)
+		c.post.Send(shard, message)
+	}
+	for _, message := range direct {
+		c.post.SendDirectly(shard, message)
 	}
 	return true
 }

@@ -166,7 +166,7 @@ func (r *run) offer(ctx context.Context, candidate *pb.Release, scanErr error) (
 		}
 		return nil, scanErr
 	}
-	reply, err := r.wait(ctx, r.ledger.begin(r.home, required, &pb.Request{Kind: &pb.Request_Submit{Submit: &pb.Submit{Job: r.job, Candidate: candidate}}}, nil))
+	reply, err := r.wait(ctx, r.ledger.begin(r.home, required, &pb.Request{Kind: &pb.Request_Submit{Submit: &pb.Submit{Job: r.job, Candidate: packed(candidate), Brief: true}}}, nil))
 	switch reply.GetStatus() {
 	case pb.Status_STATUS_STALE:
 		return nil, errStale
@@ -175,7 +175,14 @@ func (r *run) offer(ctx context.Context, candidate *pb.Release, scanErr error) (
 	case pb.Status_STATUS_QUEUE_FULL:
 		return nil, errQueueFull
 	}
-	return recordIn(reply, err)
+	record, err := recordIn(reply, err)
+	if err == nil && record.Job == nil {
+		if !bytes.Equal(record.Release.Seal, candidate.Seal) {
+			return nil, errors.New("the home committed another answer")
+		}
+		record.Job, record.Release = r.job, candidate
+	}
+	return record, err
 }
 
 // earlier returns what the home has under the job's ID, or nil.

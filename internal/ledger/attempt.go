@@ -13,6 +13,7 @@ type attempt struct {
 	job       *pb.Job
 	candidate *pb.Release // only on arrival
 	submitter *caller     // only on arrival
+	brief     bool        // see Submit
 	// probe asks the shards what stands in the job's way, and holds nothing.
 	probe bool
 	// ordered takes holds one shard at a time, the home's among them. Of two
@@ -162,6 +163,9 @@ func (l *leader) endAttempt(a *attempt, r result) {
 		}
 	} else if r.record != nil {
 		l.announce(key, r.record)
+	}
+	if a.brief && r.head != nil {
+		r.record = Encode(&pb.Record{State: pb.State_STATE_ANSWERED, Head: r.head, Release: &pb.Release{Seal: r.seal}})
 	}
 	if a.submitter != nil {
 		l.reply(*a.submitter, &pb.Reply{Status: r.status, Record: r.record})

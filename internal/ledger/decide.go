@@ -49,7 +49,7 @@ func (s *shard) decide(decide *pb.Decide) result {
 		d.charges.append(s.chargeOf(record.Job.Claim, decide.Attempt, job.Id, record.Release.Seal))
 		record.Head = d.charges.head()
 		s.offerForReuse(record.Job)
-		return result{record: s.finish(record, pb.State_STATE_ANSWERED), outcome: pb.Outcome_OUTCOME_COMMITTED}
+		return result{record: s.finish(record, pb.State_STATE_ANSWERED), outcome: pb.Outcome_OUTCOME_COMMITTED, head: record.Head, seal: record.Release.Seal}
 	case record.Obstacle.Verdict.Final():
 		return result{record: s.finish(record, pb.State_STATE_REFUSED)}
 	case stored == nil:

@@ -82,7 +82,7 @@ func (l *leader) submit(from caller, submit *pb.Submit) {
 	case status != pb.Status_STATUS_OK:
 		l.reply(from, &pb.Reply{Status: status})
 	default:
-		l.start(&attempt{job: job, candidate: submit.Candidate, submitter: &from})
+		l.start(&attempt{job: job, candidate: submit.Candidate, submitter: &from, brief: submit.Brief})
 	}
 }
 

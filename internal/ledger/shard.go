@@ -47,6 +47,8 @@ type result struct {
 	status  pb.Status
 	record  []byte // the job's encoded Record, if it has one
 	outcome pb.Outcome
+	head    *pb.Head // with seal, only if this command charged the job
+	seal    []byte
 	verdict *budget.Verdict
 	listing *pb.Listing // what the index had before
 }

@@ -636,9 +636,12 @@ func (x *JobKey) GetId() string {
 }
 
 type Submit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Candidate     *Release               `protobuf:"bytes,2,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Job       *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Candidate *Release               `protobuf:"bytes,2,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	// If this very candidate is released, the reply's record may leave out the
+	// job and the answer, which the sender has. The seal shows that it did.
+	Brief         bool `protobuf:"varint,3,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +688,13 @@ func (x *Submit) GetCandidate() *Release {
 		return x.Candidate
 	}
 	return nil
+}
+
+func (x *Submit) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
 }
 
 type Lookup struct {
@@ -1378,10 +1388,11 @@ const file_internal_ledger_ledgerpb_message_proto_rawDesc = "" +
 	"\x04kind\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"d\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"z\n" +
 	"\x06Submit\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x124\n" +
-	"\tcandidate\x18\x02 \x01(\v2\x16.ration.ledger.ReleaseR\tcandidate\"H\n" +
+	"\tcandidate\x18\x02 \x01(\v2\x16.ration.ledger.ReleaseR\tcandidate\x12\x14\n" +
+	"\x05brief\x18\x03 \x01(\bR\x05brief\"H\n" +
 	"\x06Lookup\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +

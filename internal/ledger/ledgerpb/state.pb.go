@@ -394,7 +394,9 @@ type Release struct {
 	Noise  []byte                 `protobuf:"bytes,2,opt,name=noise,proto3" json:"noise,omitempty"`
 	Cost   int64                  `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
 	// Binds the answer, its noise and its cost to the charge that pays for them.
-	Seal          []byte `protobuf:"bytes,4,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal []byte `protobuf:"bytes,4,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The answer is a Zstandard frame.
+	Compressed    bool `protobuf:"varint,5,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +457,13 @@ func (x *Release) GetSeal() []byte {
 		return x.Seal
 	}
 	return nil
+}
+
+func (x *Release) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
+	}
+	return false
 }
 
 // Obstacle says why a job did not run. An empty one means that it has not
@@ -1803,12 +1812,15 @@ const file_internal_ledger_ledgerpb_state_proto_rawDesc = "" +
 	"\x05reuse\x18\x06 \x01(\bR\x05reuse\x12'\n" +
 	"\x0fpatience_millis\x18\a \x01(\x03R\x0epatienceMillis\x12\x18\n" +
 	"\arequest\x18\b \x01(\fR\arequest\x123\n" +
-	"\bindexing\x18\t \x01(\x0e2\x17.ration.ledger.IndexingR\bindexing\"_\n" +
+	"\bindexing\x18\t \x01(\x0e2\x17.ration.ledger.IndexingR\bindexing\"\x7f\n" +
 	"\aRelease\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x14\n" +
 	"\x05noise\x18\x02 \x01(\fR\x05noise\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x03R\x04cost\x12\x12\n" +
-	"\x04seal\x18\x04 \x01(\fR\x04seal\"^\n" +
+	"\x04seal\x18\x04 \x01(\fR\x04seal\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\x05 \x01(\bR\n" +
+	"compressed\"^\n" +
 	"\bObstacle\x120\n" +
 	"\averdict\x18\x01 \x01(\v2\x16.ration.budget.VerdictR\averdict\x12 \n" +
 	"\vunreachable\x18\x02 \x03(\rR\vunreachable\"\x95\x02\n" +
