@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"ration/internal/column"
 	"ration/internal/day"
@@ -134,7 +135,16 @@ func job(scan *column.Scan) *column.Partial {
 	return run(scan, blocks()[scan.Days.First-threeYears.First:][:scan.Days.Len()])
 }
 
-// BenchmarkThreeYears reports each shape's time for a row. Run it with -cpu 1.
+// processorSeconds doesn't count the time that a busy machine gives to others.
+func processorSeconds() float64 {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now); err != nil {
+		panic(err)
+	}
+	return float64(now.Nano()) / 1e9
+}
+
+// BenchmarkThreeYears reports each shape's least processor time.
 func BenchmarkThreeYears(b *testing.B) {
 	blocks()
 	var peerSeconds []float64
@@ -144,10 +154,13 @@ func BenchmarkThreeYears(b *testing.B) {
 	for i, shape := range shapes {
 		b.Run(shape.name, func(b *testing.B) {
 			scan := plan(shape.sql, threeYears)
+			seconds := math.Inf(1)
 			for b.Loop() {
+				began := processorSeconds()
 				job(scan)
+				seconds = min(seconds, processorSeconds()-began)
 			}
-			seconds := b.Elapsed().Seconds() / float64(b.N)
+			b.ReportMetric(seconds*1e3, "best-ms")
 			b.ReportMetric(seconds*1e9/float64(*benchmarkRows), "ns/row")
 			if *withDuckDB {
 				b.ReportMetric(peerSeconds[i]*1e3, "duckdb-ms")
@@ -157,7 +170,7 @@ func BenchmarkThreeYears(b *testing.B) {
 	}
 }
 
-// timeDuckDB returns each shape's best of three runs on a table in memory,
+// timeDuckDB returns each shape's least processor time in three runs on a table in memory,
 // whose categories are enums and whose patients are integers.
 func timeDuckDB(b *testing.B) []float64 {
 	const runs = 3
@@ -179,7 +192,7 @@ func timeDuckDB(b *testing.B) []float64 {
 	duckDB := exec.CommandContext(b.Context(), "duckdb", "-bail")
 	duckDB.Stdin = strings.NewReader(script)
 	output, err := duckDB.CombinedOutput()
-	times := regexp.MustCompile(`real ([0-9.]+)`).FindAllSubmatch(output, -1)
+	times := regexp.MustCompile(`user ([0-9.]+) sys ([0-9.]+)`).FindAllSubmatch(output, -1)
 	if err != nil || len(times) != runs*len(shapes) {
 		b.Fatalf("duckdb: %v\n%s", err, output)
 	}
@@ -187,7 +200,7 @@ func timeDuckDB(b *testing.B) []float64 {
 	for i := range best {
 		best[i] = math.Inf(1)
 		for _, match := range times[runs*i:][:runs] {
-			best[i] = min(best[i], must(strconv.ParseFloat(string(match[1]), 64)))
+			best[i] = min(best[i], must(strconv.ParseFloat(string(match[1]), 64))+must(strconv.ParseFloat(string(match[2]), 64)))
 		}
 	}
 	return best
@@ -206,6 +219,7 @@ func BenchmarkWorkloads(b *testing.B) {
 		}
 		b.Run(workload, func(b *testing.B) {
 			var done, days atomic.Int64
+			began := processorSeconds()
 			b.RunParallel(func(runs *testing.PB) {
 				for runs.Next() {
 					scan := scans[done.Add(1)%int64(len(scans))]
@@ -215,7 +229,7 @@ func BenchmarkWorkloads(b *testing.B) {
 			})
 			rows := float64(days.Load()) * float64(*benchmarkRows) / float64(threeYears.Len())
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "jobs/s")
-			b.ReportMetric(float64(b.Elapsed())*float64(runtime.GOMAXPROCS(0))/rows, "core-ns/row")
+			b.ReportMetric((processorSeconds()-began)*1e9/rows, "core-ns/row")
 		})
 	}
 }
