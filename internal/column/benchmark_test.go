@@ -276,6 +276,42 @@ func BenchmarkSelectivity(b *testing.B) {
 	}
 }
 
+// BenchmarkDistinctAcrossNodes gives the wall time of three years without the
+// network: 8 nodes scan and encode, and another decodes, merges and counts.
+func BenchmarkDistinctAcrossNodes(b *testing.B) {
+	all := blocks()
+	for _, shape := range shapes {
+		if !strings.HasPrefix(shape.name, "distinct") {
+			continue
+		}
+		b.Run(shape.name, func(b *testing.B) {
+			program := must(column.Compile(visits, plan(shape.sql, threeYears)))
+			var received [8]*column.Partial
+			var sentBytes atomic.Int64
+			for b.Loop() {
+				var wait sync.WaitGroup
+				for node := range received {
+					wait.Go(func() {
+						partial := program.NewPartial()
+						for i := node; i < len(all); i += len(received) {
+							program.Add(partial, threeYears.First+day.Day(i), all[i])
+						}
+						sent := must(partial.MarshalBinary())
+						sentBytes.Add(int64(len(sent)))
+						received[node] = must(program.DecodePartial(sent))
+					})
+				}
+				wait.Wait()
+				for _, other := range received[1:] {
+					received[0].Merge(other)
+				}
+				received[0].Cells(0)
+			}
+			b.ReportMetric(float64(sentBytes.Load())/float64(b.N)/1e6, "sent-MB")
+		})
+	}
+}
+
 // BenchmarkOneWeek shows the fixed costs, on blocks that are in the cache.
 func BenchmarkOneWeek(b *testing.B) {
 	blocks()

@@ -63,6 +63,8 @@ type Block struct {
 	patients  int // offset in data
 	runColumn int
 	runStarts []uint32 // for each code, its first row; then the row count
+
+	wholeTiles, lastPlaneBytes int
 }
 
 // placement locates a column in a block. The run column has no planes.
@@ -76,11 +78,17 @@ func layOut(s *schema.Schema, rows int) *Block {
 	if rows == 0 {
 		return b
 	}
+	// The last tile's planes are whole chunks, which keeps them aligned, or
+	// whole words in a block smaller than a chunk.
+	b.wholeTiles, b.lastPlaneBytes = rows/tileRows, chunkBytes*ceilingDivide(rows%tileRows, chunkRows)
+	if rows < chunkRows {
+		b.lastPlaneBytes = 8 * ceilingDivide(rows, 64)
+	}
 	b.patients = chunkBytes
 	for c := range s.Columns {
 		if c != b.runColumn {
 			b.columns[c] = placement{b.patients, bits.Len32(s.Columns[c].Null())}
-			b.patients += b.columns[c].planes * (rows/tileRows*tileBytes + b.planeBytes(rows/tileRows))
+			b.patients += b.columns[c].planes * (b.wholeTiles*tileBytes + b.lastPlaneBytes)
 		}
 	}
 	return b
@@ -92,13 +100,12 @@ func (b *Block) tiles() int { return ceilingDivide(b.rows, tileRows) }
 
 func (b *Block) rowsIn(tile int) int { return min(tileRows, b.rows-tile*tileRows) }
 
-// planeBytes returns the stored length of a tile's planes: whole chunks, which
-// keeps them aligned, or whole words in a block smaller than a chunk.
+// planeBytes returns the stored length of a tile's planes.
 func (b *Block) planeBytes(tile int) int {
-	if b.rows < chunkRows {
-		return 8 * ceilingDivide(b.rowsIn(tile), 64)
+	if tile < b.wholeTiles {
+		return tileBytes
 	}
-	return chunkBytes * ceilingDivide(b.rowsIn(tile), chunkRows)
+	return b.lastPlaneBytes
 }
 
 func (b *Block) planeOffset(column, bit, tile int) int {

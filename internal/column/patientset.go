@@ -23,24 +23,19 @@ import (
 type patientSet struct {
 	groups int
 	parts  [][]uint64
-
-	// Entries reach their part a few cache lines at a time, which lets the
-	// misses overlap. These are nil when nothing waits.
-	waiting [][waitingEntries]uint64
-	waits   []uint8 // how many, by part
-	table   []uint64
+	table  []uint64 // scratch for add
 }
 
 const (
-	partBits       = 10
-	partMask       = 1<<partBits - 1
-	waitingEntries = 32
+	partBits = 10
+	partMask = 1<<partBits - 1
 
 	// spread is odd, so multiplying by it permutes the hashes.
 	spread = 0x9e3779b97f4a7c15
 
 	// A full part is given partGrowth times the room of its distinct entries.
-	partGrowth = 4
+	partGrowth    = 4
+	leastPartRoom = 32
 )
 
 func newPatientSet(groups int) *patientSet {
@@ -49,38 +44,23 @@ func newPatientSet(groups int) *patientSet {
 
 // add records that each stored patient is in the group at the same position.
 func (s *patientSet) add(patients []byte, groups []uint32) {
-	if s.waiting == nil {
-		s.waiting, s.waits = make([][waitingEntries]uint64, len(s.parts)), make([]uint8, len(s.parts))
-	}
-	waiting, waits := s.waiting, s.waits[:len(s.waiting)]
+	parts := s.parts
 	for i, group := range groups {
 		hash := binary.LittleEndian.Uint64(patients[8*i:8*i+8]) * spread
-		part := int(group&^partMask) | int(hash>>(64-partBits))
-		at := waits[part] % waitingEntries
-		waiting[part][at], waits[part] = hash<<partBits|uint64(group&partMask), (at+1)%waitingEntries
-		if at == waitingEntries-1 {
-			s.extend(part, waiting[part][:], &s.table)
+		part := &parts[int(group&^partMask)|int(hash>>(64-partBits))]
+		if len(*part) == cap(*part) {
+			*part = makeRoom(*part, leastPartRoom, &s.table)
 		}
+		*part = append(*part, hash<<partBits|uint64(group&partMask))
 	}
 }
 
-// extend makes room in a full part by dropping repeats before it grows it.
-func (s *patientSet) extend(part int, more []uint64, table *[]uint64) {
-	entries := s.parts[part]
-	if len(entries)+len(more) > cap(entries) {
-		entries = dropRepeats(entries, table)
-		if len(more)+2*len(entries) > cap(entries) {
-			entries = slices.Grow(entries, len(more)+(partGrowth-1)*len(entries))
-		}
+// makeRoom drops a full part's repeats, and grows it unless that frees half.
+func makeRoom(entries []uint64, needed int, table *[]uint64) []uint64 {
+	if entries = dropRepeats(entries, table); needed+2*len(entries) <= cap(entries) {
+		return entries
 	}
-	s.parts[part] = append(entries, more...)
-}
-
-func (s *patientSet) stopWaiting() {
-	for part, count := range s.waits {
-		s.extend(part, s.waiting[part][:count], &s.table)
-	}
-	s.waiting, s.waits = nil, nil
+	return slices.Grow(entries, needed+(partGrowth-1)*len(entries))
 }
 
 // dropRepeats keeps one of equal entries, in place.
@@ -131,13 +111,17 @@ func (s *patientSet) eachPart(visit func(part int, table *[]uint64)) {
 func entryGroup(part int, entry uint64) int { return part&^partMask | int(entry&partMask) }
 
 func (s *patientSet) merge(other *patientSet) {
-	other.stopWaiting()
-	s.eachPart(func(part int, table *[]uint64) { s.extend(part, other.parts[part], table) })
+	s.eachPart(func(part int, table *[]uint64) {
+		entries, more := s.parts[part], other.parts[part]
+		if len(entries)+len(more) > cap(entries) {
+			entries = makeRoom(entries, len(more), table)
+		}
+		s.parts[part] = append(entries, more...)
+	})
 }
 
 // compact drops repeats, and the rows that were left out.
 func (s *patientSet) compact() {
-	s.stopWaiting()
 	s.eachPart(func(part int, table *[]uint64) {
 		entries, kept := dropRepeats(s.parts[part], table), uint64(0)
 		for _, entry := range entries {

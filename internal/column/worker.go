@@ -19,7 +19,8 @@ type worker struct {
 	weights  []uint64
 
 	block      *Block
-	tile, rows int // rows of the tile
+	tile, rows int     // rows of the tile
+	lastTile   *vector // scratch for present
 
 	stored   []input   // the inputs that are planes in a block
 	upcoming []*vector // those planes of the next tile
@@ -68,7 +69,7 @@ func newWorker(partial *Partial) *worker {
 		fillers:  make([]runFiller, len(p.machine.inputs)),
 		totals:   make([]totals, len(p.tallies)),
 	}
-	words := stepRows + len(w.operands)*tileWords
+	words := stepRows + (1+len(w.operands))*tileWords
 	for i := range p.tallies {
 		words += p.tallies[i].counter.size().words + pairWords
 	}
@@ -81,7 +82,7 @@ func newWorker(partial *Partial) *worker {
 		return taken
 	}
 
-	w.lanes = halfWords(take(stepRows))
+	w.lanes, w.lastTile = halfWords(take(stepRows)), (*vector)(take(tileWords))
 	for i := range w.operands {
 		if w.operands[i] = (*vector)(take(tileWords)); i < len(constants) {
 			*w.operands[i] = constants[i]
@@ -163,12 +164,7 @@ func (w *worker) provideInputs(dayCode uint32) {
 	for i := range w.machine.inputs {
 		switch in := &w.machine.inputs[i]; {
 		case in.kind == inputPresent:
-			present := w.operands[in.operand]
-			*present = constants[operandHigh]
-			if w.rows < tileRows {
-				clear(present[w.rows/64:])
-				present[w.rows/64] = 1<<(w.rows%64) - 1
-			}
+			w.operands[in.operand] = w.present()
 		case in.kind == inputLookup:
 			w.lookUp(w.operands[in.operand], in.column, in.members)
 		case in.kind != inputPlane:
@@ -180,6 +176,16 @@ func (w *worker) provideInputs(dayCode uint32) {
 	for i := range w.stored {
 		w.operands[w.stored[i].operand] = w.upcoming[i]
 	}
+}
+
+// present returns the rows that the tile has.
+func (w *worker) present() *vector {
+	if w.rows == tileRows {
+		return w.operands[operandHigh]
+	}
+	clear(w.lastTile[copy(w.lastTile[:w.rows/64], constants[operandHigh][:]):])
+	w.lastTile[w.rows/64] = 1<<(w.rows%64) - 1
+	return w.lastTile
 }
 
 // lookAhead finds the planes of the next tile to be counted, if the block has one.
