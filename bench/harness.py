@@ -1,0 +1,246 @@
+"""What the benchmarks share: a local cluster, synthetic visits and replays.
+
+Settings come from the environment:
+  NODES=3 SHARDS=1 REPLICAS=3 PORT=7400 ROWS=60000000 ANALYSTS=900
+  CORES=0-15   the cores that the servers and the load share
+  SEED         of the traces; a new one each time by default
+  VISITS       a file that `ration synth` wrote with these ROWS and seed 1
+  SERVER       another build of ration for the nodes and the loader; this checkout's drives it
+"""
+
+import atexit
+import contextlib
+import functools
+import itertools
+import json
+import os
+import random
+import re
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+FIRST_DAY, LAST_DAY, DAYS = "2024-01-01", "2027-01-04", 1100
+WARMUP_SECONDS = 2
+
+
+def setting(name, default):
+    return type(default)(os.environ.get(name, default))
+
+
+PORT, ROWS, CORES = setting("PORT", 7400), setting("ROWS", 60_000_000), setting("CORES", "0-15")
+WORK = Path(tempfile.mkdtemp())
+seeds = itertools.count(setting("SEED", random.randrange(10**6)))
+
+atexit.register(shutil.rmtree, WORK)
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+sys.stdout.reconfigure(line_buffering=True)
+resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+
+
+def run(*command, **options):
+    """Runs a command to its end, and returns what it printed."""
+    return subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE, text=True, **options).stdout
+
+
+def pinned(*command):
+    return ["taskset", "-c", CORES, *map(str, command)]
+
+
+@contextlib.contextmanager
+def running(command, stop=signal.SIGTERM, **options):
+    process = subprocess.Popen(command, **options)
+    try:
+        yield process
+    finally:
+        process.send_signal(stop)
+        process.wait()
+
+
+@functools.cache
+def build(package):
+    """Builds the Go program in a folder of this checkout."""
+    binary = WORK / Path(package).name
+    run("go", "build", "-o", binary, ".", cwd=ROOT / package, env=os.environ | {"CGO_ENABLED": "0"})
+    return binary
+
+
+def ration():
+    return build("cmd/ration")
+
+
+def synth(path, rows, days=DAYS):
+    run(ration(), "synth", "--from", FIRST_DAY, "--days", days, "--rows", rows, "--seed", 1, "--out", path)
+    return path
+
+
+def visits(suffix=".csv"):
+    return os.environ.get("VISITS") or synth(WORK / f"visits{suffix}", ROWS)
+
+
+def write_trace(spec):
+    """Writes the trace for WORKLOAD:JOBS_PER_SECOND[:SECONDS], or for several joined by +, one after another."""
+    path, elapsed = WORK / "trace.jsonl", 0
+    with open(path, "w") as trace:
+        for phase in spec.split("+"):
+            workload, rate, seconds = [*phase.split(":"), "20"][:3]
+            warmup = 0 if elapsed else WARMUP_SECONDS
+            text = run(
+                *[ration(), "trace", workload, "--rate", rate, "--seconds", seconds, "--warmup", warmup],
+                *["--analysts", setting("ANALYSTS", 900), "--seed", next(seeds)],
+            )
+            if elapsed:
+                for job in map(json.loads, text.splitlines()[1:]):
+                    print(json.dumps(job | {"at": job["at"] + elapsed}), file=trace)
+            else:
+                trace.write(text)
+            elapsed += warmup + float(seconds)
+    return path
+
+
+def replay(trace, environment, rows=0):
+    """Returns the report of `ration bench`, also when one of its checks failed."""
+    command = pinned(ration(), "bench", trace, "--rows", rows, "--timeout", "30s", "--json")
+    return json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE).stdout)
+
+
+def millis(wait):
+    return "never" if wait is None else f"{wait:.1f}" if wait < 100 else f"{wait:.0f}"
+
+
+def describe(spec, report):
+    """Sums a report up in a line. Waits are in milliseconds."""
+    waits, checks = report["all"], report["checks"]
+    line = f"{spec} {report['answered_per_second']:.0f}/s"
+    line += f" p50 {millis(waits['p50_ms'])} p99 {millis(waits['p99_ms'])} max {millis(waits['slowest_ms'])}"
+    for status, jobs in report["statuses"].items():
+        if status != "200":
+            line += f" status {status} for {jobs / waits['jobs']:.2%}"
+    if spec.startswith("flood"):
+        others = report["without_busiest_analyst"]
+        line += f"; others {others['answered'] / others['jobs']:.2%} answered, p99 {millis(others['p99_ms'])}"
+    if "+" in spec:
+        line += "; p99 by second " + " ".join(millis(second["p99_ms"]) for second in report["by_second"])
+    if checks["wrong"]:
+        line += f"; {checks['wrong']} WRONG: {checks['problems'][0]}"
+    return line
+
+
+def waits_alone(cluster, rows, gap_seconds=0.04, jobs=200):
+    """Replays jobs of one week and of three years in turn, so far apart that none overlap."""
+    path = write_trace(f"mix:{2 * jobs}:1")
+    header, *lines = map(json.loads, path.read_text().splitlines())
+    with open(path, "w") as trace:
+        print(json.dumps(header | {"warmup": 20 * gap_seconds}), file=trace)
+        for i, job in enumerate(lines[: 20 + jobs]):
+            place = {"at": i * gap_seconds, "first": DAYS - (7, 1095)[i % 2], "last": DAYS - 1}
+            print(json.dumps(job | place), file=trace)
+    report = replay(path, cluster.environment, rows)
+    parts = [
+        f"{name} p50 {millis(waits['p50_ms'])} p99 {millis(waits['p99_ms'])}"
+        for name, waits in zip(["week", "three years"], report["by_width"])
+    ]
+    return f"alone: {', '.join(parts)}; {report['checks']['wrong']} wrong"
+
+
+class Cluster:
+    """A cluster on loopback, for the length of a with statement."""
+
+    def __enter__(self):
+        self.server = os.environ.get("SERVER") or ration()
+        self.folder = Path(tempfile.mkdtemp(dir=WORK))
+        self.manifest = self.folder / "cluster.json"
+        self.processes = contextlib.ExitStack()
+        shape = ["--nodes", setting("NODES", 3), "--shards", setting("SHARDS", 1), "--replicas", setting("REPLICAS", 3)]
+        up = self.start([self.server, "up", "--dir", self.folder, "--port", PORT, *shape])
+        while not self.manifest.exists():
+            if up.poll() is not None:
+                sys.exit((self.folder / "commands.log").read_text())
+            time.sleep(0.1)
+        manifest = json.loads(self.manifest.read_text())
+        self.nodes, self.token = manifest["nodes"], manifest["admin_token"]
+        self.environment = os.environ | {
+            "RATION_URL": ",".join(node["url"] for node in self.nodes),
+            "RATION_TOKEN": self.token,
+            "CLUSTER": str(self.manifest),
+        }
+        return self
+
+    def __exit__(self, *_):
+        self.processes.close()
+        shutil.rmtree(self.folder)
+
+    def start(self, command):
+        with open(self.folder / "commands.log", "a") as log:
+            return self.processes.enter_context(running(pinned(*command), stdout=log, stderr=log))
+
+    def command(self, *arguments):
+        return run(*pinned(self.server, *arguments), env=self.environment)
+
+    def create(self, name="visits"):
+        """Creates a dataset whose cap is so large that no job waits for budget. Pacing stays on."""
+        path = self.folder / "schema.yaml"
+        run(ration(), "synth", "--schema", path)
+        schema = re.sub(r"(?m)^cap:.*", "cap: {rho: 1000000}", path.read_text())
+        path.write_text(schema.replace("name: visits", f"name: {name}"))
+        self.command("dataset", "create", path)
+
+    def load(self, path, name="visits", last_day=LAST_DAY):
+        """Creates and loads a dataset, and returns the load's seconds and its command's peak megabytes."""
+        self.create(name)
+        started = time.monotonic()
+        command = pinned(self.server, "load", name, path, "--from", FIRST_DAY, "--to", last_day)
+        _, status, usage = os.wait4(subprocess.Popen(command, env=self.environment, stdout=subprocess.DEVNULL).pid, 0)
+        seconds = time.monotonic() - started
+        if status:
+            sys.exit(f"loading {path} failed")
+        os.sync()
+        return seconds, usage.ru_maxrss * 1024 / 1e6
+
+    def megabytes(self, field="VmRSS"):
+        """Returns the memory of the largest node. VmHWM is its peak."""
+        statuses = (Path(f"/proc/{node['pid']}/status").read_text() for node in self.nodes)
+        return max(int(re.search(rf"{field}:\s*(\d+)", status)[1]) for status in statuses) * 1024 / 1e6
+
+    def stored_bytes(self):
+        """Returns the disk space that the first node's data takes."""
+        return int(run("du", "-s", "-B1", self.nodes[0]["dir"]).split()[0])
+
+    def status(self):
+        return json.loads(subprocess.run([self.server, "status", "--json"], env=self.environment, capture_output=True).stdout)
+
+    def leader(self):
+        """Returns the node that leads the shard of the newest day."""
+        shards = self.status()["shards"]
+        newest_run = 20822 // 28  # LAST_DAY, in days since 1970
+        return next(node for node in self.nodes if node["id"] == shards[newest_run % len(shards)]["leader"])
+
+    def await_healthy(self):
+        while not self.status()["healthy"]:
+            time.sleep(0.05)
+
+    def restart(self, node):
+        node["pid"] = self.start(node["command"]).pid
+
+    @contextlib.contextmanager
+    def fault(self, kind):
+        """Kills or pauses the newest shard's leader in mid-replay, and brings it back afterwards."""
+        node = self.leader()
+        strike = threading.Timer(WARMUP_SECONDS + 3, os.kill, [node["pid"], {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}[kind]])
+        strike.start()
+        try:
+            yield
+        finally:
+            strike.join()
+            if kind == "kill":
+                self.restart(node)
+            else:
+                os.kill(node["pid"], signal.SIGCONT)
+        self.await_healthy()
