@@ -12,7 +12,8 @@ import (
 )
 
 const dataset = `{"name": "visits", "loaded": [{"from": "2024-01-01", "to": "2027-01-04"}], "schema": {"name": "visits",
-"cap": {"rho": 1000000}, "unit": {"column": "patient_id", "rows_per_day": 1}, "day": {"column": "visit_date", "zone": "UTC"}}}`
+"cap": {"rho": 1000000}, "unit": {"column": "patient_id", "rows_per_day": 1}, "day": {"column": "visit_date", "zone": "UTC"},
+"columns": [{"name": "region", "type": "category", "values": ["R01"]}]}}`
 
 var firstDay = time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
 
