@@ -22,7 +22,7 @@ func init() { register(groupMeasure, benchCommand) }
 
 func benchCommand() *cobra.Command {
 	var options bench.Options
-	var answers string
+	var answers, outcomes string
 	var startAt int64
 	var timeline bool
 	command := &cobra.Command{
@@ -48,6 +48,8 @@ other. With --rows, every value is also checked against the exact one.`,
 	flags.BoolVar(&options.Reuse, "reuse", false, "accept earlier releases")
 	flags.DurationVar(&options.Timeout, "timeout", 5*time.Minute, "give a job up after this long")
 	flags.StringVar(&answers, "answers", "", "write the answers to this `file`, for ration audit verify")
+	flags.StringVar(&outcomes, "outcomes", "", "write when each job was answered to this `file`, for ration sim --score")
+	flags.BoolVar(&options.Grow, "grow", false, "load an empty day for each block that appears during the trace, and shorten the scheduler's day to the trace's")
 	flags.Int64Var(&startAt, "start-at", 0, "start at this Unix `time`, to replay from several machines at once")
 	flags.BoolVar(&timeline, "timeline", false, "also print the waits of each second")
 	return withClient(command, func(command *cobra.Command, admin *client.Client, args []string) (err error) {
@@ -67,14 +69,17 @@ other. With --rows, every value is also checked against the exact one.`,
 			return err
 		}
 		defer source.Close()
-		if answers != "" {
-			file, createErr := os.Create(answers)
+		for destination, path := range map[*io.Writer]string{&options.Answers: answers, &options.Outcomes: outcomes} {
+			if path == "" {
+				continue
+			}
+			file, createErr := os.Create(path)
 			if createErr != nil {
 				return createErr
 			}
 			buffered := bufio.NewWriter(file)
 			defer func() { err = errors.Join(err, buffered.Flush(), file.Close()) }()
-			options.Answers = buffered
+			*destination = buffered
 		}
 		if startAt != 0 {
 			options.StartAt = time.Unix(startAt, 0)

@@ -32,6 +32,11 @@ type Options struct {
 	StartAt time.Time
 	// Answers, if set, receives every answer as JSON Lines.
 	Answers io.Writer
+	// Outcomes, if set, receives a trace.Outcome line for each job.
+	Outcomes io.Writer
+	// Grow loads a new, empty day for each block that appears during the trace,
+	// and makes the scheduler's day as long as the trace's.
+	Grow bool
 }
 
 // outcome is one line of a trace and what became of it.
@@ -53,6 +58,7 @@ type replay struct {
 	analysts map[string]*client.Client
 	outcomes []outcome
 	days     day.Range // all that the jobs ask for
+	growth   growth
 }
 
 // Run replays a trace. admin must be an operator, who can make a user for each
@@ -70,7 +76,12 @@ func Run(ctx context.Context, admin, direct *client.Client, source io.Reader, op
 	if err := r.enrol(ctx, direct); err != nil {
 		return nil, fmt.Errorf("make a user for each analyst of the trace: %w", err)
 	}
-	before, err := admin.Budget(ctx, options.Dataset, r.days)
+	if r.Grow {
+		if err := r.shortenDays(ctx); err != nil {
+			return nil, err
+		}
+	}
+	before, err := admin.Budget(ctx, options.Dataset, day.Range{First: r.days.First, Last: r.growth.first - 1})
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +92,7 @@ func Run(ctx context.Context, admin, direct *client.Client, source io.Reader, op
 	if report.Checks, err = r.check(ctx, before); err != nil {
 		return nil, err
 	}
-	return report, r.writeAnswers()
+	return report, errors.Join(r.writeAnswers(), r.writeOutcomes())
 }
 
 // read loads the jobs, with the trace's newest block on the newest loaded day.
@@ -106,8 +117,13 @@ func (r *replay) read(source io.Reader) error {
 		return errors.New("the trace needs at least one job, and the dataset at least one loaded day")
 	}
 	loaded := r.dataset.Loaded[len(r.dataset.Loaded)-1].Days()
-	dayOf := func(block int) day.Day { return loaded.Last - day.Day(newest-block) }
-	if r.days = (day.Range{First: dayOf(oldest), Last: loaded.Last}); r.days.First < loaded.First {
+	present := newest
+	if r.Grow {
+		present = header.Blocks - 1
+	}
+	dayOf := func(block int) day.Day { return loaded.Last - day.Day(present-block) }
+	r.growth = newGrowth(day.Range{First: loaded.Last + 1, Last: dayOf(newest)})
+	if r.days = (day.Range{First: dayOf(oldest), Last: dayOf(newest)}); r.days.First < loaded.First {
 		return fmt.Errorf("the trace needs %d days, but only the last %d of %s are loaded", r.days.Len(), loaded.Len(), r.Dataset)
 	}
 	run := strconv.FormatInt(time.Now().UnixMicro(), 36) + "-"

@@ -158,7 +158,11 @@ func (c *checker) checkSpend(before, after client.Budget) {
 	var charged, unsure privacy.Rho
 	for i, block := range after.Blocks {
 		charged, unsure = charged+c.charged[i], unsure+c.unsure[i]
-		if rise := block.Spent - before.Blocks[i].Spent; rise+block.Held < charged || rise > charged+unsure && c.StartAt.IsZero() {
+		rise := block.Spent
+		if i < len(before.Blocks) {
+			rise -= before.Blocks[i].Spent
+		}
+		if rise+block.Held < charged || rise > charged+unsure && c.StartAt.IsZero() {
 			c.fail("%s was charged %s for answers that cost %s", block.Day, rise, charged)
 		}
 		c.Blocks++

@@ -1,10 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -25,6 +28,10 @@ func (r *replay) send(ctx context.Context) error {
 	start := r.StartAt
 	if start.IsZero() {
 		start = time.Now()
+	}
+	var grower errgroup.Group
+	if r.Grow {
+		grower.Go(func() error { return r.grow(ctx, start) })
 	}
 	var senders sync.WaitGroup
 	idle, submitting := make(chan *outcome), make(chan struct{}, maxSubmitting)
@@ -52,7 +59,7 @@ func (r *replay) send(ctx context.Context) error {
 	}
 	close(idle)
 	senders.Wait()
-	return ctx.Err()
+	return cmp.Or(grower.Wait(), ctx.Err())
 }
 
 // sendOne follows a job to its end. Like any client it tries another node when
@@ -60,6 +67,7 @@ func (r *replay) send(ctx context.Context) error {
 func (r *replay) sendOne(ctx context.Context, o *outcome, due time.Time, submitted func()) {
 	submitted = sync.OnceFunc(submitted)
 	defer submitted()
+	r.growth.await(o.request.To)
 	analyst, deadline := r.analysts[o.Analyst], due.Add(r.Timeout)
 	for wait, failures := time.Duration(0), 0; ; {
 		reply, err := analyst.SubmitRaw(ctx, o.id, o.request, wait)
