@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import argparse
 import base64
+import gc
 import hashlib
 import json
 import math
@@ -557,6 +558,7 @@ def find_charge(ledger: Ledger, by_seal: dict[bytes, Job], receipt: Receipt) -> 
 
 
 def open_replies(ledger: Ledger, lines: Iterable[bytes]) -> Iterator[Receipt | Problem | str]:
+    gc.freeze()  # or else each forked worker would scan, and so copy, the whole ledger
     with multiprocessing.Pool() as pool:
         yield from pool.imap(partial(open_reply, ledger.key, ledger.dataset, ledger.cap), lines, 64)
 

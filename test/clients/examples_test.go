@@ -42,7 +42,7 @@ func codeIn(t *testing.T, page, language string) string {
 
 func TestExamples(t *testing.T) {
 	cluster := startCluster(t)
-	for _, page := range []string{"docs/analyst.md", "docs/api.md"} {
+	for _, page := range []string{"docs/analyst.md", "docs/api.md", "docs/auditor.md"} {
 		t.Run(page, func(t *testing.T) {
 			skipWithout(t, "curl", "--version")
 			runExample(t, cluster, t.TempDir(), "bash", "-euxo", "pipefail", "-c", codeIn(t, page, "sh"))
