@@ -1,0 +1,67 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"ration/test/faults"
+	"ration/test/faults/check"
+	"ration/test/faults/inject"
+)
+
+// shapes are taken in turn. In the last, shards can lose their majorities separately.
+var shapes = []inject.Options{
+	{Nodes: 5, Shards: 4, Replicas: 3},
+	{Nodes: 3, Shards: 3, Replicas: 3},
+	{Nodes: 5, Shards: 3, Replicas: 5},
+	{Nodes: 7, Shards: 6, Replicas: 3},
+}
+
+const portsPerCluster = 20
+
+func newRun(s *settings) *cobra.Command {
+	command := &cobra.Command{Use: "faults", Short: "Run local clusters under traffic and random faults, and check the promises", Args: cobra.NoArgs}
+	rounds := command.Flags().Int("rounds", 1, "how many clusters to run in all")
+	parallel := command.Flags().Int("parallel", 1, "how many to run side by side")
+	port := command.Flags().Int("port", 10800, fmt.Sprint("the first port; each cluster side by side takes ", portsPerCluster))
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		ports := make(chan int, max(1, *parallel))
+		for lane := range cap(ports) {
+			ports <- *port + lane*portsPerCluster
+		}
+		var mutex sync.Mutex
+		var running errgroup.Group
+		total := check.Sum()
+		for round := 0; round < *rounds && command.Context().Err() == nil; round++ {
+			options := shapes[round%len(shapes)]
+			options.Binary, options.Dir, options.Port = s.binary, filepath.Join(s.dir, fmt.Sprint("round", round+1)), <-ports
+			running.Go(func() error {
+				err := faults.Local(command.Context(), options, s.load)
+				if ports <- options.Port; err != nil {
+					return err
+				}
+				report, err := check.Folder(options.Dir, s.binary)
+				if err != nil {
+					return err
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				total = check.Sum(total, report)
+				fmt.Printf("round %d (%d nodes, %d shards of %d): %s\n", round+1, options.Nodes, options.Shards, options.Replicas, report.Headline())
+				if len(report.Violations) > 0 {
+					fmt.Printf("%s\nIts record, logs and data are kept in %s.\n", report, options.Dir)
+					return nil
+				}
+				return os.RemoveAll(options.Dir)
+			})
+		}
+		err := running.Wait()
+		return conclude(total, err)
+	}
+	return command
+}

@@ -1,0 +1,98 @@
+package inject
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+const blockSuffix = ".block"
+
+// Empty deletes a stopped node's data.
+func (c *Cluster) Empty(node int) { c.log.Fail(os.RemoveAll(c.path("data", node))) }
+
+// Copy copies a stopped node's data. Calling restore, while it is stopped, puts
+// the copy in place of its data, and with wholeMachine its high-water mark too.
+func (c *Cluster) Copy(node int) (restore func(wholeMachine bool)) {
+	data, saved, markFile := c.path("data", node), c.path("copy", node), filepath.Join(c.path("config", node), "mark")
+	mark, err := os.ReadFile(markFile)
+	c.log.Fail(errors.Join(err, os.MkdirAll(saved, 0o700)))
+	for _, path := range c.files(node, "") {
+		target := filepath.Join(saved, path[len(data):])
+		if err = os.MkdirAll(filepath.Dir(target), 0o700); err == nil && filepath.Ext(path) == blockSuffix {
+			err = os.Link(path, target) // nothing writes to a block in place, and there are thousands
+		} else if err == nil {
+			err = rewrite(path, target, func(content []byte) []byte { return content })
+		}
+		c.log.Fail(err)
+	}
+	return func(wholeMachine bool) {
+		c.Empty(node)
+		c.log.Fail(os.Rename(saved, data))
+		if wholeMachine {
+			c.log.Fail(os.WriteFile(markFile, mark, 0o600))
+		}
+	}
+}
+
+// Damage flips a bit of, cuts short or deletes one of a stopped node's ledger
+// or catalog files, and says which.
+func (c *Cluster) Damage(node int) string {
+	folders := []string{"catalog", "replica/current/log", "replica/current/log", "replica/current/state", "replica/current/state"}
+	files := slices.DeleteFunc(c.files(node, folders[rand.N(len(folders))]), func(path string) bool {
+		info, err := os.Stat(path)
+		return err != nil || info.Size() == 0
+	})
+	if len(files) == 0 {
+		return "found no file"
+	}
+	switch path := files[rand.N(len(files))]; rand.N(4) {
+	case 0:
+		c.log.Fail(os.Remove(path))
+		return "deleted " + path
+	case 1:
+		c.log.Fail(rewrite(path, path, func(content []byte) []byte { return content[:rand.N(len(content))] }))
+		return "cut short " + path
+	default:
+		c.log.Fail(Corrupt(path))
+		return "flipped a bit of " + path
+	}
+}
+
+// Blocks returns the files that hold a node's blocks.
+func (c *Cluster) Blocks(node int) []string {
+	return slices.DeleteFunc(c.files(node, "blocks"), func(path string) bool { return filepath.Ext(path) != blockSuffix })
+}
+
+// Corrupt flips one bit of a file.
+func Corrupt(path string) error {
+	return rewrite(path, path, func(content []byte) []byte {
+		if len(content) > 0 {
+			content[rand.N(len(content))] ^= 1 << rand.N(8)
+		}
+		return content
+	})
+}
+
+func rewrite(from, to string, change func([]byte) []byte) error {
+	content, err := os.ReadFile(from)
+	if err != nil {
+		return fmt.Errorf("injecting a fault: %w", err)
+	}
+	return os.WriteFile(to, change(content), 0o600)
+}
+
+// files lists those under a part of a node's data folder, which may be missing.
+func (c *Cluster) files(node int, folder string) (paths []string) {
+	filepath.WalkDir(filepath.Join(c.path("data", node), folder), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	return paths
+}
