@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	forecastFormat = 1
+	forecastFormat = 2
 
 	// Demand is sorted into classes by appetite. Class 0 holds modest jobs, and
 	// each other class ends at √2 times the appetite of the one before.
@@ -134,7 +134,7 @@ func (f *Forecast) learnAnalysts(book *budget.Book, asks []*budget.Ask) {
 	for _, ask := range asks {
 		at, known := slices.BinarySearch(f.Analysts, ask.Analyst)
 		if !known {
-			f.Analysts, f.Jobs = slices.Insert(f.Analysts, at, ask.Analyst), slices.Insert(f.Jobs, at, 0)
+			f.Analysts, f.Jobs, f.Since = slices.Insert(f.Analysts, at, ask.Analyst), slices.Insert(f.Jobs, at, 0), slices.Insert(f.Since, at, f.Steps)
 			f.Lifetimes = slices.Insert(f.Lifetimes, at*len(milestones), make([]float32, len(milestones))...)
 		}
 		claim, jobs := ask.Claim(), weight*float32(ask.Weight)
@@ -151,7 +151,7 @@ func (f *Forecast) forgetAnalysts() {
 	least := float32(forgottenJobs / f.window(analystMemoryDays))
 	for at := len(f.Analysts) - 1; at >= 0; at-- {
 		if f.Jobs[at] < least {
-			f.Analysts, f.Jobs = slices.Delete(f.Analysts, at, at+1), slices.Delete(f.Jobs, at, at+1)
+			f.Analysts, f.Jobs, f.Since = slices.Delete(f.Analysts, at, at+1), slices.Delete(f.Jobs, at, at+1), slices.Delete(f.Since, at, at+1)
 			f.Lifetimes = slices.Delete(f.Lifetimes, at*len(milestones), (at+1)*len(milestones))
 		}
 	}
@@ -169,7 +169,7 @@ func (f *Forecast) chanceModest(at, age int, cost, share float64) float32 {
 	if cost > share {
 		return 0
 	}
-	age = min(age, milestones[len(milestones)-1], int(f.Steps/budget.StepsPerDay)+1)
+	age = min(age, milestones[len(milestones)-1], int((f.Steps-f.Since[at])/budget.StepsPerDay)+1)
 	m := sort.SearchInts(milestones[:], age)
 	totals := f.Lifetimes[at*len(milestones):]
 	asked := float64(totals[m])

@@ -85,7 +85,9 @@ type Forecast struct {
 	Usual  []float32 `protobuf:"fixed32,6,rep,packed,name=usual,proto3" json:"usual,omitempty"`
 	Recent []float32 `protobuf:"fixed32,7,rep,packed,name=recent,proto3" json:"recent,omitempty"`
 	// What modest jobs ask of the dataset's first day.
-	CutShort      float32 `protobuf:"fixed32,8,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
+	CutShort float32 `protobuf:"fixed32,8,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
+	// For each analyst, the value of steps when they first asked.
+	Since         []uint64 `protobuf:"varint,9,rep,packed,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,13 +178,20 @@ func (x *Forecast) GetCutShort() float32 {
 	return 0
 }
 
+func (x *Forecast) GetSince() []uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
 var File_internal_scheduler_scheduler_proto protoreflect.FileDescriptor
 
 const file_internal_scheduler_scheduler_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/scheduler/scheduler.proto\x12\x10ration.scheduler\x1a\x1cinternal/budget/budget.proto\"0\n" +
 	"\x06Report\x12&\n" +
-	"\x04asks\x18\x01 \x03(\v2\x12.ration.budget.AskR\x04asks\"\xd1\x01\n" +
+	"\x04asks\x18\x01 \x03(\v2\x12.ration.budget.AskR\x04asks\"\xe7\x01\n" +
 	"\bForecast\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12\x1a\n" +
@@ -191,7 +200,8 @@ const file_internal_scheduler_scheduler_proto_rawDesc = "" +
 	"\tlifetimes\x18\x05 \x03(\x02R\tlifetimes\x12\x14\n" +
 	"\x05usual\x18\x06 \x03(\x02R\x05usual\x12\x16\n" +
 	"\x06recent\x18\a \x03(\x02R\x06recent\x12\x1b\n" +
-	"\tcut_short\x18\b \x01(\x02R\bcutShortB\x1bZ\x19ration/internal/schedulerb\x06proto3"
+	"\tcut_short\x18\b \x01(\x02R\bcutShort\x12\x14\n" +
+	"\x05since\x18\t \x03(\x04R\x05sinceB\x1bZ\x19ration/internal/schedulerb\x06proto3"
 
 var (
 	file_internal_scheduler_scheduler_proto_rawDescOnce sync.Once
