@@ -31,7 +31,7 @@ func newDatasetPolicy() *cobra.Command {
 	flags.String("policy", "", "the scheduler: "+strings.Join(budget.Policies, ", "))
 	flags.Uint32("parameter", 0, "N for dpf-n, or the days of unlocking for dpf-t and dpack")
 	flags.String("unlock", "", "paced, or immediate, which opens every block's whole cap for good")
-	flags.Uint32("horizon-days", 0, "the age by which a block is fully unlocked")
+	flags.Uint32("horizon-days", 0, "the age by which a block's surplus is unlocked")
 	flags.Uint32("day-seconds", 0, "how long the scheduler takes a day to be; for replaying traces")
 	flags.String("reuse", "", "whose earlier answers may be given again, free: anyone, own or off")
 	flags.StringToString("weight", nil, "`NAME=W`: an analyst's share, where 1 is ordinary; none removes it")

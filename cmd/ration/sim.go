@@ -180,7 +180,8 @@ func scoreLines(s sim.Score) [][2]string {
 	return append(lines, [][2]string{
 		{"Seconds that answered jobs waited: p50 p90 p99", fmt.Sprintf("%.0f %.0f %.0f", s.Waits[0], s.Waits[1], s.Waits[2])},
 		{"Estimates that foresaw whether a job would run", percent(s.Foreseen)},
-		{"Estimates within twofold, of jobs that ran", percent(s.WithinTwofold)},
+		{"  within twofold, where patience allowed that", percent(s.WithinTwofold)},
+		{"  too gloomy, of queued jobs that ran", percent(s.Surprises)},
 		{"Budget unspent", number(s.Unspent)},
 		{"  in blocks past their horizon", number(s.Stranded)},
 		{"Number of exhausted blocks", fmt.Sprint(s.Exhausted.Part)},

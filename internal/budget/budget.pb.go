@@ -137,7 +137,7 @@ type Settings struct {
 	Parameter uint32 `protobuf:"varint,2,opt,name=parameter,proto3" json:"parameter,omitempty"`
 	// Opens every block's whole cap.
 	Immediate bool `protobuf:"varint,3,opt,name=immediate,proto3" json:"immediate,omitempty"`
-	// The age by which a block is fully unlocked.
+	// The age by which a block's surplus is unlocked.
 	HorizonDays uint32 `protobuf:"varint,4,opt,name=horizon_days,json=horizonDays,proto3" json:"horizon_days,omitempty"`
 	// How long the scheduler takes a day to be. Only replays shorten it.
 	DaySeconds uint32 `protobuf:"varint,5,opt,name=day_seconds,json=daySeconds,proto3" json:"day_seconds,omitempty"`

@@ -47,6 +47,9 @@ func (d *Demand) halve() {
 // Export returns what was observed since the last Export, and forgets it.
 // Call it only to make a step.
 func (d *Demand) Export() *Report {
+	for len(d.asks) > 4*maxAsks {
+		d.halve() // every shard logs what the homes report together
+	}
 	report := &Report{Asks: d.asks}
 	*d = Demand{}
 	return report

@@ -60,10 +60,12 @@ type Score struct {
 	// Waits are the median, 90th and 99th percentile of answered jobs, in seconds.
 	Waits [3]float64 `json:"wait_seconds"`
 	// Foreseen counts the queued jobs whose estimate was on the right side of
-	// their patience, and WithinTwofold those that ran whose estimate was within
-	// a factor of two or one step.
+	// their patience. WithinTwofold counts those that ran within a factor of two
+	// or one step of it, among those patient enough to show that. Surprises counts
+	// those that ran after being told that they would not, among all that ran.
 	Foreseen      Count `json:"estimate_foresaw_outcome"`
 	WithinTwofold Count `json:"estimate_within_twofold"`
+	Surprises     Count `json:"ran_against_estimate"`
 
 	// Load is what was asked over the sum of all caps.
 	Load float64 `json:"load"`
@@ -156,6 +158,9 @@ func (s *Score) addModest(width int, answered, prompt bool) {
 func (s *Score) addEstimate(estimate, wait, patience, step float64) {
 	s.Foreseen.add((estimate <= patience) == (wait != Never))
 	if wait != Never {
+		s.Surprises.add(estimate > patience)
+	}
+	if 2*estimate <= patience {
 		s.WithinTwofold.add(math.Abs(estimate-wait) <= step || estimate <= 2*wait && wait <= 2*estimate)
 	}
 }

@@ -33,7 +33,7 @@ type Policy struct {
 	Policy       string                 `json:"policy"`
 	Parameter    uint32                 `json:"parameter" doc:"N for dpf-n, or the days of unlocking for dpf-t and dpack. 0 is the policy's default."`
 	Unlock       schema.Unlock          `json:"unlock" enum:"paced,immediate"`
-	HorizonDays  uint32                 `json:"horizon_days" doc:"The age by which a block is fully unlocked."`
+	HorizonDays  uint32                 `json:"horizon_days" doc:"The age by which a block's surplus is unlocked."`
 	DaySeconds   uint32                 `json:"day_seconds" doc:"How long the scheduler takes a day to be. Only replays shorten it."`
 	Reuse        string                 `json:"reuse" enum:"anyone,own,off" doc:"Whose earlier answers may be given again, free."`
 	Weights      map[string]float64     `json:"weights" doc:"By analyst. Everyone else has 1."`
