@@ -1,0 +1,32 @@
+package faults
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"ration/internal/clustertest"
+	"ration/test/faults/check"
+	"ration/test/faults/inject"
+)
+
+func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+	options := inject.Options{Binary: clustertest.Binary(t), Dir: t.TempDir(), Nodes: 5, Shards: 4, Replicas: 3, Port: clustertest.FreePort(t, 5)}
+	defer showLogs(t, filepath.Join(options.Dir, "cluster"))
+	clustertest.Must(t, Local(t.Context(), options, Load{Duration: 30 * time.Second, JobsPerSecond: 200}))
+	report := requireKept(t, options.Dir)
+	if check.Total(report.Faults) == 0 || report.Counts["identical retries"] == 0 {
+		t.Error("the run tested nothing")
+	}
+
+	// The audit is part of the verdict: one dataset's export is moved over another's.
+	exports, err := filepath.Glob(filepath.Join(options.Dir, "*.export"))
+	clustertest.Must(t, err)
+	clustertest.Must(t, os.Rename(exports[1], exports[0]))
+	report, err = check.Folder(options.Dir, options.Binary)
+	clustertest.Must(t, err)
+	if report.Violations["audit_failed"] != 2 {
+		t.Errorf("a wrong export and a missing one gave %v", report.Violations)
+	}
+}
