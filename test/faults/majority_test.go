@@ -3,8 +3,10 @@ package faults
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"ration/client"
+	"ration/internal/clustertest"
 	"ration/test/faults/record"
 	"ration/test/faults/traffic"
 )
@@ -87,5 +89,45 @@ func TestJobsResumeWhenTwoOfFiveAreDownAndAThirdRestarts(t *testing.T) {
 		s.answer(before, third)
 	}
 	s.Restart(down...)
+	s.finish()
+}
+
+// Random faults are soon undone, so they don't show that jobs run while one lasts.
+func TestJobsGoOnWhileTheLeaderStaysHalfConnected(t *testing.T) {
+	s := newScene(t, 3, 2, 3)
+	for name, harm := range map[string]func(leader int) (heal func()){
+		"deaf": func(leader int) func() { return s.Cut(s.Others(leader), []int{leader}) },
+		"mute": func(leader int) func() { return s.Cut([]int{leader}, s.Others(leader)) },
+		"cut off from one node": func(leader int) func() {
+			far := s.Others(leader)[:1]
+			out, in := s.Cut([]int{leader}, far), s.Cut(far, []int{leader})
+			return func() { out(); in() }
+		},
+	} {
+		s.status = s.awaitHealthy()
+		leader := int(s.newestShard().Leader)
+		t.Log("the leader is", name)
+		heal := harm(leader)
+		for _, node := range s.Others(leader) {
+			s.answer(s.job(0, s.days), node)
+		}
+		heal()
+	}
+	s.finish()
+}
+
+// The node cannot catch up when the job arrives, and can reach its home a moment later.
+func TestNodeThatMissedALoadDoesNotDenyItsDays(t *testing.T) {
+	s := newScene(t, 3, 1, 3)
+	node := s.Others(int(s.status.Catalog.Leader), int(s.newestShard().Leader))[0]
+	heal := s.Split(node)
+	next := client.Range{First: s.days.Last + 1, Last: s.days.Last + 1}
+	clustertest.Must(t, s.Load(t.Context(), s.dataset, next, 0))
+	job := s.job(0, next)
+	time.AfterFunc(time.Second, heal)
+	if reply := job.Put(node, 0); reply.Status != http.StatusOK && !traffic.Unknown(reply.Status) {
+		t.Errorf("a job on a loaded day got %d: %s", reply.Status, reply.Body)
+	}
+	s.answer(job, node)
 	s.finish()
 }
