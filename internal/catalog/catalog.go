@@ -196,9 +196,13 @@ func (c *Catalog) persist() {
 			continue
 		}
 		savedVersion, savedAt = version, at
-		if err := c.file.confirm(version, at); err != nil {
-			c.config.Logger.Error("cannot sync the catalog", "error", err)
-		}
+		c.save(version, at)
+	}
+}
+
+func (c *Catalog) save(version uint64, at time.Time) {
+	if err := c.file.confirm(version, at); err != nil {
+		c.config.Logger.Error("cannot sync the catalog", "error", err)
 	}
 }
 

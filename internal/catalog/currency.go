@@ -56,8 +56,12 @@ func (c *Catalog) Current() error {
 	return nil
 }
 
-// confirm notes that View was the newest at some time.
+// confirm notes that View was the newest at some time. The first note is on disk
+// before it lets the node serve, or a restart could make it need the catalog's majority.
 func (c *Catalog) confirm(at time.Time) {
+	if c.confirmedAt.Load().IsZero() {
+		c.save(c.View().Version, at)
+	}
 	for {
 		old := c.confirmedAt.Load()
 		if !at.After(*old) || c.confirmedAt.CompareAndSwap(old, &at) {
