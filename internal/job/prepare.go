@@ -30,6 +30,7 @@ type prepared struct {
 type notInCatalog struct {
 	refusal *wire.Error
 	plan    *query.Plan // nil if the dataset is what is missing
+	version uint64      // of the catalog that lacks it
 }
 
 func (e notInCatalog) Error() string { return e.refusal.Message }
@@ -53,7 +54,7 @@ func (s *Service) prepare(ctx context.Context, request wire.JobRequest) (prepare
 func prepareWith(view *catalog.View, statement *query.Statement, request wire.JobRequest) (prepared, error) {
 	dataset := view.Dataset(statement.Dataset())
 	if dataset == nil {
-		return prepared{}, notInCatalog{refusal: wire.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset,
+		return prepared{}, notInCatalog{version: view.Version, refusal: wire.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset,
 			"There is no dataset %q. List them with: ration dataset list", statement.Dataset())}
 	}
 	plan, err := query.Prepare(statement, dataset.Schema, request.Days(), privacy.Ask{Rho: request.Rho, Epsilon: request.Epsilon, Error: request.Error})
@@ -67,7 +68,7 @@ func prepareWith(view *catalog.View, statement *query.Statement, request wire.Jo
 			loaded = "The first loaded day is " + spans[0].Days.First.String() + " and the last is " + dataset.Newest.String() + "."
 		}
 		return prepared{}, notInCatalog{wire.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded,
-			"No data is loaded for %s. %s Ask for loaded days only.", missing, loaded), plan}
+			"No data is loaded for %s. %s Ask for loaded days only.", missing, loaded), plan, view.Version}
 	}
 	return prepared{plan, dataset, version}, nil
 }

@@ -30,7 +30,7 @@ var (
 	errQueueFull = wire.Errorf(http.StatusTooManyRequests, "too_many_waiting",
 		"You have %d jobs waiting for budget, which is the limit. Cancel some, or retry later.", ledger.MaxWaitingJobs)
 	errStale = wire.Errorf(http.StatusServiceUnavailable, "data_changed",
-		"The job's days were loaded again, and this node has not caught up. Retry with the same ID.")
+		"Data was loaded that this node has not caught up with. Retry with the same ID.")
 )
 
 // Submit runs a job or retries it, and waits up to wait for a final state.
@@ -71,18 +71,28 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id string, req
 	return record, err
 }
 
-// retryOfUnknown refuses a request for data that this node does not know of,
-// but only once it is sure that no other node has run it.
-func (s *Service) retryOfUnknown(ctx context.Context, user *catalog.User, id string, request wire.JobRequest, missing notInCatalog) (record *pb.Record, err error) {
+// retryOfUnknown refuses a request for data that this node does not know of, but
+// only once every shard that could be its home has no such job, and no newer catalog.
+func (s *Service) retryOfUnknown(ctx context.Context, user *catalog.User, id string, request wire.JobRequest, missing notInCatalog) (*pb.Record, error) {
+	homes := s.allShards()
 	if missing.plan != nil {
-		record, err = s.lookup(ctx, ledger.Home(missing.plan.Days, s.shards), user.ID, id)
-	} else {
-		record, err = s.locate(ctx, user.ID, id)
+		homes = []int{ledger.Home(missing.plan.Days, s.shards)}
 	}
-	if err == nil && (record == nil || !bytes.Equal(record.Job.Digest, digestOf(identityOf(request)))) {
-		return nil, missing.refusal
+	replies, err := s.ledger.callEach(ctx, homes, required, lookupRequest(user.ID, id, false))
+	for _, reply := range replies {
+		if reply.GetRecord() != nil {
+			if record, err := recordIn(reply, nil); err != nil || bytes.Equal(record.Job.Digest, digestOf(identityOf(request))) {
+				return record, err
+			}
+		}
+		if reply.GetCatalogVersion() > missing.version {
+			err = errStale
+		}
 	}
-	return record, err
+	if err != nil {
+		return nil, err
+	}
+	return nil, missing.refusal
 }
 
 // run is one pass of a job through this node.

@@ -112,6 +112,9 @@ func (l *leader) replyRecord(to caller, key jobKey, stored []byte, brief bool) {
 		stored = Encode(record)
 	}
 	reply := &pb.Reply{Record: stored}
+	if stored == nil {
+		reply.CatalogVersion = l.catalogVersion
+	}
 	if note := l.notes[key]; note != nil {
 		reply.Obstacle = note.obstacle
 	}

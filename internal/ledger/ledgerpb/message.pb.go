@@ -1213,11 +1213,13 @@ type Reply struct {
 	Holds    []*Hold          `protobuf:"bytes,11,rep,name=holds,proto3" json:"holds,omitempty"`
 	Head     *Head            `protobuf:"bytes,12,opt,name=head,proto3" json:"head,omitempty"`
 	// Consecutive pages of the charge log.
-	Pages         [][]byte          `protobuf:"bytes,13,rep,name=pages,proto3" json:"pages,omitempty"`
-	Waiters       []*Waiter         `protobuf:"bytes,14,rep,name=waiters,proto3" json:"waiters,omitempty"`
-	Demand        *scheduler.Report `protobuf:"bytes,15,opt,name=demand,proto3" json:"demand,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pages   [][]byte          `protobuf:"bytes,13,rep,name=pages,proto3" json:"pages,omitempty"`
+	Waiters []*Waiter         `protobuf:"bytes,14,rep,name=waiters,proto3" json:"waiters,omitempty"`
+	Demand  *scheduler.Report `protobuf:"bytes,15,opt,name=demand,proto3" json:"demand,omitempty"`
+	// How much of the catalog a home has applied, if it has no such job.
+	CatalogVersion uint64 `protobuf:"varint,16,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1355,6 +1357,13 @@ func (x *Reply) GetDemand() *scheduler.Report {
 	return nil
 }
 
+func (x *Reply) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
 var File_internal_ledger_ledgerpb_message_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledgerpb_message_proto_rawDesc = "" +
@@ -1429,7 +1438,7 @@ const file_internal_ledger_ledgerpb_message_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06doomed\x18\x03 \x03(\x04R\x06doomed\x12\x14\n" +
-	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xe1\x04\n" +
+	"\x05blind\x18\x04 \x03(\rR\x05blind\"\x8a\x05\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -1446,7 +1455,8 @@ const file_internal_ledger_ledgerpb_message_proto_rawDesc = "" +
 	"\x04head\x18\f \x01(\v2\x13.ration.ledger.HeadR\x04head\x12\x14\n" +
 	"\x05pages\x18\r \x03(\fR\x05pages\x12/\n" +
 	"\awaiters\x18\x0e \x03(\v2\x15.ration.ledger.WaiterR\awaiters\x120\n" +
-	"\x06demand\x18\x0f \x01(\v2\x18.ration.scheduler.ReportR\x06demand*N\n" +
+	"\x06demand\x18\x0f \x01(\v2\x18.ration.scheduler.ReportR\x06demand\x12'\n" +
+	"\x0fcatalog_version\x18\x10 \x01(\x04R\x0ecatalogVersion*N\n" +
 	"\tFreshness\x12\x13\n" +
 	"\x0fFRESHNESS_LOOSE\x10\x00\x12\x15\n" +
 	"\x11FRESHNESS_CURRENT\x10\x01\x12\x15\n" +
