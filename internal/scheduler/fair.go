@@ -37,6 +37,8 @@ const (
 	modestInsurance = 0.02
 	classInsurance  = 0.004
 	insuredClass    = shareClass + 8
+	// This much of the shares of analysts who have not asked of late is kept too.
+	silentInsurance = 0.15
 	// Kept for modest jobs in a young dataset, where no block is old enough to
 	// show what is asked of old blocks: what they ask of the oldest block, for
 	// all the ages not yet seen, but at most this.
@@ -57,11 +59,11 @@ type outlook struct {
 	daily [bands]cumulative
 	ahead [bands + 1]cumulative
 
-	horizonDays float64
-	idleDays    float64 // since the newest day was loaded
-	share       float64
-	youth       float64 // the insurance for a young dataset
-	pressure    float64 // what is usually asked of a block in its life, up to 1
+	horizonDays   float64
+	idleDays      float64 // since the newest day was loaded
+	share         float64
+	modestInsured float64 // all the insurance for modest jobs
+	pressure      float64 // what is usually asked of a block in its life, up to 1
 }
 
 func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
@@ -105,7 +107,8 @@ func newOutlook(book *budget.Book, f *Forecast) *outlook {
 		o.idleDays = float64(newest.Steps) / budget.StepsPerDay
 	}
 	unseenDays := max(0, o.horizonDays-float64(book.Span().Len())-o.idleDays)
-	o.youth = unseenDays * min(youthInsurance/o.horizonDays, float64(f.CutShort))
+	silent := max(0, 1-float64(len(f.Analysts))/float64(max(1, settings.GetAnalysts())))
+	o.modestInsured = modestInsurance + o.share + silentInsurance*silent + unseenDays*min(youthInsurance/o.horizonDays, float64(f.CutShort))
 
 	var usualAhead, swingAhead cumulative
 	for band := bands - 1; band >= 0; band-- {
@@ -144,7 +147,7 @@ type future struct {
 	band       int
 	through    float64 // how far it is through its band
 	lingerDays float64
-	insured    float64 // of the insurance, what applies
+	lifeLeft   float64 // as a part of the horizon
 }
 
 // at returns the future of a block that is some days older than the newest,
@@ -154,19 +157,19 @@ func (o *outlook) at(days int, idleDays float64) future {
 	f := future{outlook: o, age: float64(days) + idleDays, band: bandOf(days)}
 	f.through = min(1, (float64(days-ageBands[f.band])+min(1, idleDays))/bandDays(f.band))
 	f.lingerDays = lingering*max(0, float64(days)-lingerFromDays) + max(0, idleDays-1)
-	f.insured = max(1-f.age/o.horizonDays, o.pressure/2)
+	f.lifeLeft = 1 - f.age/o.horizonDays
 	return f
 }
 
 // expected returns the demand to come, with insurance: of modest jobs for class
-// 0, and otherwise of the classes from 1 up to that one.
+// 0, and otherwise of the classes from 1 up to that one. Insurance
+// runs down with the block's life only as far as the dataset is idle.
 func (f future) expected(class int) float64 {
-	insurance := classInsurance * float64(min(class, insuredClass))
+	demand := f.ahead[f.band][class]*(1-f.through) + f.ahead[f.band+1][class]*f.through + f.daily[f.band][class]*f.lingerDays
 	if class == 0 {
-		insurance = modestInsurance + f.share + f.youth
+		return demand + f.modestInsured*max(f.lifeLeft, f.pressure)
 	}
-	return f.ahead[f.band][class]*(1-f.through) + f.ahead[f.band+1][class]*f.through +
-		f.daily[f.band][class]*f.lingerDays + insurance*f.insured
+	return demand + classInsurance*float64(min(class, insuredClass))*max(f.lifeLeft, f.pressure/2)
 }
 
 // level returns the appetite up to which the expected demand fits what is left.
