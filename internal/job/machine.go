@@ -37,6 +37,11 @@ func (m machine) Receive(_ transport.NodeID, bundle []byte) {
 	m.environment.desk.Receive(bundle, m.Machine.Receive)
 }
 
+func (m machine) Follow() {
+	m.Machine.Follow()
+	m.environment.desk.Resign()
+}
+
 func (m machine) Turn(now time.Time) []byte {
 	if rest := m.environment.desk.Rest(now); rest > 0 {
 		m.environment.Wake(rest)

@@ -45,9 +45,10 @@ type Service struct {
 // New returns a service that can build machines at once, and serves after Start.
 func New(config Config) *Service {
 	view := config.Catalog.View()
+	nodes := len(view.NodesIn(catalog.Active))
 	s := &Service{
-		Config: config, shards: view.Shards, ledger: newShardClient(config.Transport, view.Shards),
-		admission: newAdmission(slotsAmong(len(view.NodesIn(catalog.Active)))), offers: make(chan struct{}, 8),
+		Config: config, shards: view.Shards, ledger: newShardClient(config.Transport, view.Shards, nodes),
+		admission: newAdmission(slotsAmong(nodes)), offers: make(chan struct{}, 8),
 		metrics: newMetrics(config.Registry),
 	}
 	config.Catalog.Watch(s.arrangeRelays)

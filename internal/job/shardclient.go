@@ -22,11 +22,12 @@ const (
 	sweepInterval = 10 * time.Millisecond
 	// Resends cover lost messages, and are slow so as not to feed an overload. A
 	// change of leader resends at once. Every fourth goes round the relays.
-	resendInterval = 600 * time.Millisecond
+	resendInterval = time.Second
 	directEvery    = 4
 	stallAfter     = 150 * time.Millisecond
-	// maxCallsPerShard bounds what piles up behind a shard that has stalled.
-	maxCallsPerShard = 8000
+	// A node has its share of maxSubmits under way to one shard. That covers an
+	// election, and bounds what then meets the new leader.
+	maxSubmits, leastSubmits = 12_000, 50
 )
 
 // patience says when a call gives up: once its shard has seemed to have no
@@ -44,10 +45,11 @@ var (
 // to repeat, so it resends until there is a reply.
 type shardClient struct {
 	*transport.Transport
-	host   *replica.Host
-	post   *relay.Post
-	shards []shardCalls
-	number atomic.Uint64
+	host        *replica.Host
+	post        *relay.Post
+	shards      []shardCalls
+	number      atomic.Uint64
+	submitLimit int
 	// changed wakes the sweeper when there are calls again.
 	changed chan struct{}
 	closed  chan struct{}
@@ -58,8 +60,22 @@ type shardCalls struct {
 	replies atomic.Uint64
 	mutex   sync.Mutex
 	calls   map[uint64]*call
+	submits int // among calls
 	// downSince is when a sweep first found the shard unreachable, or zero.
 	downSince time.Time
+}
+
+func (s *shardCalls) add(c *call) {
+	if s.calls[c.number] = c; c.submits {
+		s.submits++
+	}
+}
+
+func (s *shardCalls) remove(number uint64) {
+	if c := s.calls[number]; c != nil && c.submits {
+		s.submits--
+	}
+	delete(s.calls, number)
 }
 
 // call is a request under way. Exactly one value arrives on done.
@@ -69,6 +85,7 @@ type call struct {
 	number   uint64
 	message  []byte
 	patience patience
+	submits  bool
 	// onReply, if set, sees the reply first, on the network's goroutine.
 	onReply func(*pb.Reply)
 	done    chan callResult
@@ -84,14 +101,17 @@ type callResult struct {
 	err   error
 }
 
-func newShardClient(network *transport.Transport, shards int) *shardClient {
-	c := &shardClient{Transport: network, shards: make([]shardCalls, shards), changed: make(chan struct{}, 1), closed: make(chan struct{})}
+func newShardClient(network *transport.Transport, shards, nodes int) *shardClient {
+	c := &shardClient{
+		Transport: network, submitLimit: max(maxSubmits/max(nodes, 1), leastSubmits),
+		shards: make([]shardCalls, shards), changed: make(chan struct{}, 1), closed: make(chan struct{}),
+	}
 	for i := range c.shards {
 		c.shards[i].calls = map[uint64]*call{}
 	}
 	// A reply to this node's previous run must not match a call of this one.
 	c.number.Store(rand.Uint64() >> 2 / uint64(shards))
-	c.post = relay.NewPost(network.Self(), shards, c, c.receive)
+	c.post = relay.NewPost(network.Self(), shards, c, c)
 	return c
 }
 
@@ -107,7 +127,7 @@ func (c *shardClient) start(host *replica.Host) {
 	c.Handle(transport.JobReply, func(_ transport.NodeID, bundle []byte) { c.post.Receive(bundle) })
 	host.OnLeader(func(group replica.GroupID) {
 		if group > 0 {
-			c.shards[group-1].epoch.Add(1)
+			c.Resend(int(group) - 1)
 		}
 	})
 	go c.sweepUntilClosed()
@@ -163,17 +183,18 @@ func (c *shardClient) begin(shard int, patience patience, request *pb.Request, o
 	now, state := time.Now(), &c.shards[shard]
 	number := c.number.Add(1)*uint64(len(c.shards)) + uint64(shard)
 	pending := &call{
-		client: c, shard: shard, number: number, patience: patience, onReply: onReply, done: make(chan callResult, 1),
+		client: c, shard: shard, number: number, patience: patience, submits: request.GetSubmit() != nil, onReply: onReply, done: make(chan callResult, 1),
 		message: ledger.Encode(&pb.Message{Requests: []*pb.Request{{Call: number, Kind: request.Kind}}}),
 		epoch:   state.epoch.Load(), resendAt: now.Add(resendInterval), deadline: now.Add(patience.total),
 	}
 	state.mutex.Lock()
 	others := len(state.calls)
-	if others < maxCallsPerShard {
-		state.calls[number] = pending
+	full := pending.submits && state.submits >= c.submitLimit
+	if !full {
+		state.add(pending)
 	}
 	state.mutex.Unlock()
-	if others >= maxCallsPerShard {
+	if full {
 		pending.done <- callResult{err: errOverloaded}
 		return pending
 	}
@@ -193,7 +214,7 @@ func (p *call) wait(ctx context.Context) (*pb.Reply, error) {
 	case <-ctx.Done():
 		state := &p.client.shards[p.shard]
 		state.mutex.Lock()
-		delete(state.calls, p.number)
+		state.remove(p.number)
 		state.mutex.Unlock()
 		return nil, ctx.Err()
 	}
@@ -219,7 +240,11 @@ func (p *call) waitOrStall(ctx context.Context, stalled func()) (*pb.Reply, erro
 	}
 }
 
-func (c *shardClient) receive(payload []byte) {
+// Resend makes the next sweep resend a shard's calls, and its leaders' too.
+func (c *shardClient) Resend(shard int) { c.shards[shard].epoch.Add(1) }
+
+// Deliver ends the calls that a message replies to.
+func (c *shardClient) Deliver(payload []byte) {
 	var message pb.Message
 	if proto.Unmarshal(payload, &message) != nil {
 		return
@@ -232,7 +257,7 @@ func (c *shardClient) receive(payload []byte) {
 		if pending != nil && reply.Status == pb.Status_STATUS_BEHIND {
 			pending.resendAt, pending = time.Time{}, nil
 		} else {
-			delete(state.calls, reply.Call)
+			state.remove(reply.Call)
 		}
 		state.mutex.Unlock()
 		if pending != nil {
@@ -284,7 +309,7 @@ func (c *shardClient) sweep(shard int, now time.Time) bool {
 	}
 	for number, pending := range state.calls {
 		if now.After(pending.deadline) || !reachable && now.Sub(state.downSince) >= pending.patience.outage {
-			delete(state.calls, number)
+			state.remove(number)
 			pending.done <- callResult{err: errNoMajority(shard)}
 		} else if pending.epoch != epoch || now.After(pending.resendAt) {
 			pending.epoch, pending.resendAt, pending.resends = epoch, now.Add(resendInterval), pending.resends+1

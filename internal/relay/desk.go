@@ -25,7 +25,7 @@ type Desk struct {
 	windows     int
 	windowStart time.Time
 	turnedAt    time.Time
-	// relayed has the nodes whose last parcel came through a relay. A reply goes
+	// relayed says if each node's last parcel came through a relay. A reply goes
 	// back the way that its request came, so a broken relay can be avoided.
 	relayed  map[transport.NodeID]bool
 	outgoing map[transport.NodeID][]*Parcel // by relay
@@ -41,7 +41,11 @@ func (p *Post) NewDesk(shard int) *Desk {
 
 // Receive gives deliver each payload in a bundle, with the node that wrote it.
 func (d *Desk) Receive(data []byte, deliver func(from uint32, payload []byte)) {
-	for _, parcel := range unbundle(data) {
+	received := decode(data)
+	if relay := transport.NodeID(received.GatheredBy); relay != 0 {
+		d.outgoing[relay] = append(d.outgoing[relay], &Parcel{TakenShard: new(uint32(d.shard))})
+	}
+	for _, parcel := range received.Parcels {
 		d.parcels++
 		d.relayed[transport.NodeID(parcel.FromNode)] = parcel.ToShard != nil
 		d.post.noteBusy(parcel)
@@ -69,7 +73,20 @@ func (d *Desk) Rest(now time.Time) time.Duration {
 // SendNode replies to a node.
 func (d *Desk) SendNode(node transport.NodeID, payload []byte) {
 	d.parcels++
-	parcel := &Parcel{Payload: payload, ToNode: uint32(node)}
+	d.sendNode(node, &Parcel{Payload: payload})
+}
+
+// Resign tells every node that wrote to this leader to write to the next.
+func (d *Desk) Resign() {
+	for node := range d.relayed {
+		d.sendNode(node, &Parcel{ResignedShard: new(uint32(d.shard))})
+	}
+	d.Flush()
+	clear(d.relayed)
+}
+
+func (d *Desk) sendNode(node transport.NodeID, parcel *Parcel) {
+	parcel.ToNode = uint32(node)
 	if d.busy {
 		parcel.BusyShard = new(uint32(d.shard))
 	}

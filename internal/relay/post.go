@@ -13,7 +13,6 @@ package relay
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,7 +29,7 @@ const (
 	// leastNodes is the smallest cluster in which relays save a leader much.
 	leastNodes = 3 * relaysPerShard
 	// busyMemory is how long a node believes a leader's word that it is busy.
-	busyMemory = 2 * time.Second
+	busyMemory = 10 * time.Second
 )
 
 // Network is how a Post reaches others. No method may block.
@@ -42,31 +41,41 @@ type Network interface {
 	Up(node transport.NodeID) bool
 }
 
+// Client is whatever on this node calls leaders. No method may block.
+type Client interface {
+	// Deliver is given what a leader sent to this node.
+	Deliver(payload []byte)
+	// Resend says that the requests under way to a shard will get no reply.
+	Resend(shard int)
+}
+
 // Post is one node's end. It is safe for concurrent use.
 type Post struct {
 	self    transport.NodeID
 	network Network
-	deliver func(payload []byte)
+	client  Client
 	shards  []postShard
 }
 
 type postShard struct {
 	relays    atomic.Pointer[[]transport.NodeID]
 	busyUntil atomic.Int64 // on the clock of elapsed
-
-	// What this node has gathered as one of the shard's relays.
-	mutex    sync.Mutex
-	gathered []*Parcel
-	sentAt   time.Time
+	gatherer  gatherer
 }
 
 var started = time.Now()
 
 func elapsed() int64 { return int64(time.Since(started)) }
 
-// NewPost returns a Post that gives deliver what leaders send to this node.
-func NewPost(self transport.NodeID, shards int, network Network, deliver func(payload []byte)) *Post {
-	return &Post{self: self, network: network, deliver: deliver, shards: make([]postShard, shards)}
+// NewPost returns a node's end, which has no relays until Arrange.
+func NewPost(self transport.NodeID, shards int, network Network, client Client) *Post {
+	p := &Post{self: self, network: network, client: client, shards: make([]postShard, shards)}
+	for shard := range p.shards {
+		p.shards[shard].gatherer.send = func(parcels []*Parcel) {
+			network.SendShard(shard, encode(&Bundle{Parcels: parcels, GatheredBy: uint32(self)}))
+		}
+	}
+	return p
 }
 
 // Arrange picks each shard's relays from the nodes that are not its replicas.
@@ -113,17 +122,21 @@ func (p *Post) SendDirectly(shard int, payload []byte) {
 
 // Receive takes a bundle for this node, or for it to pass on.
 func (p *Post) Receive(data []byte) {
-	for _, parcel := range unbundle(data) {
+	for _, parcel := range decode(data).Parcels {
 		switch {
-		case parcel.ToShard == nil && parcel.ToNode == uint32(p.self):
+		case parcel.TakenShard != nil:
+			p.shards[*parcel.TakenShard].gatherer.taken()
+		case parcel.ToNode == uint32(p.self) && parcel.ResignedShard != nil:
+			p.client.Resend(int(*parcel.ResignedShard))
+		case parcel.ToNode == uint32(p.self):
 			p.noteBusy(parcel)
-			p.deliver(parcel.Payload)
+			p.client.Deliver(parcel.Payload)
 		case parcel.ToShard == nil:
 			p.network.SendNode(transport.NodeID(parcel.ToNode), bundle(parcel))
 		case parcel.BusyShard != nil:
 			p.network.SendShard(int(*parcel.ToShard), bundle(parcel)) // it has waited for a beat already
 		default:
-			p.gather(int(*parcel.ToShard), parcel)
+			p.shards[*parcel.ToShard].gatherer.add(parcel)
 		}
 	}
 }
@@ -134,33 +147,18 @@ func (p *Post) noteBusy(parcel *Parcel) {
 	}
 }
 
-// gather holds a parcel until a beat after the last bundle to its shard.
-func (p *Post) gather(shard int, parcel *Parcel) {
-	state := &p.shards[shard]
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	if state.gathered = append(state.gathered, parcel); len(state.gathered) > 1 {
-		return
-	}
-	time.AfterFunc(beat-time.Since(state.sentAt), func() {
-		state.mutex.Lock()
-		gathered := state.gathered
-		state.gathered, state.sentAt = nil, time.Now()
-		state.mutex.Unlock()
-		p.network.SendShard(shard, bundle(gathered...))
-	})
-}
+func bundle(parcels ...*Parcel) []byte { return encode(&Bundle{Parcels: parcels}) }
 
-func bundle(parcels ...*Parcel) []byte {
-	data, _ := proto.Marshal(&Bundle{Parcels: parcels}) // it has no field that can fail
+func encode(b *Bundle) []byte {
+	data, _ := proto.Marshal(b) // it has no field that can fail
 	return data
 }
 
-// unbundle treats a bundle that it cannot read as lost.
-func unbundle(data []byte) []*Parcel {
-	var received Bundle
-	if proto.Unmarshal(data, &received) != nil {
-		return nil
+// decode treats a bundle that it cannot read as lost.
+func decode(data []byte) *Bundle {
+	received := &Bundle{}
+	if proto.Unmarshal(data, received) != nil {
+		return &Bundle{}
 	}
-	return received.Parcels
+	return received
 }

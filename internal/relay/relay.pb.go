@@ -23,8 +23,10 @@ const (
 
 // Bundle is every message to or from a ledger shard's leader.
 type Bundle struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parcels       []*Parcel              `protobuf:"bytes,1,rep,name=parcels,proto3" json:"parcels,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Parcels []*Parcel              `protobuf:"bytes,1,rep,name=parcels,proto3" json:"parcels,omitempty"`
+	// The relay that gathered the parcels, which waits to hear that they were taken.
+	GatheredBy    uint32 `protobuf:"varint,2,opt,name=gathered_by,json=gatheredBy,proto3" json:"gathered_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +68,13 @@ func (x *Bundle) GetParcels() []*Parcel {
 	return nil
 }
 
+func (x *Bundle) GetGatheredBy() uint32 {
+	if x != nil {
+		return x.GatheredBy
+	}
+	return 0
+}
+
 type Parcel struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Payload  []byte                 `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
@@ -74,7 +83,12 @@ type Parcel struct {
 	ToShard *uint32 `protobuf:"varint,3,opt,name=to_shard,json=toShard,proto3,oneof" json:"to_shard,omitempty"`
 	ToNode  uint32  `protobuf:"varint,4,opt,name=to_node,json=toNode,proto3" json:"to_node,omitempty"`
 	// Set by a busy leader to its own shard: write to it through the relays.
-	BusyShard     *uint32 `protobuf:"varint,5,opt,name=busy_shard,json=busyShard,proto3,oneof" json:"busy_shard,omitempty"`
+	BusyShard *uint32 `protobuf:"varint,5,opt,name=busy_shard,json=busyShard,proto3,oneof" json:"busy_shard,omitempty"`
+	// In place of a payload: this shard's leader has stepped down, and dropped the
+	// requests that it had.
+	ResignedShard *uint32 `protobuf:"varint,6,opt,name=resigned_shard,json=resignedShard,proto3,oneof" json:"resigned_shard,omitempty"`
+	// In place of a payload: this shard's leader has taken a gathered bundle.
+	TakenShard    *uint32 `protobuf:"varint,7,opt,name=taken_shard,json=takenShard,proto3,oneof" json:"taken_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,22 +158,43 @@ func (x *Parcel) GetBusyShard() uint32 {
 	return 0
 }
 
+func (x *Parcel) GetResignedShard() uint32 {
+	if x != nil && x.ResignedShard != nil {
+		return *x.ResignedShard
+	}
+	return 0
+}
+
+func (x *Parcel) GetTakenShard() uint32 {
+	if x != nil && x.TakenShard != nil {
+		return *x.TakenShard
+	}
+	return 0
+}
+
 var File_internal_relay_relay_proto protoreflect.FileDescriptor
 
 const file_internal_relay_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/relay/relay.proto\x12\fration.relay\"8\n" +
+	"\x1ainternal/relay/relay.proto\x12\fration.relay\"Y\n" +
 	"\x06Bundle\x12.\n" +
-	"\aparcels\x18\x01 \x03(\v2\x14.ration.relay.ParcelR\aparcels\"\xb8\x01\n" +
+	"\aparcels\x18\x01 \x03(\v2\x14.ration.relay.ParcelR\aparcels\x12\x1f\n" +
+	"\vgathered_by\x18\x02 \x01(\rR\n" +
+	"gatheredBy\"\xad\x02\n" +
 	"\x06Parcel\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1b\n" +
 	"\tfrom_node\x18\x02 \x01(\rR\bfromNode\x12\x1e\n" +
 	"\bto_shard\x18\x03 \x01(\rH\x00R\atoShard\x88\x01\x01\x12\x17\n" +
 	"\ato_node\x18\x04 \x01(\rR\x06toNode\x12\"\n" +
 	"\n" +
-	"busy_shard\x18\x05 \x01(\rH\x01R\tbusyShard\x88\x01\x01B\v\n" +
+	"busy_shard\x18\x05 \x01(\rH\x01R\tbusyShard\x88\x01\x01\x12*\n" +
+	"\x0eresigned_shard\x18\x06 \x01(\rH\x02R\rresignedShard\x88\x01\x01\x12$\n" +
+	"\vtaken_shard\x18\a \x01(\rH\x03R\n" +
+	"takenShard\x88\x01\x01B\v\n" +
 	"\t_to_shardB\r\n" +
-	"\v_busy_shardB\x17Z\x15ration/internal/relayb\x06proto3"
+	"\v_busy_shardB\x11\n" +
+	"\x0f_resigned_shardB\x0e\n" +
+	"\f_taken_shardB\x17Z\x15ration/internal/relayb\x06proto3"
 
 var (
 	file_internal_relay_relay_proto_rawDescOnce sync.Once
