@@ -176,5 +176,9 @@ func (s *Store) countCopies(ctx context.Context, dataset *catalog.Dataset, load 
 			return nil
 		}
 	}
+	up := slices.DeleteFunc(slices.Clone(nodes), func(node catalog.Node) bool { return !s.transport.Up(node.ID) })
+	if 2*len(up) <= len(nodes) { // this node may be cut off, and another can then confirm the same uploads
+		return fmt.Errorf("%w: %d of %d", ErrUnavailable, len(up), len(nodes))
+	}
 	return fmt.Errorf("%w: %s has %d reachable copies and needs %d", ErrIncomplete, keys[short].day, len(holders[short]), p.quorum)
 }

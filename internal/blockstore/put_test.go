@@ -73,8 +73,8 @@ func TestLoadNeedsAMajorityOfCopies(t *testing.T) {
 		t.Errorf("with a day missing: got %v, want ErrIncomplete", err)
 	}
 	c.Network.Isolate(1, true)
-	if err := c.stores[1].Confirm(t.Context(), c.dataset(), 1, day.Range{First: 1, Last: 5}); !errors.Is(err, ErrIncomplete) {
-		t.Errorf("cut off: got %v, want ErrIncomplete", err)
+	if err := c.stores[1].Confirm(t.Context(), c.dataset(), 1, day.Range{First: 1, Last: 5}); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("cut off: got %v, want ErrUnavailable", err)
 	}
 	if err := c.put(2, day.Range{First: 1, Last: 5}); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("got %v, want ErrUnavailable", err)
