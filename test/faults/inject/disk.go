@@ -1,6 +1,7 @@
 package inject
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -61,6 +62,13 @@ func (c *Cluster) Damage(node int) string {
 		c.log.Fail(Corrupt(path))
 		return "flipped a bit of " + path
 	}
+}
+
+// timesSetAside counts how often a node has logged that it distrusts its data.
+func (c *Cluster) timesSetAside(node int) int {
+	log, err := os.ReadFile(c.path("logs", node) + ".log")
+	c.log.Fail(err)
+	return bytes.Count(log, []byte(`"moved_to"`))
 }
 
 // Blocks returns the files that hold a node's blocks.

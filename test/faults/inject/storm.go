@@ -2,6 +2,7 @@ package inject
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -83,12 +84,15 @@ var faults = []fault{
 type storm struct {
 	*Cluster
 	crowd *traffic.Crowd
+	// excused is how often each node may have given its replicas up, by ID.
+	excused []int
 }
 
 // Storm injects overlapping faults until ctx ends, and undoes them all. Half are
 // aimed at the newest shard's leader, which is also the scheduler.
 func (c *Cluster) Storm(ctx context.Context, crowd *traffic.Crowd) {
-	s := &storm{c, crowd}
+	s := &storm{c, crowd, make([]int, c.Nodes+1)}
+	defer s.checkHonestRestarts()
 	for traffic.Sleep(ctx, rand.N(time.Second)) {
 		status, err := crowd.Admin.Status(ctx)
 		if err != nil {
@@ -122,14 +126,21 @@ func (s *storm) episode(status client.Status) (err error) {
 				return err
 			}
 		}
+		if f.losesData {
+			s.checkHonestRestarts()
+		}
 		struck, lost = append(struck, node), lost || f.losesData
 		running.Add(1)
 		recovering.Go(func() {
 			event := record.Event{Kind: record.Fault, Start: s.log.Now(), Name: f.name, Nodes: []int{node}}
+			before := s.timesSetAside(node)
 			f.inject(s, node, &event)
 			if running.Done(); f.losesData {
 				<-calm
 				_, err = s.crowd.AwaitHealthy(context.Background())
+				if s.excused[node] = max(s.excused[node], s.timesSetAside(node)); event.Error != "" && s.timesSetAside(node) == before {
+					s.excused[node]++ // damage may lie unread for a while
+				}
 			}
 			s.log.Add(event)
 		})
@@ -142,6 +153,17 @@ func (s *storm) episode(status client.Status) (err error) {
 	close(calm)
 	recovering.Wait()
 	return err
+}
+
+// checkHonestRestarts requires that no node gave up a disk that was not harmed.
+// That loses nothing by itself, but with one real loss it could freeze a shard.
+func (s *storm) checkHonestRestarts() {
+	for _, node := range s.Others() {
+		if times := s.timesSetAside(node); times > s.excused[node] {
+			s.log.Fail(fmt.Errorf("node %d set a sound disk aside", node))
+			s.excused[node] = times
+		}
+	}
 }
 
 // ambush strikes the home of three-year jobs between their holds and their

@@ -43,7 +43,7 @@ func main() {
 		RunE: func(_ *cobra.Command, args []string) error { return conclude(check.Folder(args[0], s.binary)) },
 	})
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
+	context.AfterFunc(ctx, stop) // so that a second signal ends it at once
 	if root.ExecuteContext(ctx) != nil {
 		os.Exit(1)
 	}
