@@ -5,6 +5,8 @@ Settings come from the environment:
   CORES=0-15   the cores that the servers and the load share
   SEED         of the traces; a new one each time by default
   VISITS       a file that `ration synth` wrote with these ROWS and seed 1
+  EXACT=1      0 skips comparing each value with the exact one, which takes longer than the replay;
+               shapes, charges, retries and the blocks' spend are always checked
   SERVER       another build of ration for the nodes and the loader; this checkout's drives it
 """
 
@@ -107,7 +109,7 @@ def write_trace(spec):
 
 def replay(trace, environment, rows=0):
     """Returns the report of `ration bench`, also when one of its checks failed."""
-    command = pinned(ration(), "bench", trace, "--rows", rows, "--timeout", "30s", "--json")
+    command = pinned(ration(), "bench", trace, "--rows", rows * setting("EXACT", 1), "--timeout", "30s", "--json")
     return json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE).stdout)
 
 

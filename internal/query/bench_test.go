@@ -1,7 +1,7 @@
 package query
 
 import (
-	_ "embed"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -11,19 +11,36 @@ import (
 	"ration/internal/synth"
 )
 
-// shapesFile names queries on the synthetic visits. The first four are the
-// standard mix's shapes. bench/peer-duckdb times the same ones.
-//
-//go:embed testdata/shapes.tsv
-var shapesFile string
-
-var shapes = func() (shapes []struct{ name, sql string }) {
-	for line := range strings.Lines(shapesFile) {
-		name, sql, _ := strings.Cut(strings.TrimSpace(line), "\t")
-		shapes = append(shapes, struct{ name, sql string }{name, sql})
+func everyOther(count int, format func(int) string) string {
+	items := make([]string, count)
+	for i := range items {
+		items[i] = format(2 * i)
 	}
-	return shapes
-}()
+	return strings.Join(items, ", ")
+}
+
+// shapes are queries on the synthetic visits. The first four are the standard mix.
+var shapes = []struct{ name, sql string }{
+	{"count", "SELECT COUNT(*) FROM visits WHERE age >= 65 AND visit_type = 'emergency'"},
+	{"by_region", "SELECT region, COUNT(*) FROM visits WHERE diagnosis LIKE 'J1%' GROUP BY region"},
+	{"mean", "SELECT visit_type, payer, AVG(cost) FROM visits WHERE age BETWEEN 18 AND 64 AND sex = 'F' GROUP BY visit_type, payer"},
+	{"by_diagnosis", "SELECT diagnosis, COUNT(*) FROM visits GROUP BY diagnosis"},
+	{"five_terms", "SELECT COUNT(*) FROM visits WHERE facility IN (" + everyOther(60, func(i int) string { return fmt.Sprintf("'F%03d'", i+1) }) +
+		") AND diagnosis IN (" + everyOther(100, func(i int) string { return fmt.Sprintf("'%c%02d'", 'A'+i/20, i%20) }) +
+		") AND (cost > 1234.56 OR NOT readmitted) AND wait_minutes BETWEEN 10 AND 200"},
+	{"weekly", "SELECT date_trunc('week', visit_date), region, COUNT(*) FROM visits GROUP BY 1, 2"},
+	{"epiweek", "SELECT EXTRACT(epiyear FROM visit_date), EXTRACT(epiweek FROM visit_date), COUNT(*) FROM visits GROUP BY 1, 2"},
+	{"big_result", "SELECT diagnosis, region, COUNT(*), SUM(cost) FROM visits GROUP BY diagnosis, region"},
+	{"many_means", "SELECT facility, payer, AVG(cost), STDDEV(cost) FROM visits GROUP BY facility, payer"},
+	{"top_ten", "SELECT diagnosis, COUNT(*) AS n FROM visits GROUP BY 1 HAVING COUNT(*) > 5 ORDER BY n DESC LIMIT 10"},
+	{"age_bands", "SELECT CASE WHEN age < 18 THEN 'child' WHEN age < 65 THEN 'adult' ELSE 'senior' END, COUNT(*) FROM visits GROUP BY 1"},
+	{"cost_bands", "SELECT FLOOR(cost / 1000) * 1000, COUNT(*) FROM visits GROUP BY 1"},
+	{"chapter", "SELECT SUBSTR(diagnosis, 1, 1), COUNT(*) FROM visits GROUP BY 1"},
+	{"rate", "SELECT facility, ROUND(100.0 * COUNT(*) FILTER (WHERE readmitted) / NULLIF(COUNT(*), 0), 1) FROM visits GROUP BY 1"},
+	{"median", "SELECT MEDIAN(cost) FROM visits"},
+	{"median_by", "SELECT diagnosis, MEDIAN(cost) FROM visits GROUP BY 1"},
+	{"patients", "SELECT region, COUNT(DISTINCT patient_id) FROM visits GROUP BY 1"},
+}
 
 var (
 	threeYears = day.Range{First: day.Date(2024, 1, 3), Last: day.Date(2027, 1, 1)}
