@@ -43,6 +43,9 @@ but a disk that flipped one is not worth the code.
 | 1,000 clients, 1 group, commits/s | 72,000, 36,000 | 77,000, 84,000 |
 | 1,000 clients, 40 groups, commits/s | 91,000, 80,000 | 87,000, 79,000 |
 
+Later, at a load average of 31, one client's median was 0.98 to 1.07 ms, and 0.27 ms on a memory disk. The three nodes' six syncs share one
+virtual disk, and they are why an idle commit is not well under a millisecond.
+
 It costs one more sync in each commit's latency, a millisecond on a cloud disk, and nothing that shows in throughput, because
 batches grow to fill it. It also deleted a goroutine.
 

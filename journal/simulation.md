@@ -35,7 +35,8 @@ The second failed on three of its first 11,000 seeds, with a group that never be
 had lost nothing, so a replica that the leader knew as gone came back. The leader added it on its offer and removed it as gone, five times a second.
 A heartbeat's answer would have cleared the flag, but I had just made heartbeats rarer. An offer now clears it.
 
-No seed has found a fault in the ledger or the scheduler.
+Two runs of 100,000 seeds then passed, at 79ce532 and, with the scheduler's new policy, at 4119633. Their longest holds were 44.0 and 32.1 s
+with outages counted, and 4.6 s in both without. No seed has found a fault in the ledger or the scheduler.
 
 ## What it cannot see
 
