@@ -7,10 +7,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -42,6 +44,12 @@ func Main(m *testing.M) {
 }
 
 var build = sync.OnceValues(func() (string, error) {
+	// "go test" caches a result until a file that the test looked at changes, and
+	// does not see what a child process reads.
+	_, here, _, _ := runtime.Caller(0)
+	for _, source := range []string{"..", "../../cmd", "../../client"} {
+		filepath.WalkDir(filepath.Join(filepath.Dir(here), source), func(string, fs.DirEntry, error) error { return nil })
+	}
 	path := filepath.Join(binaryDir, "ration")
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "ration/cmd/ration").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building ration: %w\n%s", err, output)
