@@ -21,6 +21,13 @@ var errTooLarge = errors.New("the partial result is too large for one reply")
 // this Dataset value. It counts each of them exactly once, or fails: with
 // ErrBusy, ErrUnavailable, the context's error, or because the scan is invalid.
 func (s *Store) Scan(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan) (*column.Partial, error) {
+	if sets := patientSets(scan); sets > 0 {
+		return s.scanInShares(ctx, dataset, scan, sets)
+	}
+	return s.scanOnce(ctx, dataset, scan)
+}
+
+func (s *Store) scanOnce(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan) (*column.Partial, error) {
 	program, err := column.Compile(dataset.Schema, scan)
 	if err != nil {
 		return nil, err
@@ -45,6 +52,9 @@ func (s *Store) Scan(ctx context.Context, dataset *catalog.Dataset, scan *column
 		store: s, dataset: dataset, program: program, encodedScan: encoded, placement: s.placementOf(s.catalog.View()),
 		keys: keys, counted: make([]bool, len(keys)), ended: make(chan *call, stripes),
 	}
+	if patientSets(scan) > 0 {
+		g.patience = patientHedgeDelay
+	}
 	return g.run(ctx)
 }
 
@@ -59,6 +69,7 @@ type gather struct {
 	program     *column.Program
 	encodedScan []byte
 	placement   *placement
+	patience    time.Duration // added to the usual wait before a hedge
 
 	keys    []key  // of consecutive days
 	counted []bool // by position in keys
@@ -147,7 +158,7 @@ func (g *gather) start(ctx context.Context, node transport.NodeID, keys []key, t
 	s, began := g.store, time.Now()
 	c := &call{node: node, keys: keys, tried: tried}
 	if node != s.self {
-		c.hedgeAt = began.Add(s.peers.begin(node, len(keys)))
+		c.hedgeAt = began.Add(g.patience + s.peers.begin(node, len(keys)))
 	}
 	g.flying = append(g.flying, c)
 	go func() {

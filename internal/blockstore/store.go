@@ -67,10 +67,13 @@ type limits struct {
 	scrubAge time.Duration // before a file is read again
 	grace    time.Duration // for which a superseded block serves jobs that began before
 	lease    time.Duration // for which a load that shows no sign of life may still commit
+
+	entriesPerShare uint64
 }
 
 var standardLimits = limits{
 	round: 5 * time.Second, scrubAge: 6 * time.Hour, grace: 10 * time.Minute, lease: 6 * time.Hour,
+	entriesPerShare: entriesPerShare,
 }
 
 // Store is one node's part of the block store. It is safe for concurrent use.
@@ -84,6 +87,8 @@ type Store struct {
 	cores     *cores
 	peers     peers
 	placement atomic.Pointer[placement] // the last one computed
+
+	patientScans chan struct{} // holds a token for each that is being gathered
 
 	steering atomic.Pointer[catalog.View] // of the latest round of maintenance to begin
 	report   atomic.Pointer[Status]       // what maintenance last counted
@@ -112,6 +117,8 @@ func open(config Config, limits limits) (*Store, error) {
 		cores:  newCores(cmp.Or(config.Cores, max(1, runtime.GOMAXPROCS(0)-1))),
 		peers:  peers{flying: map[transport.NodeID]int{}, shunned: map[transport.NodeID]time.Time{}},
 		wake:   make(chan struct{}, 1),
+
+		patientScans: make(chan struct{}, mostPatientScans),
 	}
 	var err error
 	if s.shelf, err = openShelf(config.Dir, config.Logger, s.nudge); err != nil {

@@ -240,25 +240,26 @@ func BenchmarkWorkloads(b *testing.B) {
 func BenchmarkSelectivity(b *testing.B) {
 	const days = 30
 	month := day.Range{First: threeYears.Last - days + 1, Last: threeYears.Last}
-	age, cost := visits.Index("age"), visits.Index("cost")
-	for _, name := range []string{"mix-count", "mix-average", "mix-diagnosis", "count-region-sex-age", "variance-facility", "distinct"} {
-		// The query stays the same and the rows differ, as in neighbouring data sets.
-		scan := plan(shapes[slices.IndexFunc(shapes, func(s shape) bool { return s.name == name })].sql, month)
-		scan.Where = column.And(column.In(age, column.Span{First: 110, Last: 110}), column.In(cost, column.Span{Last: 4_000_000}))
-		var variants [3][days]*column.Block
-		for i := range days {
-			rows := generator().Day(month.First + day.Day(i))
-			for v := range variants {
-				for row, code := range rows.Codes[age] {
-					if rows.Codes[age][row] = min(code, 109); v == 1 && i+row == 0 || v == 2 && row%2 == 0 {
-						rows.Codes[age][row], rows.Codes[cost][row] = 110, min(rows.Codes[cost][row], 4_000_000)
-					}
+	stay := visits.Index("length_of_stay")
+	// The query stays the same and the rows differ, as in neighbouring data sets.
+	// They differ in a column that only the filter reads. The last variant is a control.
+	var variants [4][days]*column.Block
+	for i := range days {
+		rows := generator().Day(month.First + day.Day(i))
+		for v := range variants {
+			for row := range rows.Patients {
+				if rows.Codes[stay][row] = 0; v == 1 && i+row == 0 || v == 2 && row%2 == 0 {
+					rows.Codes[stay][row] = 60
 				}
-				variants[v][i] = must(column.Open(visits, must(column.Build(visits, rows))))
 			}
+			variants[v][i] = must(column.Open(visits, must(column.Build(visits, rows))))
 		}
+	}
+	for _, name := range []string{"mix-count", "mix-average", "mix-diagnosis", "count-region-sex-age", "variance-facility", "median-cost-payer", "distinct", "distinct-diagnosis"} {
+		scan := plan(shapes[slices.IndexFunc(shapes, func(s shape) bool { return s.name == name })].sql, month)
+		scan.Where = column.In(stay, column.Span{First: 60, Last: 60})
 		b.Run(name, func(b *testing.B) {
-			var one, half []float64
+			var ratios [len(variants)][]float64
 			for b.Loop() {
 				var took [len(variants)]float64
 				for _, v := range rand.Perm(len(variants)) {
@@ -266,12 +267,14 @@ func BenchmarkSelectivity(b *testing.B) {
 					must(run(scan, variants[v][:]).MarshalBinary())
 					took[v] = float64(time.Since(began))
 				}
-				one, half = append(one, took[1]/took[0]), append(half, took[2]/took[0])
+				for v := range variants {
+					ratios[v] = append(ratios[v], took[v]/took[0])
+				}
 			}
-			slices.Sort(one)
-			slices.Sort(half)
-			b.ReportMetric(one[b.N/2], "one/none")
-			b.ReportMetric(half[b.N/2], "half/none")
+			for v, unit := range []string{"one/none", "half/none", "none/none"} {
+				slices.Sort(ratios[v+1])
+				b.ReportMetric(ratios[v+1][b.N/2], unit)
+			}
 		})
 	}
 }

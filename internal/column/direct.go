@@ -34,11 +34,11 @@ func (d *directCounter) add(w *worker, t *totals) {
 			}
 			return
 		}
-		cells, offset, leftOut := d.cells, uint32(t.offset), uint32(t.patients.groups)
+		cells, offset := d.cells, uint32(t.offset)
 		for i, lane := range lanes {
+			// A row that fails the filter keeps its group. One with no group goes to the first.
 			cell := cells[lane>>1]
-			counts := -(lane & 1) &^ uint32(cell>>31)
-			lanes[i] = (uint32(cell)+offset)&counts | leftOut&^counts
+			lanes[i] = ((uint32(cell)+offset)<<1 | lane&1) &^ uint32(cell>>31)
 		}
 		t.patients.add(w.block.patientBytes(w.tile*tileRows+firstRow), lanes)
 	})

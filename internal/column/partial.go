@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"math/bits"
+	"slices"
 )
 
 // Cell is an exact total. It cannot overflow: a square is below 2^64, a block
@@ -41,7 +42,7 @@ func (p *Program) NewPartial() *Partial {
 	for m := range measures {
 		partial.cells[m] = make([]Cell, p.groups*measures[m].buckets())
 		if measures[m].Kind == Distinct {
-			partial.patients[m] = newPatientSet(p.groups)
+			partial.patients[m] = &patientSet{groups: p.groups, share: p.scan.Share}
 		}
 	}
 	return partial
@@ -70,36 +71,58 @@ func (p *Partial) Merge(other *Partial) {
 	}
 }
 
-// partialFormatVarints is the first format of a Partial: this byte, and then
-// each measure. A cell is its low word as a varint, followed in a sum by its
-// high word. Distinct patients are as patientSet.append writes them.
-const partialFormatVarints = 1
+// CountPatients keeps only the numbers of distinct patients, which frees their
+// memory. After it, p can only be read, or be merged with other Shares of the
+// same blocks that have been counted too.
+func (p *Partial) CountPatients() {
+	for m := range p.cells {
+		p.Cells(m)
+		p.patients[m] = nil
+	}
+}
 
-func (k Kind) isSum() bool { return k == Sum || k == SumOfSquares }
+// partialFormatFixed is the format of a Partial: this byte, and then each
+// measure. A cell is little-endian, in as many bytes as its largest possible
+// value takes, so the size tells nothing of the rows that match. Distinct
+// patients are as patientSet.append writes them. Format 1 was never released.
+const partialFormatFixed = 2
+
+const wholeCellBytes = 16
+
+func (p *Program) cellBytes(m *Measure) int {
+	width := bits.Len(MaxRows) + bits.Len(uint(p.days))
+	switch m.Kind {
+	case Sum:
+		width += bits.Len32(p.null(m.Column))
+	case SumOfSquares:
+		width += 2 * bits.Len32(p.null(m.Column))
+	}
+	return ceilingDivide(width, 8)
+}
 
 // MarshalBinary encodes p for Program.DecodePartial.
 func (p *Partial) MarshalBinary() ([]byte, error) {
 	p.settle()
-	data := append(make([]byte, 0, 256), partialFormatVarints)
+	data := append(make([]byte, 0, 256), partialFormatFixed)
 	for m, cells := range p.cells {
 		if set := p.patients[m]; set != nil {
 			data = set.append(data)
 			continue
 		}
-		wide := p.program.scan.Measures[m].Kind.isSum()
+		width := p.program.cellBytes(&p.program.scan.Measures[m])
+		data = slices.Grow(data, width*len(cells)+wholeCellBytes)
 		for _, cell := range cells {
-			if data = binary.AppendUvarint(data, cell.Low); wide {
-				data = binary.AppendUvarint(data, cell.High)
-			}
+			data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, cell.Low), cell.High)[:len(data)+width]
 		}
 	}
 	return data, nil
 }
 
-// DecodePartial reads an encoded result of the same scan.
+// DecodePartial reads an encoded result of the same scan. The result may refer
+// to data, which must not change.
 func (p *Program) DecodePartial(data []byte) (*Partial, error) {
 	partial, r := p.NewPartial(), &reader{rest: data}
-	if format := r.varint(); format != partialFormatVarints {
+	if format := r.varint(); format != partialFormatFixed {
 		return nil, fmt.Errorf("read partial result: unknown format %d", format)
 	}
 	for m, cells := range partial.cells {
@@ -107,11 +130,11 @@ func (p *Program) DecodePartial(data []byte) (*Partial, error) {
 			set.read(r)
 			continue
 		}
-		wide := p.scan.Measures[m].Kind.isSum()
+		var whole [wholeCellBytes]byte
+		width := p.cellBytes(&p.scan.Measures[m])
 		for i := range cells {
-			if cells[i].Low = r.varint(); wide {
-				cells[i].High = r.varint()
-			}
+			copy(whole[:], r.bytes(width))
+			cells[i] = Cell{Low: binary.LittleEndian.Uint64(whole[:]), High: binary.LittleEndian.Uint64(whole[8:])}
 		}
 	}
 	if r.failed || len(r.rest) > 0 {
@@ -136,13 +159,16 @@ func (r *reader) varint() uint64 {
 	return value
 }
 
-// words consumes the bytes of count uint64s.
-func (r *reader) words(count uint64) []byte {
-	if count > uint64(len(r.rest)/8) {
+func (r *reader) bytes(count int) (taken []byte) {
+	if count > len(r.rest) {
 		r.failed = true
 		return nil
 	}
-	taken := r.rest[:8*count]
-	r.rest = r.rest[8*count:]
+	taken, r.rest = r.rest[:count], r.rest[count:]
 	return taken
+}
+
+// words consumes the bytes of count uint64s.
+func (r *reader) words(count uint64) []byte {
+	return r.bytes(8 * int(min(count, uint64(len(r.rest))+1)))
 }

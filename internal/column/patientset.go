@@ -8,165 +8,260 @@ import (
 	"sync"
 )
 
-// patientSet is an exact set of (group, patient) pairs.
+// patientSet counts each group's different patients, exactly.
 //
-// One large hash table would miss the cache on every row. So pairs are appended
-// to one of many parts, and a part's repeats are removed, in a table that fits
-// the cache, when the part is full or is read.
+// It keeps an entry for every row, whether or not the row passes the filter,
+// and only the patient decides where an entry goes. So its size, and the steps
+// that counting takes, are the same for every filter and every key.
 //
-// The top partBits of the spread patient hash choose the part, which frees as
-// many bits of an entry for the group. The rest of the group chooses among
-// further parts. No bit of either is lost.
-//
-// Rows that a scan leaves out are added too, to the group numbered groups, so
-// that they cost what other rows cost. That group is never counted or sent.
+// An entry is a patient's spread hash and a tag: the row's group above one bit
+// that says whether the row counts. One large hash table would miss the cache
+// on every row, so the hash's top partBits put the entry in a part, and parts
+// are counted one at a time. That frees as many bits for the tag.
 type patientSet struct {
-	groups int
-	parts  [][]uint64
-	table  []uint64 // scratch for add
+	groups  int
+	share   Share
+	batches []batch
+	staged  *staging // nil if every entry is in a batch
 }
 
 const (
-	partBits = 10
-	partMask = 1<<partBits - 1
+	partBits = 11
+	parts    = 1 << partBits
+	partMask = parts - 1
 
 	// spread is odd, so multiplying by it permutes the hashes.
 	spread = 0x9e3779b97f4a7c15
 
-	// A full part is given partGrowth times the room of its distinct entries.
-	partGrowth    = 4
-	leastPartRoom = 32
+	batchEntries = 1 << 18
 )
 
-func newPatientSet(groups int) *patientSet {
-	return &patientSet{groups: groups, parts: make([][]uint64, (groups|partMask)+1)}
+// batch holds entries in the order of their parts, in the form that is sent.
+type batch struct {
+	ends      []byte // a uint32 for each part
+	entries   []byte // a uint64 each: the hash without its part, above the tag's low bits
+	upperTags []byte // a uint16 each, if a tag can have more bits than that
 }
 
-// add records that each stored patient is in the group at the same position.
-func (s *patientSet) add(patients []byte, groups []uint32) {
-	parts := s.parts
-	for i, group := range groups {
+// staging holds the entries of the next batch.
+type staging struct {
+	count  int
+	hashes [batchEntries]uint64
+	tags   [batchEntries]uint32
+}
+
+var stagings = sync.Pool{New: func() any { return new(staging) }}
+
+func (s *patientSet) upperTagBytes() int {
+	if 2*s.groups > parts {
+		return 2
+	}
+	return 0
+}
+
+// add records a tag for each stored patient who is in the set's share.
+func (s *patientSet) add(patients []byte, tags []uint32) {
+	if s.staged != nil && s.staged.count+len(tags) > batchEntries {
+		s.seal()
+	}
+	if s.staged == nil {
+		s.staged = stagings.Get().(*staging)
+		s.staged.count = 0
+	}
+	staged, count := s.staged, uint64(s.staged.count)
+	shares, index := uint64(s.share.Last)+1, uint64(s.share.Index)
+	for i, tag := range tags {
 		hash := binary.LittleEndian.Uint64(patients[8*i:8*i+8]) * spread
-		part := &parts[int(group&^partMask)|int(hash>>(64-partBits))]
-		if len(*part) == cap(*part) {
-			*part = makeRoom(*part, leastPartRoom, &s.table)
-		}
-		*part = append(*part, hash<<partBits|uint64(group&partMask))
+		staged.hashes[count%batchEntries], staged.tags[count%batchEntries] = hash, tag
+		count += isZero(uint64(uint32(hash>>(32-partBits)))*shares>>32 ^ index)
 	}
-}
-
-// makeRoom drops a full part's repeats, and grows it unless that frees half.
-func makeRoom(entries []uint64, needed int, table *[]uint64) []uint64 {
-	if entries = dropRepeats(entries, table); needed+2*len(entries) <= cap(entries) {
-		return entries
-	}
-	return slices.Grow(entries, needed+(partGrowth-1)*len(entries))
-}
-
-// dropRepeats keeps one of equal entries, in place.
-func dropRepeats(entries []uint64, scratch *[]uint64) []uint64 {
-	tableBits := bits.Len(uint(2*len(entries)) | 1)
-	*scratch = slices.Grow((*scratch)[:0], 1<<tableBits)
-	table, shift := (*scratch)[:1<<tableBits], uint(64-tableBits)%64
-	clear(table)
-	kept, sawZero := uint64(0), false
-	for _, entry := range entries {
-		if entry == 0 { // which marks an empty slot
-			sawZero = true
-			continue
-		}
-		// Whether an entry is new cannot be predicted, so nothing branches on it.
-		at := entry * spread >> shift
-		for isZero(table[at])|isZero(table[at]^entry) == 0 {
-			at = (at + 1) & uint64(len(table)-1)
-		}
-		entries[kept] = entry
-		kept += isZero(table[at])
-		table[at] = entry
-	}
-	if sawZero {
-		return append(entries[:kept], 0)
-	}
-	return entries[:kept]
+	staged.count = int(count)
 }
 
 func isZero(word uint64) uint64 { return (word - 1) &^ word >> 63 }
 
-// eachPart visits every part once, on several cores, each with its own scratch table.
-func (s *patientSet) eachPart(visit func(part int, table *[]uint64)) {
-	const mostCores = 8
-	var wait sync.WaitGroup
-	cores := min(mostCores, runtime.GOMAXPROCS(0))
-	for core := range cores {
-		wait.Go(func() {
-			var table []uint64
-			for part := core; part < len(s.parts); part += cores {
-				visit(part, &table)
-			}
-		})
+// seal turns the staged entries into a batch.
+func (s *patientSet) seal() {
+	if s.staged == nil {
+		return
 	}
-	wait.Wait()
+	hashes, tags := s.staged.hashes[:s.staged.count], s.staged.tags[:s.staged.count]
+	b := batch{make([]byte, 4*parts), make([]byte, 8*len(hashes)), make([]byte, s.upperTagBytes()*len(hashes))}
+	var next [parts]uint32
+	for _, hash := range hashes {
+		next[hash>>(64-partBits)]++
+	}
+	end := uint32(0)
+	for part, count := range &next {
+		next[part], end = end, end+count
+		binary.LittleEndian.PutUint32(b.ends[4*part:], end)
+	}
+	for i, hash := range hashes {
+		at := int(next[hash>>(64-partBits)])
+		next[hash>>(64-partBits)]++
+		binary.LittleEndian.PutUint64(b.entries[8*at:8*at+8], hash<<partBits|uint64(tags[i]&partMask))
+		if len(b.upperTags) > 0 {
+			binary.LittleEndian.PutUint16(b.upperTags[2*at:], uint16(tags[i]>>partBits))
+		}
+	}
+	stagings.Put(s.staged)
+	s.batches, s.staged = append(s.batches, b), nil
 }
 
-func entryGroup(part int, entry uint64) int { return part&^partMask | int(entry&partMask) }
+// part returns the range of a part's entries.
+func (b *batch) part(part int) (first, end int) {
+	if part > 0 {
+		first = int(binary.LittleEndian.Uint32(b.ends[4*part-4:]))
+	}
+	return first, int(binary.LittleEndian.Uint32(b.ends[4*part:]))
+}
+
+// entry returns a patient, as a number that is unique in the part and never 0, and a tag.
+func (b *batch) entry(at int) (patient uint64, tag uint32) {
+	entry := binary.LittleEndian.Uint64(b.entries[8*at : 8*at+8])
+	if len(b.upperTags) > 0 {
+		tag = uint32(binary.LittleEndian.Uint16(b.upperTags[2*at:])) << partBits
+	}
+	return entry | partMask, tag | uint32(entry&partMask)
+}
 
 func (s *patientSet) merge(other *patientSet) {
-	s.eachPart(func(part int, table *[]uint64) {
-		entries, more := s.parts[part], other.parts[part]
-		if len(entries)+len(more) > cap(entries) {
-			entries = makeRoom(entries, len(more), table)
-		}
-		s.parts[part] = append(entries, more...)
-	})
-}
-
-// compact drops repeats, and the rows that were left out.
-func (s *patientSet) compact() {
-	s.eachPart(func(part int, table *[]uint64) {
-		entries, kept := dropRepeats(s.parts[part], table), uint64(0)
-		for _, entry := range entries {
-			entries[kept] = entry
-			kept += uint64(entryGroup(part, entry)-s.groups) >> 63
-		}
-		s.parts[part] = entries[:kept]
-	})
+	other.seal()
+	s.batches = append(s.batches, other.batches...)
 }
 
 // count sets each group's cell to its number of patients.
 func (s *patientSet) count(cells []Cell) {
-	s.compact()
+	const mostCores = 8
+	s.seal()
+	counters := make([]partCounter, max(1, min(mostCores, runtime.GOMAXPROCS(0), len(s.batches))))
+	var wait sync.WaitGroup
+	for core := range counters {
+		wait.Go(func() {
+			c := partCounter{groups: make([]groupCount, s.groups)}
+			for part := core * parts / len(counters); part < (core+1)*parts/len(counters); part++ {
+				c.gather(s.batches, part)
+				c.sortByPatient()
+				c.count(part)
+			}
+			counters[core] = c
+		})
+	}
+	wait.Wait()
 	clear(cells)
-	for part, entries := range s.parts {
-		for _, entry := range entries {
-			cells[entryGroup(part, entry)].Low++
+	for _, c := range counters {
+		for group := range cells {
+			cells[group].Low += c.groups[group].patients
 		}
 	}
 }
 
-// append writes each part as a varint count and that many little-endian entries.
-func (s *patientSet) append(data []byte) []byte {
-	s.compact()
-	size := 0
-	for _, entries := range s.parts {
-		size += binary.MaxVarintLen32 + 8*len(entries)
-	}
-	data = slices.Grow(data, size)
-	for _, entries := range s.parts {
-		data = binary.AppendUvarint(data, uint64(len(entries)))
-		for _, entry := range entries {
-			data = binary.LittleEndian.AppendUint64(data, entry)
+// partCounter counts one part after another. It brings each patient's entries
+// together, so that a group need only remember the last patient it counted.
+type partCounter struct {
+	groups []groupCount
+
+	entries []uint64
+	tags    []uint32
+	table   []uint64 // the part's patients; a position in it names one
+	next    []uint32 // by position
+	sorted  []uint64 // a position above a tag
+}
+
+type groupCount struct{ lastPatient, patients uint64 }
+
+func resized[T any](scratch []T, length int) []T { return slices.Grow(scratch[:0], length)[:length] }
+
+func (c *partCounter) gather(batches []batch, part int) {
+	entries, tags := c.entries[:0], c.tags[:0]
+	for i := range batches {
+		b := &batches[i]
+		first, end := b.part(part)
+		for at := first; at < end; at++ {
+			patient, tag := b.entry(at)
+			entries, tags = append(entries, patient), append(tags, tag)
 		}
+	}
+	c.entries, c.tags = entries, tags
+}
+
+func (c *partCounter) sortByPatient() {
+	entries := c.entries
+	tableBits := bits.Len(uint(len(entries)+len(entries)/2) | 1)
+	c.table, c.next, c.sorted = resized(c.table, 1<<tableBits), resized(c.next, 1<<tableBits), resized(c.sorted, len(entries))
+	table, next, sorted, shift := c.table, c.next, c.sorted, uint(64-tableBits)%64
+	clear(table)
+	clear(next)
+	for i, entry := range entries {
+		// Whether a patient is new cannot be predicted, so nothing branches on it.
+		at := entry * spread >> shift
+		for isZero(table[at])|isZero(table[at]^entry) == 0 {
+			at = (at + 1) & uint64(len(table)-1)
+		}
+		table[at], entries[i] = entry, at
+		next[at]++
+	}
+	end := uint32(0)
+	for at, count := range next {
+		next[at], end = end, end+count
+	}
+	for i, tag := range c.tags[:len(entries)] {
+		at := entries[i]
+		sorted[next[at]] = at<<32 | uint64(tag)
+		next[at]++
+	}
+}
+
+func (c *partCounter) count(part int) {
+	groups, ofPart := c.groups, uint64(part+1)<<32
+	for _, entry := range c.sorted {
+		group := &groups[uint32(entry)>>1]
+		change := ((ofPart | entry>>32) ^ group.lastPatient) & -(entry & 1)
+		group.lastPatient ^= change
+		group.patients += 1 - isZero(change)
+	}
+}
+
+// append writes the number of batches as a varint, and then each batch's three fields.
+func (s *patientSet) append(data []byte) []byte {
+	s.seal()
+	size := binary.MaxVarintLen64
+	for _, b := range s.batches {
+		size += len(b.ends) + len(b.entries) + len(b.upperTags)
+	}
+	data = binary.AppendUvarint(slices.Grow(data, size), uint64(len(s.batches)))
+	for _, b := range s.batches {
+		data = append(append(append(data, b.ends...), b.entries...), b.upperTags...)
 	}
 	return data
 }
 
+// read refers to the reader's bytes, and fails it if counting them could go out of bounds.
 func (s *patientSet) read(r *reader) {
-	for part := range s.parts {
-		data := r.words(r.varint())
-		entries := make([]uint64, len(data)/8)
-		for i := range entries {
-			entries[i] = binary.LittleEndian.Uint64(data[8*i:])
+	for range r.varint() {
+		b := batch{ends: r.bytes(4 * parts)}
+		if r.failed {
+			return
 		}
-		s.parts[part] = entries
+		_, count := b.part(parts - 1)
+		b.entries, b.upperTags = r.words(uint64(count)), r.bytes(s.upperTagBytes()*count)
+		if r.failed = r.failed || !b.fits(s.groups); r.failed {
+			return
+		}
+		s.batches = append(s.batches, b)
 	}
+}
+
+func (b *batch) fits(groups int) bool {
+	for part := range parts {
+		if first, end := b.part(part); first > end {
+			return false
+		}
+	}
+	var beyond uint64 // its top bit is set by a tag past the last
+	for at := range len(b.entries) / 8 {
+		_, tag := b.entry(at)
+		beyond |= uint64(2*groups-1) - uint64(tag)
+	}
+	return beyond>>63 == 0
 }

@@ -8,41 +8,75 @@ import (
 )
 
 func TestPatientSetsCountEachPairOnce(t *testing.T) {
-	for _, groups := range []int{1, partMask, partMask + 1, 3000} {
+	for _, groups := range []int{1, parts / 2, parts/2 + 1, 30_000} {
 		random := rand.New(rand.NewPCG(uint64(groups), 3))
-		sets := [2]*patientSet{newPatientSet(groups), newPatientSet(groups)}
+		sets := [2]*patientSet{{groups: groups}, {groups: groups}}
 		want, seen := make([]Cell, groups), map[[2]uint64]bool{}
-		for row := range 400_000 {
+		for row := range 3 * batchEntries {
 			// Patients come back, one is 0, and some differ only in their top bits.
-			patient, group := random.Uint64N(20_000)|random.Uint64N(2)<<63, random.Uint32N(uint32(groups+1))>>random.IntN(12)
-			sets[row%2].add(binary.LittleEndian.AppendUint64(nil, patient), []uint32{group})
-			if pair := [2]uint64{patient, uint64(group)}; !seen[pair] && int(group) < groups {
+			patient, group := random.Uint64N(20_000)|random.Uint64N(2)<<63, random.Uint32N(uint32(groups))>>random.IntN(12)
+			counts := random.Uint32N(8) / 7
+			sets[row%2].add(binary.LittleEndian.AppendUint64(nil, patient), []uint32{group<<1 | counts})
+			if pair := [2]uint64{patient, uint64(group)}; !seen[pair] && counts == 1 {
 				seen[pair] = true
 				want[group].Low++
 			}
 		}
-		sets[0].merge(sets[1])
+		received, r := &patientSet{groups: groups}, &reader{rest: sets[1].append(nil)}
+		received.read(r)
+		sets[0].merge(received)
 		got := make([]Cell, groups)
-		if sets[0].count(got); !slices.Equal(got, want) {
+		if sets[0].count(got); r.failed || !slices.Equal(got, want) {
 			t.Errorf("%d groups are miscounted", groups)
 		}
 	}
 }
 
-func TestPatientSetsDoNotGrowWithRepeats(t *testing.T) {
-	const patients = 50_000
-	var stored []byte
-	for patient := range uint64(patients) {
-		stored = binary.LittleEndian.AppendUint64(stored, patient)
+// Entries in the same places mean the same probes and moves when they are counted.
+func TestNeitherFiltersNorKeysMoveAPatient(t *testing.T) {
+	s := tableOf(100, 100)
+	block := mustBlock(s, randomRows(s, 10_000))
+	var sizes []int
+	var places [][]uint64
+	for _, last := range []uint32{0, 1, 50, 100} {
+		key := Key{Groups: 2, Cases: []Case{{In(1, Span{0, last}), 1}, {In(1, Span{0, 90}), 0}}}
+		program := must(Compile(s, &Scan{Where: In(0, Span{0, last}), Keys: []Key{key}, Measures: append(moments(1), Measure{Kind: Distinct})}))
+		partial := program.NewPartial()
+		program.Add(partial, 0, block)
+		sizes = append(sizes, len(must(partial.MarshalBinary())))
+		patients := make([]uint64, block.Len())
+		for at := range patients {
+			patients[at], _ = partial.patients[len(partial.patients)-1].batches[0].entry(at)
+		}
+		places = append(places, patients)
 	}
-	set, room := newPatientSet(1), 0
-	for range 100 {
-		set.add(stored, make([]uint32, patients))
+	if len(slices.Compact(slices.Clone(sizes))) != 1 || len(slices.CompactFunc(places, slices.Equal)) != 1 {
+		t.Errorf("the entries moved, or the sizes %v differ", sizes)
 	}
-	for _, part := range set.parts {
-		room += cap(part)
+}
+
+func TestSharesAddUpToTheWhole(t *testing.T) {
+	s := tableOf(5, 100)
+	block := mustBlock(s, randomRows(s, 10_000))
+	run := func(share Share) *Partial {
+		program := must(Compile(s, &Scan{Keys: []Key{{Groups: 5}}, Measures: append(moments(1), Measure{Kind: Distinct}), Share: share}))
+		partial := program.NewPartial()
+		program.Add(partial, 0, block)
+		program.Add(partial, 0, block)
+		return partial
 	}
-	if room > 2*partGrowth*patients {
-		t.Errorf("%d patients take %d words", patients, room)
+	whole, sum := run(Share{}), run(Share{0, 2})
+	if part, all := len(must(sum.MarshalBinary())), len(must(whole.MarshalBinary())); 2*part > all {
+		t.Errorf("a third of the patients take %d of %d bytes", part, all)
+	}
+	sum.CountPatients()
+	for _, other := range []*Partial{run(Share{1, 2}), run(Share{2, 2})} {
+		other.CountPatients()
+		sum.Merge(other)
+	}
+	for m := range whole.cells {
+		if !slices.Equal(sum.Cells(m), whole.Cells(m)) {
+			t.Errorf("measure %d: got %v, want %v", m, sum.Cells(m), whole.Cells(m))
+		}
 	}
 }

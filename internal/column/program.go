@@ -91,6 +91,9 @@ func (c *compiler) tallies(scan *Scan) []tally {
 	where := c.and(c.filter(scan.Where), c.input(input{kind: inputPresent}))
 	var tallies []tally
 	for index, m := range scan.Measures {
+		if m.Kind != Distinct && scan.Share.Index > 0 {
+			continue
+		}
 		next := tally{measures: [...]int{noMeasure, noMeasure, noMeasure}, column: noColumn}
 		place, own := Count, c.filter(m.Where)
 		switch m.Kind {

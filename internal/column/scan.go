@@ -28,6 +28,15 @@ type Scan struct {
 	Where    *Filter // nil passes every row
 	Keys     []Key
 	Measures []Measure
+	Share    Share
+}
+
+// Share divides the patients by their hashes, so that a scan for distinct
+// patients can be run several times in less memory. Their counts add up.
+// Only the first share has the other kinds of measure, and the zero
+// Share is everybody.
+type Share struct {
+	Index, Last uint32
 }
 
 // Op says what a Filter tests.

@@ -1,0 +1,70 @@
+package blockstore
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/column"
+)
+
+const (
+	// entriesPerShare bounds the rows, times the measures of distinct patients,
+	// that one pass holds. At up to 10 bytes each, they fit one reply.
+	entriesPerShare = 24 << 20
+	// mostPatientScans is how many such passes a node gathers at a time.
+	mostPatientScans = 2
+	// patientHedgeDelay is added for them, as they are slow and dear to repeat.
+	patientHedgeDelay = time.Second
+)
+
+func patientSets(scan *column.Scan) (count uint64) {
+	for _, m := range scan.Measures {
+		if m.Kind == column.Distinct {
+			count++
+		}
+	}
+	return count
+}
+
+// scanInShares bounds the memory of a scan for distinct patients, by running it
+// once for each share of them.
+func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, sets uint64) (*column.Partial, error) {
+	rows, err := s.scanOnce(ctx, dataset, &column.Scan{Days: scan.Days, Measures: []column.Measure{{Kind: column.Count}}})
+	if err != nil {
+		return nil, err
+	}
+	// With a fixed size, one row could decide between two numbers of passes.
+	entries := s.limits.entriesPerShare - rand.Uint64N(s.limits.entriesPerShare/4)
+	last := uint32(rows.Cells(0)[0].Low * sets / entries)
+	var total *column.Partial
+	for index := range last + 1 {
+		part := *scan
+		part.Share = column.Share{Index: index, Last: last}
+		partial, err := s.scanShare(ctx, dataset, &part)
+		if err != nil {
+			return nil, err
+		}
+		if total == nil {
+			total = partial
+		} else {
+			total.Merge(partial)
+		}
+	}
+	return total, nil
+}
+
+func (s *Store) scanShare(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan) (*column.Partial, error) {
+	select {
+	case s.patientScans <- struct{}{}:
+		defer func() { <-s.patientScans }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	partial, err := s.scanOnce(ctx, dataset, scan)
+	if err == nil {
+		partial.CountPatients()
+	}
+	return partial, err
+}
