@@ -83,8 +83,9 @@ def synth(path, rows, days=DAYS):
     return path
 
 
-def visits(suffix=".csv"):
-    return os.environ.get("VISITS") or synth(WORK / f"visits{suffix}", ROWS)
+@functools.cache
+def visits():
+    return os.environ.get("VISITS") or synth(WORK / "visits.csv", ROWS)
 
 
 def write_trace(spec):
@@ -159,7 +160,7 @@ class Cluster:
         self.server = os.environ.get("SERVER") or ration()
         self.folder = Path(tempfile.mkdtemp(dir=WORK))
         self.manifest = self.folder / "cluster.json"
-        self.processes = contextlib.ExitStack()
+        self.processes, self.datasets = contextlib.ExitStack(), set()
         shape = ["--nodes", setting("NODES", 3), "--shards", setting("SHARDS", 1), "--replicas", setting("REPLICAS", 3)]
         up = self.start([self.server, "up", "--dir", self.folder, "--port", PORT, *shape])
         while not self.manifest.exists():
@@ -193,10 +194,12 @@ class Cluster:
         schema = re.sub(r"(?m)^cap:.*", "cap: {rho: 1000000}", path.read_text())
         path.write_text(schema.replace("name: visits", f"name: {name}"))
         self.command("dataset", "create", path)
+        self.datasets.add(name)
 
     def load(self, path, name="visits", last_day=LAST_DAY):
-        """Creates and loads a dataset, and returns the load's seconds and its command's peak megabytes."""
-        self.create(name)
+        """Loads a dataset, new or not, and returns the load's seconds and its command's peak megabytes."""
+        if name not in self.datasets:
+            self.create(name)
         started = time.monotonic()
         command = pinned(self.server, "load", name, path, "--from", FIRST_DAY, "--to", last_day)
         _, status, usage = os.wait4(subprocess.Popen(command, env=self.environment, stdout=subprocess.DEVNULL).pid, 0)
