@@ -105,7 +105,7 @@ var (
 			wait.Go(func() {
 				for i := builder; i < len(built); i += builders {
 					rows := generator().Day(threeYears.First + day.Day(i))
-					built[i] = must(column.Open(visits, must(column.Build(visits, rows))))
+					built[i] = must(column.Open(visits, onHugePages(must(column.Build(visits, rows)))))
 				}
 			})
 		}
@@ -113,6 +113,26 @@ var (
 		return built
 	})
 )
+
+var hugePages struct {
+	sync.Mutex
+	free []byte
+}
+
+// onHugePages copies a block to memory like that in which a node keeps it.
+func onHugePages(data []byte) []byte {
+	hugePages.Lock()
+	defer hugePages.Unlock()
+	size := (len(data) + 4095) &^ 4095
+	if len(hugePages.free) < size {
+		hugePages.free = must(unix.Mmap(-1, 0, max(size, 256<<20), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON))
+		const linuxAdviceHugePage = 14
+		_ = unix.Madvise(hugePages.free, linuxAdviceHugePage)
+	}
+	pages := hugePages.free[:0:size]
+	hugePages.free = hugePages.free[size:]
+	return append(pages, data...)
+}
 
 func plan(sql string, days day.Range) *column.Scan {
 	return must(query.Prepare(must(query.Parse(sql)), visits, days, privacy.Ask{Rho: "0.001"})).Scan

@@ -2,7 +2,6 @@ package column
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"ration/internal/schema"
 )
@@ -14,60 +13,68 @@ func Build(s *schema.Schema, rows Rows) ([]byte, error) {
 		return nil, err
 	}
 	b := layOut(s, len(rows.Patients))
-	order, runLengths := sortRows(s, rows, b.runColumn)
-	size := b.patients + 8*b.rows
-	b.data = make([]byte, size, size+len(runLengths)+checksumBytes)
-	binary.LittleEndian.PutUint32(b.data, blockFormatPlanes)
+	size, runs := b.patients+8*b.rows, 0
+	for _, v := range b.views {
+		runs += v.runs()
+	}
+	b.data = make([]byte, size, size+runs*binary.MaxVarintLen32+checksumBytes)
+	binary.LittleEndian.PutUint32(b.data, blockFormatOrders)
 	binary.LittleEndian.PutUint32(b.data[4:], uint32(b.rows))
-	for c, codes := range rows.Codes {
-		if c != b.runColumn {
-			b.putPlanes(c, codes, order)
+	if b.rows == 0 {
+		return seal(b.data), nil
+	}
+	for i, v := range b.views {
+		sorted, runLengths := v.sort(rows)
+		v.putColumns(rows, sorted)
+		if i == mainOrder {
+			for position, row := range sorted {
+				binary.LittleEndian.PutUint64(b.patientBytes(position), rows.Patients[row])
+			}
+		}
+		for _, length := range runLengths {
+			b.data = binary.AppendUvarint(b.data, uint64(length))
 		}
 	}
-	for position, row := range order {
-		binary.LittleEndian.PutUint64(b.data[b.patients+8*position:], rows.Patients[row])
-	}
-	return seal(append(b.data, runLengths...)), nil
+	return seal(b.data), nil
 }
 
-// sortRows returns the rows' numbers in a stable order by the run column, and
-// the stored form of that column.
-func sortRows(s *schema.Schema, rows Rows, runColumn int) (order []uint32, runLengths []byte) {
-	order = make([]uint32, len(rows.Patients))
-	if runColumn == noColumn || len(order) == 0 {
-		for row := range order {
-			order[row] = uint32(row)
+// putColumns writes the stored columns. Gathering and transposing cost the same
+// for any width up to 32 bits, so narrow columns go through them side by side.
+func (v *view) putColumns(rows Rows, sorted []uint32) {
+	var together []int
+	lanes, width := make([]uint32, v.rows), 0
+	for c, place := range v.columns {
+		if place.planes == 0 {
+			continue
 		}
-		return order, nil
+		if width+place.planes > 32 {
+			v.putPlanes(together, lanes, sorted)
+			together, width = nil, 0
+			clear(lanes)
+		}
+		for row, code := range rows.Codes[c][:len(lanes)] {
+			lanes[row] |= code << (width & 31)
+		}
+		together, width = append(together, c), width+place.planes
 	}
-	next := make([]uint32, s.Columns[runColumn].Null()+1)
-	for _, code := range rows.Codes[runColumn] {
-		next[code]++
-	}
-	start := uint32(0)
-	for code, length := range slices.Clone(next) {
-		runLengths = binary.AppendUvarint(runLengths, uint64(length))
-		next[code], start = start, start+length
-	}
-	for row, code := range rows.Codes[runColumn] {
-		order[next[code]] = uint32(row)
-		next[code]++
-	}
-	return order, runLengths
+	v.putPlanes(together, lanes, sorted)
 }
 
-// putPlanes writes a column's planes, 64 rows at a time.
-func (b *Block) putPlanes(column int, codes, order []uint32) {
-	for first := 0; first < b.rows; first += 64 {
+// putPlanes writes the planes of the columns that share lanes, 64 rows at a time.
+func (v *view) putPlanes(columns []int, lanes, sorted []uint32) {
+	for first := 0; first < v.rows; first += 64 {
 		var matrix bitMatrix
-		for i, row := range order[first:min(first+64, b.rows)] {
-			matrix[i%32] |= uint64(codes[row]) << (i & 32)
+		for i, row := range sorted[first:min(first+64, v.rows)] {
+			matrix[i%32] |= uint64(lanes[row]) << (i & 32)
 		}
 		matrix.transpose()
-		tile := first / tileRows
-		at, stride := b.planeOffset(column, 0, tile)+first%tileRows/8, b.planeBytes(tile)
-		for bit, word := range matrix[:b.columns[column].planes] {
-			binary.LittleEndian.PutUint64(b.data[at+bit*stride:], word)
+		words, tile := matrix[:], first/tileRows
+		for _, c := range columns {
+			at, stride := v.planeOffset(c, 0, tile)+first%tileRows/8, v.planeBytes(tile)
+			for bit, word := range words[:v.columns[c].planes] {
+				binary.LittleEndian.PutUint64(v.data[at+bit*stride:], word)
+			}
+			words = words[v.columns[c].planes:]
 		}
 	}
 }

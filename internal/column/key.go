@@ -35,6 +35,19 @@ func (d digit) offset(code uint32) int {
 	return int(d.Bands[at].group(code)) * d.stride
 }
 
+// sumOffsets is offset for several keys on one column.
+func sumOffsets(digits []digit, code uint32) int {
+	sum := 0
+	for _, d := range digits {
+		offset := d.offset(code)
+		if offset == noCell {
+			return noCell
+		}
+		sum += offset
+	}
+	return sum
+}
+
 func (d digit) reads(column int) bool { return len(d.Cases) == 0 && d.Column == column }
 
 // slots number the rows so that rows with equal numbers share a cell.

@@ -18,6 +18,7 @@ type Program struct {
 	domains
 	scan    *Scan
 	groups  int
+	order   int // that the blocks are read in
 	kernels *kernels
 	machine machine
 	tallies []tally
@@ -30,6 +31,7 @@ type compiler struct {
 	assembler
 	domains
 	costs     costs
+	sorting   order
 	runColumn int
 	planes    []number // by column, from DayColumn on
 	filters   map[*Filter]wire
@@ -40,20 +42,44 @@ func compile(s *schema.Schema, scan *Scan, k *kernels) (*Program, error) {
 	if err := (&checker{d, map[*Filter]int{}}).scan(scan); err != nil {
 		return nil, fmt.Errorf("compile scan: %w", err)
 	}
-	c := &compiler{
-		assembler: assembler{circuit: newCircuit(), machine: machine{operands: int(constantOperands)}},
-		domains:   d,
-		costs:     k.costs,
-		runColumn: runColumn(s),
-		planes:    make([]number, 1+len(s.Columns)),
-		filters:   map[*Filter]wire{},
+	p, all := &Program{domains: d, scan: scan, groups: scan.Groups(), kernels: k}, orders(s)
+	var c *compiler
+	begin := func(order int) {
+		c = &compiler{
+			assembler: assembler{circuit: newCircuit(), machine: machine{operands: int(constantOperands)}},
+			domains:   d,
+			costs:     k.costs,
+			sorting:   all[order],
+			runColumn: runColumn(s),
+			planes:    make([]number, 1+len(s.Columns)),
+			filters:   map[*Filter]wire{},
+		}
+		p.order, p.tallies = order, c.tallies(scan)
 	}
-	p := &Program{domains: d, scan: scan, groups: scan.Groups(), kernels: k, tallies: c.tallies(scan)}
+	if len(all) > narrowOrder && slices.ContainsFunc(scan.Keys, func(k Key) bool { return all[narrowOrder].sorts(&k) }) {
+		begin(narrowOrder)
+	}
+	if c == nil || !c.gainsByNarrowOrder(p.tallies) {
+		begin(mainOrder)
+	}
 	if c.tooLarge {
 		return nil, errors.New("compile scan: its filters and keys are too intricate; use fewer values")
 	}
 	p.machine = c.assemble()
 	return p, nil
+}
+
+// gainsByNarrowOrder reports whether tallies use that order's runs, and nothing that it lacks.
+func (c *compiler) gainsByNarrowOrder(tallies []tally) bool {
+	lacks := func(in input) bool {
+		return in.kind != inputPresent && in.column != DayColumn && !c.sorting.stored[in.column]
+	}
+	usesRuns := func(t tally) bool {
+		_, runs := t.counter.(*runCounter)
+		return runs
+	}
+	return slices.ContainsFunc(tallies, usesRuns) && !slices.ContainsFunc(c.machine.inputs, lacks) &&
+		!slices.ContainsFunc(tallies, func(t tally) bool { return t.distinct })
 }
 
 // tally computes, in one pass, measures that share their rows and their cells:
@@ -154,10 +180,18 @@ func (c *compiler) counter(t *tally, keys []Key) counter {
 	}
 	byRuns := len(digits) > 0 && digits[0].reads(c.runColumn)
 	best := cheaper(c.planScatter(t, s, byRuns), c.planPairs(t, s))
-	if byRuns {
-		others := c.slots(digits[1:])
+	var sorted, unsorted []digit
+	for _, d := range digits {
+		if c.sorting.sorts(d.Key) {
+			sorted = append(sorted, d)
+		} else {
+			unsorted = append(unsorted, d)
+		}
+	}
+	if sorted != nil {
+		others := c.slots(unsorted)
 		others.mask = c.and(t.mask, others.mask)
-		best = cheaper(best, c.planRuns(t, digits[0], others))
+		best = cheaper(best, c.planRuns(t, sorted, others))
 	}
 	return best.build()
 }

@@ -2,18 +2,21 @@ package column
 
 import (
 	"math"
-	"slices"
+	"sort"
 )
 
-// runCounter suits a key on the run column. The rows of each of its codes are
-// together, so a code's total is the running total at the end of its run, less
-// that at the end of the run before. It takes a pass for each measure of each
-// group of the other keys.
+// runCounter suits keys on the columns that the rows are sorted by. A stretch is
+// the consecutive runs that those keys put in one group. Its total is the running
+// total at its end, less that at the end of the stretch before. It takes a pass
+// for each measure of each group of the other keys.
 type runCounter struct {
-	key    digit
-	codes  int // NULL included
-	passes []runPass
+	ends    []uint32 // for each stretch, the run after its last
+	offsets []int32  // what each stretch adds to a cell's position, or noCell
+	passes  []runPass
 }
+
+// The costs of runs were measured with this many weighings a tile, on blocks of typicalTiles.
+const measuredWeighings, typicalTiles = 93, 7
 
 type runPass struct {
 	mask   operand
@@ -21,7 +24,7 @@ type runPass struct {
 	target target // before the key's offset is added
 }
 
-func (c *compiler) planRuns(t *tally, key digit, others slots) plan {
+func (c *compiler) planRuns(t *tally, keys []digit, others slots) plan {
 	if t.has(SumOfSquares) || len(others.cells) > mostPairSlots {
 		return plan{}
 	}
@@ -33,9 +36,16 @@ func (c *compiler) planRuns(t *tally, key digit, others slots) plan {
 		summed[Sum] = c.codes(t.column)
 	}
 	live, _ := others.halves(0)
-	cost := c.costs.gate + (len(summed[Count])+min(1, len(summed[Sum])))*c.costs.runs + len(summed[Sum])*c.costs.runPlane
-	return plan{len(live) * cost, func() counter {
-		r := &runCounter{key: key, codes: int(c.null(key.Column)) + 1}
+	cost := (len(summed[Count])+min(1, len(summed[Sum])))*c.costs.runs + len(summed[Sum])*c.costs.runPlane
+	cells := c.sorting.cells(keys)
+	r := &runCounter{ends: make([]uint32, 0, len(cells)), offsets: cells[:0]}
+	for run, offset := range cells {
+		if run+1 == len(cells) || cells[run+1] != offset {
+			r.ends, r.offsets = append(r.ends, uint32(run+1)), append(r.offsets, offset)
+		}
+	}
+	cost = cost * (tileChunks + len(r.ends)/typicalTiles) / measuredWeighings
+	return plan{len(live) * (c.costs.gate + cost), func() counter {
 		bySlot := c.newSelector(others.number, others.mask)
 		for _, slot := range live {
 			for kind, n := range summed {
@@ -50,29 +60,31 @@ func (c *compiler) planRuns(t *tally, key digit, others slots) plan {
 }
 
 // A word can take 2^32 codes.
-func (r *runCounter) size() counterSize { return counterSize{len(r.passes) * r.codes, math.MaxUint32} }
+func (r *runCounter) size() counterSize {
+	return counterSize{len(r.passes) * len(r.ends), math.MaxUint32}
+}
 
 func (r *runCounter) add(w *worker, t *totals) {
-	// The runs from first to last meet the tile, and all but the last end in it.
+	// The stretches from first to last meet the tile, and all but the last end in it.
 	firstRow := uint32(w.tile * tileRows)
-	first, last := w.block.runAt(firstRow), w.block.runAt(firstRow+uint32(w.rows)-1)
+	first, last := r.stretchAt(w.block, firstRow), r.stretchAt(w.block, firstRow+uint32(w.rows)-1)
 	lastRows := w.lastRows[:0]
 	for chunk := range uint32(tileChunks) {
 		lastRows = append(lastRows, (chunk+1)*chunkRows-1)
 	}
-	for _, next := range w.block.runStarts[first+1 : last+1] {
-		lastRows = append(lastRows, next-1-firstRow)
+	for _, end := range r.ends[first:last] {
+		lastRows = append(lastRows, w.block.runStarts[end]-1-firstRow)
 	}
-	w.lastRows, w.weights = lastRows, slices.Grow(w.weights[:0], len(lastRows))[:len(lastRows)]
+	w.lastRows, w.weights = lastRows, resized(w.weights, len(lastRows))
 
 	for i, pass := range r.passes {
-		ahead := w.takeAhead(min(len(pass.planes), len(lastRows)))
+		ahead := w.takeAhead(len(lastRows))
 		w.kernels.weighRows(w.vectors(0, pass.planes), w.operands[pass.mask], lastRows, w.weights, ahead)
 		var before [tileChunks + 1]uint64 // the total of earlier chunks
 		for chunk, weight := range w.weights[:tileChunks] {
 			before[chunk+1] = before[chunk] + weight
 		}
-		sums, summed := t.words[i*r.codes:][first:last+1], uint64(0)
+		sums, summed := t.words[i*len(r.ends):][first:last+1], uint64(0)
 		for run, weight := range w.weights[tileChunks:] {
 			upTo := before[lastRows[tileChunks+run]/chunkRows%tileChunks] + weight
 			sums[run] += upTo - summed
@@ -83,23 +95,21 @@ func (r *runCounter) add(w *worker, t *totals) {
 }
 
 func (r *runCounter) flush(t *totals) {
-	for code := range r.codes {
-		offset := r.key.offset(uint32(code))
+	for stretch, offset := range r.offsets {
 		if offset == noCell {
 			continue
 		}
 		for i := range r.passes {
 			to := r.passes[i].target
-			to.cell += int32(offset)
-			t.credit(to, t.words[i*r.codes+code])
+			to.cell += offset
+			t.credit(to, t.words[i*len(r.ends)+stretch])
 		}
 	}
 }
 
-// runAt returns the code of the run that holds a row.
-func (b *Block) runAt(row uint32) int {
-	after, _ := slices.BinarySearch(b.runStarts, row+1)
-	return after - 1
+// stretchAt returns the stretch that holds a row.
+func (r *runCounter) stretchAt(v *view, row uint32) int {
+	return sort.Search(len(r.ends), func(i int) bool { return v.runStarts[r.ends[i]] > row })
 }
 
 // runFiller turns a set of the run column's codes into vectors, tile after tile.
@@ -125,7 +135,7 @@ func newRunFiller(in input, null uint32) runFiller {
 }
 
 // fill flips the rest of a word at each edge, and then carries the flips into later words.
-func (f *runFiller) fill(v *vector, b *Block, tile int) {
+func (f *runFiller) fill(v *vector, b *view, tile int) {
 	if tile == 0 {
 		f.next = 0
 	}

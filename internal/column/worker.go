@@ -18,7 +18,7 @@ type worker struct {
 	lastRows []uint32 // scratch for a runCounter
 	weights  []uint64
 
-	block      *Block
+	block      *view
 	tile, rows int     // rows of the tile
 	lastTile   *vector // scratch for present
 
@@ -121,12 +121,12 @@ func (p *Program) Add(partial *Partial, d day.Day, block *Block) {
 	}
 	w, dayCode := partial.worker, uint32(d-p.scan.Days.First)
 	for i := range w.totals {
-		if offset := w.tallies[i].dayOffset(dayCode); offset != w.totals[i].offset {
+		if offset := sumOffsets(w.tallies[i].days, dayCode); offset != w.totals[i].offset {
 			w.flush(i)
 			w.totals[i].offset = offset
 		}
 	}
-	w.block = block
+	w.block = &block.views[p.order]
 	w.lookAhead(0)
 	for w.tile = 0; w.tile < block.tiles(); w.tile++ {
 		w.kernels.prefetch(w.ahead)
@@ -146,18 +146,6 @@ func (p *Program) Add(partial *Partial, d day.Day, block *Block) {
 			w.tallies[i].counter.add(w, t)
 		}
 	}
-}
-
-func (t *tally) dayOffset(dayCode uint32) int {
-	sum := 0
-	for _, d := range t.days {
-		offset := d.offset(dayCode)
-		if offset == noCell {
-			return noCell
-		}
-		sum += offset
-	}
-	return sum
 }
 
 func (w *worker) provideInputs(dayCode uint32) {

@@ -30,7 +30,7 @@ func traced(k kernels, trace *[]string) *kernels {
 
 func TestTheWorkIsTheSameWhicheverRowsMatch(t *testing.T) {
 	const rowCount = 10_000
-	s := tableOf(2, -40, 111, 601)
+	s := tableOf(2, -40, 111, 601, -6)
 	var blocks []*Block
 	for _, matching := range []int{0, 1, rowCount} {
 		rows := randomRows(s, rowCount)
@@ -39,7 +39,7 @@ func TestTheWorkIsTheSameWhicheverRowsMatch(t *testing.T) {
 		blocks = append(blocks, mustBlock(s, rows))
 	}
 	for _, k := range everyPlan()[:4] {
-		for _, key := range []Key{{Column: 1, Groups: 40}, {Column: 2, Groups: 111}} {
+		for _, key := range []Key{{Column: 1, Groups: 40}, {Column: 2, Groups: 111}, {Column: 4, Groups: 6}} {
 			scan := &Scan{Where: In(0, Span{1, 1}), Keys: []Key{key}, Measures: append(moments(3)[:2], Measure{Kind: Count})}
 			traces := make([][]string, len(blocks))
 			for i, block := range blocks {
