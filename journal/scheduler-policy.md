@@ -1,0 +1,115 @@
+# The default scheduling policy
+
+The aim: answer nearly every modest job at once, and leave at most half as much of the average
+analyst's jobs unanswered as the best published policy. [docs/scheduler.md](../docs/scheduler.md)
+describes the result. This is how it came about. Figures are the percentage of the average analyst's
+jobs left unanswered, on seed 1 unless said, so lower is better.
+
+## The first design, and how far it was from possible
+
+Commit a802b47 has the starting design: unlock each block in proportion to the demand seen at its
+age, rank analysts by dominant share, and advance anyone an equal share. (It lacks a cap on one
+analyst's weight in the histogram.) Before tuning it I wrote the hindsight bound, a Lagrangian dual of
+the linear program, which takes seconds on 1.3 million jobs. That was the most useful step: it showed
+that tuning would not close the gap.
+
+| Policy | crowd | studies | peers | young | surge | flooder |
+|---|---|---|---|---|---|---|
+| Best baseline | 14.9 | 46.1 | 24.2 | 26.5 | 47.4 | 40.4 |
+| First design | 13.7 | 28.6 | 36.1 | 19.1 | 32.0 | 21.1 |
+| Levels and appetite | 8.5 | 27.8 | 36.7 | 14.1 | 30.3 | 20.7 |
+| ... reserving only for truly modest jobs | 7.5 | 17.3 | 15.7 | 12.3 | 27.7 | 13.8 |
+| Hindsight | 5.3 | 12.8 | 12.1 | 6.0 | 16.3 | 9.4 |
+
+The first design lost to DPF-N on `peers`, and on `young` it answered only 63% of the modest jobs
+that span a year.
+
+Two observations gave the present shape.
+
+1. **Unlocked budget cannot be steered.** It must go to any job that fits, so a flooder with tiny
+   jobs takes each step's worth. Only locked budget can be given to someone in particular. So under
+   contention nothing unlocks ahead of spend, and everything is an advance.
+2. **The dual says what to admit.** A job is worth one over its analyst's number of jobs, and costs
+   its cost times the prices of its blocks. Every block lives the same life, so prices are about
+   equal, and the rule is a threshold on cost × days × the analyst's rate: the appetite. Splitting a
+   job leaves that product as it was, and flooding raises it.
+
+The threshold could follow a feedback controller, but that has gains to tune and must be told the
+right pace. Solving for it at each step, from a histogram of demand by age and appetite, needs neither.
+
+## What each part is worth
+
+One part removed at a time, from the policy of commit 551aba6. In brackets are the percentages of
+modest jobs, and of those of a year or more, answered in 5 minutes, where either is under 99.5.
+
+| Without | crowd | studies | peers | young | surge | archive |
+|---|---|---|---|---|---|---|
+| Nothing removed | 7.4 | 16.8 | 16.3 | 9.7 | 23.6 | 27.8 |
+| Appetite: the level bounds an analyst's spend | 11.0 | 29.6 | 41.1 | 12.9 | 30.8 | 31.3 |
+| The record of what was asked: a full share by spend | 7.3 | 17.8 | 19.3 | 9.6 | 26.0 | 24.3 |
+| The rule for a first large job | 7.4 | 16.6 | 15.6 | 9.7 | 23.6 | 27.8 |
+| The floors of half a share and an eighth of the level | 7.2 | 16.4 | 15.9 | 9.6 | 23.7 | 27.8 |
+| Lingering interest in old blocks | 7.2 | 16.4 | 16.1 | 9.2 | 23.2 | 31.2 (95.7, 99.4) |
+| Insurance for a young dataset | 7.4 | 16.8 | 16.3 | 11.6 (99.6, 82.9) | 23.6 | 27.8 |
+| The fixed insurance | 7.3 | 16.2 | 16.2 | 9.3 | 23.3 | 27.4 |
+| Discounting demand beyond 200 days | 7.7 | 17.6 | 17.0 | 10.3 | 24.4 | 28.0 |
+| The three-day mean | 7.4 | 16.8 | 16.3 | 9.6 | 23.4 | 28.3 (99.4, 99.8) |
+
+Appetite is nearly all of the gain. (That row keeps the forecast by appetite. An earlier run with a
+true max-min forecast was also worse than appetite: 11.4 against 8.5 on `crowd`, 17.5 against 15.0
+on a young `studies`, and within 1.5 points elsewhere.) Lingering and the youth insurance protect
+modest jobs. The floors, the first large job and the fixed insurance each cost up to 0.7 points, and
+stay because they buy things that this metric cannot see: nobody gets nothing, a rare large job is
+not starved, and an old block has something left for a question that nobody has asked before.
+
+## Wrong guesses
+
+- **I credited the wrong change.** The third step in the first table changed three things at once:
+  shards recorded what analysts had asked, the forecast counted only truly modest jobs as
+  untouchable, and the ceiling on an analyst's spend rose from one level to four. I put the gain down
+  to the first. The ablation shows that it is worth 3 points at most, and loses 3.5 on `archive`. It
+  doubles an account to 448 bytes. It stays because it tells the shard exactly which jobs are modest,
+  but it is the first thing to remove if memory matters.
+- **The mean price over a job's blocks** is what the dual prescribes, and needs every shard to know
+  every level. Requiring each block's own level instead was no worse (geometric mean 15.0 against
+  15.5 over eight traces), so a shard decides from its own blocks alone.
+- **Letting anyone with under a share of spend go up to the level** took `peers` from 15.1 to 23.3.
+  The rule now needs the analyst to have asked for under half a share.
+- **Averaging the level over three demand scenarios**, and **keeping a fifth of the remainder back**,
+  gave nothing (14.4 and 15.3, against 14.4).
+- **Judging modesty by an analyst's lifetime demand** from their first day helps short traces (33.4
+  to 27.7 on 60 days of `crowd`) and hurts long ones (7.4 to 9.7), because old blocks then run low
+  and turn light analysts' studies away.
+- **Lingering at every age** reserved a sixth of each block for a week's demand that then ended. It
+  now starts at 60 days.
+- **A held-out trace failed.** On seed 101, `newcomers` answered 88.6% of modest year-wide jobs: the
+  forecast took a newcomer for someone who had always asked at that rate. Tracking when each analyst
+  began gave 98.9%. The blocks that still ran out were those born before most analysts had asked
+  anything. A 5% margin on the modest forecast left one seed in seven failing. Keeping 15% of silent
+  analysts' shares gave 100% on all seven, and better averages too. `newcomers` therefore counts as a
+  tuning trace, and the reported figures use a new seed.
+
+## What was not solved
+
+- **`alike`.** When all analysts and jobs are the same, the best policy spends everything, and any
+  reserve is a loss. The default loses there, and by much more on a 120-day run, where what it
+  keeps for the blocks' later life is never asked for. It cannot know that the trace will end.
+- **`archive`.** Hindsight saves the blocks that will become popular. No forecast sees that coming.
+- **The wait estimate.** A job above the level runs when the level drifts up to it. The median wait
+  is close to linear in the distance, 60 hours for each percent; my first guess, a random walk's
+  square, was some fifty times too short. But the quartiles of the wait are often tenfold apart, and
+  I found no predictor to narrow them.
+
+## Against the rough model
+
+The project began from a rough model whose traces I don't have. I set `crowd` (load 1.3) and `studies`
+(load 1.7), from one block over 1,200 days, so that first-come answers about what it did there. These
+are percentages answered, on seed 201.
+
+| | First-come, average analyst | Default, average analyst | Default, modest in 5 minutes | Default, all jobs |
+|---|---|---|---|---|
+| Model | 93.8 / 71.0 | 97.8 / 87.2 | 100 / 99.9 | 88.9 / 55.5 |
+| Ration | 94.5 / 68.0 | 97.6 / 94.8 | 100 / 100 | 94.5 / 68.2 |
+
+That is a clear gain on the second trace. On the first it is a tie for the average analyst (99.0 on
+seed 101) and a gain in all jobs.
