@@ -28,6 +28,7 @@ type report struct {
 	Replicas []replica.Status
 	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
 	BlocksVersion uint64
+	Scrubbing     bool // it has not yet read all of its replicas' state
 }
 
 func version() string {
@@ -37,7 +38,7 @@ func version() string {
 
 func (n *node) serveReport(context.Context, transport.NodeID, []byte) ([]byte, error) {
 	blocks := n.store.Status()
-	r := report{BlocksVersion: blocks.Version, Replicas: n.host.Status(), Node: wire.NodeStatus{
+	r := report{BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: wire.NodeStatus{
 		Up: true, URL: n.config.URL, Version: version(), Started: n.started.UTC().Truncate(time.Second),
 		CatalogVersion: n.catalog.View().Version, BlocksMissing: blocks.Missing,
 	}}
@@ -114,6 +115,8 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 			problem("node %d is down", s.ID)
 		case s.NotReady != "":
 			problem("node %d is not ready: %s", s.ID, s.NotReady)
+		case reports[node.ID-1].Scrubbing:
+			problem("node %d is checking its ledger's files", s.ID)
 		case s.BlocksMissing > 0:
 			problem("node %d is fetching %d blocks", s.ID, s.BlocksMissing)
 		case reports[node.ID-1].BlocksVersion < view.Arranged:

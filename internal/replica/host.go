@@ -154,6 +154,13 @@ func (h *Host) Status() []Status {
 	return nil
 }
 
+// Scrubbed reports whether all of the replicas' state has been read, and found
+// sound, since they started.
+func (h *Host) Scrubbed() bool {
+	s := h.session.Load()
+	return s != nil && s.scrubbed.Load()
+}
+
 // Err says why the replicas are stopped, or is nil while they run.
 func (h *Host) Err() error {
 	h.mutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ration/internal/replica/core"
@@ -28,6 +29,8 @@ type session struct {
 	log  *raftlog.Log
 	db   *store.DB
 	node *core.Node
+
+	scrubbed atomic.Bool
 
 	ctx    context.Context // its cause is why the session ended
 	cancel context.CancelCauseFunc
@@ -60,6 +63,7 @@ func (h *Host) openSession() (*session, error) {
 	}
 	s.tasks.Go(s.syncLog)
 	s.tasks.Go(s.trimLog)
+	s.tasks.Go(s.scrub)
 	return s, nil
 }
 
@@ -136,6 +140,21 @@ func nudge(wake chan struct{}) {
 	select {
 	case wake <- struct{}{}:
 	default:
+	}
+}
+
+// scrub checks the stored state at the start, and then daily.
+func (s *session) scrub() {
+	for s.ctx.Err() == nil {
+		if err := s.db.Scrub(s.ctx); err != nil {
+			s.Fail(err)
+			return
+		}
+		s.scrubbed.Store(true)
+		select {
+		case <-time.After(24 * time.Hour):
+		case <-s.ctx.Done():
+		}
 	}
 }
 

@@ -41,6 +41,8 @@ func prefix(id uint64, tag byte) []byte { return append(binary.BigEndian.AppendU
 // DB is safe for concurrent use.
 type DB struct {
 	pebble  *pebble.DB
+	options *pebble.Options
+	path    string
 	fail    func(error)
 	tasks   sync.WaitGroup
 	closing atomic.Bool
@@ -81,6 +83,7 @@ func Open(fs vfs.FS, path string, logger *slog.Logger, fail func(error)) (*DB, e
 	var err error
 	switch db.pebble, err = openWithBlobs(fs, path, options); {
 	case err == nil:
+		db.options, db.path = options, path
 		return db, nil
 	case errors.As(err, new(syscall.Errno)):
 		return nil, classify(err)

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	// scrubStretch is how long a scrub reads at a time, and so keeps old files alive.
+	scrubStretch = 5 * time.Millisecond
+	// scrubRestFactor leaves most of a core, and of the disk, to jobs.
+	scrubRestFactor = 3
+)
+
+// Scrub reads everything that is stored, and returns the first damage. Old
+// answers are otherwise read only to rebuild another replica, which is the worst
+// moment to lose this one: the group may then have no majority, for good.
+func (db *DB) Scrub(ctx context.Context) error {
+	rested := func(work func() error) error {
+		began := time.Now()
+		if err := work(); err != nil {
+			return classify(err)
+		}
+		select {
+		case <-time.After(scrubRestFactor * time.Since(began)):
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}
+	levels, err := db.pebble.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if err == nil {
+			err = rested(func() error { return db.scrubTable(ctx, table.BackingSSTNum.String()+".sst") })
+		}
+	}
+	for next := []byte{}; next != nil && err == nil; {
+		err = rested(func() (err error) { next, err = db.scrubValues(next); return err })
+	}
+	return err
+}
+
+// scrubTable also covers filters and deleted keys, which no iterator reads.
+func (db *DB) scrubTable(ctx context.Context, name string) error {
+	file, err := db.options.FS.Open(db.options.FS.PathJoin(db.path, name))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil // it was compacted; if it is missed instead, scrubValues fails
+	}
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(ctx, readable, db.options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}
+
+// scrubValues reads the values from a key on, most of which are in blob files,
+// and returns the key at which to go on, or nil.
+func (db *DB) scrubValues(from []byte) (next []byte, err error) {
+	iterator, err := db.pebble.NewIter(&pebble.IterOptions{})
+	if err != nil {
+		return nil, err
+	}
+	until := time.Now().Add(scrubStretch)
+	for more := iterator.SeekGE(from); more && err == nil && next == nil; more = iterator.Next() {
+		if _, err = iterator.ValueAndErr(); time.Now().After(until) {
+			next = append(slices.Clone(iterator.Key()), 0)
+		}
+	}
+	return next, errors.Join(err, iterator.Close())
+}
