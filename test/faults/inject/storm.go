@@ -88,7 +88,7 @@ type storm struct {
 	excused []int
 }
 
-// Storm injects overlapping faults until ctx ends, and undoes them all. Half are
+// Storm injects overlapping faults until ctx ends, and undoes them all. Most are
 // aimed at the newest shard's leader, which is also the scheduler.
 func (c *Cluster) Storm(ctx context.Context, crowd *traffic.Crowd) {
 	s := &storm{c, crowd, make([]int, c.Nodes+1)}
@@ -133,14 +133,11 @@ func (s *storm) episode(status client.Status) (err error) {
 		running.Add(1)
 		recovering.Go(func() {
 			event := record.Event{Kind: record.Fault, Start: s.log.Now(), Name: f.name, Nodes: []int{node}}
-			before := s.timesSetAside(node)
 			f.inject(s, node, &event)
 			if running.Done(); f.losesData {
 				<-calm
 				_, err = s.crowd.AwaitHealthy(context.Background())
-				if s.excused[node] = max(s.excused[node], s.timesSetAside(node)); event.Error != "" && s.timesSetAside(node) == before {
-					s.excused[node]++ // damage may lie unread for a while
-				}
+				s.excused[node] = s.timesSetAside(node)
 			}
 			s.log.Add(event)
 		})
@@ -155,12 +152,12 @@ func (s *storm) episode(status client.Status) (err error) {
 	return err
 }
 
-// checkHonestRestarts requires that no node gave up a disk that was not harmed.
-// That loses nothing by itself, but with one real loss it could freeze a shard.
+// checkHonestRestarts requires that no node gave up a disk that was not harmed, or
+// that the cluster has called healthy since. With one more loss, that could freeze a shard.
 func (s *storm) checkHonestRestarts() {
 	for _, node := range s.Others() {
 		if times := s.timesSetAside(node); times > s.excused[node] {
-			s.log.Fail(fmt.Errorf("node %d set a sound disk aside", node))
+			s.log.Fail(fmt.Errorf("node %d set aside a disk that had passed as sound", node))
 			s.excused[node] = times
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,7 +15,7 @@ import (
 	"ration/test/faults/inject"
 )
 
-// shapes are taken in turn. In the last, shards can lose their majorities separately.
+// shapes are taken in turn. In the last, which is the largest, shards can lose their majorities separately.
 var shapes = []inject.Options{
 	{Nodes: 5, Shards: 4, Replicas: 3},
 	{Nodes: 3, Shards: 3, Replicas: 3},
@@ -22,17 +23,22 @@ var shapes = []inject.Options{
 	{Nodes: 7, Shards: 6, Replicas: 3},
 }
 
-const portsPerCluster = 20
-
 func newRun(s *settings) *cobra.Command {
 	command := &cobra.Command{Use: "faults", Short: "Run local clusters under traffic and random faults, and check the promises", Args: cobra.NoArgs}
 	rounds := command.Flags().Int("rounds", 1, "how many clusters to run in all")
 	parallel := command.Flags().Int("parallel", 1, "how many to run side by side")
-	port := command.Flags().Int("port", 10800, fmt.Sprint("the first port; each cluster side by side takes ", portsPerCluster))
+	port := command.Flags().Int("port", 10800, "the first port; each node that runs takes two")
+	shape := command.Flags().IntSlice("shape", nil, "`nodes,shards,replicas` of every cluster (default: four small shapes in turn)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if len(*shape) == 3 {
+			shapes = []inject.Options{{Nodes: (*shape)[0], Shards: (*shape)[1], Replicas: (*shape)[2]}}
+		}
+		if len(*shape) != 0 && (len(*shape) != 3 || shapes[0].Nodes < 3 || shapes[0].Replicas < 3) {
+			return errors.New("--shape takes three numbers, with at least 3 nodes and 3 replicas")
+		}
 		ports := make(chan int, max(1, *parallel))
 		for lane := range cap(ports) {
-			ports <- *port + lane*portsPerCluster
+			ports <- *port + lane*2*shapes[len(shapes)-1].Nodes
 		}
 		var mutex sync.Mutex
 		var running errgroup.Group
