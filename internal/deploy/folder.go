@@ -37,7 +37,6 @@ const DefaultPort = 7400
 const (
 	secretsFormat   = 1
 	defaultReplicas = 3
-	nodesPerShard   = 5
 	maxNodes        = 1000
 	maxShards       = 1000
 	maxReplicas     = 9
@@ -72,7 +71,7 @@ func Init(dir string, sites []Site, shape Shape) (*Folder, error) {
 }
 
 func create(dir string, sites []Site, shape Shape, local bool) (*Folder, error) {
-	shape.Shards = cmp.Or(shape.Shards, max(1, len(sites)/nodesPerShard))
+	shape.Shards = cmp.Or(shape.Shards, 1)
 	shape.Replicas = cmp.Or(shape.Replicas, min(defaultReplicas, len(sites)))
 	switch {
 	case len(sites) < 1 || len(sites) > maxNodes:

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"context"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
@@ -62,7 +63,9 @@ type ticket struct {
 
 // slotsAmong returns a node's slots in a cluster of this many. Most jobs meet at
 // one home, so the cluster's total is bounded as well as each node's.
-func slotsAmong(nodes int) int { return min(max(1600/max(nodes, 1), 8), 384) }
+func slotsAmong(nodes int) int {
+	return runtime.GOMAXPROCS(0) * min(max(800/max(nodes, 1), 4), 80)
+}
 
 func newAdmission(slots int) *admission {
 	return &admission{capacity: slots, free: slots, lines: map[uint32]*line{}}

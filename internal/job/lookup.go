@@ -128,7 +128,7 @@ func (s *Service) await(ctx context.Context, record *pb.Record, until time.Time)
 	ctx, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
 	watch := &pb.Request{Kind: &pb.Request_Watch{Watch: &pb.JobKey{Analyst: record.Job.Claim.Analyst, Id: record.Job.Id}}}
-	if final, err := recordIn(s.ledger.call(ctx, s.homeOf(record), patience{outage: wire.MaxWait, total: wire.MaxWait}, watch)); err == nil {
+	if final, err := recordIn(s.ledger.call(ctx, s.homeOf(record), watching, watch)); err == nil {
 		return final
 	}
 	return record

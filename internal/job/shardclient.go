@@ -31,14 +31,16 @@ const (
 )
 
 // patience says when a call gives up: once its shard has seemed to have no
-// majority for outage, or after total in any case.
-type patience struct{ outage, total time.Duration }
+// majority for outage, or after total in any case. Until then it is resent.
+type patience struct{ outage, total, resend time.Duration }
 
 var (
 	// required outlasts an election, so that a lost leader fails no job.
-	required = patience{outage: 3 * time.Second, total: 10 * time.Second}
+	required = patience{outage: 3 * time.Second, total: 10 * time.Second, resend: resendInterval}
 	// optional is for shards that a job must not depend on.
-	optional = patience{total: 3 * time.Second}
+	optional = patience{total: 3 * time.Second, resend: resendInterval}
+	// watching is for a reply that comes only when a waiting job ends.
+	watching = patience{outage: wire.MaxWait, total: wire.MaxWait, resend: ledger.WatchLife / 3}
 )
 
 // shardClient calls the leaders of the ledger's shards. Every request is safe
@@ -185,7 +187,7 @@ func (c *shardClient) begin(shard int, patience patience, request *pb.Request, o
 	pending := &call{
 		client: c, shard: shard, number: number, patience: patience, submits: request.GetSubmit() != nil, onReply: onReply, done: make(chan callResult, 1),
 		message: ledger.Encode(&pb.Message{Requests: []*pb.Request{{Call: number, Kind: request.Kind}}}),
-		epoch:   state.epoch.Load(), resendAt: now.Add(resendInterval), deadline: now.Add(patience.total),
+		epoch:   state.epoch.Load(), resendAt: now.Add(patience.resend), deadline: now.Add(patience.total),
 	}
 	state.mutex.Lock()
 	others := len(state.calls)
@@ -312,7 +314,7 @@ func (c *shardClient) sweep(shard int, now time.Time) bool {
 			state.remove(number)
 			pending.done <- callResult{err: errNoMajority(shard)}
 		} else if pending.epoch != epoch || now.After(pending.resendAt) {
-			pending.epoch, pending.resendAt, pending.resends = epoch, now.Add(resendInterval), pending.resends+1
+			pending.epoch, pending.resendAt, pending.resends = epoch, now.Add(pending.patience.resend), pending.resends+1
 			if pending.resends%directEvery == 0 {
 				direct = append(direct, pending.message)
 			} else {

@@ -55,6 +55,7 @@ type Post struct {
 	network Network
 	client  Client
 	shards  []postShard
+	started time.Time
 }
 
 type postShard struct {
@@ -63,13 +64,11 @@ type postShard struct {
 	gatherer  gatherer
 }
 
-var started = time.Now()
-
-func elapsed() int64 { return int64(time.Since(started)) }
+func (p *Post) elapsed() int64 { return int64(time.Since(p.started)) }
 
 // NewPost returns a node's end, which has no relays until Arrange.
 func NewPost(self transport.NodeID, shards int, network Network, client Client) *Post {
-	p := &Post{self: self, network: network, client: client, shards: make([]postShard, shards)}
+	p := &Post{self: self, network: network, client: client, shards: make([]postShard, shards), started: time.Now()}
 	for shard := range p.shards {
 		p.shards[shard].gatherer.send = func(parcels []*Parcel) {
 			network.SendShard(shard, encode(&Bundle{Parcels: parcels, GatheredBy: uint32(self)}))
@@ -106,7 +105,7 @@ func (p *Post) relayFor(shard int, number int) transport.NodeID {
 
 // Send passes a payload to a shard's leader, through a relay if it is busy.
 func (p *Post) Send(shard int, payload []byte) {
-	if elapsed() < p.shards[shard].busyUntil.Load() {
+	if p.elapsed() < p.shards[shard].busyUntil.Load() {
 		if relay := p.relayFor(shard, int(p.self)); relay != 0 {
 			p.network.SendNode(relay, bundle(&Parcel{Payload: payload, FromNode: uint32(p.self), ToShard: new(uint32(shard))}))
 			return
@@ -143,7 +142,7 @@ func (p *Post) Receive(data []byte) {
 
 func (p *Post) noteBusy(parcel *Parcel) {
 	if parcel.BusyShard != nil {
-		p.shards[*parcel.BusyShard].busyUntil.Store(elapsed() + int64(busyMemory))
+		p.shards[*parcel.BusyShard].busyUntil.Store(p.elapsed() + int64(busyMemory))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,8 +15,11 @@ import (
 )
 
 const (
-	checkpointBytes = 4 << 20
-	keptSegments    = 8
+	// Each checkpoint rewrites the machine's hot keys, which favours few, and takes
+	// a core while it commits, which a small machine cannot spare for long.
+	checkpointBytesPerCore = 2 << 20
+	mostCheckpointBytes    = 16 << 20
+	keptSegments           = 8
 	// flushInterval bounds how long a quiet node goes without trimming its log.
 	flushInterval = time.Minute
 )
@@ -87,7 +91,7 @@ func (s *session) open() error {
 	s.node, err = core.NewNode(core.Config{
 		Self: config.Transport.Self(), Log: s.log, Stores: s.db, Network: config.Transport, Runner: s, Router: s.host.router,
 		Machine: config.Machine, Founding: config.Founding, Random: random, Logger: config.Logger,
-		CheckpointBytes: int(min(checkpointBytes, config.SegmentBytes)),
+		CheckpointBytes: int(min(checkpointBytesPerCore*int64(runtime.GOMAXPROCS(0)), mostCheckpointBytes, config.SegmentBytes)),
 	})
 	return err
 }
