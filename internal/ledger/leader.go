@@ -6,8 +6,13 @@ import (
 	pb "ration/internal/ledger/ledgerpb"
 )
 
-// tickInterval is how often a leader looks at its timers.
-const tickInterval = 20 * time.Millisecond
+const (
+	// tickInterval is how often a leader looks at its timers.
+	tickInterval = 20 * time.Millisecond
+	// maxInboxBytes bounds what piles up, mostly resends, while a backed-up log
+	// denies the leader its turns. The rest is dropped, and sent again.
+	maxInboxBytes = 64 << 20
+)
 
 // leader is a shard's soft state for one term. It reads the shard freely, and
 // changes it only by proposing. Losing it costs time and nothing else.
@@ -18,7 +23,8 @@ type leader struct {
 	now      time.Time
 	tickedAt time.Time
 
-	inbox []envelope
+	inbox      []envelope
+	inboxBytes int
 	// finished brings back what follows work given to Env.Go.
 	finished    chan func()
 	configuring bool
@@ -55,7 +61,7 @@ func (l *leader) turn(now time.Time) []byte {
 		}
 	}
 	clear(l.inbox)
-	l.inbox = l.inbox[:0]
+	l.inbox, l.inboxBytes = l.inbox[:0], 0
 	for len(l.finished) > 0 {
 		(<-l.finished)()
 	}

@@ -71,7 +71,8 @@ func (m *Machine) Follow() { m.leader = nil }
 // Receive takes an encoded Message, to be handled at the next Turn.
 func (m *Machine) Receive(from uint32, payload []byte) {
 	message := &pb.Message{}
-	if m.leader != nil && proto.Unmarshal(payload, message) == nil {
+	if m.leader != nil && m.leader.inboxBytes < maxInboxBytes && proto.Unmarshal(payload, message) == nil {
+		m.leader.inboxBytes += len(payload)
 		m.leader.inbox = append(m.leader.inbox, envelope{from, message})
 	}
 }
