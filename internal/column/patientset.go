@@ -45,9 +45,8 @@ type batch struct {
 
 // staging holds the entries of the next batch.
 type staging struct {
-	count  int
-	hashes [batchEntries]uint64
-	tags   [batchEntries]uint32
+	hashes []uint64
+	tags   []uint32
 }
 
 var stagings = sync.Pool{New: func() any { return new(staging) }}
@@ -61,21 +60,21 @@ func (s *patientSet) upperTagBytes() int {
 
 // add records a tag for each stored patient who is in the set's share.
 func (s *patientSet) add(patients []byte, tags []uint32) {
-	if s.staged != nil && s.staged.count+len(tags) > batchEntries {
+	if s.staged != nil && len(s.staged.tags)+len(tags) > batchEntries {
 		s.seal()
 	}
 	if s.staged == nil {
 		s.staged = stagings.Get().(*staging)
-		s.staged.count = 0
 	}
-	staged, count := s.staged, uint64(s.staged.count)
+	count := len(s.staged.tags)
+	hashes, kept := slices.Grow(s.staged.hashes, len(tags))[:count+len(tags)], slices.Grow(s.staged.tags, len(tags))[:count+len(tags)]
 	shares, index := uint64(s.share.Last)+1, uint64(s.share.Index)
 	for i, tag := range tags {
 		hash := binary.LittleEndian.Uint64(patients[8*i:8*i+8]) * spread
-		staged.hashes[count%batchEntries], staged.tags[count%batchEntries] = hash, tag
-		count += isZero(uint64(uint32(hash>>(32-partBits)))*shares>>32 ^ index)
+		hashes[count], kept[count] = hash, tag
+		count += int(isZero(uint64(uint32(hash>>(32-partBits)))*shares>>32 ^ index))
 	}
-	staged.count = int(count)
+	*s.staged = staging{hashes[:count], kept[:count]}
 }
 
 func isZero(word uint64) uint64 { return (word - 1) &^ word >> 63 }
@@ -85,7 +84,7 @@ func (s *patientSet) seal() {
 	if s.staged == nil {
 		return
 	}
-	hashes, tags := s.staged.hashes[:s.staged.count], s.staged.tags[:s.staged.count]
+	hashes, tags := s.staged.hashes, s.staged.tags
 	b := batch{make([]byte, 4*parts), make([]byte, 8*len(hashes)), make([]byte, s.upperTagBytes()*len(hashes))}
 	var next [parts]uint32
 	for _, hash := range hashes {
@@ -104,6 +103,7 @@ func (s *patientSet) seal() {
 			binary.LittleEndian.PutUint16(b.upperTags[2*at:], uint16(tags[i]>>partBits))
 		}
 	}
+	*s.staged = staging{hashes[:0], tags[:0]}
 	stagings.Put(s.staged)
 	s.batches, s.staged = append(s.batches, b), nil
 }

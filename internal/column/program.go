@@ -27,6 +27,10 @@ type Program struct {
 // Compile checks a scan, which must not change afterwards.
 func Compile(s *schema.Schema, scan *Scan) (*Program, error) { return compile(s, scan, fastest) }
 
+// Instructions returns how many the filters and keys take for each tile, at
+// about 10 ns each however few rows the tile has.
+func (p *Program) Instructions() int { return len(p.machine.code) }
+
 type compiler struct {
 	assembler
 	domains

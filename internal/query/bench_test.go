@@ -59,6 +59,42 @@ func BenchmarkParseAndPrepare(b *testing.B) {
 	}
 }
 
+// BenchmarkFreeWork times the dearest queries known among those that cost the
+// analyst nothing: refusals, and dry runs.
+func BenchmarkFreeWork(b *testing.B) {
+	const count = "SELECT COUNT(*) FROM visits "
+	visits := synth.Schema()
+	numbered := func(format string, times int, separator string) string {
+		terms := make([]string, times)
+		for i := range terms {
+			terms[i] = fmt.Sprintf(format, i+1)
+		}
+		return strings.Join(terms, separator)
+	}
+	for _, c := range []struct{ name, sql string }{
+		{"refuse-bands", count + "GROUP BY ROUND(cost)"},
+		{"refuse-remainder", count + "WHERE cost % 0.02 = 0"},
+		{"refuse-joined-key", count + "GROUP BY age || facility || diagnosis"},
+		{"refuse-patterns", count + "WHERE " + numbered("UPPER(diagnosis || 'x') LIKE '%%%d_'", 1200, " OR ")},
+		{"refuse-dates", count + "WHERE " + numbered("to_char(visit_date, 'YYYY-MM') = '%d'", 1000, " OR ")},
+		{"dry-sorted", "SELECT age, length_of_stay, readmitted, COUNT(*), AVG(cost) FROM visits GROUP BY 1, 2, 3 ORDER BY 4"},
+		{"dry-medians", "SELECT diagnosis, MEDIAN(cost) FROM visits GROUP BY 1"},
+		{"dry-patients", "SELECT " + numbered("COUNT(DISTINCT patient_id) FILTER (WHERE age > %d)", 100, ", ") + " FROM visits"},
+		{"dry-arithmetic", count + "WHERE " + numbered("cost + %d * wait_minutes > 77 * age", 40, " OR ")},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			for b.Loop() {
+				plan, err := prepare(c.sql, visits, threeYears, modestRho)
+				if (err != nil) != strings.HasPrefix(c.name, "refuse") {
+					b.Fatalf("got %v", err)
+				} else if err == nil {
+					must(plan.Rehearse())
+				}
+			}
+		})
+	}
+}
+
 // BenchmarkRelease has a million rows behind each answer.
 func BenchmarkRelease(b *testing.B) {
 	visits := must(synth.New(synth.Spec{From: threeYears.First, Days: 1, Rows: 1000, Seed: 1}))

@@ -59,11 +59,11 @@ type piece struct {
 //
 // Numbers and days are bisected until n's bounds show that it is constant, so a
 // step function of a column with millions of codes takes a few dozen
-// evaluations a step.
+// evaluations a step, or two if the steps are of one width.
 func (p *planner) tabulate(n *expr.Node, most int) []piece {
 	t := tabulation{planner: p, node: n, most: most, pieces: make([]piece, 0, 8)}
 	size := p.size(n.Reads)
-	if !t.cover(0, size-1) {
+	if t.last = size - 1; !t.cover(0, t.last) {
 		return nil
 	}
 	if n.Reads != dayVariable {
@@ -79,28 +79,68 @@ func (p *planner) evalAt(n *expr.Node, code uint32) expr.Value {
 
 type tabulation struct {
 	*planner
-	node   *expr.Node
-	most   int
-	pieces []piece
+	node    *expr.Node
+	most    int
+	pieces  []piece
+	last    uint32 // of the codes to be covered
+	guessed int    // the number of pieces at the last guess of repeat
 }
 
 func (t *tabulation) cover(first, last uint32) bool {
 	n, variable := t.node, t.node.Reads
-	if last-first < 4 || t.isCategory(variable) {
+	if count := len(t.pieces); count > 0 {
+		first = t.pieces[count-1].Last + 1 // repeat may have gone ahead
+	}
+	if first > last {
+		return true
+	}
+	if last-first < leastBisected || t.isCategory(variable) {
 		t.spend(n, n.Size*int(last-first+1))
 		for code := first; code <= last; code++ {
 			t.add(code, code, t.evalAt(n, code))
 		}
-		return len(t.pieces) <= t.most
+		return t.repeat()
 	}
-	t.spend(n, 2*n.Size)
-	t.ranges[variable] = expr.Between(t.decode(variable, first), t.decode(variable, last))
-	if value, constant := n.Bound(t.ranges).Single(); constant {
-		t.add(first, last, value)
-		return len(t.pieces) <= t.most
+	if t.addIfConstant(first, last) {
+		return t.repeat()
 	}
 	middle := first + (last-first)/2
 	return t.cover(first, middle) && t.cover(middle+1, last)
+}
+
+const leastBisected = 4
+
+func (t *tabulation) addIfConstant(first, last uint32) bool {
+	n := t.node
+	t.spend(n, 2*n.Size)
+	t.ranges[n.Reads] = expr.Between(t.decode(n.Reads, first), t.decode(n.Reads, last))
+	value, constant := n.Bound(t.ranges).Single()
+	if constant {
+		t.add(first, last, value)
+	}
+	return constant
+}
+
+// repeat adds pieces for as long as they prove as wide as the two before. It
+// returns false if there are too many.
+func (t *tabulation) repeat() bool {
+	for count := len(t.pieces); count >= 3 && count <= t.most && count > t.guessed; count++ {
+		t.guessed = count
+		open, width := t.pieces[count-1], t.pieces[count-1].First-t.pieces[count-2].First
+		if width <= leastBisected || width != t.pieces[count-2].First-t.pieces[count-3].First || t.isCategory(t.node.Reads) ||
+			width > t.last-open.First || open.Last-open.First >= width {
+			break
+		}
+		next := open.First + width
+		if open.Last+1 < next && !t.addIfConstant(open.Last+1, next-1) {
+			break
+		}
+		t.spend(t.node, t.node.Size)
+		if t.add(next, next, t.evalAt(t.node, next)); len(t.pieces) != count+1 {
+			break
+		}
+	}
+	return len(t.pieces) <= t.most
 }
 
 func (t *tabulation) add(first, last uint32, value expr.Value) {

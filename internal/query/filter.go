@@ -45,6 +45,8 @@ func (p *planner) filter(n *expr.Node, wanted expr.Truths) *column.Filter {
 		return p.filter(n.Args[0], wanted.Negated())
 	case n.Op == expr.In && n.Args[0].Op == expr.Variable && p.isCategory(n.Reads):
 		return p.among(n.Reads, p.listed(n), wanted)
+	case n.Op == expr.In && n.Args[0].Op == expr.Variable && n.Reads > dayVariable:
+		return p.among(n.Reads, p.listedNumbers(n), wanted)
 	case n.Function == expr.Like && n.Args[0].Op == expr.Variable && isPrefixPattern(n.Args[1].Value.Text()):
 		return p.among(n.Reads, p.prefixed(n), wanted)
 	case (n.Function == expr.Less || n.Function == expr.AtMost) && isPlain(n.Args[0]) && isPlain(n.Args[1]) && n.Reads > dayVariable && !p.isCategory(n.Reads):
@@ -102,6 +104,19 @@ func (p *planner) listed(n *expr.Node) []column.Span {
 		}
 	}
 	return asSet(named)
+}
+
+// listedNumbers is listed for a column whose values ascend with its codes.
+func (p *planner) listedNumbers(n *expr.Node) (set []column.Span) {
+	const stepsPerSearch = 12
+	p.spend(n, stepsPerSearch*len(n.Set))
+	for _, value := range n.Set {
+		code, found := sort.Find(int(p.size(n.Reads)), func(code int) int { return expr.Compare(value, p.decode(n.Reads, uint32(code))) })
+		if found {
+			set = append(set, column.Span{First: uint32(code), Last: uint32(code)})
+		}
+	}
+	return asSet(set)
 }
 
 func isPlain(n *expr.Node) bool { return n.Op == expr.Variable || n.Op == expr.Constant }

@@ -4,6 +4,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/schema"
 )
 
 // Limits on a query, beside those on its text.
@@ -19,10 +20,23 @@ const (
 	maxMeasures = 400
 	// maxBindSteps and maxSteps bound the work of planning, in nodes bound and
 	// nodes evaluated, and maxResultSteps that of the expressions in a result.
-	maxBindSteps   = 100_000
-	maxSteps       = 2_000_000
+	// Planning is free and comes before admission, so its limits are tight.
+	maxBindSteps   = 50_000
+	maxSteps       = 150_000
 	maxResultSteps = 8_000_000
+
+	// An expression of a category is evaluated for each value, so a schema with
+	// long lists of values is allowed more steps, up to a ceiling.
+	stepsPerValue, maxStepsForValues = 12, 2_000_000
 )
+
+func stepsFor(table *schema.Schema) int {
+	longest := 0
+	for c := range table.Columns {
+		longest = max(longest, len(table.Columns[c].Values))
+	}
+	return maxSteps + min(stepsPerValue*longest, maxStepsForValues)
+}
 
 // spend accounts for work on n.
 func (p *planner) spend(n *expr.Node, steps int) {
@@ -53,7 +67,7 @@ func (p *planner) checkLimits(keys []*expr.Node) {
 			}
 		}
 	}
-	if p.Cells > column.MaxCells || groups*p.stepsPerGroup(keys) > maxResultSteps {
+	if p.resultSteps = groups * p.stepsPerGroup(keys); p.Cells > column.MaxCells || p.resultSteps > maxResultSteps {
 		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "%d groups are too many for these columns: group more coarsely, or ask for fewer aggregates; percentiles weigh most", groups)
 	}
 }

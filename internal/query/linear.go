@@ -2,6 +2,7 @@ package query
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"ration/internal/column"
@@ -166,6 +167,9 @@ func (p *planner) inequality(n *expr.Node, wanted expr.Truths) *column.Filter {
 	}
 	options := []*column.Filter{f}
 	for _, t := range difference.terms {
+		// The scan builds an adder for each bit that is set in a factor.
+		const stepsPerAdder = 200
+		p.spend(n, stepsPerAdder*bits.OnesCount64(uint64(max(t.factor.Int(), -t.factor.Int()))))
 		f.Terms = append(f.Terms, column.Term{Column: t.variable - 1, Factor: t.factor.Int()})
 		if null := p.size(t.variable); wanted&expr.Unknown != 0 {
 			options = append(options, p.in(t.variable, []column.Span{{First: null, Last: null}}))

@@ -69,6 +69,7 @@ type Plan struct {
 	order       []ordering
 	slots       int
 	limit, skip int
+	resultSteps int // the work of a release
 }
 
 type output struct {
@@ -100,7 +101,7 @@ func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *pla
 	}
 	plan := &Plan{table: table, Days: days, limit: statement.tree.Limit, skip: statement.tree.Skip}
 	return &planner{
-		Plan: plan, tree: statement.tree, bindSteps: maxBindSteps, steps: maxSteps,
+		Plan: plan, tree: statement.tree, bindSteps: maxBindSteps, steps: stepsFor(table),
 		values: make([]expr.Value, plan.firstSlot()), ranges: make([]expr.Range, plan.firstSlot()),
 	}
 }

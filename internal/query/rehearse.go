@@ -1,10 +1,12 @@
 package query
 
 import (
+	"fmt"
 	"math/rand/v2"
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/query/syntax"
 )
 
 const (
@@ -12,12 +14,22 @@ const (
 	// however many there are.
 	dummyBlocks, dummyRows = 8, 500
 	maxDummyDays           = 1200
-	dummyNote              = "This is a free run on made-up rows, drawn evenly from the declared values. It says nothing about the real data."
+	// maxDummyWork bounds its scan, in instructions. A measure's work on a block
+	// counts as measureWork of them, or as patientsWork.
+	maxDummyWork, measureWork, patientsWork = 1_500_000, 200, 1200
+	// A rehearsal is free, so its result has tighter limits than a job's.
+	maxDummyGroups, maxDummyCells, maxDummySteps = 20_000, 600_000, 400_000
+
+	dummyNote = "This is a free run on made-up rows, drawn evenly from the declared values. It says nothing about the real data."
 )
 
 // Rehearse returns what Release would on rows made up from the schema alone,
 // so that an analyst can debug a query for free.
 func (p *Plan) Rehearse() ([]byte, error) {
+	if groups := p.Scan.Groups(); groups > maxDummyGroups || p.Cells > maxDummyCells || p.resultSteps > maxDummySteps {
+		return nil, &Error{Code: syntax.TooLarge, Message: fmt.Sprintf(
+			"%d groups of these columns are too many for a dry run, though not for a job: try it with fewer or coarser groups, or ask for a quote", groups)}
+	}
 	program, err := column.Compile(p.table, p.Scan)
 	if err != nil {
 		return nil, err
@@ -33,11 +45,23 @@ func (p *Plan) Rehearse() ([]byte, error) {
 		}
 	}
 	partial := program.NewPartial()
-	step := (p.Days.Len() + maxDummyDays - 1) / maxDummyDays
+	days := p.dummyDays(program)
+	step := (p.Days.Len() + days - 1) / days
 	for i := 0; i*step < p.Days.Len(); i++ {
 		program.Add(partial, p.Days.First+day.Day(i*step), blocks[i%len(blocks)])
 	}
 	return p.release(partial, append([]string{dummyNote}, p.Notes...)), nil
+}
+
+// dummyDays returns how many days may be given rows.
+func (p *Plan) dummyDays(program *column.Program) int {
+	work := 1 + program.Instructions()
+	for _, m := range p.Scan.Measures {
+		if work += measureWork; m.Kind == column.Distinct {
+			work += patientsWork - measureWork
+		}
+	}
+	return min(maxDummyDays, 1+maxDummyWork/work)
 }
 
 // dummyRows makes up a block, half of whose patients are also in the next.

@@ -1,6 +1,12 @@
 package query
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"ration/internal/query/syntax"
+	"ration/internal/synth"
+)
 
 func TestARehearsalHasTheAnswersShapeAndSaysItIsMadeUp(t *testing.T) {
 	plan := must(prepare("SELECT sex, COUNT(*), COUNT(DISTINCT patient_id), AVG(age) FROM visits GROUP BY 1", clinic, clinicDays, hugeRho))
@@ -12,5 +18,12 @@ func TestARehearsalHasTheAnswersShapeAndSaysItIsMadeUp(t *testing.T) {
 	}
 	if len(got.Rows) != 3 || int(rows) != dummyRows*clinicDays.Len() || got.Notes[0] != dummyNote {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestALargeRehearsalIsRefused(t *testing.T) {
+	_, err := must(prepare("SELECT COUNT(*) FROM visits GROUP BY diagnosis, facility", synth.Schema(), threeYears, modestRho)).Rehearse()
+	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != syntax.TooLarge {
+		t.Errorf("got %v", err)
 	}
 }

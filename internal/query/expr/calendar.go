@@ -2,6 +2,7 @@ package expr
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -71,8 +72,13 @@ var (
 	addMonths  = &Function{apply: monthsLater, monotone: always}
 	textToDate = unary(parseDate, nil)
 	dateToText = unary(func(v Value) Value { return String(v.Day().String()) }, nil)
-	toChar     = &Function{apply: formatDate, Periodic: true}
+	toChar     = &Function{apply: formatDate, monotone: formatAscends, Periodic: true}
 )
+
+// ascendingFormat matches the patterns of to_char whose text sorts as the dates do.
+var ascendingFormat = regexp.MustCompile(`^(YYYY([-/. ]?(MM([-/. ]?DD)?|("Q")?Q))?|IYYY([-/. ]?("W")?IW)?)$`)
+
+func formatAscends(_, format Range) bool { return ascendingFormat.MatchString(format.Low.text) }
 
 // monthsLater keeps the day of the month, or stops at a shorter month's end.
 func monthsLater(d, months Value) Value {
