@@ -108,10 +108,7 @@ func (c *Catalog) Configure(ctx context.Context, actor, name string, edit func(*
 // node. A load that appends is refused with CodeConflict unless baseVersion is
 // still Dataset.Version of its days; other loads ignore baseVersion.
 func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Load, baseVersion uint64) (version uint64, err error) {
-	change := &catalogpb.CommitLoad{
-		Dataset: dataset, LoadId: load.ID, Source: []byte(load.Source),
-		FirstDay: int32(load.Days.First), LastDay: int32(load.Days.Last),
-	}
+	change := &catalogpb.CommitLoad{Dataset: dataset, LoadId: load.ID, FirstDay: int32(load.Days.First), LastDay: int32(load.Days.Last)}
 	if load.Appends {
 		change.BaseVersion = &baseVersion
 	}

@@ -29,8 +29,7 @@ type Load struct {
 	Version uint64 // the catalog version of the commit
 	ID      uint64 // names the blocks in the block store
 	Days    day.Range
-	Source  string // identifies the file; may be empty
-	Appends bool   // its blocks include the rows of those that they supersede
+	Appends bool // its blocks include the rows of those that they supersede
 }
 
 // EarlyUnlock is a steward's order to unlock part of each block's cap.

@@ -11,8 +11,8 @@ import (
 	"ration/internal/day"
 )
 
-// Record is a change as an auditor sees it: without token hashes, hash keys or
-// file digests. It is the same on every node.
+// Record is a change as an auditor sees it: without token hashes or hash keys.
+// It is the same on every node.
 type Record struct {
 	Version uint64    `json:"version"`
 	Time    time.Time `json:"time"` // by the proposer's clock

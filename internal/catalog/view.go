@@ -205,7 +205,7 @@ func (d *Dataset) commitLoad(version uint64, change *catalogpb.CommitLoad) error
 	if current, _ := d.Version(days); change.BaseVersion != nil && current != *change.BaseVersion {
 		return refuse(CodeConflict, "another load of %s finished first, so this one changed nothing: run it again", days)
 	}
-	d.add(Load{Version: version, ID: change.LoadId, Days: days, Source: string(change.Source), Appends: change.BaseVersion != nil})
+	d.add(Load{Version: version, ID: change.LoadId, Days: days, Appends: change.BaseVersion != nil})
 	return nil
 }
 

@@ -44,7 +44,7 @@ func TestCallErrors(t *testing.T) {
 	if _, err := caller.Call(t.Context(), 2, transport.Scan, nil); err != transport.RemoteError("no such block") {
 		t.Errorf("a server's error came as %v", err)
 	}
-	if _, err := caller.Call(t.Context(), 2, transport.Audit, nil); !errors.As(err, new(transport.RemoteError)) {
+	if _, err := caller.Call(t.Context(), 2, transport.Snapshot, nil); !errors.As(err, new(transport.RemoteError)) {
 		t.Errorf("a call that nothing serves gave %v", err)
 	}
 	if _, err := caller.Call(t.Context(), 2, transport.Scan, make([]byte, transport.MaxPayloadBytes+1)); !errors.Is(err, transport.ErrTooLarge) {
@@ -80,9 +80,9 @@ func TestCallEndsOnBothSides(t *testing.T) {
 func TestExcludedNodeIsNeitherHeardNorServed(t *testing.T) {
 	network := transporttest.New(t, 2)
 	network.Node(1).Serve(transport.Scan, echo)
-	network.Node(1).Handle(transport.Job, func(transport.NodeID, []byte) { t.Error("a message from an excluded node was delivered") })
+	network.Node(1).Handle(transport.Route, func(transport.NodeID, []byte) { t.Error("a message from an excluded node was delivered") })
 	network.Node(1).Exclude([]transport.NodeID{2})
-	network.Node(2).Send(1, transport.Job, nil)
+	network.Node(2).Send(1, transport.Route, nil)
 	for from, to := range map[transport.NodeID]transport.NodeID{1: 2, 2: 1} {
 		if _, err := network.Node(from).Call(t.Context(), to, transport.Scan, nil); !errors.Is(err, transport.ErrExcluded) {
 			t.Errorf("a call from node %d gave %v", from, err)

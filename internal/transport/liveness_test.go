@@ -34,7 +34,7 @@ func TestSilentNodeIsDownUntilItAnswers(t *testing.T) {
 	network := transporttest.New(t, 2)
 	changes := watch(t, network)
 	network.Silence(2, true)
-	network.Node(1).Send(2, transport.Job, nil)
+	network.Node(1).Send(2, transport.Route, nil)
 	if receive(t, changes) {
 		t.Fatal("a silent node is up")
 	}

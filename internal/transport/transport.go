@@ -38,8 +38,6 @@ const (
 	Scan
 	Block
 	Status
-	Job
-	Audit
 )
 
 // MaxPayloadBytes bounds a call's request and its reply.

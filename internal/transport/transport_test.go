@@ -26,11 +26,11 @@ func TestMessagesArriveInOrderWithTheirSender(t *testing.T) {
 	const count = 20_000
 	for _, from := range []transport.NodeID{1, 2} {
 		arrived := make(chan [2]uint32, count)
-		network.Node(2).Handle(transport.Job, func(sender transport.NodeID, payload []byte) {
+		network.Node(2).Handle(transport.Route, func(sender transport.NodeID, payload []byte) {
 			arrived <- [2]uint32{uint32(sender), binary.BigEndian.Uint32(payload)}
 		})
 		for i := range uint32(count) {
-			network.Node(from).Send(2, transport.Job, append(binary.BigEndian.AppendUint32(nil, i), make([]byte, i%1000)...))
+			network.Node(from).Send(2, transport.Route, append(binary.BigEndian.AppendUint32(nil, i), make([]byte, i%1000)...))
 		}
 		for i := range uint32(count) {
 			if got, want := receive(t, arrived), [2]uint32{uint32(from), i}; got != want {
@@ -43,10 +43,10 @@ func TestMessagesArriveInOrderWithTheirSender(t *testing.T) {
 func TestNodeWithoutAnAddressIsAnswered(t *testing.T) {
 	network := transporttest.New(t, 2)
 	network.Node(1).SetPeers(nil)
-	network.Node(1).Handle(transport.Job, func(from transport.NodeID, payload []byte) { network.Node(1).Send(from, transport.JobReply, payload) })
+	network.Node(1).Handle(transport.Route, func(from transport.NodeID, payload []byte) { network.Node(1).Send(from, transport.JobReply, payload) })
 	replies := make(chan string, 1)
 	network.Node(2).Handle(transport.JobReply, func(_ transport.NodeID, payload []byte) { replies <- string(payload) })
-	network.Node(2).Send(1, transport.Job, []byte("hello"))
+	network.Node(2).Send(1, transport.Route, []byte("hello"))
 	if got := receive(t, replies); got != "hello" {
 		t.Errorf("got %q", got)
 	}
@@ -59,10 +59,10 @@ func TestNodeWithoutAnAddressIsAnswered(t *testing.T) {
 func BenchmarkStream(b *testing.B) {
 	network := transporttest.New(b, 2)
 	window := make(chan struct{}, 1000)
-	network.Node(2).Handle(transport.Job, func(transport.NodeID, []byte) { <-window })
+	network.Node(2).Handle(transport.Route, func(transport.NodeID, []byte) { <-window })
 	sender, payload := network.Node(1), make([]byte, 200)
 	for b.Loop() {
 		window <- struct{}{}
-		sender.Send(2, transport.Job, payload)
+		sender.Send(2, transport.Route, payload)
 	}
 }

@@ -669,9 +669,7 @@ type CommitLoad struct {
 	FirstDay int32                  `protobuf:"zigzag32,3,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
 	LastDay  int32                  `protobuf:"zigzag32,4,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
 	// Set when the blocks build on earlier ones: the days' version as it was read.
-	BaseVersion *uint64 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3,oneof" json:"base_version,omitempty"`
-	// Identifies the file, so that loading it twice can be noticed.
-	Source        []byte `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
+	BaseVersion   *uint64 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3,oneof" json:"base_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,13 +737,6 @@ func (x *CommitLoad) GetBaseVersion() uint64 {
 		return *x.BaseVersion
 	}
 	return 0
-}
-
-func (x *CommitLoad) GetSource() []byte {
-	if x != nil {
-		return x.Source
-	}
-	return nil
 }
 
 type UnlockEarly struct {
@@ -1228,15 +1219,14 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\tConfigure\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\fR\bsettings\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xc8\x01\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xb0\x01\n" +
 	"\n" +
 	"CommitLoad\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x17\n" +
 	"\aload_id\x18\x02 \x01(\x04R\x06loadId\x12\x1b\n" +
 	"\tfirst_day\x18\x03 \x01(\x11R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x04 \x01(\x11R\alastDay\x12&\n" +
-	"\fbase_version\x18\x05 \x01(\x04H\x00R\vbaseVersion\x88\x01\x01\x12\x16\n" +
-	"\x06source\x18\x06 \x01(\fR\x06sourceB\x0f\n" +
+	"\fbase_version\x18\x05 \x01(\x04H\x00R\vbaseVersion\x88\x01\x01B\x0f\n" +
 	"\r_base_version\"\x8b\x01\n" +
 	"\vUnlockEarly\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
