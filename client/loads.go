@@ -31,6 +31,9 @@ type LoadOptions struct {
 	From, To Day
 	// Append keeps the rows that the days already have. Otherwise the file's replace them.
 	Append bool
+	// Repeats says what an appended row is if it equals a stored one in every
+	// declared column. Unless it is set, a file with both such rows and new ones is refused.
+	Repeats Repeats
 	// DryRun reads the file and reports on it, and uploads nothing.
 	DryRun bool
 
@@ -41,6 +44,15 @@ type LoadOptions struct {
 	// Progress, if set, is called serially as the work advances.
 	Progress func(stage LoadStage, done, total int64)
 }
+
+// Repeats is a way to take appended rows that equal stored ones.
+type Repeats string
+
+// The ways.
+const (
+	SkipRepeats Repeats = "skip" // they are the stored rows again
+	KeepRepeats Repeats = "keep" // they are further visits
+)
 
 // LoadStage names a part of a load.
 type LoadStage string
@@ -68,6 +80,8 @@ const (
 	// times its size in memory. A larger day goes alone.
 	flyingBytes  = 64 << 20
 	loadAttempts = 20
+	// mostDaysAhead is how far a load may reach into an empty future. A mistyped year is further.
+	mostDaysAhead = 300
 )
 
 // Load loads days of a dataset from a CSV, gzipped CSV or Parquet file. All of
@@ -123,7 +137,7 @@ type loader struct {
 }
 
 func (l *loader) begin(ctx context.Context) (wire.LoadTicket, error) {
-	body := wire.LoadRequest{From: &l.days.First, To: &l.days.Last, Append: l.options.Append}
+	body := wire.LoadRequest{From: &l.days.First, To: &l.days.Last, Append: l.options.Append, KeepRepeats: l.options.Repeats == KeepRepeats}
 	return call[wire.LoadTicket](ctx, l.client, request{method: http.MethodPost, path: l.path, body: body})
 }
 
@@ -133,12 +147,16 @@ func (l *loader) publish(ctx context.Context) (*LoadReport, error) {
 	if err != nil {
 		return nil, unchanged(ctx, err)
 	}
-	if file := l.rows.Report(); !l.options.Append && ticket.LoadedDays > 0 && file.Kept == 0 && file.Rows > 0 {
-		return nil, unchanged(ctx, fmt.Errorf("none of the file's rows falls in %s, so loading it would empty days that are loaded; check the file and the dates, or load a header alone to empty them", l.days))
+	if err := l.checkDates(ticket); err != nil {
+		return nil, unchanged(ctx, err)
 	}
 	counts, err := l.uploadAll(ctx, ticket.ID)
 	if err != nil {
 		return nil, unchanged(ctx, err)
+	}
+	if counts.Repeats > 0 && counts.Added > 0 && l.options.Repeats == "" {
+		return nil, unchanged(ctx, fmt.Errorf("beside %d new rows, the file has %d that equal stored ones in patient, day and every declared column; "+
+			"give --repeats skip if it overlaps an earlier file, or --repeats keep if they are further visits", counts.Added, counts.Repeats))
 	}
 	report := &LoadReport{From: l.days.First, To: l.days.Last, LoadedDays: ticket.LoadedDays, Report: l.rows.Report()}
 	if l.options.DryRun {
@@ -154,6 +172,23 @@ func (l *loader) publish(ctx context.Context) (*LoadReport, error) {
 		return nil, fmt.Errorf("either all of the days were loaded or none was, and loading again is safe: %w", err)
 	}
 	return report, err
+}
+
+// checkDates refuses a range that is more likely mistyped than meant, where it would do harm.
+func (l *loader) checkDates(ticket wire.LoadTicket) error {
+	if file := l.rows.Report(); !l.options.Append && ticket.LoadedDays > 0 && file.Kept == 0 && file.Rows > 0 {
+		return fmt.Errorf("none of the file's rows falls in %s, so loading it would empty days that are loaded; check the file and the dates, or load a header alone to empty them", l.days)
+	}
+	if ticket.PacedFrom == nil || l.days.Last <= *ticket.PacedFrom+mostDaysAhead {
+		return nil
+	}
+	for of := max(l.days.First, l.days.Last-mostDaysAhead); of <= l.days.Last; of++ {
+		if l.rows.Bytes(of) > 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is more than %d days after today, the newest loaded day and the file's last row; check the year. "+
+		"Budget unlocks by age, counted from the newest day, and a loaded day cannot be taken back", l.days.Last, mostDaysAhead)
 }
 
 func (l *loader) uploadAll(ctx context.Context, id string) (counts wire.Upload, err error) {
@@ -176,7 +211,7 @@ func (l *loader) uploadAll(ctx context.Context, id string) (counts wire.Upload, 
 			reply, err := l.upload(running, id, days, size)
 			mutex.Lock()
 			defer mutex.Unlock()
-			counts.Added, counts.OverLimit = counts.Added+reply.Added, counts.OverLimit+reply.OverLimit
+			counts.Add(reply)
 			doneDays += int64(days.Len())
 			l.options.Progress(Uploading, doneDays, int64(l.days.Len()))
 			return err

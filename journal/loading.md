@@ -39,7 +39,16 @@ The chosen rule is a bottom-m sketch, so appending is the same as loading the un
 
 Remembering a hash of each file would also make a second load add nothing, but not a re-export of the same rows in another
 order, nor a file that overlaps yesterday's. Treating equal rows as one (the larger count on either side wins) handles both. It
-can't tell a late visit from a stored one that is equal in every declared column, and the manual says so.
+can't tell a late visit from a stored one that is equal in every declared column. At first the manual only said so, which hid a
+loss: with a few coarse columns, a patient's second visit of a day usually equals the first. A hash of the whole source row would
+tell them apart, at 4 to 8 more bytes on a row's 16.6. Instead the node counts the rows in doubt for which the limit had room, and
+a file that has both those and new rows is refused until the steward says which they are. With `rows_per_day: 1` there are none.
+
+## A mistyped year
+
+Ages count from the newest day, so `--to 2062-12-31` would put every real block past its horizon, for good. Refusing all future days
+would break synthetic data and replays, which run ahead of the calendar on purpose. Taking the newest day from the rows would leak.
+So the command refuses only a last day that is over 300 days past today, the newest loaded day and the file's last row alike.
 
 ## Sorting by day
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -40,6 +41,7 @@ report of these stays on this machine.`,
 	flags.Var(&from, "from", "first day to load")
 	flags.Var(&to, "to", "last day to load")
 	flags.BoolVar(&options.Append, "append", false, "add the rows to those that the days already have")
+	flags.StringVar((*string)(&options.Repeats), "repeats", "", "`skip` or keep appended rows that equal stored ones in every declared column")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "read the file and report on it, but load nothing")
 	flags.StringVar(&options.PatientFile, "patients", "", "patient `file` to join, if the schema has patients")
 	flags.StringVar(&options.DateFormat, "date-format", "", "`format` of the dates, such as MM/DD/YYYY, in place of the schema's")
@@ -50,6 +52,9 @@ report of these stays on this machine.`,
 		var known bool
 		if options.DecimalMark, known = map[string]byte{"": 0, "point": '.', "comma": ','}[decimalMark]; !known {
 			return fmt.Errorf("--decimal-mark is point or comma, not %q", decimalMark)
+		}
+		if r := options.Repeats; r != "" && (!options.Append || r != client.SkipRepeats && r != client.KeepRepeats) {
+			return errors.New("--repeats is skip or keep, and goes with --append")
 		}
 		options.From, options.To = from.day, to.day
 		progress := stagedProgress{command: command}
@@ -100,6 +105,9 @@ func printLoadReport(w io.Writer, report *client.LoadReport, dryRun bool) {
 	switch appended := report.Appended; {
 	case appended != nil:
 		fmt.Fprintf(w, "New rows among them: %d.\n", appended.Added)
+		if appended.Repeats > 0 {
+			fmt.Fprintf(w, "Skipped as equal to stored rows: %d. If they are further visits, load them with --repeats keep.\n", appended.Repeats)
+		}
 		if appended.OverLimit > 0 {
 			fmt.Fprintf(w, "With the stored rows, %s went beyond rows_per_day: dropped.\n", counted(int64(appended.OverLimit), "row"))
 		}

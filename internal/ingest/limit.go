@@ -14,22 +14,35 @@ import (
 // choice depends on no other patient, on no order of rows or of loads, and on
 // no value's size: keeping, say, the first visit would bias every answer.
 
-// Merge adds late rows to a day's stored ones, within the limit per patient. A
-// late row that equals a stored one in every column is that row again, so
-// merging the same rows twice changes nothing. It also counts the late rows
-// that were new, and the rows, stored or late, that the limit then dropped.
-func Merge(stored, late column.Rows, rowsPerDay int, of day.Day) (merged column.Rows, added, dropped int) {
+// Merged counts what Merge did.
+type Merged struct {
+	Added   int // late rows that were new
+	Dropped int // rows, stored or late, beyond the limit
+	// Repeats were left out for equalling a stored row, though the limit had room
+	// for them. Nothing stored can tell whether they are further visits.
+	Repeats int
+}
+
+// Merge adds late rows to a day's stored ones, within the limit per patient.
+// Unless keepRepeats is set, a late row that equals a stored one in every column
+// is that row again, so merging the same rows twice changes nothing.
+func Merge(stored, late column.Rows, rowsPerDay int, of day.Day, keepRepeats bool) (column.Rows, Merged) {
 	all := column.Rows{Patients: slices.Concat(stored.Patients, late.Patients), Codes: make([][]uint32, len(late.Codes))}
 	for c := range all.Codes {
 		all.Codes[c] = slices.Concat(stored.Codes[c], late.Codes[c])
 	}
-	kept, beyond := choose(all, len(stored.Patients), rowsPerDay, of)
+	kept, beyond := choose(all, 0, rowsPerDay, of)
+	withRepeats := len(kept)
+	if !keepRepeats {
+		kept, beyond = choose(all, len(stored.Patients), rowsPerDay, of)
+	}
+	counts := Merged{Dropped: len(beyond), Repeats: withRepeats - len(kept)}
 	for _, row := range kept {
 		if int(row) >= len(stored.Patients) {
-			added++
+			counts.Added++
 		}
 	}
-	return pick(all, kept), added, len(beyond)
+	return pick(all, kept), counts
 }
 
 // choose returns the positions of the rows to keep, in an order that depends

@@ -60,12 +60,16 @@ func TestMergeIsLoadingTheUnionAtOnce(t *testing.T) {
 				union = append(union, row)
 			}
 		}
-		merged, _, _ := Merge(limited(early, rowsPerDay), limited(late, rowsPerDay), rowsPerDay, 7)
+		merged, counts := Merge(limited(early, rowsPerDay), limited(late, rowsPerDay), rowsPerDay, 7, false)
 		if want := limited(union, rowsPerDay); !reflect.DeepEqual(merged, want) {
 			t.Fatalf("got %v, want %v", merged, want)
 		}
-		if again, added, _ := Merge(merged, limited(late, rowsPerDay), rowsPerDay, 7); added != 0 || !reflect.DeepEqual(again, merged) {
-			t.Fatalf("a second merge added %d rows: %v", added, again)
+		if again, counts := Merge(merged, limited(late, rowsPerDay), rowsPerDay, 7, false); counts.Added != 0 || !reflect.DeepEqual(again, merged) {
+			t.Fatalf("a second merge added %d rows: %v", counts.Added, again)
+		}
+		both, _ := Merge(limited(early, rowsPerDay), limited(late, rowsPerDay), rowsPerDay, 7, true)
+		if want := limited(slices.Concat(early, late), rowsPerDay); !reflect.DeepEqual(both, want) || counts.Repeats != len(both.Patients)-len(merged.Patients) {
+			t.Fatalf("with its %d repeats got %v, want %v", counts.Repeats, both, want)
 		}
 	})
 }

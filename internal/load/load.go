@@ -72,9 +72,12 @@ func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request w
 	s.catalog.Refresh(ctx)
 	dataset = s.catalog.View().DatasetByID(dataset.ID)
 	spans, version, _ := dataset.Resolve(days)
-	reply := wire.LoadTicket{ID: newTicket(dataset.ID, days, request.Append, version).String(), Schema: dataset.Schema, HashKey: dataset.HashKey}
+	reply := wire.LoadTicket{ID: newTicket(dataset.ID, days, request, version).String(), Schema: dataset.Schema, HashKey: dataset.HashKey}
 	for _, span := range spans {
 		reply.LoadedDays += span.Days.Len()
+	}
+	if dataset.Settings.Paced() {
+		reply.PacedFrom = new(max(day.Of(time.Now().UTC()), dataset.Newest))
 	}
 	return reply, nil
 }
@@ -159,9 +162,9 @@ func (s *Service) build(ctx context.Context, dataset *catalog.Dataset, t ticket,
 		if err != nil {
 			return nil, explain(err)
 		}
-		var added, dropped int
-		rows, added, dropped = ingest.Merge(stored.Rows(), rows, dataset.Schema.Unit.RowsPerDay, of)
-		counts.Added, counts.OverLimit = counts.Added+added, counts.OverLimit+dropped
+		var merged ingest.Merged
+		rows, merged = ingest.Merge(stored.Rows(), rows, dataset.Schema.Unit.RowsPerDay, of, t.KeepRepeats)
+		counts.Add(wire.Upload{Added: merged.Added, OverLimit: merged.Dropped, Repeats: merged.Repeats})
 	}
 	block, err := column.Build(dataset.Schema, rows)
 	if err != nil {

@@ -44,6 +44,7 @@ type cluster struct {
 	catalogs *catalogtest.Cluster
 	stores   []*blockstore.Store
 	client   *client.Client
+	repeats  client.Repeats // for appends
 	// intercept, if set, runs in place of each request, and may serve it.
 	intercept atomic.Pointer[func(r *http.Request, serve func())]
 }
@@ -91,7 +92,7 @@ func (c *cluster) load(ctx context.Context, days int, appends bool, rows ...stri
 	if err := os.WriteFile(path, []byte("id,date,n\n"+strings.Join(rows, "\n")), 0o600); err != nil {
 		return nil, err
 	}
-	return c.client.Load(ctx, "visits", path, client.LoadOptions{From: first, To: first + day.Day(days-1), Append: appends})
+	return c.client.Load(ctx, "visits", path, client.LoadOptions{From: first, To: first + day.Day(days-1), Append: appends, Repeats: c.repeats})
 }
 
 // expect checks the values of n on each loaded day.
@@ -116,6 +117,7 @@ func TestReplaceAndAppend(t *testing.T) {
 	c.check(err)
 	c.expect("[[1 2] [] [3]]")
 
+	c.repeats = client.SkipRepeats
 	for _, added := range []int{3, 0} {
 		report, err := c.load(t.Context(), 4, true, "a,2026-12-01,1", "a,2026-12-01,5", "d,2026-12-02,6", "d,2026-12-04,7")
 		c.check(err)
@@ -128,6 +130,46 @@ func TestReplaceAndAppend(t *testing.T) {
 	c.check(err)
 	if c.expect("[[] [8] [3] [7]]"); report.LoadedDays != 2 || report.EmptyDays != 1 || !report.Ready {
 		t.Errorf("got %+v", report)
+	}
+}
+
+func TestALateRowThatEqualsAStoredOneIsNotGuessedAt(t *testing.T) {
+	c := newCluster(t)
+	_, err := c.load(t.Context(), 1, false, "a,2026-12-01,1")
+	c.check(err)
+	if report, err := c.load(t.Context(), 1, true, "a,2026-12-01,1"); err != nil || *report.Appended != (wire.Upload{Repeats: 1}) {
+		t.Errorf("the same file again gave %+v, %v", report, err)
+	}
+	late := []string{"a,2026-12-01,1", "b,2026-12-01,2"}
+	if _, err := c.load(t.Context(), 1, true, late...); err == nil || !strings.Contains(err.Error(), "--repeats") {
+		t.Errorf("got %v", err)
+	}
+	c.expect("[[1]]")
+	c.repeats = client.KeepRepeats
+	_, err = c.load(t.Context(), 1, true, late...)
+	c.check(err)
+	c.expect("[[1 1 2]]")
+}
+
+func TestAMistypedYearCannotAgeEveryBlock(t *testing.T) {
+	c := newCluster(t)
+	path := filepath.Join(t.TempDir(), "visits.csv")
+	c.check(os.WriteFile(path, []byte("id,date,n\na,2990-01-01,1\n"), 0o600))
+	rowDay := day.Date(2990, 1, 1)
+	for _, load := range []struct {
+		from, to day.Day
+		allowed  bool
+	}{
+		{rowDay, rowDay + 365, false},
+		{rowDay + 365, rowDay + 365, false},
+		{rowDay, rowDay + 1, true},
+		{rowDay + 200, rowDay + 200, true},
+	} {
+		before := c.dataset().Newest
+		_, err := c.client.Load(t.Context(), "visits", path, client.LoadOptions{From: load.from, To: load.to})
+		if moved := c.dataset().Newest != before; moved != load.allowed || (err == nil) != load.allowed {
+			t.Errorf("%+v: the newest day is %s after %v", load, c.dataset().Newest, err)
+		}
 	}
 }
 

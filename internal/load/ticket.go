@@ -19,13 +19,14 @@ type ticket struct {
 	Dataset     uint32
 	Days        day.Range
 	Appends     bool
+	KeepRepeats bool
 	BaseVersion uint64 // of the days when the load began
 }
 
 const ticketFormat = 1
 
-func newTicket(dataset uint32, days day.Range, appends bool, baseVersion uint64) ticket {
-	t := ticket{Format: ticketFormat, Dataset: dataset, Days: days, Appends: appends, BaseVersion: baseVersion}
+func newTicket(dataset uint32, days day.Range, request wire.LoadRequest, baseVersion uint64) ticket {
+	t := ticket{Format: ticketFormat, Dataset: dataset, Days: days, Appends: request.Append, KeepRepeats: request.KeepRepeats, BaseVersion: baseVersion}
 	rand.Read(t.Nonce[:])
 	return t
 }
