@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -31,15 +32,24 @@ func (c *Client) Users(ctx context.Context) ([]User, error) {
 	return list.Users, err
 }
 
-// AddUser creates a user. If the reply is lost, the retry fails with the code
-// user_exists, and AddToken with Replace finishes the job.
+// AddUser creates a user. The token is made here, so a lost reply cannot lose it.
 func (c *Client) AddUser(ctx context.Context, user NewUser) (Credential, error) {
+	user.Token = cmp.Or(user.Token, wire.NewTokenText())
 	return call[Credential](ctx, c, request{method: http.MethodPost, path: "/v1/users", body: user})
 }
 
 // AddToken gives a user another token.
 func (c *Client) AddToken(ctx context.Context, name string, token NewToken) (Credential, error) {
-	return call[Credential](ctx, c, request{method: http.MethodPost, path: "/v1/users/" + name + "/tokens", body: token})
+	token.Token = cmp.Or(token.Token, wire.NewTokenText())
+	add := request{method: http.MethodPost, path: "/v1/users/" + name + "/tokens", body: token}
+	issued, err := call[Credential](ctx, c, add)
+	if token.Replace && wire.HasCode(err, "token_revoked") {
+		// A first try whose reply was lost may have replaced the caller's own token.
+		if issued, err := call[Credential](ctx, c.WithToken(token.Token), add); !wire.HasCode(err, "unknown_token") {
+			return issued, err
+		}
+	}
+	return issued, err
 }
 
 // RevokeTokens revokes all of a user's tokens. Their spend and their jobs stay.

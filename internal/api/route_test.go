@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ration/internal/catalog"
+	"ration/internal/wire"
 )
 
 const everyone = "analyst steward auditor operator"
@@ -62,7 +63,8 @@ const anyone = "anyone"
 func TestEveryEndpointWithEveryRoleAndWithNone(t *testing.T) {
 	f := newFixture(t)
 	addUser := func(name string, expires time.Time) {
-		_, token, err := f.Catalog.AddUser(t.Context(), "admin", name, catalog.AllRoles, expires)
+		token := wire.NewTokenText()
+		err := f.Catalog.AddUser(t.Context(), "admin", name, catalog.AllRoles, token, expires)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -97,7 +97,8 @@ func newFixture(t testing.TB) *fixture {
 	f.Server = New(Config{Catalog: cluster.Catalog(1), Jobs: f.jobs, Cluster: idleCluster{}, Logger: slog.New(slog.DiscardHandler)})
 	for _, name := range catalog.AllRoles.Names() {
 		role, _ := catalog.ParseRoles(name)
-		_, token, err := f.Catalog.AddUser(t.Context(), "admin", name, role, time.Time{})
+		token := wire.NewTokenText()
+		err := f.Catalog.AddUser(t.Context(), "admin", name, role, token, time.Time{})
 		if err != nil {
 			t.Fatal(err)
 		}

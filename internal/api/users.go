@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -45,22 +46,19 @@ func (s *Server) addUser(c *call, in wire.NewUser) (wire.Credential, error) {
 	if err != nil {
 		return wire.Credential{}, err
 	}
-	expires, err := checkExpiry(in.Expires)
-	if err != nil {
-		return wire.Credential{}, err
+	issued, err := newCredential(in.Name, in.Token, in.Expires)
+	if err == nil {
+		err = s.Catalog.AddUser(c.context(), c.user.Name, in.Name, roles, issued.Token, issued.Expires)
 	}
-	_, token, err := s.Catalog.AddUser(c.context(), c.user.Name, in.Name, roles, expires)
-	return wire.Credential{Name: in.Name, Token: token, Expires: expires}, err
+	return issued, err
 }
 
 func (s *Server) addToken(c *call, in wire.NewToken) (wire.Credential, error) {
-	expires, err := checkExpiry(in.Expires)
-	if err != nil {
-		return wire.Credential{}, err
+	issued, err := newCredential(c.request.PathValue("user"), in.Token, in.Expires)
+	if err == nil {
+		err = s.Catalog.AddToken(c.context(), c.user.Name, issued.Name, issued.Token, issued.Expires, in.Replace)
 	}
-	name := c.request.PathValue("user")
-	token, err := s.Catalog.AddToken(c.context(), c.user.Name, name, expires, in.Replace)
-	return wire.Credential{Name: name, Token: token, Expires: expires}, err
+	return issued, err
 }
 
 func (s *Server) revokeTokens(c *call, _ none) (wire.User, error) {
@@ -71,14 +69,17 @@ func (s *Server) revokeTokens(c *call, _ none) (wire.User, error) {
 	return describeUser(s.Catalog.View().UserNamed(name)), nil
 }
 
-// checkExpiry returns an expiry as the catalog will store it.
-func checkExpiry(expires time.Time) (time.Time, error) {
+// newCredential checks a request for a token, and rounds its expiry as the catalog will.
+func newCredential(name, token string, expires time.Time) (wire.Credential, error) {
 	expires = expires.UTC().Truncate(time.Millisecond)
 	const lastYear = 9999 // that JSON's times can hold
 	if !expires.IsZero() && (!expires.After(time.Now()) || expires.Year() > lastYear) {
-		return expires, badRequest("bad_expiry", "the expiry must be in the future; leave it out for a token that never expires")
+		return wire.Credential{}, badRequest("bad_expiry", "the expiry must be in the future; leave it out for a token that never expires")
 	}
-	return expires, nil
+	if token = cmp.Or(token, wire.NewTokenText()); !wire.IsTokenText(token) {
+		return wire.Credential{}, badRequest("bad_token", "a token is ration_ and 26 random characters from A-Z and 2-7; leave it out to have one made")
+	}
+	return wire.Credential{Name: name, Token: token, Expires: expires}, nil
 }
 
 func describeUser(user *catalog.User) wire.User {

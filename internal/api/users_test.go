@@ -33,10 +33,12 @@ func TestTheLifeOfAToken(t *testing.T) {
 func TestBadUsers(t *testing.T) {
 	f := newFixture(t)
 	for body, code := range map[string]string{
-		`{"name": "a", "roles": ["root"]}`:                                       "invalid_change",
-		`{"name": "a", "roles": []}`:                                             "invalid_change",
-		`{"name": "", "roles": ["analyst"]}`:                                     "invalid_change",
-		`{"name": "a", "roles": ["analyst"], "expires": "2001-01-01T00:00:00Z"}`: "bad_expiry",
+		`{"name": "a", "roles": ["root"]}`:                                             "invalid_change",
+		`{"name": "a", "roles": []}`:                                                   "invalid_change",
+		`{"name": "", "roles": ["analyst"]}`:                                           "invalid_change",
+		`{"name": "a", "roles": ["analyst"], "expires": "2001-01-01T00:00:00Z"}`:       "bad_expiry",
+		`{"name": "a", "roles": ["analyst"], "token": "secret"}`:                       "bad_token",
+		`{"name": "a", "roles": ["analyst"], "token": "` + f.tokens["operator"] + `"}`: "invalid_change",
 	} {
 		f.refuse("operator", "POST /v1/users", body, http.StatusBadRequest, code)
 	}

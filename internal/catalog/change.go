@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/schema"
 	"ration/internal/transport"
+	"ration/internal/wire"
 )
 
 const (
@@ -28,36 +30,36 @@ func Found(nodes []Node, shards, replicas int) (founding *catalogpb.Entry, admin
 	if err != nil {
 		return nil, "", err
 	}
-	adminToken, token := newToken(time.Time{})
+	adminToken = wire.NewTokenText()
 	return &catalogpb.Entry{
 		Version: 1, Actor: "admin", UnixMillis: time.Now().UnixMilli(),
 		Change: &catalogpb.Entry_Found{Found: &catalogpb.Found{
 			Shards: uint32(shards), Replicas: uint32(replicas), Arrange: arrangement,
-			Admin: &catalogpb.AddUser{Name: "admin", Roles: uint32(AllRoles), Token: token},
+			Admin: &catalogpb.AddUser{Name: "admin", Roles: uint32(AllRoles), Token: storedToken(adminToken, time.Time{})},
 		}},
 	}, adminToken, nil
 }
 
-// AddUser creates a user and returns their token, which cannot be read again.
-// A zero expiry is never.
-func (c *Catalog) AddUser(ctx context.Context, actor, name string, roles Roles, expires time.Time) (user *User, token string, err error) {
-	token, stored := newToken(expires)
-	change := &catalogpb.AddUser{Name: name, Roles: uint32(roles), Token: stored}
-	view, err := c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_AddUser{AddUser: change}})
-	if err != nil {
-		return nil, "", err
-	}
-	return view.UserNamed(name), token, nil
+// AddUser creates a user with a token from wire.NewTokenText. A zero expiry is never.
+func (c *Catalog) AddUser(ctx context.Context, actor, name string, roles Roles, token string, expires time.Time) error {
+	change := &catalogpb.AddUser{Name: name, Roles: uint32(roles), Token: storedToken(token, expires)}
+	return c.issue(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_AddUser{AddUser: change}})
 }
 
 // AddToken gives a user another token. With replace, it revokes their others.
-func (c *Catalog) AddToken(ctx context.Context, actor, user string, expires time.Time, replace bool) (token string, err error) {
-	token, stored := newToken(expires)
-	change := &catalogpb.AddToken{User: user, Token: stored, Replace: replace}
-	if _, err := c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_AddToken{AddToken: change}}); err != nil {
-		return "", err
-	}
-	return token, nil
+func (c *Catalog) AddToken(ctx context.Context, actor, user, token string, expires time.Time, replace bool) error {
+	change := &catalogpb.AddToken{User: user, Token: storedToken(token, expires), Replace: replace}
+	return c.issue(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_AddToken{AddToken: change}})
+}
+
+// issue commits a change that holds a new token. The change names itself, so it
+// applies once however often, and through whichever nodes, it is sent.
+func (c *Catalog) issue(ctx context.Context, actor string, entry *catalogpb.Entry) error {
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(entry) // commit reports a failure
+	id := sha256.Sum256(encoded)
+	entry.Id = id[:]
+	_, err := c.commit(ctx, actor, entry)
+	return err
 }
 
 // RevokeTokens revokes all of a user's tokens.

@@ -16,6 +16,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/schema"
 	"ration/internal/transport"
+	"ration/internal/wire"
 )
 
 var never time.Time
@@ -36,7 +37,8 @@ func must(t testing.TB, err error) {
 
 func addUser(t testing.TB, c *catalog.Catalog, name string) (token string) {
 	t.Helper()
-	_, token, err := c.AddUser(t.Context(), "admin", name, catalog.Analyst, never)
+	token = wire.NewTokenText()
+	err := c.AddUser(t.Context(), "admin", name, catalog.Analyst, token, never)
 	must(t, err)
 	return token
 }
@@ -51,7 +53,8 @@ func TestAConfirmedChangeIsOnEveryNode(t *testing.T) {
 	for through := range transport.NodeID(7) {
 		adders.Go(func() {
 			for i := range 10 {
-				_, token, err := cluster.Catalog(through+1).AddUser(t.Context(), "admin", fmt.Sprint("a", through, "-", i), catalog.Analyst, never)
+				token := wire.NewTokenText()
+				err := cluster.Catalog(through+1).AddUser(t.Context(), "admin", fmt.Sprint("a", through, "-", i), catalog.Analyst, token, never)
 				for node := transport.NodeID(1); err == nil && node <= 7; node++ {
 					_, err = cluster.Catalog(node).Authenticate(token)
 				}
@@ -76,7 +79,8 @@ func TestTokens(t *testing.T) {
 	first := addUser(t, c, "ada")
 	beforeRevoking := c.View()
 	expiry := time.Now().Add(time.Hour).Truncate(time.Second)
-	second, err := c.AddToken(t.Context(), "admin", "ada", expiry, true)
+	second := wire.NewTokenText()
+	err := c.AddToken(t.Context(), "admin", "ada", second, expiry, true)
 	must(t, err)
 
 	_, err = c.Authenticate(first)
@@ -98,7 +102,7 @@ func TestTokens(t *testing.T) {
 	wantCode(t, c.RevokeTokens(t.Context(), "admin", "admin"), catalog.CodeLastOperator)
 	wantCode(t, c.RevokeTokens(t.Context(), "admin", "nobody"), catalog.CodeUnknownUser)
 	for name, code := range map[string]string{"ada": catalog.CodeUserExists, "": catalog.CodeInvalid, "=1+1": catalog.CodeInvalid, "\xff": catalog.CodeInvalid} {
-		_, _, err = c.AddUser(t.Context(), "admin", name, catalog.Analyst, never)
+		err = c.AddUser(t.Context(), "admin", name, catalog.Analyst, wire.NewTokenText(), never)
 		wantCode(t, err, code)
 	}
 }

@@ -35,6 +35,9 @@ var (
 	ErrRevokedToken = &Error{CodeTokenRevoked, "the token was revoked: ask an operator for a new one"}
 )
 
+// A token names one user, and a revoked one stays revoked.
+var errTokenTaken = &Error{CodeInvalid, "this token has been issued before: make a new one"}
+
 func refuse(code, format string, arguments ...any) error {
 	return &Error{code, fmt.Sprintf(format, arguments...)}
 }

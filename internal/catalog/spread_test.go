@@ -9,6 +9,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/transport"
+	"ration/internal/wire"
 )
 
 // awaitCode waits until a token gets this refusal, or none for an empty code.
@@ -60,7 +61,7 @@ func TestALostOrDamagedCopyAnswersOnlyAfterCatchingUp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := catalogtest.New(t, 3, 1, 1)
-			_, err := cluster.Catalog(1).AddToken(t.Context(), "admin", "admin", never, true)
+			err := cluster.Catalog(1).AddToken(t.Context(), "admin", "admin", wire.NewTokenText(), never, true)
 			must(t, err)
 			cluster.LoseMajority()
 			restarted := restart(t, cluster, 3, harm)

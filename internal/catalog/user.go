@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -73,16 +72,15 @@ type tokenHash [sha256.Size]byte
 // Expired reports whether the token has run out.
 func (t Token) Expired(now time.Time) bool { return !t.Expires.IsZero() && !now.Before(t.Expires) }
 
-// newToken returns a token's text, which is shown once, and its stored form.
-// The text holds 130 random bits, so a fast hash of it cannot be searched.
-func newToken(expires time.Time) (string, *catalogpb.Token) {
-	text := "ration_" + rand.Text()
+// storedToken returns what is kept of a token. Its text holds 130 random bits,
+// so a fast hash of it cannot be searched.
+func storedToken(text string, expires time.Time) *catalogpb.Token {
 	hash := sha256.Sum256([]byte(text))
 	stored := &catalogpb.Token{Hash: hash[:]}
 	if !expires.IsZero() {
 		stored.ExpiresUnixMillis = expires.UnixMilli()
 	}
-	return text, stored
+	return stored
 }
 
 func decodeToken(stored *catalogpb.Token) Token {

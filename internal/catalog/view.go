@@ -99,6 +99,8 @@ func (v *View) addUser(change *catalogpb.AddUser) error {
 		return refuse(CodeInvalid, "give the user at least one role: analyst, steward, auditor or operator")
 	case v.UserNamed(change.Name) != nil:
 		return refuse(CodeUserExists, "there is already a user named %s: issue them a new token, or choose another name", change.Name)
+	case v.indexed(decodeToken(change.Token).hash) != nil:
+		return errTokenTaken
 	}
 	user := &User{ID: uint32(len(v.users) + 1), Name: change.Name, Roles: roles, Tokens: []Token{decodeToken(change.Token)}}
 	v.users = append(v.users, user)
@@ -114,6 +116,9 @@ func (v *View) addToken(change *catalogpb.AddToken) error {
 		return unknownUser(change.User)
 	}
 	tokens := []Token{decodeToken(change.Token)}
+	if v.indexed(tokens[0].hash) != nil {
+		return errTokenTaken
+	}
 	v.userIndex.Store(tokens[0].hash, user.ID)
 	if !change.Replace {
 		tokens = slices.Concat(user.Tokens, tokens)
