@@ -21,7 +21,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} would not hear of a revoked token, and stops serving at catalog_stale_after."
+          summary: "{{ $labels.instance }} would not hear of a revoked token."
       - alert: RationNodeDown
         expr: up{job="ration"} == 0 or ration_ready == 0
         for: 5m

@@ -35,11 +35,14 @@ A node that hears nothing cannot tell "the catalog is down" (promise 5 says run 
 
 | Option | Why not |
 |---|---|
-| No bound but the token's expiry | Most tokens have none. |
+| **No bound but the partition's length and the token's expiry** | Chosen. It alone keeps promise 5. |
 | A short lease from the catalog | Jobs would stop seconds after the catalog does. |
 | Stop when no peer answers | Two nodes cut off together would vouch for each other for ever. |
 | Stop without a majority of all nodes | Three nodes of 200 can be a shard's majority, and promise 5 says that they run. |
-| **Pass on the age of the leader's last word, and stop at a day** | Chosen. It bends promise 5 only after a day without the catalog, and the operator can extend it. |
+| Pass on the age of the leader's last word, and stop at a day | The first default, and still a setting. After a day without the catalog it stopped every job on healthy shards. |
+
+A review reversed the choice. The day's bound broke a promise for every analyst. What it prevented was a revoked analyst getting noisy, charged
+answers, and only while a shard's majority is cut off from every node that knows. The caps hold either way.
 
 Ages travel, not times, so clocks need not agree. The age counts from when the request was sent: otherwise two nodes polling each other would
 shave a network delay off it each time, and stay young. "Never confirmed" is an infinite age, so the rule that an emptied node catches up

@@ -37,7 +37,7 @@ type Config struct {
 	Seeds    []transport.NodeID // more peers to ask, for when the founders are gone
 	Network  Network
 	// StaleAfter is how long the node goes on accepting tokens without word,
-	// even at second hand, that its copy is the newest.
+	// even at second hand, that its copy is the newest. Zero is for ever.
 	StaleAfter time.Duration
 	Logger     *slog.Logger
 }

@@ -11,7 +11,7 @@ const (
 )
 
 // Authenticate returns the user whose token this is. Unlike View.Authenticate
-// it bounds how long a revoked token lives: see Config.StaleAfter. Afterwards,
+// it first catches up on revocations that a pause may have hidden. Afterwards,
 // unless the node is cut off, View has every change confirmed before the call
 // but for other new users: Refresh before listing users or looking one up.
 func (c *Catalog) Authenticate(token string) (*User, error) {
@@ -50,7 +50,7 @@ func (c *Catalog) Current() error {
 	if c.confirmedAt.Load().IsZero() {
 		return refuse(CodeStale, "this node is still catching up on the catalog: retry, or use another node")
 	}
-	if age := c.Age(); age > c.config.StaleAfter {
+	if age := c.Age(); c.config.StaleAfter > 0 && age > c.config.StaleAfter {
 		return refuse(CodeStale, "this node has had no word from the catalog for %s, so it cannot know which tokens are revoked: use another node", age.Round(time.Second))
 	}
 	return nil

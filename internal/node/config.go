@@ -45,6 +45,7 @@ type Config struct {
 	// ReplaceAfter is how long a node may be silent before others take over its share.
 	ReplaceAfter time.Duration `yaml:"replace_after"`
 	// CatalogStaleAfter bounds the life of a revoked token on a node that is cut off.
+	// It also makes jobs depend on the catalog, so the default is 0, which is no bound.
 	CatalogStaleAfter time.Duration `yaml:"catalog_stale_after"`
 	// BlockMemoryMiB bounds the blocks kept in memory. 0 is half of the machine's.
 	BlockMemoryMiB uint32     `yaml:"block_memory_mib"`
@@ -53,7 +54,7 @@ type Config struct {
 
 // DefaultConfig returns the settings that don't depend on the machine.
 func DefaultConfig() Config {
-	return Config{MarkFile: "mark", ReplaceAfter: 10 * time.Minute, CatalogStaleAfter: 24 * time.Hour}
+	return Config{MarkFile: "mark", ReplaceAfter: 10 * time.Minute}
 }
 
 // IdentityFormat numbers the layout of IdentityFile.
@@ -113,8 +114,8 @@ func (c Config) validate(dir string) error {
 		return errors.New("set both tls_certificate and tls_key")
 	case c.TLSCertificate == "" && !net.ParseIP(host).IsLoopback():
 		return fmt.Errorf("plain HTTP is served on loopback only, and %s is not: set tls_certificate and tls_key, or listen on 127.0.0.1", c.Listen)
-	case c.ReplaceAfter < time.Second || c.CatalogStaleAfter < 10*time.Second:
-		return errors.New("replace_after must be at least 1s, and catalog_stale_after at least 10s")
+	case c.ReplaceAfter < time.Second || c.CatalogStaleAfter != 0 && c.CatalogStaleAfter < 10*time.Second:
+		return errors.New("replace_after must be at least 1s, and catalog_stale_after 0s or at least 10s")
 	}
 	return nil
 }

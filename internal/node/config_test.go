@@ -18,7 +18,7 @@ func TestUnsafeConfigurationsAreRefused(t *testing.T) {
 		rest + "listen: example.org:1":                              "loopback only",
 		rest + "listen: :1\ntls_certificate: a":                     "both",
 		rest + "listen: 127.0.0.1:1\nmark_file: data/mark":          "outside data_dir",
-		rest + "listen: 127.0.0.1:1\ncatalog_stale_after: 0s":       "at least",
+		rest + "listen: 127.0.0.1:1\ncatalog_stale_after: 1s":       "at least",
 		rest + "listen: 127.0.0.1:1\nreplace_afer: 1h":              "replace_afer",
 		"data_dir: .\npeer_listen: :2\nlisten: 127.0.0.1:1":         "outside data_dir",
 		"data_dir: data\npeer_listen: 127.0.0.1:2\nlisten: no-port": "HOST:PORT",

@@ -36,7 +36,7 @@ type Cluster struct {
 // New starts a cluster whose catalogs are all current, and ends it with the test.
 func New(t testing.TB, nodes, shards, replicas int) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, dir: t.TempDir(), StaleAfter: time.Hour, catalogs: map[transport.NodeID]*catalog.Catalog{}}
+	c := &Cluster{t: t, dir: t.TempDir(), catalogs: map[transport.NodeID]*catalog.Catalog{}}
 	c.Network = transporttest.New(t, nodes)
 	var founders []catalog.Node
 	for i := range nodes {
