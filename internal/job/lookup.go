@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -102,13 +103,22 @@ func (s *Service) locate(ctx context.Context, analyst uint32, id string) (*pb.Re
 			}
 		}
 	}
-	replies, err := s.ledger.callEach(ctx, s.allShards(), required, lookupRequest(analyst, id, false))
-	for _, reply := range replies {
-		if reply.GetRecord() != nil {
-			return recordIn(reply, nil)
-		}
+	// Once the job is found, a shard that is down is not waited for.
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var found atomic.Pointer[pb.Reply]
+	calls := make([]*call, s.shards)
+	for shard := range calls {
+		calls[shard] = s.ledger.begin(shard, required, lookupRequest(analyst, id, false), func(reply *pb.Reply) {
+			if reply.Record != nil && found.CompareAndSwap(nil, reply) {
+				stop()
+			}
+		})
 	}
-	return nil, err
+	if _, err := waitAll(ctx, calls); found.Load() == nil {
+		return nil, err
+	}
+	return recordIn(found.Load(), nil)
 }
 
 func (s *Service) allShards() []int {

@@ -125,8 +125,8 @@ func (r *run) submit(ctx context.Context) (*pb.Record, error) {
 	candidate, scanErr := r.candidate(scanning)
 	claimed, err := r.wait(ctx, claim)
 	switch {
-	case err == errOverloaded || ctx.Err() != nil:
-		return nil, errOverloaded
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
 	case err != nil:
 		r.job.Indexing = pb.Indexing_INDEXING_LATER
 		r.metrics.unindexed.Inc()
