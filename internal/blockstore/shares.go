@@ -3,7 +3,10 @@ package blockstore
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"ration/internal/catalog"
 	"ration/internal/column"
@@ -39,18 +42,28 @@ func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan
 	entries := s.limits.entriesPerShare - rand.Uint64N(s.limits.entriesPerShare/4)
 	last := uint32(rows.Cells(0)[0].Low * sets / entries)
 	var total *column.Partial
+	var mutex sync.Mutex
+	passes, ctx := errgroup.WithContext(ctx)
+	passes.SetLimit(mostPatientScans) // one is counted while the next is scanned
 	for index := range last + 1 {
-		part := *scan
-		part.Share = column.Share{Index: index, Last: last}
-		partial, err := s.scanShare(ctx, dataset, &part)
-		if err != nil {
-			return nil, err
-		}
-		if total == nil {
+		passes.Go(func() error {
+			part := *scan
+			part.Share = column.Share{Index: index, Last: last}
+			partial, err := s.scanShare(ctx, dataset, &part)
+			if err != nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if total != nil {
+				partial.Merge(total)
+			}
 			total = partial
-		} else {
-			total.Merge(partial)
-		}
+			return nil
+		})
+	}
+	if err := passes.Wait(); err != nil {
+		return nil, err
 	}
 	return total, nil
 }

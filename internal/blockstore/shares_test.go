@@ -2,6 +2,8 @@ package blockstore
 
 import (
 	"context"
+	"flag"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"ration/internal/blockstore/blockstorepb"
 	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/transport"
 )
 
@@ -39,4 +42,38 @@ func TestPatientsAreCountedOnceOverSharesAndNodes(t *testing.T) {
 	if want := []uint64{7, rows, 0}; !slices.Equal(got, want) || laterShares.Load() == 0 {
 		t.Errorf("got %v after %d calls for later shares, want %v", got, laterShares.Load(), want)
 	}
+}
+
+var patientRows = flag.Int("rows", 60_000_000, "rows in BenchmarkDistinctPatients")
+
+// BenchmarkDistinctPatients counts three years on 8 nodes, over real sockets.
+// Each patient has about four rows.
+func BenchmarkDistinctPatients(b *testing.B) {
+	c := startCluster(b, 8, 1, func(c *cluster) { c.limits = standardLimits })
+	days, patients, next := day.Range{Last: 1094}, uint64(*patientRows/4), uint64(0)
+	for first := days.First; first <= days.Last; first += 20 {
+		blocks := map[day.Day][]byte{}
+		for d := first; d <= min(first+19, days.Last); d++ {
+			rows := column.Rows{Patients: make([]uint64, *patientRows/days.Len())}
+			for i := range rows.Patients {
+				hash := next % patients * 0xbf58476d1ce4e5b9
+				rows.Patients[i], next = hash^hash>>31, next+1
+			}
+			rows.Codes = [][]uint32{make([]uint32, len(rows.Patients))}
+			var err error
+			blocks[d], err = column.Build(c.dataset().Schema, rows)
+			c.must(err)
+		}
+		c.must(c.stores[1].Put(b.Context(), c.dataset(), 1, blocks))
+	}
+	c.commit(1, days)
+	for b.Loop() {
+		partial, err := c.stores[1].Scan(b.Context(), c.dataset(), &column.Scan{Days: days, Measures: []column.Measure{{Kind: column.Distinct}}})
+		if c.must(err); partial.Cells(0)[0].Low != patients {
+			b.Fatalf("got %v, want %d", partial.Cells(0), patients)
+		}
+	}
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapSys)/1e6, "peak-heap-MB")
 }

@@ -11,13 +11,13 @@ import (
 
 // Formats of a block, the number being its first uint32. Words are little-endian.
 const (
-	// Formats 1 and 2 were never released.
+	// Formats 1 to 3 were never released.
 
 	// blockFormatOrders holds the row count as a uint32 and, unless that is 0:
 	// zeros up to byte 64; each order's stored columns, tile by tile and plane
 	// by plane; the patients; and for each run of each order, its number of rows
 	// as a varint. A checksum ends it.
-	blockFormatOrders = 3
+	blockFormatOrders = 4
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 func TestTheFormatIsStable(t *testing.T) {
 	s := tableOf(111, -3, -200, -520, 5_000_001)
 	rows := rowsOf(s, 9000, func(row, c int) uint32 { return uint32(row*row+c) % (s.Columns[c].Null() + 1) })
-	const want = "6a72cc68241abd33734887420183ac134d3189650b0320656416711b5b6db46a"
+	const want = "87a0390ce1ebc5ef8202cc570ee7c46ef7814e6958efc3a1a973f678e64a40ba"
 	if got := fmt.Sprintf("%x", sha256.Sum256(must(Build(s, rows)))); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
@@ -19,7 +19,7 @@ func TestTheFormatIsStable(t *testing.T) {
 
 func TestBlocksAreSmall(t *testing.T) {
 	visits := tableOf(111, -3, -12, -200, -6, -520, -6, 61, 601, 5_000_001, 2)
-	for rows, mostBytes := range map[int]int{0: 12, 1: 2000, 100: 3700, 54_500: 25 * 54_500} {
+	for rows, mostBytes := range map[int]int{0: 12, 1: 1600, 100: 3200, 54_500: 20 * 54_500} {
 		if size := len(must(Build(visits, randomRows(visits, rows)))); size > mostBytes {
 			t.Errorf("%d rows take %d bytes, more than %d", rows, size, mostBytes)
 		}

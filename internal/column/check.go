@@ -27,6 +27,7 @@ func (d domains) null(column int) uint32 {
 type checker struct {
 	domains
 	heights map[*Filter]int // of the filters with children that were found sound
+	reads   []bool          // by column
 }
 
 func (c *checker) scan(s *Scan) error {
@@ -94,6 +95,9 @@ func (c *checker) measure(m *Measure) error {
 func (c *checker) column(column int) error {
 	if column < DayColumn || column >= len(c.schema.Columns) {
 		return fmt.Errorf("the schema has no column %d", column)
+	}
+	if column != DayColumn {
+		c.reads[column] = true
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ func (c *compiler) codes(column int) number {
 	planes := &c.planes[column-DayColumn]
 	if *planes == nil {
 		kind := inputPlane
-		if column == c.runColumn {
+		if column == c.sorting.runColumn {
 			kind = inputRunBit
 		}
 		*planes = make(number, bits.Len32(c.null(column)))
@@ -23,7 +23,7 @@ func (c *compiler) codes(column int) number {
 
 func (c *compiler) in(column int, spans ...Span) wire {
 	switch {
-	case column == c.runColumn:
+	case column == c.sorting.runColumn:
 		return c.input(input{kind: inputRuns, column: column, spans: spans})
 	case c.looksUp(column, spans):
 		return c.input(input{kind: inputLookup, column: column, members: newLookup(spans, c.null(column))})

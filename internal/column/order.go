@@ -2,6 +2,7 @@ package column
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"ration/internal/schema"
@@ -14,15 +15,15 @@ type order struct {
 	sortedBy []int  // the most significant column first
 	radixes  []int  // of those columns' codes, NULL included
 	stored   []bool // by column: whether the order has its planes
+	// runColumn is a column that the order holds only as run lengths, or noColumn.
+	runColumn int
 }
 
 const (
-	// The main order has the patients and every column. It is sorted by the run
-	// column, if there is one, which it stores as run lengths only.
+	// The main order has the patients and every column.
 	mainOrder = iota
-	// The narrow order is sorted by the narrowest categories, and leaves out the
-	// patients and the wide categories.
-	narrowOrder
+	// The side order has the run column and the narrowest of the others.
+	sideOrder
 )
 
 const (
@@ -30,8 +31,10 @@ const (
 	// planes, and a wider one has runs too short to pay.
 	leastRunCodes = 32
 	mostRunCodes  = 2048
-	// mostNarrowRuns keeps the narrow order's runs about a chunk long.
+	// mostNarrowRuns keeps the runs of the narrow categories about a chunk long.
 	mostNarrowRuns = 256
+	// mostSidePlanes bounds the room that the side order takes.
+	mostSidePlanes = 16
 
 	noColumn = -2
 )
@@ -47,35 +50,51 @@ func runColumn(s *schema.Schema) int {
 	return best
 }
 
-// orders returns the main order, and the narrow one if there are narrow
-// categories and a number to sum by them.
+// orders sorts the main order by the narrowest categories, and the side order by
+// the run column. If the schema lacks either, there is only a main order.
 func orders(s *schema.Schema) []order {
-	both := []order{{stored: make([]bool, len(s.Columns))}, {stored: make([]bool, len(s.Columns))}}
-	main, narrow, wide := &both[mainOrder], &both[narrowOrder], runColumn(s)
-	if wide != noColumn {
-		main.sortFirstBy(s, wide)
-	}
-	var candidates []int
-	hasNumber := false
+	main := order{stored: slices.Repeat([]bool{true}, len(s.Columns)), runColumn: noColumn}
+	side := order{stored: make([]bool, len(s.Columns)), runColumn: runColumn(s)}
+	var narrow []int
 	for c := range s.Columns {
+		if s.Columns[c].Size() < leastRunCodes {
+			narrow = append(narrow, c)
+		}
+	}
+	slices.SortStableFunc(narrow, func(a, b int) int { return cmp.Compare(s.Columns[a].Size(), s.Columns[b].Size()) })
+	sidePlanes := 0
+	for _, c := range narrow {
 		column := &s.Columns[c]
-		isCategory := column.Type == schema.Category
-		main.stored[c], narrow.stored[c] = c != wide, !isCategory || column.Size() < leastRunCodes
-		if isCategory && narrow.stored[c] {
-			candidates = append(candidates, c)
+		if column.Type == schema.Category && main.runs()*int(column.Null()+1) <= mostNarrowRuns {
+			main.sortFirstBy(s, c)
 		}
-		hasNumber = hasNumber || column.Type == schema.Integer || column.Type == schema.Decimal
+		sidePlanes += bits.Len32(column.Null())
+		side.stored[c] = sidePlanes <= mostSidePlanes
 	}
-	if candidates == nil || !hasNumber {
-		return both[:narrowOrder]
+	switch {
+	case side.runColumn == noColumn:
+		return []order{main}
+	case main.sortedBy == nil:
+		main.runColumn, main.stored[side.runColumn] = side.runColumn, false
+		main.sortFirstBy(s, main.runColumn)
+		return []order{main}
 	}
-	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(s.Columns[a].Size(), s.Columns[b].Size()) })
-	for _, c := range candidates {
-		if narrow.runs()*int(s.Columns[c].Null()+1) <= mostNarrowRuns {
-			narrow.sortFirstBy(s, c)
+	side.sortFirstBy(s, side.runColumn)
+	return []order{main, side}
+}
+
+// orderFor returns the side order if a scan reads its run column and nothing that it lacks.
+func orderFor(all []order, scan *Scan, reads []bool) int {
+	if len(all) <= sideOrder || slices.ContainsFunc(scan.Measures, func(m Measure) bool { return m.Kind == Distinct }) {
+		return mainOrder
+	}
+	side := &all[sideOrder]
+	for c, read := range reads {
+		if !side.stored[c] && read != (c == side.runColumn) {
+			return mainOrder
 		}
 	}
-	return both
+	return sideOrder
 }
 
 func (o *order) sortFirstBy(s *schema.Schema, column int) {

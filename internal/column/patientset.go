@@ -33,7 +33,8 @@ const (
 	// spread is odd, so multiplying by it permutes the hashes.
 	spread = 0x9e3779b97f4a7c15
 
-	batchEntries = 1 << 18
+	batchEntries  = 1 << 18
+	stagingGrowth = 16
 )
 
 // batch holds entries in the order of their parts, in the form that is sent.
@@ -67,7 +68,10 @@ func (s *patientSet) add(patients []byte, tags []uint32) {
 		s.staged = stagings.Get().(*staging)
 	}
 	count := len(s.staged.tags)
-	hashes, kept := slices.Grow(s.staged.hashes, len(tags))[:count+len(tags)], slices.Grow(s.staged.tags, len(tags))[:count+len(tags)]
+	if room := min(batchEntries, stagingGrowth*(count+len(tags))); cap(s.staged.tags) < count+len(tags) {
+		*s.staged = staging{append(make([]uint64, 0, room), s.staged.hashes...), append(make([]uint32, 0, room), s.staged.tags...)}
+	}
+	hashes, kept := s.staged.hashes[:count+len(tags)], s.staged.tags[:count+len(tags)]
 	shares, index := uint64(s.share.Last)+1, uint64(s.share.Index)
 	for i, tag := range tags {
 		hash := binary.LittleEndian.Uint64(patients[8*i:8*i+8]) * spread

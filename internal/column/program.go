@@ -34,56 +34,34 @@ func (p *Program) Instructions() int { return len(p.machine.code) }
 type compiler struct {
 	assembler
 	domains
-	costs     costs
-	sorting   order
-	runColumn int
-	planes    []number // by column, from DayColumn on
-	filters   map[*Filter]wire
+	costs   costs
+	sorting order
+	planes  []number // by column, from DayColumn on
+	filters map[*Filter]wire
 }
 
 func compile(s *schema.Schema, scan *Scan, k *kernels) (*Program, error) {
 	d := domains{s, scan.Days.Len()}
-	if err := (&checker{d, map[*Filter]int{}}).scan(scan); err != nil {
+	checked := checker{d, map[*Filter]int{}, make([]bool, len(s.Columns))}
+	if err := checked.scan(scan); err != nil {
 		return nil, fmt.Errorf("compile scan: %w", err)
 	}
-	p, all := &Program{domains: d, scan: scan, groups: scan.Groups(), kernels: k}, orders(s)
-	var c *compiler
-	begin := func(order int) {
-		c = &compiler{
-			assembler: assembler{circuit: newCircuit(), machine: machine{operands: int(constantOperands)}},
-			domains:   d,
-			costs:     k.costs,
-			sorting:   all[order],
-			runColumn: runColumn(s),
-			planes:    make([]number, 1+len(s.Columns)),
-			filters:   map[*Filter]wire{},
-		}
-		p.order, p.tallies = order, c.tallies(scan)
+	all := orders(s)
+	chosen := orderFor(all, scan, checked.reads)
+	c := &compiler{
+		assembler: assembler{circuit: newCircuit(), machine: machine{operands: int(constantOperands)}},
+		domains:   d,
+		costs:     k.costs,
+		sorting:   all[chosen],
+		planes:    make([]number, 1+len(s.Columns)),
+		filters:   map[*Filter]wire{},
 	}
-	if len(all) > narrowOrder && slices.ContainsFunc(scan.Keys, func(k Key) bool { return all[narrowOrder].sorts(&k) }) {
-		begin(narrowOrder)
-	}
-	if c == nil || !c.gainsByNarrowOrder(p.tallies) {
-		begin(mainOrder)
-	}
+	p := &Program{domains: d, scan: scan, groups: scan.Groups(), order: chosen, kernels: k, tallies: c.tallies(scan)}
 	if c.tooLarge {
 		return nil, errors.New("compile scan: its filters and keys are too intricate; use fewer values")
 	}
 	p.machine = c.assemble()
 	return p, nil
-}
-
-// gainsByNarrowOrder reports whether tallies use that order's runs, and nothing that it lacks.
-func (c *compiler) gainsByNarrowOrder(tallies []tally) bool {
-	lacks := func(in input) bool {
-		return in.kind != inputPresent && in.column != DayColumn && !c.sorting.stored[in.column]
-	}
-	usesRuns := func(t tally) bool {
-		_, runs := t.counter.(*runCounter)
-		return runs
-	}
-	return slices.ContainsFunc(tallies, usesRuns) && !slices.ContainsFunc(c.machine.inputs, lacks) &&
-		!slices.ContainsFunc(tallies, func(t tally) bool { return t.distinct })
 }
 
 // tally computes, in one pass, measures that share their rows and their cells:
@@ -163,7 +141,7 @@ func (c *compiler) counter(t *tally, keys []Key) counter {
 		switch {
 		case d.reads(DayColumn):
 			t.days = append(t.days, d)
-		case len(digits) > 0 && digits[0].reads(c.runColumn):
+		case len(digits) > 0 && digits[0].reads(c.sorting.runColumn):
 			// Staying first keeps the slots of neighbouring rows close together.
 			digits = slices.Insert(digits, 1, d)
 		default:
@@ -182,8 +160,6 @@ func (c *compiler) counter(t *tally, keys []Key) counter {
 	if t.distinct {
 		return c.newDirect(t, s)
 	}
-	byRuns := len(digits) > 0 && digits[0].reads(c.runColumn)
-	best := cheaper(c.planScatter(t, s, byRuns), c.planPairs(t, s))
 	var sorted, unsorted []digit
 	for _, d := range digits {
 		if c.sorting.sorts(d.Key) {
@@ -192,6 +168,7 @@ func (c *compiler) counter(t *tally, keys []Key) counter {
 			unsorted = append(unsorted, d)
 		}
 	}
+	best := cheaper(c.planScatter(t, s, sorted), c.planPairs(t, s))
 	if sorted != nil {
 		others := c.slots(unsorted)
 		others.mask = c.and(t.mask, others.mask)

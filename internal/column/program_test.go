@@ -144,7 +144,7 @@ func TestPlansFollowTheNumberOfGroups(t *testing.T) {
 	for _, c := range []struct {
 		key, summed int
 		want        counter
-	}{{4, 3, &pairCounter{}}, {0, 3, &runCounter{}}, {1, 3, &scatterCounter{}}, {2, 3, &runCounter{}}} {
+	}{{4, 3, &pairCounter{}}, {0, 3, &runCounter{}}, {1, 3, &scatterCounter{}}, {2, 3, &scatterCounter{}}} {
 		scan := &Scan{Keys: []Key{{Column: c.key, Groups: int(s.Columns[c.key].Size())}}, Measures: moments(c.summed)[:2]}
 		k := portable
 		k.costs = costs{gate: 14, quad: 68, runs: 400, runPlane: 100, scatterCounts: 3200, scatterSums: 5000}

@@ -2,6 +2,7 @@ package column
 
 import (
 	"math"
+	"math/bits"
 	"unsafe"
 )
 
@@ -39,8 +40,8 @@ func spareBits(codeBits int, squares bool) int {
 	return spare
 }
 
-// planScatter always has a plan. byRuns says that neighbouring rows share their first key.
-func (c *compiler) planScatter(t *tally, s slots, byRuns bool) plan {
+// planScatter always has a plan. Neighbouring rows share the sorted keys.
+func (c *compiler) planScatter(t *tally, s slots, sorted []digit) plan {
 	var codes number
 	if t.column != noColumn {
 		codes = c.codes(t.column)
@@ -54,10 +55,10 @@ func (c *compiler) planScatter(t *tally, s slots, byRuns bool) plan {
 	} else if codes == nil {
 		cost = c.costs.scatterCounts
 	}
-	return plan{cost, func() counter { return c.newScatter(t, s, codes, byRuns) }}
+	return plan{cost, func() counter { return c.newScatter(t, s, codes, sorted) }}
 }
 
-func (c *compiler) newScatter(t *tally, s slots, codes number, byRuns bool) counter {
+func (c *compiler) newScatter(t *tally, s slots, codes number, sorted []digit) counter {
 	squares := t.has(SumOfSquares)
 	counter := &scatterCounter{
 		cells:   s.cells,
@@ -76,8 +77,8 @@ func (c *compiler) newScatter(t *tally, s slots, codes number, byRuns bool) coun
 	}
 	counter.tableEntries = counter.entries << len(s.number)
 	nearBits := len(s.number)
-	if byRuns {
-		nearBits -= runLocalityBits
+	for _, d := range sorted {
+		nearBits -= min(runLocalityBits, bits.Len(uint(d.Groups-1)))
 	}
 	if nearBits <= copiedSlotBits {
 		// The gap keeps a slot's copies out of one set of the cache.
@@ -88,7 +89,7 @@ func (c *compiler) newScatter(t *tally, s slots, codes number, byRuns bool) coun
 	return counter
 }
 
-// runLocalityBits is how many bits of a key on the run column change slowly.
+// runLocalityBits is how many bits of a sorted key change slowly.
 const runLocalityBits = 4
 
 func (s *scatterCounter) onlyCounts() bool { return s.packing.codeBits == 0 }

@@ -30,7 +30,7 @@ func traced(k kernels, trace *[]string) *kernels {
 
 func TestTheWorkIsTheSameWhicheverRowsMatch(t *testing.T) {
 	const rowCount = 10_000
-	s := tableOf(2, -40, 111, 601, -6)
+	s := tableOf(2, -40, 111, 21, -6)
 	var blocks []*Block
 	for _, matching := range []int{0, 1, rowCount} {
 		rows := randomRows(s, rowCount)
