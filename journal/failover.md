@@ -44,6 +44,17 @@ Two mistakes:
 - A lane wrote to its oldest stream, to keep order when both sides dial. But a peer that dials again has given up on the old stream, and
   hearing it on the new one would hide that. I found that by reading. It is now the newest.
 
+## One broken link
+
+With one link cut, between the leader and a follower, the other follower still hears the leader and refuses every pre-vote. That is
+right for Raft, but the cut-off node reached a majority and still gave 503 for as long as the cut lasted. A test on real processes
+found it. The simulation had not: it demands progress only once the network is whole.
+
+Moving the leader to the well-connected node would help only members, and only while such a node exists. So while a peer is down,
+messages to and from leaders also go through any third node that is up. Raft's own messages don't, since a leader with bad links should
+still lose its place. A node that follows a leader by a detour gets no reset when that leader dies, so it keeps asking, and searches
+again after a second without a reply.
+
 ## Idle cost
 
 With a heartbeat every 100 ms, an idle node among 40 used 2.8% of a core. At 200 ms it uses 2.0%, and still has five heartbeats to a timeout.

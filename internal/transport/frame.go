@@ -17,6 +17,8 @@ const (
 	verbCancel
 	verbPing
 	verbPong
+	verbSendOn // a message on a detour; its call number is its receiver
+	verbSentOn // the same, from the third node; its call number is its sender
 )
 
 // A frame is encoded as its verb, kind, call number (8 bytes), payload length

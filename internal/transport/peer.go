@@ -34,6 +34,8 @@ func (p *peer) receive(f frame) {
 	switch f.verb {
 	case verbMessage:
 		p.transport.deliver(p.node, f.kind, f.payload)
+	case verbSendOn, verbSentOn:
+		p.receiveDetour(f)
 	case verbCall:
 		p.serve(f)
 	case verbReply, verbFailure:

@@ -142,12 +142,17 @@ func (t *Transport) Handle(kind Kind, handler func(from NodeID, payload []byte))
 }
 
 // Send never blocks. Messages to one node arrive in order while its connection
-// lasts, and are dropped if it is unreachable or too much is queued for it.
+// lasts, and are dropped if it is unreachable or too much is queued for it. One
+// that takes a detour may arrive twice.
 func (t *Transport) Send(to NodeID, kind Kind, payload []byte) {
 	if to == t.self {
 		t.deliver(to, kind, payload)
 	} else if len(payload) <= MaxPayloadBytes && !t.excludes(to) {
-		t.peer(to).lanes[urgent].offer(frame{verb: verbMessage, kind: kind, payload: payload})
+		p := t.peer(to)
+		p.lanes[urgent].offer(frame{verb: verbMessage, kind: kind, payload: payload})
+		if p.down.Load() && kind.takesDetours() {
+			t.detour(to, kind, payload)
+		}
 	}
 }
 

@@ -32,6 +32,10 @@ type route struct {
 	leader NodeID // 0 during a search
 	term   uint64 // the highest in which a leader was known
 
+	// unconfirmedTicks have passed since a leader to which the link is down last
+	// spoke, by a detour. No broken connection would show that it has died.
+	unconfirmedTicks int
+
 	searchTicks  int
 	waiting      [][]byte
 	waitingBytes int
@@ -120,11 +124,18 @@ func (r *Router) Receive(from NodeID, payload []byte) {
 	}
 }
 
-// Tick repeats the searches.
+// Tick repeats the searches, and checks on leaders that only a detour reaches.
 func (r *Router) Tick() {
 	r.mutex.Lock()
 	defer r.unlock()
-	for _, route := range r.routesTo(0) {
+	for _, route := range r.routesTo(func(leader NodeID) bool { return leader != 0 && leader != r.self && !r.network.Up(leader) }) {
+		if route.unconfirmedTicks++; route.unconfirmedTicks >= unreachableTicks {
+			r.search(route)
+		} else if route.unconfirmedTicks%slowSearchTicks == 0 {
+			r.ask(route)
+		}
+	}
+	for _, route := range r.routesTo(func(leader NodeID) bool { return leader == 0 }) {
 		route.searchTicks++
 		if route.searchTicks >= unreachableTicks {
 			route.waiting, route.waitingBytes = nil, 0
@@ -140,7 +151,7 @@ func (r *Router) Tick() {
 func (r *Router) NodeDown(node NodeID) {
 	r.mutex.Lock()
 	defer r.unlock()
-	for _, route := range r.routesTo(node) {
+	for _, route := range r.routesTo(func(leader NodeID) bool { return leader == node }) {
 		r.search(route)
 	}
 }
@@ -205,11 +216,11 @@ func (r *Router) routeWithoutSearch(group GroupID) *route {
 	return r.routes[group]
 }
 
-// routesTo lists the routes with a leader, in the order of their groups.
-func (r *Router) routesTo(leader NodeID) []*route {
+// routesTo lists the routes with certain leaders, in the order of their groups.
+func (r *Router) routesTo(wanted func(leader NodeID) bool) []*route {
 	var routes []*route
 	for route := range maps.Values(r.routes) {
-		if route.leader == leader {
+		if wanted(route.leader) {
 			routes = append(routes, route)
 		}
 	}
@@ -244,6 +255,9 @@ func (r *Router) found(route *route, leader NodeID, term uint64) {
 	if route.deliver == nil && leader != r.self && (term > route.term || term == route.term && route.leader == 0) {
 		route.leader, route.term = leader, term
 		r.flush(route)
+	}
+	if route.leader == leader {
+		route.unconfirmedTicks = 0
 	}
 }
 

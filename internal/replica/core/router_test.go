@@ -9,9 +9,12 @@ import (
 )
 
 // recorder lists what a router sends, and when it announces a leader.
-type recorder struct{ lines []string }
+type recorder struct {
+	lines []string
+	down  NodeID
+}
 
-func (r *recorder) Up(NodeID) bool { return true }
+func (r *recorder) Up(node NodeID) bool { return node != r.down }
 
 func (r *recorder) Send(to NodeID, _ transport.Kind, payload []byte) {
 	m, _ := decodeMessage(payload)
@@ -69,4 +72,21 @@ func TestRouterTellsItsClientsWhenItStartsAndStopsLeading(t *testing.T) {
 	sent.expect(t, "leading 5", "found")
 	router.follow(0, 1, 3)
 	sent.expect(t, "not leading 5", "found")
+}
+
+func TestRouterKeepsALeaderBehindABrokenLinkOnlyWhileItAnswers(t *testing.T) {
+	router, sent := newTestRouter()
+	sent.down = 2
+	for range 3 * unreachableTicks {
+		router.Receive(2, message{verb: verbLeading, number: 5}.encode(0))
+		if router.Tick(); router.Leader(0) != 2 {
+			t.Fatal("dropped a leader that answers")
+		}
+	}
+	for range 2 * unreachableTicks {
+		router.Tick()
+	}
+	if router.Reachable(0) {
+		t.Fatal("a leader that has stopped answering counts as reachable")
+	}
 }

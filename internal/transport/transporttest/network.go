@@ -60,6 +60,13 @@ func (n *Network) Node(node transport.NodeID) *transport.Transport {
 	return n.transports[node]
 }
 
+// Address returns where a node listens.
+func (n *Network) Address(node transport.NodeID) string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.addresses[node]
+}
+
 // Start adds a node, or restarts one whose transport was closed, on a new port.
 func (n *Network) Start(node transport.NodeID) *transport.Transport {
 	n.t.Helper()
