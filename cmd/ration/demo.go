@@ -119,7 +119,7 @@ func printNextSteps(w io.Writer, local *deploy.Cluster, dir, days string, runnin
 	if running {
 		fmt.Fprint(w, "\nThe cluster runs until Ctrl-C. In another terminal, try:\n\n")
 	} else {
-		fmt.Fprintf(w, "\nTo go on, start the cluster again with\n\n  ration up --dir %s\n\nand in another terminal try:\n\n", shellWord(dir))
+		fmt.Fprintf(w, "\nTo go on, start the cluster again with\n\n  %s up --dir %s\n\nand in another terminal try:\n\n", shellWord(os.Args[0]), shellWord(dir))
 	}
 	fmt.Fprintf(w, `%s
   # Buy an accuracy instead of naming a cost.

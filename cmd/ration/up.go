@@ -75,11 +75,12 @@ func startLocal(command *cobra.Command, options deploy.Options) (cluster *deploy
 	return cluster, err
 }
 
-// exports returns the shell lines that point client commands at a cluster, as its admin.
+// exports returns the shell lines that make "ration" this executable, and point
+// it at a cluster, as its admin.
 func exports(cluster *deploy.Cluster, manifest string) string {
-	urls := cluster.URLs()
-	return fmt.Sprintf("  export RATION_URL=%s\n  export RATION_TOKEN=$(grep admin_token %s | cut -d'\"' -f4)\n",
-		strings.Join(urls[:min(3, len(urls))], ","), shellWord(manifest))
+	urls, binary := cluster.URLs(), cluster.Nodes[0].Command[0]
+	return fmt.Sprintf("  export PATH=%s:$PATH\n  export RATION_URL=%s\n  export RATION_TOKEN=$(grep admin_token %s | cut -d'\"' -f4)\n",
+		shellWord(filepath.Dir(binary)), strings.Join(urls[:min(3, len(urls))], ","), shellWord(manifest))
 }
 
 // shellWord quotes text for a POSIX shell, if it needs that.

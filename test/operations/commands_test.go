@@ -68,12 +68,12 @@ func TestTheDemoAnswersAndItsClusterRestarts(t *testing.T) {
 	manifest, stop := up(t, dir, "--port", fmt.Sprint(clustertest.FreePort(t, 3)))
 	var advice []string
 	for line := range strings.Lines(string(output)) {
-		if strings.HasPrefix(line, "  ration ") && !strings.HasPrefix(line, "  ration up") || strings.HasPrefix(line, "  export RATION_TOKEN") {
+		if strings.HasPrefix(line, "  ration ") || strings.HasPrefix(line, "  export ") && !strings.Contains(line, "RATION_URL") {
 			advice = append(advice, line)
 		}
 	}
 	shell := exec.Command("sh", "-ec", strings.Join(advice, ""))
-	shell.Env = []string{"PATH=" + filepath.Dir(clustertest.Binary(t)) + ":" + os.Getenv("PATH"), "RATION_URL=" + manifest.Nodes[0].URL}
+	shell.Env = []string{"PATH=" + os.Getenv("PATH"), "RATION_URL=" + manifest.Nodes[0].URL}
 	if output, err := shell.CombinedOutput(); err != nil || !strings.Contains(string(output), "R12") || !strings.Contains(string(output), "LEADER") {
 		t.Fatalf("following %q: %v\n%s", advice, err, output)
 	}
