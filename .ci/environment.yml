@@ -1,0 +1,14 @@
+channels: [conda-forge]
+dependencies:
+  - postgresql=18
+  - python=3.13
+  - python-duckdb=1.5
+  - matplotlib-base
+  - pandas=3.0
+  - pandas-stubs=3.0
+  - mypy=1.20
+  - ruff=0.16
+  - pytest=9
+  - r-base=4.5
+  - r-httr2
+  - r-jsonlite
