@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,12 +41,41 @@ func codeIn(t *testing.T, page, language string) string {
 	return code.String()
 }
 
+// runShell runs a page's sh blocks as one script, which stops at the first failure.
+func runShell(t *testing.T, cluster *clustertest.Cluster, page string) {
+	runExample(t, cluster, t.TempDir(), "bash", "-euxo", "pipefail", "-c", codeIn(t, page, "sh"))
+}
+
+// The loading page creates the dataset that the others start with.
+const loadingPage = "docs/loading.md"
+
+var shellPages = []string{"docs/analyst.md", "docs/api.md", "docs/auditor.md", "docs/operator.md", "docs/scheduler.md", "docs/steward.md"}
+
+func TestEveryPageWithExamplesIsRun(t *testing.T) {
+	paths, _ := filepath.Glob("../../docs/*.md")
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		clustertest.Must(t, err)
+		if page := "docs/" + filepath.Base(path); strings.Contains(string(text), "```sh\n") && page != loadingPage && !slices.Contains(shellPages, page) {
+			t.Errorf("add %s to shellPages, or mark its blocks bash if a test cannot run them", page)
+		}
+	}
+}
+
+func TestLoadingExamples(t *testing.T) {
+	cluster, dir := clustertest.Start(t, clustertest.Options{}), t.TempDir()
+	runShell(t, cluster, loadingPage)
+	clustertest.Must(t, os.WriteFile(filepath.Join(dir, "encounters.yaml"), []byte(codeIn(t, loadingPage, "yaml")), 0o600))
+	clustertest.Must(t, os.WriteFile(filepath.Join(dir, "snomed.txt"), []byte("444814009\n10509002\n"), 0o600))
+	cluster.Run("dataset", "create", filepath.Join(dir, "encounters.yaml"))
+}
+
 func TestExamples(t *testing.T) {
 	cluster := startCluster(t)
-	for _, page := range []string{"docs/analyst.md", "docs/api.md", "docs/auditor.md"} {
+	for _, page := range shellPages {
 		t.Run(page, func(t *testing.T) {
 			skipWithout(t, "curl", "--version")
-			runExample(t, cluster, t.TempDir(), "bash", "-euxo", "pipefail", "-c", codeIn(t, page, "sh"))
+			runShell(t, cluster, page)
 		})
 	}
 	t.Run("Python", func(t *testing.T) {
