@@ -75,15 +75,22 @@ func (c *call) decode(into any, limitBytes int64) error {
 
 // dataset returns the dataset that the path's {name} names.
 func (s *Server) dataset(c *call) (*catalog.Dataset, error) {
-	return s.datasetNamed(c.request.PathValue("name"))
+	return s.datasetNamed(c.context(), c.request.PathValue("name"))
 }
 
-func (s *Server) datasetNamed(name string) (*catalog.Dataset, error) {
-	dataset := s.Catalog.View().Dataset(strings.ToLower(name))
-	if dataset == nil {
-		return nil, wire.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, `there is no dataset %.80q; "ration dataset list" shows those that exist`, name)
+func (s *Server) datasetNamed(ctx context.Context, name string) (*catalog.Dataset, error) {
+	name = strings.ToLower(name)
+	if dataset := s.Catalog.View().Dataset(name); dataset != nil {
+		return dataset, nil
 	}
-	return dataset, nil
+	doubt := s.Catalog.Recheck(ctx, "dataset")
+	if dataset := s.Catalog.View().Dataset(name); dataset != nil {
+		return dataset, nil
+	}
+	if doubt != nil {
+		return nil, doubt
+	}
+	return nil, wire.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, `there is no dataset %.80q; "ration dataset list" shows those that exist`, name)
 }
 
 var rangeParameters = []parameter{

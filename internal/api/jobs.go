@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 	"time"
@@ -144,7 +145,7 @@ func (s *Server) jobRequest(c *call) (wire.JobRequest, error) {
 		return request, badRequest("bad_patience", "patience must be from 0 to %.0f seconds", wire.MaxPatience.Seconds())
 	}
 	if request.From == wire.FromWhere || request.To == wire.FromWhere {
-		if err := s.takeRangeFromWhere(&request); err != nil {
+		if err := s.takeRangeFromWhere(c.context(), &request); err != nil {
 			return request, err
 		}
 	}
@@ -154,12 +155,12 @@ func (s *Server) jobRequest(c *call) (wire.JobRequest, error) {
 // takeRangeFromWhere fills in the missing ends of a request's range. They depend
 // on the query and the schema alone, never on which days are loaded, so that a
 // retry is the same request.
-func (s *Server) takeRangeFromWhere(request *wire.JobRequest) error {
+func (s *Server) takeRangeFromWhere(ctx context.Context, request *wire.JobRequest) error {
 	statement, err := query.Parse(request.SQL)
 	if err != nil {
 		return err
 	}
-	dataset, err := s.datasetNamed(statement.Dataset())
+	dataset, err := s.datasetNamed(ctx, statement.Dataset())
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,11 @@
 package catalog
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"ration/internal/wire"
+)
 
 // Peers leave a node out of announcements while they take it to be down, which
 // is from a second into a pause until a moment after it, or after a restart.
@@ -23,11 +28,23 @@ func (c *Catalog) Authenticate(token string) (*User, error) {
 		return nil, err
 	}
 	user, err := c.View().Authenticate(token, now)
-	if err == ErrUnknownToken {
-		c.Refresh(c.ctx) // it may be newer than this node's copy
-		return c.View().Authenticate(token, now)
+	if err == ErrUnknownToken && wire.IsTokenText(token) {
+		doubt := c.Recheck(c.ctx, "token")
+		if user, err = c.View().Authenticate(token, now); err == ErrUnknownToken && doubt != nil {
+			return nil, doubt
+		}
 	}
 	return user, err
+}
+
+// Recheck catches up, for a caller who found something missing from View. If
+// that is still missing, an error means that it may exist all the same: a node
+// that is cut off must send its clients elsewhere, and not tell them no.
+func (c *Catalog) Recheck(ctx context.Context, what string) error {
+	if c.Refresh(ctx); c.Age() > pollInterval {
+		return refuse(CodeStale, "this node knows no such %s, but cannot reach the catalog to be sure: check it, or use another node", what)
+	}
+	return nil
 }
 
 // pulse notices pauses of the whole process.

@@ -46,6 +46,17 @@ func TestARevocationSpreadsWithoutTheGroup(t *testing.T) {
 	awaitCode(t, cluster.Catalog(4), token, catalog.CodeTokenRevoked)
 }
 
+func TestANodeThatIsCutOffDoesNotDenyANewToken(t *testing.T) {
+	cluster := catalogtest.New(t, 2, 1, 1)
+	cluster.Network.Isolate(2, true)
+	token := addUser(t, cluster.Catalog(1), "ada")
+	awaitCode(t, cluster.Catalog(2), token, catalog.CodeStale)
+	awaitCode(t, cluster.Catalog(2), "no token at all", catalog.CodeUnknownToken)
+	cluster.Network.Isolate(2, false)
+	awaitCode(t, cluster.Catalog(2), token, "")
+	awaitCode(t, cluster.Catalog(2), wire.NewTokenText(), catalog.CodeUnknownToken)
+}
+
 func TestALostOrDamagedCopyAnswersOnlyAfterCatchingUp(t *testing.T) {
 	for name, harm := range map[string]func(dir string) error{
 		"emptied": os.RemoveAll,
