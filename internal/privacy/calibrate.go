@@ -41,13 +41,7 @@ const (
 	scaleMargin = 1 + 4*roundingMargin
 )
 
-// Validate checks that exactly one cost is given and that it is in range.
-func (a Ask) Validate() error {
-	_, err := a.amount()
-	return err
-}
-
-// amount returns the value of the one field that is set.
+// amount returns the value of the one field that is set, if it is in range.
 func (a Ask) amount() (float64, error) {
 	name, text, low, high := "rho", a.Rho, Rho(1).Float64(), MaxRho.Float64()
 	switch {

@@ -67,6 +67,10 @@ func TestMonitoring(t *testing.T) {
 		return err
 	})
 
+	if holds, err := cluster.Through(1).Holds(t.Context()); err != nil || !slices.Equal(holds.Unreachable, []int{0}) {
+		t.Errorf("without a majority the holds are %+v, %v", holds, err)
+	}
+
 	cluster.Stop(1)
 	for line := range strings.Lines(cluster.Log(1)) {
 		if !json.Valid([]byte(line)) || strings.Contains(line, "ration_") || strings.Contains(line, "SELECT") {
