@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -130,6 +131,9 @@ func printLoadReport(w io.Writer, report *client.LoadReport, dryRun bool) {
 	}
 	fmt.Fprintln(w)
 	printTable(w, []string{"COLUMN", "ROWS", "PROBLEM", "LINES"}, rows)
+	if slices.ContainsFunc(report.Findings, func(finding client.Finding) bool { return finding.Problem.MakesNull() }) {
+		fmt.Fprintln(w, "\nGROUP BY leaves out the rows that are NULL in its column, unless the schema has nullable: true there.")
+	}
 }
 
 func listExamples(finding client.Finding) string {

@@ -25,6 +25,8 @@ This replaces the earlier rows of 1 day; spend is unchanged.
 COLUMN        ROWS  PROBLEM                               LINES
 patients.sex  1     not a declared value: stored as NULL  4 ("\x1b[31mU")
 (row)         1     beyond rows_per_day: dropped          9
+
+GROUP BY leaves out the rows that are NULL in its column, unless the schema has nullable: true there.
 `
 	if text.String() != want {
 		t.Errorf("got:\n%s", text.String())

@@ -57,7 +57,8 @@ func draft(name string, header []string) []byte {
 	unit, date := likeliest(header, unitPatterns), likeliest(header, dayPatterns)
 	text := fmt.Appendf(nil, `# Drafted from the file's header alone. Check every line.
 # A schema is public: take bounds and code lists from what is plausible or
-# published, never from the rows.
+# published, never from the rows. Remove nullable only where no value can be
+# missing or undeclared: without it, GROUP BY leaves such rows out.
 name: %s
 cap: {epsilon: 10, delta: 1.0e-7}
 unlock: paced
@@ -76,14 +77,14 @@ columns:
 		seen[name] = true
 		for _, guess := range usual {
 			if guess.name.MatchString(name) {
-				text = fmt.Appendf(text, "  %s: {%s%s}\n", name, guess.declaration, source(heading))
+				text = fmt.Appendf(text, "  %s: {%s, nullable: true%s}\n", name, guess.declaration, source(heading))
 				continue columns
 			}
 		}
 		if identifying.MatchString(name) && !strings.HasSuffix(name, "concept_id") {
 			leftOut = append(leftOut, name)
 		} else {
-			undecided = append(undecided, fmt.Sprintf("  # %s: {type: category, values_file: %[1]s.txt%s}\n", name, source(heading)))
+			undecided = append(undecided, fmt.Sprintf("  # %s: {type: category, values_file: %[1]s.txt, nullable: true%s}\n", name, source(heading)))
 		}
 	}
 	if len(undecided) > 0 {

@@ -73,6 +73,11 @@ var problems = [problemCount]struct{ code, outcome string }{
 // String says what was wrong and what was done about it.
 func (p Problem) String() string { return problems[p].outcome }
 
+// MakesNull reports whether the row was kept, with NULL in place of a value.
+func (p Problem) MakesNull() bool {
+	return p == Empty || p == Unreadable || p == Undeclared || p == UnknownPatient
+}
+
 // MarshalText returns the problem's stable name.
 func (p Problem) MarshalText() ([]byte, error) { return []byte(problems[p].code), nil }
 
