@@ -62,7 +62,7 @@ func (b *Book) Check(claim Claim) *Verdict {
 			switch {
 			case claim.Cost <= 0 || claim.Cost > unspent:
 				verdict.add(Obstacle_OBSTACLE_NEVER_FITS, r.day(i), unspent, 0)
-			case claim.Cost > terms.limit-own.used[i]:
+			case claim.Cost > terms.limit-max(0, own.used[i]-r.held[i]): // any hold may be theirs, and be released
 				verdict.add(Obstacle_OBSTACLE_OVER_LIMIT, r.day(i), max(0, terms.limit-own.used[i]), 0)
 			default:
 				if room := terms.room(r, i, own); room < claim.Cost {

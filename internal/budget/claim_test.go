@@ -41,6 +41,18 @@ func TestObstacles(t *testing.T) {
 	}
 }
 
+func TestAHoldThatMayAbortRefusesNobodyForGood(t *testing.T) {
+	b, claim := openBook(100, &Settings{Immediate: true, DefaultLimit: 10}), Claim{1, days(3, 4), 6}
+	b.Hold(claim)
+	if verdict := b.Check(claim); verdict.GetObstacle() != Obstacle_OBSTACLE_SHORT {
+		t.Errorf("while held: %v", verdict)
+	}
+	b.Settle(claim)
+	if verdict := b.Check(claim); verdict.GetObstacle() != Obstacle_OBSTACLE_OVER_LIMIT {
+		t.Errorf("once spent: %v", verdict)
+	}
+}
+
 func TestSpendCannotBeReleased(t *testing.T) {
 	b, claim := openBook(100, &Settings{Immediate: true}), Claim{1, days(3, 4), 60}
 	b.Charge(claim)
