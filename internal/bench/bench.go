@@ -5,9 +5,11 @@ package bench
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -129,10 +131,20 @@ func (r *replay) read(source io.Reader) error {
 	run := strconv.FormatInt(time.Now().UnixMicro(), 36) + "-"
 	for i := range r.outcomes {
 		o := &r.outcomes[i]
-		o.id = run + o.ID
+		o.id = run + spellable(o.ID)
 		o.request = client.JobRequest{SQL: o.SQL, From: dayOf(o.First), To: dayOf(o.Last), Rho: o.Rho, Epsilon: o.Epsilon, Patience: &o.Patience, Reuse: &r.Reuse}
 	}
 	return nil
+}
+
+var plainName = regexp.MustCompile(`^[A-Za-z0-9._-]{1,48}$`)
+
+// spellable stands a hash in for a trace's name that a user or job could not have.
+func spellable(name string) string {
+	if plainName.MatchString(name) {
+		return name
+	}
+	return fmt.Sprintf("%.12x", sha256.Sum256([]byte(name)))
 }
 
 // enrol gets a token for each analyst. Users outlive a run, so a second run adds
@@ -148,7 +160,7 @@ func (r *replay) enrol(ctx context.Context, direct *client.Client) error {
 		analyst := new(client.Client)
 		r.analysts[o.Analyst] = analyst
 		group.Go(func() error {
-			name := "bench-" + o.Analyst
+			name := "bench-" + spellable(o.Analyst)
 			credential, err := r.cluster.AddUser(ctx, client.NewUser{Name: name, Roles: []string{"analyst"}})
 			if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "user_exists" {
 				credential, err = r.cluster.AddToken(ctx, name, client.NewToken{Replace: r.StartAt.IsZero()})
