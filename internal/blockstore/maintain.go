@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"ration/internal/blockstore/blockstorepb"
@@ -139,19 +140,35 @@ func isCurrent(dataset *catalog.Dataset, k key) bool {
 	return len(spans) == 1 && spans[0].Load.ID == k.load
 }
 
-// warm keeps the newest blocks in memory, as many as fit. Scans read the others
-// from disk each time.
+// warm keeps the newest blocks in memory, as many as fit, and reads them in on
+// several cores. Scans read the others from disk each time.
 func (s *Store) warm(view *catalog.View, current map[key]*blockCopy) {
 	age := func(c *blockCopy) day.Day { return view.DatasetByID(c.key.dataset).Newest - c.key.day }
 	copies := slices.SortedFunc(maps.Values(current), func(a, b *blockCopy) int {
 		return cmp.Or(cmp.Compare(age(a), age(b)), cmp.Compare(a.key.dataset, b.key.dataset))
 	})
-	room, evicted := s.memory.limit, false
-	for _, c := range copies {
-		if room >= 0 && s.ctx.Err() == nil && !c.damaged.Load() {
+	open := func(c *blockCopy) (size int) {
+		if s.ctx.Err() == nil && !c.damaged.Load() {
 			if opened, err := c.open(view.DatasetByID(c.key.dataset).Schema, &s.memory); err == nil {
-				room -= int64(len(opened.file))
+				return len(opened.file)
 			}
+		}
+		return 0
+	}
+	room, largest, evicted := s.memory.limit, 0, false
+	for i, c := range copies {
+		// Only near the end of memory does it matter which copy is read first.
+		if wave := copies[i:min(i+s.cores.count, len(copies))]; largest > 0 && c.image.Load() == nil && !c.damaged.Load() &&
+			room >= 0 && s.memory.hasRoom(2*largest*len(wave)) {
+			var readers sync.WaitGroup
+			for _, c := range wave {
+				readers.Go(func() { open(c) })
+			}
+			readers.Wait()
+		}
+		if room >= 0 {
+			size := open(c)
+			room, largest = room-int64(size), max(largest, size)
 		}
 		if room < 0 && c.image.Swap(nil) != nil {
 			evicted = true

@@ -1,7 +1,9 @@
 package blockstore
 
 import (
+	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,5 +97,25 @@ func TestNodesNeverVouchForEachOther(t *testing.T) {
 	c.must(c.stores[1].shelf.write([]key{k}, [][]byte{file}))
 	if len(c.stores[1].vouch([]key{k}, 0)) != 0 {
 		t.Error("a node vouched for a copy that it means to drop")
+	}
+}
+
+// BenchmarkWarm times a restarted node until its 2.4 GB of blocks are in memory.
+func BenchmarkWarm(b *testing.B) {
+	for _, cores := range []int{1, 8} {
+		c := startCluster(b, 1, 1, func(c *cluster) { c.cores = cores })
+		days, block := day.Range{Last: 269}, testBlock(b, c.dataset().Schema, 1, 1_000_000)
+		for d := days.First; d <= days.Last; d++ {
+			c.must(c.stores[1].Put(b.Context(), c.dataset(), 1, map[day.Day][]byte{d: block}))
+		}
+		c.commit(1, days)
+		b.Run(fmt.Sprint(cores, "-cores"), func(b *testing.B) {
+			for b.Loop() {
+				c.open(1)
+				c.eventually("the blocks are in memory", func() bool {
+					return !slices.ContainsFunc(c.stores[1].shelf.list(), func(c *blockCopy) bool { return c.image.Load() == nil })
+				})
+			}
+		})
 	}
 }

@@ -67,6 +67,7 @@ func BenchmarkDistinctPatients(b *testing.B) {
 		c.must(c.stores[1].Put(b.Context(), c.dataset(), 1, blocks))
 	}
 	c.commit(1, days)
+	c.settle(0)
 	for b.Loop() {
 		partial, err := c.stores[1].Scan(b.Context(), c.dataset(), &column.Scan{Days: days, Measures: []column.Measure{{Kind: column.Distinct}}})
 		if c.must(err); partial.Cells(0)[0].Low != patients {
