@@ -258,6 +258,54 @@ rows:
 	VZEROUPPER
 	RET
 
+// MEMBER stores the bits that the lanes in Z0 name in the doublewords in Z2.
+#define MEMBER(at) \
+	VPRORVD  Z0, Z2, Z2; \
+	VPTESTMD Z2, Z5, K2; \
+	KMOVW    K2, at(DI)
+
+#define SMALL_LOOKUP(at) \
+	VMOVDQU32 (32*at)(SI), Z0; \
+	VPSRLD    $5, Z0, Z2; \
+	VPERMI2D  Z4, Z3, Z2; \
+	MEMBER(at)
+
+// func lookUpAVX512(members []uint64, lanes []uint32, rows []uint64)
+TEXT ·lookUpAVX512(SB), NOSPLIT, $0-72
+	MOVQ         members_base+0(FP), BX
+	MOVQ         lanes_base+24(FP), SI
+	MOVQ         lanes_len+32(FP), CX
+	MOVQ         rows_base+48(FP), DI
+	MOVL         $1, AX
+	VPBROADCASTD AX, Z5
+	CMPQ         members_len+8(FP), $((1<<const_smallLookupBits)/64)
+	JGT          large
+	VMOVDQU32    (BX), Z3
+	VMOVDQU32    64(BX), Z4
+
+small:
+	SMALL_LOOKUP(0); SMALL_LOOKUP(2); SMALL_LOOKUP(4); SMALL_LOOKUP(6)
+	ADDQ $256, SI
+	ADDQ $8, DI
+	SUBQ $64, CX
+	JGT  small
+	VZEROUPPER
+	RET
+
+large:
+	VMOVDQU32  (SI), Z0
+	VPSRLD     $5, Z0, Z1
+	VPXORD     Z2, Z2, Z2
+	KXNORW     K0, K0, K1
+	VPGATHERDD (BX)(Z1*4), K1, Z2
+	MEMBER(0)
+	ADDQ       $64, SI
+	ADDQ       $2, DI
+	SUBQ       $16, CX
+	JGT        large
+	VZEROUPPER
+	RET
+
 DATA wordEnds<>+0(SB)/8, $0x00ff00bf007f003f
 DATA wordEnds<>+8(SB)/8, $0x01ff01bf017f013f
 GLOBL wordEnds<>(SB), RODATA|NOPTR, $16

@@ -22,6 +22,12 @@ type kernels struct {
 	// The lanes hold at least one chunk, and only whole chunks.
 	decode func(planes []*vector, firstChunk int, lanes []uint32)
 
+	// lookUp sets a bit of rows for each lane, to the bit of members that the lane
+	// names. The lanes are whole chunks, and members has 2^smallLookupBits or more.
+	lookUp func(members []uint64, lanes []uint32, rows []uint64)
+	// smallLookups says that lookUp is far faster with just that many.
+	smallLookups bool
+
 	// weighRows sets each weight to the sum of the planes' number over the rows
 	// in mask, from the start of a chunk up to the matching one of lastRows.
 	weighRows func(planes []*vector, mask *vector, lastRows []uint32, weights []uint64, ahead []*vector)
@@ -83,6 +89,7 @@ var portable = kernels{
 	execute:    execute,
 	countPairs: countPairs,
 	decode:     decode,
+	lookUp:     lookUp,
 	weighRows:  weighRows,
 	scatterCounts: func(table, lanes []uint32, p *packing, _ []*vector) {
 		for i, lane := range lanes {
@@ -150,6 +157,16 @@ func countPairs(quads []quad, operands []*vector, chunks int, sums []uint64, _ [
 				sums = sums[pairWords:]
 			}
 		}
+	}
+}
+
+func lookUp(members []uint64, lanes []uint32, rows []uint64) {
+	for at := range len(lanes) / 64 {
+		var word uint64
+		for row, code := range (*[64]uint32)(lanes[64*at:]) {
+			word |= members[code/64] >> (code % 64) & 1 << row
+		}
+		rows[at] = word
 	}
 }
 

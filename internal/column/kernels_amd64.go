@@ -23,6 +23,8 @@ var avx512 = kernels{
 		var padded [32]*vector
 		decodeAVX512(&padded, padToBytes(&padded, planes), firstChunk, lanes)
 	},
+	lookUp:         lookUpAVX512,
+	smallLookups:   true,
 	weighRows:      weighRowsAVX512,
 	scatterCounts:  scatterCountsBMI2,
 	scatterSums:    scatterSumsBMI2,
@@ -38,6 +40,7 @@ var avx2 = kernels{
 		var padded [32]*vector
 		decodeAVX2(&padded, padToBytes(&padded, planes), firstChunk, lanes)
 	},
+	lookUp:         lookUp,
 	weighRows:      weighRows,
 	scatterCounts:  scatterCountsBMI2,
 	scatterSums:    scatterSumsBMI2,
@@ -71,6 +74,9 @@ func countPairsAVX512(quads []quad, operands []*vector, chunks int, sums []uint6
 
 //go:noescape
 func decodeAVX512(planes *[32]*vector, laneBytes, firstChunk int, lanes []uint32)
+
+//go:noescape
+func lookUpAVX512(members []uint64, lanes []uint32, rows []uint64)
 
 //go:noescape
 func weighRowsAVX512(planes []*vector, mask *vector, lastRows []uint32, weights []uint64, ahead []*vector)

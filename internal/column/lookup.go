@@ -8,16 +8,24 @@ const (
 	leastLookupSpans = 128
 	leastLookupBits  = 13
 	mostLookupBits   = 24
+
+	// A bitmap of up to 2^smallLookupBits fits two vector registers, so for
+	// kernels that have those it wins on much shorter lists.
+	smallLookupBits       = 10
+	leastSmallLookupSpans = 20
 )
 
 func (c *compiler) looksUp(column int, spans []Span) bool {
 	width := bits.Len32(c.null(column))
+	if width <= smallLookupBits {
+		return column != DayColumn && c.smallLookups && len(spans) >= leastSmallLookupSpans
+	}
 	return column != DayColumn && len(spans) >= leastLookupSpans && leastLookupBits <= width && width <= mostLookupBits
 }
 
 // newLookup returns a bit for every number that a column's planes can spell.
 func newLookup(spans []Span, null uint32) []uint64 {
-	members := make([]uint64, 1<<bits.Len32(null)/64)
+	members := make([]uint64, 1<<max(smallLookupBits, bits.Len32(null))/64)
 	for _, span := range spans {
 		for code, last := span.First, min(span.Last, null); code <= last; {
 			count := min(64-code%64, last-code+1)
@@ -32,14 +40,9 @@ func newLookup(spans []Span, null uint32) []uint64 {
 func (w *worker) lookUp(v *vector, column int, members []uint64) {
 	planes := w.block.planes(w.lists[0][:0], column, w.tile)
 	w.lists[0] = planes
-	for chunk := range ceilingDivide(w.rows, chunkRows) {
-		w.kernels.decode(planes, chunk, w.lanes[:chunkRows])
-		for at := range chunkRows / 64 {
-			var word uint64
-			for row, code := range (*[64]uint32)(w.lanes[64*at:]) {
-				word |= members[code/64] >> (code % 64) & 1 << row
-			}
-			v[chunk*chunkRows/64+at] = word
-		}
+	for first := 0; first < w.rows; first += stepRows {
+		lanes := w.lanes[:min(stepRows, ceilingDivide(w.rows-first, chunkRows)*chunkRows)]
+		w.kernels.decode(planes, first/chunkRows, lanes)
+		w.kernels.lookUp(members, lanes, v[first/64:])
 	}
 }

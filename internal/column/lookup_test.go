@@ -17,3 +17,15 @@ func TestLongListsOnAWideColumn(t *testing.T) {
 	}
 	checkScan(t, s, scan, rowsOf(s, 9001, func(row, _ int) uint32 { return uint32(row) }))
 }
+
+func TestShortListsOnNarrowColumnsAreLookedUp(t *testing.T) {
+	for _, size := range []int64{61, 200, 1023} {
+		s := tableOf(size)
+		var spans []Span
+		for code := uint32(0); code <= uint32(size); code += 2 + code%3/2 {
+			spans = append(spans, Span{code, code})
+		}
+		every := rowsOf(s, tileRows+700, func(row, _ int) uint32 { return uint32(row) % uint32(size+1) })
+		checkScan(t, s, Scan{Where: In(0, spans...), Keys: []Key{{Groups: int(size + 1)}}, Measures: []Measure{{Kind: Count}}}, every)
+	}
+}

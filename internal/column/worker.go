@@ -1,6 +1,7 @@
 package column
 
 import (
+	"math/bits"
 	"sync"
 
 	"ration/internal/day"
@@ -22,7 +23,7 @@ type worker struct {
 	tile, rows int     // rows of the tile
 	lastTile   *vector // scratch for present
 
-	stored   []input   // the inputs that are planes in a block
+	stored   []input   // the planes of a block that the inputs are, or look up
 	upcoming []*vector // those planes of the next tile
 	ahead    []*vector // the last of them, which nobody has been asked to fetch
 }
@@ -94,6 +95,10 @@ func newWorker(partial *Partial) *worker {
 			w.fillers[i] = newRunFiller(in, p.null(in.column))
 		case in.kind == inputPlane && in.column != DayColumn:
 			w.stored = append(w.stored, in)
+		case in.kind == inputLookup:
+			for bit := range bits.Len32(p.null(in.column)) {
+				w.stored = append(w.stored, input{kind: inputLookup, column: in.column, bit: bit})
+			}
 		}
 	}
 	w.upcoming = make([]*vector, len(w.stored))
@@ -162,7 +167,9 @@ func (w *worker) provideInputs(dayCode uint32) {
 		}
 	}
 	for i := range w.stored {
-		w.operands[w.stored[i].operand] = w.upcoming[i]
+		if in := &w.stored[i]; in.kind == inputPlane {
+			w.operands[in.operand] = w.upcoming[i]
+		}
 	}
 }
 
