@@ -18,6 +18,15 @@
 #define NOT_HELD(at, Z)    VPANDNQ at(DI), Z, Z
 #define NOT_EITHER(at, Z)  VPTERNLOGQ $0x05, at(DI), Z, Z
 
+#define CHOOSE(table, at, Z) \
+	VMOVDQU64  at(BX), Z16; \
+	VPTERNLOGQ $table, at(DI), Z16, Z
+
+#define HELD_OR_OPERAND(at, Z)     CHOOSE(0xe2, at, Z)
+#define HELD_OR_NOT_OPERAND(at, Z) CHOOSE(0xd1, at, Z)
+#define OPERAND_OR_HELD(at, Z)     CHOOSE(0xb8, at, Z)
+#define OPERAND_OR_NOT_HELD(at, Z) CHOOSE(0x8b, at, Z)
+
 // func executeAVX512(code []instruction, operands []*vector)
 //
 // The held vector never leaves Z0 to Z15.
@@ -65,11 +74,40 @@ load:
 storeOrXor:
 	CMPL AX, $const_opXor
 	JEQ  xor
+	JHI  choose
 	EACH_CHUNK(STORE)
 	JMP  next
 
 xor:
 	EACH_CHUNK(XOR)
+	JMP next
+
+choose:
+	DECQ CX
+	MOVL (SI), AX
+	ADDQ $4, SI
+	MOVL AX, BX
+	SHRL $const_opcodeBits, BX
+	MOVQ (DX)(BX*8), BX
+	ANDL $((1<<const_opcodeBits)-1), AX
+	CMPL AX, $const_holdIfClear
+	JEQ  operandOrHeld
+	JHI  operandOrNotHeld
+	CMPL AX, $const_negateIfClear
+	JEQ  heldOrNotOperand
+	EACH_CHUNK(HELD_OR_OPERAND)
+	JMP  next
+
+heldOrNotOperand:
+	EACH_CHUNK(HELD_OR_NOT_OPERAND)
+	JMP next
+
+operandOrHeld:
+	EACH_CHUNK(OPERAND_OR_HELD)
+	JMP next
+
+operandOrNotHeld:
+	EACH_CHUNK(OPERAND_OR_NOT_HELD)
 	JMP next
 
 done:
@@ -258,18 +296,6 @@ rows:
 	VZEROUPPER
 	RET
 
-// MEMBER stores the bits that the lanes in Z0 name in the doublewords in Z2.
-#define MEMBER(at) \
-	VPRORVD  Z0, Z2, Z2; \
-	VPTESTMD Z2, Z5, K2; \
-	KMOVW    K2, at(DI)
-
-#define SMALL_LOOKUP(at) \
-	VMOVDQU32 (32*at)(SI), Z0; \
-	VPSRLD    $5, Z0, Z2; \
-	VPERMI2D  Z4, Z3, Z2; \
-	MEMBER(at)
-
 // func lookUpAVX512(members []uint64, lanes []uint32, rows []uint64)
 TEXT ·lookUpAVX512(SB), NOSPLIT, $0-72
 	MOVQ         members_base+0(FP), BX
@@ -278,31 +304,20 @@ TEXT ·lookUpAVX512(SB), NOSPLIT, $0-72
 	MOVQ         rows_base+48(FP), DI
 	MOVL         $1, AX
 	VPBROADCASTD AX, Z5
-	CMPQ         members_len+8(FP), $((1<<const_smallLookupBits)/64)
-	JGT          large
-	VMOVDQU32    (BX), Z3
-	VMOVDQU32    64(BX), Z4
 
-small:
-	SMALL_LOOKUP(0); SMALL_LOOKUP(2); SMALL_LOOKUP(4); SMALL_LOOKUP(6)
-	ADDQ $256, SI
-	ADDQ $8, DI
-	SUBQ $64, CX
-	JGT  small
-	VZEROUPPER
-	RET
-
-large:
+lanes:
 	VMOVDQU32  (SI), Z0
 	VPSRLD     $5, Z0, Z1
 	VPXORD     Z2, Z2, Z2
 	KXNORW     K0, K0, K1
 	VPGATHERDD (BX)(Z1*4), K1, Z2
-	MEMBER(0)
+	VPRORVD    Z0, Z2, Z2
+	VPTESTMD   Z2, Z5, K2
+	KMOVW      K2, (DI)
 	ADDQ       $64, SI
 	ADDQ       $2, DI
 	SUBQ       $16, CX
-	JGT        large
+	JGT        lanes
 	VZEROUPPER
 	RET
 

@@ -23,14 +23,16 @@ const (
 	nodeInput nodeKind = iota
 	nodeAnd
 	nodeXor
+	nodeChoose // a where the selector is set, and else b; only b may be negated
 )
 
-// node is an input, or a gate on two earlier wires.
+// node is an input, or a gate on earlier wires.
 type node struct {
-	kind    nodeKind
-	a, b    wire    // for an input, a is its position in circuit.inputs
-	operand operand // 0 until the node is given a place
-	readers uint32  // gates and outputs that have yet to read it
+	kind     nodeKind
+	a, b     wire // for an input, a is its position in circuit.inputs
+	selector wire
+	operand  operand // 0 until the node is given a place
+	readers  uint32  // gates and outputs that have yet to read it
 }
 
 // maxNodes bounds the time and memory that one scan can take for each row.
@@ -41,13 +43,14 @@ const maxNodes = 1 << 20
 type circuit struct {
 	nodes    []node
 	inputs   []input
-	gates    map[uint64]wire // by kind and both wires
+	gates    map[uint64]wire // by kind and wires
+	chooses  bool            // whether there may be a nodeChoose
 	tooLarge bool
 }
 
-func newCircuit() circuit {
+func newCircuit(chooses bool) circuit {
 	const usualNodes = 128
-	return circuit{nodes: make([]node, 1, usualNodes), gates: make(map[uint64]wire, usualNodes)}
+	return circuit{nodes: make([]node, 1, usualNodes), gates: make(map[uint64]wire, usualNodes), chooses: chooses}
 }
 
 func (c *circuit) newNode(n node) wire {
@@ -65,10 +68,13 @@ func (c *circuit) input(in input) wire {
 }
 
 func (c *circuit) gate(kind nodeKind, a, b wire) wire {
-	name := uint64(kind)<<56 | uint64(a)<<28 | uint64(b)
+	return c.named(uint64(kind)<<56|uint64(a)<<28|uint64(b), node{kind: kind, a: a, b: b})
+}
+
+func (c *circuit) named(name uint64, n node) wire {
 	w, built := c.gates[name]
 	if !built && !c.tooLarge {
-		w = c.newNode(node{kind: kind, a: a, b: b})
+		w = c.newNode(n)
 		c.gates[name] = w
 	}
 	return w
@@ -109,6 +115,16 @@ func (c *circuit) choose(selector, ifSet, ifClear wire) wire {
 		return c.or(selector, ifClear)
 	case ifClear == high:
 		return c.or(selector.not(), ifSet)
+	case ifSet == ifClear.not():
+		return c.xor(selector, ifClear)
+	case !c.chooses || min(selector.node(), ifSet.node(), ifClear.node()) == 0:
+		return c.or(c.and(selector, ifSet), c.and(selector.not(), ifClear))
+	case selector.negated():
+		return c.choose(selector.not(), ifClear, ifSet)
+	case ifSet.negated():
+		return c.choose(selector, ifSet.not(), ifClear.not()).not()
 	}
-	return c.or(c.and(selector, ifSet), c.and(selector.not(), ifClear))
+	// A wire takes 21 bits, as there are at most maxNodes.
+	name := 1<<63 | uint64(selector)<<42 | uint64(ifSet)<<21 | uint64(ifClear)
+	return c.named(name, node{kind: nodeChoose, a: ifSet, b: ifClear, selector: selector})
 }

@@ -12,6 +12,8 @@ import "math/bits"
 type kernels struct {
 	// execute runs instructions on a tile.
 	execute func(code []instruction, operands []*vector)
+	// chooses says that execute knows opChoose.
+	chooses bool
 
 	// countPairs adds to sums, for each quad, the number of rows that are set
 	// in both a[i] and b[j]. That number is spread over the pairWords words
@@ -23,10 +25,8 @@ type kernels struct {
 	decode func(planes []*vector, firstChunk int, lanes []uint32)
 
 	// lookUp sets a bit of rows for each lane, to the bit of members that the lane
-	// names. The lanes are whole chunks, and members has 2^smallLookupBits or more.
+	// names. The lanes are whole chunks.
 	lookUp func(members []uint64, lanes []uint32, rows []uint64)
-	// smallLookups says that lookUp is far faster with just that many.
-	smallLookups bool
 
 	// weighRows sets each weight to the sum of the planes' number over the rows
 	// in mask, from the start of a chunk up to the matching one of lastRows.
@@ -87,6 +87,7 @@ func (p *packing) copyStart(row int) uint { return uint(row) % tableCopies * p.c
 
 var portable = kernels{
 	execute:    execute,
+	chooses:    true,
 	countPairs: countPairs,
 	decode:     decode,
 	lookUp:     lookUp,
@@ -119,13 +120,24 @@ var fastest = availableKernels()[0]
 
 func execute(code []instruction, operands []*vector) {
 	var held vector
-	for _, in := range code {
+	for at := 0; at < len(code); at++ {
+		in := code[at]
 		x := operands[in.operand()]
 		switch op := in.opcode(); op {
 		case opLoad:
 			held = *x
 		case opStore:
 			*x = held
+		case opChoose:
+			at++
+			selector, form := operands[code[at].operand()], code[at].opcode()
+			ifSet, ifClear, flip := &held, x, -uint64(form&negateIfClear)
+			if form&holdIfClear != 0 {
+				ifSet, ifClear = x, &held
+			}
+			for w, set := range selector {
+				held[w] = set&ifSet[w] | (ifClear[w]^flip)&^set
+			}
 		case opXor:
 			for w := 0; w < tileWords; w += 2 {
 				held[w] ^= x[w]

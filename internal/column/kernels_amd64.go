@@ -24,7 +24,7 @@ var avx512 = kernels{
 		decodeAVX512(&padded, padToBytes(&padded, planes), firstChunk, lanes)
 	},
 	lookUp:         lookUpAVX512,
-	smallLookups:   true,
+	chooses:        true,
 	weighRows:      weighRowsAVX512,
 	scatterCounts:  scatterCountsBMI2,
 	scatterSums:    scatterSumsBMI2,

@@ -8,24 +8,16 @@ const (
 	leastLookupSpans = 128
 	leastLookupBits  = 13
 	mostLookupBits   = 24
-
-	// A bitmap of up to 2^smallLookupBits fits two vector registers, so for
-	// kernels that have those it wins on much shorter lists.
-	smallLookupBits       = 10
-	leastSmallLookupSpans = 20
 )
 
 func (c *compiler) looksUp(column int, spans []Span) bool {
 	width := bits.Len32(c.null(column))
-	if width <= smallLookupBits {
-		return column != DayColumn && c.smallLookups && len(spans) >= leastSmallLookupSpans
-	}
 	return column != DayColumn && len(spans) >= leastLookupSpans && leastLookupBits <= width && width <= mostLookupBits
 }
 
 // newLookup returns a bit for every number that a column's planes can spell.
 func newLookup(spans []Span, null uint32) []uint64 {
-	members := make([]uint64, 1<<max(smallLookupBits, bits.Len32(null))/64)
+	members := make([]uint64, 1<<bits.Len32(null)/64)
 	for _, span := range spans {
 		for code, last := span.First, min(span.Last, null); code <= last; {
 			count := min(64-code%64, last-code+1)

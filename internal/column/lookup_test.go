@@ -18,7 +18,7 @@ func TestLongListsOnAWideColumn(t *testing.T) {
 	checkScan(t, s, scan, rowsOf(s, 9001, func(row, _ int) uint32 { return uint32(row) }))
 }
 
-func TestShortListsOnNarrowColumnsAreLookedUp(t *testing.T) {
+func TestLongListsOnNarrowColumnsTakeEveryCode(t *testing.T) {
 	for _, size := range []int64{61, 200, 1023} {
 		s := tableOf(size)
 		var spans []Span

@@ -33,7 +33,15 @@ const (
 	opLoad        = 4
 	opStore       = 5
 	opXor         = 6
+	opChoose      = 7
 	opcodeBits    = 3
+)
+
+// opChoose takes each row from the held vector or from its operand. The next
+// instruction has the selector as its operand, and these flags as its opcode.
+const (
+	negateIfClear = 1 // the side taken where the selector is clear is negated
+	holdIfClear   = 2 // that side is the held vector
 )
 
 func (in instruction) opcode() uint32   { return uint32(in) & (1<<opcodeBits - 1) }
@@ -106,6 +114,9 @@ func (a *assembler) need(index int) {
 		a.machine.inputs = append(a.machine.inputs, a.inputs[n.a])
 		return
 	}
+	if n.kind == nodeChoose {
+		a.need(n.selector.node())
+	}
 	a.need(n.a.node())
 	a.need(n.b.node())
 	a.order = append(a.order, index)
@@ -136,9 +147,17 @@ func (a *assembler) assemble() machine {
 		if x := a.read(first); first.node() != held {
 			a.emit(opLoad, x)
 		}
-		if n.kind == nodeXor {
+		switch n.kind {
+		case nodeChoose:
+			form := uint32(n.b&1) * negateIfClear
+			if first != n.a {
+				form |= holdIfClear
+			}
+			a.emit(opChoose, a.read(second))
+			a.emit(form, a.read(n.selector))
+		case nodeXor:
 			a.emit(opXor, a.read(second))
-		} else {
+		default:
 			a.emit(uint32(first&1)*negateHeld|uint32(second&1)*negateOperand, a.read(second))
 		}
 		held = index

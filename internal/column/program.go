@@ -34,11 +34,10 @@ func (p *Program) Instructions() int { return len(p.machine.code) }
 type compiler struct {
 	assembler
 	domains
-	costs        costs
-	smallLookups bool
-	sorting      order
-	planes       []number // by column, from DayColumn on
-	filters      map[*Filter]wire
+	costs   costs
+	sorting order
+	planes  []number // by column, from DayColumn on
+	filters map[*Filter]wire
 }
 
 func compile(s *schema.Schema, scan *Scan, k *kernels) (*Program, error) {
@@ -50,13 +49,12 @@ func compile(s *schema.Schema, scan *Scan, k *kernels) (*Program, error) {
 	all := orders(s)
 	chosen := orderFor(all, scan, checked.reads)
 	c := &compiler{
-		assembler:    assembler{circuit: newCircuit(), machine: machine{operands: int(constantOperands)}},
-		domains:      d,
-		costs:        k.costs,
-		smallLookups: k.smallLookups,
-		sorting:      all[chosen],
-		planes:       make([]number, 1+len(s.Columns)),
-		filters:      map[*Filter]wire{},
+		assembler: assembler{circuit: newCircuit(k.chooses), machine: machine{operands: int(constantOperands)}},
+		domains:   d,
+		costs:     k.costs,
+		sorting:   all[chosen],
+		planes:    make([]number, 1+len(s.Columns)),
+		filters:   map[*Filter]wire{},
 	}
 	p := &Program{domains: d, scan: scan, groups: scan.Groups(), order: chosen, kernels: k, tallies: c.tallies(scan)}
 	if c.tooLarge {
