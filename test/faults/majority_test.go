@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -98,11 +99,6 @@ func TestJobsGoOnWhileTheLeaderStaysHalfConnected(t *testing.T) {
 	for name, harm := range map[string]func(leader int) (heal func()){
 		"deaf": func(leader int) func() { return s.Cut(s.Others(leader), []int{leader}) },
 		"mute": func(leader int) func() { return s.Cut([]int{leader}, s.Others(leader)) },
-		"cut off from one node": func(leader int) func() {
-			far := s.Others(leader)[:1]
-			out, in := s.Cut([]int{leader}, far), s.Cut(far, []int{leader})
-			return func() { out(); in() }
-		},
 	} {
 		s.status = s.awaitHealthy()
 		leader := int(s.newestShard().Leader)
@@ -113,6 +109,27 @@ func TestJobsGoOnWhileTheLeaderStaysHalfConnected(t *testing.T) {
 		}
 		heal()
 	}
+	s.finish()
+}
+
+// The third node still follows the leader, so no election need come to the rescue.
+// A try in which one does proves nothing, and is made again.
+func TestJobsGoRoundABrokenLinkToTheLeader(t *testing.T) {
+	s := newScene(t, 3, 1, 3)
+	clustertest.Await(t, func() error {
+		s.status = s.awaitHealthy()
+		before := s.newestShard()
+		leader := []int{int(before.Leader)}
+		far := s.Others(leader...)[:1]
+		defer s.Cut(leader, far)()
+		defer s.Cut(far, leader)()
+		s.answer(s.job(0, s.days), far[0])
+		status, err := s.Admin.Status(t.Context())
+		if err == nil && status.Shards[0].Term != before.Term {
+			err = errors.New("an election moved the leader")
+		}
+		return err
+	})
 	s.finish()
 }
 
