@@ -1,0 +1,66 @@
+# Fault testing on real processes
+
+## The problem
+
+The simulation covers the ledger, and stands in for the catalog, the scans, HTTP and the clients. The glue between them had only
+its own packages' tests. This test was written from the promises and the docs, and uses the HTTP API, the commands and signals.
+
+## Decisions
+
+**A record, and a checker that sees nothing else.** Traffic that judges as it goes cannot know what a request that timed out did.
+Afterwards every ID has been resolved, so each balance that was ever read has two exact bounds: the answers received before it was
+asked for, and the answers to jobs sent before it came back. At the end the bounds meet. That makes a general linearizability search
+unnecessary, and it is why the same checker serves real machines.
+
+**Every job asks for a count and a sum.** At ρ ≥ 100 the count is exact, so one missing or stale day shows. But an exact answer
+is the same however often it is drawn, which would leave "a retry is identical" with little to test. The sum's bound of 1,000 keeps its noise
+at σ of up to 100.
+
+**Budget follows hunger.** My first caps were so large that 15,000 jobs saw no refusal. With a small fixed cap the rest of the run
+is all refusals. The steward now unlocks a fifth more, or starts a dataset, whenever 120 jobs have been turned away.
+
+**Proxies, not namespaces,** so that it needs no root. A cut link keeps its bytes and delivers them late, which is harsher than
+dropping them. Streams between nodes carry both directions, so a cut is applied to the direction of the bytes and not of the dial.
+
+**The moment between holds and decision** lasts about a millisecond, and the product has no hook to stop there. The test delays what the
+home's leader receives by 40 ms, streams three-year jobs through it, and strikes mid-stream. Those jobs have a dataset to themselves, so
+the first balance with nothing held bounds the holds' life from above. The bound includes half a second of streaming, and a balance
+read makes a shard ask about its holds at once, not after a second. Holds in doubt are followed separately, through `/v1/holds`.
+
+## What it found
+
+No run has shown a block over its cap, a lost or doubled charge, a wrong value or a second answer.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Random faults: 439 of the first 400,574 jobs | A node that had been cut off during a load failed to refresh its catalog, reached the job's home a moment later, and refused the job for good: "no data is loaded". | A home that has no such job also says how much of the catalog it has. If that is more, the node catches up or says 503. |
+| The empty-disk test | A node restarted within a second of first catching up had not yet noted that on disk. It refused everything until the catalog had a majority, which promise 5 forbids. | The first note is synced before the node serves. |
+| The test for the first fault, which took up to 40 s | A node that was cut off counted too few copies of a load, and refused its commit as incomplete. The client uploaded everything again, and with three steps on three nodes met the same one at every commit. | It says 503, and another node commits the same uploads. |
+| Random faults: one round in 18 ended with a shard frozen for good | A bit flipped in a stored answer lay unread for a minute, while the cluster reported health. Then another replica lost its disk. Sending it a snapshot was the first read of that answer, so the sender gave up its data too, and one replica of three was left. | A node reads all of its ledger when it starts and then daily, and the cluster is not healthy before. |
+| The test of lasting partial partitions, in a later run | A node whose link to the leader was broken said `no_majority` for as long as that lasted, though it reached the third node. The test had passed when the cut happened to cause an election. | Messages go round through a third node. The test now rejects a try in which the term changed. |
+| A planted bug that "passed" | `go test` served a cached result: it cannot see the binary that a test builds. | The helper that builds it lists the source folders. |
+
+The first and third are one mistake: a node gave a definite no from a view that it had no reason to trust.
+
+The fourth is narrowed and not closed: a bit that rots between two daily readings, on the day that another of three replicas is lost, still
+freezes the shard. A node whose state is damaged still has its Raft log and its vote, so it could keep both and fetch only the state. That
+would close it, and is not built.
+
+One alarm was mine. Two rounds lost their paused nodes to SIGHUP at the same instant, when the shell that had started the run in the
+background exited: the kernel hangs up an orphaned process group that has a stopped member.
+
+## Does it have teeth?
+
+The checker's tests doctor an honest record in 29 ways that must each break exactly the expected rules, and in four that must break none. Three bugs were also planted in the product:
+
+| Bug | Result |
+|---|---|
+| A hold is freed when its home does not answer | One minute of faults: 690 `released_uncharged`, 2 failed audits |
+| A look-up says 404 when a shard cannot be asked | One minute: 1 `job_lost`. That is a thin margin; a named test checks it directly. |
+| A node believes that its disk covers any mark | **Not caught,** and rightly: its peer still ignored the older boot, so it could not vote. With that defence removed too, the old-disk test failed at once. |
+
+## Not covered
+
+Clock jumps and the loss of single messages are left to the simulation. Nodes are not added or drained during the random faults. Blocks have
+a few rows, so a scan is short, and a node dies during one mostly because it was paused first. No job waits five minutes, so promise 5 is shown
+by the named tests and by the waiting jobs that remain when the faults end.
