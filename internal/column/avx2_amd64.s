@@ -17,6 +17,17 @@
 #define NOT_EITHER(at, Y)  VPOR at(DI), Y, Y; VPXOR Y15, Y, Y
 #define ZERO(at, Y)        VPXOR Y, Y, Y
 
+// CHOOSE takes the operand's bit where PICK, an AND or ANDN with the selector at BX, keeps it.
+#define CHOOSE(PICK, at, Y) \
+	VMOVDQU at(BX), Y9; \
+	VPXOR   at(DI), Y, Y8; \
+	PICK    Y8, Y9, Y8; \
+	VPXOR   Y8, Y, Y
+
+#define NEGATE(at, Y)          VPXOR Y15, Y, Y
+#define HELD_OR_OPERAND(at, Y) CHOOSE(VPANDN, at, Y)
+#define OPERAND_OR_HELD(at, Y) CHOOSE(VPAND, at, Y)
+
 // func executeAVX2(code []instruction, operands []*vector)
 //
 // The registers hold a quarter of a vector, so the code runs four times.
@@ -69,11 +80,42 @@ load:
 storeOrXor:
 	CMPL AX, $const_opXor
 	JEQ  xor
+	JHI  choose
 	EACH_PIECE(STORE)
 	JMP  next
 
 xor:
 	EACH_PIECE(XOR)
+	JMP next
+
+choose:
+	DECQ CX
+	MOVL (SI), AX
+	ADDQ $4, SI
+	MOVL AX, BX
+	SHRL $const_opcodeBits, BX
+	MOVQ (DX)(BX*8), BX
+	ADDQ R8, BX
+	ANDL $((1<<const_opcodeBits)-1), AX
+	CMPL AX, $const_holdIfClear
+	JEQ  operandOrHeld
+	JHI  operandOrNotHeld
+	CMPL AX, $const_negateIfClear
+	JEQ  heldOrNotOperand
+	EACH_PIECE(HELD_OR_OPERAND)
+	JMP  next
+
+heldOrNotOperand:
+	EACH_PIECE(NEGATE)
+	EACH_PIECE(HELD_OR_OPERAND)
+	EACH_PIECE(NEGATE)
+	JMP next
+
+operandOrNotHeld:
+	EACH_PIECE(NEGATE)
+
+operandOrHeld:
+	EACH_PIECE(OPERAND_OR_HELD)
 	JMP next
 
 done:
@@ -286,5 +328,90 @@ rows:
 	ADDQ $32, SI
 	SUBQ $256, CX
 	JGT  piece
+	VZEROUPPER
+	RET
+
+// The last row of each word of a chunk.
+DATA wordEnds<>+0(SB)/8, $0x00ff00bf007f003f
+DATA wordEnds<>+8(SB)/8, $0x01ff01bf017f013f
+GLOBL wordEnds<>(SB), RODATA|NOPTR, $16
+
+// WEIGH_HALF counts each byte of half a chunk, given its rows' low and high nibbles.
+#define WEIGH_HALF(at, LOW, HIGH, Y) \
+	VMOVDQU at(AX)(DX*1), Y; \
+	VPSRLW  $4, Y, Y11; \
+	VPAND   LOW, Y, Y; \
+	VPAND   HIGH, Y11, Y11; \
+	VPSHUFB Y, Y14, Y; \
+	VPSHUFB Y11, Y14, Y11; \
+	VPADDB  Y11, Y, Y
+
+// ROWS_HALF finds the nibbles of the mask's rows up to the one in Y0.
+#define ROWS_HALF(at, ENDS, LOW, HIGH) \
+	VPSUBUSW Y0, ENDS, LOW; \
+	VPSRLVQ  LOW, Y15, LOW; \
+	VPAND    at(R8)(DX*1), LOW, LOW; \
+	VPSRLW   $4, LOW, HIGH; \
+	VPAND    Y13, LOW, LOW; \
+	VPAND    Y13, HIGH, HIGH
+
+#define FETCH_FOUR(at) PREFETCHT0 at(DI); PREFETCHT0 (at+64)(DI); PREFETCHT0 (at+128)(DI); PREFETCHT0 (at+192)(DI)
+
+// func weighRowsAVX2(planes []*vector, mask *vector, lastRows []uint32, weights []uint64, ahead []*vector)
+TEXT ·weighRowsAVX2(SB), NOSPLIT, $0-104
+	MOVQ           planes_base+0(FP), SI
+	MOVQ           mask+24(FP), R8
+	MOVQ           lastRows_base+32(FP), R9
+	MOVQ           weights_base+56(FP), R10
+	MOVQ           ahead_base+80(FP), R11
+	VPMOVZXWQ      wordEnds<>+0(SB), Y7
+	VPMOVZXWQ      wordEnds<>+8(SB), Y8
+	VPXOR          Y12, Y12, Y12
+	VPBROADCASTD   alternate<>+8(SB), Y13
+	VBROADCASTI128 nibbleCounts<>(SB), Y14
+	VPCMPEQB       Y15, Y15, Y15
+	XORL           CX, CX
+
+row:
+	CMPQ CX, lastRows_len+40(FP)
+	JEQ  done
+	CMPQ CX, ahead_len+88(FP)
+	JGE  weigh
+	MOVQ (R11)(CX*8), DI
+	FETCH_FOUR(0); FETCH_FOUR(256); FETCH_FOUR(512); FETCH_FOUR(768)
+
+weigh:
+	MOVL         (R9)(CX*4), DX
+	MOVL         DX, AX
+	ANDL         $(const_chunkRows-1), AX
+	SUBL         AX, DX
+	SHRL         $3, DX
+	VMOVQ        AX, X0
+	VPBROADCASTQ X0, Y0
+	ROWS_HALF(0, Y7, Y1, Y2)
+	ROWS_HALF(32, Y8, Y3, Y4)
+	VPXOR        Y0, Y0, Y0
+	MOVQ         planes_len+8(FP), BX
+
+plane:
+	MOVQ    -8(SI)(BX*8), AX
+	WEIGH_HALF(0, Y1, Y2, Y5)
+	WEIGH_HALF(32, Y3, Y4, Y6)
+	VPADDB  Y6, Y5, Y5
+	VPSADBW Y12, Y5, Y5
+	VPADDQ  Y0, Y0, Y0
+	VPADDQ  Y5, Y0, Y0
+	DECQ    BX
+	JGT     plane
+
+	VEXTRACTI128 $1, Y0, X5
+	VPADDQ       X5, X0, X0
+	VPSRLDQ      $8, X0, X5
+	VPADDQ       X5, X0, X0
+	VMOVQ        X0, (R10)(CX*8)
+	INCQ         CX
+	JMP          row
+
+done:
 	VZEROUPPER
 	RET

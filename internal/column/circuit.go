@@ -44,13 +44,12 @@ type circuit struct {
 	nodes    []node
 	inputs   []input
 	gates    map[uint64]wire // by kind and wires
-	chooses  bool            // whether there may be a nodeChoose
 	tooLarge bool
 }
 
-func newCircuit(chooses bool) circuit {
+func newCircuit() circuit {
 	const usualNodes = 128
-	return circuit{nodes: make([]node, 1, usualNodes), gates: make(map[uint64]wire, usualNodes), chooses: chooses}
+	return circuit{nodes: make([]node, 1, usualNodes), gates: make(map[uint64]wire, usualNodes)}
 }
 
 func (c *circuit) newNode(n node) wire {
@@ -117,7 +116,7 @@ func (c *circuit) choose(selector, ifSet, ifClear wire) wire {
 		return c.or(selector.not(), ifSet)
 	case ifSet == ifClear.not():
 		return c.xor(selector, ifClear)
-	case !c.chooses || min(selector.node(), ifSet.node(), ifClear.node()) == 0:
+	case min(selector.node(), ifSet.node(), ifClear.node()) == 0:
 		return c.or(c.and(selector, ifSet), c.and(selector.not(), ifClear))
 	case selector.negated():
 		return c.choose(selector.not(), ifClear, ifSet)

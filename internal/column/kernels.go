@@ -12,8 +12,6 @@ import "math/bits"
 type kernels struct {
 	// execute runs instructions on a tile.
 	execute func(code []instruction, operands []*vector)
-	// chooses says that execute knows opChoose.
-	chooses bool
 
 	// countPairs adds to sums, for each quad, the number of rows that are set
 	// in both a[i] and b[j]. That number is spread over the pairWords words
@@ -87,7 +85,6 @@ func (p *packing) copyStart(row int) uint { return uint(row) % tableCopies * p.c
 
 var portable = kernels{
 	execute:    execute,
-	chooses:    true,
 	countPairs: countPairs,
 	decode:     decode,
 	lookUp:     lookUp,

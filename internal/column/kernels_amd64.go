@@ -24,7 +24,6 @@ var avx512 = kernels{
 		decodeAVX512(&padded, padToBytes(&padded, planes), firstChunk, lanes)
 	},
 	lookUp:         lookUpAVX512,
-	chooses:        true,
 	weighRows:      weighRowsAVX512,
 	scatterCounts:  scatterCountsBMI2,
 	scatterSums:    scatterSumsBMI2,
@@ -41,12 +40,12 @@ var avx2 = kernels{
 		decodeAVX2(&padded, padToBytes(&padded, planes), firstChunk, lanes)
 	},
 	lookUp:         lookUp,
-	weighRows:      weighRows,
+	weighRows:      weighRowsAVX2,
 	scatterCounts:  scatterCountsBMI2,
 	scatterSums:    scatterSumsBMI2,
 	scatterMoments: scatterMomentsBMI2,
 	prefetch:       prefetchSSE,
-	costs:          costs{gate: 28, quad: 350, runs: 900, runPlane: 500, scatterCounts: 3900, scatterSums: 6500, scatterMoments: 9300},
+	costs:          costs{gate: 28, quad: 350, runs: 550, runPlane: 200, scatterCounts: 3900, scatterSums: 6500, scatterMoments: 9300},
 }
 
 // padToBytes copies planes, adds zeros up to a multiple of 8, and returns that multiple.
@@ -65,6 +64,9 @@ func countPairsAVX2(quads []quad, operands []*vector, chunks int, sums []uint64,
 
 //go:noescape
 func decodeAVX2(planes *[32]*vector, laneBytes, firstChunk int, lanes []uint32)
+
+//go:noescape
+func weighRowsAVX2(planes []*vector, mask *vector, lastRows []uint32, weights []uint64, ahead []*vector)
 
 //go:noescape
 func executeAVX512(code []instruction, operands []*vector)

@@ -49,7 +49,7 @@ func compile(s *schema.Schema, scan *Scan, k *kernels) (*Program, error) {
 	all := orders(s)
 	chosen := orderFor(all, scan, checked.reads)
 	c := &compiler{
-		assembler: assembler{circuit: newCircuit(k.chooses), machine: machine{operands: int(constantOperands)}},
+		assembler: assembler{circuit: newCircuit(), machine: machine{operands: int(constantOperands)}},
 		domains:   d,
 		costs:     k.costs,
 		sorting:   all[chosen],

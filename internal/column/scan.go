@@ -75,15 +75,6 @@ type Term struct {
 	Factor int64
 }
 
-// And passes the rows that pass every filter.
-func And(filters ...*Filter) *Filter { return &Filter{Op: OpAnd, Children: filters} }
-
-// Or passes the rows that pass any filter.
-func Or(filters ...*Filter) *Filter { return &Filter{Op: OpOr, Children: filters} }
-
-// Not passes the rows that fail filter.
-func Not(filter *Filter) *Filter { return &Filter{Op: OpNot, Children: []*Filter{filter}} }
-
 // In passes the rows whose code in column lies in one of the spans.
 func In(column int, spans ...Span) *Filter { return &Filter{Op: OpIn, Column: column, Spans: spans} }
 
