@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// entriesPerShare bounds the rows, times the measures of distinct patients,
-	// that one pass holds. At up to 10 bytes each, they fit one reply.
+	// entriesPerShare bounds the rows that one pass holds.
+	// At up to 10 bytes each, they fit one reply.
 	entriesPerShare = 24 << 20
 	// mostPatientScans is how many such passes a node gathers at a time.
 	mostPatientScans = 2
@@ -22,7 +22,7 @@ const (
 	patientHedgeDelay = time.Second
 )
 
-func patientSets(scan *column.Scan) (count uint64) {
+func patientSets(scan *column.Scan) (count uint32) {
 	for _, m := range scan.Measures {
 		if m.Kind == column.Distinct {
 			count++
@@ -32,23 +32,23 @@ func patientSets(scan *column.Scan) (count uint64) {
 }
 
 // scanInShares bounds the memory of a scan for distinct patients, by running it
-// once for each share of them.
-func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, sets uint64) (*column.Partial, error) {
+// once for each such measure and share of the patients.
+func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, sets uint32) (*column.Partial, error) {
 	rows, err := s.scanOnce(ctx, dataset, &column.Scan{Days: scan.Days, Measures: []column.Measure{{Kind: column.Count}}})
 	if err != nil {
 		return nil, err
 	}
 	// With a fixed size, one row could decide between two numbers of passes.
 	entries := s.limits.entriesPerShare - rand.Uint64N(s.limits.entriesPerShare/4)
-	last := uint32(rows.Cells(0)[0].Low * sets / entries)
+	shares := 1 + uint32(rows.Cells(0)[0].Low/entries)
 	var total *column.Partial
 	var mutex sync.Mutex
 	passes, ctx := errgroup.WithContext(ctx)
 	passes.SetLimit(mostPatientScans) // one is counted while the next is scanned
-	for index := range last + 1 {
+	for pass := range sets * shares {
 		passes.Go(func() error {
 			part := *scan
-			part.Share = column.Share{Index: index, Last: last}
+			part.Share = column.Share{Index: pass % shares, Last: shares - 1, Set: 1 + pass/shares}
 			partial, err := s.scanShare(ctx, dataset, &part)
 			if err != nil {
 				return err

@@ -17,7 +17,7 @@ import (
 )
 
 func TestPatientsAreCountedOnceOverSharesAndNodes(t *testing.T) {
-	c := newCluster(t, 4, 1)
+	c := newCluster(t, 4, 1, func(c *cluster) { c.limits.entriesPerShare = 500 })
 	c.load(1, allDays)
 	var laterShares atomic.Int32
 	for _, store := range c.stores {
@@ -30,7 +30,7 @@ func TestPatientsAreCountedOnceOverSharesAndNodes(t *testing.T) {
 		})
 	}
 	scan := &column.Scan{Days: allDays, Measures: []column.Measure{
-		{Kind: column.Distinct}, {Kind: column.Count}, {Kind: column.Distinct, Where: column.In(0, column.Span{First: 2, Last: 2})},
+		{Kind: column.Distinct}, {Kind: column.Count}, {Kind: column.Distinct, Where: column.In(0, column.Span{First: 2, Last: 2})}, {Kind: column.Distinct},
 	}}
 	partial, err := c.stores[1].Scan(t.Context(), c.dataset(), scan)
 	c.must(err)
@@ -38,8 +38,8 @@ func TestPatientsAreCountedOnceOverSharesAndNodes(t *testing.T) {
 	for d := allDays.First; d <= allDays.Last; d++ {
 		rows += uint64(rowsOn(d))
 	}
-	got := []uint64{partial.Cells(0)[0].Low, partial.Cells(1)[0].Low, partial.Cells(2)[0].Low}
-	if want := []uint64{7, rows, 0}; !slices.Equal(got, want) || laterShares.Load() == 0 {
+	got := []uint64{partial.Cells(0)[0].Low, partial.Cells(1)[0].Low, partial.Cells(2)[0].Low, partial.Cells(3)[0].Low}
+	if want := []uint64{7, rows, 0, 7}; !slices.Equal(got, want) || laterShares.Load() == 0 {
 		t.Errorf("got %v after %d calls for later shares, want %v", got, laterShares.Load(), want)
 	}
 }

@@ -22,7 +22,7 @@ import (
 var (
 	// allDays covers every stripe, on both sides of 1970.
 	allDays    = day.Range{First: -40, Last: 299}
-	testLimits = limits{round: 100 * time.Millisecond, scrubAge: time.Hour, grace: time.Hour, lease: time.Hour, entriesPerShare: 500}
+	testLimits = limits{round: 100 * time.Millisecond, scrubAge: time.Hour, grace: time.Hour, lease: time.Hour, entriesPerShare: entriesPerShare}
 )
 
 // cluster is a set of stores over real sockets and disks, with one dataset.

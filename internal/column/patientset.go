@@ -138,7 +138,7 @@ func (s *patientSet) merge(other *patientSet) {
 func (s *patientSet) count(cells []Cell) {
 	const mostCores = 8
 	s.seal()
-	counters := make([]partCounter, max(1, min(mostCores, runtime.GOMAXPROCS(0), len(s.batches))))
+	counters := make([]partCounter, min(mostCores, runtime.GOMAXPROCS(0), len(s.batches)))
 	var wait sync.WaitGroup
 	for core := range counters {
 		wait.Go(func() {

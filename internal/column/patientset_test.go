@@ -65,12 +65,12 @@ func TestSharesAddUpToTheWhole(t *testing.T) {
 		program.Add(partial, 0, block)
 		return partial
 	}
-	whole, sum := run(Share{}), run(Share{0, 2})
+	whole, sum := run(Share{}), run(Share{0, 2, 1})
 	if part, all := len(must(sum.MarshalBinary())), len(must(whole.MarshalBinary())); 2*part > all {
 		t.Errorf("a third of the patients take %d of %d bytes", part, all)
 	}
 	sum.CountPatients()
-	for _, other := range []*Partial{run(Share{1, 2}), run(Share{2, 2})} {
+	for _, other := range []*Partial{run(Share{1, 2, 1}), run(Share{2, 2, 1})} {
 		other.CountPatients()
 		sum.Merge(other)
 	}

@@ -98,8 +98,13 @@ type counterSize struct {
 func (c *compiler) tallies(scan *Scan) []tally {
 	where := c.and(c.filter(scan.Where), c.input(input{kind: inputPresent}))
 	var tallies []tally
+	share, set := scan.Share, uint32(0)
 	for index, m := range scan.Measures {
-		if m.Kind != Distinct && scan.Share.Index > 0 {
+		if m.Kind == Distinct {
+			if set++; share.Set != 0 && share.Set != set {
+				continue
+			}
+		} else if share.Index > 0 || share.Set > 1 {
 			continue
 		}
 		next := tally{measures: [...]int{noMeasure, noMeasure, noMeasure}, column: noColumn}

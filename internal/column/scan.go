@@ -31,12 +31,14 @@ type Scan struct {
 	Share    Share
 }
 
-// Share divides the patients by their hashes, so that a scan for distinct
-// patients can be run several times in less memory. Their counts add up.
-// Only the first share has the other kinds of measure, and the zero
-// Share is everybody.
+// Share is a part of a scan, so that distinct patients can be counted in several
+// passes and less memory. The parts' counts add up, and only the first part has
+// the other kinds of measure. The zero Share is the whole scan.
 type Share struct {
+	// The patients are divided by their hashes, into shares from 0 to Last.
 	Index, Last uint32
+	// Set, unless it is 0, picks one measure of distinct patients, counting from 1.
+	Set uint32
 }
 
 // Op says what a Filter tests.

@@ -42,7 +42,7 @@ func (s *Scan) MarshalBinary() ([]byte, error) {
 		w.put(1)
 		w.key(m.Buckets)
 	}
-	w.put(int64(s.Share.Index), int64(s.Share.Last))
+	w.put(int64(s.Share.Index), int64(s.Share.Last), int64(s.Share.Set))
 	return w.data, nil
 }
 
@@ -101,7 +101,7 @@ func (s *Scan) UnmarshalBinary(data []byte) error {
 		Where:    r.filter(),
 		Keys:     list(r, r.key),
 		Measures: list(r, r.measure),
-		Share:    Share{r.code(), r.code()},
+		Share:    Share{r.code(), r.code(), r.code()},
 	}
 	if r.failed || len(r.rest) > 0 {
 		return fmt.Errorf("read scan: %w", ErrDamaged)
