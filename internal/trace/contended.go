@@ -13,6 +13,7 @@ import (
 // scenario describes a population of analysts that asks for too much.
 type scenario struct {
 	blocks, analysts int
+	lengthDays       int
 	load             float64
 	// skew is the Zipf exponent of how often analysts ask.
 	skew float64
@@ -31,6 +32,8 @@ type scenario struct {
 	turnover bool
 	// surges multiplies the rate by five for two stretches of a month or so.
 	surges bool
+	// bursts puts all jobs into one day of the week.
+	bursts bool
 	// archive moves most demand to one old half-year, from halfway on.
 	archive bool
 	// occasional makes a tenth of the analysts ask twice a year, for one to
@@ -82,6 +85,14 @@ func contendedWorkloads() []Workload {
 			scenario{load: 1.5, blocks: 30, watchers: true, thrift: 1, patience: oneDay}),
 		workload("dashboards", "two jobs in five repeat one of sixty standing queries",
 			scenario{load: 2.5, skew: 1, students: 0.25, thrift: 0.7, jobSpread: 0.8, patience: oneDay, dashboards: 0.4}),
+		workload("equals", "three months in which all analysts follow the standard mix, as often and at the same cost",
+			scenario{load: 1.5, lengthDays: 90, blocks: 365, analysts: 200, patience: oneDay}),
+		workload("sprint", "four weeks on a new dataset, among equals whose costs vary a little",
+			scenario{load: 2, lengthDays: 28, blocks: 7, analysts: 100, watchers: true, thrift: 0.5, jobSpread: 0.4, patience: minutesToDays}),
+		workload("weekly", "ten weeks in which nearly equal analysts all work on the same day of the week",
+			scenario{load: 2.5, lengthDays: 70, blocks: 60, analysts: 250, skew: 0.2, watchers: true, thrift: 0.8, jobSpread: 0.3, patience: hoursToWeek, bursts: true}),
+		workload("pilot", "two months on a young dataset, with uneven analysts who come and go",
+			scenario{load: 3, lengthDays: 60, blocks: 90, analysts: 200, skew: 0.7, students: 0.2, thrift: 0.6, analystSpread: 0.5, jobSpread: 0.7, patience: minutesToDays, turnover: true}),
 	}
 }
 
@@ -97,7 +108,7 @@ type request struct {
 
 func (s scenario) generate(o Options) (Header, iter.Seq[Job]) {
 	o.Blocks, o.Analysts = cmp.Or(o.Blocks, s.blocks, 1100), cmp.Or(o.Analysts, s.analysts, 300)
-	o.Days, o.JobsPerDay = cmp.Or(o.Days, 1100), cmp.Or(o.JobsPerDay, 1200)
+	o.Days, o.JobsPerDay = cmp.Or(o.Days, s.lengthDays, 1100), cmp.Or(o.JobsPerDay, 1200)
 	header := Header{Blocks: o.Blocks, DaySeconds: cmp.Or(o.DaySeconds, DefaultPatience), Cap: Cap{Rho: "1"}}
 
 	asked := 0.0
@@ -178,6 +189,11 @@ func (s scenario) days(o Options) iter.Seq2[int, []request] {
 			rate := o.JobsPerDay
 			if s.surges && (progress >= 0.3 && progress < 0.33 || progress >= 0.7 && progress < 0.74) {
 				rate *= 5
+			}
+			if s.bursts {
+				if rate *= 7; number%7 != 0 {
+					continue
+				}
 			}
 			var day []request
 			// The margin keeps rounding from putting a job before its newest block.
