@@ -53,14 +53,14 @@ func printBudget(w io.Writer, balances client.Budget) {
 		mine = max(mine, block.Mine)
 		rows = append(rows, []string{
 			client.Range{First: block.Day, Last: blocks[end-1].Day}.String(),
-			(block.Unlocked - block.Held - block.Spent).String(),
+			block.Available.String(), (block.Unlocked - block.Held - block.Spent).String(),
 			block.Spent.String(), block.Held.String(), (block.Cap - block.Unlocked).String(), block.Mine.String(),
 		})
 	}
-	printTable(w, []string{"DAYS", "FREE", "SPENT", "HELD", "LOCKED", "YOURS"}, rows)
+	printTable(w, []string{"DAYS", "OPEN TO YOU", "FREE", "SPENT", "HELD", "LOCKED", "YOURS"}, rows)
 	fmt.Fprintf(w, "\nIn ρ, of a cap of %s on each day. An equal share is %s, and you have spent at most %s on any of these days.\n",
 		blocks[0].Cap, balances.EqualShare, mine)
-	fmt.Fprintln(w, `A job within your fair share may draw ahead on locked budget: "ration quote" tells whether one would run now.`)
+	fmt.Fprintln(w, `A job on these days runs now if it costs no more than is open to you on each. That includes what you may draw ahead on locked budget.`)
 }
 
 func newUsage() *cobra.Command {

@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -134,9 +133,6 @@ func waitReporter(command *cobra.Command, cluster *client.Client, request client
 				job.Offer = quote.Offer
 			}
 			printWaiting(command.ErrOrStderr(), job)
-			if job.Reason.WaitSeconds > *request.Patience {
-				fmt.Fprintf(command.ErrOrStderr(), "It will most likely expire first, after its --patience of %s, and cost nothing.\n", command.Flag("patience").Value)
-			}
 		}
 	}
 }
@@ -212,11 +208,8 @@ func printQuote(w io.Writer, quote client.Quote) {
 		rows = append(rows, []string{"Error", column.Column + ": " + accuracy})
 	}
 	wait := "it would not run now"
-	switch {
-	case quote.RunsNow:
+	if quote.RunsNow {
 		wait = "none: it would run now"
-	case quote.WaitSeconds != nil:
-		wait = "about " + (time.Duration(*quote.WaitSeconds) * time.Second).String()
 	}
 	rows = append(rows, []string{"Wait", wait})
 	if quote.Reason != nil {

@@ -181,6 +181,7 @@ func scoreLines(s sim.Score) [][2]string {
 		{"Seconds that answered jobs waited: p50 p90 p99", fmt.Sprintf("%.0f %.0f %.0f", s.Waits[0], s.Waits[1], s.Waits[2])},
 		{"Estimates that foresaw whether a job would run", percent(s.Foreseen)},
 		{"  within twofold, where patience allowed that", percent(s.WithinTwofold)},
+		{"  run by then, where patience allowed that", percent(s.ByThen)},
 		{"  too gloomy, of queued jobs that ran", percent(s.Surprises)},
 		{"Budget unspent", number(s.Unspent)},
 		{"  in blocks past their horizon", number(s.Stranded)},

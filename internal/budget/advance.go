@@ -3,6 +3,7 @@ package budget
 import (
 	"math"
 
+	"ration/internal/day"
 	"ration/internal/privacy"
 )
 
@@ -39,6 +40,17 @@ func (b *Book) OrdinaryShare() privacy.Rho {
 // MaxAdvance returns the most that one claim can draw on a locked block.
 func (b *Book) MaxAdvance() privacy.Rho { return b.cap / advanceParts }
 
+// Available returns, for each of Blocks(days), the largest cost that the block
+// would take from the analyst in a claim on those days. It takes no less in a
+// claim on fewer.
+func (b *Book) Available(analyst Analyst, days day.Range) (available []privacy.Rho) {
+	terms := b.termsFor(Claim{analyst, days, b.cap})
+	for r, i := range b.loadedDays(days) {
+		available = append(available, max(0, terms.room(r, i, r.accountOf(analyst))))
+	}
+	return available
+}
+
 // terms are the rules for one claim.
 type terms struct {
 	*Book
@@ -47,6 +59,8 @@ type terms struct {
 	weight   int64
 	share    privacy.Rho
 	limit    privacy.Rho
+	// reach is the claim's days times the analyst's jobs in RateDays.
+	reach int64
 	// appetite is what the analyst would take of every block over its life if
 	// all their jobs were like this one: cost × days × jobs a day.
 	appetite privacy.Rho
@@ -59,7 +73,8 @@ func (b *Book) termsFor(claim Claim) terms {
 	}
 	if t.advances {
 		t.share = min(b.Share(claim.Analyst), b.MaxAdvance())
-		t.appetite = scale(max(0, claim.Cost), int64(claim.Days.Len())*int64(b.rates[claim.Analyst]+1), RateDays)
+		t.reach = int64(claim.Days.Len()) * int64(b.rates[claim.Analyst]+b.baseRate+1)
+		t.appetite = scale(max(0, claim.Cost), t.reach, RateDays)
 	}
 	return t
 }
@@ -113,5 +128,5 @@ func (t *terms) entitlement(level, mine, asked privacy.Rho) privacy.Rho {
 	case t.appetite <= level || level == OpenLevel:
 		return t.cost
 	}
-	return max(most, scale(t.cost, int64(level), int64(t.appetite)))
+	return max(most, scale(level, RateDays, t.reach))
 }

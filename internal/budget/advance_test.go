@@ -1,9 +1,11 @@
 package budget
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"ration/internal/day"
 	"ration/internal/privacy"
 )
 
@@ -64,5 +66,33 @@ func TestOpenLevelLeavesRoomForModestClaims(t *testing.T) {
 	}
 	if spent := b.Blocks(days(0, 0))[0].Spent; spent != 250 || !b.Fits(Claim{2, days(0, 0), 10}) {
 		t.Errorf("one analyst drew %d of 1000 within a step", spent)
+	}
+}
+
+func TestAvailableIsTheLargestCostThatFits(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, limit := range []privacy.Rho{privacy.One, privacy.MaxRho} {
+		b := openBook(limit, &Settings{Analysts: 50})
+		for number := range uint64(300) {
+			b.Unlock(&Step{
+				Number: number + 1, Unlocked: slices.Repeat([]int64{int64(limit) / 1000 * int64(number)}, 100),
+				Levels:  slices.Repeat([]int64{1 + random.Int64N(int64(limit)/10)}, 100),
+				Outlook: &Outlook{Analysts: []uint32{1, 2}, Rates: []uint64{100, 100_000}, BaseRate: number % 3},
+			})
+			claim := Claim{Analyst: Analyst(random.IntN(4)), Days: days(day.Day(random.IntN(50)), day.Day(50+random.IntN(50)))}
+			available := b.Available(claim.Analyst, claim.Days)
+			for i, block := range b.Blocks(claim.Days) {
+				if free := block.Unlocked - block.Held - block.Spent; free < 0 || free > available[i] || block.Unlocked > limit {
+					t.Fatalf("%+v has %v available", block, available[i])
+				}
+			}
+			// Rounding an appetite down can let a little more through.
+			claim.Cost = slices.Min(available)
+			if over := (Claim{claim.Analyst, claim.Days, claim.Cost + RateDays}); b.Fits(over) || claim.Cost > 0 && !b.Fits(claim) {
+				t.Fatalf("%+v is not the largest that fits", claim)
+			}
+			claim.Cost /= 20
+			b.Hold(claim)
+		}
 	}
 }

@@ -81,6 +81,7 @@ type Book struct {
 	forecast      []byte
 	freshLevel    privacy.Rho
 	rates         map[Analyst]uint64 // jobs in RateDays
+	baseRate      uint64             // added to each of them
 	changed       bool               // the fields above, runs apart, since the last checkpoint
 }
 

@@ -268,7 +268,10 @@ type Verdict struct {
 	Free     int64 `protobuf:"varint,6,opt,name=free,proto3" json:"free,omitempty"`
 	// Unlock steps until the claim is likely to fit. Zero means that only
 	// other jobs' holds are in its way.
-	Steps         uint32 `protobuf:"varint,7,opt,name=steps,proto3" json:"steps,omitempty"`
+	Steps uint32 `protobuf:"varint,7,opt,name=steps,proto3" json:"steps,omitempty"`
+	// The claim waits for a level to rise, which is a matter of chance, so steps
+	// is only the time by which its odds are even.
+	ByChance      bool `protobuf:"varint,8,opt,name=by_chance,json=byChance,proto3" json:"by_chance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +353,13 @@ func (x *Verdict) GetSteps() uint32 {
 		return x.Steps
 	}
 	return 0
+}
+
+func (x *Verdict) GetByChance() bool {
+	if x != nil {
+		return x.ByChance
+	}
+	return false
 }
 
 // Step is one round of unlocking, the same for every shard.
@@ -534,8 +544,10 @@ type Outlook struct {
 	// The level of a day that is loaded before the next step.
 	FreshLevel int64 `protobuf:"varint,1,opt,name=fresh_level,json=freshLevel,proto3" json:"fresh_level,omitempty"`
 	// How many jobs each of these analysts, in order, sends in 1,000 days.
-	Analysts      []uint32 `protobuf:"varint,2,rep,packed,name=analysts,proto3" json:"analysts,omitempty"`
-	Rates         []uint64 `protobuf:"varint,3,rep,packed,name=rates,proto3" json:"rates,omitempty"`
+	Analysts []uint32 `protobuf:"varint,2,rep,packed,name=analysts,proto3" json:"analysts,omitempty"`
+	Rates    []uint64 `protobuf:"varint,3,rep,packed,name=rates,proto3" json:"rates,omitempty"`
+	// Added to every analyst's rate, known or not.
+	BaseRate      uint64 `protobuf:"varint,4,opt,name=base_rate,json=baseRate,proto3" json:"base_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +601,13 @@ func (x *Outlook) GetRates() []uint64 {
 		return x.Rates
 	}
 	return nil
+}
+
+func (x *Outlook) GetBaseRate() uint64 {
+	if x != nil {
+		return x.BaseRate
+	}
+	return 0
 }
 
 // Snapshot is part of one shard's book, or in a checkpoint one record of it.
@@ -888,7 +907,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a9\n" +
 	"\vLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc2\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xdf\x01\n" +
 	"\aVerdict\x123\n" +
 	"\bobstacle\x18\x01 \x01(\x0e2\x17.ration.budget.ObstacleR\bobstacle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -896,7 +915,8 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x04days\x18\x04 \x01(\rR\x04days\x12\x1a\n" +
 	"\btightest\x18\x05 \x01(\x11R\btightest\x12\x12\n" +
 	"\x04free\x18\x06 \x01(\x03R\x04free\x12\x14\n" +
-	"\x05steps\x18\a \x01(\rR\x05steps\"\xde\x01\n" +
+	"\x05steps\x18\a \x01(\rR\x05steps\x12\x1b\n" +
+	"\tby_chance\x18\b \x01(\bR\bbyChance\"\xde\x01\n" +
 	"\x04Step\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x1a\n" +
@@ -910,12 +930,13 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x11R\x04last\x12\x12\n" +
 	"\x04cost\x18\x04 \x01(\x03R\x04cost\x12\x16\n" +
-	"\x06weight\x18\x05 \x01(\rR\x06weight\"\\\n" +
+	"\x06weight\x18\x05 \x01(\rR\x06weight\"y\n" +
 	"\aOutlook\x12\x1f\n" +
 	"\vfresh_level\x18\x01 \x01(\x03R\n" +
 	"freshLevel\x12\x1a\n" +
 	"\banalysts\x18\x02 \x03(\rR\banalysts\x12\x14\n" +
-	"\x05rates\x18\x03 \x03(\x04R\x05rates\"\xb1\x02\n" +
+	"\x05rates\x18\x03 \x03(\x04R\x05rates\x12\x1b\n" +
+	"\tbase_rate\x18\x04 \x01(\x04R\bbaseRate\"\xb1\x02\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\x03R\x03cap\x123\n" +
 	"\bsettings\x18\x02 \x01(\v2\x17.ration.budget.SettingsR\bsettings\x12\x16\n" +

@@ -61,12 +61,12 @@ func (b *Book) Check(claim Claim) *Verdict {
 			unspent := b.cap - (r.used[i] - r.held[i])
 			switch {
 			case claim.Cost <= 0 || claim.Cost > unspent:
-				verdict.add(Obstacle_OBSTACLE_NEVER_FITS, r.day(i), unspent, 0)
+				verdict.add(Obstacle_OBSTACLE_NEVER_FITS, r.day(i), unspent, estimate{})
 			case claim.Cost > terms.limit-max(0, own.used[i]-r.held[i]): // any hold may be theirs, and be released
-				verdict.add(Obstacle_OBSTACLE_OVER_LIMIT, r.day(i), max(0, terms.limit-own.used[i]), 0)
+				verdict.add(Obstacle_OBSTACLE_OVER_LIMIT, r.day(i), max(0, terms.limit-own.used[i]), estimate{})
 			default:
 				if room := terms.room(r, i, own); room < claim.Cost {
-					verdict.add(Obstacle_OBSTACLE_SHORT, r.day(i), max(0, room), terms.stepsUntilRoom(r, i, own))
+					verdict.add(Obstacle_OBSTACLE_SHORT, r.day(i), max(0, room), terms.estimate(r, i, own))
 				}
 			}
 		}
@@ -93,7 +93,7 @@ func (b *Book) missing(days day.Range) *Verdict {
 				if verdict == nil {
 					verdict = &Verdict{}
 				}
-				verdict.add(Obstacle_OBSTACLE_MISSING_DAY, number.Days().First+day.Day(i), 0, 0)
+				verdict.add(Obstacle_OBSTACLE_MISSING_DAY, number.Days().First+day.Day(i), 0, estimate{})
 			}
 		}
 	}

@@ -112,7 +112,7 @@ func Assemble(snapshots ...*Snapshot) *Book {
 }
 
 func (b *Book) header(analysts []Analyst) *Snapshot {
-	outlook := &Outlook{FreshLevel: int64(b.freshLevel)}
+	outlook := &Outlook{FreshLevel: int64(b.freshLevel), BaseRate: b.baseRate}
 	for _, analyst := range analysts {
 		outlook.Analysts, outlook.Rates = append(outlook.Analysts, uint32(analyst)), append(outlook.Rates, b.rates[analyst])
 	}

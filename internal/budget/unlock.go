@@ -71,6 +71,7 @@ func (b *Book) absorbOutlook(outlook *Outlook) {
 	if outlook.GetFreshLevel() > 0 {
 		b.freshLevel = min(privacy.Rho(outlook.FreshLevel), OpenLevel)
 	}
+	b.baseRate = min(outlook.GetBaseRate(), maxRate)
 	for i := range min(len(outlook.GetAnalysts()), len(outlook.GetRates())) {
 		b.rates[Analyst(outlook.Analysts[i])] = min(outlook.Rates[i], maxRate)
 	}

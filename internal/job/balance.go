@@ -53,10 +53,10 @@ func (s *Service) Budget(ctx context.Context, user *catalog.User, dataset *catal
 		return balances, err
 	}
 	balances.EqualShare = book.Share(budget.Analyst(user.ID))
-	own := book.Spend(budget.Analyst(user.ID), days)
+	own, available := book.Spend(budget.Analyst(user.ID), days), book.Available(budget.Analyst(user.ID), days)
 	for i, block := range book.Blocks(days) {
 		balances.Blocks = append(balances.Blocks, wire.Block{
-			Day: block.Day, Cap: block.Cap, Unlocked: block.Unlocked, Held: block.Held, Spent: block.Spent, Mine: own[i],
+			Day: block.Day, Cap: block.Cap, Unlocked: block.Unlocked, Held: block.Held, Spent: block.Spent, Mine: own[i], Available: available[i],
 		})
 	}
 	return balances, nil

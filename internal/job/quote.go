@@ -38,7 +38,7 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request wire.Jo
 		quote.RunsNow, quote.WaitSeconds = true, new(0.0)
 		return quote, nil
 	}
-	quote.Reason, quote.Offer = explain(&pb.Obstacle{Verdict: verdict}, claim, book.Settings()), s.offer(ctx, p.dataset, claim)
+	quote.Reason, quote.Offer = explain(&pb.Obstacle{Verdict: verdict}, claim, request.PatienceOrDefault(), book.Settings()), s.offer(ctx, p.dataset, claim)
 	if !verdict.Final() {
 		quote.WaitSeconds = &quote.Reason.WaitSeconds
 	}

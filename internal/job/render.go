@@ -118,14 +118,14 @@ func reasonFor(record *pb.Record, settings *budget.Settings) *wire.Reason {
 	case pb.State_STATE_CANCELLED:
 		return &wire.Reason{Code: "cancelled", Message: "The job was cancelled while it waited. Nothing was charged."}
 	}
-	reason := explain(record.Obstacle, ledger.ClaimOf(record.Job.Claim), settings)
+	reason := explain(record.Obstacle, ledger.ClaimOf(record.Job.Claim), time.Duration(record.Job.PatienceMillis)*time.Millisecond, settings)
 	if record.State == pb.State_STATE_EXPIRED {
 		return &wire.Reason{Code: "expired", Message: "The job's patience ran out, and nothing was charged. The last reason for its wait: " + reason.Message}
 	}
 	return reason
 }
 
-func explain(obstacle *pb.Obstacle, claim budget.Claim, settings *budget.Settings) *wire.Reason {
+func explain(obstacle *pb.Obstacle, claim budget.Claim, patience time.Duration, settings *budget.Settings) *wire.Reason {
 	verdict, unreachable := obstacle.GetVerdict(), obstacle.GetUnreachable()
 	switch {
 	case len(unreachable) > 0 && !verdict.Final():
@@ -134,6 +134,6 @@ func explain(obstacle *pb.Obstacle, claim budget.Claim, settings *budget.Setting
 	case verdict == nil:
 		return &wire.Reason{Code: "awaiting_pass", Message: "The job seems to fit, and waits for the scheduler's next pass.", WaitSeconds: 2}
 	}
-	code, message, wait := scheduler.Explain(verdict, claim, settings)
+	code, message, wait := scheduler.Explain(verdict, claim, patience, settings)
 	return &wire.Reason{Code: code, Message: message, WaitSeconds: wait.Seconds()}
 }

@@ -19,9 +19,9 @@ const (
 	CodeBudgetHeld      = "budget_held"
 )
 
-// Explain puts a verdict that is not nil into words. The likely wait is zero
-// if the verdict is final.
-func Explain(verdict *budget.Verdict, claim budget.Claim, settings *budget.Settings) (code, message string, wait time.Duration) {
+// Explain puts a verdict that is not nil into words, for a job with this much
+// patience. The likely wait is zero if the verdict is final.
+func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration, settings *budget.Settings) (code, message string, wait time.Duration) {
 	days, tightest, free := describeDays(verdict), day.Day(verdict.Tightest), privacy.Rho(verdict.Free)
 	switch verdict.Obstacle {
 	case budget.Obstacle_OBSTACLE_MISSING_DAY:
@@ -40,8 +40,8 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, settings *budget.Setti
 	}
 	millis := float64(verdict.Steps) * float64(settings.DayMillis()) / budget.StepsPerDay
 	wait = time.Duration(min(millis, math.MaxInt64/2e6)) * time.Millisecond
-	return CodeBudgetLocked, fmt.Sprintf("Not enough budget is open to you yet on %s: this job asks for rho %s a day, and %s has %s free for it. It is %s. A lower cost would run sooner.",
-		days, claim.Cost, tightest, free, describeWait(wait)), wait
+	return CodeBudgetLocked, fmt.Sprintf("Not enough budget is open to you yet on %s: this job asks for rho %s a day, and %s has %s free for it. %s A lower cost would run sooner.",
+		days, claim.Cost, tightest, free, describeStart(wait, patience, verdict.ByChance)), wait
 }
 
 func describeDays(verdict *budget.Verdict) string {
@@ -51,16 +51,32 @@ func describeDays(verdict *budget.Verdict) string {
 	return verdict.Range().String()
 }
 
-func describeWait(wait time.Duration) string {
+// describeStart promises no more than the estimate can keep: a start that waits
+// for demand to ease is often ten times sooner or later than its median.
+func describeStart(wait, patience time.Duration, byChance bool) string {
+	var start string
 	switch {
 	case wait > 100*24*time.Hour:
-		return "not likely to run in the next three months"
-	case wait >= 48*time.Hour:
-		return fmt.Sprintf("likely to run in about %.0f days", wait.Hours()/24)
-	case wait >= 90*time.Minute:
-		return fmt.Sprintf("likely to run in about %.0f hours", wait.Hours())
-	case wait >= 90*time.Second:
-		return fmt.Sprintf("likely to run in about %.0f minutes", wait.Minutes())
+		start = "It is not likely to run in the next three months"
+	case byChance:
+		start = "It runs only if demand eases, and the odds of that are about even within " + describeDuration(wait)
+	default:
+		start = "It is likely to run in about " + describeDuration(wait)
 	}
-	return "likely to run in a minute or so"
+	if wait > patience {
+		return start + ", so it will probably expire first, at no cost."
+	}
+	return start + "."
+}
+
+func describeDuration(wait time.Duration) string {
+	switch {
+	case wait >= 48*time.Hour:
+		return fmt.Sprintf("%.0f days", wait.Hours()/24)
+	case wait >= 90*time.Minute:
+		return fmt.Sprintf("%.0f hours", wait.Hours())
+	case wait >= 90*time.Second:
+		return fmt.Sprintf("%.0f minutes", wait.Minutes())
+	}
+	return "a minute"
 }

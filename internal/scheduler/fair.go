@@ -21,10 +21,12 @@ import (
 // docs/scheduler.md explains the parts, and journal/scheduler-policy.md gives
 // what each is worth. Amounts in this file are parts of the cap.
 const (
-	// Demand this many days ahead counts 1/e as much as today's. Only modest
-	// demand is looked for further ahead than the dataset has been in use.
-	modestForesightDays = 700
-	foresightDays       = 200
+	// Demand this many days ahead counts 1/e as much as today's. Nor is demand
+	// looked for further ahead than the dataset has been in use, or for modest
+	// demand than modestForesightTimes as far.
+	modestForesightDays  = 700
+	modestForesightTimes = 6
+	foresightDays        = 200
 	// A departure from the usual demand is expected to last this long.
 	swingDays = 20
 	// The forecast has interest move on to younger blocks. In an old one it may
@@ -35,7 +37,7 @@ const (
 	// Kept against demand that was never seen: a part for modest jobs, and a part
 	// for each class up to insuredClass.
 	modestInsurance = 0.02
-	classInsurance  = 0.004
+	classInsurance  = 0.002
 	insuredClass    = shareClass + 8
 	// This much of the shares of analysts who have not asked of late is kept too.
 	silentInsurance = 0.15
@@ -43,8 +45,23 @@ const (
 	// show what is asked of old blocks: what they ask of the oldest block, for
 	// all the ages not yet seen, but at most this.
 	youthInsurance = 0.2
+	// Such demand can only come from analysts who leave some of their share
+	// unasked. Insurance for modest jobs is at most this much of those spare
+	// shares, and that for classes is whole once fullSpare of the cap is spare.
+	spareInsurance = 0.5
+	fullSpare      = 1.0 / 3
+	// Kept from a busy dataset's first jobs, and fading over startDays, while
+	// the forecast rests on a few hours.
+	startInsurance = 0.4
+	startDays      = 3
 
-	// A block that is loaded at or past its horizon unlocks over this long.
+	// The level is stretched by a factor from the first of these to the second,
+	// as appetites grow alike: turning a job away gains nothing if the job that
+	// takes its place is no better, and that one may never come.
+	unlikeStretch, likeStretch = 0.85, 1.7
+
+	// No block's cap unlocks faster than over this long, whatever its age. So a
+	// late load, or a far-future one that ages every block, opens none at once.
 	shortestLifeDays = 90.0
 )
 
@@ -63,6 +80,8 @@ type outlook struct {
 	idleDays      float64 // since the newest day was loaded
 	share         float64
 	modestInsured float64 // all the insurance for modest jobs
+	classInsured  float64 // the insurance for each class
+	stretch       float64
 	pressure      float64 // what is usually asked of a block in its life, up to 1
 }
 
@@ -76,7 +95,8 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 	span, limit, o := book.Span(), float64(book.Cap()), newOutlook(book, forecast)
 	step := &budget.Step{
 		First: int32(span.First), Unlocked: make([]int64, span.Len()), Levels: make([]int64, span.Len()),
-		Forecast: stored, Asks: asks, Outlook: &budget.Outlook{Analysts: forecast.Analysts, Rates: make([]uint64, len(forecast.Analysts))},
+		Forecast: stored, Asks: asks,
+		Outlook: &budget.Outlook{Analysts: forecast.Analysts, Rates: make([]uint64, len(forecast.Analysts)), BaseRate: forecast.baseRate()},
 	}
 	for at := range forecast.Analysts {
 		step.Outlook.Rates[at] = forecast.rate(at)
@@ -94,7 +114,8 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 
 		unlocked := max(block.Unlocked-block.Advanced, block.Spent)
 		lifeSteps := max(budget.StepsPerDay*max(o.horizonDays-future.age, 0), budget.StepsPerDay*shortestLifeDays-float64(block.Steps), 1)
-		more := math.Ceil(max(0, float64(block.Cap-unlocked)-future.reserve()*limit) / lifeSteps)
+		surplus := max(0, float64(block.Cap-unlocked)-future.reserve()*limit)
+		more := math.Ceil(min(surplus/lifeSteps, limit/(budget.StepsPerDay*shortestLifeDays)))
 		step.Unlocked[block.Day-span.First] = int64(unlocked + privacy.Rho(more))
 	}
 	return step
@@ -106,9 +127,7 @@ func newOutlook(book *budget.Book, f *Forecast) *outlook {
 	for newest := range book.All(day.Range{First: book.Newest(), Last: book.Newest()}) {
 		o.idleDays = float64(newest.Steps) / budget.StepsPerDay
 	}
-	unseenDays := max(0, o.horizonDays-float64(book.Span().Len())-o.idleDays)
-	silent := max(0, 1-float64(len(f.Analysts))/float64(max(1, settings.GetAnalysts())))
-	o.modestInsured = modestInsurance + o.share + silentInsurance*silent + unseenDays*min(youthInsurance/o.horizonDays, float64(f.CutShort))
+	o.stretch = unlikeStretch + (likeStretch-unlikeStretch)*f.likeness()
 
 	var usualAhead, swingAhead cumulative
 	for band := bands - 1; band >= 0; band-- {
@@ -124,11 +143,22 @@ func newOutlook(book *budget.Book, f *Forecast) *outlook {
 				o.ahead[band][class] = usualAhead[class] + swingAhead[class]
 			}
 		}
-		extend(modestForesightDays, 0, 1)
-		extend(min(foresightDays, swingDays+float64(f.Steps)/budget.StepsPerDay), 1, classes)
+		extend(min(modestForesightDays, modestForesightTimes*(swingDays+f.days())), 0, 1)
+		extend(min(foresightDays, swingDays+f.days()), 1, classes)
 	}
 	o.pressure = min(1, o.pressure)
+	o.insure(book, f)
 	return o
+}
+
+// insure sets what is kept against demand that the forecast has not seen.
+func (o *outlook) insure(book *budget.Book, f *Forecast) {
+	unseenDays := max(0, o.horizonDays-float64(book.Span().Len())-o.idleDays)
+	silent := max(0, 1-float64(len(f.Analysts))/float64(max(1, book.Settings().GetAnalysts())))
+	spare := silent + f.spare(o.share)
+	unseen := modestInsurance + silentInsurance*silent + unseenDays*min(youthInsurance/o.horizonDays, float64(f.CutShort))
+	o.modestInsured = o.share + min(unseen, spareInsurance*spare) + startInsurance*o.pressure*math.Exp(-f.days()/startDays)
+	o.classInsured = classInsurance * min(1, spare/fullSpare)
 }
 
 func accumulate(asked []float32, band int) (sums cumulative) {
@@ -169,7 +199,7 @@ func (f future) expected(class int) float64 {
 	if class == 0 {
 		return demand + f.modestInsured*max(f.lifeLeft, f.pressure)
 	}
-	return demand + classInsurance*float64(min(class, insuredClass))*max(f.lifeLeft, f.pressure/2)
+	return demand + f.classInsured*float64(min(class, insuredClass))*max(f.lifeLeft, f.pressure/2)
 }
 
 // level returns the appetite up to which the expected demand fits what is left.
@@ -185,7 +215,7 @@ func (f future) level(left float64) float64 {
 	if class > 1 {
 		below = f.expected(class - 1)
 	}
-	return f.share * classEnd(float64(class-1)+(left-below)/(f.expected(class)-below))
+	return f.stretch * f.share * classEnd(float64(class-1)+(left-below)/(f.expected(class)-below))
 }
 
 // reserve returns how much of the block should stay locked. The rest is

@@ -84,3 +84,18 @@ func TestStepSurvivesAMissingShardAndAStrangeForecast(t *testing.T) {
 		t.Error("the step closed a block that it did not see")
 	}
 }
+
+func TestFarFutureLoadOpensNoBlockAtOnce(t *testing.T) {
+	book := openBook(privacy.One, &budget.Settings{})
+	for range 100 * budget.StepsPerDay {
+		book.Unlock(Step(book, &Demand{}))
+	}
+	before := book.Blocks(days(99, 99))[0].Unlocked
+	book.Open(days(3000, 3000), 2, 3000)
+	for range budget.StepsPerDay {
+		book.Unlock(Step(book, &Demand{}))
+	}
+	if more := book.Blocks(days(99, 99))[0].Unlocked - before; more > privacy.One/80 {
+		t.Errorf("unlocked %v in the day after the load", more)
+	}
+}

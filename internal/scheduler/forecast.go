@@ -17,6 +17,13 @@ const (
 	// each other class ends at √2 times the appetite of the one before.
 	classes    = 48
 	shareClass = 7 // the class that ends at an equal share
+	// Appetites within this many classes count as alike.
+	likeClasses = 3
+	// The chance that a job was modest falls with this power of its analyst's
+	// usual total. Among like jobs that total varies little, so it falls sharply.
+	unlikeSharpness, likeSharpness = 4, 10
+	// An analyst is taken to have sent this many jobs more than were seen.
+	unseenJobs = 0.5
 
 	// firstJobs of an analyst's recent jobs say nothing about their rate.
 	firstJobs = 2
@@ -61,10 +68,13 @@ func recall(book *budget.Book) *Forecast {
 	return f
 }
 
+// days returns how long the dataset has been in use.
+func (f *Forecast) days() float64 { return float64(f.Steps) / budget.StepsPerDay }
+
 // window returns the days that a mean with this memory spans by now. It is at
 // least one, so that a first busy hour is not taken for the rule.
 func (f *Forecast) window(memoryDays float64) float64 {
-	return max(1, min(memoryDays, float64(f.Steps)/budget.StepsPerDay))
+	return max(1, min(memoryDays, f.days()))
 }
 
 // fade makes room in means for one more step, and returns the weight of a job in it.
@@ -96,6 +106,7 @@ func (f *Forecast) learn(book *budget.Book, asks []*budget.Ask) {
 	recent := f.fade(f.window(recentMemoryDays), f.Recent)
 	span, limit, horizon := book.Span(), float64(book.Cap()), book.Settings().Horizon()
 	ordinary := float64(max(1, book.OrdinaryShare())) / limit
+	sharpness := unlikeSharpness + (likeSharpness-unlikeSharpness)*f.likeness()
 	for _, ask := range asks {
 		claim := ask.Claim()
 		if claim.Cost > book.MaxAdvance() {
@@ -104,9 +115,9 @@ func (f *Forecast) learn(book *budget.Book, asks []*budget.Ask) {
 		at, _ := slices.BinarySearch(f.Analysts, ask.Analyst)
 		from, to := ages(book, claim)
 		cost, share := float64(claim.Cost)/limit, float64(max(1, min(book.Share(claim.Analyst), book.MaxAdvance())))/limit
-		appetite := cost * float64(claim.Days.Len()) * float64(f.rate(at)+1) / budget.RateDays
+		appetite := cost * float64(claim.Days.Len()) * float64(f.rate(at)+f.baseRate()+1) / budget.RateDays
 		class := classOf(appetite / ordinary * budget.OrdinaryWeight / float64(book.Settings().Weight(claim.Analyst)))
-		modest := f.chanceModest(at, to, cost, share)
+		modest := f.chanceModest(at, to, cost, share, sharpness)
 		if claim.Days.First <= span.First {
 			// It would have reached further back if the dataset were older.
 			to = max(to, min(2*to, horizon))
@@ -162,10 +173,49 @@ func (f *Forecast) rate(at int) uint64 {
 	return uint64(budget.RateDays * max(0, float64(f.Jobs[at])-firstJobs/f.window(analystMemoryDays)))
 }
 
+// baseRate returns how many jobs in budget.RateDays an analyst may well send
+// without having shown it, because the dataset has not been in use for long.
+// Without it everyone's first jobs would pass for rare ones, at any level.
+func (f *Forecast) baseRate() uint64 {
+	if f.Steps == 0 {
+		return 0
+	}
+	return uint64(unseenJobs * budget.RateDays * max(0, 1/f.window(analystMemoryDays)-1.0/analystMemoryDays))
+}
+
+// spare returns the sum of what recent analysts, at their usual pace, leave
+// unasked of a share in a block's life.
+func (f *Forecast) spare(share float64) (sum float64) {
+	for at := range f.Analysts {
+		sum += max(0, share-float64(f.Lifetimes[(at+1)*len(milestones)-1]))
+	}
+	return sum
+}
+
+// likeness is 1 if all the demand that is not modest has about one appetite,
+// and near 0 if appetites are spread widely.
+func (f *Forecast) likeness() float64 {
+	var total cumulative
+	for band := range bands {
+		for class, sum := range accumulate(f.Usual, band) {
+			total[class] += sum * bandDays(band)
+		}
+	}
+	total[0] = 0
+	most := 0.0
+	for class := likeClasses; class < classes; class++ {
+		most = max(most, total[class]-total[class-likeClasses])
+	}
+	if most == 0 {
+		return 0
+	}
+	return math.Pow(most/total[classes-1], 2)
+}
+
 // chanceModest estimates whether a job was modest, from what its analyst has
 // usually asked of a block by the age of the job's oldest. The books know
 // exactly, but each only for its own days.
-func (f *Forecast) chanceModest(at, age int, cost, share float64) float32 {
+func (f *Forecast) chanceModest(at, age int, cost, share, sharpness float64) float32 {
 	if cost > share {
 		return 0
 	}
@@ -177,5 +227,5 @@ func (f *Forecast) chanceModest(at, age int, cost, share float64) float32 {
 		asked -= float64(totals[m]-totals[m-1]) * float64(milestones[m]-age) / float64(milestones[m]-milestones[m-1])
 	}
 	shares := (asked + cost) / share
-	return float32(1 / (1 + shares*shares*shares*shares))
+	return float32(1 / (1 + math.Pow(shares, sharpness)))
 }

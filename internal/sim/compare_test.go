@@ -37,6 +37,22 @@ func TestDefaultBeatsTheBaselinesAndNotHindsight(t *testing.T) {
 	}
 }
 
+func TestFirstRushLeavesRoomForModestJobs(t *testing.T) {
+	w := generate(t, "studies", trace.Options{Seed: 5, Days: 10, Load: 1.5})
+	if score := w.Score(Run(w, budget.DefaultSettings()), 1100); score.ModestPrompt.Percent() < 99 || score.ModestYearPrompt.Percent() < 99 {
+		t.Errorf("modest jobs answered at once: %+v, and wide ones: %+v", score.ModestPrompt, score.ModestYearPrompt)
+	}
+}
+
+func TestLittleIsKeptBackAmongEquals(t *testing.T) {
+	w := generate(t, "alike", trace.Options{Seed: 5, Days: 60})
+	fair := w.Score(Run(w, budget.DefaultSettings()), 1100)
+	firstCome := w.Score(Run(w, &budget.Settings{Policy: budget.PolicyFirstCome}), 1100)
+	if fair.AverageAnalyst < firstCome.AverageAnalyst-2 || fair.ModestPrompt.Percent() < 99 {
+		t.Errorf("first-come answers %v, and the default: %+v", firstCome.AverageAnalyst, fair)
+	}
+}
+
 func TestIntrudersCostOthersLittle(t *testing.T) {
 	for _, name := range []string{trace.Flooder, trace.Splitter} {
 		var others [2]float64

@@ -63,9 +63,11 @@ type Score struct {
 	// their patience. WithinTwofold counts those that ran within a factor of two
 	// or one step of it, among those patient enough to show that. Surprises counts
 	// those that ran after being told that they would not, among all that ran.
+	// ByThen counts those that had run by the estimate, among those patient enough.
 	Foreseen      Count `json:"estimate_foresaw_outcome"`
 	WithinTwofold Count `json:"estimate_within_twofold"`
 	Surprises     Count `json:"ran_against_estimate"`
+	ByThen        Count `json:"ran_by_estimate"`
 
 	// Load is what was asked over the sum of all caps.
 	Load float64 `json:"load"`
@@ -159,6 +161,9 @@ func (s *Score) addEstimate(estimate, wait, patience, step float64) {
 	s.Foreseen.add((estimate <= patience) == (wait != Never))
 	if wait != Never {
 		s.Surprises.add(estimate > patience)
+	}
+	if estimate <= patience {
+		s.ByThen.add(wait <= estimate)
 	}
 	if 2*estimate <= patience {
 		s.WithinTwofold.add(math.Abs(estimate-wait) <= step || estimate <= 2*wait && wait <= 2*estimate)

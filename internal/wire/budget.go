@@ -15,12 +15,13 @@ type Budget struct {
 
 // Block is one day's balance. Held + Spent ≤ Unlocked ≤ Cap.
 type Block struct {
-	Day      day.Day     `json:"day"`
-	Cap      privacy.Rho `json:"cap"`
-	Unlocked privacy.Rho `json:"unlocked"`
-	Held     privacy.Rho `json:"held"`
-	Spent    privacy.Rho `json:"spent"`
-	Mine     privacy.Rho `json:"mine" doc:"The caller's own spend."`
+	Day       day.Day     `json:"day"`
+	Cap       privacy.Rho `json:"cap"`
+	Unlocked  privacy.Rho `json:"unlocked" doc:"What is open to anyone, plus advances. Under contention it equals held plus spent, and jobs still run on advances: see available. It falls when an advance that was held is given back."`
+	Held      privacy.Rho `json:"held"`
+	Spent     privacy.Rho `json:"spent"`
+	Mine      privacy.Rho `json:"mine" doc:"The caller's own spend."`
+	Available privacy.Rho `json:"available" doc:"The largest cost that this day would take from the caller now, in a job on the listed days. A job on fewer days may get more."`
 }
 
 // Usage says who spent the budget of a range, heaviest first.

@@ -17,7 +17,7 @@ type Reason struct {
 	Code        string  `json:"code" doc:"Stable name of the cause, for programs."`
 	Message     string  `json:"message" doc:"The cause and what to do about it, for people."`
 	Position    int     `json:"position,omitempty" doc:"Place of a fault in the SQL text, counted in characters from 1."`
-	WaitSeconds float64 `json:"wait_seconds,omitempty" doc:"Likely time until a waiting job runs."`
+	WaitSeconds float64 `json:"wait_seconds,omitempty" doc:"The time by which a waiting job is as likely as not to have run."`
 }
 
 // Error is a request that was refused or could not be served.

@@ -3,7 +3,7 @@
 import { answerCard, describeCharge, follow } from "./answer.js";
 import { call, get, newJobID, sleep } from "./api.js";
 import { badge, button, card, el, facts, fill, notice, showFailure, table } from "./dom.js";
-import { count, dateOf, daySeconds, duration, number, range, rho, secondsOf } from "./format.js";
+import { count, dateOf, daySeconds, number, range, rho, secondsOf } from "./format.js";
 
 const costKinds = { error: "Error (±, 95%)", rho: "Cost as ρ", epsilon: "Cost as ε" };
 const patiences = { 600: "10 minutes", 86400: "1 day", 2592000: "30 days" };
@@ -118,17 +118,15 @@ function firstDraft(dataset) {
 }
 
 function describeQuote(quote, edit) {
-  const wait = quote.wait_seconds === null ? "not now" : `about ${duration(quote.wait_seconds)}`;
   const errors = quote.errors.map(({ column, error }) => el("div", `${column}: `, error === null ? "depends on group size" : `± ${number(error)}`));
   return [
     facts([
       ["Cost", describeCharge(quote.cost, quote)],
       ["Days", range(quote)],
       ["Error", errors],
-      ["Wait", quote.runs_now ? badge("good", "runs now") : badge("warn", wait)],
+      ["Wait", quote.runs_now ? badge("good", "runs now") : badge("warn", "not now")],
     ]),
     quote.reason && notice("warn", quote.reason.message, offerButtons(quote.offer, edit)),
-    quote.wait_seconds > draft.patience && el("p.muted.small", `The job would most likely expire first, after ${patiences[draft.patience]}, and cost nothing.`),
     (quote.notes ?? []).map((note) => notice("info", note)),
   ];
 }
