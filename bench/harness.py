@@ -13,6 +13,7 @@ Settings come from the environment:
 import atexit
 import contextlib
 import functools
+import io
 import itertools
 import json
 import os
@@ -27,6 +28,7 @@ import tempfile
 import threading
 import time
 from pathlib import Path
+from typing import cast
 
 ROOT = Path(__file__).resolve().parent.parent
 FIRST_DAY, LAST_DAY, DAYS = "2024-01-01", "2027-01-04", 1100
@@ -43,13 +45,15 @@ seeds = itertools.count(setting("SEED", random.randrange(10**6)))
 
 atexit.register(shutil.rmtree, WORK)
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-sys.stdout.reconfigure(line_buffering=True)
+cast(io.TextIOWrapper, sys.stdout).reconfigure(line_buffering=True)
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
 
 def run(*command, **options):
     """Runs a command to its end, and returns what it printed."""
-    return subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE, text=True, **options).stdout
+    return subprocess.run(
+        list(map(str, command)), check=True, stdout=subprocess.PIPE, text=True, **options
+    ).stdout
 
 
 def pinned(*command):
@@ -89,7 +93,7 @@ def visits():
 
 
 def write_trace(spec):
-    """Writes the trace for WORKLOAD:JOBS_PER_SECOND[:SECONDS], or for several joined by +, one after another."""
+    """Writes the trace for WORKLOAD:JOBS_PER_SECOND[:SECONDS], or for several joined by +, in turn."""
     path, elapsed = WORK / "trace.jsonl", 0
     with open(path, "w") as trace:
         for phase in spec.split("+"):
@@ -110,7 +114,9 @@ def write_trace(spec):
 
 def replay(trace, environment, rows=0):
     """Returns the report of `ration bench`, also when one of its checks failed."""
-    command = pinned(ration(), "bench", trace, "--rows", rows * setting("EXACT", 1), "--timeout", "30s", "--json")
+    command = pinned(
+        ration(), "bench", trace, "--rows", rows * setting("EXACT", 1), "--timeout", "30s", "--json"
+    )
     return json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE).stdout)
 
 
@@ -148,7 +154,7 @@ def waits_alone(cluster, rows, gap_seconds=0.04, jobs=200):
     report = replay(path, cluster.environment, rows)
     parts = [
         f"{name} p50 {millis(waits['p50_ms'])} p99 {millis(waits['p99_ms'])}"
-        for name, waits in zip(["week", "three years"], report["by_width"])
+        for name, waits in zip(["week", "three years"], report["by_width"], strict=False)
     ]
     return f"alone: {', '.join(parts)}; {report['checks']['wrong']} wrong"
 
@@ -161,7 +167,14 @@ class Cluster:
         self.folder = Path(tempfile.mkdtemp(dir=WORK))
         self.manifest = self.folder / "cluster.json"
         self.processes, self.datasets = contextlib.ExitStack(), set()
-        shape = ["--nodes", setting("NODES", 3), "--shards", setting("SHARDS", 1), "--replicas", setting("REPLICAS", 3)]
+        shape = [
+            "--nodes",
+            setting("NODES", 3),
+            "--shards",
+            setting("SHARDS", 1),
+            "--replicas",
+            setting("REPLICAS", 3),
+        ]
         up = self.start([self.server, "up", "--dir", self.folder, "--port", PORT, *shape])
         while not self.manifest.exists():
             if up.poll() is not None:
@@ -202,7 +215,9 @@ class Cluster:
             self.create(name)
         started = time.monotonic()
         command = pinned(self.server, "load", name, path, "--from", FIRST_DAY, "--to", last_day)
-        _, status, usage = os.wait4(subprocess.Popen(command, env=self.environment, stdout=subprocess.DEVNULL).pid, 0)
+        _, status, usage = os.wait4(
+            subprocess.Popen(command, env=self.environment, stdout=subprocess.DEVNULL).pid, 0
+        )
         seconds = time.monotonic() - started
         if status:
             sys.exit(f"loading {path} failed")
@@ -219,7 +234,11 @@ class Cluster:
         return int(run("du", "-s", "-B1", self.nodes[0]["dir"]).split()[0])
 
     def status(self):
-        return json.loads(subprocess.run([self.server, "status", "--json"], env=self.environment, capture_output=True).stdout)
+        return json.loads(
+            subprocess.run(
+                [self.server, "status", "--json"], env=self.environment, capture_output=True
+            ).stdout
+        )
 
     def leader(self):
         """Returns the node that leads the shard of the newest day."""
@@ -238,7 +257,11 @@ class Cluster:
     def fault(self, kind):
         """Kills or pauses the newest shard's leader in mid-replay, and brings it back afterwards."""
         node = self.leader()
-        strike = threading.Timer(WARMUP_SECONDS + 3, os.kill, [node["pid"], {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}[kind]])
+        strike = threading.Timer(
+            WARMUP_SECONDS + 3,
+            os.kill,
+            [node["pid"], {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}[kind]],
+        )
         strike.start()
         try:
             yield

@@ -138,11 +138,14 @@ class Client:
     def budget(self, dataset: str, start: Day | None = None, end: Day | None = None) -> pd.DataFrame:
         """Returns each loaded day's balance in rho.
 
-        mine is your spend, available is the most that a job of yours could cost now, and attrs has the equal_share.
+        mine is your spend, available is the most that a job of yours could cost now,
+        and attrs has the equal_share.
         """
         query = urlencode({name: _day(day) for name, day in [("from", start), ("to", end)] if day})
         reply = json.loads(self._nodes.send("GET", f"/v1/datasets/{quote(dataset, safe='')}/budget?{query}"))
-        frame = pd.DataFrame(reply["blocks"], columns=["day", "cap", "unlocked", "held", "spent", "mine", "available"])
+        frame = pd.DataFrame(
+            reply["blocks"], columns=["day", "cap", "unlocked", "held", "spent", "mine", "available"]
+        )
         frame = frame.set_index(pd.to_datetime(frame.pop("day"))).astype(float)
         frame.attrs = {"equal_share": reply["equal_share"]}
         return frame
