@@ -17,7 +17,7 @@ branch-free Go loops over batches of 1,024 rows. It was written to be right, and
 
 **Planes** (`ad9b11f` with `mostRunCodes` set to 1). One vector for each bit of a column.
 
-**Planes and runs** (kept). The same, with rows sorted by the widest category, which is stored as run lengths.
+**Planes and runs** (kept at first; see [Two orders](#two-orders)). The same, with rows sorted by the widest category, which is stored as run lengths.
 
 | Nanoseconds a row, one core | Bytes | Planes | Planes and runs |
 |---|---|---|---|
@@ -90,10 +90,50 @@ Worked out on paper and not built:
 ## Time must not tell what matched
 
 The usual fast scan skips: it drops failed rows early, or sends them to one spare slot. Both change the time. Here
-a failed row adds 0 to its own slot, and runs are walked whatever the filter says of them. Distinct patients are
-the exception, since the set that is sent cannot be padded to every row at a bearable cost. `docs/storage.md` has
-the measurements. One row against none differed by -0.9% to +1.1%, with either sign. Each variant has its own
-memory, and there was no control of two equal variants, so that is an upper bound and not a measured effect.
+a failed row adds 0 to its own slot, and runs are walked whatever the filter says of them. Distinct patients were
+the exception at first, and [distinct-patients.md](distinct-patients.md) tells how that ended.
+
+A cell used to travel as a varint, so a reply's size grew with the logarithm of its counts. It now has the width of
+its largest possible value. With a control of two equal variants, no shape's time differs measurably between no
+row, one row and half of them matching (`docs/storage.md`).
+
+## Two orders
+
+The average by two columns was two thirds of the mix, and all of that was arithmetic: 36 groups times 24 planes.
+Sorting by the narrow categories turns each group into a few runs, so it takes 24 counts a chunk instead of 864. But
+one order can't serve both it and the count by diagnosis. So a block now has two.
+
+| One core, AVX-512, load average 60 to 380 | One order, by diagnosis (`8ac53cd`) | A full second order, by the narrow categories (`eda9799`) | Main order narrow, small side order by diagnosis (`ea447c4`, kept) |
+|---|---|---|---|
+| Bytes a row | 16.6 | 24.1 | 19.6 |
+| `mix-average`, ms, each beside the first column's code | 56, 67 | 36 | 35 |
+| The mix, ns a row, likewise | 0.46, 0.56 | 0.35 | 0.34 |
+| `average-diagnosis`, ms | 35 | not timed; the same code as the first | 52 |
+| Long filters, ns a row | 0.88 | likewise | 1.38, and 1.19 with the instruction below |
+
+The last column's benchmark also keeps its blocks on huge pages, as a node does and the others' did not, which
+flatters it by 5% to 20%. In a quieter sitting, with all the changes below, the first and the last gave 0.43 and 0.32
+on the mix (2,562 and 3,620 jobs/s on 8 cores), and 0.63 and 1.05 on long filters.
+
+The full second order lost nothing in speed, but it broke the target of 20 bytes a row, which I had overlooked.
+Swapping the roles keeps the mix's gain, because the count by diagnosis needs few other columns. The price is paid by
+scans that combine diagnosis with a number or with facility: they read its 10 planes, where they had runs.
+
+Not built: shorter patient hashes (at 48 bits, 150 million patients have about 40 collisions, so counts would be
+wrong), and deriving the second order in memory (the target is about memory). Carry-save adders come to 2.5
+operations a pair against 3, on paper, which is little beside removing the pairs.
+
+- **I measured only AVX-512, and made AVX2 slower.** Its kernel for runs was the Go one, which drops the planes
+  that it is asked to fetch. The mix went from 0.72 to 0.93 ns a row there, and to 0.35 with a kernel in assembly
+  (0.60 in a later sitting).
+- **The mix now waits for memory.** The average reads 5 bytes a row in 25 ms at best, which is 12 GB/s. Eight ways to
+  prefetch took turns in one process. None at all was 12% to 28% slower. Fetching inside the circuit's loop gained
+  about 10% on the light shapes and lost as much on the others, so nothing changed.
+- **Looking narrow columns up in registers** (`4a2dd0d`, removed in `66e5773`) lost to gates: 1.58 ns a row on long
+  filters. Decoding the planes took three times as long as the lookup. On wide columns the vector gather stayed, and
+  took `thousand-costs` from about 200 ms to about 70.
+- **A choice as one instruction,** where it had been three gates and their loads and stores, took `bands` from 122
+  to 69 ms.
 
 ## Why the scan is not protobuf
 

@@ -79,6 +79,10 @@ into private memory, checked there, and kept outside Go's heap, newest first up 
 from the page cache takes about a second (0.9 to 2.2), in the background. Three nodes with 21,100 blocks each
 went from start to a three-year answer in 0.97 s. A copy in memory also repairs its own file.
 
+One goroutine did that reading, and at 600 million rows the first scans overtook it and took up to 6.5 s. It now
+reads on all the scanning cores until memory is nearly full: 2.4 GB took 4.5 s on 8 against 10.7 s on one, at a load
+average of 300 (`BenchmarkWarm`).
+
 Huge pages, by carving blocks from large regions, took the four shapes of the mix over three years from 79
 and 92 ms in all to 73 and 72 (best of 9, two runs each).
 

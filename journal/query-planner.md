@@ -45,4 +45,13 @@ combine columns far more than people do, are refused as too complex.
   struct. Plain totals are now printed from their integers, through local slices. 520 counts went from 117 to
   78 µs, of which noise is still only about a quarter.
 - A step budget bounds planning, but a step has to be weighed: a 240-byte `to_char` pattern took 0.7 s to be refused, and
-  18,000 `ORDER BY` terms 0.5 s to be accepted. The slowest of 18 deliberately bad queries is now refused in 0.22 s.
+  18,000 `ORDER BY` terms 0.5 s to be accepted. The slowest of 18 deliberately bad queries was then refused in 0.22 s.
+- That was still too much for work that is free and comes before admission, so the budget went from 2 million steps
+  to 150,000. Alone, that would have refused fair queries, so those were made cheaper first. `FLOOR(cost / 10)` took
+  756,000 steps and takes 65,000, by guessing that a band is as wide as the two before and checking the guess. A list of
+  5,000 costs took 362,000 and takes 60,000, by binary search. `to_char(d, 'YYYY-MM')` now has bounds. A schema with
+  70,000 diagnoses gets steps in proportion. One fair query was lost: 52 `FILTER`s on the week, over three years (274,000).
+  The slowest refusal went from 182 to 15 ms.
+- Dry runs were worse than thought: 2.1 s for 300 comparisons of several columns, and 1.9 s for 100 distinct counts.
+  Such comparisons now pay steps for their adders, a heavy scan is given rows on fewer days, and a result of over
+  20,000 groups is refused. The slowest found takes 20 to 35 ms.
