@@ -104,6 +104,8 @@ type Options struct {
 	Nodes, Shards, Replicas int
 	// Configure, if set, alters each node's settings before it first starts.
 	Configure func(*node.Config)
+	// CopyOf, if set, is the folder of a stopped local cluster to carry on from.
+	CopyOf fs.FS
 }
 
 // Cluster is a local cluster. Its methods name nodes by ID, from 1, and must be
@@ -128,6 +130,9 @@ type process struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := &Cluster{Dir: t.TempDir(), t: t, processes: map[int]*process{}}
+	if options.CopyOf != nil {
+		Must(t, os.CopyFS(c.Dir, options.CopyOf))
+	}
 	const spareNodes = 4
 	var err error
 	c.folder, err = deploy.OpenLocal(deploy.Options{

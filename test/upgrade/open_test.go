@@ -1,0 +1,116 @@
+package upgrade
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"reflect"
+	"testing"
+	"time"
+
+	"ration/client"
+	"ration/internal/clustertest"
+	"ration/internal/wire"
+)
+
+func TestEveryReleasesFolderOpens(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/*.zip")
+	if len(paths) == 0 {
+		t.Fatal("testdata has no archive")
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) { checkArchive(t, path) })
+	}
+}
+
+// checkArchive starts today's binary on a copy of an archive's cluster. Its
+// tokens and certificates never expire.
+func checkArchive(t *testing.T, path string) {
+	archive, err := zip.OpenReader(path)
+	clustertest.Must(t, err)
+	defer archive.Close()
+	text, err := fs.ReadFile(archive, recordFile)
+	clustertest.Must(t, err)
+	var old record
+	clustertest.Must(t, json.Unmarshal(text, &old))
+
+	cluster := clustertest.Start(t, clustertest.Options{CopyOf: archive})
+	cluster.AwaitHealthy()
+	// The other two nodes could hide one that fails to read its disk.
+	if aside, _ := filepath.Glob(filepath.Join(cluster.Dir, "data/*/replica/set-aside")); len(aside) > 0 {
+		t.Errorf("nodes gave up their data: %q", aside)
+	}
+	analyst := cluster.Admin.WithToken(old.AnalystToken)
+	checkCatalog(t, cluster.Admin, old)
+	checkJobs(t, analyst, old)
+	checkBalances(t, analyst, old)
+	checkNewJobs(t, analyst, old)
+
+	in := func(name string) string { return filepath.Join(cluster.Dir, name) }
+	for dataset, flags := range map[string][]string{"visits": {"--earlier", in(exportFile)}, "scarce": nil} {
+		cluster.Run("audit", "export", dataset, "--out", in(dataset))
+		cluster.Run(append([]string{"audit", "verify", in(dataset), "--answers", in(answersFile)}, flags...)...)
+	}
+}
+
+func checkCatalog(t *testing.T, admin *client.Client, old record) {
+	if policy, err := admin.Policy(t.Context(), "scarce"); err != nil || !reflect.DeepEqual(policy, old.Policy) {
+		t.Errorf("the policy was %+v, and is %+v, %v", old.Policy, policy, err)
+	}
+	if reply, err := admin.WithToken(old.RevokedToken).SubmitRaw(t.Context(), "revoked", exactQuery, 0); reply.Status != http.StatusUnauthorized {
+		t.Errorf("a revoked token got %d, %v", reply.Status, err)
+	}
+}
+
+func checkJobs(t *testing.T, analyst *client.Client, old record) {
+	for _, job := range old.Ended {
+		reply, err := analyst.SubmitRaw(t.Context(), job.ID, job.Request, 0)
+		if err != nil || reply.Status != job.Status || string(reply.Body) != job.Body {
+			t.Errorf("job %s got %d %s\nand now gets %d %s, %v", job.ID, job.Status, job.Body, reply.Status, reply.Body, err)
+		}
+	}
+	for _, waiting := range old.Waiting {
+		clustertest.Await(t, func() error {
+			want := wire.Waiting
+			if time.Now().After(waiting.Expires) {
+				want = wire.Expired
+			}
+			if job, err := analyst.Job(t.Context(), waiting.ID, 0); err != nil || job.State != want {
+				return fmt.Errorf("job %s should be %s: %+v, %v", waiting.ID, want, job, err)
+			}
+			return nil
+		})
+	}
+	list, err := analyst.Jobs(t.Context(), "", 100)
+	if want := len(old.Ended) + len(old.Waiting); err != nil || len(list.Jobs) != want {
+		t.Errorf("want a list of %d jobs, got %+v, %v", want, list, err)
+	}
+}
+
+func checkBalances(t *testing.T, analyst *client.Client, old record) {
+	for dataset, want := range old.Blocks {
+		got := blocksOf(t, analyst, dataset)
+		for i := range min(len(got), len(want)) {
+			got[i].Unlocked = min(got[i].Unlocked, want[i].Unlocked) // time unlocks more
+		}
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("%s had %+v\nand now has %+v", dataset, want, got)
+		}
+	}
+}
+
+// checkNewJobs shows that old blocks are scanned alike, and old releases found for reuse.
+func checkNewJobs(t *testing.T, analyst *client.Client, old record) {
+	exact, err := analyst.Query(t.Context(), exactQuery)
+	if clustertest.Must(t, err); exact.Reused || !bytes.Equal(encode(t, exact.Rows), encode(t, old.ExactRows)) {
+		t.Errorf("the blocks held %v\nand now give %s", old.ExactRows, exact.Raw)
+	}
+	again, err := analyst.Query(t.Context(), old.Ended[0].Request)
+	if clustertest.Must(t, err); !again.Reused {
+		t.Errorf("an old question was paid for again: %s", again.Raw)
+	}
+}
