@@ -132,6 +132,8 @@ operations a pair against 3, on paper, which is little beside removing the pairs
 - **Looking narrow columns up in registers** (`4a2dd0d`, removed in `66e5773`) lost to gates: 1.58 ns a row on long
   filters. Decoding the planes took three times as long as the lookup. On wide columns the vector gather stayed, and
   took `thousand-costs` from about 200 ms to about 70.
+- **A sorted key in the middle of a slot** left most of the cache's sets unused, as its bits hardly change within a
+  tile. Putting it first took `count-facility-sex-age` from 122 to 48 ms, side by side.
 - **A choice as one instruction,** where it had been three gates and their loads and stores, took `bands` from 122
   to 69 ms.
 

@@ -138,7 +138,7 @@ func (t *tally) plain() bool { return !t.distinct && t.buckets == nil }
 
 // counter picks the cheapest way to add up a tally.
 func (c *compiler) counter(t *tally, keys []Key) counter {
-	var digits []digit
+	var sorted, unsorted []digit
 	stride := 1
 	place := func(k *Key) {
 		d := digit{k, stride}
@@ -146,11 +146,10 @@ func (c *compiler) counter(t *tally, keys []Key) counter {
 		switch {
 		case d.reads(DayColumn):
 			t.days = append(t.days, d)
-		case len(digits) > 0 && digits[0].reads(c.sorting.runColumn):
-			// Staying first keeps the slots of neighbouring rows close together.
-			digits = slices.Insert(digits, 1, d)
+		case c.sorting.sorts(k):
+			sorted = slices.Insert(sorted, 0, d)
 		default:
-			digits = slices.Insert(digits, 0, d)
+			unsorted = slices.Insert(unsorted, 0, d)
 		}
 	}
 	if t.buckets != nil {
@@ -160,18 +159,11 @@ func (c *compiler) counter(t *tally, keys []Key) counter {
 		place(&keys[i])
 	}
 
-	s := c.slots(digits)
+	// Sorted keys go first, which keeps the slots of neighbouring rows close together.
+	s := c.slots(slices.Concat(sorted, unsorted))
 	s.mask = c.and(t.mask, s.mask)
 	if t.distinct {
 		return c.newDirect(t, s)
-	}
-	var sorted, unsorted []digit
-	for _, d := range digits {
-		if c.sorting.sorts(d.Key) {
-			sorted = append(sorted, d)
-		} else {
-			unsorted = append(unsorted, d)
-		}
 	}
 	best := cheaper(c.planScatter(t, s, sorted), c.planPairs(t, s))
 	if sorted != nil {
