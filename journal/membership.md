@@ -21,6 +21,10 @@ its leader had not yet noticed and still listed it as a voter without lag, and t
 counts only if its own node reports it as a voter in the leader's term (commit `5cc7798`). Likewise a node's count of missing blocks counts only if it was
 made after the last change of nodes, since it reads 0 until the node has looked.
 
+That was still too trusting. On two cores, a test replaced a dead node, saw health, killed the leader, and the catalog had no majority for two
+minutes. By my reading of the logs, the leader had left the joint configuration and its followers, who learn of a commit with the next heartbeat, still needed the
+dead node's vote. Now every member must report the same members as its leader.
+
 **Replacing a dead node** is the catalog leader's job, because the verdict needs that majority anyway. It asks for each node's report and doesn't go by
 the transport's liveness, so that a node which answers but has a failed disk is replaced too. A new leader starts its clock afresh. Nothing moves while
 half the nodes are silent: in a partition, copying everything onto one side would fill its disks for nothing.

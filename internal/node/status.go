@@ -158,7 +158,7 @@ func bestKnown(view *catalog.View, reports []report) []wire.GroupStatus {
 				group.Leader = uint32(r.Leader)
 			}
 			for _, member := range r.Members {
-				learner := member.Learner || member.Gone || int(member.Node) <= len(reports) && reports[member.Node-1].denies(member.Node, r)
+				learner := member.Learner || member.Gone || int(member.Node) <= len(reports) && reports[member.Node-1].denies(r)
 				group.Members = append(group.Members, wire.MemberStatus{Node: uint32(member.Node), Learner: learner, Lag: member.Lag})
 			}
 		}
@@ -166,12 +166,16 @@ func bestKnown(view *catalog.View, reports []report) []wire.GroupStatus {
 	return groups
 }
 
-// denies reports whether a node that a group counts as a voter says otherwise.
-// For a moment after a node returns without its disk, only it knows that.
-func (r report) denies(self transport.NodeID, group replica.Status) bool {
+// denies reports whether a member's node has another idea of the group. For a
+// moment after a node returns without its disk, only it knows that. And until a
+// follower has applied a change of members, it needs the old ones' votes to
+// replace the leader.
+func (r report) denies(group replica.Status) bool {
 	return r.Node.Up && !slices.ContainsFunc(r.Replicas, func(own replica.Status) bool {
 		return own.Group == group.Group && own.Term >= group.Term &&
-			slices.ContainsFunc(own.Members, func(m replica.Member) bool { return m.Node == self && !m.Learner })
+			slices.EqualFunc(own.Members, group.Members, func(a, b replica.Member) bool {
+				return a.Replica == b.Replica && a.Learner == b.Learner
+			})
 	})
 }
 

@@ -20,12 +20,17 @@ func TestSummarize(t *testing.T) {
 			// A deposed leader that doesn't know it yet, on a node that is not needed.
 			r[2].Replicas = []replica.Status{{Group: 1, Leader: 3, Leading: true, Term: 1, Members: []replica.Member{{Node: 3}}}}
 		},
-		"shard 0 has no leader":                                             func(r []report) { r[1].Replicas[1].Leading = false },
-		"shard 0 is waiting for node 1 to catch up":                         func(r []report) { r[1].Replicas[1].Members[0].Learner = true },
-		"shard 0 is moving from nodes [2 3] to [1 2]":                       func(r []report) { r[1].Replicas[1].Members[0].Node = 3 },
-		"the catalog is waiting for node 2 to catch up":                     func(r []report) { r[1].Replicas[0].Members = nil }, // its disk was emptied
-		"node 2 is down":                                                    func(r []report) { r[1].Node.Up = false },
-		"node 1 is fetching 4 blocks":                                       func(r []report) { r[0].Node.BlocksMissing = 4 },
+		"shard 0 has no leader":                         func(r []report) { r[1].Replicas[1].Leading = false },
+		"shard 0 is waiting for node 1 to catch up":     func(r []report) { r[1].Replicas[1].Members[0].Learner = true },
+		"shard 0 is moving from nodes [2 3] to [1 2]":   func(r []report) { r[1].Replicas[1].Members[0].Node = 3 },
+		"the catalog is waiting for node 2 to catch up": func(r []report) { r[1].Replicas[0].Members = nil }, // its disk was emptied
+		"the catalog is waiting for node 1 to catch up": func(r []report) {
+			// Node 2 leads, and node 1 has yet to learn that node 3 has left.
+			r[0].Replicas[0].Leading, r[1].Replicas[0].Leading, r[1].Replicas[0].Leader = false, true, 2
+			r[0].Replicas[0].Members = append(r[0].Replicas[0].Members, replica.Member{Node: 3})
+		},
+		"node 2 is down":              func(r []report) { r[1].Node.Up = false },
+		"node 1 is fetching 4 blocks": func(r []report) { r[0].Node.BlocksMissing = 4 },
 		"node 1 has yet to check its blocks since the last change of nodes": func(r []report) { r[0].BlocksVersion = 6 },
 	} {
 		reports := make([]report, 3)
