@@ -7,7 +7,7 @@ Settings come from the environment:
   VISITS       a file that `ration synth` wrote with these ROWS and seed 1
   EXACT=1      0 skips comparing each value with the exact one, which takes longer than the replay;
                shapes, charges, retries and the blocks' spend are always checked
-  SERVER       another build of ration for the nodes and the loader; this checkout's drives it
+  SERVER       another build of ration to measure, on this checkout's data and traces
 """
 
 import atexit
@@ -82,6 +82,10 @@ def ration():
     return build("cmd/ration")
 
 
+def server():
+    return os.environ.get("SERVER") or ration()
+
+
 def synth(path, rows, days=DAYS):
     run(ration(), "synth", "--from", FIRST_DAY, "--days", days, "--rows", rows, "--seed", 1, "--out", path)
     return path
@@ -115,7 +119,7 @@ def write_trace(spec):
 def replay(trace, environment, rows=0):
     """Returns the report of `ration bench`, also when one of its checks failed."""
     command = pinned(
-        ration(), "bench", trace, "--rows", rows * setting("EXACT", 1), "--timeout", "30s", "--json"
+        server(), "bench", trace, "--rows", rows * setting("EXACT", 1), "--timeout", "30s", "--json"
     )
     return json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE).stdout)
 
@@ -163,7 +167,7 @@ class Cluster:
     """A cluster on loopback, for the length of a with statement."""
 
     def __enter__(self):
-        self.server = os.environ.get("SERVER") or ration()
+        self.server = server()
         self.folder = Path(tempfile.mkdtemp(dir=WORK))
         self.manifest = self.folder / "cluster.json"
         self.processes, self.datasets = contextlib.ExitStack(), set()
