@@ -89,16 +89,70 @@ not starved, and an old block has something left for a question that nobody has 
   analysts' shares gave 100% on all seven, and better averages too. `newcomers` therefore counts as a
   tuning trace, and the reported figures use a new seed.
 
+## Short and even traces
+
+Every trace so far ran for three years. Commit 4fbceb8 came from running them for 20 to 300 days, and from
+four new short ones. Tuning used seed 7 at 400 to 1,000 jobs a day. This table is seed 201.
+
+| | alike | alike-120 | equals | young-120 | famine-30 | sprint | weekly | pilot |
+|---|---|---|---|---|---|---|---|---|
+| Before | 38.8 | 59.1 | 32.9 | 26.8 | 69.2 | 64.4 | 67.5 | 70.1 |
+| After | 35.4 | 42.9 | 25.8 | 22.3 | 52.0 | 53.1 | 64.3 | 68.6 |
+| Best baseline | 34.5 | 42.2 | 24.0 | 33.8 | 65.1 | 44.5 | 59.7 | 57.0 |
+
+The last three were held out. The other long traces gained up to 0.6, and `newcomers` lost 0.2.
+
+**The worst fault was not the one I was looking for.** On `famine-30` only 77% of modest jobs were answered, and 46% of
+the wide ones. The newest blocks were exhausted within a day. I guessed at too little insurance, but five whole caps of it
+changed nothing. Spend rose by 1/16 of the cap an hour, which is the shard's bound, so the level was holding nobody back.
+An analyst's first two jobs counted as one job in 1,000 days, an appetite below the lowest level, and on the
+first day nearly every job is someone's first. Half a job more for everyone, over the time in use, gave 100% and
+took the unanswered share from 66 to 56. Anything from half a job to four did as well.
+
+**The reserve was not the main loss among equals.** That was my second wrong guess. Changes in turn:
+
+| | alike, 120 days | alike, 30 days | equals | young, 250 days |
+|---|---|---|---|---|
+| Before | 48.7 | 62.3 | 30.4 | 22.4 |
+| Insurance at most half of the shares left unasked | 48.6 | 62.3 | 30.4 | 19.8 |
+| The level stretched by 1.4 | 42.4 | 55.5 | 29.4 | 18.9 |
+| A sharper guess at which jobs were modest | 41.8 | 54.4 | 26.0 | 18.7 |
+
+The level was turning away today's job for an identical one next week. But the last two changes took three years of `peers` from
+17.1 to 19.8, so both now follow how alike the appetites are, and `peers` is at 16.9.
+
+| Also tried | Result | Kept |
+|---|---|---|
+| No floor under the insurance | `alike` 34.8 against 35.4, but two exhausted blocks closed half of all ranges | No: the floor is 1% |
+| An hour's demand as that floor | Blocks were still exhausted | No |
+| Stretching a young dataset's level, whatever the appetites | Up to 0.8 better, and 1.1 worse on 60 days of `peers` | No |
+| Half the insurance for a young dataset, and for classes | 86% of wide modest jobs, on `studies` from one block | For classes only |
+| Modest demand foreseen for 3 times the time in use, not 6 | `pilot` 3.5 better, long traces up to 0.5 worse | No |
+| ... for 2 times, before the half job | 76% of wide modest jobs, against 89% | No |
+| Judging modesty over 2 or 4 times an analyst's time so far | `pilot` 64.8 to 60.2 or 54.0, long `crowd` 6.7 to 7.4 or 8.4 | No |
+| Other demand foreseen for 3 days plus 0.4 of the time in use | `sprint` 2.5 better, long traces 0.2 to 1.1 worse | No |
+
+The last rows are one trade: what a short trace gains is taken from the blocks' later life. Datasets are
+meant to last, so I kept the side of the long traces. The baselines' figures for the long traces were not computed again,
+since neither their code nor the seed changed.
+
+## The likely start
+
+For 31,000 queued jobs with 30 days of patience I recorded the wait, the distance from the level, the block's age,
+the level one and three days before, and the levels of blocks 1, 7 and 21 days older. Only the distance says much: the
+median is about 20 hours at 1%, 130 at 3.5% and over 30 days at 7.5%. That is nearer a square than the line of
+60 hours a percent that was in use. Near the level, the quartiles are over 40 times apart.
+
+So the share within twofold did not improve: 22% to 31%, from 15% to 36%. The estimate is a fair median (43% to 55% of jobs have run
+by then), and the message now gives it as even odds, and says when the job will probably expire first.
+
 ## What was not solved
 
-- **`alike`.** When all analysts and jobs are the same, the best policy spends everything, and any
-  reserve is a loss. The default loses there, and by much more on a 120-day run, where what it
-  keeps for the blocks' later life is never asked for. It cannot know that the trace will end.
+- **No worse than the best baseline.** Six of the twenty traces are at 1.02 to 1.20 times it. On two of them no schedule
+  that answers every modest job can match it.
 - **`archive`.** Hindsight saves the blocks that will become popular. No forecast sees that coming.
-- **The wait estimate.** A job above the level runs when the level drifts up to it. The median wait
-  is close to linear in the distance, 60 hours for each percent; my first guess, a random walk's
-  square, was some fifty times too short. But the quartiles of the wait are often tenfold apart, and
-  I found no predictor to narrow them.
+- **A far-future load** no longer unlocks old blocks within a day, but it still ages them for good. They unlock over
+  90 days, and their levels rest on a forecast for a far wider band of ages. The load is what must refuse it.
 
 ## Against the rough model
 

@@ -50,6 +50,8 @@ const (
 	// shares, and that for classes is whole once fullSpare of the cap is spare.
 	spareInsurance = 0.5
 	fullSpare      = 1.0 / 3
+	// Kept even if nothing is spare: an exhausted block ends every range across it.
+	leastInsurance = 0.01
 	// Kept from a busy dataset's first jobs, and fading over startDays, while
 	// the forecast rests on a few hours.
 	startInsurance = 0.4
@@ -157,7 +159,7 @@ func (o *outlook) insure(book *budget.Book, f *Forecast) {
 	silent := max(0, 1-float64(len(f.Analysts))/float64(max(1, book.Settings().GetAnalysts())))
 	spare := silent + f.spare(o.share)
 	unseen := modestInsurance + silentInsurance*silent + unseenDays*min(youthInsurance/o.horizonDays, float64(f.CutShort))
-	o.modestInsured = o.share + min(unseen, spareInsurance*spare) + startInsurance*o.pressure*math.Exp(-f.days()/startDays)
+	o.modestInsured = o.share + min(unseen, max(leastInsurance, spareInsurance*spare)) + startInsurance*o.pressure*math.Exp(-f.days()/startDays)
 	o.classInsured = classInsurance * min(1, spare/fullSpare)
 }
 
