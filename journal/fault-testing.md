@@ -49,6 +49,9 @@ would close it, and is not built.
 One alarm was mine. Two rounds lost their paused nodes to SIGHUP at the same instant, when the shell that had started the run in the
 background exited: the kernel hangs up an orphaned process group that has a stopped member.
 
+Power cuts, slow disks and full disks on separate machines found nothing new. One node exited when Pebble could not write its manifest,
+and came back whole.
+
 ## Does it have teeth?
 
 The checker's tests doctor an honest record in 29 ways that must each break exactly the expected rules, and in four that must break none. Three bugs were also planted in the product:
