@@ -38,6 +38,7 @@ type Service struct {
 	shards    int
 	ledger    *shardClient
 	admission *admission
+	retries   retryShare
 	offers    chan struct{} // bounds the offers being worked out for refused jobs
 	metrics   metrics
 }

@@ -122,8 +122,14 @@ func (r *run) submit(ctx context.Context) (*pb.Record, error) {
 			stopScan()
 		}
 	})
-	candidate, scanErr := r.candidate(scanning)
+	// While retries are common, a scan is too likely to be wasted to start early.
+	var candidate *pb.Release
+	var scanErr error
+	if r.Days.Len() <= cheapScanDays || !r.retries.common() {
+		candidate, scanErr = r.candidate(scanning)
+	}
 	claimed, err := r.wait(ctx, claim)
+	r.retries.observe(len(claimed.GetListings()) > 0)
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
@@ -137,9 +143,10 @@ func (r *run) submit(ctx context.Context) (*pb.Record, error) {
 		if !bytes.Equal(claimed.Listings[0].Digest, r.job.Digest) {
 			return nil, errConflict
 		}
-		if scanErr != nil {
-			candidate, scanErr = r.candidate(ctx)
-		}
+		scanErr = nil // it may only have been dropped
+	}
+	if candidate == nil && scanErr == nil {
+		candidate, scanErr = r.candidate(ctx)
 	}
 	return r.offer(ctx, candidate, scanErr)
 }
