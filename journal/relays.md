@@ -42,3 +42,8 @@ burst of CPU every two seconds even when idle. On a leader that is 80% busy, the
 So the miss comes from too little headroom on one core. Ideas not tried: sending entries at once to only two followers and lazily to
 the others (Raft is about half of the leader's packets), and one write for several TLS records. The ceiling of about 5,700 jobs/s
 is that same core, and 10,000 would need the home of the newest days to be split.
+
+We wrote the single write for several TLS records, could get no machines to measure it on, and dropped it unmeasured. For the same
+reason, failover at this size was not run again after the relays' back-pressure went in. One attempt was spoiled: its start time was
+19 s in the past, so the load began with 8,000 jobs at once and stayed there. Through a kill and a pause in that state, 73% of jobs were
+answered, the rest got 429, 503 or were still queued, and none was wrong.

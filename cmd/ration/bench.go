@@ -120,5 +120,6 @@ func printBenchReport(w io.Writer, report *bench.Report, timeline bool) {
 	for _, problem := range checks.Problems {
 		fmt.Fprintln(w, " ", printable(problem))
 	}
-	fmt.Fprintf(w, "%s: offered %.0f jobs/s, answered %.0f jobs/s, p99 %s ms\n", printable(report.Trace), report.Offered, report.Answered, report.All.P99)
+	fmt.Fprintf(w, "%s: offered %.0f jobs/s, answered %.0f jobs/s (%.0f while sending), p99 %s ms\n",
+		printable(report.Trace), report.Offered, report.Answered, report.Delivered, report.All.P99)
 }

@@ -43,13 +43,16 @@ type Report struct {
 	Trace string `json:"trace"`
 	// Rates are per second, from the first job's due time to the last one's
 	// answer, so a cluster that falls behind shows a lower rate.
-	Offered  float64        `json:"offered_per_second"`
-	Answered float64        `json:"answered_per_second"`
-	Statuses map[string]int `json:"statuses"`
-	Queued   int            `json:"queued"`
-	All      Waits          `json:"all"`
-	ByWidth  []Waits        `json:"by_width"`
-	BySecond []Waits        `json:"by_second"`
+	Offered  float64 `json:"offered_per_second"`
+	Answered float64 `json:"answered_per_second"`
+	// Delivered counts the answers that arrived while the scored jobs were being
+	// sent. In a short overload Answered is lower, by the time that the last take.
+	Delivered float64        `json:"delivered_per_second"`
+	Statuses  map[string]int `json:"statuses"`
+	Queued    int            `json:"queued"`
+	All       Waits          `json:"all"`
+	ByWidth   []Waits        `json:"by_width"`
+	BySecond  []Waits        `json:"by_second"`
 	// Others leaves out the analyst who sent the most jobs.
 	Others Waits  `json:"without_busiest_analyst"`
 	Checks Checks `json:"checks"`
@@ -103,6 +106,11 @@ func (r *replay) summarise() *Report {
 	if seconds := lastDue.Seconds() - r.header.Warmup; seconds > 0 {
 		report.Offered = float64(report.All.Jobs) / seconds
 		report.Answered = float64(report.All.Answered) / max(seconds, lastAnswer.Seconds()-r.header.Warmup)
+		for _, o := range r.outcomes {
+			if at := o.due() + o.took; o.answered() && at.Seconds() >= r.header.Warmup && at <= lastDue {
+				report.Delivered += 1 / seconds
+			}
+		}
 	}
 	return report
 }
