@@ -36,6 +36,15 @@ const (
 	prefixBytes   = 9
 )
 
+// Pebble takes its memtables out of the cache's size, so that must cover them all.
+// Otherwise nothing is cached, and each look-up reads whole filter blocks, which
+// grow with the history. Neither takes memory until it is used.
+const (
+	memtables       = 4
+	memtableBytes   = 32 << 20
+	blockCacheBytes = 128 << 20
+)
+
 func prefix(id uint64, tag byte) []byte { return append(binary.BigEndian.AppendUint64(nil, id), tag) }
 
 // DB is safe for concurrent use.
@@ -59,9 +68,9 @@ func Open(fs vfs.FS, path string, logger *slog.Logger, fail func(error)) (*DB, e
 	options := &pebble.Options{
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
-		CacheSize:                   64 << 20,
-		MemTableSize:                32 << 20,
-		MemTableStopWritesThreshold: 4,
+		CacheSize:                   memtables*memtableBytes + blockCacheBytes,
+		MemTableSize:                memtableBytes,
+		MemTableStopWritesThreshold: memtables,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       64,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -104,5 +105,29 @@ func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) {
 				t.Errorf("%s at %d: checkpoint %d has %d pairs: %v", name, offset, index, len(pairs), err)
 			}
 		}
+	}
+}
+
+func TestBlocksAreCachedOnceMemtablesHaveGrown(t *testing.T) {
+	db, err := Open(vfs.NewMem(), "state", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	// Memtables double in size at each flush, and an old one is kept for reuse.
+	key, value := prefix(1, tagPair), make([]byte, 1<<20)
+	for range memtables * memtableBytes / len(value) {
+		if err := db.pebble.Set(key, value, pebble.NoSync); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := db.Flush(nil); err != nil {
+		t.Fatal(err)
+	}
+	if got := (&Store{db: db, key: key}).Get(nil); len(got) != len(value) {
+		t.Fatalf("read %d bytes of %d", len(got), len(value))
+	}
+	if cached := db.pebble.Metrics().BlockCache.Size; cached == 0 {
+		t.Error("nothing was cached")
 	}
 }
