@@ -49,6 +49,9 @@ would close it, and is not built.
 One alarm was mine. Two rounds lost their paused nodes to SIGHUP at the same instant, when the shell that had started the run in the
 background exited: the kernel hangs up an orphaned process group that has a stopped member.
 
+After the first four fixes, a run at fbcfae6 had no violation in 1,075,310 jobs under 1,123 faults. Its longest hold was 11.7 s, and 4.3 s
+with every majority there. The figures in the docs are from a second run, at 4d1447a, and those of separate machines from edafcbe.
+
 Power cuts, slow disks and full disks on separate machines found nothing new. One node exited when Pebble could not write its manifest,
 and came back whole.
 
