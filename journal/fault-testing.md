@@ -51,6 +51,7 @@ background exited: the kernel hangs up an orphaned process group that has a stop
 
 After the first four fixes, a run at fbcfae6 had no violation in 1,075,310 jobs under 1,123 faults. Its longest hold was 11.7 s, and 4.3 s
 with every majority there. The figures in the docs are from a second run, at 4d1447a, and those of separate machines from edafcbe.
+After a change to the size of Pebble's cache, six more rounds at 29dfec9 had no violation in 202,411 jobs under 250 faults (holds: 6.4 s and 3.9 s).
 
 Power cuts, slow disks and full disks on separate machines found nothing new. One node exited when Pebble could not write its manifest,
 and came back whole.
