@@ -250,8 +250,14 @@ class Cluster:
         newest_run = 20822 // 28  # LAST_DAY, in days since 1970
         return next(node for node in self.nodes if node["id"] == shards[newest_run % len(shards)]["leader"])
 
-    def await_healthy(self):
-        while not self.status()["healthy"]:
+    def serving(self):
+        """Unlike health, this doesn't wait for restarted nodes to check their files."""
+        status = self.status()
+        nodes_ready = all(node["up"] and not node.get("not_ready") for node in status.get("nodes", []))
+        return nodes_ready and "shards" in status and all(shard["leader"] for shard in status["shards"])
+
+    def await_serving(self):
+        while not self.serving():
             time.sleep(0.05)
 
     def restart(self, node):
@@ -275,4 +281,4 @@ class Cluster:
                 self.restart(node)
             else:
                 os.kill(node["pid"], signal.SIGCONT)
-        self.await_healthy()
+        self.await_serving()

@@ -55,7 +55,28 @@ The last layout bought the mix up to a third, and cost long filters about two fi
   open-loop runs also charged DuckDB for the second that forking takes.
 - **Filling the history on full days** measured scans, and stored 1,100 jobs a second. The days are now empty until the
   answers are stored. A second try, on `3441fc5` and a machine at a load average of 300 to 750, ended at a million jobs
-  when a request to the cluster timed out. I did not find out why. The third is in the docs.
+  when a request to the cluster timed out. I did not find out why. The third is below.
+
+## The cliff at ten million jobs
+
+The third fill, on `87fa768`, ran evenly to 10.2 million jobs and then all but stopped, for the four minutes that I left
+it. Even after the load ended a lone week took 476 ms, on a machine at a load average of 200. A profile of the leader put
+94% of applying the log in `Store.Get`, mostly reading Pebble's filter blocks from disk. Pebble counts memtables against
+its cache's size, so two of 32 MB left nothing of a 64 MB cache. The store's own filter hides that while job IDs are new.
+My reading is that once clients retry, every look-up goes to Pebble, and the delay causes more retries.
+
+Processor time of a look-up that reaches Pebble, on a copy of that node's state:
+
+| Cache | Last level's filters | Cached, MB | Key present, µs | Key absent, µs |
+|---|---|---|---|---|
+| 64 MB | used | 0 | 362 | 266 |
+| 64 MB | skipped | 0 | 323 | 205 |
+| 256 MB (kept, `39e0c2a`) | used | 52 to 55 | 150 | 32 |
+| 256 MB | skipped | 77 to 87 | 143 | 67 |
+
+I suspected the last level's large filters first, and they were not the cause. Two things are left. The filters grow with
+the history, so at some size they will outgrow this cache too. And a job gives up its admission slot when its shard is
+silent, which a very slow shard also is: about 4,000 jobs were waiting on the ledger in one node.
 
 ## The timing check
 
