@@ -21,7 +21,7 @@ import (
 	"time"
 	"unicode"
 
-	"ration/internal/wire"
+	"ration/internal/apitypes"
 )
 
 // Config says where the cluster is and who is asking.
@@ -172,7 +172,7 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 	for attempts := 1; ; attempts++ {
 		reply, err := attempt(ctx, c.nodes.pick(), r)
 		switch {
-		case err == nil && !wire.Retryable(reply.Status):
+		case err == nil && !apitypes.Retryable(reply.Status):
 			return reply, nil
 		case ctx.Err() != nil:
 			return Reply{}, context.Cause(ctx)

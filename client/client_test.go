@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"ration/internal/wire"
+	"ration/internal/apitypes"
 )
 
 // script is a node that gives its replies in order, repeats the last one, and
@@ -62,25 +62,25 @@ func connect(t *testing.T, config Config) *Client {
 }
 
 var (
-	me         = wire.NewReply(http.StatusOK, User{Name: "epi"})
-	noMajority = wire.Errorf(http.StatusServiceUnavailable, "no_majority", "try later").Reply()
+	me         = apitypes.NewReply(http.StatusOK, User{Name: "epi"})
+	noMajority = apitypes.Errorf(http.StatusServiceUnavailable, "no_majority", "try later").Reply()
 )
 
 func TestGivingUpReportsTheNodesOwnReason(t *testing.T) {
 	node := newScript(t, noMajority, hangUp)
 	_, err := connect(t, Config{URLs: []string{node.URL}, RetryFor: 50 * time.Millisecond}).Me(t.Context())
-	if !wire.HasCode(err, "no_majority") || len(node.asked()) < 2 {
+	if !apitypes.HasCode(err, "no_majority") || len(node.asked()) < 2 {
 		t.Errorf("got %v after %d requests", err, len(node.asked()))
 	}
 }
 
 func TestARefusalIsNotRetried(t *testing.T) {
 	for code, reply := range map[string]Reply{
-		"wrong_role": wire.Errorf(http.StatusForbidden, "wrong_role", "no").Reply(),
+		"wrong_role": apitypes.Errorf(http.StatusForbidden, "wrong_role", "no").Reply(),
 		"not_ration": {Status: http.StatusNotFound, Body: []byte("<html>")},
 	} {
 		node := newScript(t, reply, me)
-		if _, err := connect(t, Config{URLs: []string{node.URL}}).Me(t.Context()); !wire.HasCode(err, code) {
+		if _, err := connect(t, Config{URLs: []string{node.URL}}).Me(t.Context()); !apitypes.HasCode(err, code) {
 			t.Errorf("got %v, want %s", err, code)
 		}
 	}

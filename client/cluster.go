@@ -5,17 +5,17 @@ import (
 	"fmt"
 	"net/http"
 
-	"ration/internal/wire"
+	"ration/internal/apitypes"
 )
 
 // The types of the operator's calls.
 type (
-	Status       = wire.Status
-	NodeStatus   = wire.NodeStatus
-	GroupStatus  = wire.GroupStatus
-	MemberStatus = wire.MemberStatus
-	NewNode      = wire.NewNode
-	NodeState    = wire.NodeState
+	Status       = apitypes.Status
+	NodeStatus   = apitypes.NodeStatus
+	GroupStatus  = apitypes.GroupStatus
+	MemberStatus = apitypes.MemberStatus
+	NewNode      = apitypes.NewNode
+	NodeState    = apitypes.NodeState
 )
 
 // Status describes the nodes, the shards and the holds in doubt.
@@ -31,5 +31,5 @@ func (c *Client) AddNode(ctx context.Context, node NewNode) (NodeState, error) {
 // SetNodeState makes a node "active", "draining" or "removed". Removal is
 // refused with the code not_drained while the cluster still needs the node.
 func (c *Client) SetNodeState(ctx context.Context, id uint32, state string) (NodeState, error) {
-	return call[NodeState](ctx, c, request{method: http.MethodPatch, path: fmt.Sprint("/v1/nodes/", id), body: wire.NodeChange{State: state}})
+	return call[NodeState](ctx, c, request{method: http.MethodPatch, path: fmt.Sprint("/v1/nodes/", id), body: apitypes.NodeChange{State: state}})
 }

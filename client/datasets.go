@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"net/url"
 
+	"ration/internal/apitypes"
 	"ration/internal/schema"
-	"ration/internal/wire"
 )
 
 type (
@@ -15,13 +15,13 @@ type (
 	// Unlock is "paced" or "immediate".
 	Unlock = schema.Unlock
 	// Dataset is a schema and its loaded days.
-	Dataset = wire.Dataset
+	Dataset = apitypes.Dataset
 	// Span is a range of days, both ends included.
-	Span = wire.Span
+	Span = apitypes.Span
 	// Policy holds a steward's choices for a dataset.
-	Policy = wire.Policy
+	Policy = apitypes.Policy
 	// PolicyChange alters the fields of a Policy that it names.
-	PolicyChange = wire.PolicyChange
+	PolicyChange = apitypes.PolicyChange
 )
 
 // ReadSchema reads a YAML schema file, and the code lists that it names.
@@ -34,7 +34,7 @@ func (c *Client) CreateDataset(ctx context.Context, schema *Schema) (Dataset, er
 
 // Datasets lists every dataset.
 func (c *Client) Datasets(ctx context.Context) ([]Dataset, error) {
-	list, err := call[wire.DatasetList](ctx, c, request{method: http.MethodGet, path: "/v1/datasets"})
+	list, err := call[apitypes.DatasetList](ctx, c, request{method: http.MethodGet, path: "/v1/datasets"})
 	return list.Datasets, err
 }
 
@@ -55,8 +55,8 @@ func (c *Client) ChangePolicy(ctx context.Context, dataset string, change Policy
 
 // UnlockEarly unlocks each block of days to at least a fraction of its cap.
 func (c *Client) UnlockEarly(ctx context.Context, dataset string, days Range, fraction float64) error {
-	unlock := wire.EarlyUnlock{From: &days.First, To: &days.Last, Fraction: fraction}
-	_, err := call[wire.EarlyUnlock](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/unlock", body: unlock})
+	unlock := apitypes.EarlyUnlock{From: &days.First, To: &days.Last, Fraction: fraction}
+	_, err := call[apitypes.EarlyUnlock](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/unlock", body: unlock})
 	return err
 }
 

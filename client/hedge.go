@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"ration/internal/wire"
+	"ration/internal/apitypes"
 )
 
 const (
@@ -28,7 +28,7 @@ func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Rep
 				return
 			}
 		}
-		if reply, err := c.attempt(ctx, c.nodes.pickOther(first), r); err == nil && !wire.Retryable(reply.Status) {
+		if reply, err := c.attempt(ctx, c.nodes.pickOther(first), r); err == nil && !apitypes.Retryable(reply.Status) {
 			won <- reply
 			cancel()
 		}

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"ration/internal/wire"
+	"ration/internal/apitypes"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 // Job is a job that is answered, waiting, cancelled or expired. Numbers in
 // Rows are json.Number, so no digit is lost.
 type Job struct {
-	wire.Job
+	apitypes.Job
 	// Raw is the reply as the node sent it. Keep it for `ration audit verify --answers`.
 	Raw json.RawMessage `json:"-"`
 }
@@ -103,7 +103,7 @@ func (c *Client) Cancel(ctx context.Context, id string) (*Job, error) {
 }
 
 func (c *Client) sendJob(ctx context.Context, method, id string, body any, wait time.Duration) (Reply, error) {
-	if err := wire.CheckID(id); err != nil {
+	if err := apitypes.CheckID(id); err != nil {
 		return Reply{}, err
 	}
 	r := request{method: method, path: "/v1/jobs/" + id, body: body, timeout: wait + jobTimeout, isJob: true, hedgeAfter: wait + hedgeAfter}

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"ration/internal/wire"
+	"ration/internal/apitypes"
 )
 
 var (
@@ -20,7 +20,7 @@ var (
 )
 
 func TestQuerySendsOneRequestUntilItIsAnswered(t *testing.T) {
-	overloaded := wire.Errorf(http.StatusTooManyRequests, "overloaded", "slow down").Reply()
+	overloaded := apitypes.Errorf(http.StatusTooManyRequests, "overloaded", "slow down").Reply()
 	node := newScript(t, hangUp, overloaded, waiting, noMajority, waiting, answered)
 	job, err := connect(t, Config{URLs: []string{node.URL}}).Query(t.Context(), countJob)
 	if err != nil {
@@ -59,7 +59,7 @@ func TestAnUnknownOutcomeNamesTheJob(t *testing.T) {
 func TestAnIDCannotNameAnotherPath(t *testing.T) {
 	node := newScript(t, answered)
 	for _, id := range []string{"", "..", "../users", "a?b"} {
-		if _, err := connect(t, Config{URLs: []string{node.URL}}).Job(t.Context(), id, 0); !wire.HasCode(err, "bad_id") {
+		if _, err := connect(t, Config{URLs: []string{node.URL}}).Job(t.Context(), id, 0); !apitypes.HasCode(err, "bad_id") {
 			t.Errorf("%q: got %v", id, err)
 		}
 	}

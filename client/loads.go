@@ -13,15 +13,15 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"ration/internal/apitypes"
 	"ration/internal/day"
 	"ration/internal/ingest"
-	"ration/internal/wire"
 )
 
 // The parts of a LoadReport.
 type (
 	Finding  = ingest.Finding
-	Appended = wire.Upload
+	Appended = apitypes.Upload
 )
 
 // LoadOptions say which days to load, and how to read the file.
@@ -71,7 +71,7 @@ type LoadReport struct {
 	LoadedDays int    `json:"days_loaded_before"`
 	ingest.Report
 	Appended *Appended `json:"appended,omitempty"`
-	wire.LoadCommit
+	apitypes.LoadCommit
 }
 
 const (
@@ -110,7 +110,7 @@ func (c *Client) Load(ctx context.Context, dataset, path string, options LoadOpt
 			report.Dataset = ticket.Schema.Name
 			return report, nil
 		}
-		if attempt == loadAttempts || !wire.HasCode(err, wire.CodeLoadConflict) && !wire.HasCode(err, wire.CodeLoadIncomplete) {
+		if attempt == loadAttempts || !apitypes.HasCode(err, apitypes.CodeLoadConflict) && !apitypes.HasCode(err, apitypes.CodeLoadIncomplete) {
 			return nil, err
 		}
 		// A pause as long as an attempt lets rival appends finish one after another.
@@ -136,9 +136,9 @@ type loader struct {
 	rows    *ingest.Days
 }
 
-func (l *loader) begin(ctx context.Context) (wire.LoadTicket, error) {
-	body := wire.LoadRequest{From: &l.days.First, To: &l.days.Last, Append: l.options.Append, KeepRepeats: l.options.Repeats == KeepRepeats}
-	return call[wire.LoadTicket](ctx, l.client, request{method: http.MethodPost, path: l.path, body: body})
+func (l *loader) begin(ctx context.Context) (apitypes.LoadTicket, error) {
+	body := apitypes.LoadRequest{From: &l.days.First, To: &l.days.Last, Append: l.options.Append, KeepRepeats: l.options.Repeats == KeepRepeats}
+	return call[apitypes.LoadTicket](ctx, l.client, request{method: http.MethodPost, path: l.path, body: body})
 }
 
 // publish makes one attempt, under a ticket of its own.
@@ -167,7 +167,7 @@ func (l *loader) publish(ctx context.Context) (*LoadReport, error) {
 	}
 	// Once the commit is sent, an interruption could only leave its outcome unknown.
 	commit := request{method: http.MethodPost, path: l.path + "/" + ticket.ID + "/commit", timeout: time.Minute}
-	report.LoadCommit, err = call[wire.LoadCommit](context.WithoutCancel(ctx), l.client, commit)
+	report.LoadCommit, err = call[apitypes.LoadCommit](context.WithoutCancel(ctx), l.client, commit)
 	if refusal, ok := errors.AsType[*Error](err); err != nil && (!ok || refusal.Retryable()) {
 		return nil, fmt.Errorf("either all of the days were loaded or none was, and loading again is safe: %w", err)
 	}
@@ -175,7 +175,7 @@ func (l *loader) publish(ctx context.Context) (*LoadReport, error) {
 }
 
 // checkDates refuses a range that is more likely mistyped than meant, where it would do harm.
-func (l *loader) checkDates(ticket wire.LoadTicket) error {
+func (l *loader) checkDates(ticket apitypes.LoadTicket) error {
 	if file := l.rows.Report(); !l.options.Append && ticket.LoadedDays > 0 && file.Kept == 0 && file.Rows > 0 {
 		return fmt.Errorf("none of the file's rows falls in %s, so loading it would empty days that are loaded; check the file and the dates, or load a header alone to empty them", l.days)
 	}
@@ -191,7 +191,7 @@ func (l *loader) checkDates(ticket wire.LoadTicket) error {
 		"Budget unlocks by age, counted from the newest day, and a loaded day cannot be taken back", l.days.Last, mostDaysAhead)
 }
 
-func (l *loader) uploadAll(ctx context.Context, id string) (counts wire.Upload, err error) {
+func (l *loader) uploadAll(ctx context.Context, id string) (counts apitypes.Upload, err error) {
 	var mutex sync.Mutex
 	var doneDays int64
 	memory := semaphore.NewWeighted(flyingBytes)
@@ -199,7 +199,7 @@ func (l *loader) uploadAll(ctx context.Context, id string) (counts wire.Upload, 
 	uploads.SetLimit(min(max(runtime.GOMAXPROCS(0), 4), 16))
 	for next := l.days.First; next <= l.days.Last; {
 		days, size := day.Range{First: next, Last: next}, l.rows.Bytes(next)
-		for next++; next <= l.days.Last && days.Len() < wire.MaxUploadDays && size+l.rows.Bytes(next) <= uploadBytes; next++ {
+		for next++; next <= l.days.Last && days.Len() < apitypes.MaxUploadDays && size+l.rows.Bytes(next) <= uploadBytes; next++ {
 			days.Last, size = next, size+l.rows.Bytes(next)
 		}
 		weight := int64(min(size, flyingBytes))
@@ -223,7 +223,7 @@ func (l *loader) uploadAll(ctx context.Context, id string) (counts wire.Upload, 
 	return counts, ctx.Err()
 }
 
-func (l *loader) upload(ctx context.Context, id string, days day.Range, size int) (wire.Upload, error) {
+func (l *loader) upload(ctx context.Context, id string, days day.Range, size int) (apitypes.Upload, error) {
 	body := make([]byte, 0, size+days.Len()*64)
 	for of := days.First; of <= days.Last; of++ {
 		rows, err := l.rows.Rows(of)
@@ -231,13 +231,13 @@ func (l *loader) upload(ctx context.Context, id string, days day.Range, size int
 			body, err = ingest.AppendDay(body, rows)
 		}
 		if err != nil {
-			return wire.Upload{}, err
+			return apitypes.Upload{}, err
 		}
 	}
 	if l.options.DryRun {
-		return wire.Upload{}, nil
+		return apitypes.Upload{}, nil
 	}
 	const slowBytesPerSecond = 128 << 10
 	timeout := time.Duration(30+len(body)/slowBytesPerSecond) * time.Second
-	return call[wire.Upload](ctx, l.client, request{method: http.MethodPut, path: l.path + "/" + id + "/days/" + days.First.String(), body: body, timeout: timeout})
+	return call[apitypes.Upload](ctx, l.client, request{method: http.MethodPut, path: l.path + "/" + id + "/days/" + days.First.String(), body: body, timeout: timeout})
 }

@@ -1,9 +1,9 @@
 package client
 
 import (
+	"ration/internal/apitypes"
 	"ration/internal/day"
 	"ration/internal/privacy"
-	"ration/internal/wire"
 )
 
 type (
@@ -15,54 +15,54 @@ type (
 	Rho = privacy.Rho
 
 	// Error is a refusal, or a cluster that is unavailable.
-	Error = wire.Error
+	Error = apitypes.Error
 	// Reason says why a job waits or was not answered.
-	Reason = wire.Reason
+	Reason = apitypes.Reason
 	// Offer says what would run now in place of a job that doesn't fit.
-	Offer = wire.Offer
+	Offer = apitypes.Offer
 	// Reply is a status and a JSON body, exactly as a node sent them.
-	Reply = wire.Reply
+	Reply = apitypes.Reply
 
 	// JobRequest asks for one noisy answer.
-	JobRequest = wire.JobRequest
+	JobRequest = apitypes.JobRequest
 	// State is where a job stands.
-	State = wire.State
+	State = apitypes.State
 	// Interval holds the low and high ends of a 95% interval.
-	Interval = wire.Interval
+	Interval = apitypes.Interval
 	// JobList is one page of the caller's jobs.
-	JobList = wire.JobList
+	JobList = apitypes.JobList
 	// JobSummary is a job without its answer.
-	JobSummary = wire.JobSummary
+	JobSummary = apitypes.JobSummary
 	// Quote tells what a job would cost and when it would run.
-	Quote = wire.Quote
+	Quote = apitypes.Quote
 	// ColumnError is the accuracy of one noisy column.
-	ColumnError = wire.ColumnError
+	ColumnError = apitypes.ColumnError
 
 	// Budget lists the balances of the loaded days in a range.
-	Budget = wire.Budget
+	Budget = apitypes.Budget
 	// Block is one day's balance.
-	Block = wire.Block
+	Block = apitypes.Block
 	// Usage says who spent the budget of a range.
-	Usage = wire.Usage
+	Usage = apitypes.Usage
 	// AnalystUsage is one analyst's spend over a range.
-	AnalystUsage = wire.AnalystUsage
+	AnalystUsage = apitypes.AnalystUsage
 	// Holds lists the reservations in doubt.
-	Holds = wire.Holds
+	Holds = apitypes.Holds
 	// Hold is one shard's part of a reservation in doubt.
-	Hold = wire.Hold
+	Hold = apitypes.Hold
 )
 
 // The states of a Job. A refused or unavailable job is reported as an *Error.
 const (
-	Answered  = wire.Answered
-	Waiting   = wire.Waiting
-	Cancelled = wire.Cancelled
-	Expired   = wire.Expired
+	Answered  = apitypes.Answered
+	Waiting   = apitypes.Waiting
+	Cancelled = apitypes.Cancelled
+	Expired   = apitypes.Expired
 )
 
 // FromWhere, as a JobRequest's From or To, takes that end of the range from the
 // date conditions in the query's WHERE.
-const FromWhere = wire.FromWhere
+const FromWhere = apitypes.FromWhere
 
 var (
 	// Date returns the day of a calendar date.

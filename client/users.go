@@ -5,20 +5,20 @@ import (
 	"context"
 	"net/http"
 
-	"ration/internal/wire"
+	"ration/internal/apitypes"
 )
 
 type (
 	// User is somebody who may call the API.
-	User = wire.User
+	User = apitypes.User
 	// Token describes a token without revealing it.
-	Token = wire.Token
+	Token = apitypes.Token
 	// NewUser asks for a user and their first token.
-	NewUser = wire.NewUser
+	NewUser = apitypes.NewUser
 	// NewToken asks for another token for a user.
-	NewToken = wire.NewToken
+	NewToken = apitypes.NewToken
 	// Credential is a new token.
-	Credential = wire.Credential
+	Credential = apitypes.Credential
 )
 
 // Me returns the user whose token c holds.
@@ -28,24 +28,24 @@ func (c *Client) Me(ctx context.Context) (User, error) {
 
 // Users lists every user.
 func (c *Client) Users(ctx context.Context) ([]User, error) {
-	list, err := call[wire.UserList](ctx, c, request{method: http.MethodGet, path: "/v1/users"})
+	list, err := call[apitypes.UserList](ctx, c, request{method: http.MethodGet, path: "/v1/users"})
 	return list.Users, err
 }
 
 // AddUser creates a user. The token is made here, so a lost reply cannot lose it.
 func (c *Client) AddUser(ctx context.Context, user NewUser) (Credential, error) {
-	user.Token = cmp.Or(user.Token, wire.NewTokenText())
+	user.Token = cmp.Or(user.Token, apitypes.NewTokenText())
 	return call[Credential](ctx, c, request{method: http.MethodPost, path: "/v1/users", body: user})
 }
 
 // AddToken gives a user another token.
 func (c *Client) AddToken(ctx context.Context, name string, token NewToken) (Credential, error) {
-	token.Token = cmp.Or(token.Token, wire.NewTokenText())
+	token.Token = cmp.Or(token.Token, apitypes.NewTokenText())
 	add := request{method: http.MethodPost, path: "/v1/users/" + name + "/tokens", body: token}
 	issued, err := call[Credential](ctx, c, add)
-	if token.Replace && wire.HasCode(err, "token_revoked") {
+	if token.Replace && apitypes.HasCode(err, "token_revoked") {
 		// A first try whose reply was lost may have replaced the caller's own token.
-		if issued, err := call[Credential](ctx, c.WithToken(token.Token), add); !wire.HasCode(err, "unknown_token") {
+		if issued, err := call[Credential](ctx, c.WithToken(token.Token), add); !apitypes.HasCode(err, "unknown_token") {
 			return issued, err
 		}
 	}

@@ -8,13 +8,13 @@ import (
 	"testing"
 
 	"ration/client"
-	"ration/internal/api"
 	"ration/internal/catalog/catalogtest"
+	"ration/internal/server/httpapi"
 )
 
 func TestALostReplyLosesNoToken(t *testing.T) {
 	catalogs := catalogtest.New(t, 1, 1, 1)
-	handler := api.New(api.Config{Catalog: catalogs.Catalog(1), Logger: slog.New(slog.DiscardHandler)})
+	handler := httpapi.New(httpapi.Config{Catalog: catalogs.Catalog(1), Logger: slog.New(slog.DiscardHandler)})
 	var loseReply atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if handler.ServeHTTP(w, r); loseReply.Swap(false) {

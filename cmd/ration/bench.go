@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
-	"ration/internal/bench"
+	"ration/internal/lab/bench"
 )
 
 func init() { register(groupMeasure, benchCommand) }

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
+	"ration/internal/cluster/transport"
 	"ration/internal/deploy"
-	"ration/internal/transport"
 )
 
 func init() {

@@ -15,7 +15,7 @@ import (
 	"ration/client"
 	"ration/internal/day"
 	"ration/internal/deploy"
-	"ration/internal/synth"
+	"ration/internal/lab/synth"
 )
 
 func init() { register(groupStart, newDemoCommand) }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ration/internal/cluster/transport"
 	"ration/internal/deploy"
-	"ration/internal/transport"
 )
 
 func init() { register(groupOperator, newInitCommand) }

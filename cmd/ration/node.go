@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ration/internal/node"
+	"ration/internal/server/node"
 )
 
 func init() { register(groupOperator, newNodeCommand) }

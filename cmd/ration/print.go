@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
-	"ration/internal/wire"
+	"ration/internal/apitypes"
 )
 
 func wantsJSON(command *cobra.Command) bool {
@@ -70,7 +70,7 @@ func printError(command *cobra.Command, err error) {
 	if failure, ok := errors.AsType[*client.Error](err); ok && wantsJSON(command) {
 		body := struct {
 			ID string `json:"id,omitempty"`
-			wire.Failure
+			apitypes.Failure
 		}{Failure: failure.Failure()}
 		if job, ok := errors.AsType[*client.JobError](err); ok {
 			body.ID = job.ID

@@ -11,19 +11,19 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ration/internal/budget"
-	"ration/internal/sim"
-	"ration/internal/trace"
+	"ration/internal/lab/policysim"
+	"ration/internal/lab/workload"
+	"ration/internal/ledger/budget"
 )
 
 func init() { register(groupMeasure, simCommand) }
 
 // simReport is what `ration sim --json` prints.
 type simReport struct {
-	Trace    string      `json:"trace"`
-	Jobs     int         `json:"jobs"`
-	Analysts int         `json:"analysts"`
-	Entries  []sim.Entry `json:"policies"`
+	Trace    string            `json:"trace"`
+	Jobs     int               `json:"jobs"`
+	Analysts int               `json:"analysts"`
+	Entries  []policysim.Entry `json:"policies"`
 	// Hindsight bounds the average analyst's percentage for any schedule that
 	// answers every modest job.
 	Hindsight float64 `json:"hindsight_percent,omitempty"`
@@ -64,11 +64,11 @@ The policies are ` + strings.Join(budget.Policies, ", ") + `.`,
 				if err != nil {
 					return err
 				}
-				report.Entries = []sim.Entry{{Policy: from, Score: workload.Score(outcome, settings.Horizon())}}
+				report.Entries = []policysim.Entry{{Policy: from, Score: workload.Score(outcome, settings.Horizon())}}
 			default:
 				settings.Parameter = workload.Parameter(settings)
-				outcome := sim.Run(workload, settings)
-				report.Entries = []sim.Entry{{Policy: settings.PolicyName(), Parameter: settings.Parameter, Score: workload.Score(outcome, settings.Horizon())}}
+				outcome := policysim.Run(workload, settings)
+				report.Entries = []policysim.Entry{{Policy: settings.PolicyName(), Parameter: settings.Parameter, Score: workload.Score(outcome, settings.Horizon())}}
 				if err := writeOutcomes(outcomes, func(w io.Writer) error { return workload.WriteOutcome(w, outcome) }); err != nil {
 					return err
 				}
@@ -91,7 +91,7 @@ The policies are ` + strings.Join(budget.Policies, ", ") + `.`,
 	return command
 }
 
-func loadWorkload(command *cobra.Command, path string) (*sim.Workload, error) {
+func loadWorkload(command *cobra.Command, path string) (*policysim.Workload, error) {
 	source := command.InOrStdin()
 	if path != "-" {
 		file, err := os.Open(path)
@@ -101,17 +101,17 @@ func loadWorkload(command *cobra.Command, path string) (*sim.Workload, error) {
 		defer file.Close()
 		source = file
 	}
-	header, jobs, err := trace.Read(source)
+	header, jobs, err := workload.Read(source)
 	if err != nil {
 		return nil, err
 	}
-	return sim.Load(header, jobs)
+	return policysim.Load(header, jobs)
 }
 
-func readOutcomes(workload *sim.Workload, path string) (sim.Outcome, error) {
+func readOutcomes(workload *policysim.Workload, path string) (policysim.Outcome, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return sim.Outcome{}, err
+		return policysim.Outcome{}, err
 	}
 	defer file.Close()
 	return workload.ReadOutcome(file)
@@ -154,9 +154,9 @@ func (r simReport) print(w io.Writer) {
 }
 
 // scoreLines returns a label and a value for each figure of a score.
-func scoreLines(s sim.Score) [][2]string {
+func scoreLines(s policysim.Score) [][2]string {
 	number := func(value float64) string { return fmt.Sprintf("%.2f", value) }
-	percent := func(count sim.Count) string {
+	percent := func(count policysim.Count) string {
 		if count.Of == 0 {
 			return "-"
 		}
@@ -170,9 +170,9 @@ func scoreLines(s sim.Score) [][2]string {
 		{"Rare jobs above an equal share answered", percent(s.Large)},
 		{"All jobs answered", percent(s.Answered)},
 	}
-	for class, limit := range sim.WidthLimits {
+	for class, limit := range policysim.WidthLimits {
 		label := fmt.Sprintf("  up to %d days", limit)
-		if class == len(sim.WidthLimits)-1 {
+		if class == len(policysim.WidthLimits)-1 {
 			label = "  wider"
 		}
 		lines = append(lines, [2]string{label, percent(s.ByWidth[class])})

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ration/internal/synth"
+	"ration/internal/lab/synth"
 )
 
 func init() { register(groupMeasure, newSynthCommand) }

@@ -7,16 +7,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ration/internal/trace"
+	"ration/internal/lab/workload"
 )
 
 func init() { register(groupMeasure, traceCommand) }
 
 func traceCommand() *cobra.Command {
-	var options trace.Options
+	var options workload.Options
 	var out string
 	lists := map[bool]string{}
-	for _, workload := range trace.Workloads() {
+	for _, workload := range workload.Workloads() {
 		lists[workload.Contended] += fmt.Sprintf("  %-11s %s\n", workload.Name, workload.Summary)
 	}
 	command := &cobra.Command{
@@ -27,18 +27,18 @@ func traceCommand() *cobra.Command {
   ration trace crowd --seed 7 --out crowd.jsonl`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			header, jobs, err := trace.Generate(args[0], options)
+			header, jobs, err := workload.Generate(args[0], options)
 			if err != nil {
 				return err
 			}
 			if out == "" {
-				return trace.Write(command.OutOrStdout(), header, jobs)
+				return workload.Write(command.OutOrStdout(), header, jobs)
 			}
 			file, err := os.Create(out)
 			if err != nil {
 				return err
 			}
-			return errors.Join(trace.Write(file, header, jobs), file.Close())
+			return errors.Join(workload.Write(file, header, jobs), file.Close())
 		},
 	}
 	flags := command.Flags()

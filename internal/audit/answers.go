@@ -7,10 +7,10 @@ import (
 	"io"
 	"sync"
 
+	"ration/internal/audit/receipt"
 	"ration/internal/canonical"
 	"ration/internal/ledger"
 	"ration/internal/privacy"
-	"ration/internal/receipt"
 )
 
 // verdict is what one line of the answers comes to by itself.

@@ -29,10 +29,10 @@ import (
 	"strconv"
 	"time"
 
-	"ration/internal/budget"
 	"ration/internal/canonical"
 	"ration/internal/catalog"
 	"ration/internal/ledger"
+	"ration/internal/ledger/budget"
 )
 
 // FormatV1 numbers the lines of an export.

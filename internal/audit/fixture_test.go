@@ -19,12 +19,12 @@ import (
 	"strings"
 	"testing"
 
-	"ration/internal/budget"
+	"ration/internal/audit/receipt"
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/ledger"
+	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
-	"ration/internal/receipt"
 	"ration/internal/schema"
 )
 

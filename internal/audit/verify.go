@@ -10,10 +10,10 @@ import (
 	"hash"
 	"io"
 
-	"ration/internal/budget"
 	"ration/internal/canonical"
 	"ration/internal/day"
 	"ration/internal/ledger"
+	"ration/internal/ledger/budget"
 )
 
 // Options name the evidence from outside the export. All of it is optional, but

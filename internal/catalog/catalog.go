@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"ration/internal/catalog/catalogpb"
-	"ration/internal/replica"
-	"ration/internal/transport"
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
 )
 
 // Network is the part of the transport that the catalog uses.

@@ -10,12 +10,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ration/internal/budget"
+	"ration/internal/apitypes"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/transport"
 	"ration/internal/day"
+	"ration/internal/ledger/budget"
 	"ration/internal/schema"
-	"ration/internal/transport"
-	"ration/internal/wire"
 )
 
 const (
@@ -30,7 +30,7 @@ func Found(nodes []Node, shards, replicas int) (founding *catalogpb.Entry, admin
 	if err != nil {
 		return nil, "", err
 	}
-	adminToken = wire.NewTokenText()
+	adminToken = apitypes.NewTokenText()
 	return &catalogpb.Entry{
 		Version: 1, Actor: "admin", UnixMillis: time.Now().UnixMilli(),
 		Change: &catalogpb.Entry_Found{Found: &catalogpb.Found{
@@ -40,7 +40,7 @@ func Found(nodes []Node, shards, replicas int) (founding *catalogpb.Entry, admin
 	}, adminToken, nil
 }
 
-// AddUser creates a user with a token from wire.NewTokenText. A zero expiry is never.
+// AddUser creates a user with a token from apitypes.NewTokenText. A zero expiry is never.
 func (c *Catalog) AddUser(ctx context.Context, actor, name string, roles Roles, token string, expires time.Time) error {
 	change := &catalogpb.AddUser{Name: name, Roles: uint32(roles), Token: storedToken(token, expires)}
 	return c.issue(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_AddUser{AddUser: change}})

@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"ration/internal/budget"
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
+	"ration/internal/cluster/transport"
 	"ration/internal/day"
+	"ration/internal/ledger/budget"
 	"ration/internal/schema"
-	"ration/internal/transport"
-	"ration/internal/wire"
 )
 
 var never time.Time
@@ -37,7 +37,7 @@ func must(t testing.TB, err error) {
 
 func addUser(t testing.TB, c *catalog.Catalog, name string) (token string) {
 	t.Helper()
-	token = wire.NewTokenText()
+	token = apitypes.NewTokenText()
 	err := c.AddUser(t.Context(), "admin", name, catalog.Analyst, token, never)
 	must(t, err)
 	return token
@@ -53,7 +53,7 @@ func TestAConfirmedChangeIsOnEveryNode(t *testing.T) {
 	for through := range transport.NodeID(7) {
 		adders.Go(func() {
 			for i := range 10 {
-				token := wire.NewTokenText()
+				token := apitypes.NewTokenText()
 				err := cluster.Catalog(through+1).AddUser(t.Context(), "admin", fmt.Sprint("a", through, "-", i), catalog.Analyst, token, never)
 				for node := transport.NodeID(1); err == nil && node <= 7; node++ {
 					_, err = cluster.Catalog(node).Authenticate(token)
@@ -79,7 +79,7 @@ func TestTokens(t *testing.T) {
 	first := addUser(t, c, "ada")
 	beforeRevoking := c.View()
 	expiry := time.Now().Add(time.Hour).Truncate(time.Second)
-	second := wire.NewTokenText()
+	second := apitypes.NewTokenText()
 	err := c.AddToken(t.Context(), "admin", "ada", second, expiry, true)
 	must(t, err)
 
@@ -102,7 +102,7 @@ func TestTokens(t *testing.T) {
 	wantCode(t, c.RevokeTokens(t.Context(), "admin", "admin"), catalog.CodeLastOperator)
 	wantCode(t, c.RevokeTokens(t.Context(), "admin", "nobody"), catalog.CodeUnknownUser)
 	for name, code := range map[string]string{"ada": catalog.CodeUserExists, "": catalog.CodeInvalid, "=1+1": catalog.CodeInvalid, "\xff": catalog.CodeInvalid} {
-		err = c.AddUser(t.Context(), "admin", name, catalog.Analyst, wire.NewTokenText(), never)
+		err = c.AddUser(t.Context(), "admin", name, catalog.Analyst, apitypes.NewTokenText(), never)
 		wantCode(t, err, code)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"ration/internal/wire"
+	"ration/internal/apitypes"
 )
 
 // Peers leave a node out of announcements while they take it to be down, which
@@ -28,7 +28,7 @@ func (c *Catalog) Authenticate(token string) (*User, error) {
 		return nil, err
 	}
 	user, err := c.View().Authenticate(token, now)
-	if err == ErrUnknownToken && wire.IsTokenText(token) {
+	if err == ErrUnknownToken && apitypes.IsTokenText(token) {
 		doubt := c.Recheck(c.ctx, "token")
 		if user, err = c.View().Authenticate(token, now); err == ErrUnknownToken && doubt != nil {
 			return nil, doubt

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sort"
 
-	"ration/internal/budget"
 	"ration/internal/day"
+	"ration/internal/ledger/budget"
 	"ration/internal/schema"
 )
 

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
 	"ration/internal/kv"
-	"ration/internal/replica"
-	"ration/internal/transport"
 )
 
 // Group is the Raft group that decides the catalog.

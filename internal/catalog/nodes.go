@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"ration/internal/catalog/catalogpb"
-	"ration/internal/replica"
-	"ration/internal/transport"
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
 )
 
 // Node is a member of the cluster. An ID is never used for a second node.

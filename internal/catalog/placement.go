@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"ration/internal/transport"
+	"ration/internal/cluster/transport"
 )
 
 // place returns each group's members, the preferred leader first. In order of

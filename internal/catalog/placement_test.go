@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"ration/internal/transport"
+	"ration/internal/cluster/transport"
 )
 
 func activeNodes(count, zones int) (nodes []Node) {

@@ -6,9 +6,9 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"ration/internal/budget"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
+	"ration/internal/ledger/budget"
 )
 
 // Record is a change as an auditor sees it: without token hashes or hash keys.

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/catalog/catalogpb"
-	"ration/internal/transport"
+	"ration/internal/cluster/transport"
 )
 
 // A change reaches nodes in two ways. Its proposer announces it to every node

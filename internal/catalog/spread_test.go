@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
-	"ration/internal/transport"
-	"ration/internal/wire"
+	"ration/internal/cluster/transport"
 )
 
 // awaitCode waits until a token gets this refusal, or none for an empty code.
@@ -54,7 +54,7 @@ func TestANodeThatIsCutOffDoesNotDenyANewToken(t *testing.T) {
 	awaitCode(t, cluster.Catalog(2), "no token at all", catalog.CodeUnknownToken)
 	cluster.Network.Isolate(2, false)
 	awaitCode(t, cluster.Catalog(2), token, "")
-	awaitCode(t, cluster.Catalog(2), wire.NewTokenText(), catalog.CodeUnknownToken)
+	awaitCode(t, cluster.Catalog(2), apitypes.NewTokenText(), catalog.CodeUnknownToken)
 }
 
 func TestALostOrDamagedCopyAnswersOnlyAfterCatchingUp(t *testing.T) {
@@ -72,7 +72,7 @@ func TestALostOrDamagedCopyAnswersOnlyAfterCatchingUp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := catalogtest.New(t, 3, 1, 1)
-			err := cluster.Catalog(1).AddToken(t.Context(), "admin", "admin", wire.NewTokenText(), never, true)
+			err := cluster.Catalog(1).AddToken(t.Context(), "admin", "admin", apitypes.NewTokenText(), never, true)
 			must(t, err)
 			cluster.LoseMajority()
 			restarted := restart(t, cluster, 3, harm)

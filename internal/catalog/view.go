@@ -8,12 +8,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ration/internal/budget"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
 	"ration/internal/day"
-	"ration/internal/replica"
+	"ration/internal/ledger/budget"
 	"ration/internal/schema"
-	"ration/internal/transport"
 )
 
 // View is the catalog as of one version. Neither it nor anything that it

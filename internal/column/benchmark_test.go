@@ -20,10 +20,10 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/lab/synth"
+	"ration/internal/lab/workload"
 	"ration/internal/privacy"
 	"ration/internal/query"
-	"ration/internal/synth"
-	"ration/internal/trace"
 )
 
 var (
@@ -228,8 +228,8 @@ func timeDuckDB(b *testing.B) []float64 {
 
 // BenchmarkWorkloads runs the scans of traces, on as many cores as -cpu says.
 func BenchmarkWorkloads(b *testing.B) {
-	for _, workload := range []string{"mix", "filters", "cells"} {
-		_, jobs, err := trace.Generate(workload, trace.Options{Seed: *benchmarkSeed, Blocks: len(blocks()), Analysts: 100, Rate: 1000, Seconds: 4, Rho: 1e-6})
+	for _, kind := range []string{"mix", "filters", "cells"} {
+		_, jobs, err := workload.Generate(kind, workload.Options{Seed: *benchmarkSeed, Blocks: len(blocks()), Analysts: 100, Rate: 1000, Seconds: 4, Rho: 1e-6})
 		if err != nil {
 			b.Fatal(err)
 		}
@@ -237,7 +237,7 @@ func BenchmarkWorkloads(b *testing.B) {
 		for j := range jobs {
 			scans = append(scans, plan(j.SQL, day.Range{First: threeYears.First + day.Day(j.First), Last: threeYears.First + day.Day(j.Last)}))
 		}
-		b.Run(workload, func(b *testing.B) {
+		b.Run(kind, func(b *testing.B) {
 			var done, days atomic.Int64
 			began := processorSeconds()
 			b.RunParallel(func(runs *testing.PB) {

@@ -18,9 +18,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/catalog"
-	"ration/internal/node"
-	"ration/internal/pki"
-	"ration/internal/transport"
+	"ration/internal/cluster/pki"
+	"ration/internal/cluster/transport"
+	"ration/internal/server/node"
 )
 
 // A cluster's folder holds these, and a configuration folder for each node

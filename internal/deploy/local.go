@@ -11,8 +11,8 @@ import (
 	"runtime"
 	"strconv"
 
-	"ration/internal/node"
-	"ration/internal/transport"
+	"ration/internal/cluster/transport"
+	"ration/internal/server/node"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"ration/internal/transport"
-	"ration/internal/wire"
+	"ration/internal/apitypes"
+	"ration/internal/cluster/transport"
 )
 
 // Process is a node of a local cluster.
@@ -65,8 +65,8 @@ func (p *Process) CheckServing(ctx context.Context) error {
 	}
 	defer response.Body.Close()
 	var reply struct {
-		wire.Readiness
-		Reason wire.Reason
+		apitypes.Readiness
+		Reason apitypes.Reason
 	}
 	switch err := json.NewDecoder(response.Body).Decode(&reply); {
 	case err != nil || response.StatusCode != http.StatusOK:

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"ration/internal/node"
+	"ration/internal/server/node"
 )
 
 // ManifestFile is written in a local cluster's folder once the cluster serves.

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ration/internal/day"
+	"ration/internal/lab/synth"
 	"ration/internal/schema"
-	"ration/internal/synth"
 )
 
 var benchmarkRows = flag.Int("rows", 4_000_000, "rows in each file of BenchmarkRead")

@@ -10,10 +10,10 @@ import (
 
 	"github.com/dchest/siphash"
 
-	"ration/internal/dates"
 	"ration/internal/day"
+	"ration/internal/ingest/table"
 	"ration/internal/schema"
-	"ration/internal/table"
+	"ration/internal/schema/dates"
 )
 
 // noDate stands for a missing date among days held as uint32.

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"ration/internal/table"
+	"ration/internal/ingest/table"
 )
 
 // Draft writes a schema file to start from. It sees only the file's header:

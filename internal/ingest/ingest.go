@@ -10,8 +10,8 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/ingest/table"
 	"ration/internal/schema"
-	"ration/internal/table"
 )
 
 // Options say how to read a file.

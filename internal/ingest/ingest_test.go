@@ -13,8 +13,8 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/lab/synth"
 	"ration/internal/schema"
-	"ration/internal/synth"
 )
 
 var (

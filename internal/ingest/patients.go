@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"ration/internal/table"
+	"ration/internal/ingest/table"
 )
 
 // A patientTable holds the patient file's values in memory, by the hash of the

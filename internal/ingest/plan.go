@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"strings"
 
-	"ration/internal/dates"
+	"ration/internal/ingest/table"
 	"ration/internal/schema"
-	"ration/internal/table"
+	"ration/internal/schema/dates"
 )
 
 // A plan says where each of the schema's columns comes from.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"strconv"
 
-	"ration/internal/dates"
 	"ration/internal/day"
-	"ration/internal/table"
+	"ration/internal/ingest/table"
+	"ration/internal/schema/dates"
 )
 
 // A visitCoder takes one goroutine's batches from text to the spill.

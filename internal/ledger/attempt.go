@@ -4,7 +4,7 @@ import (
 	"container/heap"
 	"slices"
 
-	"ration/internal/budget"
+	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
 )
 

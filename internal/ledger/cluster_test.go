@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/kv"
+	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
 	"ration/internal/privacy"
 )
@@ -19,7 +19,7 @@ const (
 )
 
 // cluster runs one replica of each shard, whose proposals commit at once. It
-// is for scripted cases; internal/simulation runs the same code under Raft.
+// is for scripted cases; internal/testing/clustersim runs the same code under Raft.
 type cluster struct {
 	t       *testing.T
 	now     time.Time

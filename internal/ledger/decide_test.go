@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"ration/internal/budget"
+	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"ration/internal/kv"
 	pb "ration/internal/ledger/ledgerpb"
-	"ration/internal/scheduler"
+	"ration/internal/ledger/scheduler"
 )
 
 // Env is the world as a shard's leader sees it. No method blocks or calls back

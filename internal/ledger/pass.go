@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"ration/internal/budget"
+	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
-	"ration/internal/scheduler"
+	"ration/internal/ledger/scheduler"
 )
 
 const (

@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"ration/internal/budget"
 	"ration/internal/day"
+	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
 	"ration/internal/privacy"
 )

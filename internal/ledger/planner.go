@@ -5,7 +5,7 @@ import (
 	"time"
 
 	pb "ration/internal/ledger/ledgerpb"
-	"ration/internal/scheduler"
+	"ration/internal/ledger/scheduler"
 )
 
 const (

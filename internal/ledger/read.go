@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"ration/internal/budget"
+	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
 )
 

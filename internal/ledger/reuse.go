@@ -3,7 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 
-	"ration/internal/budget"
+	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
 )
 

@@ -5,12 +5,12 @@ import (
 	"maps"
 	"slices"
 
-	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/kv"
+	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/ledger/scheduler"
 	"ration/internal/privacy"
-	"ration/internal/scheduler"
 )
 
 // shard is the replicated state. It changes only in apply, the same way on

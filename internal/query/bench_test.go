@@ -7,8 +7,8 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/lab/synth"
 	"ration/internal/privacy"
-	"ration/internal/synth"
 )
 
 func everyOther(count int, format func(int) string) string {

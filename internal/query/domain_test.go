@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"ration/internal/synth"
+	"ration/internal/lab/synth"
 )
 
 func TestTablesAgreeWithEveryCode(t *testing.T) {

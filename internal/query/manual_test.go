@@ -5,7 +5,7 @@ import (
 	"regexp"
 	"testing"
 
-	"ration/internal/synth"
+	"ration/internal/lab/synth"
 )
 
 func TestTheManualsExamplesRun(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"ration/internal/lab/synth"
 	"ration/internal/query/syntax"
-	"ration/internal/synth"
 )
 
 func TestARehearsalHasTheAnswersShapeAndSaysItIsMadeUp(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	_ "time/tzdata" // a zone must mean the same on a machine without zone files
 	"unicode/utf8"
 
-	"ration/internal/dates"
 	"ration/internal/privacy"
+	"ration/internal/schema/dates"
 )
 
 // Limits on a schema.

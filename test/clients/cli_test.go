@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"ration/internal/clustertest"
-	"ration/internal/wire"
+	"ration/internal/apitypes"
+	"ration/internal/testing/clustertest"
 )
 
 // analyst runs commands with the token of a new analyst.
@@ -23,7 +23,7 @@ type analyst struct {
 }
 
 func newAnalyst(t *testing.T, cluster *clustertest.Cluster, name string) analyst {
-	return analyst{t, cluster, parse[wire.Credential](t, cluster.Run("user", "add", name, "--role", "analyst", "--json")).Token}
+	return analyst{t, cluster, parse[apitypes.Credential](t, cluster.Run("user", "add", name, "--role", "analyst", "--json")).Token}
 }
 
 func (a analyst) command(args ...string) *exec.Cmd {

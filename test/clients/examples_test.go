@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"ration/internal/clustertest"
+	"ration/internal/testing/clustertest"
 )
 
 // runExample runs a program in dir, with ration on PATH and pointed at the cluster.

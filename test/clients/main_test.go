@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"ration/client"
-	"ration/internal/clustertest"
-	"ration/internal/synth"
+	"ration/internal/lab/synth"
+	"ration/internal/testing/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

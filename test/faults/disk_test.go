@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"ration/internal/clustertest"
+	"ration/internal/testing/clustertest"
 	"ration/test/faults/inject"
 	"ration/test/faults/traffic"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"ration/internal/clustertest"
+	"ration/internal/testing/clustertest"
 	"ration/test/faults/check"
 	"ration/test/faults/inject"
 )

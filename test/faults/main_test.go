@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"ration/client"
-	"ration/internal/clustertest"
+	"ration/internal/testing/clustertest"
 	"ration/test/faults/check"
 	"ration/test/faults/inject"
 	"ration/test/faults/record"

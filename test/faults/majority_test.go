@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"ration/client"
-	"ration/internal/clustertest"
+	"ration/internal/testing/clustertest"
 	"ration/test/faults/record"
 	"ration/test/faults/traffic"
 )

@@ -17,9 +17,9 @@ import (
 
 	"ration/client"
 	"ration/internal/audit"
-	"ration/internal/clustertest"
 	"ration/internal/day"
 	"ration/internal/schema"
+	"ration/internal/testing/clustertest"
 )
 
 func TestExportsUnderLoadVerifyWhileANodeDies(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"ration/internal/bench"
-	"ration/internal/clustertest"
+	"ration/internal/lab/bench"
 	"ration/internal/schema"
+	"ration/internal/testing/clustertest"
 )
 
 func TestBenchAcceptsRightAnswersAndCatchesWrongOnes(t *testing.T) {

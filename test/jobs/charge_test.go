@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"ration/client"
-	"ration/internal/clustertest"
 	"ration/internal/day"
 	"ration/internal/schema"
+	"ration/internal/testing/clustertest"
 )
 
 func TestFirstJobsOnFortyShardsAreChargedOnceAndSurviveKillingEveryNode(t *testing.T) {

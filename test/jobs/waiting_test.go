@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"ration/client"
-	"ration/internal/clustertest"
+	"ration/internal/apitypes"
 	"ration/internal/schema"
-	"ration/internal/wire"
+	"ration/internal/testing/clustertest"
 )
 
 func TestAWaitingJobIsCancelledExpiresOrRuns(t *testing.T) {
@@ -25,7 +25,7 @@ func TestAWaitingJobIsCancelledExpiresOrRuns(t *testing.T) {
 	if err != nil || quote.RunsNow || quote.Reason.Code != "budget_locked" || quote.Offer.Rho == 0 {
 		t.Fatalf("the quote is %+v, %v", quote, err)
 	}
-	want := func(state wire.State) func(*client.Job, error) {
+	want := func(state apitypes.State) func(*client.Job, error) {
 		return func(job *client.Job, err error) {
 			t.Helper()
 			if err != nil || job.State != state {
@@ -46,11 +46,11 @@ func TestAWaitingJobIsCancelledExpiresOrRuns(t *testing.T) {
 
 	list, err := admin.Jobs(t.Context(), "", 10)
 	clustertest.Must(t, err)
-	var states []wire.State
+	var states []apitypes.State
 	for _, job := range list.Jobs {
 		states = append(states, job.State)
 	}
-	if !slices.Equal(states, []wire.State{client.Expired, client.Answered, client.Cancelled}) {
+	if !slices.Equal(states, []apitypes.State{client.Expired, client.Answered, client.Cancelled}) {
 		t.Fatalf("the list is %+v", list)
 	}
 }
@@ -63,7 +63,7 @@ func TestAnotherAnalystReusesAnAnswerButCannotSeeTheJob(t *testing.T) {
 	request.Reuse = nil
 	first, err := cluster.Admin.Run(t.Context(), "first", request, nil)
 	clustertest.Must(t, err)
-	if _, err := second.Job(t.Context(), "first", 0); !wire.HasCode(err, "unknown_job") {
+	if _, err := second.Job(t.Context(), "first", 0); !apitypes.HasCode(err, "unknown_job") {
 		t.Fatalf("reading another's job gave %v", err)
 	}
 	again, err := second.Run(t.Context(), "again", request, nil)

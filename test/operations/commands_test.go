@@ -14,9 +14,9 @@ import (
 	"testing"
 
 	"ration/client"
-	"ration/internal/clustertest"
 	"ration/internal/deploy"
-	"ration/internal/node"
+	"ration/internal/server/node"
+	"ration/internal/testing/clustertest"
 )
 
 // ration returns a command that runs outside the checkout, as an installed binary would.

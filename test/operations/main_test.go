@@ -11,11 +11,11 @@ import (
 	"testing"
 
 	"ration/client"
-	"ration/internal/clustertest"
 	"ration/internal/day"
+	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/schema"
-	"ration/internal/synth"
+	"ration/internal/testing/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

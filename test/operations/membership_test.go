@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"ration/client"
-	"ration/internal/clustertest"
-	"ration/internal/node"
+	"ration/internal/server/node"
+	"ration/internal/testing/clustertest"
 )
 
 func TestARollingRestartFailsNoJob(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"ration/client"
-	"ration/internal/clustertest"
+	"ration/internal/testing/clustertest"
 )
 
 func get(t testing.TB, url, token string) (status int, body string) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"ration/client"
-	"ration/internal/clustertest"
-	"ration/internal/wire"
+	"ration/internal/apitypes"
+	"ration/internal/testing/clustertest"
 )
 
 func TestANodeThatWasAwayRefusesARevokedTokenAtOnce(t *testing.T) {
@@ -29,7 +29,7 @@ func TestANodeThatWasAwayRefusesARevokedTokenAtOnce(t *testing.T) {
 		_, err = admin.RevokeTokens(t.Context(), name)
 		must(t, err)
 		absence.back()
-		if _, err := analyst.Me(t.Context()); !wire.HasCode(err, "token_revoked") {
+		if _, err := analyst.Me(t.Context()); !apitypes.HasCode(err, "token_revoked") {
 			t.Errorf("absence %d: got %v", i, err)
 		}
 	}

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"ration/client"
-	"ration/internal/clustertest"
 	"ration/internal/day"
-	"ration/internal/synth"
+	"ration/internal/lab/synth"
+	"ration/internal/testing/clustertest"
 )
 
 // BenchmarkTwoHundredNodes runs the full-size cluster on this machine, which

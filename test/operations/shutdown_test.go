@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"ration/client"
-	"ration/internal/clustertest"
+	"ration/internal/apitypes"
 	"ration/internal/day"
-	"ration/internal/synth"
-	"ration/internal/wire"
+	"ration/internal/lab/synth"
+	"ration/internal/testing/clustertest"
 )
 
 func TestAStoppingNodeTellsAWaitingClientWhereItsJobStands(t *testing.T) {
@@ -31,7 +31,7 @@ func TestAStoppingNodeTellsAWaitingClientWhereItsJobStands(t *testing.T) {
 	}()
 	isWaiting := func() error {
 		job, err := cluster.Through(2).Job(t.Context(), "large", 0)
-		if err == nil && job.State != wire.Waiting {
+		if err == nil && job.State != apitypes.Waiting {
 			err = errors.New(string(job.State))
 		}
 		return err

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"ration/client"
-	"ration/internal/clustertest"
+	"ration/internal/testing/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

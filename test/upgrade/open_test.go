@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"ration/client"
-	"ration/internal/clustertest"
-	"ration/internal/wire"
+	"ration/internal/apitypes"
+	"ration/internal/testing/clustertest"
 )
 
 func TestEveryReleasesFolderOpens(t *testing.T) {
@@ -75,9 +75,9 @@ func checkJobs(t *testing.T, analyst *client.Client, old record) {
 	}
 	for _, waiting := range old.Waiting {
 		clustertest.Await(t, func() error {
-			want := wire.Waiting
+			want := apitypes.Waiting
 			if time.Now().After(waiting.Expires) {
-				want = wire.Expired
+				want = apitypes.Expired
 			}
 			if job, err := analyst.Job(t.Context(), waiting.ID, 0); err != nil || job.State != want {
 				return fmt.Errorf("job %s should be %s: %+v, %v", waiting.ID, want, job, err)

@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"ration/client"
-	"ration/internal/clustertest"
+	"ration/internal/apitypes"
+	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/schema"
-	"ration/internal/synth"
-	"ration/internal/wire"
+	"ration/internal/testing/clustertest"
 )
 
 var release = flag.String("release", "", "keep the archive that TestWrite makes in testdata, as this `version`'s")
@@ -62,7 +62,7 @@ func writeCluster(t *testing.T) string {
 	clustertest.Must(t, cluster.Admin.UnlockEarly(t.Context(), "scarce", days, 0.1))
 
 	// A graceful stop makes a checkpoint. What follows it is in the Raft log alone.
-	w.submitJobs("checkpointed", 18, wire.MaxPatience)
+	w.submitJobs("checkpointed", 18, apitypes.MaxPatience)
 	cluster.AwaitHealthy()
 	for id := 1; id <= nodes; id++ {
 		cluster.Stop(id)

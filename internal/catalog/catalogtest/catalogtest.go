@@ -12,10 +12,10 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
+	"ration/internal/cluster/transport/transporttest"
 	"ration/internal/kv"
-	"ration/internal/replica"
-	"ration/internal/transport"
-	"ration/internal/transport/transporttest"
 )
 
 // Cluster is a set of nodes, numbered from 1, each with a catalog.

@@ -12,7 +12,7 @@ package ledgerpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	budget "ration/internal/budget"
+	budget "ration/internal/ledger/budget"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -1792,7 +1792,7 @@ var File_internal_ledger_ledgerpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledgerpb_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/ledger/ledgerpb/state.proto\x12\rration.ledger\x1a\x1cinternal/budget/budget.proto\"y\n" +
+	"$internal/ledger/ledgerpb/state.proto\x12\rration.ledger\x1a#internal/ledger/budget/budget.proto\"y\n" +
 	"\x05Claim\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x14\n" +

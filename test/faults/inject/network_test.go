@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"ration/internal/clustertest"
+	"ration/internal/testing/clustertest"
 )
 
 // A proxy that leaked would make every partition in these tests an idle one.

@@ -1,0 +1,70 @@
+package apitypes
+
+import (
+	"time"
+
+	"ration/internal/day"
+	"ration/internal/privacy"
+)
+
+// Budget lists the balances of the loaded days in a range.
+type Budget struct {
+	Blocks     []Block     `json:"blocks"`
+	EqualShare privacy.Rho `json:"equal_share" doc:"The cap divided by the number of analysts."`
+}
+
+// Block is one day's balance. Held + Spent ≤ Unlocked ≤ Cap.
+type Block struct {
+	Day       day.Day     `json:"day"`
+	Cap       privacy.Rho `json:"cap"`
+	Unlocked  privacy.Rho `json:"unlocked" doc:"What is open to anyone, plus advances. Under contention it equals held plus spent, and jobs still run on advances: see available. It falls when an advance that was held is given back."`
+	Held      privacy.Rho `json:"held"`
+	Spent     privacy.Rho `json:"spent"`
+	Mine      privacy.Rho `json:"mine" doc:"The caller's own spend."`
+	Available privacy.Rho `json:"available" doc:"The largest cost that this day would take from the caller now, in a job on the listed days. A job on fewer days may get more."`
+}
+
+// Usage says who spent the budget of a range, heaviest first.
+type Usage struct {
+	Analysts []AnalystUsage `json:"analysts"`
+}
+
+// AnalystUsage is one analyst's spend over a range.
+type AnalystUsage struct {
+	Name    string      `json:"name"`
+	Largest privacy.Rho `json:"largest" doc:"Largest spend on any one block."`
+	Total   float64     `json:"total" doc:"Spend summed over the blocks, in ρ."`
+	Blocks  int         `json:"blocks" doc:"Blocks with any spend."`
+}
+
+// Holds lists the reservations that wait for a home shard with no majority.
+type Holds struct {
+	Holds       []Hold `json:"holds"`
+	Unreachable []int  `json:"unreachable,omitempty" doc:"Shards that could not be asked."`
+}
+
+// Hold is one shard's part of a reservation in doubt.
+type Hold struct {
+	Shard   int         `json:"shard"`
+	Home    int         `json:"home" doc:"The shard that decides the job."`
+	Dataset string      `json:"dataset"`
+	Analyst string      `json:"analyst"`
+	From    day.Day     `json:"from"`
+	To      day.Day     `json:"to"`
+	Cost    privacy.Rho `json:"cost"`
+	Since   time.Time   `json:"since"`
+}
+
+// Forecast says when blocks will run out, if each goes on being spent at its
+// average rate since it was first loaded.
+type Forecast struct {
+	Runs []RunOut `json:"runs" doc:"Soonest first. Blocks that will last over ten years are left out."`
+}
+
+// RunOut is a run of days that will be spent at about the same time.
+type RunOut struct {
+	From     day.Day `json:"from"`
+	To       day.Day `json:"to"`
+	Spent    float64 `json:"spent" doc:"The largest part of its cap that any of these days has spent."`
+	DaysLeft float64 `json:"days_left" doc:"Until the first of them is spent; 0 if it is already."`
+}

@@ -1,0 +1,74 @@
+package apitypes
+
+import "time"
+
+// Status is the cluster as one node sees it, after asking all the others.
+type Status struct {
+	Cluster  string        `json:"cluster" doc:"Names the cluster: the public key that signs its receipts, in hexadecimal."`
+	Healthy  bool          `json:"healthy" doc:"There are no problems, so any one node may be restarted."`
+	Problems []string      `json:"problems" doc:"What is wrong or under way, for people."`
+	Replicas int           `json:"replicas" doc:"Replicas wanted for each shard."`
+	Nodes    []NodeStatus  `json:"nodes" doc:"Every node that has not been removed."`
+	Catalog  GroupStatus   `json:"catalog"`
+	Shards   []GroupStatus `json:"shards" doc:"The ledger's shards, from shard 0."`
+	InDoubt  []Hold        `json:"holds_in_doubt" doc:"Holds whose home shard has no majority."`
+}
+
+// NodeStatus describes one node. The fields from version on are unset unless it is up.
+type NodeStatus struct {
+	ID          uint32 `json:"id"`
+	URL         string `json:"url"`
+	PeerAddress string `json:"peer_address"`
+	Zone        string `json:"zone"`
+	State       string `json:"state" enum:"active,draining,lost"`
+	Up          bool   `json:"up" doc:"It answered just now."`
+	Replicas    int    `json:"replicas" doc:"Raft groups that count it as a member."`
+	Leaders     int    `json:"leaders" doc:"Raft groups that it leads."`
+
+	Version        string    `json:"version,omitempty" doc:"Version of its binary."`
+	Started        time.Time `json:"started,omitzero"`
+	NotReady       string    `json:"not_ready,omitempty" doc:"Why it does not serve clients."`
+	CatalogVersion uint64    `json:"catalog_version"`
+	BlocksMissing  int       `json:"blocks_missing" doc:"Blocks that it should have a copy of, and is still fetching."`
+}
+
+// GroupStatus describes one Raft group.
+type GroupStatus struct {
+	Leader    uint32         `json:"leader" doc:"ID of the leading node; 0 if none was reached."`
+	Term      uint64         `json:"term"`
+	Committed uint64         `json:"committed" doc:"Index of the newest committed log entry."`
+	Members   []MemberStatus `json:"members"`
+	Wanted    []uint32       `json:"wanted" doc:"The nodes that should be its members, the preferred leader first."`
+}
+
+// MemberStatus describes one replica of a group.
+type MemberStatus struct {
+	Node    uint32 `json:"node"`
+	Learner bool   `json:"learner" doc:"It is catching up, and its vote cannot be counted on yet."`
+	Lag     uint64 `json:"lag" doc:"Entries of the leader's log that it has not confirmed."`
+}
+
+// Readiness is the reply of a node that serves clients.
+type Readiness struct {
+	Node       uint32 `json:"node"`
+	Leaderless int    `json:"leaderless" doc:"Raft groups placed on this node whose leader it does not know."`
+}
+
+// NewNode describes a node to add. Sending it again adds nothing.
+type NewNode struct {
+	URL         string `json:"url" doc:"Where clients will reach it."`
+	PeerAddress string `json:"peer_address" doc:"Host and port at which other nodes will reach it."`
+	Zone        string `json:"zone,omitempty" doc:"Nodes in one zone may fail together."`
+	Replaces    uint32 `json:"replaces,omitempty" doc:"A node to drain in the same step."`
+}
+
+// NodeChange sets what a node is for.
+type NodeChange struct {
+	State string `json:"state" enum:"active,draining,removed" doc:"Only a node that has drained can be removed."`
+}
+
+// NodeState is a node's state after a change.
+type NodeState struct {
+	ID    uint32 `json:"id"`
+	State string `json:"state"`
+}

@@ -1,0 +1,149 @@
+package apitypes
+
+import (
+	"cmp"
+	"encoding/json"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+
+	"ration/internal/day"
+	"ration/internal/privacy"
+)
+
+// State is where a job stands.
+type State string
+
+// The states of a job.
+const (
+	Answered    State = "answered"
+	Waiting     State = "waiting"
+	Cancelled   State = "cancelled"
+	Expired     State = "expired"
+	Refused     State = "refused"
+	Unavailable State = "unavailable"
+)
+
+// Limits on a job request.
+const (
+	MaxIDBytes      = 128
+	DefaultPatience = 24 * time.Hour
+	MaxPatience     = 366 * 24 * time.Hour
+	MaxWait         = 10 * time.Minute // a longer wait is cut to this
+)
+
+// FromWhere, as a request's From or To, stands for a field that is left out.
+// The zero Day can't, as it is 1970-01-01.
+const FromWhere day.Day = math.MinInt32
+
+// JobRequest asks for one noisy answer. The API hands the job service only
+// requests whose range is present and in order and whose patience is in bounds.
+type JobRequest struct {
+	SQL      string      `json:"sql" doc:"One aggregate SELECT over one dataset."`
+	From     day.Day     `json:"from" required:"false" doc:"First day, included. Default: the first that the query's WHERE allows."`
+	To       day.Day     `json:"to" required:"false" doc:"Last day, included. Default: the last that the query's WHERE allows."`
+	Rho      json.Number `json:"rho,omitempty" doc:"Cost as ρ, for Gaussian noise. Give exactly one of rho, epsilon and error."`
+	Epsilon  json.Number `json:"epsilon,omitempty" doc:"Cost as ε, for Laplace noise."`
+	Error    json.Number `json:"error,omitempty" doc:"Largest 95% half-width of any cell. For counts and sums."`
+	Patience *float64    `json:"patience,omitempty" doc:"Seconds that the job may wait for budget. Default: a day."`
+	Reuse    *bool       `json:"reuse,omitempty" doc:"Accept an earlier release of the same question, free. Default: true."`
+}
+
+// Days returns the range that r asks about.
+func (r JobRequest) Days() day.Range { return day.Range{First: r.From, Last: r.To} }
+
+// PatienceOrDefault returns how long the job may wait for budget.
+func (r JobRequest) PatienceOrDefault() time.Duration {
+	if r.Patience == nil {
+		return DefaultPatience
+	}
+	return time.Duration(*r.Patience * float64(time.Second))
+}
+
+// MayReuse reports whether an earlier release may answer r.
+func (r JobRequest) MayReuse() bool { return r.Reuse == nil || *r.Reuse }
+
+// Interval holds the low and high ends of a 95% interval. An end that is
+// unbounded, as for a ratio whose divisor may be 0, is empty, and null in JSON.
+type Interval [2]json.Number
+
+// MarshalJSON writes an unbounded end as null, where json.Number would write 0.
+func (i Interval) MarshalJSON() ([]byte, error) {
+	return []byte("[" + cmp.Or(i[0], "null") + "," + cmp.Or(i[1], "null") + "]"), nil
+}
+
+// Job is a job that is answered, waiting, cancelled or expired.
+type Job struct {
+	ID        string          `json:"id"`
+	State     State           `json:"state" enum:"answered,waiting,cancelled,expired"`
+	From      *day.Day        `json:"from,omitempty" doc:"First day that pays."`
+	To        *day.Day        `json:"to,omitempty" doc:"Last day that pays."`
+	Columns   []string        `json:"columns,omitempty"`
+	Rows      [][]any         `json:"rows,omitempty" doc:"Group keys and noisy values, one array per row."`
+	Intervals [][]*Interval   `json:"intervals,omitempty" doc:"Shaped like rows: [low, high] for a noisy cell and null for a key."`
+	Partial   []int           `json:"partial,omitempty" doc:"Indexes of the rows whose week, month or other period is only partly in the range."`
+	Unit      string          `json:"unit,omitempty" doc:"What the noise protects."`
+	Notes     []string        `json:"notes,omitempty"`
+	Charged   privacy.Rho     `json:"charged" required:"false" doc:"ρ charged to each block; 0 if reused."`
+	Reused    bool            `json:"reused,omitempty" doc:"The answer is an earlier release of the same question."`
+	Receipt   json.RawMessage `json:"receipt,omitempty" doc:"Signed record of the charge, for audits."`
+	Reason    *Reason         `json:"reason,omitempty"`
+	Offer     *Offer          `json:"offer,omitempty"`
+}
+
+// Offer says what would run now in place of a job that doesn't fit.
+type Offer struct {
+	Rho  privacy.Rho `json:"rho,omitempty" doc:"Largest cost that would run now over the same days."`
+	From *day.Day    `json:"from,omitempty" doc:"With to, the nearest range that would run now at the same cost."`
+	To   *day.Day    `json:"to,omitempty"`
+}
+
+// JobSummary is a job without its answer.
+type JobSummary struct {
+	ID        string      `json:"id"`
+	SQL       string      `json:"sql"`
+	From      day.Day     `json:"from"`
+	To        day.Day     `json:"to"`
+	State     State       `json:"state"`
+	Charged   privacy.Rho `json:"charged"`
+	Reason    *Reason     `json:"reason,omitempty"`
+	Submitted time.Time   `json:"submitted"`
+}
+
+// JobList is one page of the caller's jobs, newest first.
+type JobList struct {
+	Jobs []JobSummary `json:"jobs"`
+	Next string       `json:"next,omitempty" doc:"Pass as before to get the next page. Absent on the last."`
+}
+
+// Quote tells what a job would cost and when it would run.
+type Quote struct {
+	Cost        privacy.Rho   `json:"cost" doc:"ρ that each block would be charged."`
+	From        day.Day       `json:"from" doc:"First day that would pay."`
+	To          day.Day       `json:"to" doc:"Last day that would pay."`
+	Errors      []ColumnError `json:"errors"`
+	Notes       []string      `json:"notes,omitempty"`
+	RunsNow     bool          `json:"runs_now"`
+	WaitSeconds *float64      `json:"wait_seconds" doc:"Expected wait: 0 if it runs now, null if there is no estimate or it can never run."`
+	Reason      *Reason       `json:"reason,omitempty"`
+	Offer       *Offer        `json:"offer,omitempty"`
+}
+
+// ColumnError is the accuracy of one noisy column.
+type ColumnError struct {
+	Column string   `json:"column"`
+	Error  *float64 `json:"error" doc:"95% half-width of each cell; null where it depends on the answer, as for a mean."`
+}
+
+// CheckID refuses a job ID that couldn't stand as it is in a URL's path.
+func CheckID(id string) error {
+	valid := id != "" && len(id) <= MaxIDBytes && id != "." && id != ".."
+	for _, c := range []byte(id) {
+		valid = valid && ('a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || strings.IndexByte("-_.:@+=~", c) >= 0)
+	}
+	if !valid {
+		return Errorf(http.StatusBadRequest, "bad_id", "a job ID is 1 to %d letters, digits and marks from -_.:@+=~", MaxIDBytes)
+	}
+	return nil
+}

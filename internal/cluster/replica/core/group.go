@@ -1,0 +1,177 @@
+package core
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/cluster/replica/raftlog"
+)
+
+const (
+	maxQueuedMessages = 1 << 14
+	maxRequestBytes   = 64 << 20
+)
+
+// A group is a node's place in one Raft group: a mailbox, and a replica if the
+// node has one.
+type group struct {
+	node   *Node
+	id     GroupID
+	log    *raftlog.Group
+	ticked atomic.Bool
+	status atomic.Pointer[Status] // nil without a replica
+
+	mutex        sync.Mutex
+	events       []event
+	requests     []request
+	requestBytes int
+
+	// Only run uses the rest.
+	replica     *replica
+	recreating  bool              // a write that creates or removes the replica is not done
+	offers      map[NodeID]uint64 // not nil while this node may have to found the group
+	spareEvents []event
+}
+
+// An event is an action, which is never dropped, or a message from another node.
+type event struct {
+	action  func()
+	from    NodeID
+	message message
+}
+
+type request struct {
+	from    NodeID
+	payload []byte
+}
+
+func (g *group) post(e event) {
+	g.mutex.Lock()
+	if e.action != nil || len(g.events) < maxQueuedMessages {
+		g.events = append(g.events, e)
+	}
+	g.mutex.Unlock()
+	g.node.Runner.Wake(g.id)
+}
+
+func (g *group) request(from NodeID, payload []byte) {
+	g.mutex.Lock()
+	if g.requestBytes < maxRequestBytes {
+		g.requests = append(g.requests, request{from, payload})
+		g.requestBytes += len(payload)
+	}
+	g.mutex.Unlock()
+	g.node.Runner.Wake(g.id)
+}
+
+func (g *group) takeRequests() []request {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	requests := g.requests
+	g.requests, g.requestBytes = nil, 0
+	return requests
+}
+
+// run takes the messages before the tick, so that a leader's heartbeat that has
+// waited in the mailbox still counts.
+func (g *group) run(now time.Time) {
+	g.mutex.Lock()
+	events := g.events
+	g.events = g.spareEvents[:0]
+	g.mutex.Unlock()
+	for _, e := range events {
+		if e.action != nil {
+			e.action()
+		} else {
+			g.receive(e.from, e.message)
+		}
+	}
+	clear(events)
+	g.spareEvents = events
+
+	ticked := g.ticked.Swap(false)
+	if ticked {
+		g.canvass()
+	}
+	if g.replica != nil {
+		g.replica.advance(now, ticked)
+	}
+}
+
+func (g *group) receive(from NodeID, m message) {
+	switch r := g.replica; {
+	case m.verb == verbRaft:
+		if body := g.addressed(m); body != nil && body.GetType() != pb.MsgSnap {
+			r.receive(body, m.flag)
+		}
+	case m.verb == verbInvite:
+		g.answerInvitation(from, m)
+	case m.verb == verbOffer && g.offers != nil:
+		g.countOffer(from, m)
+	case r == nil:
+	case m.verb == verbRemoved:
+		if m.replica == r.id && m.number >= r.commit && r.unwanted() {
+			g.remove()
+		}
+	case r.serving:
+		r.receiveAsLeader(from, m)
+	}
+}
+
+// addressed returns the Raft message in m if it is for this node's replica.
+func (g *group) addressed(m message) *pb.Message {
+	body := new(pb.Message)
+	if proto.Unmarshal(m.body, body) != nil || g.recreating {
+		return nil
+	}
+	if g.replica == nil || g.replica.id != body.GetTo() {
+		g.node.send(nodeOf(body.GetFrom()), message{verb: verbGone, group: g.id, replica: body.GetTo()})
+		return nil
+	}
+	return body
+}
+
+func (g *group) receiveSnapshot(m message, store uint64) {
+	if body := g.addressed(m); body == nil || !g.replica.receiveSnapshot(body, store) {
+		g.node.Stores.Drop(store)
+	}
+}
+
+// load starts the replica that the log describes, if any.
+func (g *group) load() {
+	if origin := g.log.Origin(); origin.Replica != 0 {
+		g.replica = newReplica(g, origin)
+		g.replica.publish()
+	}
+}
+
+// recreate replaces the replica, and calls then once the new one is durable.
+func (g *group) recreate(origin *raftlog.Origin, then func()) {
+	if g.replica != nil {
+		g.replica.stop(false)
+	}
+	g.replica, g.recreating = nil, true
+	g.status.Store(nil)
+	g.node.Log.Append(raftlog.Write{
+		Group:     g.log,
+		Origin:    origin,
+		HardState: &pb.HardState{Term: new(origin.Term), Commit: new(origin.Index)},
+		Done: func() {
+			g.post(event{action: func() {
+				g.recreating = false
+				g.load()
+				then()
+			}})
+		},
+	})
+}
+
+func (g *group) remove() {
+	g.node.Logger.Info("deleting a replica that has moved to another node", "group", g.id)
+	store := g.replica.origin.Store
+	g.recreate(&raftlog.Origin{Rejoined: true}, func() { g.node.Stores.Drop(store) })
+}

@@ -1,0 +1,95 @@
+package core
+
+import (
+	"encoding/binary"
+
+	"ration/internal/cluster/replica/raftlog"
+)
+
+// A replica's ID is its node's ID above 40 random bits. It is drawn when the
+// replica is created and dies with its data, so no replica ever has less than
+// was acknowledged under its ID.
+const replicaRandomBits = 40
+
+func newReplicaID(node NodeID, random uint64) uint64 {
+	return uint64(node)<<replicaRandomBits | random>>(64-replicaRandomBits)
+}
+
+func nodeOf(replica uint64) NodeID { return NodeID(replica >> replicaRandomBits) }
+
+type verb uint8
+
+// Messages between nodes' replicas. The numbers are on the wire.
+const (
+	// verbRaft has a Raft message as its body. flag: the sender is fit to lead.
+	verbRaft verb = iota + 1
+	// verbHello shows the sender's mark, and asks for a challenge.
+	verbHello
+	// verbChallenge has the mark that the sender remembers of the receiver's disk.
+	verbChallenge
+	// verbVouch has a challenge's mark, which the sender's disk covers.
+	verbVouch
+	// verbInvite asks a node for a replica of the group. flag: it is for founding.
+	// number: the sender's boot.
+	verbInvite
+	// verbOffer answers with the replica and the invitation's number. flag: neither
+	// the replica nor its node has ever taken part in the group.
+	verbOffer
+	// verbGone says that the node does not have the replica.
+	verbGone
+	// verbAskMember asks the leader whether the replica is a member.
+	verbAskMember
+	// verbRemoved says that the replica is no member as of entry number.
+	verbRemoved
+)
+
+// Messages between routers.
+const (
+	// verbRequest has a message for the group's machine as its body.
+	verbRequest verb = iota + 64
+	// verbAskLeader asks who leads.
+	verbAskLeader
+	// verbLeading says that the sender leads term number.
+	verbLeading
+	// verbNotLeading says that the sender does not lead. number: who may, or 0.
+	verbNotLeading
+)
+
+type message struct {
+	verb    verb
+	flag    bool
+	group   GroupID
+	replica uint64
+	number  uint64
+	mark    raftlog.Mark // the sender's; routers leave it zero
+	body    []byte
+}
+
+const headerBytes = 22 + raftlog.MarkBytes
+
+// encode leaves room for spareBytes more of the body.
+func (m message) encode(spareBytes int) []byte {
+	data := append(make([]byte, 0, headerBytes+len(m.body)+spareBytes), byte(m.verb), 0)
+	if m.flag {
+		data[1] = 1
+	}
+	data = binary.LittleEndian.AppendUint32(data, uint32(m.group))
+	data = binary.LittleEndian.AppendUint64(data, m.replica)
+	data = binary.LittleEndian.AppendUint64(data, m.number)
+	return append(m.mark.Append(data), m.body...)
+}
+
+func decodeMessage(data []byte) (m message, ok bool) {
+	if len(data) < headerBytes {
+		return message{}, false
+	}
+	return message{
+		verb:    verb(data[0]),
+		flag:    data[1] != 0,
+		group:   GroupID(binary.LittleEndian.Uint32(data[2:])),
+		replica: binary.LittleEndian.Uint64(data[6:]),
+		number:  binary.LittleEndian.Uint64(data[14:]),
+		mark:    raftlog.DecodeMark(data[22:]),
+		body:    data[headerBytes:],
+	}, true
+}

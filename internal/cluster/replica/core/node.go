@@ -1,0 +1,210 @@
+package core
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/cluster/replica/raftlog"
+	"ration/internal/cluster/transport"
+)
+
+// Config is what a Node needs.
+type Config struct {
+	Self    NodeID
+	Log     *raftlog.Log
+	Stores  Stores
+	Network Network
+	Runner  Runner
+	Router  *Router
+	Machine MachineFactory
+	// Founding is the placement that the cluster began with.
+	Founding Placement
+	Random   func() uint64 // safe for concurrent use
+	Logger   *slog.Logger
+	// CheckpointBytes of applied entries are reason for a checkpoint.
+	CheckpointBytes int
+}
+
+// Node is the replicas on one disk, from when it is opened until it is closed or
+// fails. Its methods only queue work for Run, and are safe for concurrent use.
+type Node struct {
+	Config
+	placement atomic.Pointer[Placement] // nil until known
+	retiring  atomic.Bool
+	witnesses witnesses
+
+	mutex  sync.RWMutex
+	groups map[GroupID]*group
+	order  []*group // by ID; replaced and never changed
+}
+
+// NewNode loads the replicas. It fails with raftlog.ErrUntrusted if the stores do
+// not match the log.
+func NewNode(config Config) (n *Node, err error) {
+	defer catchFailure(func(cause error) { n, err = nil, cause })
+	n = &Node{Config: config, groups: map[GroupID]*group{}}
+	var stores []uint64
+	for _, id := range n.Log.Groups() {
+		stores = append(stores, n.Log.Group(id).Origin().Store)
+	}
+	if err := n.Stores.DropOthers(stores); err != nil {
+		return nil, err
+	}
+	for _, id := range n.Log.Groups() {
+		n.group(GroupID(id)).load()
+	}
+	for _, id := range slices.Sorted(maps.Keys(n.Founding)) {
+		if n.Founding[id][0] == n.Self && n.Log.Original() {
+			n.group(id).offers = map[NodeID]uint64{}
+		}
+	}
+	n.witnesses.unheard = n.neighbours()
+	n.witnesses.pending.Store(true)
+	return n, nil
+}
+
+func catchFailure(handle func(error)) {
+	switch cause := recover().(type) {
+	case nil:
+	case Failure:
+		handle(cause.Err)
+	default:
+		panic(cause)
+	}
+}
+
+// SetPlacement sets the members that leaders steer their groups to.
+func (n *Node) SetPlacement(placement Placement) { n.placement.Store(&placement) }
+
+// wanted is empty if the group's placement is not known.
+func (n *Node) wanted(group GroupID) []NodeID {
+	if placement := n.placement.Load(); placement != nil {
+		return (*placement)[group]
+	}
+	return nil
+}
+
+// Receive takes a message of the kind transport.Raft.
+func (n *Node) Receive(from NodeID, payload []byte) {
+	if m, ok := decodeMessage(payload); ok && n.admit(from, m) {
+		n.group(m.group).post(event{from: from, message: m})
+	}
+}
+
+// ReceiveSnapshot takes over a store that another node's Runner has filled.
+func (n *Node) ReceiveSnapshot(from NodeID, payload []byte, store uint64) {
+	if m, ok := decodeMessage(payload); ok && n.admit(from, m) {
+		g := n.group(m.group)
+		g.post(event{action: func() { g.receiveSnapshot(m, store) }})
+	} else {
+		n.Stores.Drop(store)
+	}
+}
+
+// Tick must be called at the start, and then every TickInterval.
+func (n *Node) Tick() {
+	n.tickWitnesses()
+	for _, g := range n.all() {
+		g.ticked.Store(true)
+		n.Runner.Wake(g.id)
+	}
+}
+
+// NodeDown lets the groups that a node led elect another without waiting.
+func (n *Node) NodeDown(node NodeID) {
+	n.excuse(node)
+	for _, g := range n.all() {
+		g.post(event{action: func() {
+			if g.replica != nil {
+				g.replica.nodeDown(node)
+			}
+		}})
+	}
+}
+
+// Run does the work queued for a group. Calls for one group must be serial.
+func (n *Node) Run(group GroupID, now time.Time) {
+	defer catchFailure(n.Runner.Fail)
+	if !n.witnesses.pending.Load() {
+		n.group(group).run(now)
+	}
+}
+
+// Retire makes the node hand over the groups that it leads, and lead no more.
+func (n *Node) Retire() {
+	n.retiring.Store(true)
+	n.Tick()
+}
+
+// HandingOver reports whether the node leads a group that has another voter.
+func (n *Node) HandingOver() bool {
+	return slices.ContainsFunc(n.Status(), func(status Status) bool {
+		return status.Leader == n.Self && slices.ContainsFunc(status.Members, func(m Member) bool {
+			return m.Node != n.Self && !m.Learner && !m.Gone && n.Network.Up(m.Node)
+		})
+	})
+}
+
+// Stop ends the node's part in its groups, after the last Run. If orderly, the
+// machines are checkpointed first, so that a restart has nothing to replay.
+func (n *Node) Stop(orderly bool) {
+	for _, g := range n.all() {
+		if g.replica != nil {
+			g.replica.stop(orderly)
+		}
+	}
+}
+
+// Status describes the replicas as of their last tick, in the order of their groups.
+func (n *Node) Status() []Status {
+	var statuses []Status
+	for _, g := range n.all() {
+		if status := g.status.Load(); status != nil {
+			statuses = append(statuses, *status)
+		}
+	}
+	return statuses
+}
+
+func (n *Node) all() []*group {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return n.order
+}
+
+func (n *Node) group(id GroupID) *group {
+	n.mutex.RLock()
+	g := n.groups[id]
+	n.mutex.RUnlock()
+	if g != nil {
+		return g
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.groups[id] == nil {
+		n.groups[id] = &group{node: n, id: id, log: n.Log.Group(uint32(id))}
+		n.order = slices.SortedFunc(maps.Values(n.groups), func(a, b *group) int { return int(a.id) - int(b.id) })
+	}
+	return n.groups[id]
+}
+
+func (n *Node) send(to NodeID, m message) {
+	m.mark = n.Log.Mark()
+	n.Network.Send(to, transport.Raft, m.encode(0))
+}
+
+func (n *Node) encodeRaft(group GroupID, fit bool, body *pb.Message) []byte {
+	header := message{verb: verbRaft, flag: fit, group: group, mark: n.Log.Mark()}.encode(proto.Size(body))
+	data, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(header, body)
+	if err != nil {
+		panic(err) // a Raft message has no field that can be invalid
+	}
+	return data
+}

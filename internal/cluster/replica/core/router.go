@@ -1,0 +1,277 @@
+package core
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"ration/internal/cluster/transport"
+)
+
+const (
+	unreachableTicks = 20      // of searching in vain
+	slowSearchTicks  = 4       // between rounds of questions after that
+	maxWaitingBytes  = 4 << 20 // of one group's messages during a search
+)
+
+// Router takes messages to the groups' leaders. It needs no disk, so a node
+// whose replicas have stopped still serves. It is safe for concurrent use.
+type Router struct {
+	self     NodeID
+	network  Network
+	onLeader func(GroupID)
+
+	mutex     sync.Mutex
+	placement Placement
+	routes    map[GroupID]*route
+	after     []func() // run once the mutex is released, since they may come back in
+}
+
+type route struct {
+	group  GroupID
+	leader NodeID // 0 during a search
+	term   uint64 // the highest in which a leader was known
+
+	// unconfirmedTicks have passed since a leader to which the link is down last
+	// spoke, by a detour. No broken connection would show that it has died.
+	unconfirmedTicks int
+
+	searchTicks  int
+	waiting      [][]byte
+	waitingBytes int
+
+	// deliver is set while this node leads.
+	deliver func(from NodeID, payload []byte)
+	// clients have asked or sent since this node last stopped leading, and are
+	// told at once when it starts or stops. Sorted.
+	clients []NodeID
+}
+
+// NewRouter returns a Router that calls onLeader whenever it has found a group's
+// leader, as messages sent before may have been lost.
+func NewRouter(self NodeID, network Network, placement Placement, onLeader func(GroupID)) *Router {
+	return &Router{self: self, network: network, onLeader: onLeader, placement: placement, routes: map[GroupID]*route{}}
+}
+
+// SetPlacement changes where leaders are looked for, and keeps the map.
+func (r *Router) SetPlacement(placement Placement) {
+	r.mutex.Lock()
+	defer r.unlock()
+	r.placement = placement
+}
+
+// Send passes a message to the group's machine on its leader, with no guarantee.
+func (r *Router) Send(group GroupID, payload []byte) {
+	r.mutex.Lock()
+	route := r.route(group)
+	leader, deliver := route.leader, route.deliver
+	if leader == 0 && route.searchTicks < unreachableTicks && route.waitingBytes < maxWaitingBytes {
+		route.waiting = append(route.waiting, payload)
+		route.waitingBytes += len(payload)
+	}
+	r.unlock()
+	if deliver != nil {
+		deliver(r.self, payload)
+	} else if leader != 0 {
+		r.network.Send(leader, transport.Route, message{verb: verbRequest, group: group, body: payload}.encode(0))
+	}
+}
+
+// Leader returns the node believed to lead, or 0.
+func (r *Router) Leader(group GroupID) NodeID {
+	r.mutex.Lock()
+	defer r.unlock()
+	return r.route(group).leader
+}
+
+// Reachable is false while a search for the leader has lasted over a second.
+func (r *Router) Reachable(group GroupID) bool {
+	r.mutex.Lock()
+	defer r.unlock()
+	route := r.route(group)
+	return route.leader != 0 || route.searchTicks < unreachableTicks
+}
+
+// Receive takes a message of the kind transport.Route.
+func (r *Router) Receive(from NodeID, payload []byte) {
+	m, ok := decodeMessage(payload)
+	if !ok {
+		return
+	}
+	r.mutex.Lock()
+	defer r.unlock()
+	route := r.route(m.group)
+	switch m.verb {
+	case verbRequest, verbAskLeader:
+		if i, known := slices.BinarySearch(route.clients, from); !known {
+			route.clients = slices.Insert(route.clients, i, from)
+		}
+		if deliver := route.deliver; deliver != nil && m.verb == verbRequest {
+			r.after = append(r.after, func() { deliver(from, m.body) })
+		} else {
+			r.tell(route, from)
+		}
+	case verbLeading:
+		r.found(route, from, m.number)
+	case verbNotLeading:
+		if route.leader == from {
+			r.search(route)
+		}
+		// Only a leader's own word is believed. This node's placement may be old.
+		if hint := NodeID(m.number); route.leader == 0 && hint != 0 && hint != r.self && !slices.Contains(r.placement[m.group], hint) && slices.Contains(r.placement[m.group], from) {
+			r.send(hint, message{verb: verbAskLeader, group: m.group})
+		}
+	}
+}
+
+// Tick repeats the searches, and checks on leaders that only a detour reaches.
+func (r *Router) Tick() {
+	r.mutex.Lock()
+	defer r.unlock()
+	for _, route := range r.routesTo(func(leader NodeID) bool { return leader != 0 && leader != r.self && !r.network.Up(leader) }) {
+		if route.unconfirmedTicks++; route.unconfirmedTicks >= unreachableTicks {
+			r.search(route)
+		} else if route.unconfirmedTicks%slowSearchTicks == 0 {
+			r.ask(route)
+		}
+	}
+	for _, route := range r.routesTo(func(leader NodeID) bool { return leader == 0 }) {
+		route.searchTicks++
+		if route.searchTicks >= unreachableTicks {
+			route.waiting, route.waitingBytes = nil, 0
+		}
+		// A new leader announces itself to those who have asked.
+		if route.searchTicks%2 == 0 && route.searchTicks < unreachableTicks || route.searchTicks%slowSearchTicks == 0 {
+			r.ask(route)
+		}
+	}
+}
+
+// NodeDown starts a search for each group that the node led.
+func (r *Router) NodeDown(node NodeID) {
+	r.mutex.Lock()
+	defer r.unlock()
+	for _, route := range r.routesTo(func(leader NodeID) bool { return leader == node }) {
+		r.search(route)
+	}
+}
+
+func (r *Router) hasKnownLeader(group GroupID) bool {
+	r.mutex.Lock()
+	defer r.unlock()
+	return r.routes[group] != nil && r.routes[group].term > 0
+}
+
+// lead records that the local replica has won an election.
+func (r *Router) lead(group GroupID, term uint64, deliver func(NodeID, []byte)) {
+	r.mutex.Lock()
+	defer r.unlock()
+	route := r.routeWithoutSearch(group)
+	route.leader, route.term, route.deliver = r.self, term, deliver
+	for _, client := range route.clients {
+		r.tell(route, client)
+	}
+	r.flush(route)
+}
+
+// follow records whom the local replica follows, or 0 for nobody.
+func (r *Router) follow(group GroupID, leader NodeID, term uint64) {
+	r.mutex.Lock()
+	defer r.unlock()
+	route := r.routeWithoutSearch(group)
+	if route.deliver != nil {
+		route.leader, route.deliver = 0, nil
+		for _, client := range route.clients {
+			r.tell(route, client)
+		}
+		route.clients = nil
+	}
+	if leader != 0 {
+		r.found(route, leader, term)
+	} else if term >= route.term || route.leader == 0 {
+		r.search(route)
+	}
+}
+
+func (r *Router) unlock() {
+	after := r.after
+	r.after = nil
+	r.mutex.Unlock()
+	for _, action := range after {
+		action()
+	}
+}
+
+func (r *Router) route(group GroupID) *route {
+	if r.routes[group] == nil {
+		r.search(r.routeWithoutSearch(group))
+	}
+	return r.routes[group]
+}
+
+func (r *Router) routeWithoutSearch(group GroupID) *route {
+	if r.routes[group] == nil {
+		r.routes[group] = &route{group: group}
+	}
+	return r.routes[group]
+}
+
+// routesTo lists the routes with certain leaders, in the order of their groups.
+func (r *Router) routesTo(wanted func(leader NodeID) bool) []*route {
+	var routes []*route
+	for route := range maps.Values(r.routes) {
+		if wanted(route.leader) {
+			routes = append(routes, route)
+		}
+	}
+	slices.SortFunc(routes, func(a, b *route) int { return int(a.group) - int(b.group) })
+	return routes
+}
+
+func (r *Router) search(route *route) {
+	if route.leader != 0 {
+		route.leader, route.searchTicks = 0, 0
+	}
+	r.ask(route)
+}
+
+func (r *Router) ask(route *route) {
+	for _, node := range r.placement[route.group] {
+		if node != r.self {
+			r.send(node, message{verb: verbAskLeader, group: route.group})
+		}
+	}
+}
+
+func (r *Router) tell(route *route, client NodeID) {
+	if route.deliver != nil {
+		r.send(client, message{verb: verbLeading, group: route.group, number: route.term})
+	} else {
+		r.send(client, message{verb: verbNotLeading, group: route.group, number: uint64(route.leader)})
+	}
+}
+
+func (r *Router) found(route *route, leader NodeID, term uint64) {
+	if route.deliver == nil && leader != r.self && (term > route.term || term == route.term && route.leader == 0) {
+		route.leader, route.term = leader, term
+		r.flush(route)
+	}
+	if route.leader == leader {
+		route.unconfirmedTicks = 0
+	}
+}
+
+func (r *Router) flush(route *route) {
+	waiting := route.waiting
+	route.waiting, route.waitingBytes, route.searchTicks = nil, 0, 0
+	r.after = append(r.after, func() {
+		for _, payload := range waiting {
+			r.Send(route.group, payload)
+		}
+		r.onLeader(route.group)
+	})
+}
+
+func (r *Router) send(to NodeID, m message) {
+	r.after = append(r.after, func() { r.network.Send(to, transport.Route, m.encode(0)) })
+}

@@ -1,0 +1,51 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"ration/internal/cluster/replica/raftlog"
+)
+
+// sendSnapshot cuts the snapshot now, so it always names the replica that it is
+// for. It may be newer than the one that Raft asked for, which Raft allows.
+func (r *replica) sendSnapshot(m *pb.Message) {
+	r.machine.Checkpoint()
+	at, to := r.position(), m.GetTo()
+	m.Snapshot = &pb.Snapshot{Metadata: at}
+	r.node.Runner.SendSnapshot(nodeOf(to), r.node.encodeRaft(r.group.id, false, m), at, r.store.Export(), func(sent bool) {
+		r.post(event{action: func() {
+			status := raft.SnapshotFailure
+			if sent {
+				status = raft.SnapshotFinish
+			}
+			if r.replica == r && r.term == m.GetTerm() {
+				r.raft.ReportSnapshot(to, status)
+			}
+		}})
+	})
+}
+
+// receiveSnapshot offers Raft a store that is already durable, and reports
+// whether Raft took it.
+func (r *replica) receiveSnapshot(m *pb.Message, store uint64) (installed bool) {
+	// No change of members may be applied on top of the snapshot's members.
+	for r.handleReady(); len(r.unapplied) > 0; r.handleReady() {
+		r.applyCommitted(true)
+	}
+	r.stagedStore = store
+	r.receive(m, false)
+	r.handleReady()
+	return r.origin.Store == store
+}
+
+// installSnapshot switches to the staged store. The switch becomes durable with
+// the write of the origin that it returns.
+func (r *replica) installSnapshot(at *pb.SnapshotMetadata) *raftlog.Origin {
+	if r.origin.Store != 0 || at.GetIndex() > foundingIndex {
+		r.node.Logger.Info("caught up from a snapshot", "group", r.group.id, "index", at.GetIndex())
+	}
+	r.origin = &raftlog.Origin{Replica: r.id, Rejoined: r.origin.Rejoined, Store: r.stagedStore, Index: at.GetIndex(), Term: at.GetTerm()}
+	r.openStore()
+	return r.origin
+}

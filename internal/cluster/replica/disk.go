@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"ration/internal/cluster/replica/raftlog"
+)
+
+// Under Config.Dir. Data that cannot be trusted is moved and not deleted, in case
+// it is all that an operator has left. Only the latest is kept.
+const (
+	lockName     = "lock"
+	currentName  = "current"
+	setAsideName = "set-aside"
+	logName      = "log"   // under current
+	stateName    = "state" // under current
+)
+
+// lock keeps a second process away from the data and the mark file.
+func (h *Host) lock() (io.Closer, error) {
+	fs := h.config.FS
+	if _, err := raftlog.MakeFolder(fs, h.config.Dir); err != nil {
+		return nil, err
+	}
+	lock, err := fs.Lock(fs.PathJoin(h.config.Dir, lockName))
+	if err != nil {
+		return nil, fmt.Errorf("locking %s (is another node using it?): %w", h.config.Dir, err)
+	}
+	return lock, nil
+}
+
+func (h *Host) openMarkFile() (raftlog.File, error) {
+	fs := h.config.FS
+	folder, err := raftlog.MakeFolder(fs, fs.PathDir(h.config.MarkFile))
+	if err != nil {
+		return nil, err
+	}
+	file, _, err := folder.Open(fs.PathBase(h.config.MarkFile))
+	return file, err
+}
+
+// setAside leaves the node with no data, and a mark that stops it from founding.
+func (h *Host) setAside(cause error) error {
+	fs := h.config.FS
+	aside := fs.PathJoin(h.config.Dir, setAsideName)
+	h.config.Logger.Warn("setting this node's replicas aside; it will rejoin their groups as a learner", "cause", cause, "moved_to", aside)
+	if err := raftlog.Condemn(h.markFile); err != nil {
+		return err
+	}
+	current := fs.PathJoin(h.config.Dir, currentName)
+	if _, err := fs.Stat(current); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err := fs.RemoveAll(aside); err != nil {
+		return err
+	}
+	if err := fs.Rename(current, aside); err != nil {
+		return err
+	}
+	return raftlog.DiskFolder{FS: fs, Path: h.config.Dir}.Sync()
+}

@@ -1,0 +1,180 @@
+package replica_test
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/replica/replicatest"
+)
+
+const (
+	logDir   = replicatest.DataDir + "/current/log"
+	stateDir = replicatest.DataDir + "/current/state"
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// flipBit damages the middle of what has been written to the last file in a
+// folder that has the suffix.
+func flipBit(t *testing.T, disk *vfs.MemFS, folder, suffix string) {
+	names, err := disk.List(folder)
+	must(t, err)
+	name := slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) }))
+	file, err := disk.OpenReadWrite(folder+"/"+name, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	data, err := io.ReadAll(file)
+	must(t, err)
+	middle := len(strings.TrimRight(string(data), "\x00")) / 2
+	_, err = file.WriteAt([]byte{data[middle] ^ 1}, int64(middle))
+	must(t, errors.Join(err, file.Close()))
+}
+
+// Node 2 and the leader commit without node 3. Then node 2 loses those writes, and
+// comes back to node 3 alone: together they must not form a majority.
+func TestNodeThatLostWritesDoesNotVote(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(t *testing.T, disk, old *vfs.MemFS) *vfs.MemFS{
+		"emptied data folder": func(t *testing.T, disk, _ *vfs.MemFS) *vfs.MemFS {
+			must(t, disk.RemoveAll(replicatest.DataDir))
+			return disk
+		},
+		"new machine": func(*testing.T, *vfs.MemFS, *vfs.MemFS) *vfs.MemFS { return vfs.NewCrashableMem() },
+		"old data folder": func(t *testing.T, disk, old *vfs.MemFS) *vfs.MemFS {
+			must(t, vfs.CopyAcrossFS(disk, replicatest.MarkFile, old, replicatest.MarkFile))
+			return old
+		},
+		"flipped bit in the log": func(t *testing.T, disk, _ *vfs.MemFS) *vfs.MemFS {
+			flipBit(t, disk, logDir, ".log")
+			return disk
+		},
+		"deleted log": func(t *testing.T, disk, _ *vfs.MemFS) *vfs.MemFS {
+			must(t, disk.RemoveAll(logDir))
+			return disk
+		},
+		"deleted state": func(t *testing.T, disk, _ *vfs.MemFS) *vfs.MemFS {
+			must(t, disk.RemoveAll(stateDir))
+			return disk
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
+			c.add(1, 0, 5, 0)
+			c.settle(0, 1, 2, 3)
+			old := c.Disks[2].CrashClone(vfs.CrashCloneCfg{})
+			c.Kill(3)
+			c.add(1, 0, 20, 0)
+			c.Kill(1)
+			c.Kill(2)
+			c.Disks[2] = harm(t, c.Disks[2], old)
+			c.Start(2)
+			c.Start(3)
+			if number := c.ask(c.Node(3), 0, 1000, nil, 3*time.Second); number != 0 {
+				t.Fatalf("gave out the number %d without the only node that has every write", number)
+			}
+			c.Start(1)
+			c.settle(0, 1, 2, 3)
+			c.Kill(1)
+			c.add(2, 0, 1, 0)
+			c.verify(2)
+		})
+	}
+}
+
+func TestPeersExposeAMachineThatWasRolledBack(t *testing.T) {
+	t.Parallel()
+	c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
+	c.settle(0, 1, 2, 3)
+	old := c.Disks[2].CrashClone(vfs.CrashCloneCfg{})
+	c.Kill(3)
+	c.add(1, 0, 20, 0)
+	c.Kill(2)
+	c.Kill(1)
+	c.Start(1)
+	c.Disks[2] = old
+	c.Start(2)
+	replicatest.Eventually(t, "the old data to be set aside", func() bool {
+		_, err := old.Stat(replicatest.DataDir + "/set-aside")
+		return err == nil
+	})
+	c.Start(3)
+	c.settle(0, 1, 2, 3)
+	c.verify(2)
+}
+
+func TestEmptyDisksNeverFound(t *testing.T) {
+	t.Parallel()
+	c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
+	c.add(1, 0, 1, 0)
+	for node := range replica.NodeID(3) {
+		c.Kill(node + 1)
+		must(t, c.Disks[node+1].RemoveAll(replicatest.DataDir))
+	}
+	c.Disks[1], c.Disks[2] = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+	for node := range replica.NodeID(3) {
+		c.Start(node + 1)
+	}
+	if number := c.ask(c.Node(1), 0, 1000, nil, 2*time.Second); number != 0 {
+		t.Fatalf("the group was founded again, and gave out the number %d", number)
+	}
+}
+
+func TestDamagedStateIsRebuilt(t *testing.T) {
+	t.Parallel()
+	c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
+	c.add(1, 0, 300, 100)
+	c.settle(0, 1, 2, 3)
+	c.Stop(1)
+	flipBit(t, c.Disks[1], stateDir, ".sst")
+	c.Start(1)
+	c.verify(1)
+	c.settle(0, 1, 2, 3)
+	c.verify(1)
+	if _, err := c.Disks[1].Stat(replicatest.DataDir + "/set-aside"); err != nil {
+		t.Errorf("the damaged data was not set aside: %v", err)
+	}
+}
+
+func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
+	t.Parallel()
+	var full atomic.Bool
+	c := startCounters(t, replicatest.Options{
+		Nodes: 3, Placement: replicatest.Spread(1, 3, 3),
+		Configure: func(node *replicatest.Node, config *replica.Config) {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if node.ID == 2 && full.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+		},
+	})
+	c.settle(0, 1, 2, 3)
+	full.Store(true)
+	c.add(2, 0, 5, 0) // it still routes
+	replicatest.Eventually(t, "the replicas to stop", func() bool { return errors.Is(c.Node(2).Host.Err(), syscall.ENOSPC) })
+	c.Kill(3)
+	if number := c.ask(c.Node(1), 0, 1000, nil, 3*time.Second); number != 0 {
+		t.Fatalf("gave out the number %d with one working disk", number)
+	}
+	full.Store(false)
+	c.verify(2)
+	if _, err := c.Disks[2].Stat(replicatest.DataDir + "/set-aside"); err == nil {
+		t.Error("the data was set aside, though nothing was lost")
+	}
+}

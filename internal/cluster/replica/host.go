@@ -1,0 +1,334 @@
+// Package replica runs a node's share of the cluster's Raft groups. The logic is
+// in core, the log in raftlog and the machines' states in store. This package
+// gives them goroutines, a clock, a disk and a network.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ration/internal/cluster/replica/core"
+	"ration/internal/cluster/replica/raftlog"
+	"ration/internal/cluster/transport"
+)
+
+type (
+	NodeID         = core.NodeID
+	GroupID        = core.GroupID
+	Placement      = core.Placement
+	Machine        = core.Machine
+	MachineFactory = core.MachineFactory
+	Status         = core.Status
+	Member         = core.Member
+)
+
+const (
+	defaultSegmentBytes = 64 << 20
+	// After the disk has failed it is tried again, each time after a tenth of the
+	// time that it has been failing, within these bounds.
+	leastReopenPause, mostReopenPause = 2 * time.Second, time.Minute
+	handOverTimeout                   = time.Second
+	closeTimeout                      = 10 * time.Second
+)
+
+var errNotStarted = errors.New("the node is starting")
+
+// Config is what a Host needs.
+type Config struct {
+	// Dir holds the replicas' data, and nothing else.
+	Dir string
+	// MarkFile is created and kept up to date by the Host. It must be outside the
+	// node's data folder, so that it shows when that is emptied or restored.
+	MarkFile string
+	// Founding is the placement that the cluster began with, on every start. A group
+	// is founded only if none of its nodes there has ever taken part in it.
+	Founding  Placement
+	Transport *transport.Transport
+	Machine   MachineFactory
+	Logger    *slog.Logger // nil discards
+
+	FS           vfs.FS // nil is the real file system
+	SegmentBytes int64  // of a log file; 0 is 64 MiB
+}
+
+// Host runs a node's replicas and routes messages to the groups' leaders. If its
+// disk fails it stops the replicas, goes on routing, and keeps trying to start
+// them again. It is safe for concurrent use.
+type Host struct {
+	config   Config
+	router   *core.Router
+	session  atomic.Pointer[session] // nil while the replicas are stopped
+	markFile raftlog.File
+
+	ctx    context.Context // ends at Close
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	mutex      sync.Mutex
+	placement  Placement // nil until it is set
+	stopped    error     // why there is no session
+	watchers   []func(GroupID)
+	newLeaders []GroupID // that the watchers have not been told of
+	leaderDue  chan struct{}
+}
+
+// New starts nothing, so the machines can be given the Host before they are built.
+func New(config Config) *Host {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
+	h := &Host{config: config, stopped: errNotStarted, leaderDue: make(chan struct{}, 1)}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.router = core.NewRouter(config.Transport.Self(), config.Transport, config.Founding, h.noteLeader)
+	return h
+}
+
+// Start opens the disk and starts the replicas. Data that is damaged or out of
+// date is no error: it is set aside, and the node rejoins its groups.
+func (h *Host) Start() error {
+	lock, err := h.lock()
+	if err != nil {
+		return err
+	}
+	if h.markFile, err = h.openMarkFile(); err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	network := h.config.Transport
+	network.Handle(transport.Route, h.router.Receive)
+	network.Handle(transport.Raft, h.receive)
+	network.Serve(transport.Snapshot, h.receiveChunk)
+	network.OnChange(h.nodeChanged)
+	if err := h.begin(nil); err != nil {
+		return errors.Join(err, h.markFile.Close(), lock.Close())
+	}
+	h.tasks.Go(h.tick)
+	h.tasks.Go(h.tellWatchers)
+	h.tasks.Go(func() { h.supervise(lock) })
+	return nil
+}
+
+// Send passes a message to the group's machine on its leader. It never blocks,
+// and the message may be lost. The payload must not be changed afterwards.
+func (h *Host) Send(group GroupID, payload []byte) { h.router.Send(group, payload) }
+
+// OnLeader adds a function to call when a group's leader has been found anew,
+// which is when messages to the group should be sent again.
+func (h *Host) OnLeader(watcher func(GroupID)) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.watchers = append(h.watchers, watcher)
+}
+
+// Leader returns the node believed to lead the group, or 0 while it is sought.
+func (h *Host) Leader(group GroupID) NodeID { return h.router.Leader(group) }
+
+// Reachable is false while the group's leader has been sought for over a second.
+func (h *Host) Reachable(group GroupID) bool { return h.router.Reachable(group) }
+
+// SetPlacement says where the groups should be, and keeps the map. Each leader
+// steers its own group's members to it, and hands over to the preferred node.
+func (h *Host) SetPlacement(placement Placement) {
+	h.router.SetPlacement(placement)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.placement = placement
+	if s := h.session.Load(); s != nil {
+		s.node.SetPlacement(placement)
+	}
+}
+
+// Status describes this node's replicas, in the order of their groups.
+func (h *Host) Status() []Status {
+	if s := h.session.Load(); s != nil {
+		return s.node.Status()
+	}
+	return nil
+}
+
+// Scrubbed reports whether all of the replicas' state has been read, and found
+// sound, since they started.
+func (h *Host) Scrubbed() bool {
+	s := h.session.Load()
+	return s != nil && s.scrubbed.Load()
+}
+
+// Err says why the replicas are stopped, or is nil while they run.
+func (h *Host) Err() error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.stopped
+}
+
+// Close hands over the groups that this node leads, and stops. The transport
+// should be closed after it.
+func (h *Host) Close() {
+	if s := h.session.Load(); s != nil {
+		s.node.Retire()
+		for deadline := time.Now().Add(handOverTimeout); s.node.HandingOver() && time.Now().Before(deadline); {
+			time.Sleep(core.TickInterval / 10)
+		}
+	}
+	h.Abandon()
+}
+
+// Abandon stops without handing over. It does not wait for ever on a disk that is
+// full or hangs, since nothing that was acknowledged depends on closing.
+func (h *Host) Abandon() {
+	h.cancel()
+	stopped := make(chan struct{})
+	go func() {
+		h.tasks.Wait()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(2 * closeTimeout):
+		h.config.Logger.Warn("gave up waiting for the disk")
+	}
+}
+
+// begin opens a session. cause is why the last one ended.
+func (h *Host) begin(cause error) error {
+	if errors.Is(cause, raftlog.ErrUntrusted) {
+		if err := h.setAside(cause); err != nil {
+			return errors.Join(cause, err)
+		}
+	}
+	s, err := h.openSession()
+	if errors.Is(err, raftlog.ErrUntrusted) && !errors.Is(cause, raftlog.ErrUntrusted) {
+		return h.begin(err)
+	}
+	if err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	if h.placement != nil {
+		s.node.SetPlacement(h.placement)
+	}
+	h.stopped = nil
+	h.session.Store(s)
+	h.mutex.Unlock()
+	s.node.Tick()
+	return nil
+}
+
+func (h *Host) supervise(lock io.Closer) {
+	defer lock.Close()
+	defer h.markFile.Close()
+	for h.restart(h.serve(h.session.Load())) {
+	}
+}
+
+// restart returns true once there is a session again, or false at Close.
+func (h *Host) restart(cause error) bool {
+	failedAt := time.Now()
+	for err := cause; h.ctx.Err() == nil; {
+		if err != cause || !errors.Is(cause, raftlog.ErrUntrusted) {
+			h.config.Logger.Error("the replicas are stopped until the disk works again", "error", err)
+			select {
+			case <-time.After(min(max(time.Since(failedAt)/10, leastReopenPause), mostReopenPause)):
+			case <-h.ctx.Done():
+				return false
+			}
+		}
+		if err = h.begin(cause); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// serve waits for a session to end, and returns why it did.
+func (h *Host) serve(s *session) error {
+	defer context.AfterFunc(h.ctx, func() { s.cancel(errClosed) })()
+	<-s.ctx.Done()
+	cause := context.Cause(s.ctx)
+	h.mutex.Lock()
+	h.stopped = cause
+	h.session.Store(nil)
+	h.mutex.Unlock()
+	if err := s.finish(); err != nil {
+		h.config.Logger.Warn("could not close the replicas' files", "error", err)
+	}
+	return cause
+}
+
+func (h *Host) tick() {
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-h.ctx.Done():
+			return
+		}
+		h.router.Tick()
+		if s := h.session.Load(); s != nil {
+			s.node.Tick()
+		}
+	}
+}
+
+func (h *Host) receive(from NodeID, payload []byte) {
+	if s := h.session.Load(); s != nil {
+		s.node.Receive(from, payload)
+	}
+}
+
+func (h *Host) receiveChunk(_ context.Context, from NodeID, payload []byte) ([]byte, error) {
+	s := h.session.Load()
+	if s == nil || !s.enter() {
+		return nil, errors.New("the node's replicas are stopped")
+	}
+	defer s.tasks.Done()
+	return nil, s.receiveChunk(from, payload)
+}
+
+func (h *Host) nodeChanged(node NodeID, up bool) {
+	if up || h.ctx.Err() != nil {
+		return
+	}
+	h.router.NodeDown(node)
+	if s := h.session.Load(); s != nil {
+		s.node.NodeDown(node)
+	}
+}
+
+// noteLeader leaves the watchers to their own goroutine, so that they may take
+// locks that are held around Send.
+func (h *Host) noteLeader(group GroupID) {
+	h.mutex.Lock()
+	if !slices.Contains(h.newLeaders, group) {
+		h.newLeaders = append(h.newLeaders, group)
+	}
+	h.mutex.Unlock()
+	nudge(h.leaderDue)
+}
+
+func (h *Host) tellWatchers() {
+	for {
+		select {
+		case <-h.leaderDue:
+		case <-h.ctx.Done():
+			return
+		}
+		h.mutex.Lock()
+		groups, watchers := h.newLeaders, h.watchers
+		h.newLeaders = nil
+		h.mutex.Unlock()
+		for _, group := range groups {
+			for _, watcher := range watchers {
+				watcher(group)
+			}
+		}
+	}
+}

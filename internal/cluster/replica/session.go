@@ -1,0 +1,222 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ration/internal/cluster/replica/core"
+	"ration/internal/cluster/replica/raftlog"
+	"ration/internal/cluster/replica/store"
+)
+
+const (
+	// Each checkpoint rewrites the machine's hot keys, which favours few, and takes
+	// a core while it commits, which a small machine cannot spare for long.
+	checkpointBytesPerCore = 2 << 20
+	mostCheckpointBytes    = 16 << 20
+	keptSegments           = 8
+	// flushInterval bounds how long a quiet node goes without trimming its log.
+	flushInterval = time.Minute
+)
+
+var errClosed = errors.New("the node is shutting down")
+
+// A session runs a core.Node from when its disk is opened until it fails or is
+// closed: one goroutine syncs the log, one trims it, and each group has one.
+type session struct {
+	host *Host
+	log  *raftlog.Log
+	db   *store.DB
+	node *core.Node
+
+	scrubbed atomic.Bool
+
+	ctx    context.Context // its cause is why the session ended
+	cancel context.CancelCauseFunc
+	tasks  sync.WaitGroup
+
+	mutex sync.RWMutex // held to start a task from outside another
+	wakes map[GroupID]chan struct{}
+
+	syncDue, trimDue chan struct{}
+	largeSnapshots   chan struct{} // a semaphore
+	arrivals         arrivals
+}
+
+// random is never 0, which means "none" in every ID.
+func random() uint64 { return max(1, rand.Uint64()) }
+
+func (h *Host) openSession() (*session, error) {
+	s := &session{
+		host:           h,
+		wakes:          map[GroupID]chan struct{}{},
+		syncDue:        make(chan struct{}, 1),
+		trimDue:        make(chan struct{}, 1),
+		largeSnapshots: make(chan struct{}, maxLargeSnapshots),
+		arrivals:       arrivals{byStore: map[uint64]arrival{}},
+	}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	if err := s.open(); err != nil {
+		s.cancel(err)
+		return nil, errors.Join(err, s.closeFiles())
+	}
+	s.tasks.Go(s.syncLog)
+	s.tasks.Go(s.trimLog)
+	s.tasks.Go(s.scrub)
+	return s, nil
+}
+
+func (s *session) open() error {
+	config := s.host.config
+	current := config.FS.PathJoin(config.Dir, currentName)
+	folder, err := raftlog.MakeFolder(config.FS, config.FS.PathJoin(current, logName))
+	if err != nil {
+		return err
+	}
+	s.log, err = raftlog.Open(raftlog.Config{
+		Folder: folder, MarkFile: s.host.markFile, SegmentBytes: config.SegmentBytes, KeptSegments: keptSegments,
+		Random: random, Wake: func() { nudge(s.syncDue) },
+	})
+	if err != nil {
+		return err
+	}
+	if s.db, err = store.Open(config.FS, config.FS.PathJoin(current, stateName), config.Logger, s.Fail); err != nil {
+		return err
+	}
+	s.node, err = core.NewNode(core.Config{
+		Self: config.Transport.Self(), Log: s.log, Stores: s.db, Network: config.Transport, Runner: s, Router: s.host.router,
+		Machine: config.Machine, Founding: config.Founding, Random: random, Logger: config.Logger,
+		CheckpointBytes: int(min(checkpointBytesPerCore*int64(runtime.GOMAXPROCS(0)), mostCheckpointBytes, config.SegmentBytes)),
+	})
+	return err
+}
+
+// Fail ends the session. Nothing more is acknowledged, as the log is not synced again.
+func (s *session) Fail(err error) { s.cancel(err) }
+
+// Wake starts the group's goroutine if this is its first work.
+func (s *session) Wake(group GroupID) {
+	s.mutex.RLock()
+	wake := s.wakes[group]
+	s.mutex.RUnlock()
+	if wake == nil {
+		s.mutex.Lock()
+		if wake = s.wakes[group]; wake == nil && s.ctx.Err() == nil {
+			wake = make(chan struct{}, 1)
+			s.wakes[group] = wake
+			s.tasks.Go(func() {
+				for s.await(wake) {
+					s.node.Run(group, time.Now())
+				}
+			})
+		}
+		s.mutex.Unlock()
+	}
+	nudge(wake)
+}
+
+// enter reports whether the session is still running, and if so keeps its files
+// open until tasks.Done.
+func (s *session) enter() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.tasks.Add(1)
+	return true
+}
+
+func (s *session) await(wake chan struct{}) bool {
+	select {
+	case <-wake:
+	case <-s.ctx.Done():
+	}
+	return s.ctx.Err() == nil
+}
+
+func nudge(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// scrub checks the stored state at the start, and then daily.
+func (s *session) scrub() {
+	for s.ctx.Err() == nil {
+		if err := s.db.Scrub(s.ctx); err != nil {
+			s.Fail(err)
+			return
+		}
+		s.scrubbed.Store(true)
+		select {
+		case <-time.After(24 * time.Hour):
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+func (s *session) syncLog() {
+	for s.await(s.syncDue) {
+		if rotated, err := s.log.Sync(); err != nil {
+			s.Fail(err)
+		} else if rotated {
+			nudge(s.trimDue)
+		}
+	}
+}
+
+func (s *session) trimLog() {
+	ticker := time.NewTicker(flushInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.trimDue:
+		case <-ticker.C:
+			s.dropAbandoned()
+		case <-s.ctx.Done():
+			return
+		}
+		durable, err := s.db.Flush(s.ctx.Done())
+		if err == nil {
+			err = s.log.Trim(durable)
+		}
+		if err != nil {
+			s.Fail(err)
+		}
+	}
+}
+
+// finish follows the end of the session's context.
+func (s *session) finish() error {
+	s.mutex.Lock() // whoever saw the session running has now started its task
+	orderly := context.Cause(s.ctx) == errClosed
+	s.mutex.Unlock()
+	s.tasks.Wait()
+	s.node.Stop(orderly)
+	var err error
+	if orderly {
+		ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+		defer cancel()
+		s.db.Quiesce()
+		_, err = s.db.Flush(ctx.Done())
+	}
+	return errors.Join(err, s.closeFiles())
+}
+
+func (s *session) closeFiles() error {
+	var errs []error
+	if s.db != nil {
+		errs = append(errs, s.db.Close())
+	}
+	if s.log != nil {
+		errs = append(errs, s.log.Close())
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"ration/internal/cluster/replica/raftlog"
+)
+
+// fill makes two checkpoints in store 1, and returns its pairs at each from 0.
+func fill(t *testing.T, fs vfs.FS) [][]string {
+	db := openDB(t, fs)
+	s, _ := openStore(t, db, 1)
+	checkpoints := [][]string{nil}
+	for index := range byte(2) {
+		s.Set([]byte{index}, bytes.Repeat([]byte{index}, 1000))
+		s.Commit(&pb.SnapshotMetadata{Index: new(uint64(index + 1))})
+		s.(*Store).committing.Wait()
+		_, err := db.Flush(nil)
+		must(t, err)
+		checkpoints = append(checkpoints, everything(s))
+	}
+	must(t, db.Close())
+	return checkpoints
+}
+
+// readBack returns store 1's pairs and the index of its checkpoint.
+func readBack(fs vfs.FS) (pairs []string, index uint64, err error) {
+	db, err := Open(fs, "state", slog.New(slog.DiscardHandler), func(error) {})
+	if err != nil {
+		return nil, 0, err
+	}
+	defer db.Close()
+	s, at, err := db.Open(1)
+	if err != nil {
+		return nil, 0, err
+	}
+	contents := s.Export()
+	return list(contents.Pairs()), at.GetIndex(), contents.Close()
+}
+
+// A disk that fails for a while, perhaps on every node at once, has lost nothing.
+func TestFailingDiskIsNeverTakenForDamage(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	want := fill(t, fs)
+	for failing, reached := int64(1), true; reached; failing++ {
+		var operations atomic.Int64
+		disk := fs.CrashClone(vfs.CrashCloneCfg{})
+		_, _, err := readBack(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			endsProcess := op.Kind.ReadOrWrite() == errorfs.OpIsWrite && (op.Path == "state" || strings.Contains(op.Path, "MANIFEST"))
+			if !endsProcess && operations.Add(1) == failing {
+				return &os.PathError{Op: "operation", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		})))
+		if errors.Is(err, raftlog.ErrUntrusted) {
+			t.Errorf("an error in operation %d gave %v", failing, err)
+		}
+		if pairs, _, err := readBack(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})); err != nil || !slices.Equal(pairs, want[len(want)-1]) {
+			t.Errorf("after an error in operation %d there are %d pairs: %v", failing, len(pairs), err)
+		}
+		reached = operations.Load() >= failing
+	}
+}
+
+// An older checkpoint is allowed here: the Raft log then either has the rest or
+// shows the gap.
+func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	checkpoints := fill(t, fs)
+	names, err := fs.List("state")
+	must(t, err)
+	for _, name := range names {
+		path := "state/" + name
+		file, err := fs.Open(path)
+		must(t, err)
+		content, err := io.ReadAll(file)
+		must(t, err)
+		for offset := -1; offset < len(content); offset += 1 + len(content)/40 {
+			damaged := fs.CrashClone(vfs.CrashCloneCfg{})
+			if offset < 0 {
+				_ = damaged.Remove(path) // the lock file was never synced
+			} else {
+				file, err := damaged.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+				must(t, err)
+				_, err = file.WriteAt([]byte{content[offset] ^ 4}, int64(offset))
+				must(t, err)
+			}
+			pairs, index, err := readBack(damaged)
+			if !errors.Is(err, raftlog.ErrUntrusted) && (err != nil || !slices.Equal(pairs, checkpoints[index])) {
+				t.Errorf("%s at %d: checkpoint %d has %d pairs: %v", name, offset, index, len(pairs), err)
+			}
+		}
+	}
+}
+
+func TestBlocksAreCachedOnceMemtablesHaveGrown(t *testing.T) {
+	db, err := Open(vfs.NewMem(), "state", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	// Memtables double in size at each flush, and an old one is kept for reuse.
+	key, value := prefix(1, tagPair), make([]byte, 1<<20)
+	for range memtables * memtableBytes / len(value) {
+		if err := db.pebble.Set(key, value, pebble.NoSync); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := db.Flush(nil); err != nil {
+		t.Fatal(err)
+	}
+	if got := (&Store{db: db, key: key}).Get(nil); len(got) != len(value) {
+		t.Fatalf("read %d bytes of %d", len(got), len(value))
+	}
+	if cached := db.pebble.Metrics().BlockCache.Size; cached == 0 {
+		t.Error("nothing was cached")
+	}
+}

@@ -1,0 +1,210 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/cluster/replica/core"
+)
+
+// An overlay holds writes that Pebble may not have. A nil value is a deletion.
+type overlay map[string][]byte
+
+// Store is one machine's state: its recent writes, over those being committed,
+// over Pebble. A key that is written many times between two checkpoints reaches
+// Pebble once, and a stall in Pebble does not stall the machine.
+type Store struct {
+	db  *DB
+	id  uint64
+	key []byte // the store's prefix, with room to build a key after it
+
+	recent      overlay
+	recentBytes int
+	frozen      atomic.Pointer[overlay] // not nil during a commit, and never changed
+	committing  sync.WaitGroup
+
+	// Most keys that are looked up are new job IDs. Two filters keep those from
+	// Pebble, where a miss costs more the more has been stored.
+	written filter                 // keys set since the store was opened
+	found   atomic.Pointer[filter] // keys that it had then; nil until they are read
+}
+
+// findKeys runs in the background, so that a restart does not wait for it.
+func (s *Store) findKeys() error {
+	iterator, err := s.db.pebble.NewIter(&pebble.IterOptions{LowerBound: prefix(s.id, tagPair), UpperBound: prefix(s.id, tagEnd)})
+	if err != nil {
+		return err
+	}
+	found := new(filter)
+	for more := iterator.First(); more; more = iterator.Next() {
+		if s.db.closing.Load() {
+			return iterator.Close()
+		}
+		found.add(hashKey(iterator.Key()[prefixBytes:]))
+	}
+	if err := iterator.Close(); err != nil {
+		return err
+	}
+	s.found.Store(found)
+	return nil
+}
+
+func (s *Store) Get(key []byte) []byte {
+	if value, ok := s.recent[string(key)]; ok {
+		return value
+	}
+	if frozen := s.frozen.Load(); frozen != nil {
+		if value, ok := (*frozen)[string(key)]; ok {
+			return value
+		}
+	}
+	if found, hash := s.found.Load(), hashKey(key); found != nil && !s.written.mayHave(hash) && !found.mayHave(hash) {
+		return nil
+	}
+	// Pebble's own Get would skip the filters of the last level.
+	iterator, err := s.db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	check(err)
+	var value []byte
+	if s.key = append(s.key[:prefixBytes], key...); iterator.SeekPrefixGE(s.key) {
+		value, err = iterator.ValueAndErr()
+		value = bytes.Clone(value)
+	}
+	check(errors.Join(err, iterator.Close()))
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(core.Failure{Err: classify(err)})
+	}
+}
+
+func (s *Store) Set(key, value []byte) {
+	s.recent[string(key)] = value
+	s.recentBytes += len(key) + len(value)
+	s.written.add(hashKey(key))
+}
+
+func (s *Store) Delete(key []byte) { s.Set(key, nil) }
+
+func (s *Store) Range(start, end []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		if bytes.Compare(start, end) < 0 {
+			writes := s.writes(func(key string) bool { return key >= string(start) && key < string(end) })
+			own := s.key[:prefixBytes]
+			check(merge(s.db.pebble, slices.Concat(own, start), slices.Concat(own, end), writes, yield))
+		}
+	}
+}
+
+// writes copies the overlays' chosen keys. It must come before Pebble is read, so
+// that a commit that ends in between is seen twice and not never.
+func (s *Store) writes(chosen func(key string) bool) overlay {
+	layers := []overlay{s.recent}
+	if frozen := s.frozen.Load(); frozen != nil {
+		layers = []overlay{*frozen, s.recent}
+	}
+	writes := overlay{}
+	for _, layer := range layers {
+		for key, value := range layer {
+			if chosen(key) {
+				writes[key] = value
+			}
+		}
+	}
+	return writes
+}
+
+// merge yields Pebble's pairs between two bounds, as changed by the writes.
+func merge(reader pebble.Reader, lower, upper []byte, writes overlay, yield func(key, value []byte) bool) (err error) {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	keys := slices.Sorted(maps.Keys(writes))
+	for stored := iterator.First(); (stored || len(keys) > 0) && iterator.Error() == nil; {
+		if len(keys) > 0 && (!stored || keys[0] <= string(iterator.Key()[prefixBytes:])) {
+			if stored && keys[0] == string(iterator.Key()[prefixBytes:]) {
+				stored = iterator.Next()
+			}
+			if value := writes[keys[0]]; value != nil && !yield([]byte(keys[0]), value) {
+				return nil
+			}
+			keys = keys[1:]
+			continue
+		}
+		value, err := iterator.ValueAndErr()
+		if err != nil || !yield(iterator.Key()[prefixBytes:], value) {
+			return err
+		}
+		stored = iterator.Next()
+	}
+	return nil
+}
+
+func (s *Store) Busy() bool { return s.frozen.Load() != nil }
+
+func (s *Store) UncommittedBytes() int { return s.recentBytes }
+
+// Commit writes one batch in the background. Pebble flushes batches whole and in
+// order, so after a crash the store is at some checkpoint.
+func (s *Store) Commit(at *pb.SnapshotMetadata) {
+	writes, size := s.recent, s.recentBytes
+	s.frozen.Store(&writes)
+	s.recent, s.recentBytes = make(overlay, len(writes)), 0
+	s.committing.Add(1)
+	s.db.tasks.Go(func() {
+		defer s.committing.Done()
+		// After an error the store stays busy, since Pebble lacks the frozen writes.
+		if err := s.commit(writes, size, at); err != nil {
+			s.db.fail(err)
+			return
+		}
+		s.frozen.Store(nil)
+		s.db.mutex.Lock()
+		defer s.db.mutex.Unlock()
+		s.db.committed[s.id] = at.GetIndex()
+	})
+}
+
+func (s *Store) commit(writes overlay, size int, at *pb.SnapshotMetadata) error {
+	const batchBytesPerKey = prefixBytes + 8
+	batch := s.db.pebble.NewBatchWithSize(size + batchBytesPerKey*len(writes) + 1024)
+	defer batch.Close()
+	full := prefix(s.id, tagPair)
+	// Pebble's memtable takes keys in order several times faster.
+	for _, key := range slices.Sorted(maps.Keys(writes)) {
+		full = append(full[:prefixBytes], key...)
+		var err error
+		if value := writes[key]; value != nil {
+			err = batch.Set(full, value, nil)
+		} else {
+			err = batch.Delete(full, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return commitCheckpoint(batch, s.id, at)
+}
+
+func commitCheckpoint(batch *pebble.Batch, id uint64, at *pb.SnapshotMetadata) error {
+	encoded, err := proto.Marshal(at)
+	if err != nil {
+		return err
+	}
+	if err := batch.Set(prefix(id, tagCheckpoint), encoded, nil); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}

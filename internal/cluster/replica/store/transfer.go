@@ -1,0 +1,50 @@
+package store
+
+import (
+	"errors"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"ration/internal/cluster/replica/core"
+)
+
+type export struct {
+	id       uint64
+	writes   overlay
+	snapshot *pebble.Snapshot
+	err      error
+}
+
+func (s *Store) Export() core.Export {
+	e := &export{id: s.id, writes: s.writes(func(string) bool { return true })}
+	e.snapshot = s.db.pebble.NewSnapshot()
+	return e
+}
+
+func (e *export) Pairs() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		e.err = merge(e.snapshot, prefix(e.id, tagPair), prefix(e.id, tagEnd), e.writes, yield)
+	}
+}
+
+func (e *export) Close() error { return classify(errors.Join(e.err, e.snapshot.Close())) }
+
+// Import adds pairs to a store that has not been opened. With a checkpoint they
+// are the last, and the store is whole once it has been flushed.
+func (db *DB) Import(id uint64, pairs iter.Seq2[[]byte, []byte], at *pb.SnapshotMetadata) error {
+	batch := db.pebble.NewBatch()
+	defer batch.Close()
+	full := prefix(id, tagPair)
+	for key, value := range pairs {
+		full = append(full[:prefixBytes], key...)
+		if err := batch.Set(full, value, nil); err != nil {
+			return err
+		}
+	}
+	if at != nil {
+		return commitCheckpoint(batch, id, at)
+	}
+	return batch.Commit(pebble.NoSync)
+}

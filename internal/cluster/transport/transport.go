@@ -1,0 +1,212 @@
+// Package transport carries messages and calls between nodes, over gRPC streams
+// with mutual TLS.
+//
+// A lone gRPC call costs tens of times what a message in a stream does, so each
+// pair of nodes shares one stream for everything urgent and one for bulk data.
+// Whatever is queued while a batch is being written forms the next batch: a busy
+// stream batches by itself, and an idle one adds no delay.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"ration/internal/cluster/pki"
+)
+
+// NodeID names a node for the life of the cluster. IDs start at 1.
+type NodeID uint32
+
+// Kind says which part of a node a message or call is for. The numbers are on
+// the wire, so new kinds go at the end.
+type Kind uint8
+
+const (
+	Raft     Kind = iota + 1 // between the replicas of a group
+	Route                    // to a group's leader, and the search for it
+	Snapshot                 // a group's state, for a replica that is far behind
+	Catalog
+	JobReply
+	Scan
+	Block
+	Status
+)
+
+// MaxPayloadBytes bounds a call's request and its reply.
+const MaxPayloadBytes = 256 << 20
+
+var (
+	// ErrUnreachable means that the connection could not be made, or broke. The
+	// peer may have carried the call out.
+	ErrUnreachable = errors.New("node is unreachable")
+	ErrTooLarge    = errors.New("payload is over 256 MiB")
+)
+
+// Config is what a Transport needs. The node's ID is the one in its certificate.
+type Config struct {
+	Credentials pki.Credentials
+	Listener    net.Listener // the Transport closes it
+	Logger      *slog.Logger
+	// Dial opens a connection to a peer's address. Nil means plain TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+}
+
+// Transport is one node's end of all its connections. It is safe for concurrent
+// use. A payload passed to it must not be changed afterwards, and a payload
+// that it hands over may be kept but not changed.
+type Transport struct {
+	config   Config
+	self     NodeID
+	tls      *tls.Config
+	server   *grpc.Server
+	ctx      context.Context // ends at Close
+	cancel   context.CancelFunc
+	tasks    sync.WaitGroup
+	handlers [256]atomic.Pointer[func(NodeID, []byte)]
+	excluded atomic.Pointer[[]NodeID]
+	servers  [256]atomic.Pointer[func(context.Context, NodeID, []byte) ([]byte, error)]
+
+	mutex     sync.RWMutex
+	addresses map[NodeID]string
+	peers     map[NodeID]*peer // those ever talked to
+	watchers  []func(NodeID, bool)
+	changed   chan struct{} // wakes the monitor when a peer may have gone up or down
+}
+
+// New starts serving on the listener. Until a kind has a handler its messages
+// are dropped and its calls fail.
+func New(config Config) (*Transport, error) {
+	self, tlsConfig, err := config.Credentials.TLS()
+	if err != nil {
+		return nil, err
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.Dial == nil {
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	t := &Transport{
+		config:  config,
+		self:    NodeID(self),
+		tls:     tlsConfig,
+		peers:   map[NodeID]*peer{},
+		changed: make(chan struct{}, 1),
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.server = t.newServer()
+	t.tasks.Go(func() {
+		if err := t.server.Serve(config.Listener); err != nil && t.ctx.Err() == nil {
+			config.Logger.Error("no longer accepting connections from other nodes", "error", err)
+		}
+	})
+	t.tasks.Go(t.monitor)
+	return t, nil
+}
+
+// Self is this node's ID.
+func (t *Transport) Self() NodeID { return t.self }
+
+// SetPeers replaces the addresses that are dialled, and keeps the map. A node
+// without an address is still answered over the connections that it makes.
+func (t *Transport) SetPeers(addresses map[NodeID]string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.addresses = addresses
+}
+
+// Exclude replaces the nodes that have been removed from the cluster, and keeps
+// the slice. Though their certificates are valid, no message passes to or from
+// them, and calls either way fail with ErrExcluded.
+func (t *Transport) Exclude(nodes []NodeID) { t.excluded.Store(&nodes) }
+
+func (t *Transport) excludes(node NodeID) bool {
+	nodes := t.excluded.Load()
+	return nodes != nil && slices.Contains(*nodes, node)
+}
+
+// Handle sets what receives the messages of a kind. It must not block, and runs
+// on the sender's goroutine when a node sends to itself.
+func (t *Transport) Handle(kind Kind, handler func(from NodeID, payload []byte)) {
+	t.handlers[kind].Store(&handler)
+}
+
+// Send never blocks. Messages to one node arrive in order while its connection
+// lasts, and are dropped if it is unreachable or too much is queued for it. One
+// that takes a detour may arrive twice.
+func (t *Transport) Send(to NodeID, kind Kind, payload []byte) {
+	if to == t.self {
+		t.deliver(to, kind, payload)
+	} else if len(payload) <= MaxPayloadBytes && !t.excludes(to) {
+		p := t.peer(to)
+		p.lanes[urgent].offer(frame{verb: verbMessage, kind: kind, payload: payload})
+		if p.down.Load() && kind.takesDetours() {
+			t.detour(to, kind, payload)
+		}
+	}
+}
+
+func (t *Transport) deliver(from NodeID, kind Kind, payload []byte) {
+	if handler := t.handlers[kind].Load(); handler != nil && !t.excludes(from) {
+		(*handler)(from, payload)
+	}
+}
+
+// Close ends all connections and calls.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.server.Stop()
+	t.tasks.Wait()
+}
+
+func (t *Transport) peer(node NodeID) *peer {
+	t.mutex.RLock()
+	p := t.peers[node]
+	t.mutex.RUnlock()
+	if p != nil {
+		return p
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.peers[node] == nil {
+		t.peers[node] = newPeer(t, node)
+	}
+	return t.peers[node]
+}
+
+func (t *Transport) address(node NodeID) string {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.addresses[node]
+}
+
+// spawn runs a task that Close waits for, or returns false after Close.
+func (t *Transport) spawn(task func()) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.tasks.Go(task)
+	return true
+}
+
+// nudge wakes whoever waits on a channel of capacity one, now or next time.
+func nudge(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,157 @@
+// Package transporttest connects transports on loopback for tests.
+package transporttest
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"sync"
+	"testing"
+
+	"ration/internal/cluster/pki"
+	"ration/internal/cluster/transport"
+)
+
+// Network is a set of nodes, numbered from 1, that trust one authority.
+type Network struct {
+	t         testing.TB
+	authority pki.Authority
+
+	mutex       sync.Mutex
+	transports  map[transport.NodeID]*transport.Transport
+	addresses   map[transport.NodeID]string
+	silenced    map[transport.NodeID]bool
+	isolated    map[transport.NodeID]bool
+	connections map[transport.NodeID][]net.Conn // by either end
+}
+
+// New starts nodes 1 to count, and closes them when the test ends.
+func New(t testing.TB, count int) *Network {
+	t.Helper()
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := &Network{
+		t:           t,
+		authority:   authority,
+		transports:  map[transport.NodeID]*transport.Transport{},
+		addresses:   map[transport.NodeID]string{},
+		silenced:    map[transport.NodeID]bool{},
+		isolated:    map[transport.NodeID]bool{},
+		connections: map[transport.NodeID][]net.Conn{},
+	}
+	t.Cleanup(func() {
+		for _, each := range n.transports {
+			each.Close()
+		}
+	})
+	for node := range transport.NodeID(count) {
+		n.Start(node + 1)
+	}
+	return n
+}
+
+// Node returns the transport that a node was last started with.
+func (n *Network) Node(node transport.NodeID) *transport.Transport {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.transports[node]
+}
+
+// Address returns where a node listens.
+func (n *Network) Address(node transport.NodeID) string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.addresses[node]
+}
+
+// Start adds a node, or restarts one whose transport was closed, on a new port.
+func (n *Network) Start(node transport.NodeID) *transport.Transport {
+	n.t.Helper()
+	credentials, err := n.authority.Issue(uint32(node))
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	started, err := transport.New(transport.Config{
+		Credentials: credentials,
+		Listener:    listener,
+		Dial:        func(ctx context.Context, address string) (net.Conn, error) { return n.dial(ctx, node, address) },
+	})
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.transports[node], n.addresses[node] = started, listener.Addr().String()
+	for _, each := range n.transports {
+		each.SetPeers(maps.Clone(n.addresses))
+	}
+	return started
+}
+
+// Isolate resets a node's connections and refuses new ones, or allows them again.
+func (n *Network) Isolate(node transport.NodeID, isolated bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isolated[node] = isolated
+	if isolated {
+		for _, connection := range n.connections[node] {
+			connection.Close()
+		}
+		delete(n.connections, node)
+	}
+}
+
+// Silence loses all that a node sends and is sent, without resetting anything, or
+// stops doing so.
+func (n *Network) Silence(node transport.NodeID, silenced bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.silenced[node] = silenced
+}
+
+type silenceable struct {
+	net.Conn
+	silenced func() bool
+}
+
+func (c silenceable) Write(data []byte) (int, error) {
+	if c.silenced() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func (c silenceable) Read(buffer []byte) (int, error) {
+	for {
+		if count, err := c.Conn.Read(buffer); err != nil || !c.silenced() {
+			return count, err
+		}
+	}
+}
+
+func (n *Network) dial(ctx context.Context, from transport.NodeID, address string) (net.Conn, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for to, candidate := range n.addresses {
+		if candidate == address && !n.isolated[from] && !n.isolated[to] {
+			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			if err == nil {
+				n.connections[from] = append(n.connections[from], connection)
+				n.connections[to] = append(n.connections[to], connection)
+			}
+			return silenceable{connection, func() bool {
+				n.mutex.Lock()
+				defer n.mutex.Unlock()
+				return n.silenced[from] || n.silenced[to]
+			}}, err
+		}
+	}
+	return nil, errors.New("cut off by the test")
+}

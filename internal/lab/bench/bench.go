@@ -1,0 +1,184 @@
+// Package bench replays a trace against a running cluster and checks what comes
+// back. It is open-loop: each job is sent when it is due, however the earlier
+// ones fared, and is timed from then.
+package bench
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/client"
+	"ration/internal/day"
+	"ration/internal/lab/workload"
+)
+
+// Options say how to replay a trace.
+type Options struct {
+	Dataset string
+	Reuse   bool
+	// Timeout is how long a job may take, waiting for budget included.
+	Timeout time.Duration
+	// Rows and Seed, if Rows is set, say that the dataset holds exactly the
+	// synthetic visits with these settings, so answers can be checked against them.
+	Rows int
+	Seed uint64
+	// StartAt lets several machines replay side by side. Zero means at once.
+	StartAt time.Time
+	// Answers, if set, receives every answer as JSON Lines.
+	Answers io.Writer
+	// Outcomes, if set, receives a trace.Outcome line for each job.
+	Outcomes io.Writer
+	// Grow loads a new, empty day for each block that appears during the trace,
+	// and makes the scheduler's day as long as the trace's.
+	Grow bool
+}
+
+// outcome is one line of a trace and what became of it.
+type outcome struct {
+	workload.Job
+	request client.JobRequest
+	id      string // the trace's ID, made unique to this run
+	reply   client.Reply
+	waited  bool          // it was queued before it ended
+	took    time.Duration // from when it was due
+}
+
+// replay is one run of a trace.
+type replay struct {
+	Options
+	cluster  *client.Client
+	header   workload.Header
+	dataset  client.Dataset
+	analysts map[string]*client.Client
+	outcomes []outcome
+	days     day.Range // all that the jobs ask for
+	growth   growth
+}
+
+// Run replays a trace. admin must be an operator, who can make a user for each
+// of the trace's analysts, and should retry; direct must not, since a refusal
+// counts as an infinite wait.
+func Run(ctx context.Context, admin, direct *client.Client, source io.Reader, options Options) (*Report, error) {
+	r := &replay{Options: options, cluster: admin}
+	var err error
+	if r.dataset, err = admin.Dataset(ctx, options.Dataset); err != nil {
+		return nil, err
+	}
+	if err := r.read(source); err != nil {
+		return nil, err
+	}
+	if err := r.enrol(ctx, direct); err != nil {
+		return nil, fmt.Errorf("make a user for each analyst of the trace: %w", err)
+	}
+	if r.Grow {
+		if err := r.shortenDays(ctx); err != nil {
+			return nil, err
+		}
+	}
+	before, err := admin.Budget(ctx, options.Dataset, day.Range{First: r.days.First, Last: r.growth.first - 1})
+	if err != nil {
+		return nil, err
+	}
+	if err := r.send(ctx); err != nil {
+		return nil, err
+	}
+	report := r.summarise()
+	if report.Checks, err = r.check(ctx, before); err != nil {
+		return nil, err
+	}
+	return report, errors.Join(r.writeAnswers(), r.writeOutcomes())
+}
+
+// read loads the jobs, with the trace's newest block on the newest loaded day.
+func (r *replay) read(source io.Reader) error {
+	header, jobs, err := workload.Read(source)
+	if err != nil {
+		return err
+	}
+	r.header = header
+	oldest, newest := header.Blocks-1, header.Blocks-1
+	for job, err := range jobs {
+		if err != nil {
+			return err
+		}
+		if job.SQL == "" {
+			return fmt.Errorf("job %s has no sql, which only the simulator can do without", job.ID)
+		}
+		oldest, newest = min(oldest, job.First), max(newest, job.Last)
+		r.outcomes = append(r.outcomes, outcome{Job: job})
+	}
+	if len(r.outcomes) == 0 || len(r.dataset.Loaded) == 0 {
+		return errors.New("the trace needs at least one job, and the dataset at least one loaded day")
+	}
+	loaded := r.dataset.Loaded[len(r.dataset.Loaded)-1].Days()
+	present := newest
+	if r.Grow {
+		present = header.Blocks - 1
+	}
+	dayOf := func(block int) day.Day { return loaded.Last - day.Day(present-block) }
+	r.growth = newGrowth(day.Range{First: loaded.Last + 1, Last: dayOf(newest)})
+	if r.days = (day.Range{First: dayOf(oldest), Last: dayOf(newest)}); r.days.First < loaded.First {
+		return fmt.Errorf("the trace needs %d days, but only the last %d of %s are loaded", r.days.Len(), loaded.Len(), r.Dataset)
+	}
+	run := strconv.FormatInt(time.Now().UnixMicro(), 36) + "-"
+	for i := range r.outcomes {
+		o := &r.outcomes[i]
+		o.id = run + spellable(o.ID)
+		o.request = client.JobRequest{SQL: o.SQL, From: dayOf(o.First), To: dayOf(o.Last), Rho: o.Rho, Epsilon: o.Epsilon, Patience: &o.Patience, Reuse: &r.Reuse}
+	}
+	return nil
+}
+
+var plainName = regexp.MustCompile(`^[A-Za-z0-9._-]{1,48}$`)
+
+// spellable stands a hash in for a trace's name that a user or job could not have.
+func spellable(name string) string {
+	if plainName.MatchString(name) {
+		return name
+	}
+	return fmt.Sprintf("%.12x", sha256.Sum256([]byte(name)))
+}
+
+// enrol gets a token for each analyst. Users outlive a run, so a second run adds
+// none and leaves everyone's equal share as it was.
+func (r *replay) enrol(ctx context.Context, direct *client.Client) error {
+	r.analysts = map[string]*client.Client{}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(64)
+	for _, o := range r.outcomes {
+		if r.analysts[o.Analyst] != nil {
+			continue
+		}
+		analyst := new(client.Client)
+		r.analysts[o.Analyst] = analyst
+		group.Go(func() error {
+			name := "bench-" + spellable(o.Analyst)
+			credential, err := r.cluster.AddUser(ctx, client.NewUser{Name: name, Roles: []string{"analyst"}})
+			if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "user_exists" {
+				credential, err = r.cluster.AddToken(ctx, name, client.NewToken{Replace: r.StartAt.IsZero()})
+			}
+			*analyst = *direct.WithToken(credential.Token)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (r *replay) writeAnswers() error {
+	for _, o := range r.outcomes {
+		if r.Answers != nil && o.answered() {
+			if _, err := fmt.Fprintf(r.Answers, "%s\n", o.reply.Body); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+// Package policysim replays a trace in virtual time through the budget and scheduler
+// code that the cluster runs, and scores the outcome.
+package policysim
+
+import (
+	"fmt"
+	"iter"
+
+	"ration/internal/day"
+	"ration/internal/lab/workload"
+	"ration/internal/ledger/budget"
+	"ration/internal/privacy"
+)
+
+// Workload is a trace, priced and ready to be run any number of times. Block
+// n of the trace is day n.
+type Workload struct {
+	Header workload.Header
+	Cap    privacy.Rho
+	// Analysts names each budget.Analyst. All count from the start, as in a
+	// cluster where their accounts exist.
+	Analysts []string
+	Jobs     []Job // in time order, without retries
+}
+
+// Job is one job of a Workload. Times are in seconds.
+type Job struct {
+	budget.Claim
+	ID           string
+	At, Deadline float64
+	// Modest means that with this job its analyst has asked none of its blocks
+	// for more than an equal share of the cap.
+	Modest bool
+	// question numbers the job's SQL and kind of noise. Zero means no SQL.
+	question uint32
+}
+
+// Load reads a trace's jobs.
+func Load(header workload.Header, jobs iter.Seq2[workload.Job, error]) (*Workload, error) {
+	limit, err := header.Cap.Resolve()
+	if err != nil {
+		return nil, err
+	}
+	w := &Workload{Header: header, Cap: limit.Rho}
+	analysts, questions := map[string]budget.Analyst{}, map[string]uint32{}
+	var seen []map[string]struct{} // each analyst's job IDs
+	for job, err := range jobs {
+		if err != nil {
+			return nil, err
+		}
+		analyst, known := analysts[job.Analyst]
+		if !known {
+			analyst = budget.Analyst(len(analysts))
+			analysts[job.Analyst], w.Analysts, seen = analyst, append(w.Analysts, job.Analyst), append(seen, map[string]struct{}{})
+		}
+		if _, retry := seen[analyst][job.ID]; retry {
+			continue
+		}
+		seen[analyst][job.ID] = struct{}{}
+		cost, _, err := privacy.Calibrate(limit, privacy.Ask{Rho: job.Rho, Epsilon: job.Epsilon}, nil)
+		if err != nil {
+			return nil, fmt.Errorf("job %s: %w", job.ID, err)
+		}
+		if job.SQL != "" && job.Epsilon != "" {
+			job.SQL += " with Laplace noise"
+		}
+		if job.SQL != "" && questions[job.SQL] == 0 {
+			questions[job.SQL] = uint32(len(questions) + 1)
+		}
+		w.Jobs = append(w.Jobs, Job{
+			Claim: budget.Claim{Analyst: analyst, Days: day.Range{First: day.Day(job.First), Last: day.Day(job.Last)}, Cost: cost},
+			ID:    job.ID, At: job.At, Deadline: job.At + job.Patience, question: questions[job.SQL],
+		})
+	}
+	w.markModest()
+	return w, nil
+}
+
+// blocks returns how many blocks exist when the last job arrives.
+func (w *Workload) blocks() int {
+	if len(w.Jobs) == 0 {
+		return w.Header.Blocks
+	}
+	return w.Header.Newest(w.Jobs[len(w.Jobs)-1].At) + 1
+}
+
+// possible reports whether all of a job's blocks exist when it arrives.
+func (w *Workload) possible(job *Job) bool { return int(job.Days.Last) <= w.Header.Newest(job.At) }
+
+func (w *Workload) scored(job *Job) bool { return job.At >= w.Header.Warmup }
+
+func (w *Workload) share() privacy.Rho { return w.Cap / privacy.Rho(max(1, len(w.Analysts))) }
+
+func (w *Workload) markModest() {
+	asked, share := make([][]privacy.Rho, len(w.Analysts)), w.share()
+	for analyst := range asked {
+		asked[analyst] = make([]privacy.Rho, w.blocks())
+	}
+	for i := range w.Jobs {
+		job := &w.Jobs[i]
+		if !w.possible(job) {
+			continue
+		}
+		var most privacy.Rho
+		own := asked[job.Analyst][job.Days.First : job.Days.Last+1]
+		for d := range own {
+			own[d] = min(own[d]+job.Cost, share+1)
+			most = max(most, own[d])
+		}
+		job.Modest = most <= share
+	}
+}

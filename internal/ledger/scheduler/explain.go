@@ -1,0 +1,82 @@
+package scheduler
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"ration/internal/day"
+	"ration/internal/ledger/budget"
+	"ration/internal/privacy"
+)
+
+// The codes that Explain gives.
+const (
+	CodeDayNotLoaded    = "day_not_loaded"
+	CodeBudgetExhausted = "budget_exhausted"
+	CodeOverLimit       = "over_limit"
+	CodeBudgetLocked    = "budget_locked"
+	CodeBudgetHeld      = "budget_held"
+)
+
+// Explain puts a verdict that is not nil into words, for a job with this much
+// patience. The likely wait is zero if the verdict is final.
+func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration, settings *budget.Settings) (code, message string, wait time.Duration) {
+	days, tightest, free := describeDays(verdict), day.Day(verdict.Tightest), privacy.Rho(verdict.Free)
+	switch verdict.Obstacle {
+	case budget.Obstacle_OBSTACLE_MISSING_DAY:
+		return CodeDayNotLoaded, fmt.Sprintf("No data is loaded for %s. Ask for loaded days only.", days), 0
+	case budget.Obstacle_OBSTACLE_NEVER_FITS:
+		return CodeBudgetExhausted, fmt.Sprintf("This job can never run on %s: it asks for rho %s a day, and %s has %s left of its cap. Ask for less, or for other days.",
+			days, claim.Cost, tightest, free), 0
+	case budget.Obstacle_OBSTACLE_OVER_LIMIT:
+		limit, _ := settings.Limit(claim.Analyst)
+		return CodeOverLimit, fmt.Sprintf("This job would pass your limit of rho %s a day on %s: it asks for %s, and you have %s left on %s. Ask for less, or ask the steward for a higher limit.",
+			limit, days, claim.Cost, free, tightest), 0
+	}
+	if verdict.Steps == 0 {
+		return CodeBudgetHeld, fmt.Sprintf("Jobs under way hold the budget of %s: this job asks for rho %s a day, and %s has %s free. It runs within seconds if they fail.",
+			days, claim.Cost, tightest, free), time.Second
+	}
+	millis := float64(verdict.Steps) * float64(settings.DayMillis()) / budget.StepsPerDay
+	wait = time.Duration(min(millis, math.MaxInt64/2e6)) * time.Millisecond
+	return CodeBudgetLocked, fmt.Sprintf("Not enough budget is open to you yet on %s: this job asks for rho %s a day, and %s has %s free for it. %s A lower cost would run sooner.",
+		days, claim.Cost, tightest, free, describeStart(wait, patience, verdict.ByChance)), wait
+}
+
+func describeDays(verdict *budget.Verdict) string {
+	if days := verdict.Range(); int(verdict.Days) < days.Len() {
+		return fmt.Sprintf("%d of the days from %s", verdict.Days, days)
+	}
+	return verdict.Range().String()
+}
+
+// describeStart promises no more than the estimate can keep: a start that waits
+// for demand to ease is often ten times sooner or later than its median.
+func describeStart(wait, patience time.Duration, byChance bool) string {
+	var start string
+	switch {
+	case wait > 100*24*time.Hour:
+		start = "It is not likely to run in the next three months"
+	case byChance:
+		start = "It runs only if demand eases, and the odds of that are about even within " + describeDuration(wait)
+	default:
+		start = "It is likely to run in about " + describeDuration(wait)
+	}
+	if wait > patience {
+		return start + ", so it will probably expire first, at no cost."
+	}
+	return start + "."
+}
+
+func describeDuration(wait time.Duration) string {
+	switch {
+	case wait >= 48*time.Hour:
+		return fmt.Sprintf("%.0f days", wait.Hours()/24)
+	case wait >= 90*time.Minute:
+		return fmt.Sprintf("%.0f hours", wait.Hours())
+	case wait >= 90*time.Second:
+		return fmt.Sprintf("%.0f minutes", wait.Minutes())
+	}
+	return "a minute"
+}

@@ -1,0 +1,228 @@
+package scheduler
+
+import (
+	"fmt"
+	"math"
+	"sort"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/day"
+	"ration/internal/ledger/budget"
+	"ration/internal/privacy"
+)
+
+// The default policy. Unlocked budget goes to whoever asks first, so under
+// contention it unlocks only what has been spent, and budget goes out as
+// advances. What it decides is each block's level: the appetite up to which the
+// demand that the block can still expect would just use what it has left.
+// Solving that anew at each step corrects the errors of earlier ones.
+//
+// docs/scheduler.md explains the parts, and journal/scheduler-policy.md gives
+// what each is worth. Amounts in this file are parts of the cap.
+const (
+	// Demand this many days ahead counts 1/e as much as today's. Nor is demand
+	// looked for further ahead than the dataset has been in use, or for modest
+	// demand than modestForesightTimes as far.
+	modestForesightDays  = 700
+	modestForesightTimes = 6
+	foresightDays        = 200
+	// A departure from the usual demand is expected to last this long.
+	swingDays = 20
+	// The forecast has interest move on to younger blocks. In an old one it may
+	// stay, for this part of the block's age beyond lingerFromDays.
+	lingering      = 0.25
+	lingerFromDays = 60
+
+	// Kept against demand that was never seen: a part for modest jobs, and a part
+	// for each class up to insuredClass.
+	modestInsurance = 0.02
+	classInsurance  = 0.002
+	insuredClass    = shareClass + 8
+	// This much of the shares of analysts who have not asked of late is kept too.
+	silentInsurance = 0.15
+	// Kept for modest jobs in a young dataset, where no block is old enough to
+	// show what is asked of old blocks: what they ask of the oldest block, for
+	// all the ages not yet seen, but at most this.
+	youthInsurance = 0.2
+	// Such demand can only come from analysts who leave some of their share
+	// unasked. Insurance for modest jobs is at most this much of those spare
+	// shares, and that for classes is whole once fullSpare of the cap is spare.
+	spareInsurance = 0.5
+	fullSpare      = 1.0 / 3
+	// Kept even if nothing is spare: an exhausted block ends every range across it.
+	leastInsurance = 0.01
+	// Kept from a busy dataset's first jobs, and fading over startDays, while
+	// the forecast rests on a few hours.
+	startInsurance = 0.4
+	startDays      = 3
+
+	// The level is stretched by a factor from the first of these to the second,
+	// as appetites grow alike: turning a job away gains nothing if the job that
+	// takes its place is no better, and that one may never come.
+	unlikeStretch, likeStretch = 0.85, 1.7
+
+	// No block's cap unlocks faster than over this long, whatever its age. So a
+	// late load, or a far-future one that ages every block, opens none at once.
+	shortestLifeDays = 90.0
+)
+
+// cumulative holds, for each class, the demand of all classes from 1 up to it.
+// Entry 0 holds that of modest jobs.
+type cumulative [classes]float64
+
+// outlook is a forecast, arranged to answer for each block.
+type outlook struct {
+	// daily is the recent demand on a block in each band, and ahead all that a
+	// block can expect from the start of the band on.
+	daily [bands]cumulative
+	ahead [bands + 1]cumulative
+
+	horizonDays   float64
+	idleDays      float64 // since the newest day was loaded
+	share         float64
+	modestInsured float64 // all the insurance for modest jobs
+	classInsured  float64 // the insurance for each class
+	stretch       float64
+	pressure      float64 // what is usually asked of a block in its life, up to 1
+}
+
+func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
+	forecast := recall(book)
+	forecast.learn(book, asks)
+	stored, err := proto.Marshal(forecast)
+	if err != nil {
+		panic(fmt.Sprintf("scheduler: encoding a forecast: %v", err))
+	}
+	span, limit, o := book.Span(), float64(book.Cap()), newOutlook(book, forecast)
+	step := &budget.Step{
+		First: int32(span.First), Unlocked: make([]int64, span.Len()), Levels: make([]int64, span.Len()),
+		Forecast: stored, Asks: asks,
+		Outlook: &budget.Outlook{Analysts: forecast.Analysts, Rates: make([]uint64, len(forecast.Analysts)), BaseRate: forecast.baseRate()},
+	}
+	for at := range forecast.Analysts {
+		step.Outlook.Rates[at] = forecast.rate(at)
+	}
+	units := func(level float64) int64 {
+		if forecast.Steps == 0 {
+			return 0 // with nothing to go by, books keep their first level
+		}
+		return int64(max(1, min(level*limit, float64(budget.OpenLevel))))
+	}
+	step.Outlook.FreshLevel = units(o.at(0, 0).level(1))
+	for block := range book.All(span) {
+		future := o.at(int(book.Newest()-block.Day), o.idleDays)
+		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent) / limit))
+
+		unlocked := max(block.Unlocked-block.Advanced, block.Spent)
+		lifeSteps := max(budget.StepsPerDay*max(o.horizonDays-future.age, 0), budget.StepsPerDay*shortestLifeDays-float64(block.Steps), 1)
+		surplus := max(0, float64(block.Cap-unlocked)-future.reserve()*limit)
+		more := math.Ceil(min(surplus/lifeSteps, limit/(budget.StepsPerDay*shortestLifeDays)))
+		step.Unlocked[block.Day-span.First] = int64(unlocked + privacy.Rho(more))
+	}
+	return step
+}
+
+func newOutlook(book *budget.Book, f *Forecast) *outlook {
+	settings := book.Settings()
+	o := &outlook{horizonDays: float64(settings.Horizon()), share: float64(max(1, book.OrdinaryShare())) / float64(book.Cap())}
+	for newest := range book.All(day.Range{First: book.Newest(), Last: book.Newest()}) {
+		o.idleDays = float64(newest.Steps) / budget.StepsPerDay
+	}
+	o.stretch = unlikeStretch + (likeStretch-unlikeStretch)*f.likeness()
+
+	var usualAhead, swingAhead cumulative
+	for band := bands - 1; band >= 0; band-- {
+		usual, recent := accumulate(f.Usual, band), accumulate(f.Recent, band)
+		o.daily[band] = recent
+		o.pressure += (usual[0] + usual[classes-1]) * bandDays(band)
+		extend := func(foresight float64, from, to int) {
+			swing := 1 / (1/foresight + 1.0/swingDays)
+			usualKept, swingKept := math.Exp(-bandDays(band)/foresight), math.Exp(-bandDays(band)/swing)
+			for class := from; class < to; class++ {
+				usualAhead[class] = usualAhead[class]*usualKept + usual[class]*foresight*(1-usualKept)
+				swingAhead[class] = swingAhead[class]*swingKept + (recent[class]-usual[class])*swing*(1-swingKept)
+				o.ahead[band][class] = usualAhead[class] + swingAhead[class]
+			}
+		}
+		extend(min(modestForesightDays, modestForesightTimes*(swingDays+f.days())), 0, 1)
+		extend(min(foresightDays, swingDays+f.days()), 1, classes)
+	}
+	o.pressure = min(1, o.pressure)
+	o.insure(book, f)
+	return o
+}
+
+// insure sets what is kept against demand that the forecast has not seen.
+func (o *outlook) insure(book *budget.Book, f *Forecast) {
+	unseenDays := max(0, o.horizonDays-float64(book.Span().Len())-o.idleDays)
+	silent := max(0, 1-float64(len(f.Analysts))/float64(max(1, book.Settings().GetAnalysts())))
+	spare := silent + f.spare(o.share)
+	unseen := modestInsurance + silentInsurance*silent + unseenDays*min(youthInsurance/o.horizonDays, float64(f.CutShort))
+	o.modestInsured = o.share + min(unseen, max(leastInsurance, spareInsurance*spare)) + startInsurance*o.pressure*math.Exp(-f.days()/startDays)
+	o.classInsured = classInsurance * min(1, spare/fullSpare)
+}
+
+func accumulate(asked []float32, band int) (sums cumulative) {
+	for class, amount := range asked[band*classes:][:classes] {
+		if sums[class] = float64(amount); class > 1 {
+			sums[class] += sums[class-1]
+		}
+	}
+	return sums
+}
+
+// future is what one block can expect.
+type future struct {
+	*outlook
+	age        float64
+	band       int
+	through    float64 // how far it is through its band
+	lingerDays float64
+	lifeLeft   float64 // as a part of the horizon
+}
+
+// at returns the future of a block that is some days older than the newest,
+// which was loaded idleDays ago. While no days arrive, demand stays on the same
+// blocks, and is expected to for as long again.
+func (o *outlook) at(days int, idleDays float64) future {
+	f := future{outlook: o, age: float64(days) + idleDays, band: bandOf(days)}
+	f.through = min(1, (float64(days-ageBands[f.band])+min(1, idleDays))/bandDays(f.band))
+	f.lingerDays = lingering*max(0, float64(days)-lingerFromDays) + max(0, idleDays-1)
+	f.lifeLeft = 1 - f.age/o.horizonDays
+	return f
+}
+
+// expected returns the demand to come, with insurance: of modest jobs for class
+// 0, and otherwise of the classes from 1 up to that one. Insurance
+// runs down with the block's life only as far as the dataset is idle.
+func (f future) expected(class int) float64 {
+	demand := f.ahead[f.band][class]*(1-f.through) + f.ahead[f.band+1][class]*f.through + f.daily[f.band][class]*f.lingerDays
+	if class == 0 {
+		return demand + f.modestInsured*max(f.lifeLeft, f.pressure)
+	}
+	return demand + f.classInsured*float64(min(class, insuredClass))*max(f.lifeLeft, f.pressure/2)
+}
+
+// level returns the appetite up to which the expected demand fits what is left.
+func (f future) level(left float64) float64 {
+	if left -= f.expected(0); left <= 0 {
+		return f.share * classEnd(0)
+	}
+	if f.expected(classes-1) <= left {
+		return math.Inf(1)
+	}
+	class := 1 + sort.Search(classes-2, func(below int) bool { return f.expected(below+1) > left })
+	below := 0.0
+	if class > 1 {
+		below = f.expected(class - 1)
+	}
+	return f.stretch * f.share * classEnd(float64(class-1)+(left-below)/(f.expected(class)-below))
+}
+
+// reserve returns how much of the block should stay locked. The rest is
+// surplus, and unlocks evenly up to the horizon. Unlocking cannot be undone and
+// an advance serves a job as well, so a busy dataset keeps a wide margin.
+func (f future) reserve() float64 {
+	return f.pressure * (f.expected(0) + 2*f.expected(classes-1) + 0.5)
+}

@@ -1,0 +1,52 @@
+package scheduler
+
+import (
+	"sort"
+
+	"ration/internal/day"
+	"ration/internal/ledger/budget"
+	"ration/internal/privacy"
+)
+
+// Offer returns two claims near this one that would run now: the largest cost
+// on the same days, up to the claim's own, and the nearest days at the same
+// cost. The cost is zero, or the days are empty, if there is none. The book
+// must hold the analyst's spend, and only its days can be offered.
+//
+// The nearest days are the most that can be kept of the claim's, extended to
+// the claim's length where there is room. If none can be kept, they are the
+// closest range of that length.
+func Offer(book *budget.Book, claim budget.Claim) (cost privacy.Rho, days day.Range) {
+	return largestCost(book, claim), nearestDays(book, claim)
+}
+
+func largestCost(book *budget.Book, claim budget.Claim) privacy.Rho {
+	return privacy.Rho(sort.Search(int(min(claim.Cost, book.Cap())), func(below int) bool {
+		claim.Cost = privacy.Rho(below + 1)
+		return !book.Fits(claim)
+	}))
+}
+
+func nearestDays(book *budget.Book, claim budget.Claim) day.Range {
+	asked, span := claim.Days, book.Span()
+	best, bestCloseness := day.Range{First: 1}, 0
+	for first := span.First; first <= span.Last; first++ {
+		open := day.Range{First: first, Last: first - 1}
+		for claim.Days = (day.Range{First: first, Last: first}); book.Fits(claim); claim.Days = (day.Range{First: first, Last: first}) {
+			open.Last = first
+			first++
+		}
+		length := day.Day(min(open.Len(), asked.Len()))
+		start := max(open.First, min(asked.First, open.Last-length+1))
+		window := day.Range{First: start, Last: start + length - 1}
+		// The days in common, or below zero the gap between the two.
+		closeness := int(min(window.Last, asked.Last)-max(window.First, asked.First)) + 1
+		if length == 0 || closeness <= 0 && window.Len() < asked.Len() {
+			continue
+		}
+		if best.Len() == 0 || closeness >= bestCloseness {
+			best, bestCloseness = window, closeness
+		}
+	}
+	return best
+}

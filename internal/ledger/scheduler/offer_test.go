@@ -1,0 +1,29 @@
+package scheduler
+
+import (
+	"testing"
+
+	"ration/internal/day"
+	"ration/internal/ledger/budget"
+	"ration/internal/privacy"
+)
+
+func TestOffer(t *testing.T) {
+	book := openBook(100, &budget.Settings{Immediate: true})
+	book.Charge(claim(1, 80, 95, 70))
+	book.Charge(claim(1, 99, 99, 100))
+	for _, test := range []struct {
+		claim budget.Claim
+		cost  privacy.Rho
+		days  day.Range
+	}{
+		{claim(2, 70, 85, 50), 30, days(64, 79)},
+		{claim(2, 85, 91, 50), 30, days(73, 79)},
+		{claim(2, 93, 99, 50), 0, days(96, 98)},
+		{claim(2, 0, 6, 101), 100, days(1, 0)},
+	} {
+		if cost, offered := Offer(book, test.claim); cost != test.cost || offered != test.days {
+			t.Errorf("%+v: offered %d or %v, want %d or %v", test.claim, cost, offered, test.cost, test.days)
+		}
+	}
+}

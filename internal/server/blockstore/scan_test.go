@@ -1,0 +1,157 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/day"
+	"ration/internal/server/blockstore/blockstorepb"
+)
+
+func TestScansMakeFewCalls(t *testing.T) {
+	c := newCluster(t, 12, 3)
+	c.load(1, allDays)
+	c.must(c.scan(12, c.dataset(), allDays)) // while copies are still spreading
+	c.settle(0)
+	for node, store := range c.stores {
+		before := store.Status()
+		c.must(c.scan(node, c.dataset(), day.Range{First: allDays.Last - 29, Last: allDays.Last}))
+		if calls := store.Status().Calls - before.Calls; calls != 0 {
+			t.Errorf("node %d made %d calls for the newest month", node, calls)
+		}
+		c.must(c.scan(node, c.dataset(), allDays))
+		if after := store.Status(); after.Hedges == before.Hedges && after.Calls-before.Calls >= stripes {
+			t.Errorf("node %d made %d calls for all days", node, after.Calls-before.Calls)
+		}
+	}
+}
+
+func TestScanReadsTheVersionItWasGiven(t *testing.T) {
+	c := newCluster(t, 5, 3)
+	c.load(1, allDays)
+	old := c.dataset()
+	c.load(2, day.Range{First: 10, Last: 50})
+	for node := range c.stores {
+		c.must(errors.Join(c.scan(node, old, allDays), c.scan(node, c.dataset(), allDays)))
+	}
+	if err := c.scan(1, old, day.Range{First: 290, Last: 300}); err == nil {
+		t.Error("a day that is not loaded was scanned")
+	}
+}
+
+func TestScanFailsOverUntilNoCopyIsLeft(t *testing.T) {
+	c := newCluster(t, 6, 3)
+	c.load(1, allDays)
+	c.settle(0)
+	holders := c.holders(c.awayFromNode1())
+	for _, node := range holders[:2] {
+		c.stores[node].transport.Serve(transport.Scan, func(context.Context, transport.NodeID, []byte) ([]byte, error) {
+			c.Network.Isolate(node, true) // dies in the middle of the call
+			return nil, errors.New("dead")
+		})
+	}
+	c.must(c.scan(1, c.dataset(), allDays))
+	c.Network.Isolate(holders[2], true)
+	if err := c.scan(1, c.dataset(), allDays); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("got %v, want ErrUnavailable", err)
+	}
+}
+
+func TestScanHedgesAndCancelsStuckCalls(t *testing.T) {
+	c := newCluster(t, 6, 3)
+	c.load(1, allDays)
+	c.settle(0) // after a slow write, node 1 may hold a substitute's copy
+	d := c.awayFromNode1()
+	var stuck, released atomic.Int32
+	for _, node := range c.holders(d) {
+		store := c.stores[node]
+		store.transport.Serve(transport.Scan, func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
+			if stuck.Add(1) <= 2 {
+				<-ctx.Done()
+				released.Add(1)
+			}
+			return store.serveScan(ctx, from, payload)
+		})
+	}
+	c.must(c.scan(1, c.dataset(), day.Range{First: d, Last: d}))
+	c.eventually("the stuck calls are cancelled", func() bool { return released.Load() == 2 })
+}
+
+// Slow and failing calls make hedges overlap in every way, while copies move.
+func TestEveryBlockIsCountedOnceUnderChurn(t *testing.T) {
+	c := newCluster(t, 7, 3)
+	c.load(1, allDays)
+	for node, store := range c.stores {
+		store.transport.Serve(transport.Scan, func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
+			time.Sleep(time.Duration(rand.IntN(4)/3) * rand.N(6*minHedgeDelay))
+			if node == 3 && rand.IntN(2) == 0 {
+				return nil, errors.New("failed")
+			}
+			return store.serveScan(ctx, from, payload)
+		})
+	}
+	var scans sync.WaitGroup
+	var done atomic.Bool
+	for node := range c.stores {
+		scans.Go(func() {
+			for !done.Load() {
+				first := allDays.First + rand.N[day.Day](100)
+				if err := c.scan(node, c.dataset(), day.Range{First: first, Last: first + rand.N[day.Day](240)}); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	defer scans.Wait()
+	defer done.Store(true)
+	for _, state := range []catalog.NodeState{catalog.Draining, catalog.Active} {
+		c.setState(state, 5, 6, 7)
+		c.settle(0)
+	}
+}
+
+func TestLargeRepliesAreSplit(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.load(1, allDays)
+	for _, store := range c.stores {
+		store.transport.Serve(transport.Scan, func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
+			request := new(blockstorepb.ScanRequest)
+			if proto.Unmarshal(payload, request) == nil && len(decodeKeys(request.Keys)) > 10 {
+				return proto.Marshal(&blockstorepb.ScanReply{Outcome: blockstorepb.ScanReply_TOO_LARGE})
+			}
+			return store.serveScan(ctx, from, payload)
+		})
+	}
+	c.must(c.scan(1, c.dataset(), allDays))
+}
+
+func TestBusyNodesPassScansOnOrRefuse(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.load(1, allDays)
+	c.settle(0)
+	jam := func(node transport.NodeID) {
+		cores := c.stores[node].cores
+		cores.borrow(cores.count)
+		cores.mutex.Lock()
+		defer cores.mutex.Unlock()
+		for range maxWaiting {
+			cores.enqueue(new(claimant))
+		}
+	}
+	jam(1)
+	jam(2)
+	c.must(c.scan(1, c.dataset(), allDays))
+	jam(3)
+	if err := c.scan(1, c.dataset(), allDays); !errors.Is(err, ErrBusy) {
+		t.Errorf("got %v, want ErrBusy", err)
+	}
+}

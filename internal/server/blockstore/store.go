@@ -1,0 +1,190 @@
+// Package blockstore keeps copies of blocks on the cluster's nodes and scans them.
+//
+// A block is immutable and named by its dataset, day and load. The catalog says
+// which load is current for a day, and where copies belong follows from the
+// catalog too, so the store has no replicated state of its own. Any copy may be
+// read, and every node repairs its own.
+//
+// Exact results and blocks travel only between nodes. No error, log line or
+// figure from this package depends on a block's rows.
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+)
+
+// MaxBlockBytes bounds one day's block, so that it fits one call.
+const MaxBlockBytes = transport.MaxPayloadBytes - 1<<20
+
+var (
+	// ErrBusy means that every node with the data has too many scans queued.
+	ErrBusy = errors.New("the nodes that hold these days have too many scans queued: retry shortly")
+	// ErrUnavailable means that too few of the nodes that are needed can be reached.
+	ErrUnavailable = errors.New("too few data nodes are reachable")
+	// ErrIncomplete means that a load must not be committed.
+	ErrIncomplete = errors.New("the load is incomplete, so run it again")
+	// ErrAltered means that a day of a load was put twice, with different bytes.
+	ErrAltered = errors.New("this load already has other rows for one of these days, so start a new one")
+	// ErrBlockTooLarge is for a steward's eyes only.
+	ErrBlockTooLarge = errors.New("one day's rows take more than 255 MiB: split the dataset, or declare fewer columns")
+)
+
+func unavailable(k key) error {
+	return fmt.Errorf("%w: none has a copy of %s; retry, or use another node", ErrUnavailable, k.day)
+}
+
+// Config is what a Store needs.
+type Config struct {
+	Dir       string // holds nothing but blocks
+	Transport *transport.Transport
+	Catalog   *catalog.Catalog
+	Logger    *slog.Logger
+	// MemoryBytes bounds the blocks kept in memory. Zero means half of what the
+	// machine or its container has.
+	MemoryBytes int64
+	// Cores bounds the threads that scan at once. Zero means all of Go's
+	// processors but one, which is left to Raft and the network poller.
+	Cores int
+}
+
+// limits are the same on every node. Only tests shorten them.
+type limits struct {
+	round    time.Duration // between rounds of maintenance
+	scrubAge time.Duration // before a file is read again
+	grace    time.Duration // for which a superseded block serves jobs that began before
+	lease    time.Duration // for which a load that shows no sign of life may still commit
+
+	entriesPerShare uint64
+}
+
+var standardLimits = limits{
+	round: 5 * time.Second, scrubAge: 6 * time.Hour, grace: 10 * time.Minute, lease: 6 * time.Hour,
+	entriesPerShare: entriesPerShare,
+}
+
+// Store is one node's part of the block store. It is safe for concurrent use.
+type Store struct {
+	self      transport.NodeID
+	transport *transport.Transport
+	catalog   *catalog.Catalog
+	limits    limits
+	shelf     *shelf
+	memory    memory
+	cores     *cores
+	peers     peers
+	placement atomic.Pointer[placement] // the last one computed
+
+	patientScans chan struct{} // holds a token for each that is being gathered
+
+	steering atomic.Pointer[catalog.View] // of the latest round of maintenance to begin
+	report   atomic.Pointer[Status]       // what maintenance last counted
+	rebuilt  atomic.Uint64
+	wake     chan struct{}
+	ctx      context.Context // ends at Close
+	stop     context.CancelFunc
+	loops    sync.WaitGroup
+}
+
+// Open lists the node's blocks and starts to serve and maintain them. It reads
+// them into memory in the background, newest first.
+func Open(config Config) (*Store, error) { return open(config, standardLimits) }
+
+func open(config Config, limits limits) (*Store, error) {
+	if config.MemoryBytes == 0 {
+		total, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+		if err != nil {
+			return nil, fmt.Errorf("finding the size of memory: %w", err)
+		}
+		config.MemoryBytes = int64(total / 2)
+	}
+	s := &Store{
+		self: config.Transport.Self(), transport: config.Transport, catalog: config.Catalog, limits: limits,
+		memory: memory{limit: config.MemoryBytes},
+		cores:  newCores(cmp.Or(config.Cores, max(1, runtime.GOMAXPROCS(0)-1))),
+		peers:  peers{flying: map[transport.NodeID]int{}, shunned: map[transport.NodeID]time.Time{}},
+		wake:   make(chan struct{}, 1),
+
+		patientScans: make(chan struct{}, mostPatientScans),
+	}
+	var err error
+	if s.shelf, err = openShelf(config.Dir, config.Logger, s.nudge); err != nil {
+		return nil, fmt.Errorf("opening the block store: %w", err)
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.steering.Store(s.catalog.View())
+	s.report.Store(new(Status))
+	s.transport.Serve(transport.Scan, s.serveScan)
+	s.transport.Serve(transport.Block, s.serveBlock)
+	seen := s.catalog.View()
+	s.catalog.Watch(func(view *catalog.View) {
+		if view.Arranged != seen.Arranged || !slices.Equal(view.Datasets(), seen.Datasets()) {
+			s.nudge()
+		}
+		seen = view
+	})
+	s.loops.Go(s.maintain)
+	return s, nil
+}
+
+// Close stops maintenance. Calls from other nodes end with the transport.
+func (s *Store) Close() {
+	s.stop()
+	s.loops.Wait()
+}
+
+// Status is the state of one node's copies.
+type Status struct {
+	// Version is that of the catalog by which Missing and Surplus were counted.
+	Version uint64 `json:"version"`
+
+	Blocks  int `json:"blocks"`  // copies held
+	Missing int `json:"missing"` // wanted here, and not here yet
+	Surplus int `json:"surplus"` // not wanted here, but not yet safe elsewhere
+	Damaged int `json:"damaged"` // found unreadable by the last round of maintenance
+	Waiting int `json:"waiting"` // scans queued for a core
+
+	// Since the node started:
+	Fetched uint64 `json:"fetched"` // copies fetched or rebuilt
+	Calls   uint64 `json:"calls"`   // scan calls to other nodes
+	Hedges  uint64 `json:"hedges"`  // slow calls that were repeated elsewhere
+}
+
+// Status returns figures for operators.
+func (s *Store) Status() Status {
+	status := *s.report.Load()
+	status.Blocks, status.Waiting, status.Fetched = len(s.shelf.list()), s.cores.queued(), s.rebuilt.Load()
+	s.peers.mutex.Lock()
+	defer s.peers.mutex.Unlock()
+	status.Calls, status.Hedges = s.peers.calls, s.peers.hedges
+	return status
+}
+
+// Drained reports whether this node is out of service and every current block
+// that it held is on all the nodes that now keep it.
+func (s *Store) Drained() bool {
+	view, last := s.catalog.View(), s.report.Load()
+	return !s.placementOf(view).isActive(s.self) && last.Version >= view.Arranged && last.Surplus == 0
+}
+
+func (s *Store) placementOf(view *catalog.View) *placement {
+	p := s.placement.Load()
+	if p == nil || p.arranged != view.Arranged {
+		p = newPlacement(view)
+		s.placement.Store(p)
+	}
+	return p
+}

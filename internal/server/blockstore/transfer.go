@@ -1,0 +1,123 @@
+package blockstore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/server/blockstore/blockstorepb"
+)
+
+const (
+	// A batch of files is no larger than this, unless it is a single file.
+	maxBatchBytes  = 8 << 20
+	maxBatchBlocks = 256
+
+	askTimeout      = 10 * time.Second // for a call that moves no file
+	transferTimeout = 2 * time.Minute
+)
+
+// hasRoom reports whether a batch of count files and size bytes takes one more.
+func hasRoom(count, size, next int) bool {
+	return count == 0 || count < maxBatchBlocks && size+next <= maxBatchBytes
+}
+
+// Get returns a day's current block, from any node.
+func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, d day.Day) (*column.Block, error) {
+	keys, err := currentKeys(dataset, day.Range{First: d, Last: d})
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range slices.Concat([]transport.NodeID{s.self}, s.placementOf(s.catalog.View()).ranking(keys)) {
+		if _, files := s.request(ctx, node, blockstorepb.BlockRequest_FETCH, keys, 0); len(files) > 0 {
+			if block, err := unseal(keys[0], files[0]); err == nil {
+				return column.Open(dataset.Schema, block)
+			}
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return nil, unavailable(keys[0])
+}
+
+// request returns the keys for which a node carried out a verb, in their order,
+// and any files. A node that is down or fails has done so for none.
+func (s *Store) request(ctx context.Context, node transport.NodeID, verb blockstorepb.BlockRequest_Verb, keys []key, version uint64) ([]key, [][]byte) {
+	if !s.transport.Up(node) {
+		return nil, nil
+	}
+	timeout := askTimeout
+	if verb == blockstorepb.BlockRequest_FETCH {
+		timeout = transferTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply := new(blockstorepb.BlockReply)
+	if s.call(ctx, node, transport.Block, &blockstorepb.BlockRequest{Verb: verb, Keys: encodeKeys(keys), CatalogVersion: version}, reply) != nil {
+		return nil, nil
+	}
+	return decodeKeys(reply.Keys), reply.Files
+}
+
+func (s *Store) call(ctx context.Context, node transport.NodeID, kind transport.Kind, request, reply proto.Message) error {
+	payload, err := proto.Marshal(request)
+	if err != nil {
+		return err
+	}
+	if payload, err = s.transport.Call(ctx, node, kind, payload); err != nil {
+		return err
+	}
+	return proto.Unmarshal(payload, reply)
+}
+
+func (s *Store) serveBlock(_ context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
+	request, reply := new(blockstorepb.BlockRequest), new(blockstorepb.BlockReply)
+	if err := proto.Unmarshal(payload, request); err != nil {
+		return nil, err
+	}
+	keys := decodeKeys(request.Keys)
+	var done []key
+	switch request.Verb {
+	case blockstorepb.BlockRequest_STORE:
+		if err := s.shelf.write(keys, request.Files); err != nil {
+			s.shelf.logger.Error("cannot store blocks", "error", err)
+			return nil, err
+		}
+	case blockstorepb.BlockRequest_FETCH:
+		done, reply.Files = s.readBatch(keys)
+	case blockstorepb.BlockRequest_RENEW:
+		s.shelf.renew(keys)
+		done = s.shelf.soundKeys(keys)
+	case blockstorepb.BlockRequest_VOUCH:
+		done = s.vouch(keys, request.CatalogVersion)
+	default:
+		return nil, fmt.Errorf("node %d does not know the request: upgrade it", s.self)
+	}
+	reply.Keys = encodeKeys(done)
+	return proto.Marshal(reply)
+}
+
+// readBatch returns one batch of the files that this node has for the keys.
+func (s *Store) readBatch(keys []key) (found []key, files [][]byte) {
+	copies, _ := s.shelf.find(keys)
+	size := 0
+	for _, c := range copies {
+		file, err := c.file()
+		if err != nil {
+			continue
+		}
+		if !hasRoom(len(files), size, len(file)) {
+			break
+		}
+		found, files, size = append(found, c.key), append(files, file), size+len(file)
+	}
+	return found, files
+}

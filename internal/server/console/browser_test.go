@@ -1,0 +1,162 @@
+package console_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/network"
+	"github.com/chromedp/chromedp"
+
+	"ration/internal/testing/clustertest"
+)
+
+var screenshots = flag.String("screenshots", "", "write a picture of each page to this `folder`")
+
+// tab is a Chromium tab on a node's console. The test fails if the page throws
+// an exception, breaks its content security policy, or asks any other host.
+type tab struct {
+	t         *testing.T
+	ctx       context.Context
+	downloads string
+}
+
+func findChromium(t *testing.T) string {
+	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	t.Skip("Chromium is not on PATH")
+	return ""
+}
+
+func openTab(t *testing.T, chromium, url string) *tab {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium), chromedp.DisableGPU,
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	b := &tab{t: t, downloads: t.TempDir()}
+	ctx, endAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, endBrowser := chromedp.NewContext(ctx)
+	b.ctx = ctx
+	clustertest.Must(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 900)))
+
+	var watchers sync.WaitGroup
+	t.Cleanup(func() {
+		endBrowser()
+		endAllocator()
+		watchers.Wait()
+	})
+	messages, requests := chromedp.Console(ctx), chromedp.Events(ctx, network.RequestWillBeSent)
+	watchers.Go(func() {
+		for message, err := range messages {
+			// Chromium logs each refusal by the API under "network".
+			if err == nil && message.Source != "network" && (message.IsException() || message.Type == chromedp.ConsoleError) {
+				t.Errorf("the page logged %s", message)
+			}
+		}
+	})
+	watchers.Go(func() {
+		for event, err := range requests {
+			// Chromium draws the icon of a date field from a data: URL.
+			if err == nil && !strings.HasPrefix(event.Request.URL, url+"/") && !strings.HasPrefix(event.Request.URL, "data:") {
+				t.Errorf("the page asked for %s", event.Request.URL)
+			}
+		}
+	})
+	b.do(chromedp.Navigate(url), chromedp.Func(func(ctx context.Context, target *chromedp.Target) error {
+		_, err := cdp.Call(ctx, target, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloads})
+		return err
+	}))
+	return b
+}
+
+func (b *tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, 30*time.Second)
+	defer cancel()
+	if err := chromedp.Do(ctx, steps...); err != nil {
+		b.t.Fatalf("%v; the page shows:\n%s", err, b.text("body"))
+	}
+}
+
+// text returns the visible text of the elements that match a selector.
+func (b *tab) text(selector string) string {
+	b.t.Helper()
+	text, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string]( // empty while the page reloads
+		fmt.Sprintf(`Array.from(document.querySelectorAll(%q), (e) => e.innerText).join("\n")`, selector)))
+	return text
+}
+
+// expect waits until the elements that match a selector show every one of the texts.
+func (b *tab) expect(selector string, texts ...string) {
+	b.t.Helper()
+	clustertest.Await(b.t, func() error {
+		shown := b.text(selector)
+		for _, text := range texts {
+			if !strings.Contains(shown, text) {
+				return fmt.Errorf("%s does not show %q; the page shows:\n%s", selector, text, b.text("body"))
+			}
+		}
+		return nil
+	})
+}
+
+func (b *tab) click(selector string) {
+	b.t.Helper()
+	b.do(chromedp.Click(chromedp.CSS(selector + ":not(:disabled)")))
+}
+
+// set replaces the value of a field, as pasting would.
+func (b *tab) set(selector, value string) {
+	b.t.Helper()
+	b.do(chromedp.WaitVisible(chromedp.CSS(selector)), chromedp.Evaluate[chromedp.Void](fmt.Sprintf(
+		`{ const field = document.querySelector(%q); field.value = %q; field.dispatchEvent(new Event("input")); }`, selector, value)))
+}
+
+func (b *tab) signIn(token string) {
+	b.t.Helper()
+	b.do(chromedp.SendKeys(chromedp.CSS("#token"), token))
+	b.click("#sign-in")
+}
+
+func (b *tab) signOut() {
+	b.t.Helper()
+	b.click("#sign-out")
+	b.expect("h1", "Sign in")
+}
+
+// download clicks a button and returns the file that it saves.
+func (b *tab) download(selector, pattern string) string {
+	b.t.Helper()
+	b.click(selector)
+	var content []byte
+	clustertest.Await(b.t, func() (err error) {
+		paths, _ := filepath.Glob(filepath.Join(b.downloads, pattern))
+		if len(paths) == 0 {
+			return fmt.Errorf("no %s was saved; the page shows:\n%s", pattern, b.text("body"))
+		}
+		content, err = os.ReadFile(paths[0])
+		return err
+	})
+	return string(content)
+}
+
+func (b *tab) screenshot(name string) {
+	b.t.Helper()
+	if *screenshots == "" {
+		return
+	}
+	b.do(chromedp.Sleep(500 * time.Millisecond))
+	picture, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+	clustertest.Must(b.t, err)
+	clustertest.Must(b.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
+}

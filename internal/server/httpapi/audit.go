@@ -1,0 +1,45 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"ration/internal/catalog"
+)
+
+const jsonLines = "application/jsonl"
+
+func (s *Server) addAuditRoutes() {
+	s.handle(route{
+		name: "exportAudit", method: http.MethodGet, path: "/v1/datasets/{name}/audit", roles: catalog.Steward | catalog.Auditor,
+		summary: "Export the dataset's ledger, signed, for ration audit verify", response: mediaType(jsonLines),
+	}, s.exportAudit)
+}
+
+func (s *Server) exportAudit(c *call) error {
+	dataset, err := s.dataset(c)
+	if err != nil {
+		return err
+	}
+	body := &exportBody{writer: c.writer}
+	if err = s.Jobs.Export(c.context(), dataset, body); err != nil && body.started {
+		// It is too late for a 503. A broken connection is how HTTP says that a body is not whole.
+		s.Logger.Warn("audit export cut short", "dataset", dataset.Schema.Name, "error", err)
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+// exportBody commits to a 200 only with its first byte.
+type exportBody struct {
+	writer  http.ResponseWriter
+	started bool
+}
+
+func (b *exportBody) Write(data []byte) (int, error) {
+	if !b.started {
+		b.started = true
+		header := b.writer.Header()
+		header["Content-Type"], header["X-Content-Type-Options"], header["Cache-Control"] = []string{jsonLines}, noSniff, noStore
+	}
+	return b.writer.Write(data)
+}

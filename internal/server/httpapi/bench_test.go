@@ -1,0 +1,63 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"ration/client"
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+)
+
+// instantJobs answers at once, which leaves the cost of HTTP alone.
+type instantJobs struct{ Jobs }
+
+var typicalAnswer = apitypes.NewReply(http.StatusOK, map[string]string{"state": "answered", "unit": strings.Repeat("x", 1000)})
+
+func (instantJobs) Submit(context.Context, *catalog.User, string, apitypes.JobRequest, time.Duration) apitypes.Reply {
+	return typicalAnswer
+}
+
+// BenchmarkSubmit sends jobs from the Go client to the API over loopback. Its
+// cpu-µs/op covers both ends, and the kernel.
+func BenchmarkSubmit(b *testing.B) {
+	f := newFixture(b)
+	f.Jobs = instantJobs{}
+	node := httptest.NewServer(f)
+	defer node.Close()
+	cluster, err := client.New(client.Config{URLs: []string{node.URL, node.URL}, Token: f.tokens["analyst"]})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer cluster.Close()
+	job := client.JobRequest{
+		SQL:  "SELECT region, COUNT(*) FROM visits WHERE age BETWEEN 40 AND 65 GROUP BY region",
+		From: december.First, To: december.Last, Rho: "0.000001", Reuse: new(false),
+	}
+	b.SetParallelism(64)
+	b.ReportAllocs()
+	b.ResetTimer()
+	before := cpuTime(b)
+	b.RunParallel(func(turns *testing.PB) {
+		for turns.Next() {
+			if reply, err := cluster.SubmitRaw(b.Context(), "a17-000123", job, time.Minute); err != nil || reply.Status != http.StatusOK {
+				b.Errorf("got %d, %v", reply.Status, err)
+				return
+			}
+		}
+	})
+	b.ReportMetric(float64((cpuTime(b)-before).Microseconds())/float64(b.N), "cpu-µs/op")
+}
+
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,81 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+)
+
+// Cluster is what the operator's endpoints need of the node.
+type Cluster interface {
+	Readiness() (apitypes.Readiness, error)
+	Status(ctx context.Context) apitypes.Status
+	AddNode(ctx context.Context, actor string, node apitypes.NewNode) (apitypes.NodeState, error)
+	SetNodeState(ctx context.Context, actor string, id uint32, state string) (apitypes.NodeState, error)
+	ServeMetrics(w http.ResponseWriter, r *http.Request)
+}
+
+func (s *Server) addClusterRoutes() {
+	handleJSON(s, route{
+		name: "getHealth", method: http.MethodGet, path: "/healthz", roles: public,
+		summary: "Succeed if the process is alive",
+	}, func(*call, none) (struct{}, error) { return struct{}{}, nil })
+
+	handleJSON(s, route{
+		name: "getReadiness", method: http.MethodGet, path: "/readyz", roles: public,
+		summary: "Succeed if this node serves clients",
+	}, func(*call, none) (apitypes.Readiness, error) { return s.Cluster.Readiness() })
+
+	handleJSON(s, route{
+		name: "getStatus", method: http.MethodGet, path: "/v1/status", roles: catalog.Operator,
+		summary: "Describe the nodes, shards, leaders, lag and holds in doubt",
+	}, func(c *call, _ none) (apitypes.Status, error) { return s.Cluster.Status(c.context()), nil })
+
+	handleJSON(s, route{
+		name: "addNode", method: http.MethodPost, path: "/v1/nodes", roles: catalog.Operator,
+		summary: "Add a node",
+	}, func(c *call, node apitypes.NewNode) (apitypes.NodeState, error) {
+		return s.Cluster.AddNode(c.context(), c.user.Name, node)
+	})
+
+	handleJSON(s, route{
+		name: "setNodeState", method: http.MethodPatch, path: "/v1/nodes/{id}", roles: catalog.Operator,
+		summary: "Drain, resume or remove a node",
+	}, func(c *call, change apitypes.NodeChange) (apitypes.NodeState, error) {
+		id, err := strconv.ParseUint(c.request.PathValue("id"), 10, 32)
+		if err != nil {
+			return apitypes.NodeState{}, badRequest("bad_node_id", `a node's ID is a number, as "ration status" shows it`)
+		}
+		return s.Cluster.SetNodeState(c.context(), c.user.Name, uint32(id), change.State)
+	})
+
+	s.handle(route{
+		name: "getMetrics", method: http.MethodGet, path: "/metrics", roles: catalog.Operator,
+		summary: "Read this node's Prometheus metrics", response: mediaType("text/plain"),
+	}, func(c *call) error {
+		s.Cluster.ServeMetrics(c.writer, c.request)
+		return nil
+	})
+
+	// There is no execution trace, since it would time each draw of noise.
+	s.handle(route{
+		name: "getProfile", method: http.MethodGet, path: "/debug/pprof/{profile}", roles: catalog.Operator,
+		summary:  "Take a Go profile of this node: profile (CPU), heap, allocs or goroutine",
+		query:    []parameter{{"seconds", "How long to profile for.", 0}},
+		response: mediaType("application/octet-stream"),
+	}, func(c *call) error {
+		switch name := c.request.PathValue("profile"); name {
+		case "profile":
+			pprof.Profile(c.writer, c.request)
+		case "heap", "allocs", "goroutine":
+			pprof.Handler(name).ServeHTTP(c.writer, c.request)
+		default:
+			return apitypes.Errorf(http.StatusNotFound, "unknown_profile", "the profiles are profile (CPU), heap, allocs and goroutine")
+		}
+		return nil
+	})
+}

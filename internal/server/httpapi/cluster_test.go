@@ -1,0 +1,30 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"testing"
+
+	"ration/internal/apitypes"
+)
+
+// idleCluster stands in for the node.
+type idleCluster struct{}
+
+func (idleCluster) Readiness() (apitypes.Readiness, error)          { return apitypes.Readiness{}, nil }
+func (idleCluster) Status(context.Context) apitypes.Status          { return apitypes.Status{} }
+func (idleCluster) ServeMetrics(http.ResponseWriter, *http.Request) {}
+
+func (idleCluster) AddNode(context.Context, string, apitypes.NewNode) (apitypes.NodeState, error) {
+	return apitypes.NodeState{}, nil
+}
+
+func (idleCluster) SetNodeState(_ context.Context, _ string, id uint32, state string) (apitypes.NodeState, error) {
+	return apitypes.NodeState{ID: id, State: state}, nil
+}
+
+func TestOperatorsBadRequests(t *testing.T) {
+	f := newFixture(t)
+	f.refuse("operator", "PATCH /v1/nodes/-1", `{"state": "draining"}`, http.StatusBadRequest, "bad_node_id")
+	f.refuse("operator", "GET /debug/pprof/trace", "", http.StatusNotFound, "unknown_profile")
+}

@@ -1,0 +1,106 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/ledger/budget"
+	"ration/internal/schema"
+)
+
+func (s *Server) addDatasetRoutes() {
+	handleJSON(s, route{
+		name: "createDataset", method: http.MethodPost, path: "/v1/datasets", roles: catalog.Steward,
+		summary: "Create a dataset",
+	}, s.createDataset)
+	handleJSON(s, route{
+		name: "listDatasets", method: http.MethodGet, path: "/v1/datasets", roles: catalog.AllRoles,
+		summary: "List the datasets",
+	}, s.listDatasets)
+	handleJSON(s, route{
+		name: "getDataset", method: http.MethodGet, path: "/v1/datasets/{name}", roles: catalog.AllRoles,
+		summary: "Get a dataset's schema and loaded days",
+	}, s.getDataset)
+	handleJSON(s, route{
+		name: "getBudget", method: http.MethodGet, path: "/v1/datasets/{name}/budget", roles: catalog.AllRoles,
+		summary: "Get each loaded day's balance, and your own spend", query: rangeParameters,
+	}, s.getBudget)
+	handleJSON(s, route{
+		name: "getUsage", method: http.MethodGet, path: "/v1/datasets/{name}/usage", roles: catalog.Steward | catalog.Auditor,
+		summary: "Get each analyst's spend", query: rangeParameters,
+	}, s.getUsage)
+	handleJSON(s, route{
+		name: "getForecast", method: http.MethodGet, path: "/v1/datasets/{name}/forecast", roles: catalog.Steward | catalog.Auditor,
+		summary: "Estimate when days will run out of budget", query: rangeParameters,
+	}, s.getForecast)
+	handleJSON(s, route{
+		name: "listHolds", method: http.MethodGet, path: "/v1/holds", roles: catalog.Operator | catalog.Steward | catalog.Auditor,
+		summary: "List the holds in doubt",
+	}, s.listHolds)
+}
+
+func (s *Server) createDataset(c *call, declared schema.Schema) (apitypes.Dataset, error) {
+	if err := declared.Validate(); err != nil {
+		return apitypes.Dataset{}, badRequest("bad_schema", "%v", err)
+	}
+	settings := budget.DefaultSettings()
+	settings.Immediate = declared.Unlock == schema.Immediate
+	dataset, err := s.Catalog.CreateDataset(c.context(), c.user.Name, &declared, settings)
+	if err != nil {
+		return apitypes.Dataset{}, err
+	}
+	return describeDataset(dataset), nil
+}
+
+func (s *Server) listDatasets(*call, none) (apitypes.DatasetList, error) {
+	list := apitypes.DatasetList{Datasets: []apitypes.Dataset{}}
+	for _, dataset := range s.Catalog.View().Datasets() {
+		list.Datasets = append(list.Datasets, describeDataset(dataset))
+	}
+	return list, nil
+}
+
+func (s *Server) getDataset(c *call, _ none) (apitypes.Dataset, error) {
+	dataset, err := s.dataset(c)
+	if err != nil {
+		return apitypes.Dataset{}, err
+	}
+	return describeDataset(dataset), nil
+}
+
+func describeDataset(dataset *catalog.Dataset) apitypes.Dataset {
+	loaded := []apitypes.Span{}
+	for _, span := range dataset.Spans() {
+		if last := len(loaded) - 1; last >= 0 && loaded[last].To+1 == span.Days.First {
+			loaded[last].To = span.Days.Last
+		} else {
+			loaded = append(loaded, apitypes.Span{From: span.Days.First, To: span.Days.Last})
+		}
+	}
+	return apitypes.Dataset{Name: dataset.Schema.Name, Schema: dataset.Schema, Loaded: loaded}
+}
+
+func (s *Server) getBudget(c *call, _ none) (balances apitypes.Budget, err error) {
+	dataset, days, err := s.datasetDays(c)
+	if err == nil && days.Len() > 0 {
+		balances, err = s.Jobs.Budget(c.context(), c.user, dataset, days)
+	}
+	balances.Blocks = orEmpty(balances.Blocks)
+	return balances, err
+}
+
+func (s *Server) getUsage(c *call, _ none) (usage apitypes.Usage, err error) {
+	dataset, days, err := s.datasetDays(c)
+	if err == nil && days.Len() > 0 {
+		usage, err = s.Jobs.Usage(c.context(), dataset, days)
+	}
+	usage.Analysts = orEmpty(usage.Analysts)
+	return usage, err
+}
+
+func (s *Server) listHolds(c *call, _ none) (apitypes.Holds, error) {
+	holds, err := s.Jobs.Holds(c.context())
+	holds.Holds = orEmpty(holds.Holds)
+	return holds, err
+}

@@ -1,0 +1,189 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/query"
+)
+
+const (
+	maxJobBytes  = 256 << 10
+	defaultLimit = 50
+	maxLimit     = 1000
+)
+
+func (s *Server) addJobRoutes() {
+	const jobPath = "/v1/jobs/{id}"
+	wait := []parameter{{"wait", "Seconds to wait for a final state. Default 0; cut to 600.", 0.0}}
+	statuses := map[int]string{
+		http.StatusAccepted: "Durably queued, and waiting for budget.",
+		http.StatusGone:     "Cancelled or expired. Nothing was charged.",
+	}
+	s.handle(route{
+		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: wait,
+		summary: "Submit a job, or retry it at no new cost",
+		request: apitypes.JobRequest{}, response: apitypes.Job{}, otherStatuses: statuses,
+	}, s.submitJob)
+	s.handle(route{
+		name: "getJob", method: http.MethodGet, path: jobPath, roles: catalog.Analyst, query: wait,
+		summary: "Read one of your jobs", response: apitypes.Job{}, otherStatuses: statuses,
+	}, s.getJob)
+	s.handle(route{
+		name: "cancelJob", method: http.MethodDelete, path: jobPath, roles: catalog.Analyst,
+		summary: "Cancel a waiting job, or get its answer if it is too late", response: apitypes.Job{},
+	}, s.cancelJob)
+	handleJSON(s, route{
+		name: "listJobs", method: http.MethodGet, path: "/v1/jobs", roles: catalog.Analyst,
+		summary: "List your jobs, newest first",
+		query:   []parameter{{"before", "The next of the previous page.", ""}, {"limit", "Jobs in a page: 1 to 1000. Default 50.", 0}},
+	}, s.listJobs)
+	s.handle(route{
+		name: "quoteJob", method: http.MethodPost, path: "/v1/quote", roles: catalog.Analyst,
+		summary: "Get a job's cost, error and expected wait, free", request: apitypes.JobRequest{}, response: apitypes.Quote{},
+	}, s.quoteJob)
+	s.handle(route{
+		name: "dryRunJob", method: http.MethodPost, path: "/v1/dry-run", roles: catalog.Analyst,
+		summary: "Run a job on dummy data, free", request: apitypes.JobRequest{}, response: apitypes.Job{},
+	}, s.dryRunJob)
+}
+
+func (s *Server) submitJob(c *call) error {
+	id, wait, err := c.jobTarget()
+	if err != nil {
+		return err
+	}
+	request, err := s.jobRequest(c)
+	if err != nil {
+		return err
+	}
+	return c.reply(s.Jobs.Submit(c.context(), c.user, id, request, wait))
+}
+
+func (s *Server) getJob(c *call) error {
+	id, wait, err := c.jobTarget()
+	if err != nil {
+		return err
+	}
+	return c.reply(s.Jobs.Get(c.context(), c.user, id, wait))
+}
+
+func (s *Server) cancelJob(c *call) error {
+	id, _, err := c.jobTarget()
+	if err != nil {
+		return err
+	}
+	return c.reply(s.Jobs.Cancel(c.context(), c.user, id))
+}
+
+func (s *Server) listJobs(c *call, _ none) (apitypes.JobList, error) {
+	parameters := c.request.URL.Query()
+	limit := defaultLimit
+	if text := parameters.Get("limit"); text != "" {
+		var err error
+		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > maxLimit {
+			return apitypes.JobList{}, badRequest("bad_limit", "limit must be a whole number from 1 to %d", maxLimit)
+		}
+	}
+	list, err := s.Jobs.List(c.context(), c.user, parameters.Get("before"), limit)
+	list.Jobs = orEmpty(list.Jobs)
+	return list, err
+}
+
+func (s *Server) quoteJob(c *call) error {
+	request, err := s.jobRequest(c)
+	if err != nil {
+		return err
+	}
+	quote, err := s.Jobs.Quote(c.context(), c.user, request)
+	if err != nil {
+		return err
+	}
+	return c.reply(apitypes.NewReply(http.StatusOK, quote))
+}
+
+func (s *Server) dryRunJob(c *call) error {
+	request, err := s.jobRequest(c)
+	if err != nil {
+		return err
+	}
+	return c.reply(s.Jobs.DryRun(c.context(), c.user, request))
+}
+
+// jobTarget reads a job's ID and the time to wait for it.
+func (c *call) jobTarget() (id string, wait time.Duration, err error) {
+	id = c.request.PathValue("id")
+	if err := apitypes.CheckID(id); err != nil {
+		return "", 0, err
+	}
+	text := c.request.URL.Query().Get("wait")
+	if text == "" {
+		return id, 0, nil
+	}
+	seconds, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(seconds >= 0) {
+		return "", 0, badRequest("bad_wait", "wait must be a number of seconds, 0 or more")
+	}
+	return id, time.Duration(min(seconds, apitypes.MaxWait.Seconds()) * float64(time.Second)), nil
+}
+
+// jobRequest reads a job's body and checks all but its SQL and its cost, which
+// the planner does.
+func (s *Server) jobRequest(c *call) (apitypes.JobRequest, error) {
+	request := apitypes.JobRequest{From: apitypes.FromWhere, To: apitypes.FromWhere}
+	if err := c.decode(&request, maxJobBytes); err != nil {
+		return request, err
+	}
+	if request.SQL == "" {
+		return request, badRequest("no_sql", "give the query in the field sql")
+	}
+	if p := request.Patience; p != nil && (*p < 0 || *p > apitypes.MaxPatience.Seconds()) {
+		return request, badRequest("bad_patience", "patience must be from 0 to %.0f seconds", apitypes.MaxPatience.Seconds())
+	}
+	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
+		if err := s.takeRangeFromWhere(c.context(), &request); err != nil {
+			return request, err
+		}
+	}
+	return request, checkOrder(request.Days())
+}
+
+// takeRangeFromWhere fills in the missing ends of a request's range. They depend
+// on the query and the schema alone, never on which days are loaded, so that a
+// retry is the same request.
+func (s *Server) takeRangeFromWhere(ctx context.Context, request *apitypes.JobRequest) error {
+	statement, err := query.Parse(request.SQL)
+	if err != nil {
+		return err
+	}
+	dataset, err := s.datasetNamed(ctx, statement.Dataset())
+	if err != nil {
+		return err
+	}
+	first, last, err := statement.Days(dataset.Schema)
+	if err != nil {
+		return err
+	}
+	if request.From == apitypes.FromWhere {
+		setIfGiven(&request.From, first)
+	}
+	if request.To == apitypes.FromWhere {
+		setIfGiven(&request.To, last)
+	}
+	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
+		return badRequest("no_range", "say which days to read: give from and to, or bound %s on both sides in WHERE", dataset.Schema.Day.Column)
+	}
+	return nil
+}
+
+// orEmpty makes a nil list encode as [] rather than null.
+func orEmpty[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
+}

@@ -1,0 +1,165 @@
+package httpapi
+
+import (
+	"math"
+	"net/http"
+	"strings"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger/budget"
+	"ration/internal/privacy"
+	"ration/internal/schema"
+)
+
+func (s *Server) addPolicyRoutes() {
+	const policyPath = "/v1/datasets/{name}/policy"
+	handleJSON(s, route{
+		name: "getPolicy", method: http.MethodGet, path: policyPath, roles: catalog.Steward | catalog.Auditor,
+		summary: "Get a dataset's policy",
+	}, s.getPolicy)
+	handleJSON(s, route{
+		name: "changePolicy", method: http.MethodPatch, path: policyPath, roles: catalog.Steward,
+		summary: "Change a dataset's scheduler, weights, limits or reuse",
+	}, s.changePolicy)
+	handleJSON(s, route{
+		name: "unlockEarly", method: http.MethodPost, path: "/v1/datasets/{name}/unlock", roles: catalog.Steward,
+		summary: "Unlock part of some days' cap now",
+	}, s.unlockEarly)
+}
+
+func (s *Server) getPolicy(c *call, _ none) (apitypes.Policy, error) {
+	dataset, err := s.dataset(c)
+	if err != nil {
+		return apitypes.Policy{}, err
+	}
+	return describePolicy(s.Catalog.View(), dataset.Settings), nil
+}
+
+func (s *Server) changePolicy(c *call, change apitypes.PolicyChange) (apitypes.Policy, error) {
+	dataset, err := s.dataset(c)
+	if err != nil {
+		return apitypes.Policy{}, err
+	}
+	dataset, err = s.Catalog.Configure(c.context(), c.user.Name, dataset.Schema.Name, func(settings *budget.Settings) error {
+		return applyPolicy(s.Catalog.View(), settings, change)
+	})
+	if err != nil {
+		return apitypes.Policy{}, err
+	}
+	return describePolicy(s.Catalog.View(), dataset.Settings), nil
+}
+
+const reusePrefix = "REUSE_"
+
+func describePolicy(view *catalog.View, settings *budget.Settings) apitypes.Policy {
+	policy := apitypes.Policy{
+		Policy:       settings.PolicyName(),
+		Parameter:    settings.Parameter,
+		Unlock:       schema.Paced,
+		HorizonDays:  uint32(settings.Horizon()),
+		DaySeconds:   uint32(settings.DayMillis() / 1000),
+		Reuse:        strings.ToLower(strings.TrimPrefix(settings.Reuse.String(), reusePrefix)),
+		Weights:      map[string]float64{},
+		Limits:       map[string]privacy.Rho{},
+		DefaultLimit: privacy.Rho(settings.DefaultLimit),
+	}
+	if settings.Immediate {
+		policy.Unlock = schema.Immediate
+	}
+	for id, weight := range settings.Weights {
+		policy.Weights[view.User(id).Name] = float64(weight) / budget.OrdinaryWeight
+	}
+	for id, limit := range settings.Limits {
+		policy.Limits[view.User(id).Name] = privacy.Rho(limit)
+	}
+	return policy
+}
+
+func applyPolicy(view *catalog.View, settings *budget.Settings, change apitypes.PolicyChange) (err error) {
+	if change.Policy != nil && *change.Policy != settings.PolicyName() {
+		settings.Policy, settings.Parameter = *change.Policy, 0 // a parameter means something else to each policy
+	}
+	setIfGiven(&settings.Parameter, change.Parameter)
+	setIfGiven(&settings.HorizonDays, change.HorizonDays)
+	setIfGiven(&settings.DaySeconds, change.DaySeconds)
+	setIfGiven(&settings.DefaultLimit, (*int64)(change.DefaultLimit))
+	if unlock := change.Unlock; unlock != nil {
+		if *unlock != schema.Paced && *unlock != schema.Immediate {
+			return badRequest("bad_policy", "unlock must be %s or %s", schema.Paced, schema.Immediate)
+		}
+		settings.Immediate = *unlock == schema.Immediate
+	}
+	if change.Reuse != nil {
+		scope, known := budget.Reuse_value[reusePrefix+strings.ToUpper(*change.Reuse)]
+		if !known {
+			return badRequest("bad_policy", "reuse must be anyone, own or off")
+		}
+		settings.Reuse = budget.Reuse(scope)
+	}
+	settings.Weights, err = setByAnalyst(view, settings.Weights, change.Weights, func(weight float64) uint32 {
+		// Out of bounds stays out of bounds, for Validate to refuse.
+		return uint32(min(max(math.Round(weight*budget.OrdinaryWeight), 0), budget.MaxWeight+1))
+	})
+	if err != nil {
+		return err
+	}
+	settings.Limits, err = setByAnalyst(view, settings.Limits, change.Limits, func(limit privacy.Rho) int64 { return int64(limit) })
+	if err != nil {
+		return err
+	}
+	if err := settings.Validate(); err != nil {
+		return badRequest("bad_policy", "%v", err)
+	}
+	return nil
+}
+
+func setIfGiven[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+// setByAnalyst applies changes, keyed by name, to stored values, keyed by ID. A nil change removes the value.
+func setByAnalyst[Given, Stored any](view *catalog.View, stored map[uint32]Stored, changes map[string]*Given, convert func(Given) Stored) (map[uint32]Stored, error) {
+	if stored == nil {
+		stored = map[uint32]Stored{}
+	}
+	for name, value := range changes {
+		user := view.UserNamed(name)
+		if user == nil || !user.Roles.Has(catalog.Analyst) {
+			return nil, badRequest("unknown_analyst", `%.80q is not an analyst; "ration user list" shows who is`, name)
+		}
+		if value == nil {
+			delete(stored, user.ID)
+		} else {
+			stored[user.ID] = convert(*value)
+		}
+	}
+	return stored, nil
+}
+
+func (s *Server) unlockEarly(c *call, unlock apitypes.EarlyUnlock) (apitypes.EarlyUnlock, error) {
+	dataset, err := s.dataset(c)
+	if err != nil {
+		return unlock, err
+	}
+	if unlock.From == nil || unlock.To == nil {
+		return unlock, badRequest("no_range", "give the days to unlock as from and to")
+	}
+	days := day.Range{First: *unlock.From, Last: *unlock.To}
+	if err := checkOrder(days); err != nil {
+		return unlock, err
+	}
+	const million = 1e6
+	parts := math.Round(unlock.Fraction * million)
+	if parts < 1 || parts > million {
+		return unlock, badRequest("bad_fraction", "fraction must be from 0.000001 to 1")
+	}
+	if _, missing := dataset.Version(days); missing != nil {
+		return unlock, badRequest("day_not_loaded", "%s is not loaded; load it first, or narrow the range", missing)
+	}
+	_, err = s.Catalog.UnlockEarly(c.context(), c.user.Name, dataset.Schema.Name, days, uint32(parts))
+	return unlock, err
+}

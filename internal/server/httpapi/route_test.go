@@ -1,0 +1,118 @@
+package httpapi
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+)
+
+const everyone = "analyst steward auditor operator"
+
+// access says who may call each endpoint. It is written apart from the routes,
+// so that a new endpoint, or a wider one, needs a second decision here.
+var access = map[string]string{
+	"PUT /v1/jobs/{id}":    "analyst",
+	"GET /v1/jobs/{id}":    "analyst",
+	"DELETE /v1/jobs/{id}": "analyst",
+	"GET /v1/jobs":         "analyst",
+	"POST /v1/quote":       "analyst",
+	"POST /v1/dry-run":     "analyst",
+
+	"POST /v1/datasets":                "steward",
+	"GET /v1/datasets":                 everyone,
+	"GET /v1/datasets/{name}":          everyone,
+	"GET /v1/datasets/{name}/budget":   everyone,
+	"GET /v1/datasets/{name}/usage":    "steward auditor",
+	"GET /v1/datasets/{name}/forecast": "steward auditor",
+	"GET /v1/datasets/{name}/policy":   "steward auditor",
+	"GET /v1/datasets/{name}/audit":    "steward auditor",
+	"PATCH /v1/datasets/{name}/policy": "steward",
+	"POST /v1/datasets/{name}/unlock":  "steward",
+
+	"GET /v1/me":                     everyone,
+	"GET /v1/users":                  "steward auditor operator",
+	"POST /v1/users":                 "operator",
+	"POST /v1/users/{user}/tokens":   "operator",
+	"DELETE /v1/users/{user}/tokens": "operator",
+
+	"GET /healthz":               anyone,
+	"GET /readyz":                anyone,
+	"GET /v1/status":             "operator",
+	"POST /v1/nodes":             "operator",
+	"PATCH /v1/nodes/{id}":       "operator",
+	"GET /metrics":               "operator",
+	"GET /debug/pprof/{profile}": "operator",
+
+	"GET /v1/holds":        "steward auditor operator",
+	"GET /v1/openapi.json": everyone,
+
+	"POST /v1/datasets/{name}/loads":                  "steward",
+	"PUT /v1/datasets/{name}/loads/{id}/days/{first}": "steward",
+	"POST /v1/datasets/{name}/loads/{id}/commit":      "steward",
+}
+
+// anyone, in access, marks an endpoint that needs no token.
+const anyone = "anyone"
+
+func TestEveryEndpointWithEveryRoleAndWithNone(t *testing.T) {
+	f := newFixture(t)
+	addUser := func(name string, expires time.Time) {
+		token := apitypes.NewTokenText()
+		err := f.Catalog.AddUser(t.Context(), "admin", name, catalog.AllRoles, token, expires)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.tokens[name] = token
+	}
+	addUser("expired", time.Now().Add(-time.Hour))
+	addUser("revoked", time.Time{})
+	if err := f.Catalog.RevokeTokens(t.Context(), "admin", "revoked"); err != nil {
+		t.Fatal(err)
+	}
+	f.tokens["forged"] = f.tokens["admin"] + "x"
+	f.tokens["blank"] = ""
+	strangers := map[string]string{
+		"": "no_token", "blank": "no_token", "forged": "unknown_token", "expired": "token_expired", "revoked": "token_revoked",
+	}
+
+	unserved := maps.Clone(access)
+	for _, r := range f.routes {
+		endpoint := r.method + " " + r.path
+		allowed, listed := access[endpoint]
+		if !listed {
+			t.Errorf("%s is not in the access table", endpoint)
+			continue
+		}
+		delete(unserved, endpoint)
+		// The names are of nothing, so an admitted caller changes nothing.
+		request := wildcard.ReplaceAllString(endpoint, "0")
+		admit := func(user string) {
+			if reply := f.ask(user, request, ""); reply.Status == http.StatusUnauthorized || reply.Status == http.StatusForbidden {
+				t.Errorf("%s refuses %q: %s", endpoint, user, reply.Body)
+			}
+		}
+		for user, code := range strangers {
+			if allowed == anyone {
+				admit(user)
+			} else {
+				f.refuse(user, request, "", http.StatusUnauthorized, code)
+			}
+		}
+		for role := range strings.FieldsSeq(everyone) {
+			if allowed == anyone || slices.Contains(strings.Fields(allowed), role) {
+				admit(role)
+			} else {
+				f.refuse(role, request, "", http.StatusForbidden, "wrong_role")
+			}
+		}
+	}
+	for endpoint := range unserved {
+		t.Errorf("%s is in the access table but is not served", endpoint)
+	}
+}

@@ -1,0 +1,75 @@
+// Package httpapi serves Ration's HTTP API.
+//
+// Every endpoint is a route, added with Server.handle or handleJSON. The route
+// names the roles that may call it, and is the one source for dispatch, for the
+// OpenAPI document, and for the test that tries each endpoint with each role.
+package httpapi
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/day"
+)
+
+// Jobs is the job service. Its errors are *apitypes.Error.
+type Jobs interface {
+	Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) apitypes.Reply
+	Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) apitypes.Reply
+	Cancel(ctx context.Context, user *catalog.User, id string) apitypes.Reply
+	DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) apitypes.Reply
+	List(ctx context.Context, user *catalog.User, before string, limit int) (apitypes.JobList, error)
+	Quote(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error)
+	Budget(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, days day.Range) (apitypes.Budget, error)
+	Usage(ctx context.Context, dataset *catalog.Dataset, days day.Range) (apitypes.Usage, error)
+	Holds(ctx context.Context) (apitypes.Holds, error)
+	Export(ctx context.Context, dataset *catalog.Dataset, w io.Writer) error
+	AwaitLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, version uint64) error
+}
+
+// Config holds the parts of a node that the API calls.
+type Config struct {
+	Catalog *catalog.Catalog
+	Store   Store
+	Jobs    Jobs
+	Cluster Cluster
+	// Console serves the web console's static files, at / and under /console/.
+	Console http.Handler
+	Logger  *slog.Logger
+}
+
+// Server is the API as an http.Handler.
+type Server struct {
+	Config
+	mux     *http.ServeMux
+	routes  []route
+	openAPI *huma.OpenAPI
+}
+
+// New returns a server with every route.
+func New(config Config) *Server {
+	s := &Server{Config: config, mux: http.NewServeMux(), openAPI: newOpenAPI()}
+	s.addJobRoutes()
+	s.addDatasetRoutes()
+	s.addPolicyRoutes()
+	s.addUserRoutes()
+	s.addLoadRoutes()
+	s.addAuditRoutes()
+	s.addClusterRoutes()
+	s.addOpenAPIRoute()
+	if s.Console != nil {
+		s.mux.Handle("GET /{$}", s.Console)
+		s.mux.Handle("GET /console/", s.Console)
+	}
+	s.mux.HandleFunc("/", s.guard(catalog.AllRoles, s.refuseUnknownRoute))
+	return s
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }

@@ -1,0 +1,165 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogtest"
+	"ration/internal/day"
+	"ration/internal/lab/synth"
+	"ration/internal/ledger/budget"
+)
+
+// recordingJobs stands in for the job service, and keeps the last call's arguments.
+type recordingJobs struct {
+	user    *catalog.User
+	id      string
+	request apitypes.JobRequest
+	wait    time.Duration
+	days    day.Range
+	export  string // what Export writes before it returns err
+	err     error  // returned by the methods that return one
+}
+
+var cannedAnswer = apitypes.Reply{Status: http.StatusOK, Body: []byte(`{"state": "answered",  "charged": 0.100000000000}`)}
+
+func (j *recordingJobs) Submit(_ context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) apitypes.Reply {
+	j.user, j.id, j.request, j.wait = user, id, request, wait
+	return cannedAnswer
+}
+
+func (j *recordingJobs) Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) apitypes.Reply {
+	return j.Submit(ctx, user, id, apitypes.JobRequest{}, wait)
+}
+
+func (j *recordingJobs) Cancel(ctx context.Context, user *catalog.User, id string) apitypes.Reply {
+	return j.Get(ctx, user, id, 0)
+}
+
+func (j *recordingJobs) DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) apitypes.Reply {
+	return j.Submit(ctx, user, "", request, 0)
+}
+
+func (j *recordingJobs) List(_ context.Context, user *catalog.User, _ string, _ int) (apitypes.JobList, error) {
+	j.user = user
+	return apitypes.JobList{}, j.err
+}
+
+func (j *recordingJobs) Quote(context.Context, *catalog.User, apitypes.JobRequest) (apitypes.Quote, error) {
+	return apitypes.Quote{}, j.err
+}
+
+func (j *recordingJobs) Budget(_ context.Context, user *catalog.User, _ *catalog.Dataset, days day.Range) (apitypes.Budget, error) {
+	j.user, j.days = user, days
+	return apitypes.Budget{}, j.err
+}
+
+func (j *recordingJobs) Usage(context.Context, *catalog.Dataset, day.Range) (apitypes.Usage, error) {
+	return apitypes.Usage{}, j.err
+}
+
+func (j *recordingJobs) Holds(context.Context) (apitypes.Holds, error) {
+	return apitypes.Holds{}, j.err
+}
+
+func (j *recordingJobs) Export(_ context.Context, _ *catalog.Dataset, w io.Writer) error {
+	if j.export != "" {
+		io.WriteString(w, j.export)
+	}
+	return j.err
+}
+
+func (j *recordingJobs) AwaitLoad(context.Context, *catalog.Dataset, day.Range, uint64) error {
+	return j.err
+}
+
+var december = day.Range{First: day.Date(2026, 12, 1), Last: day.Date(2026, 12, 31)}
+
+// fixture is a server on a real catalog, with one user for each role, named
+// after it, and the dataset visits, loaded for December.
+type fixture struct {
+	*Server
+	t      testing.TB
+	jobs   *recordingJobs
+	tokens map[string]string
+}
+
+func newFixture(t testing.TB) *fixture {
+	cluster := catalogtest.New(t, 1, 1, 1)
+	f := &fixture{t: t, jobs: &recordingJobs{}, tokens: map[string]string{"admin": cluster.AdminToken}}
+	f.Server = New(Config{Catalog: cluster.Catalog(1), Jobs: f.jobs, Cluster: idleCluster{}, Logger: slog.New(slog.DiscardHandler)})
+	for _, name := range catalog.AllRoles.Names() {
+		role, _ := catalog.ParseRoles(name)
+		token := apitypes.NewTokenText()
+		err := f.Catalog.AddUser(t.Context(), "admin", name, role, token, time.Time{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.tokens[name] = token
+	}
+	if _, err := f.Catalog.CreateDataset(t.Context(), "admin", synth.Schema(), budget.DefaultSettings()); err != nil {
+		t.Fatal(err)
+	}
+	f.markLoaded(december)
+	return f
+}
+
+func (f *fixture) markLoaded(days day.Range) {
+	if _, err := f.Catalog.CommitLoad(f.t.Context(), "admin", "visits", catalog.Load{ID: uint64(days.First), Days: days}, 0); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// ask sends a request such as "GET /v1/me" as a user of the fixture.
+func (f *fixture) ask(user, request, body string) apitypes.Reply {
+	method, target, _ := strings.Cut(request, " ")
+	r := httptest.NewRequest(method, target, strings.NewReader(body))
+	if token, known := f.tokens[user]; known {
+		r.Header.Set("Authorization", "Bearer "+token)
+	}
+	w := httptest.NewRecorder()
+	f.ServeHTTP(w, r)
+	return apitypes.Reply{Status: w.Code, Body: w.Body.Bytes()}
+}
+
+// succeed is ask for a request that must succeed.
+func succeed[Out any](f *fixture, user, request, body string) (out Out) {
+	f.t.Helper()
+	reply := f.ask(user, request, body)
+	if err := json.Unmarshal(reply.Body, &out); err != nil || reply.Status != http.StatusOK {
+		f.t.Fatalf("%s: got %d %s (%v)", request, reply.Status, reply.Body, err)
+	}
+	return out
+}
+
+// refuse is ask for a request that must fail, in the shape that all failures have.
+func (f *fixture) refuse(user, request, body string, status int, code string) {
+	f.t.Helper()
+	reply := f.ask(user, request, body)
+	state := apitypes.Refused
+	if apitypes.Retryable(status) {
+		state = apitypes.Unavailable
+	}
+	var failure apitypes.Failure
+	err := json.Unmarshal(reply.Body, &failure)
+	if err != nil || reply.Status != status || failure.State != state || failure.Reason.Code != code || failure.Reason.Message == "" {
+		f.t.Errorf("%s as %q with %.80s: got %d %s, want %d %s", request, user, body, reply.Status, reply.Body, status, code)
+	}
+}
+
+func TestUnknownPathsAndMethods(t *testing.T) {
+	f := newFixture(t)
+	f.refuse("", "GET /v1/nothing", "", http.StatusUnauthorized, "no_token")
+	f.refuse("analyst", "GET /v1/nothing", "", http.StatusNotFound, "unknown_path")
+	f.refuse("analyst", "PUT /v1/jobs/a/b", "{}", http.StatusNotFound, "unknown_path")
+	f.refuse("analyst", "POST /v1/jobs/a", "{}", http.StatusMethodNotAllowed, "wrong_method")
+}

@@ -1,0 +1,91 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+)
+
+func (s *Server) addUserRoutes() {
+	handleJSON(s, route{
+		name: "getMe", method: http.MethodGet, path: "/v1/me", roles: catalog.AllRoles,
+		summary: "Get the user whose token this is",
+	}, func(c *call, _ none) (apitypes.User, error) { return describeUser(c.user), nil })
+	handleJSON(s, route{
+		name: "listUsers", method: http.MethodGet, path: "/v1/users", roles: catalog.Operator | catalog.Steward | catalog.Auditor,
+		summary: "List the users",
+	}, s.listUsers)
+	handleJSON(s, route{
+		name: "addUser", method: http.MethodPost, path: "/v1/users", roles: catalog.Operator,
+		summary: "Create a user and get their token",
+	}, s.addUser)
+	handleJSON(s, route{
+		name: "addToken", method: http.MethodPost, path: "/v1/users/{user}/tokens", roles: catalog.Operator,
+		summary: "Issue another token to a user",
+	}, s.addToken)
+	handleJSON(s, route{
+		name: "revokeTokens", method: http.MethodDelete, path: "/v1/users/{user}/tokens", roles: catalog.Operator,
+		summary: "Revoke all of a user's tokens",
+	}, s.revokeTokens)
+}
+
+func (s *Server) listUsers(c *call, _ none) (apitypes.UserList, error) {
+	s.Catalog.Refresh(c.context()) // a user added through another node may not have arrived yet
+	var list apitypes.UserList
+	for _, user := range s.Catalog.View().Users() {
+		list.Users = append(list.Users, describeUser(user))
+	}
+	return list, nil
+}
+
+func (s *Server) addUser(c *call, in apitypes.NewUser) (apitypes.Credential, error) {
+	roles, err := catalog.ParseRoles(in.Roles...)
+	if err != nil {
+		return apitypes.Credential{}, err
+	}
+	issued, err := newCredential(in.Name, in.Token, in.Expires)
+	if err == nil {
+		err = s.Catalog.AddUser(c.context(), c.user.Name, in.Name, roles, issued.Token, issued.Expires)
+	}
+	return issued, err
+}
+
+func (s *Server) addToken(c *call, in apitypes.NewToken) (apitypes.Credential, error) {
+	issued, err := newCredential(c.request.PathValue("user"), in.Token, in.Expires)
+	if err == nil {
+		err = s.Catalog.AddToken(c.context(), c.user.Name, issued.Name, issued.Token, issued.Expires, in.Replace)
+	}
+	return issued, err
+}
+
+func (s *Server) revokeTokens(c *call, _ none) (apitypes.User, error) {
+	name := c.request.PathValue("user")
+	if err := s.Catalog.RevokeTokens(c.context(), c.user.Name, name); err != nil {
+		return apitypes.User{}, err
+	}
+	return describeUser(s.Catalog.View().UserNamed(name)), nil
+}
+
+// newCredential checks a request for a token, and rounds its expiry as the catalog will.
+func newCredential(name, token string, expires time.Time) (apitypes.Credential, error) {
+	expires = expires.UTC().Truncate(time.Millisecond)
+	const lastYear = 9999 // that JSON's times can hold
+	if !expires.IsZero() && (!expires.After(time.Now()) || expires.Year() > lastYear) {
+		return apitypes.Credential{}, badRequest("bad_expiry", "the expiry must be in the future; leave it out for a token that never expires")
+	}
+	if token = cmp.Or(token, apitypes.NewTokenText()); !apitypes.IsTokenText(token) {
+		return apitypes.Credential{}, badRequest("bad_token", "a token is ration_ and 26 random characters from A-Z and 2-7; leave it out to have one made")
+	}
+	return apitypes.Credential{Name: name, Token: token, Expires: expires}, nil
+}
+
+func describeUser(user *catalog.User) apitypes.User {
+	described := apitypes.User{Name: user.Name, Roles: user.Roles.Names(), Tokens: []apitypes.Token{}}
+	for _, token := range user.Tokens {
+		described.Tokens = append(described.Tokens, apitypes.Token{Expires: token.Expires})
+	}
+	return described
+}

@@ -1,0 +1,159 @@
+package node
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+)
+
+const maxNameBytes = 255
+
+// AddNode enters a node in the catalog, unless it is there already.
+func (n *node) AddNode(ctx context.Context, actor string, added apitypes.NewNode) (apitypes.NodeState, error) {
+	_, _, addressErr := net.SplitHostPort(added.PeerAddress)
+	parsed, urlErr := url.Parse(added.URL)
+	if addressErr != nil || urlErr != nil || parsed.Scheme != "http" && parsed.Scheme != "https" ||
+		max(len(added.URL), len(added.PeerAddress), len(added.Zone)) > maxNameBytes {
+		return apitypes.NodeState{}, apitypes.Errorf(http.StatusBadRequest, "bad_node",
+			"give a url like https://HOST:7400 and a peer_address like HOST:7401; these and the zone may have %d bytes each", maxNameBytes)
+	}
+	wanted := catalog.Node{URL: added.URL, PeerAddress: added.PeerAddress, Zone: added.Zone, State: catalog.Active}
+	_, err := n.catalog.Arrange(ctx, actor, func(nodes []catalog.Node) ([]catalog.Node, error) {
+		for _, node := range nodes {
+			if wanted.ID = node.ID; node == wanted && uint32(node.ID) != added.Replaces {
+				return nodes, nil
+			}
+		}
+		if added.Replaces != 0 {
+			if err := setState(nodes, added.Replaces, catalog.Draining); err != nil {
+				return nil, err
+			}
+		}
+		wanted.ID = transport.NodeID(len(nodes) + 1)
+		return append(nodes, wanted), nil
+	})
+	return apitypes.NodeState{ID: uint32(wanted.ID), State: wanted.State.String()}, err
+}
+
+// SetNodeState drains, resumes or removes a node.
+func (n *node) SetNodeState(ctx context.Context, actor string, id uint32, name string) (apitypes.NodeState, error) {
+	states := []catalog.NodeState{catalog.Active, catalog.Draining, catalog.Removed}
+	i := slices.IndexFunc(states, func(state catalog.NodeState) bool { return state.String() == name })
+	if i < 0 {
+		return apitypes.NodeState{}, apitypes.Errorf(http.StatusBadRequest, "bad_node_state", "the state must be active, draining or removed")
+	}
+	_, err := n.catalog.Arrange(ctx, actor, func(nodes []catalog.Node) ([]catalog.Node, error) {
+		if states[i] == catalog.Removed {
+			if err := checkDrained(n.Status(ctx), id); err != nil {
+				return nil, err
+			}
+		}
+		return nodes, setState(nodes, id, states[i])
+	})
+	return apitypes.NodeState{ID: id, State: name}, err
+}
+
+func setState(nodes []catalog.Node, id uint32, state catalog.NodeState) error {
+	if id == 0 || int(id) > len(nodes) || nodes[id-1].State == catalog.Removed && state != catalog.Removed {
+		return apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownNode, `there is no node %d; "ration status" lists the nodes`, id)
+	}
+	nodes[id-1].State = state
+	return nil
+}
+
+// checkDrained refuses to remove a node that might hold the last copy of
+// anything. In a healthy cluster, the active nodes have all that they should.
+func checkDrained(status apitypes.Status, id uint32) error {
+	for _, node := range status.Nodes {
+		switch {
+		case node.ID != id:
+		case node.State == catalog.Active.String():
+			return apitypes.Errorf(http.StatusConflict, "node_active", `node %d is in service: run "ration cluster drain %[1]d" first`, id)
+		case !status.Healthy:
+			return apitypes.Errorf(http.StatusConflict, "not_drained", "node %d may still be needed, because %s: try again once the cluster is healthy", id, status.Problems[0])
+		}
+	}
+	return nil
+}
+
+// replaceSilentNodes takes nodes out of service that stay silent, and puts them
+// back when they return. It acts only while this node leads the catalog, and a
+// new leader starts its count afresh, which errs on the side of moving nothing.
+func (n *node) replaceSilentNodes(ctx context.Context) {
+	lastHeard := map[transport.NodeID]time.Time{}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(min(n.config.ReplaceAfter/5, 10*time.Second)):
+		}
+		if n.host.Leader(catalog.Group) != n.transport.Self() {
+			clear(lastHeard)
+			continue
+		}
+		silence := map[transport.NodeID]time.Duration{}
+		reports := n.gather(ctx, n.catalog.View())
+		for i, report := range reports {
+			id := transport.NodeID(i + 1)
+			// A node whose disk has failed answers, and is of no more use than one that doesn't.
+			if _, seen := lastHeard[id]; !seen || report.Node.Up && report.Node.NotReady == "" {
+				lastHeard[id] = time.Now()
+			}
+			if !report.Node.Up || report.Node.NotReady != "" {
+				silence[id] = time.Since(lastHeard[id])
+			}
+		}
+		view := n.catalog.View()
+		judge := func(nodes []catalog.Node) ([]catalog.Node, error) {
+			return judgeSilence(nodes, silence, n.config.ReplaceAfter, view.Replicas), nil
+		}
+		if judged, _ := judge(slices.Clone(view.Nodes)); !slices.Equal(judged, view.Nodes) {
+			view, err := n.catalog.Arrange(ctx, repairActor, judge)
+			if err != nil {
+				n.logger.Warn("cannot record which nodes are lost", "error", err)
+				continue
+			}
+			n.logger.Warn("the set of lost nodes changed", "lost", view.NodesIn(catalog.Lost))
+		}
+	}
+}
+
+// repairActor stands in the catalog for the cluster itself. No user can have this name.
+const repairActor = "(cluster)"
+
+// judgeSilence sets the states that follow from how long nodes have been silent.
+// Those not in silence have just answered.
+func judgeSilence(nodes []catalog.Node, silence map[transport.NodeID]time.Duration, limit time.Duration, replicas int) []catalog.Node {
+	active, answering := 0, 0
+	for i, node := range nodes {
+		_, silent := silence[node.ID]
+		if node.State == catalog.Lost && !silent {
+			nodes[i].State = catalog.Active
+		}
+		if nodes[i].State == catalog.Active {
+			active++
+			if !silent {
+				answering++
+			}
+		}
+	}
+	// When half the cluster is silent, the network is the likelier fault, and
+	// packing everything onto the rest could fill their disks. With fewer nodes
+	// than replicas, there is nowhere to move to.
+	if 2*answering <= active || answering < replicas {
+		return nodes
+	}
+	for i, node := range nodes {
+		if node.State == catalog.Active && silence[node.ID] >= limit {
+			nodes[i].State = catalog.Lost
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,154 @@
+// Package node wires the parts of one node together, and looks after the
+// cluster's membership.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
+	"ration/internal/kv"
+	"ration/internal/server/blockstore"
+	"ration/internal/server/console"
+	"ration/internal/server/httpapi"
+	"ration/internal/server/pipeline"
+)
+
+// ErrRemoved is why a node stops when it learns that it has left the cluster.
+var ErrRemoved = errors.New("this node was removed from the cluster: erase its data and its configuration")
+
+// node is the running parts. It implements httpapi.Cluster.
+type node struct {
+	config    Config
+	clusterID string
+	logger    *slog.Logger
+	started   time.Time
+	stopping  atomic.Bool
+	metrics   *metrics
+	transport *transport.Transport
+	catalog   *catalog.Catalog
+	store     *blockstore.Store
+	jobs      *pipeline.Service
+	host      *replica.Host
+}
+
+// Run runs the node of a configuration folder, and logs to standard error. When
+// ctx ends it finishes its requests, hands over its leaderships and returns nil.
+// scanCores bounds the threads that scan at once; 0 is all but one.
+func Run(ctx context.Context, dir string, scanCores int) (err error) {
+	config, err := ReadConfig(dir)
+	if err != nil {
+		return err
+	}
+	if Removed(dir) {
+		return ErrRemoved
+	}
+	identity, err := readIdentity(dir)
+	if err != nil {
+		return err
+	}
+	self, _, err := identity.Credentials.TLS()
+	if err != nil {
+		return err
+	}
+	n := &node{config: config.Resolved(dir), clusterID: ClusterID(identity.ReceiptKey), started: time.Now()}
+	n.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", self)
+	slog.SetDefault(n.logger) // for libraries that use package log
+	n.metrics = newMetrics(n)
+
+	// The ports are taken before any file is touched, so a second process for
+	// the same node stops here.
+	clients, err := listenForClients(n.config)
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	peers, err := net.Listen("tcp", n.config.PeerListen)
+	if err != nil {
+		return err
+	}
+	if n.transport, err = transport.New(transport.Config{Credentials: identity.Credentials, Listener: peers, Logger: n.logger}); err != nil {
+		return err
+	}
+	defer n.transport.Close()
+
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	founding := new(catalogpb.Entry)
+	if err := proto.Unmarshal(identity.Founding, founding); err != nil {
+		return fmt.Errorf("%s is damaged: %w", IdentityFile, err)
+	}
+	n.catalog, err = catalog.Open(catalog.Config{
+		Dir: filepath.Join(n.config.DataDir, "catalog"), Self: n.transport.Self(), Founding: founding,
+		Seeds: slices.Collect(maps.Keys(n.config.Peers)), Network: removalWatch{n.transport, n, stop},
+		StaleAfter: n.config.CatalogStaleAfter, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.catalog.Close()) }()
+	n.setPeers(n.catalog.View())
+
+	n.store, err = blockstore.Open(blockstore.Config{
+		Dir: filepath.Join(n.config.DataDir, "blocks"), Transport: n.transport, Catalog: n.catalog,
+		MemoryBytes: int64(n.config.BlockMemoryMiB) << 20, Cores: scanCores, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer n.store.Close()
+	n.jobs = pipeline.New(pipeline.Config{
+		Catalog: n.catalog, Store: n.store, Transport: n.transport,
+		SigningKey: identity.ReceiptKey, Registry: n.metrics.registry,
+	})
+	n.host = replica.New(replica.Config{
+		Dir: filepath.Join(n.config.DataDir, "replica"), MarkFile: n.config.MarkFile,
+		Founding: n.catalog.FoundingPlacement(), Transport: n.transport, Machine: n.machine, Logger: n.logger,
+	})
+	n.jobs.Start(n.host)
+	defer n.jobs.Close()
+	if err := n.host.Start(); err != nil {
+		return err
+	}
+	defer n.host.Close()
+	n.catalog.Start(func(proposal []byte) { n.host.Send(catalog.Group, proposal) })
+	n.transport.Serve(transport.Status, n.serveReport)
+
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	defer stop(nil) // ends the loops
+	n.followArrangement(stop)
+	loops.Go(func() { n.replaceSilentNodes(ctx) })
+	loops.Go(func() { returnMemoryWhenIdle(ctx) })
+
+	n.logger.Info("started", "url", n.config.URL, "version", version())
+	err = n.serve(ctx, clients, httpapi.New(httpapi.Config{
+		Catalog: n.catalog, Store: n.store, Jobs: n.jobs, Cluster: n, Console: console.Handler(), Logger: n.logger,
+	}))
+	if errors.Is(context.Cause(ctx), ErrRemoved) {
+		return errors.Join(ErrRemoved, os.WriteFile(filepath.Join(dir, removedFile), nil, 0o600))
+	}
+	return err
+}
+
+func (n *node) machine(group replica.GroupID, store kv.Store) replica.Machine {
+	if group == catalog.Group {
+		return n.catalog.Machine(store)
+	}
+	return n.jobs.Machine(group, store)
+}

@@ -1,0 +1,199 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
+)
+
+const (
+	reportTimeout = 2 * time.Second
+	// laggingEntries is more than a healthy replica has in flight.
+	laggingEntries = 1000
+)
+
+// report is what a node says of itself to the one that gathers a status. It is
+// JSON, so nodes of different versions ignore what they don't know.
+type report struct {
+	Node     apitypes.NodeStatus
+	Replicas []replica.Status
+	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
+	BlocksVersion uint64
+	Scrubbing     bool // it has not yet read all of its replicas' state
+}
+
+func version() string {
+	info, _ := debug.ReadBuildInfo()
+	return info.Main.Version
+}
+
+func (n *node) serveReport(context.Context, transport.NodeID, []byte) ([]byte, error) {
+	blocks := n.store.Status()
+	r := report{BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
+		Up: true, URL: n.config.URL, Version: version(), Started: n.started.UTC().Truncate(time.Second),
+		CatalogVersion: n.catalog.View().Version, BlocksMissing: blocks.Missing,
+	}}
+	if _, err := n.Readiness(); err != nil {
+		r.Node.NotReady = err.Error()
+	}
+	return json.Marshal(r)
+}
+
+// gather asks the nodes for their reports, and returns them in order of ID. A
+// node that doesn't answer gets the zero report, which is not Up.
+func (n *node) gather(ctx context.Context, view *catalog.View) []report {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	reports := make([]report, len(view.Nodes))
+	var calls sync.WaitGroup
+	for id := range view.Peers() {
+		calls.Go(func() {
+			if reply, err := n.transport.Call(ctx, id, transport.Status, nil); err == nil {
+				_ = json.Unmarshal(reply, &reports[id-1])
+			}
+		})
+	}
+	calls.Wait()
+	return reports
+}
+
+// Status describes the cluster as its nodes do right now.
+func (n *node) Status(ctx context.Context) apitypes.Status {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	view := n.catalog.View()
+	reports := make(chan []report)
+	go func() { reports <- n.gather(ctx, view) }()
+	holds, err := n.jobs.Holds(ctx)
+
+	status := summarize(view, n.peers(view), <-reports)
+	status.Cluster, status.InDoubt = n.clusterID, append([]apitypes.Hold{}, holds.Holds...)
+	switch {
+	case len(holds.Holds) > 0:
+		status.Problems = append(status.Problems, fmt.Sprintf("%d holds are in doubt until their home shards have a majority", len(holds.Holds)))
+	case err != nil || len(holds.Unreachable) > 0:
+		status.Problems = append(status.Problems, "some shards could not be asked for their holds in doubt")
+	}
+	status.Healthy = len(status.Problems) == 0
+	return status
+}
+
+// summarize joins the reports, of which reports[i] is from node i+1.
+func summarize(view *catalog.View, addresses map[transport.NodeID]string, reports []report) apitypes.Status {
+	status := apitypes.Status{Replicas: view.Replicas, Problems: []string{}}
+	problem := func(format string, arguments ...any) {
+		status.Problems = append(status.Problems, fmt.Sprintf(format, arguments...))
+	}
+	groups := bestKnown(view, reports)
+	for _, node := range view.NodesIn(catalog.Active, catalog.Draining, catalog.Lost) {
+		s := reports[node.ID-1].Node
+		s.ID, s.PeerAddress, s.Zone, s.State = uint32(node.ID), addresses[node.ID], node.Zone, node.State.String()
+		if !s.Up {
+			s.URL = node.URL
+		}
+		for _, group := range groups {
+			if slices.ContainsFunc(group.Members, func(m apitypes.MemberStatus) bool { return m.Node == s.ID }) {
+				s.Replicas++
+			}
+			if group.Leader == s.ID {
+				s.Leaders++
+			}
+		}
+		status.Nodes = append(status.Nodes, s)
+		switch {
+		case node.State != catalog.Active: // what is still needed of it shows in the groups and the other nodes
+		case !s.Up:
+			problem("node %d is down", s.ID)
+		case s.NotReady != "":
+			problem("node %d is not ready: %s", s.ID, s.NotReady)
+		case reports[node.ID-1].Scrubbing:
+			problem("node %d is checking its ledger's files", s.ID)
+		case s.BlocksMissing > 0:
+			problem("node %d is fetching %d blocks", s.ID, s.BlocksMissing)
+		case reports[node.ID-1].BlocksVersion < view.Arranged:
+			problem("node %d has yet to check its blocks since the last change of nodes", s.ID)
+		}
+	}
+	for i, group := range groups {
+		name := fmt.Sprint("shard ", i-1)
+		if replica.GroupID(i) == catalog.Group {
+			name = "the catalog"
+		}
+		if fault := groupFault(group); fault != "" {
+			problem("%s %s", name, fault)
+		}
+	}
+	status.Catalog, status.Shards = groups[0], groups[1:]
+	return status
+}
+
+// bestKnown describes each group as its most advanced replica does.
+func bestKnown(view *catalog.View, reports []report) []apitypes.GroupStatus {
+	groups := make([]apitypes.GroupStatus, 1+view.Shards)
+	for i := range groups {
+		groups[i].Members = []apitypes.MemberStatus{}
+		for _, id := range view.Placement[replica.GroupID(i)] {
+			groups[i].Wanted = append(groups[i].Wanted, uint32(id))
+		}
+	}
+	for _, report := range reports {
+		for _, r := range report.Replicas {
+			group := &groups[r.Group]
+			leaderKnown := group.Leader != 0
+			newer := r.Term > group.Term || r.Term == group.Term && r.Committed >= group.Committed
+			if r.Leading == leaderKnown && !newer || leaderKnown && !r.Leading {
+				continue
+			}
+			group.Term, group.Committed, group.Members = r.Term, r.Committed, group.Members[:0]
+			if r.Leading {
+				group.Leader = uint32(r.Leader)
+			}
+			for _, member := range r.Members {
+				learner := member.Learner || member.Gone || int(member.Node) <= len(reports) && reports[member.Node-1].denies(r)
+				group.Members = append(group.Members, apitypes.MemberStatus{Node: uint32(member.Node), Learner: learner, Lag: member.Lag})
+			}
+		}
+	}
+	return groups
+}
+
+// denies reports whether a member's node has another idea of the group. For a
+// moment after a node returns without its disk, only it knows that. And until a
+// follower has applied a change of members, it needs the old ones' votes to
+// replace the leader.
+func (r report) denies(group replica.Status) bool {
+	return r.Node.Up && !slices.ContainsFunc(r.Replicas, func(own replica.Status) bool {
+		return own.Group == group.Group && own.Term >= group.Term &&
+			slices.EqualFunc(own.Members, group.Members, func(a, b replica.Member) bool {
+				return a.Replica == b.Replica && a.Learner == b.Learner
+			})
+	})
+}
+
+// groupFault says why a group could not spare a node, if it couldn't.
+func groupFault(group apitypes.GroupStatus) string {
+	if group.Leader == 0 {
+		return "has no leader"
+	}
+	var members []uint32
+	for _, member := range group.Members {
+		if member.Learner || member.Lag > laggingEntries {
+			return fmt.Sprintf("is waiting for node %d to catch up", member.Node)
+		}
+		members = append(members, member.Node)
+	}
+	slices.Sort(members)
+	if wanted := slices.Sorted(slices.Values(group.Wanted)); !slices.Equal(members, wanted) {
+		return fmt.Sprintf("is moving from nodes %v to %v", members, wanted)
+	}
+	return ""
+}

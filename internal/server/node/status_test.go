@@ -1,0 +1,50 @@
+package node
+
+import (
+	"slices"
+	"testing"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
+)
+
+func TestSummarize(t *testing.T) {
+	view := &catalog.View{
+		Shards: 1, Replicas: 2, Arranged: 7,
+		Nodes:     []catalog.Node{{ID: 1}, {ID: 2}, {ID: 3, State: catalog.Draining}},
+		Placement: replica.Placement{0: {1, 2}, 1: {2, 1}},
+	}
+	for want, alter := range map[string]func(r []report){
+		"": func(r []report) {
+			// A deposed leader that doesn't know it yet, on a node that is not needed.
+			r[2].Replicas = []replica.Status{{Group: 1, Leader: 3, Leading: true, Term: 1, Members: []replica.Member{{Node: 3}}}}
+		},
+		"shard 0 has no leader":                         func(r []report) { r[1].Replicas[1].Leading = false },
+		"shard 0 is waiting for node 1 to catch up":     func(r []report) { r[1].Replicas[1].Members[0].Learner = true },
+		"shard 0 is moving from nodes [2 3] to [1 2]":   func(r []report) { r[1].Replicas[1].Members[0].Node = 3 },
+		"the catalog is waiting for node 2 to catch up": func(r []report) { r[1].Replicas[0].Members = nil }, // its disk was emptied
+		"the catalog is waiting for node 1 to catch up": func(r []report) {
+			// Node 2 leads, and node 1 has yet to learn that node 3 has left.
+			r[0].Replicas[0].Leading, r[1].Replicas[0].Leading, r[1].Replicas[0].Leader = false, true, 2
+			r[0].Replicas[0].Members = append(r[0].Replicas[0].Members, replica.Member{Node: 3})
+		},
+		"node 2 is down":              func(r []report) { r[1].Node.Up = false },
+		"node 1 is fetching 4 blocks": func(r []report) { r[0].Node.BlocksMissing = 4 },
+		"node 1 has yet to check its blocks since the last change of nodes": func(r []report) { r[0].BlocksVersion = 6 },
+	} {
+		reports := make([]report, 3)
+		for i := range 2 {
+			reports[i] = report{Node: apitypes.NodeStatus{Up: true}, BlocksVersion: 7}
+			for group := range replica.GroupID(2) {
+				reports[i].Replicas = append(reports[i].Replicas, replica.Status{
+					Group: group, Leader: replica.NodeID(group + 1), Leading: int(group) == i, Term: 2, Members: []replica.Member{{Node: 1}, {Node: 2}},
+				})
+			}
+		}
+		alter(reports)
+		if got := summarize(view, nil, reports).Problems; !slices.Equal(got, slices.DeleteFunc([]string{want}, func(s string) bool { return s == "" })) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package pipeline
+
+import "time"
+
+// sweepUntilClosed keeps the timers of all calls, and sleeps while there are none.
+func (c *shardClient) sweepUntilClosed() {
+	for {
+		var tick <-chan time.Time
+		busy := false
+		for shard := range c.shards {
+			busy = c.sweep(shard, time.Now()) || busy
+		}
+		changed := c.changed
+		if busy {
+			tick, changed = time.After(sweepInterval), nil
+		}
+		select {
+		case <-tick:
+		case <-changed:
+		case <-c.closed:
+			return
+		}
+	}
+}
+
+// sweep resends and fails one shard's calls, and reports whether it had any.
+func (c *shardClient) sweep(shard int, now time.Time) bool {
+	state := &c.shards[shard]
+	state.mutex.Lock()
+	idle := len(state.calls) == 0 && state.downSince.IsZero()
+	state.mutex.Unlock()
+	if idle {
+		return false
+	}
+	epoch, reachable := c.route(shard)
+	var resend, direct [][]byte
+	state.mutex.Lock()
+	if reachable {
+		state.downSince = time.Time{}
+	} else if state.downSince.IsZero() {
+		state.downSince = now
+	}
+	for number, pending := range state.calls {
+		if now.After(pending.deadline) || !reachable && now.Sub(state.downSince) >= pending.patience.outage {
+			state.remove(number)
+			pending.done <- callResult{err: errNoMajority(shard)}
+		} else if pending.epoch != epoch || now.After(pending.resendAt) {
+			pending.epoch, pending.resendAt, pending.resends = epoch, now.Add(pending.patience.resend), pending.resends+1
+			if pending.resends%directEvery == 0 {
+				direct = append(direct, pending.message)
+			} else {
+				resend = append(resend, pending.message)
+			}
+		}
+	}
+	state.mutex.Unlock()
+	for _, message := range resend {
+		c.post.Send(shard, message)
+	}
+	for _, message := range direct {
+		c.post.SendDirectly(shard, message)
+	}
+	return true
+}

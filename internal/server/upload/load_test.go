@@ -1,0 +1,286 @@
+package upload_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"ration/client"
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogtest"
+	"ration/internal/cluster/transport"
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/ingest"
+	"ration/internal/ledger/budget"
+	"ration/internal/schema"
+	"ration/internal/server/blockstore"
+	"ration/internal/server/httpapi"
+	"ration/internal/server/upload"
+)
+
+var first = day.Date(2026, 12, 1)
+
+// openLedger stands in for the job service, of which loading needs one method.
+type openLedger struct{ httpapi.Jobs }
+
+func (openLedger) AwaitLoad(context.Context, *catalog.Dataset, day.Range, uint64) error { return nil }
+
+// A cluster is three nodes with real catalogs, block stores and HTTP servers.
+type cluster struct {
+	*testing.T
+	catalogs *catalogtest.Cluster
+	stores   []*blockstore.Store
+	client   *client.Client
+	repeats  client.Repeats // for appends
+	// intercept, if set, runs in place of each request, and may serve it.
+	intercept atomic.Pointer[func(r *http.Request, serve func())]
+}
+
+func newCluster(t *testing.T) *cluster {
+	c := &cluster{T: t, catalogs: catalogtest.New(t, 3, 1, 3)}
+	logger := slog.New(slog.DiscardHandler)
+	var urls []string
+	for node := transport.NodeID(1); node <= 3; node++ {
+		store, err := blockstore.Open(blockstore.Config{Dir: t.TempDir(), Transport: c.catalogs.Transport(node), Catalog: c.catalogs.Catalog(node), Logger: logger})
+		c.check(err)
+		t.Cleanup(func() { store.Close() })
+		handler := httpapi.New(httpapi.Config{Catalog: c.catalogs.Catalog(node), Store: store, Jobs: openLedger{}, Logger: logger})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if intercept := c.intercept.Load(); intercept != nil {
+				(*intercept)(r, func() { handler.ServeHTTP(w, r) })
+			} else {
+				handler.ServeHTTP(w, r)
+			}
+		}))
+		t.Cleanup(server.Close)
+		c.stores, urls = append(c.stores, store), append(urls, server.URL)
+	}
+	visits, err := schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 99}}}`))
+	c.check(err)
+	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", visits, budget.DefaultSettings())
+	c.check(err)
+	c.client, err = client.New(client.Config{URLs: urls, Token: c.catalogs.AdminToken})
+	c.check(err)
+	return c
+}
+
+func (c *cluster) check(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (c *cluster) dataset() *catalog.Dataset { return c.catalogs.Catalog(1).View().Dataset("visits") }
+
+// load loads a number of days from rows written as "id,date,n".
+func (c *cluster) load(ctx context.Context, days int, appends bool, rows ...string) (*client.LoadReport, error) {
+	path := filepath.Join(c.TempDir(), "visits.csv")
+	if err := os.WriteFile(path, []byte("id,date,n\n"+strings.Join(rows, "\n")), 0o600); err != nil {
+		return nil, err
+	}
+	return c.client.Load(ctx, "visits", path, client.LoadOptions{From: first, To: first + day.Day(days-1), Append: appends, Repeats: c.repeats})
+}
+
+// expect checks the values of n on each loaded day.
+func (c *cluster) expect(want string) {
+	c.Helper()
+	var got [][]uint32
+	for _, span := range c.dataset().Spans() {
+		for of := span.Days.First; of <= span.Days.Last; of++ {
+			block, err := c.stores[0].Get(c.Context(), c.dataset(), of)
+			c.check(err)
+			got = append(got, slices.Sorted(slices.Values(block.Rows().Codes[0])))
+		}
+	}
+	if fmt.Sprint(got) != want {
+		c.Errorf("the days hold %v, want %s", got, want)
+	}
+}
+
+func TestReplaceAndAppend(t *testing.T) {
+	c := newCluster(t)
+	_, err := c.load(t.Context(), 3, false, "a,2026-12-03,3", "a,2026-12-01,1", "b,2026-12-01,2", "c,2026-12-09,9")
+	c.check(err)
+	c.expect("[[1 2] [] [3]]")
+
+	c.repeats = client.SkipRepeats
+	for _, added := range []int{3, 0} {
+		report, err := c.load(t.Context(), 4, true, "a,2026-12-01,1", "a,2026-12-01,5", "d,2026-12-02,6", "d,2026-12-04,7")
+		c.check(err)
+		if c.expect("[[1 2 5] [6] [3] [7]]"); report.Appended.Added != added {
+			t.Errorf("added %d rows, want %d", report.Appended.Added, added)
+		}
+	}
+
+	report, err := c.load(t.Context(), 2, false, "e,2026-12-02,8")
+	c.check(err)
+	if c.expect("[[] [8] [3] [7]]"); report.LoadedDays != 2 || report.EmptyDays != 1 || !report.Ready {
+		t.Errorf("got %+v", report)
+	}
+}
+
+func TestALateRowThatEqualsAStoredOneIsNotGuessedAt(t *testing.T) {
+	c := newCluster(t)
+	_, err := c.load(t.Context(), 1, false, "a,2026-12-01,1")
+	c.check(err)
+	if report, err := c.load(t.Context(), 1, true, "a,2026-12-01,1"); err != nil || *report.Appended != (apitypes.Upload{Repeats: 1}) {
+		t.Errorf("the same file again gave %+v, %v", report, err)
+	}
+	late := []string{"a,2026-12-01,1", "b,2026-12-01,2"}
+	if _, err := c.load(t.Context(), 1, true, late...); err == nil || !strings.Contains(err.Error(), "--repeats") {
+		t.Errorf("got %v", err)
+	}
+	c.expect("[[1]]")
+	c.repeats = client.KeepRepeats
+	_, err = c.load(t.Context(), 1, true, late...)
+	c.check(err)
+	c.expect("[[1 1 2]]")
+}
+
+func TestAMistypedYearCannotAgeEveryBlock(t *testing.T) {
+	c := newCluster(t)
+	path := filepath.Join(t.TempDir(), "visits.csv")
+	c.check(os.WriteFile(path, []byte("id,date,n\na,2990-01-01,1\n"), 0o600))
+	rowDay := day.Date(2990, 1, 1)
+	for _, load := range []struct {
+		from, to day.Day
+		allowed  bool
+	}{
+		{rowDay, rowDay + 365, false},
+		{rowDay + 365, rowDay + 365, false},
+		{rowDay, rowDay + 1, true},
+		{rowDay + 200, rowDay + 200, true},
+	} {
+		before := c.dataset().Newest
+		_, err := c.client.Load(t.Context(), "visits", path, client.LoadOptions{From: load.from, To: load.to})
+		if moved := c.dataset().Newest != before; moved != load.allowed || (err == nil) != load.allowed {
+			t.Errorf("%+v: the newest day is %s after %v", load, c.dataset().Newest, err)
+		}
+	}
+}
+
+func TestAnAppendKeepsTheLimitPerPatient(t *testing.T) {
+	c := newCluster(t)
+	_, err := c.load(t.Context(), 1, false, "a,2026-12-01,1", "a,2026-12-01,1")
+	c.check(err)
+	report, err := c.load(t.Context(), 1, true, "a,2026-12-01,2", "a,2026-12-01,3")
+	c.check(err)
+	block, err := c.stores[0].Get(t.Context(), c.dataset(), first)
+	if c.check(err); block.Len() != 2 || report.Appended.OverLimit != 2 {
+		t.Errorf("the day has %d rows after %+v", block.Len(), report.Appended)
+	}
+}
+
+func TestConcurrentAppendsLoseNoRows(t *testing.T) {
+	c := newCluster(t)
+	// No commit is served until all four loads have uploaded on the same base.
+	const loads = 4
+	var commits atomic.Int32
+	allUploaded := make(chan struct{})
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if strings.HasSuffix(r.URL.Path, "/commit") {
+			if commits.Add(1) == loads {
+				close(allUploaded)
+			}
+			<-allUploaded
+		}
+		serve()
+	}))
+	var stewards sync.WaitGroup
+	for i := range loads {
+		stewards.Go(func() {
+			if _, err := c.load(t.Context(), 1, true, fmt.Sprintf("p%d,2026-12-01,%[1]d", i)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	stewards.Wait()
+	c.expect("[[0 1 2 3]]")
+}
+
+func TestLostRepliesCostOnlyRetries(t *testing.T) {
+	c := newCluster(t)
+	var seen sync.Map
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		serve()
+		if _, again := seen.LoadOrStore(r.URL.Path, true); !again {
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	_, err := c.load(t.Context(), 2, true, "a,2026-12-02,1")
+	c.check(err)
+	if c.expect("[[] [1]]"); len(c.dataset().Loads) != 1 {
+		t.Errorf("published %d times", len(c.dataset().Loads))
+	}
+}
+
+func TestAFailedOrInterruptedLoadChangesNothing(t *testing.T) {
+	c := newCluster(t)
+	_, err := c.load(t.Context(), 1, false, "a,2026-12-01,1")
+	c.check(err)
+	if _, err := c.load(t.Context(), 2, false, "b,2026-12-01,2", "b,02/12/2026,2"); err == nil {
+		t.Error("an ambiguous date was loaded")
+	}
+	if _, err := c.load(t.Context(), 2, false, "b,2025-12-01,2"); err == nil {
+		t.Error("another year's file emptied the days")
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if serve(); strings.HasSuffix(r.URL.Path, "/days/"+first.String()) {
+			cancel()
+		}
+	}))
+	if _, err := c.load(ctx, 3*apitypes.MaxUploadDays, false, "b,2026-12-01,2"); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+	c.expect("[[1]]")
+}
+
+func TestANodeTrustsNoUpload(t *testing.T) {
+	c := newCluster(t)
+	service := upload.NewService(c.catalogs.Catalog(1), c.stores[0], openLedger{})
+	ticket, err := service.Begin(t.Context(), c.dataset(), apitypes.LoadRequest{From: &first, To: new(first + 1)})
+	c.check(err)
+	upload := func(of day.Day, patients []uint64, codes ...uint32) error {
+		body, err := ingest.AppendDay(nil, column.Rows{Patients: patients, Codes: [][]uint32{codes}})
+		c.check(err)
+		_, err = service.Upload(t.Context(), c.dataset(), ticket.ID, of, bytes.NewReader(body), int64(len(body)))
+		return err
+	}
+	commit := func(id string) error {
+		_, err := service.Commit(t.Context(), "admin", c.dataset(), id)
+		return err
+	}
+	refused := func(what, code string, err error) {
+		if !apitypes.HasCode(err, code) {
+			t.Errorf("%s: got %v, want %s", what, err, code)
+		}
+	}
+	refused("too many rows of a patient", "bad_rows", upload(first, []uint64{7, 7, 7}, 1, 2, 3))
+	refused("an undeclared code", "bad_rows", upload(first, []uint64{7}, 101))
+	refused("another day", "day_outside_load", upload(first+2, nil))
+	c.check(upload(first, []uint64{7}, 1))
+	refused("a missing day", apitypes.CodeLoadIncomplete, commit(ticket.ID))
+	refused("an invented ID", "unknown_load", commit("abc"))
+	c.expect("[]")
+
+	c.check(upload(first+1, nil))
+	c.check(commit(ticket.ID))
+	refused("a day of a published load", "load_published", upload(first, []uint64{7}, 2))
+	c.expect("[[1] []]")
+}

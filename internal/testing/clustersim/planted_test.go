@@ -1,0 +1,124 @@
+package clustersim
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("plant", false, "build the simulation with each planted bug, and require a violation")
+
+// A patch replaces text that occurs once in a file under internal/.
+type patch struct{ file, right, wrong string }
+
+// plantedBugs exist only in the compiler's overlay, never in the product.
+var plantedBugs = map[string]patch{
+	"release before commit": {
+		"ledger/attempt.go", "func (l *leader) proposeDecision(a *attempt) {",
+		`func (l *leader) proposeDecision(a *attempt) {
+		if a.submitter != nil && a.name != nil {
+			l.reply(*a.submitter, &pb.Reply{Record: Encode(&pb.Record{Job: a.job, State: pb.State_STATE_ANSWERED, Release: a.candidate})})
+		}`,
+	},
+	"hold freed by a timer": {
+		"ledger/recovery.go", "	for _, c := range l.chased {\n		if !l.pending(",
+		`	for _, c := range l.chased {
+		if l.now.UnixMilli() > c.hold.SinceMillis+5000 {
+			l.learnOutcome(&pb.Resolve{Attempt: c.hold.Attempt}, true)
+		}
+		if !l.pending(`,
+	},
+	"attempt number reused after an abort": {
+		"ledger/attempt.go", "delete(l.undecided, a.name.Sequence)",
+		"delete(l.undecided, a.name.Sequence)\nif !committed { l.sequence = a.name.Sequence - 1 }",
+	},
+	"a shard's no is not logged": {
+		"ledger/recovery.go", "l.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, func(r result) { l.reply(from, &pb.Reply{Outcome: r.outcome}) })",
+		"l.reply(from, &pb.Reply{Outcome: pb.Outcome_OUTCOME_ABORTED})",
+	},
+	"a deposed leader answers look-ups": {
+		"ledger/proposals.go", "open.barriers = append(open.barriers, then)", "_ = open\nthen()",
+	},
+	"only the home is asked about a hold": {
+		"ledger/recovery.go", "return shard == home || shard == l.index", "return true",
+	},
+	"a home depends on the scheduler": {
+		"ledger/planner.go", "(p.wanted || p.alone)", "p.wanted",
+	},
+	"vote from an empty disk": {
+		"cluster/replica/core/group.go", "	if g.replica == nil || g.replica.id != body.GetTo() {",
+		`	if g.replica == nil && body.GetType() == pb.MsgPreVote {
+			g.recreate(&raftlog.Origin{Replica: body.GetTo()}, func() {})
+			return nil
+		}
+		if g.replica == nil || g.replica.id != body.GetTo() {`,
+	},
+	"old disk trusted": {
+		"cluster/replica/raftlog/mark.go", "func (l *Log) Covers(mark Mark) bool {", "func (l *Log) Covers(mark Mark) bool {\nif mark.Disk == l.identity.Disk { return true }",
+	},
+	"high-water mark not synced": {
+		"cluster/replica/raftlog/mark.go", "err = file.SyncData()", "",
+	},
+	"empty disks found a group again": {
+		"cluster/replica/raftlog/open.go", "Original: mark == Mark{}", "Original: true",
+	},
+	"acknowledgement before the sync": {
+		"cluster/replica/core/replica.go", "r.append(write, sendResponses, func() {", "sendResponses()\nr.append(write, func() {}, func() {",
+	},
+	"leader serves before it has applied its own term": {
+		"cluster/replica/core/apply.go", "if ownTerm && !r.serving {", "if r.leadership != nil && !r.serving {",
+	},
+	"log trimmed past the durable state": {
+		"cluster/replica/raftlog/trim.go", "min(end, durable[g.origin.Store])", "min(end, g.released)",
+	},
+}
+
+// overlayFor writes the patched file, and returns the path of an overlay with it.
+func overlayFor(t *testing.T, p patch) string {
+	original, err := filepath.Abs(filepath.Join("../..", p.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(original)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := strings.Count(string(source), p.right); count != 1 {
+		t.Fatalf("%s has %q %d times: fit this planted bug to the code as it is now", p.file, p.right, count)
+	}
+	patched, overlay := filepath.Join(t.TempDir(), "patched.go"), filepath.Join(t.TempDir(), "overlay.json")
+	list, err := json.Marshal(map[string]any{"Replace": map[string]string{original: patched}})
+	err = errors.Join(err, os.WriteFile(overlay, list, 0o600),
+		os.WriteFile(patched, []byte(strings.Replace(string(source), p.right, p.wrong, 1)), 0o600))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return overlay
+}
+
+var violationLine = regexp.MustCompile(`seed \d+: at .*`)
+
+// Without -plant this checks only that the bugs still fit the code, since each
+// needs a build of its own.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for name, bug := range plantedBugs {
+		t.Run(name, func(t *testing.T) {
+			overlay := overlayFor(t, bug)
+			if !*plant {
+				return
+			}
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "^TestSeeds$", ".", "-seeds", "10000").CombinedOutput()
+			found := violationLine.Find(output)
+			if found == nil {
+				t.Fatalf("not caught:\n%s", output)
+			}
+			t.Logf("%.200s", found)
+		})
+	}
+}

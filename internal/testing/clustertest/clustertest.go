@@ -1,0 +1,302 @@
+// Package clustertest runs clusters of real ration processes for tests.
+//
+// A package that uses it must call Main from its TestMain.
+package clustertest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"ration/client"
+	"ration/internal/cluster/transport"
+	"ration/internal/day"
+	"ration/internal/deploy"
+	"ration/internal/lab/synth"
+	"ration/internal/schema"
+	"ration/internal/server/node"
+)
+
+// patience bounds every wait. It only ends a test that has already failed.
+const patience = 2 * time.Minute
+
+var binaryDir string
+
+// Main runs a package's tests, and then deletes the binary that they built.
+func Main(m *testing.M) {
+	var err error
+	if binaryDir, err = os.MkdirTemp("", "ration-binary-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDir)
+	m.Run()
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	// "go test" caches a result until a file that the test looked at changes, and
+	// does not see what a child process reads.
+	_, here, _, _ := runtime.Caller(0)
+	for _, source := range []string{"../..", "../../../cmd", "../../../client"} {
+		filepath.WalkDir(filepath.Join(filepath.Dir(here), source), func(string, fs.DirEntry, error) error { return nil })
+	}
+	path := filepath.Join(binaryDir, "ration")
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "ration/cmd/ration").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building ration: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// Binary returns the path of a ration executable built from this tree.
+func Binary(t testing.TB) string {
+	t.Helper()
+	if binaryDir == "" {
+		t.Fatal("call clustertest.Main from TestMain")
+	}
+	path, err := build()
+	Must(t, err)
+	return path
+}
+
+// FreePort returns the first of enough free ports for this many nodes. They are
+// below the ephemeral range, so no outgoing connection takes one while its node is down.
+func FreePort(t testing.TB, nodes int) int {
+	t.Helper()
+	port, err := deploy.FreePort(nodes, 12000+rand.N(18000))
+	Must(t, err)
+	return port
+}
+
+// Must ends the test at an error.
+func Must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Await polls until check returns nil.
+func Await(t testing.TB, check func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting:", err)
+		}
+	}
+}
+
+// Options describe a cluster. Zeros stand for the defaults of "ration up".
+type Options struct {
+	Nodes, Shards, Replicas int
+	// Configure, if set, alters each node's settings before it first starts.
+	Configure func(*node.Config)
+	// CopyOf, if set, is the folder of a stopped local cluster to carry on from.
+	CopyOf fs.FS
+}
+
+// Cluster is a local cluster. Its methods name nodes by ID, from 1, and must be
+// called from the test's goroutine.
+type Cluster struct {
+	Dir        string
+	AdminToken string
+	Admin      *client.Client // has every role, and fails over between the first nodes
+
+	t         testing.TB
+	folder    *deploy.Folder
+	processes map[int]*process
+}
+
+type process struct {
+	deploy.Process
+	command *exec.Cmd // nil while it is stopped
+}
+
+// Start returns a cluster that serves, and kills it when the test ends. The
+// ends of the nodes' logs are printed if the test has failed.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c := &Cluster{Dir: t.TempDir(), t: t, processes: map[int]*process{}}
+	if options.CopyOf != nil {
+		Must(t, os.CopyFS(c.Dir, options.CopyOf))
+	}
+	const spareNodes = 4
+	var err error
+	c.folder, err = deploy.OpenLocal(deploy.Options{
+		Dir: c.Dir, Nodes: options.Nodes, Port: FreePort(t, max(3, options.Nodes)+spareNodes),
+		Shape: deploy.Shape{Shards: options.Shards, Replicas: options.Replicas},
+	})
+	Must(t, err)
+	t.Cleanup(c.end)
+	c.findProcesses()
+	var urls []string
+	for id, p := range c.processes {
+		if options.Configure != nil {
+			dir := c.folder.ConfigDir(transport.NodeID(id))
+			config, err := node.ReadConfig(dir)
+			Must(t, err)
+			options.Configure(&config)
+			Must(t, deploy.WriteConfig(dir, config))
+		}
+		c.Restart(id)
+		urls = append(urls, p.URL)
+	}
+	c.AdminToken = c.folder.AdminToken()
+	c.Admin = c.connect(urls)
+	for id := range c.processes {
+		c.AwaitServing(id)
+	}
+	return c
+}
+
+// findProcesses notes the nodes whose configuration is new.
+func (c *Cluster) findProcesses() {
+	processes, err := c.folder.Processes(Binary(c.t))
+	Must(c.t, err)
+	for _, p := range processes {
+		if c.processes[int(p.ID)] == nil {
+			c.processes[int(p.ID)] = &process{Process: p}
+		}
+	}
+}
+
+func (c *Cluster) end() {
+	for id, p := range c.processes {
+		c.Kill(id)
+		if c.t.Failed() {
+			log := c.Log(id)
+			c.t.Logf("end of %s:\n%s", p.Log, log[max(0, len(log)-3000):])
+		}
+	}
+}
+
+func (c *Cluster) connect(urls []string) *client.Client {
+	connected, err := client.New(client.Config{URLs: urls, Token: c.AdminToken, RetryFor: patience})
+	Must(c.t, err)
+	c.t.Cleanup(connected.Close)
+	return connected
+}
+
+// Node returns a node's URL, folder, command and latest process ID.
+func (c *Cluster) Node(id int) deploy.Process { return c.processes[id].Process }
+
+// Through returns the admin's client for one node only.
+func (c *Cluster) Through(id int) *client.Client { return c.connect([]string{c.Node(id).URL}) }
+
+// Log returns all that a node has logged.
+func (c *Cluster) Log(id int) string {
+	log, _ := os.ReadFile(c.Node(id).Log) // missing if the node never started
+	return string(log)
+}
+
+// Restart starts a node that is stopped, or that "ration cluster add" has just
+// added. It does not wait for it to serve.
+func (c *Cluster) Restart(id int) {
+	c.t.Helper()
+	c.findProcesses()
+	var err error
+	c.processes[id].command, err = c.processes[id].Start(context.Background())
+	Must(c.t, err)
+}
+
+// Signal sends a signal, such as SIGSTOP or SIGCONT, to a running node.
+func (c *Cluster) Signal(id int, signal syscall.Signal) {
+	c.t.Helper()
+	Must(c.t, c.processes[id].command.Process.Signal(signal))
+}
+
+// Wait waits for a node's process to end, and returns its exit code.
+func (c *Cluster) Wait(id int) int {
+	command := c.processes[id].command
+	c.processes[id].command = nil
+	defer time.AfterFunc(patience, func() { command.Process.Kill() }).Stop()
+	command.Wait()
+	return command.ProcessState.ExitCode()
+}
+
+// Kill ends a node at once, if it is running.
+func (c *Cluster) Kill(id int) {
+	if command := c.processes[id].command; command != nil {
+		command.Process.Kill()
+		c.Wait(id)
+	}
+}
+
+// Stop shuts a node down gracefully, and requires it to succeed.
+func (c *Cluster) Stop(id int) {
+	c.t.Helper()
+	c.Signal(id, syscall.SIGTERM)
+	if code := c.Wait(id); code != 0 {
+		c.t.Fatalf("node %d stopped with exit code %d", id, code)
+	}
+}
+
+// AwaitServing waits until a node is ready and knows its groups' leaders.
+func (c *Cluster) AwaitServing(id int) {
+	c.t.Helper()
+	Await(c.t, func() error { return c.processes[id].CheckServing(c.t.Context()) })
+}
+
+// AwaitHealthy waits until every replica and block is where it should be.
+func (c *Cluster) AwaitHealthy() (status client.Status) {
+	c.t.Helper()
+	Await(c.t, func() (err error) {
+		if status, err = c.Admin.Status(c.t.Context()); err == nil && !status.Healthy {
+			err = fmt.Errorf("%q", status.Problems)
+		}
+		return err
+	})
+	return status
+}
+
+// Command returns a ration command that is pointed at the cluster, as its admin.
+func (c *Cluster) Command(args ...string) *exec.Cmd {
+	var urls []string
+	for _, p := range c.processes {
+		urls = append(urls, p.URL)
+	}
+	command := exec.CommandContext(c.t.Context(), Binary(c.t), args...)
+	command.Env = append(os.Environ(), "RATION_URL="+strings.Join(urls, ","), "RATION_TOKEN="+c.AdminToken)
+	return command
+}
+
+// Run runs a Command, requires it to succeed, and returns its standard output.
+func (c *Cluster) Run(args ...string) string {
+	c.t.Helper()
+	var complaints bytes.Buffer
+	command := c.Command(args...)
+	command.Stderr = &complaints
+	output, err := command.Output()
+	if err != nil {
+		c.t.Fatalf("ration %s: %v\n%s", strings.Join(args, " "), err, &complaints)
+	}
+	return string(output)
+}
+
+// LoadVisits creates a dataset, whose schema is synth.Schema or an altered copy,
+// and loads synthetic visits into it.
+func (c *Cluster) LoadVisits(s *schema.Schema, spec synth.Spec) day.Range {
+	c.t.Helper()
+	generator, err := synth.New(spec)
+	Must(c.t, err)
+	days, path := generator.Days(), filepath.Join(c.t.TempDir(), "visits.csv")
+	Must(c.t, generator.WriteFile(path, nil))
+	_, err = c.Admin.CreateDataset(c.t.Context(), s)
+	Must(c.t, err)
+	_, err = c.Admin.Load(c.t.Context(), s.Name, path, client.LoadOptions{From: days.First, To: days.Last})
+	Must(c.t, err)
+	return days
+}

@@ -1,9 +1,0 @@
-package trace
-
-// Outcome is one line of an outcomes file, which lists a trace's jobs in
-// order, without its retries.
-type Outcome struct {
-	ID string `json:"id"`
-	// GrantedAt is in seconds, and nil for a job that was not answered.
-	GrantedAt *float64 `json:"granted_at"`
-}
