@@ -2,242 +2,46 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"math/rand/v2"
 	"net/http"
-	"runtime"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
-
 	"ration/internal/apitypes"
-	"ration/internal/day"
-	"ration/internal/ingest"
 )
 
-// The parts of a LoadReport.
+// These calls are the steps of a load. Package ration/client/load reads a file
+// and makes them in order.
+
 type (
-	Finding  = ingest.Finding
-	Appended = apitypes.Upload
+	// LoadRequest names the days of a load.
+	LoadRequest = apitypes.LoadRequest
+	// LoadTicket holds a load's ID, and what is needed to code its rows.
+	LoadTicket = apitypes.LoadTicket
+	// Upload counts what became of appended rows.
+	Upload = apitypes.Upload
+	// LoadCommit is the outcome of a load.
+	LoadCommit = apitypes.LoadCommit
 )
 
-// LoadOptions say which days to load, and how to read the file.
-type LoadOptions struct {
-	// From and To are included. Each of these days exists afterwards, with rows
-	// or without. The file's rows on other days are skipped.
-	From, To Day
-	// Append keeps the rows that the days already have. Otherwise the file's replace them.
-	Append bool
-	// Repeats says what an appended row is if it equals a stored one in every
-	// declared column. Unless it is set, a file with both such rows and new ones is refused.
-	Repeats Repeats
-	// DryRun reads the file and reports on it, and uploads nothing.
-	DryRun bool
-
-	PatientFile string // needed if the schema has patients
-	DateFormat  string // such as MM/DD/YYYY, in place of the format of the schema's day
-	DecimalMark byte   // '.' or ','; with 0, a number that could be read either way is an error
-
-	// Progress, if set, is called serially as the work advances.
-	Progress func(stage LoadStage, done, total int64)
+// BeginLoad starts a load. Nothing changes until CommitLoad.
+func (c *Client) BeginLoad(ctx context.Context, dataset string, load LoadRequest) (LoadTicket, error) {
+	return call[LoadTicket](ctx, c, request{method: http.MethodPost, path: loadsPath(dataset), body: load})
 }
 
-// Repeats is a way to take appended rows that equal stored ones.
-type Repeats string
-
-// The ways.
-const (
-	SkipRepeats Repeats = "skip" // they are the stored rows again
-	KeepRepeats Repeats = "keep" // they are further visits
-)
-
-// LoadStage names a part of a load.
-type LoadStage string
-
-// The stages, in order. The total is 0 while reading from a pipe.
-const (
-	Reading   LoadStage = "Reading"
-	Uploading LoadStage = "Uploading"
-)
-
-// LoadReport says what a load did. It holds values from the file.
-type LoadReport struct {
-	Dataset    string `json:"dataset"`
-	From       Day    `json:"from"`
-	To         Day    `json:"to"`
-	LoadedDays int    `json:"days_loaded_before"`
-	ingest.Report
-	Appended *Appended `json:"appended,omitempty"`
-	apitypes.LoadCommit
-}
-
-const (
-	uploadBytes = 4 << 20 // days are sent together up to this size
-	// flyingBytes bounds the uploads in progress, each of which takes about eight
-	// times its size in memory. A larger day goes alone.
-	flyingBytes  = 64 << 20
-	loadAttempts = 20
-	// mostDaysAhead is how far a load may reach into an empty future. A mistyped year is further.
-	mostDaysAhead = 300
-)
-
-// Load loads days of a dataset from a CSV, gzipped CSV or Parquet file. All of
-// the days change at once, or none does. Loading a file again is harmless.
-func (c *Client) Load(ctx context.Context, dataset, path string, options LoadOptions) (*LoadReport, error) {
-	if options.Progress == nil {
-		options.Progress = func(LoadStage, int64, int64) {}
-	}
-	l := &loader{client: c, path: "/v1/datasets/" + dataset + "/loads", options: options, days: day.Range{First: options.From, Last: options.To}}
-	ticket, err := l.begin(ctx)
-	if err != nil {
-		return nil, err
-	}
-	l.rows, err = ingest.Read(ctx, ticket.Schema, ticket.HashKey, path, ingest.Options{
-		Days: l.days, PatientFile: options.PatientFile, DateFormat: options.DateFormat, DecimalMark: options.DecimalMark,
-		Progress: func(done, total int64) { options.Progress(Reading, done, total) },
+// UploadDays sends the coded rows of consecutive days, from first on.
+func (c *Client) UploadDays(ctx context.Context, dataset, loadID string, first Day, body []byte) (Upload, error) {
+	const slowBytesPerSecond, leastTimeout = 128 << 10, 30 * time.Second
+	return call[Upload](ctx, c, request{
+		method:  http.MethodPut,
+		path:    loadsPath(dataset) + "/" + loadID + "/days/" + first.String(),
+		body:    body,
+		timeout: leastTimeout + time.Duration(len(body)/slowBytesPerSecond)*time.Second,
 	})
-	if err != nil {
-		return nil, unchanged(ctx, err)
-	}
-	defer l.rows.Close()
-	for attempt := 1; ; attempt++ {
-		started := time.Now()
-		report, err := l.publish(ctx)
-		if err == nil {
-			report.Dataset = ticket.Schema.Name
-			return report, nil
-		}
-		if attempt == loadAttempts || !apitypes.HasCode(err, apitypes.CodeLoadConflict) && !apitypes.HasCode(err, apitypes.CodeLoadIncomplete) {
-			return nil, err
-		}
-		// A pause as long as an attempt lets rival appends finish one after another.
-		if err := sleep(ctx, rand.N(time.Duration(attempt)*time.Since(started)+1)); err != nil {
-			return nil, unchanged(ctx, err)
-		}
-	}
 }
 
-func unchanged(ctx context.Context, err error) error {
-	if ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
-	return fmt.Errorf("nothing was loaded: %w", err)
+// CommitLoad makes all of a load's days change at once.
+func (c *Client) CommitLoad(ctx context.Context, dataset, loadID string) (LoadCommit, error) {
+	path := loadsPath(dataset) + "/" + loadID + "/commit"
+	return call[LoadCommit](ctx, c, request{method: http.MethodPost, path: path, timeout: time.Minute})
 }
 
-// A loader sends one file's coded rows.
-type loader struct {
-	client  *Client
-	path    string
-	options LoadOptions
-	days    day.Range
-	rows    *ingest.Days
-}
-
-func (l *loader) begin(ctx context.Context) (apitypes.LoadTicket, error) {
-	body := apitypes.LoadRequest{From: &l.days.First, To: &l.days.Last, Append: l.options.Append, KeepRepeats: l.options.Repeats == KeepRepeats}
-	return call[apitypes.LoadTicket](ctx, l.client, request{method: http.MethodPost, path: l.path, body: body})
-}
-
-// publish makes one attempt, under a ticket of its own.
-func (l *loader) publish(ctx context.Context) (*LoadReport, error) {
-	ticket, err := l.begin(ctx)
-	if err != nil {
-		return nil, unchanged(ctx, err)
-	}
-	if err := l.checkDates(ticket); err != nil {
-		return nil, unchanged(ctx, err)
-	}
-	counts, err := l.uploadAll(ctx, ticket.ID)
-	if err != nil {
-		return nil, unchanged(ctx, err)
-	}
-	if counts.Repeats > 0 && counts.Added > 0 && l.options.Repeats == "" {
-		return nil, unchanged(ctx, fmt.Errorf("beside %d new rows, the file has %d that equal stored ones in patient, day and every declared column; "+
-			"give --repeats skip if it overlaps an earlier file, or --repeats keep if they are further visits", counts.Added, counts.Repeats))
-	}
-	report := &LoadReport{From: l.days.First, To: l.days.Last, LoadedDays: ticket.LoadedDays, Report: l.rows.Report()}
-	if l.options.DryRun {
-		return report, nil
-	}
-	if l.options.Append {
-		report.Appended = &counts
-	}
-	// Once the commit is sent, an interruption could only leave its outcome unknown.
-	commit := request{method: http.MethodPost, path: l.path + "/" + ticket.ID + "/commit", timeout: time.Minute}
-	report.LoadCommit, err = call[apitypes.LoadCommit](context.WithoutCancel(ctx), l.client, commit)
-	if refusal, ok := errors.AsType[*Error](err); err != nil && (!ok || refusal.Retryable()) {
-		return nil, fmt.Errorf("either all of the days were loaded or none was, and loading again is safe: %w", err)
-	}
-	return report, err
-}
-
-// checkDates refuses a range that is more likely mistyped than meant, where it would do harm.
-func (l *loader) checkDates(ticket apitypes.LoadTicket) error {
-	if file := l.rows.Report(); !l.options.Append && ticket.LoadedDays > 0 && file.Kept == 0 && file.Rows > 0 {
-		return fmt.Errorf("none of the file's rows falls in %s, so loading it would empty days that are loaded; check the file and the dates, or load a header alone to empty them", l.days)
-	}
-	if ticket.PacedFrom == nil || l.days.Last <= *ticket.PacedFrom+mostDaysAhead {
-		return nil
-	}
-	for of := max(l.days.First, l.days.Last-mostDaysAhead); of <= l.days.Last; of++ {
-		if l.rows.Bytes(of) > 0 {
-			return nil
-		}
-	}
-	return fmt.Errorf("%s is more than %d days after today, the newest loaded day and the file's last row; check the year. "+
-		"Budget unlocks by age, counted from the newest day, and a loaded day cannot be taken back", l.days.Last, mostDaysAhead)
-}
-
-func (l *loader) uploadAll(ctx context.Context, id string) (counts apitypes.Upload, err error) {
-	var mutex sync.Mutex
-	var doneDays int64
-	memory := semaphore.NewWeighted(flyingBytes)
-	uploads, running := errgroup.WithContext(ctx)
-	uploads.SetLimit(min(max(runtime.GOMAXPROCS(0), 4), 16))
-	for next := l.days.First; next <= l.days.Last; {
-		days, size := day.Range{First: next, Last: next}, l.rows.Bytes(next)
-		for next++; next <= l.days.Last && days.Len() < apitypes.MaxUploadDays && size+l.rows.Bytes(next) <= uploadBytes; next++ {
-			days.Last, size = next, size+l.rows.Bytes(next)
-		}
-		weight := int64(min(size, flyingBytes))
-		if memory.Acquire(running, weight) != nil {
-			break
-		}
-		uploads.Go(func() error {
-			defer memory.Release(weight)
-			reply, err := l.upload(running, id, days, size)
-			mutex.Lock()
-			defer mutex.Unlock()
-			counts.Add(reply)
-			doneDays += int64(days.Len())
-			l.options.Progress(Uploading, doneDays, int64(l.days.Len()))
-			return err
-		})
-	}
-	if err := uploads.Wait(); err != nil {
-		return counts, err
-	}
-	return counts, ctx.Err()
-}
-
-func (l *loader) upload(ctx context.Context, id string, days day.Range, size int) (apitypes.Upload, error) {
-	body := make([]byte, 0, size+days.Len()*64)
-	for of := days.First; of <= days.Last; of++ {
-		rows, err := l.rows.Rows(of)
-		if err == nil {
-			body, err = ingest.AppendDay(body, rows)
-		}
-		if err != nil {
-			return apitypes.Upload{}, err
-		}
-	}
-	if l.options.DryRun {
-		return apitypes.Upload{}, nil
-	}
-	const slowBytesPerSecond = 128 << 10
-	timeout := time.Duration(30+len(body)/slowBytesPerSecond) * time.Second
-	return call[apitypes.Upload](ctx, l.client, request{method: http.MethodPut, path: l.path + "/" + id + "/days/" + days.First.String(), body: body, timeout: timeout})
-}
+func loadsPath(dataset string) string { return "/v1/datasets/" + dataset + "/loads" }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"ration/client"
+	"ration/client/load"
 	"ration/internal/day"
 	"ration/internal/deploy"
 	"ration/internal/lab/synth"
@@ -111,7 +112,7 @@ func loadDemoVisits(ctx context.Context, cluster *client.Client, dir string) (da
 	if _, err := cluster.CreateDataset(ctx, synth.Schema()); err != nil {
 		return days, err
 	}
-	_, err = cluster.Load(ctx, "visits", rows, client.LoadOptions{From: days.First, To: days.Last})
+	_, err = load.File(ctx, cluster, "visits", rows, load.Options{From: days.First, To: days.Last})
 	return days, err
 }
 

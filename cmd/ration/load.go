@@ -13,12 +13,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
+	"ration/client/load"
 )
 
 func init() { register(groupSteward, newLoadCommand) }
 
 func newLoadCommand() *cobra.Command {
-	var options client.LoadOptions
+	var options load.Options
 	var from, to dayFlag
 	var decimalMark string
 	command := &cobra.Command{
@@ -54,13 +55,13 @@ report of these stays on this machine.`,
 		if options.DecimalMark, known = map[string]byte{"": 0, "point": '.', "comma": ','}[decimalMark]; !known {
 			return fmt.Errorf("--decimal-mark is point or comma, not %q", decimalMark)
 		}
-		if r := options.Repeats; r != "" && (!options.Append || r != client.SkipRepeats && r != client.KeepRepeats) {
+		if r := options.Repeats; r != "" && (!options.Append || r != load.SkipRepeats && r != load.KeepRepeats) {
 			return errors.New("--repeats is skip or keep, and goes with --append")
 		}
 		options.From, options.To = from.day, to.day
 		progress := stagedProgress{command: command}
 		options.Progress = progress.show
-		report, err := cluster.Load(command.Context(), args[0], args[1], options)
+		report, err := load.File(command.Context(), cluster, args[0], args[1], options)
 		progress.clear()
 		if err != nil {
 			return err
@@ -72,11 +73,11 @@ report of these stays on this machine.`,
 // stagedProgress shows a bar for each stage of a load in turn.
 type stagedProgress struct {
 	command *cobra.Command
-	stage   client.LoadStage
+	stage   load.Stage
 	bar     *progressbar.ProgressBar
 }
 
-func (p *stagedProgress) show(stage client.LoadStage, done, total int64) {
+func (p *stagedProgress) show(stage load.Stage, done, total int64) {
 	if stage != p.stage {
 		p.clear()
 		p.stage, p.bar = stage, newProgressBar(p.command, string(stage), total)
@@ -90,7 +91,7 @@ func (p *stagedProgress) clear() {
 	}
 }
 
-func printLoadReport(w io.Writer, report *client.LoadReport, dryRun bool) {
+func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
 	verb := "Loaded"
 	if dryRun {
 		verb = "Dry run: would load"
@@ -131,12 +132,12 @@ func printLoadReport(w io.Writer, report *client.LoadReport, dryRun bool) {
 	}
 	fmt.Fprintln(w)
 	printTable(w, []string{"COLUMN", "ROWS", "PROBLEM", "LINES"}, rows)
-	if slices.ContainsFunc(report.Findings, func(finding client.Finding) bool { return finding.Problem.MakesNull() }) {
+	if slices.ContainsFunc(report.Findings, func(finding load.Finding) bool { return finding.Problem.MakesNull() }) {
 		fmt.Fprintln(w, "\nGROUP BY leaves out the rows that are NULL in its column, unless the schema has nullable: true there.")
 	}
 }
 
-func listExamples(finding client.Finding) string {
+func listExamples(finding load.Finding) string {
 	const shown = 4
 	var examples []string
 	for _, example := range finding.Examples[:min(shown, len(finding.Examples))] {

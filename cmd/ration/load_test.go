@@ -5,13 +5,14 @@ import (
 	"testing"
 
 	"ration/client"
+	"ration/client/load"
 	"ration/internal/ingest"
 )
 
 func TestLoadReportNamesLinesAndKeepsValuesText(t *testing.T) {
-	report := &client.LoadReport{Dataset: "visits", From: client.Date(2026, 12, 1), To: client.Date(2026, 12, 7), LoadedDays: 1}
+	report := &load.Report{Dataset: "visits", From: client.Date(2026, 12, 1), To: client.Date(2026, 12, 7), LoadedDays: 1}
 	report.Ready = true
-	report.Report = ingest.Report{Rows: 10, Kept: 7, OtherDays: 2, Dropped: 1, EmptyDays: 3, Findings: []client.Finding{
+	report.Report = ingest.Report{Rows: 10, Kept: 7, OtherDays: 2, Dropped: 1, EmptyDays: 3, Findings: []load.Finding{
 		{InPatientFile: true, Column: "sex", Problem: ingest.Undeclared, Count: 1, Examples: []ingest.Example{{Line: 4, Value: "\x1b[31mU"}}},
 		{Problem: ingest.OverLimit, Count: 1, Examples: []ingest.Example{{Line: 9}}},
 	}}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ration/client"
+	"ration/client/load"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
 	"ration/internal/testing/clustertest"
@@ -38,7 +39,7 @@ func BenchmarkTwoHundredNodes(b *testing.B) {
 	_, err = admin.CreateDataset(b.Context(), synth.Schema())
 	must(b, err)
 	timeEach(b, "load", loads, func(i int) error {
-		_, err := admin.Load(b.Context(), "visits", path, client.LoadOptions{From: first + day.Day(i), To: first + day.Day(i)})
+		_, err := load.File(b.Context(), admin, "visits", path, load.Options{From: first + day.Day(i), To: first + day.Day(i)})
 		return err
 	})
 

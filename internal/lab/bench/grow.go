@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"ration/client"
+	"ration/client/load"
 	"ration/internal/day"
 	"ration/internal/lab/workload"
 )
@@ -75,7 +76,7 @@ func (r *replay) grow(ctx context.Context, start time.Time) error {
 			return ctx.Err()
 		}
 		next := r.growth.first + day.Day(i)
-		if _, err := r.cluster.Load(ctx, r.Dataset, path, client.LoadOptions{From: next, To: next}); err != nil {
+		if _, err := load.File(ctx, r.cluster, r.Dataset, path, load.Options{From: next, To: next}); err != nil {
 			return fmt.Errorf("load %s: %w", next, err)
 		}
 		close(pending[0])

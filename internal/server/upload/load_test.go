@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"ration/client"
+	"ration/client/load"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
@@ -44,7 +45,7 @@ type cluster struct {
 	catalogs *catalogtest.Cluster
 	stores   []*blockstore.Store
 	client   *client.Client
-	repeats  client.Repeats // for appends
+	repeats  load.Repeats // for appends
 	// intercept, if set, runs in place of each request, and may serve it.
 	intercept atomic.Pointer[func(r *http.Request, serve func())]
 }
@@ -87,12 +88,12 @@ func (c *cluster) check(err error) {
 func (c *cluster) dataset() *catalog.Dataset { return c.catalogs.Catalog(1).View().Dataset("visits") }
 
 // load loads a number of days from rows written as "id,date,n".
-func (c *cluster) load(ctx context.Context, days int, appends bool, rows ...string) (*client.LoadReport, error) {
+func (c *cluster) load(ctx context.Context, days int, appends bool, rows ...string) (*load.Report, error) {
 	path := filepath.Join(c.TempDir(), "visits.csv")
 	if err := os.WriteFile(path, []byte("id,date,n\n"+strings.Join(rows, "\n")), 0o600); err != nil {
 		return nil, err
 	}
-	return c.client.Load(ctx, "visits", path, client.LoadOptions{From: first, To: first + day.Day(days-1), Append: appends, Repeats: c.repeats})
+	return load.File(ctx, c.client, "visits", path, load.Options{From: first, To: first + day.Day(days-1), Append: appends, Repeats: c.repeats})
 }
 
 // expect checks the values of n on each loaded day.
@@ -117,7 +118,7 @@ func TestReplaceAndAppend(t *testing.T) {
 	c.check(err)
 	c.expect("[[1 2] [] [3]]")
 
-	c.repeats = client.SkipRepeats
+	c.repeats = load.SkipRepeats
 	for _, added := range []int{3, 0} {
 		report, err := c.load(t.Context(), 4, true, "a,2026-12-01,1", "a,2026-12-01,5", "d,2026-12-02,6", "d,2026-12-04,7")
 		c.check(err)
@@ -145,7 +146,7 @@ func TestALateRowThatEqualsAStoredOneIsNotGuessedAt(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	c.expect("[[1]]")
-	c.repeats = client.KeepRepeats
+	c.repeats = load.KeepRepeats
 	_, err = c.load(t.Context(), 1, true, late...)
 	c.check(err)
 	c.expect("[[1 1 2]]")
@@ -156,7 +157,7 @@ func TestAMistypedYearCannotAgeEveryBlock(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "visits.csv")
 	c.check(os.WriteFile(path, []byte("id,date,n\na,2990-01-01,1\n"), 0o600))
 	rowDay := day.Date(2990, 1, 1)
-	for _, load := range []struct {
+	for _, try := range []struct {
 		from, to day.Day
 		allowed  bool
 	}{
@@ -166,9 +167,9 @@ func TestAMistypedYearCannotAgeEveryBlock(t *testing.T) {
 		{rowDay + 200, rowDay + 200, true},
 	} {
 		before := c.dataset().Newest
-		_, err := c.client.Load(t.Context(), "visits", path, client.LoadOptions{From: load.from, To: load.to})
-		if moved := c.dataset().Newest != before; moved != load.allowed || (err == nil) != load.allowed {
-			t.Errorf("%+v: the newest day is %s after %v", load, c.dataset().Newest, err)
+		_, err := load.File(t.Context(), c.client, "visits", path, load.Options{From: try.from, To: try.to})
+		if moved := c.dataset().Newest != before; moved != try.allowed || (err == nil) != try.allowed {
+			t.Errorf("%+v: the newest day is %s after %v", try, c.dataset().Newest, err)
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"ration/client"
+	"ration/client/load"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
 	"ration/internal/deploy"
@@ -296,7 +297,7 @@ func (c *Cluster) LoadVisits(s *schema.Schema, spec synth.Spec) day.Range {
 	Must(c.t, generator.WriteFile(path, nil))
 	_, err = c.Admin.CreateDataset(c.t.Context(), s)
 	Must(c.t, err)
-	_, err = c.Admin.Load(c.t.Context(), s.Name, path, client.LoadOptions{From: days.First, To: days.Last})
+	_, err = load.File(c.t.Context(), c.Admin, s.Name, path, load.Options{From: days.First, To: days.Last})
 	Must(c.t, err)
 	return days
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"ration/client"
+	"ration/client/load"
 	"ration/test/faults/record"
 )
 
@@ -76,7 +77,7 @@ func (s *Session) load(ctx context.Context, d *Dataset, days client.Range, gener
 	event := record.Event{Kind: record.Load, Start: s.log.Now(), Dataset: d.Name, Days: days, Generation: generation}
 	failed := false
 	err := Persist(ctx, func() error {
-		report, err := s.Admin.Load(ctx, d.Name, path, client.LoadOptions{From: days.First, To: days.Last})
+		report, err := load.File(ctx, s.Admin, d.Name, path, load.Options{From: days.First, To: days.Last})
 		event.Ready, failed = err == nil && report.Ready, failed || err != nil
 		return err
 	})
