@@ -69,8 +69,9 @@ func policyChange(flags *pflag.FlagSet) (change client.PolicyChange, err error) 
 		return change, err
 	}
 	if text := ifGiven(flags, "default-limit", flags.GetString); text != nil {
-		change.DefaultLimit = new(privacy.Rho)
-		if *text != "none" {
+		change.RemoveDefaultLimit = *text == "none"
+		if !change.RemoveDefaultLimit {
+			change.DefaultLimit = new(privacy.Rho)
 			*change.DefaultLimit, err = privacy.ParseRho(*text)
 		}
 	}
@@ -120,7 +121,7 @@ func printPolicy(w io.Writer, policy client.Policy) {
 		name += fmt.Sprintf(" (%d)", policy.Parameter)
 	}
 	defaultLimit := "none"
-	if policy.DefaultLimit != 0 {
+	if policy.DefaultLimit != nil {
 		defaultLimit = policy.DefaultLimit.String()
 	}
 	printTable(w, []string{"Policy", name}, [][]string{

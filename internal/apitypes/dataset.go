@@ -38,20 +38,21 @@ type Policy struct {
 	Reuse        string                 `json:"reuse" enum:"anyone,own,off" doc:"Whose earlier answers may be given again, free."`
 	Weights      map[string]float64     `json:"weights" doc:"By analyst. Everyone else has 1."`
 	Limits       map[string]privacy.Rho `json:"limits" doc:"By analyst: the most that they may spend on one block."`
-	DefaultLimit privacy.Rho            `json:"default_limit" doc:"The limit of every analyst not in limits. 0 is none."`
+	DefaultLimit *privacy.Rho           `json:"default_limit" doc:"The limit of every analyst not in limits, or null if they have none."`
 }
 
 // PolicyChange alters the fields of a Policy that it names.
 type PolicyChange struct {
-	Policy       *string                 `json:"policy,omitempty"`
-	Parameter    *uint32                 `json:"parameter,omitempty"`
-	Unlock       *schema.Unlock          `json:"unlock,omitempty" enum:"paced,immediate"`
-	HorizonDays  *uint32                 `json:"horizon_days,omitempty"`
-	DaySeconds   *uint32                 `json:"day_seconds,omitempty"`
-	Reuse        *string                 `json:"reuse,omitempty" enum:"anyone,own,off"`
-	Weights      map[string]*float64     `json:"weights,omitempty" doc:"null removes an analyst's weight."`
-	Limits       map[string]*privacy.Rho `json:"limits,omitempty" doc:"null removes an analyst's limit."`
-	DefaultLimit *privacy.Rho            `json:"default_limit,omitempty"`
+	Policy             *string                 `json:"policy,omitempty"`
+	Parameter          *uint32                 `json:"parameter,omitempty"`
+	Unlock             *schema.Unlock          `json:"unlock,omitempty" enum:"paced,immediate"`
+	HorizonDays        *uint32                 `json:"horizon_days,omitempty"`
+	DaySeconds         *uint32                 `json:"day_seconds,omitempty"`
+	Reuse              *string                 `json:"reuse,omitempty" enum:"anyone,own,off"`
+	Weights            map[string]*float64     `json:"weights,omitempty" doc:"null removes an analyst's weight."`
+	Limits             map[string]*privacy.Rho `json:"limits,omitempty" doc:"null removes an analyst's limit."`
+	DefaultLimit       *privacy.Rho            `json:"default_limit,omitempty" doc:"0 lets those analysts spend nothing."`
+	RemoveDefaultLimit bool                    `json:"remove_default_limit,omitempty"`
 }
 
 // EarlyUnlock opens part of the cap of some blocks now. It cannot be undone.

@@ -39,6 +39,9 @@ type EarlyUnlock struct {
 	PartsPerMillion uint32
 }
 
+// wholeCap is the PartsPerMillion that unlocks everything.
+const wholeCap = 1_000_000
+
 // Span is a run of days whose current blocks come from one load.
 type Span struct {
 	Days day.Range
@@ -77,6 +80,21 @@ func (d *Dataset) Version(days day.Range) (version uint64, missing *day.Day) {
 		return version, new(next)
 	}
 	return version, nil
+}
+
+// AsOf returns the dataset with only the loads up to a version, which is how a
+// charge's data is found after later loads.
+func (d *Dataset) AsOf(version uint64) *Dataset {
+	count := sort.Search(len(d.Loads), func(i int) bool { return d.Loads[i].Version > version })
+	if count == len(d.Loads) {
+		return d
+	}
+	earlier := *d
+	earlier.Loads, earlier.spans = nil, nil
+	for _, load := range d.Loads[:count] {
+		earlier.add(load)
+	}
+	return &earlier
 }
 
 // overlap returns the bounds of the spans that share a day with the range.

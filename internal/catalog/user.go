@@ -59,6 +59,9 @@ type User struct {
 	Name   string
 	Roles  Roles
 	Tokens []Token // those not revoked
+	// RevokedAt is the version that last revoked the user's tokens, or zero. What
+	// a token began is revoked once this has risen past its value at the time.
+	RevokedAt uint64
 }
 
 // Token is what the cluster keeps of a bearer token.

@@ -120,10 +120,11 @@ func (v *View) addToken(change *catalogpb.AddToken) error {
 		return errTokenTaken
 	}
 	v.userIndex.Store(tokens[0].hash, user.ID)
-	if !change.Replace {
-		tokens = slices.Concat(user.Tokens, tokens)
+	if change.Replace {
+		v.setTokens(user, tokens, v.Version)
+	} else {
+		v.setTokens(user, slices.Concat(user.Tokens, tokens), user.RevokedAt)
 	}
-	v.setTokens(user, tokens)
 	return nil
 }
 
@@ -136,13 +137,13 @@ func (v *View) revokeTokens(change *catalogpb.RevokeTokens) error {
 	if user.Roles.Has(Operator) && !slices.ContainsFunc(v.users, anotherOperator) {
 		return refuse(CodeLastOperator, "%s is the last operator with a token: add another operator first, or replace the token instead", user.Name)
 	}
-	v.setTokens(user, nil)
+	v.setTokens(user, nil, v.Version)
 	return nil
 }
 
-func (v *View) setTokens(user *User, tokens []Token) {
+func (v *View) setTokens(user *User, tokens []Token, revokedAt uint64) {
 	altered := *user
-	altered.Tokens = tokens
+	altered.Tokens, altered.RevokedAt = tokens, revokedAt
 	v.users = slices.Clone(v.users)
 	v.users[user.ID-1] = &altered
 	v.Analysts += altered.activeAnalysts() - user.activeAnalysts()
@@ -195,6 +196,13 @@ func (d *Dataset) configure(version uint64, change *catalogpb.Configure) error {
 	if change.BaseVersion != d.SettingsVersion {
 		return refuse(CodeConflict, "somebody changed the settings of %s meanwhile: try again", d.Schema.Name)
 	}
+	if !d.Settings.Paced() {
+		// A shard that never saw the old settings must still get what they unlocked.
+		d.EarlyUnlocks = slices.Clip(d.EarlyUnlocks) // the change may yet be refused: see View
+		for _, span := range d.spans {
+			d.EarlyUnlocks = append(d.EarlyUnlocks, EarlyUnlock{version, span.Days, wholeCap})
+		}
+	}
 	d.Settings, d.SettingsVersion = new(budget.Settings), version
 	if err := proto.Unmarshal(change.Settings, d.Settings); err != nil {
 		return refuse(CodeInvalid, "the settings are unreadable: %v", err)
@@ -216,7 +224,7 @@ func (d *Dataset) commitLoad(version uint64, change *catalogpb.CommitLoad) error
 
 func (d *Dataset) unlockEarly(version uint64, change *catalogpb.UnlockEarly) error {
 	days := day.Range{First: day.Day(change.FirstDay), Last: day.Day(change.LastDay)}
-	if days.Len() == 0 || change.PartsPerMillion == 0 || change.PartsPerMillion > 1e6 {
+	if days.Len() == 0 || change.PartsPerMillion == 0 || change.PartsPerMillion > wholeCap {
 		return refuse(CodeInvalid, "unlock at least one day, by more than none and at most all of its cap")
 	}
 	if _, missing := d.Version(days); missing != nil {

@@ -70,7 +70,7 @@ func (s *shard) charge(d *dataset, claim *pb.Claim, attempt *pb.Attempt) *pb.Obs
 	if s.holds[id] != nil {
 		delete(s.holds, id)
 		d.book.Settle(ClaimOf(claim))
-	} else if verdict := d.book.Charge(ClaimOf(claim)); verdict != nil {
+	} else if verdict := d.book.Grant(ClaimOf(claim)); verdict != nil {
 		return &pb.Obstacle{Verdict: verdict}
 	}
 	if crosses {

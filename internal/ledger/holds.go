@@ -50,7 +50,7 @@ func (s *shard) resolve(id attemptID, committed bool) {
 		d.charges.append(s.chargeOf(hold.Claim, hold.Attempt, "", nil))
 		s.outcomes.set(id, pb.Outcome_OUTCOME_COMMITTED)
 	} else {
-		d.book.Release(ClaimOf(hold.Claim))
+		d.book.Refund(ClaimOf(hold.Claim))
 		s.outcomes.set(id, pb.Outcome_OUTCOME_ABORTED)
 	}
 }

@@ -8,7 +8,7 @@ import "math/big"
 // U lies in an interval that narrows as bits are drawn, and exp(−y) between
 // bounds that narrow with it. The answer is given only once the two are apart,
 // so it is right, and they come apart with probability 1.
-func acceptExactly(noise Noise, x Int128, step, uniform uint64, source *source) bool {
+func acceptExactly(noise Noise, x Int128, step, uniform uint64, source *Source) bool {
 	y := exponent(noise, x.Big())
 	u := new(big.Int).SetUint64(uniform)
 	for known := uint(uniformBits); ; known += 64 {

@@ -48,11 +48,7 @@ const (
 )
 
 // Add adds an independent draw to every cell. Cells must be below 2^126 in size.
-func (n Noise) Add(cells []Int128) {
-	source := sources.Get().(*source)
-	newStaircase(n).add(cells, source, tooClose)
-	sources.Put(source)
-}
+func (n Noise) Add(cells []Int128, source *Source) { newStaircase(n).add(cells, source, tooClose) }
 
 func newStaircase(noise Noise) staircase {
 	if !noise.valid() {
@@ -71,7 +67,7 @@ func newStaircase(noise Noise) staircase {
 	return s
 }
 
-func (s staircase) add(cells []Int128, source *source, margin float64) {
+func (s staircase) add(cells []Int128, source *Source, margin float64) {
 	// Lemire's method: the top word of random·steps is uniform once products
 	// whose low word is below 2^64 mod steps are rejected.
 	biased := -s.steps % s.steps

@@ -6,38 +6,50 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"math/bits"
-	"sync"
 )
 
-// source hands out random bits, each of them once. Every buffer is the AES-256
-// key stream of a fresh key from crypto/rand, which alone would take most of the
-// sampler's time.
-type source struct {
-	buffer [16 << 10]byte
-	left   uint
+// A Seed decides all the noise of one release. It is as secret as the rows,
+// since it tells the noise from the exact result.
+type Seed [32]byte
+
+// NewSeed draws a seed from the operating system.
+func NewSeed() (seed Seed) {
+	rand.Read(seed[:])
+	return seed
 }
 
-var sources = sync.Pool{New: func() any { return new(source) }}
+// A Source hands out the random bits of a seed, each of them once. They are the
+// AES-256 key stream of the seed, from a counter of zero, read as little-endian
+// words. Charges that are stored rely on that order.
+type Source struct {
+	stream cipher.Stream
+	buffer [1024]byte
+	left   uint // bytes at the end of buffer that have not been handed out
+}
 
-func (s *source) word() uint64 {
+// NewSource starts at the first of a seed's bits.
+func NewSource(seed Seed) *Source {
+	block, _ := aes.NewCipher(seed[:]) // fails only on a key of another length
+	return &Source{stream: cipher.NewCTR(block, make([]byte, aes.BlockSize))}
+}
+
+func (s *Source) word() uint64 {
 	if s.left == 0 {
 		s.refill()
 	}
+	word := binary.LittleEndian.Uint64(s.buffer[uint(len(s.buffer))-s.left:])
 	s.left -= 8
-	return binary.LittleEndian.Uint64(s.buffer[s.left:])
+	return word
 }
 
-func (s *source) refill() {
-	var key [32]byte
-	rand.Read(key[:])
-	block, _ := aes.NewCipher(key[:]) // fails only on a key of another length
+func (s *Source) refill() {
 	clear(s.buffer[:])
-	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(s.buffer[:], s.buffer[:])
+	s.stream.XORKeyStream(s.buffer[:], s.buffer[:])
 	s.left = uint(len(s.buffer))
 }
 
 // geometric returns k with probability 2^−(k+1).
-func (s *source) geometric() (k uint64) {
+func (s *Source) geometric() (k uint64) {
 	for {
 		word := s.word()
 		k += uint64(bits.TrailingZeros64(word))

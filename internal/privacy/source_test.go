@@ -4,7 +4,7 @@ import "testing"
 
 func TestWordsAreNeverRepeated(t *testing.T) {
 	// Two of 10,000 random words are equal once in 3.7e11 runs.
-	seen, random := map[uint64]bool{}, new(source)
+	seen, random := map[uint64]bool{}, NewSource(NewSeed())
 	for range 10_000 {
 		seen[random.word()] = true
 	}
@@ -14,9 +14,17 @@ func TestWordsAreNeverRepeated(t *testing.T) {
 }
 
 func TestGeometricRunsAcrossWords(t *testing.T) {
-	random := &source{left: 16}
-	random.buffer[0] = 1 << 3
+	random := &Source{left: 16}
+	random.buffer[len(random.buffer)-8] = 1 << 3
 	if got := random.geometric(); got != 67 {
 		t.Errorf("67 zero bits gave %d", got)
+	}
+}
+
+// The first block of AES-256 under a key of zeros is dc95c078a2408989 ad48a21492842087.
+func TestASeedGivesItsKeyStream(t *testing.T) {
+	random := NewSource(Seed{})
+	if first, second := random.word(), random.word(); first != 0x898940a278c095dc || second != 0x8720849214a248ad {
+		t.Errorf("the first words are %x and %x", first, second)
 	}
 }

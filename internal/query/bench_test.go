@@ -108,7 +108,7 @@ func BenchmarkRelease(b *testing.B) {
 			exact := data.scan(plan)
 			b.ReportAllocs()
 			for b.Loop() {
-				plan.Release(exact)
+				plan.Release(exact, privacy.NewSeed())
 			}
 		})
 	}
@@ -125,7 +125,7 @@ func BenchmarkWholeQuery(b *testing.B) {
 		b.Run(shape.name, func(b *testing.B) {
 			for b.Loop() {
 				plan := data.plan(b, shape.sql, modestRho)
-				plan.Release(data.scan(plan))
+				plan.Release(data.scan(plan), privacy.NewSeed())
 			}
 		})
 	}

@@ -1,6 +1,10 @@
 package query
 
-import "testing"
+import (
+	"testing"
+
+	"ration/internal/privacy"
+)
 
 func TestAnswersAreCanonicalJSON(t *testing.T) {
 	data := clinicData(13, 0)
@@ -12,7 +16,7 @@ func TestAnswersAreCanonicalJSON(t *testing.T) {
 		`"partial":[0],"unit":"patient-day: the rows of one patient_id on one day",` +
 		`"notes":["\"f\" is not a declared value of sex, so no row has it.",` +
 		`"The first period is partial: its days before 2026-12-17 are not counted.","The last period is partial: its days after 2027-02-03 are not counted."]}`
-	if got := string(silenced(plan).Release(data.scan(plan))); got != want {
+	if got := string(silenced(plan).Release(data.scan(plan), privacy.NewSeed())); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }

@@ -102,7 +102,7 @@ func TestTheCostCoversTheWholeQuery(t *testing.T) {
 func TestErrorBuysTheWidestNoiseThatMeetsIt(t *testing.T) {
 	data := clinicData(6, 2)
 	plan := data.plan(t, "SELECT COUNT(*), SUM(cost), SUM(age / 60.0), COUNT(DISTINCT patient_id) FROM visits", privacy.Ask{Error: "500"})
-	got := decodeAnswer(plan.Release(data.scan(plan)))
+	got := decodeAnswer(plan.Release(data.scan(plan), privacy.NewSeed()))
 	for c, quoted := range plan.Errors() {
 		if halfWidth := (*got.Intervals[0][c][1] - *got.Intervals[0][c][0]) / 2; !near(halfWidth, *quoted.Error) || *quoted.Error > 500 || *quoted.Error < 495 {
 			t.Errorf("column %d: quoted %v and got %v, want 500", c, *quoted.Error, halfWidth)
@@ -158,7 +158,7 @@ func FuzzQuery(f *testing.F) {
 			t.Fatal(err)
 		}
 		if plan.Cells < 5000 {
-			if text := plan.Release(data.scan(plan)); !json.Valid(text) {
+			if text := plan.Release(data.scan(plan), privacy.NewSeed()); !json.Valid(text) {
 				t.Fatalf("got %s", text)
 			}
 		}

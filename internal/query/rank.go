@@ -132,7 +132,7 @@ func (t *noisyTree) quantile(a *aggregate, nodeMargin float64) estimate {
 }
 
 // release estimates the tree's aggregates for every group.
-func (t *tree) release(cells []column.Cell, groups int, noises []privacy.Noise, estimators []estimator) {
+func (t *tree) release(cells []column.Cell, groups int, noises []privacy.Noise, source *privacy.Source, estimators []estimator) {
 	noisy := noisyTree{tree: t, below: make([]uint64, t.buckets+1), levels: make([]noisyLevel, t.levels)}
 	for i, span := t.levels-1, 1; i >= 0; i, span = i-1, span*t.fanout {
 		families := min((t.buckets+span*t.fanout-1)/(span*t.fanout), searchesPerQuantile*len(t.aggregates))
@@ -150,7 +150,7 @@ func (t *tree) release(cells []column.Cell, groups int, noises []privacy.Noise, 
 			level := &noisy.levels[i]
 			level.firsts = level.firsts[:0]
 			clear(level.counts)
-			noises[t.firstLevel+i].Add(level.counts)
+			noises[t.firstLevel+i].Add(level.counts, source)
 		}
 		for _, a := range t.aggregates {
 			estimators[a].ranks[group] = noisy.quantile(estimators[a].aggregate, nodeMargin)

@@ -24,7 +24,7 @@ func TestPercentilesOfAWideColumnAreCloseAndHonest(t *testing.T) {
 		exact := data.scan(plan)
 		var covered, errors [2]float64
 		for range trials {
-			got := decodeAnswer(plan.Release(exact))
+			got := decodeAnswer(plan.Release(exact, privacy.NewSeed()))
 			for c := range want {
 				if covers(got.Intervals[0][c], want[c]) {
 					covered[c] += 1.0 / trials

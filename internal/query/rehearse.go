@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/privacy"
 	"ration/internal/query/syntax"
 )
 
@@ -50,7 +51,7 @@ func (p *Plan) Rehearse() ([]byte, error) {
 	for i := 0; i*step < p.Days.Len(); i++ {
 		program.Add(partial, p.Days.First+day.Day(i*step), blocks[i%len(blocks)])
 	}
-	return p.release(partial, append([]string{dummyNote}, p.Notes...)), nil
+	return p.release(partial, privacy.NewSeed(), append([]string{dummyNote}, p.Notes...)), nil
 }
 
 // dummyDays returns how many days may be given rows.

@@ -8,15 +8,18 @@ import (
 	"ration/internal/query/expr"
 )
 
-// Release adds fresh noise to the result of the plan's Scan, and returns the
+// Release adds a seed's noise to the result of the plan's Scan, and returns the
 // answer as a canonical JSON object: columns, rows, intervals, partial (the
 // indexes of the rows that cover part of a period, if any), unit and any notes.
 //
-// Each call is a separate release: only one may be shown for each charge.
-func (p *Plan) Release(exact *column.Partial) []byte { return p.release(exact, p.Notes) }
+// The same plan, result and seed give the same bytes. A seed must never meet a
+// second result, since the two answers would differ by the exact difference.
+func (p *Plan) Release(exact *column.Partial, seed privacy.Seed) []byte {
+	return p.release(exact, seed, p.Notes)
+}
 
-func (p *Plan) release(exact *column.Partial, notes []string) []byte {
-	r := p.addNoise(exact)
+func (p *Plan) release(exact *column.Partial, seed privacy.Seed, notes []string) []byte {
+	r := p.addNoise(exact, privacy.NewSource(seed))
 	return r.encode(r.selectGroups(), notes)
 }
 
@@ -35,7 +38,7 @@ type result struct {
 
 // addNoise is the only reader of exact numbers. What it draws, and how much,
 // follows from the plan alone.
-func (p *Plan) addNoise(exact *column.Partial) *result {
+func (p *Plan) addNoise(exact *column.Partial, source *privacy.Source) *result {
 	r := &result{
 		Plan: p, groups: p.Scan.Groups(), estimators: make([]estimator, len(p.aggregates)),
 		values: make([]expr.Value, p.firstSlot()+p.slots), ranges: make([]expr.Range, p.firstSlot()+p.slots),
@@ -45,7 +48,7 @@ func (p *Plan) addNoise(exact *column.Partial) *result {
 	for i := range p.statistics {
 		if s := &p.statistics[i]; s.terms != nil {
 			noisy[i] = s.exact(exact, r.groups)
-			p.Noises[i].Add(noisy[i])
+			p.Noises[i].Add(noisy[i], source)
 		}
 	}
 	for i := range p.aggregates {
@@ -53,7 +56,7 @@ func (p *Plan) addNoise(exact *column.Partial) *result {
 	}
 	for i := range p.trees {
 		t := &p.trees[i]
-		t.release(exact.Cells(t.measure), r.groups, p.Noises, r.estimators)
+		t.release(exact.Cells(t.measure), r.groups, p.Noises, source, r.estimators)
 	}
 	return r
 }

@@ -11,7 +11,7 @@ func TestHavingAndOrderSeeTheReleasedValues(t *testing.T) {
 	data := clinicData(11, 2)
 	plan := data.plan(t, "SELECT age, stay, COUNT(*) AS n FROM visits GROUP BY 1, 2 HAVING COUNT(*) > 100 ORDER BY n DESC LIMIT 40", privacy.Ask{Rho: "0.0001"})
 	var counts []float64
-	for _, row := range decodeAnswer(plan.Release(data.scan(plan))).Rows {
+	for _, row := range decodeAnswer(plan.Release(data.scan(plan), privacy.NewSeed())).Rows {
 		counts = append(counts, -row[2].(float64))
 	}
 	// No true count comes near 100, and noise lifts a third of the 1,456 above it.
@@ -28,7 +28,7 @@ func TestOverwhelmingNoiseGivesSaneValues(t *testing.T) {
 		plan := data.plan(t, sql, ask)
 		exact := data.scan(plan)
 		for range 100 {
-			for _, row := range decodeAnswer(plan.Release(exact)).Rows {
+			for _, row := range decodeAnswer(plan.Release(exact, privacy.NewSeed())).Rows {
 				for c, most := range []float64{50000, 50000 * 50000 / 2, 110, 50000} {
 					if value, ok := row[c].(float64); ok && (value < 0 || value > most) || row[6] != nil {
 						t.Fatalf("%+v: got %v", ask, row)

@@ -117,7 +117,7 @@ func (r *replay) arrive(index int) {
 		r.arriveUnderDPFN(index)
 		return
 	}
-	switch verdict := r.book.Charge(job.Claim); {
+	switch verdict := r.book.Grant(job.Claim); {
 	case verdict == nil:
 		r.grant(index, job.At)
 	case !verdict.Final():

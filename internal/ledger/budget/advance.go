@@ -1,8 +1,6 @@
 package budget
 
 import (
-	"math"
-
 	"ration/internal/day"
 	"ration/internal/privacy"
 )
@@ -67,10 +65,8 @@ type terms struct {
 }
 
 func (b *Book) termsFor(claim Claim) terms {
-	t := terms{Book: b, cost: claim.Cost, advances: b.settings.PolicyName() == PolicyFair, weight: b.settings.Weight(claim.Analyst), limit: math.MaxInt64}
-	if limit, limited := b.settings.Limit(claim.Analyst); limited {
-		t.limit = limit
-	}
+	t := terms{Book: b, cost: claim.Cost, advances: b.settings.PolicyName() == PolicyFair, weight: b.settings.Weight(claim.Analyst)}
+	t.limit = b.limitOf(claim.Analyst)
 	if t.advances {
 		t.share = min(b.Share(claim.Analyst), b.MaxAdvance())
 		t.reach = int64(claim.Days.Len()) * int64(b.rates[claim.Analyst]+b.baseRate+1)
@@ -92,7 +88,7 @@ func (b *Book) termsFor(claim Claim) terms {
 // A lower level, a higher rate or more spend never gives more room, which is
 // what lets a pass rule jobs out before it has read their analysts' accounts.
 func (t *terms) room(r *run, i int, own *account) privacy.Rho {
-	used, mine := r.used[i], own.used[i]
+	used, mine := r.used[i]+r.proposed[i], own.taken(i)
 	room := r.unlocked[i] - used
 	if t.advances {
 		room = max(room, t.share-max(mine, own.asked[i]), t.share/2-mine)

@@ -15,7 +15,7 @@ func TestFirstQueryOnFreshDataRuns(t *testing.T) {
 		if b.Fits(Claim{1, days(0, 99), privacy.One / 2}) {
 			t.Errorf("%d analysts: half of the cap was open at once", analysts)
 		}
-		if verdict := b.Charge(Claim{1, days(0, 99), privacy.One / 10}); verdict != nil {
+		if verdict := b.Grant(Claim{1, days(0, 99), privacy.One / 10}); verdict != nil {
 			t.Errorf("%d analysts: %v", analysts, verdict)
 		}
 	}
@@ -28,7 +28,7 @@ func TestReleaseUndoesAnAdvance(t *testing.T) {
 	if block := b.Blocks(claim.Days)[0]; block.Unlocked != 30 || block.Advanced != 30 {
 		t.Errorf("while held: %+v", block)
 	}
-	b.Release(claim)
+	b.Refund(claim)
 	if after := b.Blocks(claim.Days)[0]; after != before {
 		t.Errorf("got %+v, want %+v", after, before)
 	}
@@ -50,8 +50,8 @@ func TestWhatALevelAllows(t *testing.T) {
 	if got := largest(Claim{1, days(60, 69), 100_000}); got != 2000 {
 		t.Errorf("with a large appetite, an analyst can have %d, want an eighth of the level", got)
 	}
-	b.Charge(Claim{1, days(60, 69), 2000})
-	b.Charge(Claim{2, days(60, 69), 4000})
+	b.Grant(Claim{1, days(60, 69), 2000})
+	b.Grant(Claim{2, days(60, 69), 4000})
 	for analyst, want := range map[Analyst]privacy.Rho{1: 160, 2: 320} {
 		if got := largest(Claim{analyst, days(60, 69), 100_000}); got != want || !b.Fits(Claim{analyst, days(60, 69), want}) {
 			t.Errorf("past the floor, analyst %d can have %d, want %d", analyst, got, want)
@@ -62,7 +62,7 @@ func TestWhatALevelAllows(t *testing.T) {
 func TestOpenLevelLeavesRoomForModestClaims(t *testing.T) {
 	b := openBook(1000, &Settings{Analysts: 100})
 	b.Unlock(&Step{Number: 1, Unlocked: []int64{0}, Levels: []int64{int64(OpenLevel)}})
-	for b.Charge(Claim{1, days(0, 0), 1}) == nil {
+	for b.Grant(Claim{1, days(0, 0), 1}) == nil {
 	}
 	if spent := b.Blocks(days(0, 0))[0].Spent; spent != 250 || !b.Fits(Claim{2, days(0, 0), 10}) {
 		t.Errorf("one analyst drew %d of 1000 within a step", spent)

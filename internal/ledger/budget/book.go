@@ -5,7 +5,7 @@
 // Whatever it is told, a book keeps held + spent ≤ cap on every block, and
 // nothing lowers spent. A block's cap is locked at first and unlocks in steps.
 // What a block has in use beyond its unlocked part is an advance. That is
-// derived and not stored, so releasing a hold undoes it and unlocking repays it.
+// derived and not stored, so refunding a hold undoes it and unlocking repays it.
 package budget
 
 import (
@@ -41,6 +41,7 @@ type run struct {
 	unlocked amounts // ≤ cap, never falls
 	used     amounts // held + spent, ≤ cap
 	held     amounts
+	proposed amounts             // see Propose
 	levels   amounts             // see terms.room
 	pace     amounts             // what the last step unlocked, besides repaying advances
 	steps    [day.RunDays]uint64 // unlock steps since the day was first loaded
@@ -52,9 +53,10 @@ type run struct {
 
 // account is one analyst's record on a run.
 type account struct {
-	used    amounts // held + spent; a run's accounts add up to its own used
-	asked   amounts // granted or not, as far as steps have told; at most the cap
-	changed bool
+	used     amounts  // held + spent; a run's accounts add up to its own used
+	asked    amounts  // granted or not, as far as steps have told; at most the cap
+	proposed *amounts // see Propose; nil is none
+	changed  bool
 }
 
 var emptyAccount account

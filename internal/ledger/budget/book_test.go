@@ -81,7 +81,7 @@ func TestShardsAgreeWithOneBook(t *testing.T) {
 			case action < 7 && len(holds) > 0:
 				claim, holds = holds[0], holds[1:]
 				if action < 5 {
-					each(func(b *Book) { b.Release(claim) })
+					each(func(b *Book) { b.Refund(claim) })
 					break
 				}
 				each(func(b *Book) { b.Settle(claim) })

@@ -7,11 +7,12 @@
 package budget
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -147,8 +148,8 @@ type Settings struct {
 	Weights map[uint32]uint32 `protobuf:"bytes,7,rep,name=weights,proto3" json:"weights,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The most that a named analyst may spend on one block.
 	Limits map[uint32]int64 `protobuf:"bytes,8,rep,name=limits,proto3" json:"limits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The same for every analyst who is not in limits. Zero means no limit.
-	DefaultLimit int64 `protobuf:"varint,9,opt,name=default_limit,json=defaultLimit,proto3" json:"default_limit,omitempty"`
+	// The same for every analyst who is not in limits.
+	DefaultLimit *int64 `protobuf:"varint,9,opt,name=default_limit,json=defaultLimit,proto3,oneof" json:"default_limit,omitempty"`
 	// Whose earlier answers may be given again at no cost.
 	Reuse         Reuse `protobuf:"varint,10,opt,name=reuse,proto3,enum=ration.budget.Reuse" json:"reuse,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -242,8 +243,8 @@ func (x *Settings) GetLimits() map[uint32]int64 {
 }
 
 func (x *Settings) GetDefaultLimit() int64 {
-	if x != nil {
-		return x.DefaultLimit
+	if x != nil && x.DefaultLimit != nil {
+		return *x.DefaultLimit
 	}
 	return 0
 }
@@ -888,7 +889,7 @@ var File_internal_ledger_budget_budget_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\n" +
-	"#internal/ledger/budget/budget.proto\x12\rration.budget\"\x83\x04\n" +
+	"#internal/ledger/budget/budget.proto\x12\rration.budget\"\x9a\x04\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x1c\n" +
 	"\tparameter\x18\x02 \x01(\rR\tparameter\x12\x1c\n" +
@@ -898,8 +899,8 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"daySeconds\x12\x1a\n" +
 	"\banalysts\x18\x06 \x01(\rR\banalysts\x12>\n" +
 	"\aweights\x18\a \x03(\v2$.ration.budget.Settings.WeightsEntryR\aweights\x12;\n" +
-	"\x06limits\x18\b \x03(\v2#.ration.budget.Settings.LimitsEntryR\x06limits\x12#\n" +
-	"\rdefault_limit\x18\t \x01(\x03R\fdefaultLimit\x12*\n" +
+	"\x06limits\x18\b \x03(\v2#.ration.budget.Settings.LimitsEntryR\x06limits\x12(\n" +
+	"\rdefault_limit\x18\t \x01(\x03H\x00R\fdefaultLimit\x88\x01\x01\x12*\n" +
 	"\x05reuse\x18\n" +
 	" \x01(\x0e2\x14.ration.budget.ReuseR\x05reuse\x1a:\n" +
 	"\fWeightsEntry\x12\x10\n" +
@@ -907,7 +908,8 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a9\n" +
 	"\vLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xdf\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x10\n" +
+	"\x0e_default_limit\"\xdf\x01\n" +
 	"\aVerdict\x123\n" +
 	"\bobstacle\x18\x01 \x01(\x0e2\x17.ration.budget.ObstacleR\bobstacle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -1022,6 +1024,7 @@ func file_internal_ledger_budget_budget_proto_init() {
 	if File_internal_ledger_budget_budget_proto != nil {
 		return
 	}
+	file_internal_ledger_budget_budget_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -2,34 +2,66 @@ package budget
 
 import (
 	"fmt"
+	"math"
 
 	"ration/internal/day"
 	"ration/internal/privacy"
 )
 
-// Fits reports whether Hold would accept the claim. It stops at the first
-// obstacle and allocates nothing.
-func (b *Book) Fits(claim Claim) bool {
-	runs := b.overlapping(claim.Days)
-	if claim.Cost <= 0 || claim.Cost > b.cap || len(runs) != b.ownedRuns(claim.Days) {
+// This file is all that decides spend. It knows the cap and the analyst's limit
+// and nothing of fairness, so a log means the same under any policy.
+
+// Bar returns what forbids a claim under every policy, or nil: a day that is not
+// loaded, the cap, or the analyst's limit.
+func (b *Book) Bar(claim Claim) *Verdict {
+	if b.allows(claim) {
+		return nil
+	}
+	limit := b.limitOf(claim.Analyst)
+	return b.explain(claim, func(r *run, i int, own *account) (privacy.Rho, estimate) {
+		return min(b.cap-r.used[i], limit-own.used[i]), estimate{}
+	})
+}
+
+func (b *Book) allows(claim Claim) bool {
+	runs, loaded := b.runsOf(claim)
+	if !loaded {
 		return false
 	}
-	terms := b.termsFor(claim)
-	// The newest runs are the likeliest to be short, so they come first.
-	for at := len(runs) - 1; at >= 0; at-- {
-		r := runs[at]
-		from, to := offsets(r.number, claim.Days)
-		if wanted := uint32(1)<<to - uint32(1)<<from; r.loaded&wanted != wanted {
-			return false
-		}
+	limit := b.limitOf(claim.Analyst)
+	for _, r := range runs {
 		own := r.accountOf(claim.Analyst)
-		for i := from; i < to; i++ {
-			if terms.room(r, i, own) < claim.Cost {
+		for i, end := offsets(r.number, claim.Days); i < end; i++ {
+			if claim.Cost > b.cap-r.used[i] || claim.Cost > limit-own.used[i] {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+func (b *Book) limitOf(analyst Analyst) privacy.Rho {
+	if limit, limited := b.settings.Limit(analyst); limited {
+		return limit
+	}
+	return math.MaxInt64
+}
+
+// runsOf returns the book's runs among a claim's days. It reports false if the
+// cost could fit no block, or one of this shard's days is not loaded.
+func (b *Book) runsOf(claim Claim) (runs []*run, possible bool) {
+	runs = b.overlapping(claim.Days)
+	if claim.Cost <= 0 || claim.Cost > b.cap || len(runs) != b.ownedRuns(claim.Days) {
+		return nil, false
+	}
+	for _, r := range runs {
+		from, to := offsets(r.number, claim.Days)
+		wanted := uint32(1)<<to - uint32(1)<<from
+		if r.loaded&wanted != wanted {
+			return nil, false
+		}
+	}
+	return runs, true
 }
 
 // ownedRuns counts the runs among days that belong to this shard.
@@ -45,35 +77,34 @@ func (b *Book) ownedRuns(days day.Range) int {
 	return int(last-first)/b.shards + 1
 }
 
-// Check returns nil if the claim fits now, and otherwise says why not.
-func (b *Book) Check(claim Claim) *Verdict {
-	if b.Fits(claim) {
+// explain says why a claim was turned down. room gives the largest cost that a
+// block would take now, and when it is likely to take the claim's. The verdict
+// is nil only if none of the claim's days is this shard's.
+func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (privacy.Rho, estimate)) *Verdict {
+	if b.ownedRuns(claim.Days) == 0 {
 		return nil
 	}
 	if missing := b.missing(claim.Days); missing != nil {
 		return missing
 	}
-	verdict := &Verdict{}
-	terms := b.termsFor(claim)
+	verdict, limit := &Verdict{}, b.limitOf(claim.Analyst)
 	for _, r := range b.overlapping(claim.Days) {
 		own := r.accountOf(claim.Analyst)
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
 			unspent := b.cap - (r.used[i] - r.held[i])
+			free, start := room(r, i, own)
 			switch {
 			case claim.Cost <= 0 || claim.Cost > unspent:
 				verdict.add(Obstacle_OBSTACLE_NEVER_FITS, r.day(i), unspent, estimate{})
-			case claim.Cost > terms.limit-max(0, own.used[i]-r.held[i]): // any hold may be theirs, and be released
-				verdict.add(Obstacle_OBSTACLE_OVER_LIMIT, r.day(i), max(0, terms.limit-own.used[i]), estimate{})
-			default:
-				if room := terms.room(r, i, own); room < claim.Cost {
-					verdict.add(Obstacle_OBSTACLE_SHORT, r.day(i), max(0, room), terms.estimate(r, i, own))
-				}
+			case claim.Cost > limit-max(0, own.used[i]-r.held[i]): // any hold may be theirs, and be released
+				verdict.add(Obstacle_OBSTACLE_OVER_LIMIT, r.day(i), max(0, limit-own.used[i]), estimate{})
+			case claim.Cost > free:
+				verdict.add(Obstacle_OBSTACLE_SHORT, r.day(i), max(0, free), start)
 			}
 		}
 	}
-	if verdict.Days == 0 {
-		return nil // none of the days is this shard's
-	}
+	// Finding no reason must not turn a no into a yes.
+	verdict.Obstacle = max(verdict.Obstacle, Obstacle_OBSTACLE_SHORT)
 	return verdict
 }
 
@@ -100,9 +131,9 @@ func (b *Book) missing(days day.Range) *Verdict {
 	return verdict
 }
 
-// Hold reserves the claim on all of its blocks, or on none and says why.
+// Hold reserves the claim on all of its blocks, or on none and says what bars it.
 func (b *Book) Hold(claim Claim) *Verdict {
-	verdict := b.Check(claim)
+	verdict := b.Bar(claim)
 	if verdict == nil {
 		b.move(claim, claim.Cost, claim.Cost)
 	}
@@ -111,53 +142,60 @@ func (b *Book) Hold(claim Claim) *Verdict {
 
 // Charge is Hold and Settle in one.
 func (b *Book) Charge(claim Claim) *Verdict {
-	verdict := b.Check(claim)
+	verdict := b.Bar(claim)
 	if verdict == nil {
 		b.move(claim, claim.Cost, 0)
 	}
 	return verdict
 }
 
-// Settle turns a held claim into spend. Each Hold ends in one Settle or Release.
+// Settle turns a held claim into spend. Each Hold ends in one Settle or Refund.
 func (b *Book) Settle(claim Claim) { b.move(claim, 0, -claim.Cost) }
 
-// Release gives a held claim back.
-func (b *Book) Release(claim Claim) { b.move(claim, -claim.Cost, -claim.Cost) }
+// Refund gives a held claim back.
+func (b *Book) Refund(claim Claim) { b.move(claim, -claim.Cost, -claim.Cost) }
 
 // move adds to what the claim's blocks have in use, and to the part that is held.
 func (b *Book) move(claim Claim, used, held privacy.Rho) {
 	for _, r := range b.overlapping(claim.Days) {
 		r.changed = true
-		from, to := offsets(r.number, claim.Days)
-		if held != 0 {
-			for i := from; i < to; i++ {
-				// Going on would refund spend, which is worse than stopping.
-				if r.held[i]+held < 0 {
-					panic(fmt.Sprintf("budget: %s has no hold of %d to end", r.day(i), -held))
-				}
-				r.held[i] += held
-			}
-		}
-		if used != 0 {
-			own := r.changeAccount(claim.Analyst)
-			for i := from; i < to; i++ {
-				r.used[i] += used
-				own.used[i] += used
+		own := r.changeAccount(claim.Analyst)
+		for i, end := offsets(r.number, claim.Days); i < end; i++ {
+			r.used[i] += used
+			r.held[i] += held
+			own.used[i] += used
+			if !r.sound(i, b.cap) {
+				panic(r.unsound(i, b.cap)) // going on would overspend or refund spend, which is worse than stopping
 			}
 		}
 	}
 }
 
+// sound is the invariant that the product exists for.
+func (r *run) sound(i int, cap privacy.Rho) bool {
+	return 0 <= r.held[i] && r.held[i] <= r.used[i] && r.used[i] <= cap && r.unlocked[i] <= cap
+}
+
+func (r *run) unsound(i int, cap privacy.Rho) error {
+	return fmt.Errorf("budget: %s has %d in use, %d held and %d unlocked, under a cap of %d",
+		r.day(i), r.used[i], r.held[i], r.unlocked[i], cap)
+}
+
 // changeAccount returns an analyst's account, marked for the next checkpoint.
 func (r *run) changeAccount(analyst Analyst) *account {
+	own := r.ensureAccount(analyst)
+	if !own.changed {
+		own.changed = true
+		r.changedAccounts = append(r.changedAccounts, analyst)
+	}
+	return own
+}
+
+func (r *run) ensureAccount(analyst Analyst) *account {
 	own := r.accounts[analyst]
 	if own == nil {
 		own = &account{}
 		r.accounts[analyst] = own
-	}
-	if !own.changed {
-		own.changed = true
-		r.changedAccounts = append(r.changedAccounts, analyst)
 	}
 	return own
 }

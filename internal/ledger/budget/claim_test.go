@@ -42,7 +42,7 @@ func TestObstacles(t *testing.T) {
 }
 
 func TestAHoldThatMayAbortRefusesNobodyForGood(t *testing.T) {
-	b, claim := openBook(100, &Settings{Immediate: true, DefaultLimit: 10}), Claim{1, days(3, 4), 6}
+	b, claim := openBook(100, &Settings{Immediate: true, DefaultLimit: new(int64(10))}), Claim{1, days(3, 4), 6}
 	b.Hold(claim)
 	if verdict := b.Check(claim); verdict.GetObstacle() != Obstacle_OBSTACLE_SHORT {
 		t.Errorf("while held: %v", verdict)
@@ -61,7 +61,7 @@ func TestSpendCannotBeReleased(t *testing.T) {
 			t.Error("a charge was refunded")
 		}
 	}()
-	b.Release(claim)
+	b.Refund(claim)
 }
 
 func BenchmarkChargeThreeYears(b *testing.B) {
@@ -75,5 +75,45 @@ func BenchmarkChargeThreeYears(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestACheckpointOverTheCapIsNotRestored(t *testing.T) {
+	large := openBook(500, &Settings{Immediate: true})
+	large.Charge(Claim{1, days(3, 4), 500})
+	refused := 0
+	large.Checkpoint(func(key, value []byte) {
+		if NewBook(100, 0, 1).Restore(key, value) != nil {
+			refused++
+		}
+	})
+	// The header, and four runs that are unlocked past the cap.
+	if refused != 5 {
+		t.Errorf("%d records were refused", refused)
+	}
+}
+
+func TestTheBookEnforcesTheCapAndTheLimitWhateverThePolicy(t *testing.T) {
+	b := openBook(100, &Settings{Policy: PolicyDPFT, Limits: map[uint32]int64{2: 0}})
+	claim := Claim{1, days(3, 4), 60}
+	if b.Fits(claim) || b.Charge(claim) != nil {
+		t.Fatal("a claim on locked budget should be against advice, and yet be charged")
+	}
+	for want, claim := range map[Obstacle]Claim{Obstacle_OBSTACLE_NEVER_FITS: claim, Obstacle_OBSTACLE_OVER_LIMIT: {2, days(0, 0), 1}} {
+		if verdict := b.Charge(claim); verdict.GetObstacle() != want {
+			t.Errorf("%v got %v", claim, verdict)
+		}
+	}
+}
+
+func TestAdviceCountsProposals(t *testing.T) {
+	b, claim := openBook(100, &Settings{Immediate: true}), Claim{1, days(20, 40), 60}
+	b.Propose(claim)
+	if verdict := b.Check(claim); verdict == nil || verdict.Final() || b.Bar(claim) != nil {
+		t.Errorf("behind a proposal the verdict is %v", verdict)
+	}
+	b.Withdraw(claim)
+	if !b.Fits(claim) {
+		t.Error("a withdrawn proposal still counts")
 	}
 }

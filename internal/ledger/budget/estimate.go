@@ -25,7 +25,7 @@ func (e estimate) after(other estimate) bool {
 
 // estimate says when a block that is short is likely to take the claim.
 func (t *terms) estimate(r *run, i int, own *account) estimate {
-	spent := r.used[i] - r.held[i]
+	spent := r.used[i] - r.held[i] + r.proposed[i]
 	lacking := spent + t.cost - r.unlocked[i]
 	if lacking <= 0 {
 		return estimate{}
@@ -42,7 +42,7 @@ func (t *terms) estimate(r *run, i int, own *account) estimate {
 		// Steps repay advances first, and then only surplus raises the ceiling.
 		unlocked := max(r.unlocked[i], spent)
 		byAdvance := stepsFor(max(t.cost-t.MaxAdvance()+spent, 2*(spent+t.cost)-t.cap) - unlocked)
-		toRise := stepsToRise(t.entitlement(r.levels[i], own.used[i], own.asked[i]), t.cost)
+		toRise := stepsToRise(t.entitlement(r.levels[i], own.taken(i), own.asked[i]), t.cost)
 		byChance = byAdvance <= toRise && toRise < steps
 		steps = min(steps, max(byAdvance, toRise))
 	}

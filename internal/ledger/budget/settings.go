@@ -99,7 +99,7 @@ func (s *Settings) Limit(analyst Analyst) (limit privacy.Rho, limited bool) {
 	if own, named := s.GetLimits()[uint32(analyst)]; named {
 		return privacy.Rho(own), true
 	}
-	return privacy.Rho(s.GetDefaultLimit()), s.GetDefaultLimit() > 0
+	return privacy.Rho(s.GetDefaultLimit()), s != nil && s.DefaultLimit != nil
 }
 
 // totalWeight returns the sum of all analysts' weights.

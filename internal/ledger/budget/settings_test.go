@@ -9,7 +9,7 @@ func TestValidate(t *testing.T) {
 		}
 	}
 	for _, bad := range []*Settings{
-		{Policy: "lottery"}, {HorizonDays: 1e6}, {DaySeconds: 1e6}, {Reuse: 9}, {DefaultLimit: -1},
+		{Policy: "lottery"}, {HorizonDays: 1e6}, {DaySeconds: 1e6}, {Reuse: 9}, {DefaultLimit: new(int64(-1))},
 		{Weights: map[uint32]uint32{1: 0}}, {Weights: map[uint32]uint32{1: MaxWeight + 1}}, {Limits: map[uint32]int64{1: -1}},
 	} {
 		if bad.Validate() == nil {

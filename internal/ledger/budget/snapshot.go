@@ -50,7 +50,8 @@ func (b *Book) Checkpoint(put func(key, value []byte)) {
 	}
 }
 
-// Restore reads back one record that Checkpoint wrote. Any order will do.
+// Restore reads back one record that Checkpoint wrote. Any order will do. After
+// an error, such as a block that is over its cap, the book must not be used.
 func (b *Book) Restore(key, value []byte) error {
 	if len(key) == 0 || key[0] < keyHeaderV1 || key[0] > keyAccountV1 {
 		return fmt.Errorf("budget record %x is of an unknown format", key)
@@ -60,9 +61,20 @@ func (b *Book) Restore(key, value []byte) error {
 		return fmt.Errorf("budget record %x: %w", key, err)
 	}
 	if key[0] == keyHeaderV1 {
+		if privacy.Rho(record.Cap) != b.cap {
+			return fmt.Errorf("budget: the stored cap is %d, and the dataset's is %d", record.Cap, b.cap)
+		}
 		b.absorbHeader(&record)
 	}
 	b.absorbRuns(&record)
+	for _, state := range record.Runs {
+		r := b.ensureRun(day.Run(state.Run))
+		for i := range day.RunDays {
+			if !r.sound(i, b.cap) {
+				return r.unsound(i, b.cap)
+			}
+		}
+	}
 	return nil
 }
 

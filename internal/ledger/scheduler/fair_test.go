@@ -44,7 +44,7 @@ func flood(book *budget.Book, length int, grow bool) {
 		for analyst := range budget.Analyst(20) {
 			small := claim(analyst, book.Newest()-6, book.Newest(), privacy.One/2000*privacy.Rho(1+step%5))
 			demand.Observe(small)
-			book.Charge(small)
+			book.Grant(small)
 		}
 	}
 }

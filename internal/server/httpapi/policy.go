@@ -63,7 +63,7 @@ func describePolicy(view *catalog.View, settings *budget.Settings) apitypes.Poli
 		Reuse:        strings.ToLower(strings.TrimPrefix(settings.Reuse.String(), reusePrefix)),
 		Weights:      map[string]float64{},
 		Limits:       map[string]privacy.Rho{},
-		DefaultLimit: privacy.Rho(settings.DefaultLimit),
+		DefaultLimit: (*privacy.Rho)(settings.DefaultLimit),
 	}
 	if settings.Immediate {
 		policy.Unlock = schema.Immediate
@@ -84,7 +84,12 @@ func applyPolicy(view *catalog.View, settings *budget.Settings, change apitypes.
 	setIfGiven(&settings.Parameter, change.Parameter)
 	setIfGiven(&settings.HorizonDays, change.HorizonDays)
 	setIfGiven(&settings.DaySeconds, change.DaySeconds)
-	setIfGiven(&settings.DefaultLimit, (*int64)(change.DefaultLimit))
+	if change.DefaultLimit != nil && change.RemoveDefaultLimit {
+		return badRequest("bad_policy", "give default_limit or remove_default_limit, not both")
+	}
+	if change.DefaultLimit != nil || change.RemoveDefaultLimit {
+		settings.DefaultLimit = (*int64)(change.DefaultLimit)
+	}
 	if unlock := change.Unlock; unlock != nil {
 		if *unlock != schema.Paced && *unlock != schema.Immediate {
 			return badRequest("bad_policy", "unlock must be %s or %s", schema.Paced, schema.Immediate)

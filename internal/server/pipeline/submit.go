@@ -162,7 +162,7 @@ func (r *run) candidate(ctx context.Context) (*pb.Release, error) {
 		return nil, apitypes.Errorf(http.StatusServiceUnavailable, "data_unavailable",
 			"No copy of some of the job's days can be reached from this node. Retry with the same ID.")
 	}
-	candidate := &pb.Release{Answer: r.Release(exact), Noise: receipt.AppendNoise(nil, r.Noises), Cost: int64(r.Cost)}
+	candidate := &pb.Release{Answer: r.Release(exact, privacy.NewSeed()), Noise: receipt.AppendNoise(nil, r.Noises), Cost: int64(r.Cost)}
 	candidate.Seal = describe(r.dataset, r.job, candidate).Seal()
 	return candidate, nil
 }
