@@ -59,7 +59,7 @@ For a cluster of "ration up", leave the host out.`,
 		for _, node := range status.Nodes {
 			peers[transport.NodeID(node.ID)] = node.PeerAddress
 		}
-		if err := folder.WriteNode(id, site, peers); err != nil {
+		if err := folder.AddNode(id, site, peers); err != nil {
 			return err
 		}
 		return printResult(command, plannedNode{id, folder.URL(site), folder.ConfigDir(id)}, func(w io.Writer) {

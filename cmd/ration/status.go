@@ -59,9 +59,11 @@ func printStatus(w io.Writer, status client.Status) {
 		if node.Up {
 			uptime = time.Since(node.Started).Truncate(time.Second).String()
 		}
-		rows = append(rows, cells(node.ID, node.URL, cmp.Or(node.Zone, "-"), node.State, uptime, node.Replicas, node.Leaders, node.Version))
+		rows = append(rows, cells(node.ID, node.URL, cmp.Or(node.Zone, "-"), node.State, uptime, node.Replicas, node.Leaders,
+			node.Version, node.Release))
 	}
-	printTable(w, []string{"NODE", "URL", "ZONE", "STATE", "UP", "REPLICAS", "LEADS", "VERSION"}, rows)
+	printTable(w, []string{"NODE", "URL", "ZONE", "STATE", "UP", "REPLICAS", "LEADS", "VERSION", "RELEASE"}, rows)
+	fmt.Fprintf(w, "\nThe cluster uses the commands and formats of release %d.\n", status.Release)
 
 	rows = [][]string{groupRow("catalog", status.Catalog)}
 	for shard, group := range status.Shards {

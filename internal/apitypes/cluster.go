@@ -8,6 +8,7 @@ type Status struct {
 	Healthy  bool          `json:"healthy" doc:"There are no problems, so any one node may be restarted."`
 	Problems []string      `json:"problems" doc:"What is wrong or under way, for people."`
 	Replicas int           `json:"replicas" doc:"Replicas wanted for each shard."`
+	Release  uint32        `json:"release" doc:"The oldest release among the nodes, as recorded. Nothing newer is used."`
 	Nodes    []NodeStatus  `json:"nodes" doc:"Every node that has not been removed."`
 	Catalog  GroupStatus   `json:"catalog"`
 	Shards   []GroupStatus `json:"shards" doc:"The ledger's shards, from shard 0."`
@@ -26,6 +27,8 @@ type NodeStatus struct {
 	Leaders     int    `json:"leaders" doc:"Raft groups that it leads."`
 
 	Version        string    `json:"version,omitempty" doc:"Version of its binary."`
+	Release        uint32    `json:"release,omitempty" doc:"Numbers the commands and formats that its binary understands."`
+	Slow           bool      `json:"slow,omitempty" doc:"It is losing most of its time to pauses or to its disk."`
 	Started        time.Time `json:"started,omitzero"`
 	NotReady       string    `json:"not_ready,omitempty" doc:"Why it does not serve clients."`
 	CatalogVersion uint64    `json:"catalog_version"`

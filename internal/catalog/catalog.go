@@ -7,6 +7,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -16,7 +17,6 @@ import (
 	"time"
 
 	"ration/internal/catalog/catalogpb"
-	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
 )
 
@@ -31,7 +31,10 @@ type Network interface {
 
 // Config is what a node's catalog needs.
 type Config struct {
-	Dir      string
+	Dir string
+	// MarkFile records the newest version that Dir ever had. It must be outside the node's
+	// data folder, so that it shows when that is restored.
+	MarkFile string
 	Self     transport.NodeID
 	Founding *catalogpb.Entry   // from Found; the same on every node
 	Seeds    []transport.NodeID // more peers to ask, for when the founders are gone
@@ -39,7 +42,11 @@ type Config struct {
 	// StaleAfter is how long the node goes on accepting tokens without word,
 	// even at second hand, that its copy is the newest. Zero is for ever.
 	StaleAfter time.Duration
-	Logger     *slog.Logger
+	// Release is the program's, ThisRelease. Stop is given an OutdatedError if the cluster
+	// turns out to have a later one, and must end the node.
+	Release Release
+	Stop    func(cause error)
+	Logger  *slog.Logger
 }
 
 // Catalog is one node's copy of the catalog. It is safe for concurrent use.
@@ -54,6 +61,8 @@ type Catalog struct {
 	pulsedAt    atomic.Pointer[time.Time] // when the process was last seen to run
 	wokeAt      atomic.Pointer[time.Time] // when it started, or its last pause ended
 	refreshed   chan time.Time            // holds when the last Refresh began to search; empty during one
+	lastBarrier chan barrier              // empty during one
+	forked      atomic.Bool               // the copy has entries that the group has lost to a rollback
 
 	mutex   sync.Mutex
 	entries [][]byte      // encoded, to save memory; entries[i] has version i+1
@@ -67,7 +76,7 @@ type Catalog struct {
 
 // Open reads the node's copy from disk and offers it to peers.
 func Open(config Config) (*Catalog, error) {
-	file, stored, err := openFile(config.Dir)
+	file, stored, err := openFile(config)
 	if err != nil {
 		return nil, fmt.Errorf("opening the catalog: %w", err)
 	}
@@ -84,6 +93,8 @@ func Open(config Config) (*Catalog, error) {
 	c.view.Store(view)
 	c.confirmedAt.Store(new(file.confirmed(view.Version)))
 	c.refreshed <- time.Time{}
+	c.lastBarrier = make(chan barrier, 1)
+	c.lastBarrier <- barrier{}
 	config.Network.Handle(transport.Catalog, c.decided)
 	config.Network.Serve(transport.Catalog, c.serve)
 	return c, nil
@@ -105,16 +116,14 @@ func (c *Catalog) Start(propose func(proposal []byte)) {
 func (c *Catalog) Close() error {
 	c.stop()
 	c.loops.Wait()
-	return c.file.entries.Close()
+	return c.file.close()
 }
 
 // View returns the newest version that this node has.
 func (c *Catalog) View() *View { return c.view.Load() }
 
-// FoundingPlacement returns where the Raft groups were first placed.
-func (c *Catalog) FoundingPlacement() replica.Placement {
-	return new(View).replay(c.config.Founding).Placement
-}
+// FirstView returns the catalog as the cluster began.
+func (c *Catalog) FirstView() *View { return new(View).replay(c.config.Founding) }
 
 // Watch calls watcher with the current View before it returns, and then with
 // newer ones from a goroutine of its own. A slow watcher skips versions.
@@ -163,29 +172,48 @@ func (c *Catalog) entriesAfter(version uint64) [][]byte {
 	return slices.Clip(c.entries[min(version, uint64(len(c.entries))):])
 }
 
-// accept adds those of some committed entries that continue this node's copy.
+// accept adds those of some committed entries that continue this node's copy. They take
+// effect at once, and are synced before it, or any other call of it, returns.
 func (c *Catalog) accept(entries [][]byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	view, known := c.View(), len(c.entries)
 	for _, encoded := range entries {
-		if entry := decodeEntry(encoded); entry.Version == view.Version+1 {
-			view = view.replay(entry)
-			c.entries = append(c.entries, encoded)
+		entry := decodeEntry(encoded)
+		if entry.Version <= view.Version && !bytes.Equal(entry.Id, c.idAt(entry.Version)) {
+			c.noteFork()
 		}
+		if entry.Version != view.Version+1 || c.forked.Load() {
+			continue
+		}
+		if err := c.config.Release.understands(entry); err != nil {
+			c.config.Stop(err)
+			break
+		}
+		view = view.replay(entry)
+		c.entries = append(c.entries, encoded)
 	}
 	if len(c.entries) == known {
 		return
 	}
-	if err := c.file.append(c.entries[known:]); err != nil {
-		c.config.Logger.Error("cannot store the catalog; it will be fetched again after a restart", "error", err)
-	}
 	c.view.Store(view)
 	close(c.changed)
 	c.changed = make(chan struct{})
+	if err := c.file.append(c.entries[known:], view.Version); err != nil {
+		c.config.Logger.Error("cannot store the catalog; it will be fetched again after a restart", "error", err)
+	}
 }
 
-// persist syncs the copy soon after it changes, and renews its date now and then.
+// idAt returns the ID of the proposal that made a version. It needs the mutex.
+func (c *Catalog) idAt(version uint64) []byte { return decodeEntry(c.entries[version-1]).Id }
+
+func (c *Catalog) noteFork() {
+	if !c.forked.Swap(true) {
+		c.config.Logger.Error("this node's copy of the catalog has changes that the cluster has lost; it serves no clients")
+	}
+}
+
+// persist notes the copy's date soon after it changes, and renews it now and then.
 func (c *Catalog) persist() {
 	var savedVersion uint64
 	var savedAt time.Time

@@ -134,11 +134,19 @@ func (c *Catalog) change(ctx context.Context, actor string, entry *catalogpb.Ent
 
 // commit returns once the entry is committed and every reachable node would act on it.
 func (c *Catalog) commit(ctx context.Context, actor string, entry *catalogpb.Entry) (version uint64, err error) {
+	entry.Actor, entry.UnixMillis = actor, time.Now().UnixMilli()
+	if version, err = c.submit(ctx, entry, decideTimeout); err == nil {
+		c.publish(ctx, entry, version)
+	}
+	return version, err
+}
+
+// submit has the group decide a proposal, and returns once this node has the version that follows.
+func (c *Catalog) submit(ctx context.Context, entry *catalogpb.Entry, timeout time.Duration) (uint64, error) {
 	if entry.Id == nil {
 		entry.Id = []byte(rand.Text())
 	}
-	entry.Actor, entry.UnixMillis = actor, time.Now().UnixMilli()
-	deciding, cancel := context.WithTimeout(ctx, decideTimeout)
+	deciding, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
 	proposal, err := proto.Marshal(entry)
@@ -159,7 +167,6 @@ func (c *Catalog) commit(ctx context.Context, actor string, entry *catalogpb.Ent
 				c.pull(ctx, d.leader)
 			}
 			if c.View().Version >= d.Version {
-				c.publish(ctx, entry, d.Version)
 				return d.Version, nil
 			}
 		case <-time.After(resendInterval):

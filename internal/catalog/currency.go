@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
+	"ration/internal/catalog/catalogpb"
 )
 
 // Peers leave a node out of announcements while they take it to be down, which
@@ -13,6 +14,11 @@ const (
 	pulseInterval = 250 * time.Millisecond
 	pauseLength   = 3 * pulseInterval
 	settleTime    = time.Second
+)
+
+const (
+	barrierInterval = 20 * time.Millisecond // at least, between one node's barriers
+	barrierTimeout  = time.Second
 )
 
 // Authenticate returns the user whose token this is. Unlike View.Authenticate
@@ -28,23 +34,59 @@ func (c *Catalog) Authenticate(token string) (*User, error) {
 		return nil, err
 	}
 	user, err := c.View().Authenticate(token, now)
-	if err == ErrUnknownToken && apitypes.IsTokenText(token) {
-		doubt := c.Recheck(c.ctx, "token")
-		if user, err = c.View().Authenticate(token, now); err == ErrUnknownToken && doubt != nil {
-			return nil, doubt
-		}
+	if err != ErrUnknownToken || !apitypes.IsTokenText(token) {
+		return user, err
+	}
+	c.Refresh(c.ctx) // enough to find a new user, and cheaper than Recheck
+	if user, err = c.View().Authenticate(token, now); err != ErrUnknownToken {
+		return user, err
+	}
+	doubt := c.Recheck(c.ctx, "token")
+	if user, err = c.View().Authenticate(token, now); err == ErrUnknownToken && doubt != nil {
+		return nil, doubt
 	}
 	return user, err
 }
 
-// Recheck catches up, for a caller who found something missing from View. If
-// that is still missing, an error means that it may exist all the same: a node
-// that is cut off must send its clients elsewhere, and not tell them no.
+// Recheck catches up, for a caller who found something missing from View. If that is
+// still missing, an error means that it may exist all the same. Only a majority of the
+// group, asked after the call began, can show that it does not: a copy that was the
+// newest a moment ago may lack what was confirmed since.
 func (c *Catalog) Recheck(ctx context.Context, what string) error {
-	if c.Refresh(ctx); c.Age() > pollInterval {
-		return refuse(CodeStale, "this node knows no such %s, but cannot reach the catalog to be sure: check it, or use another node", what)
+	if c.Age() > recentAge {
+		c.Refresh(ctx)
+	}
+	if c.Age() > recentAge || !c.passBarrier(ctx) {
+		return refuse(CodeStale,
+			"this node knows no such %s, but cannot reach the catalog to be sure: check it, or use another node", what)
 	}
 	return nil
+}
+
+// A barrier is a proposal that brings the node up to date with all that came before it.
+type barrier struct {
+	began  time.Time
+	passed bool
+}
+
+// passBarrier reports whether View has every change confirmed before the call. Callers
+// share barriers, so that a flood of wrong tokens costs the group little.
+func (c *Catalog) passBarrier(ctx context.Context) bool {
+	asked := time.Now()
+	select {
+	case last := <-c.lastBarrier:
+		if last.began.Before(asked) {
+			c.sleep(barrierInterval - time.Since(last.began))
+			last.began = time.Now()
+			proposal := &catalogpb.Entry{Change: &catalogpb.Entry_Barrier{Barrier: &catalogpb.Barrier{}}}
+			_, err := c.submit(c.ctx, proposal, barrierTimeout) // not ctx: others rely on it too
+			last.passed = err == nil
+		}
+		c.lastBarrier <- last
+		return last.passed
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // pulse notices pauses of the whole process.
@@ -64,6 +106,9 @@ func (c *Catalog) Age() time.Duration { return time.Since(*c.confirmedAt.Load())
 
 // Current returns why the node must not answer from its copy, or nil.
 func (c *Catalog) Current() error {
+	if c.forked.Load() {
+		return refuse(CodeStale, "this node's copy of the catalog has changes that the cluster has lost: use another node")
+	}
 	if c.confirmedAt.Load().IsZero() {
 		return refuse(CodeStale, "this node is still catching up on the catalog: retry, or use another node")
 	}
@@ -76,6 +121,9 @@ func (c *Catalog) Current() error {
 // confirm notes that View was the newest at some time. The first note is on disk
 // before it lets the node serve, or a restart could make it need the catalog's majority.
 func (c *Catalog) confirm(at time.Time) {
+	if c.View().Version < c.file.markedAtOpen {
+		return // whoever said so is behind what this node once had
+	}
 	if c.confirmedAt.Load().IsZero() {
 		c.save(c.View().Version, at)
 	}

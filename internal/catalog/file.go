@@ -9,41 +9,99 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ration/internal/cluster/replica/raftlog"
 )
 
-// The files of stored format 1.
+// The files of stored format 2.
 const (
-	entriesName   = "entries.1"   // records of length, checksum and Entry, from version 2
+	entriesName   = "entries.2"   // records of length, checksum and Entry, from version 2
 	confirmedName = "confirmed.1" // a version, and when it was known to be the newest
-	headerBytes   = 8
+	// barredName had the same records in format 1, and is now an empty folder. Version 0.1.0
+	// opens it before any other data, so it stops there and changes nothing.
+	barredName  = "entries.1"
+	headerBytes = 8
 )
 
-// file is a node's copy of the catalog on disk. The durable original is the
-// group's Raft log, so a torn or damaged tail is cut off and fetched again, and
-// nothing waits for a sync.
+// file is a node's copy of the catalog on disk. The original is the group's Raft log,
+// so a torn or damaged tail is cut off and fetched again.
 type file struct {
-	dir     string
-	entries *os.File
+	dir           string
+	entries, mark raftlog.File
+	size          int64 // of the records
+	// markedAtOpen is the newest version that the node ever had before it started. With an
+	// older one it could accept a token that it has refused.
+	markedAtOpen uint64
 }
 
-func openFile(dir string) (*file, [][]byte, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, nil, err
-	}
-	handle, err := os.OpenFile(filepath.Join(dir, entriesName), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+// openFile changes nothing if the copy is from a later release.
+func openFile(config Config) (_ *file, entries [][]byte, err error) {
+	folder, err := raftlog.MakeFolder(vfs.Default, config.Dir)
 	if err != nil {
 		return nil, nil, err
 	}
-	data, err := io.ReadAll(handle)
-	if err != nil {
-		return nil, nil, errors.Join(err, handle.Close())
+	if err := barFormat1(folder); err != nil {
+		return nil, nil, err
+	}
+	path := filepath.Join(config.Dir, entriesName)
+	data, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, nil, err
 	}
 	entries, intactBytes := readRecords(data)
-	if err := handle.Truncate(int64(intactBytes)); err != nil {
-		return nil, nil, errors.Join(err, handle.Close())
+	for _, entry := range entries {
+		if err := config.Release.understands(decodeEntry(entry)); err != nil {
+			return nil, nil, err
+		}
 	}
-	return &file{dir, handle}, entries, nil
+	if intactBytes < len(data) {
+		if err := os.Truncate(path, int64(intactBytes)); err != nil {
+			return nil, nil, err
+		}
+	}
+	f := &file{dir: config.Dir, size: int64(intactBytes)}
+	if f.entries, _, err = folder.Open(entriesName); err != nil {
+		return nil, nil, err
+	}
+	if err := f.openMark(config.MarkFile); err != nil {
+		return nil, nil, errors.Join(err, f.entries.Close())
+	}
+	if err := f.sync(uint64(1 + len(entries))); err != nil {
+		return nil, nil, errors.Join(err, f.close())
+	}
+	return f, entries, nil
 }
+
+func barFormat1(folder raftlog.DiskFolder) error {
+	barred := filepath.Join(folder.Path, barredName)
+	if info, err := os.Stat(barred); err == nil && !info.IsDir() {
+		if err := os.Rename(barred, filepath.Join(folder.Path, entriesName)); err != nil {
+			return err
+		}
+	}
+	_, err := raftlog.MakeFolder(folder.FS, barred)
+	return err
+}
+
+func (f *file) openMark(path string) error {
+	folder, err := raftlog.MakeFolder(vfs.Default, filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	if f.mark, _, err = folder.Open(filepath.Base(path)); err != nil {
+		return err
+	}
+	var version [8]byte // stays zero if the file is new
+	if _, err := f.mark.ReadAt(version[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return errors.Join(err, f.mark.Close())
+	}
+	f.markedAtOpen = binary.BigEndian.Uint64(version[:])
+	return nil
+}
+
+func (f *file) close() error { return errors.Join(f.entries.Close(), f.mark.Close()) }
 
 func readRecords(data []byte) (entries [][]byte, intactBytes int) {
 	for rest := data; len(rest) >= headerBytes; rest = data[intactBytes:] {
@@ -64,20 +122,33 @@ func readRecords(data []byte) (entries [][]byte, intactBytes int) {
 	return entries, intactBytes
 }
 
-func (f *file) append(entries [][]byte) error {
+// append durably adds the entries that lead to a version.
+func (f *file) append(entries [][]byte, version uint64) error {
 	var data []byte
 	for _, record := range entries {
 		data = binary.BigEndian.AppendUint32(data, uint32(len(record)))
 		data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(record))
 		data = append(data, record...)
 	}
-	_, err := f.entries.Write(data)
-	return err
+	_, err := f.entries.WriteAt(data, f.size)
+	f.size += int64(len(data))
+	return errors.Join(err, f.sync(version))
+}
+
+// sync marks a version after its entries, so a power cut never leaves a sound copy behind
+// its mark. It marks it even if they could not be stored, since the node has acted on them.
+func (f *file) sync(version uint64) error {
+	entriesErr := f.entries.SyncData()
+	if version <= f.markedAtOpen {
+		return entriesErr
+	}
+	_, err := f.mark.WriteAt(binary.BigEndian.AppendUint64(nil, version), 0)
+	return errors.Join(entriesErr, err, f.mark.SyncData())
 }
 
 // confirm syncs the entries, and notes when they were known to be all there are.
 func (f *file) confirm(version uint64, at time.Time) error {
-	if err := f.entries.Sync(); err != nil {
+	if err := f.entries.SyncData(); err != nil {
 		return err
 	}
 	note, err := os.OpenFile(filepath.Join(f.dir, confirmedName), os.O_WRONLY|os.O_CREATE|os.O_SYNC, 0o600)
@@ -95,7 +166,7 @@ func (f *file) confirmed(version uint64) time.Time {
 	note, _ := os.ReadFile(filepath.Join(f.dir, confirmedName))
 	var noted uint64
 	var unixMillis int64
-	if _, err := fmt.Sscan(string(note), &noted, &unixMillis); err != nil || noted > version {
+	if _, err := fmt.Sscan(string(note), &noted, &unixMillis); err != nil || max(noted, f.markedAtOpen) > version {
 		return time.Time{}
 	}
 	// From here on the monotonic clock measures the age.

@@ -41,24 +41,29 @@ func (c *Catalog) Machine(store kv.Store) replica.Machine {
 	for _, value := range store.Range([]byte{entryPrefix}, []byte{entryPrefix + 1}) {
 		entries = append(entries, slices.Clone(value))
 	}
-	for _, entry := range entries {
-		m.view = m.view.replay(decodeEntry(entry))
+	for _, encoded := range entries {
+		entry := decodeEntry(encoded)
+		m.mustUnderstand(entry)
+		m.view = m.view.replay(entry)
 	}
 	c.accept(entries)
 	return m
+}
+
+// mustUnderstand stops the node at an entry of a later release. Skipping it would let
+// this replica differ from the others.
+func (m *machine) mustUnderstand(entry *catalogpb.Entry) {
+	if err := m.catalog.config.Release.understands(entry); err != nil {
+		m.catalog.config.Stop(err)
+		panic(replica.Failure{Err: err})
+	}
 }
 
 func outcomeKey(id []byte) []byte { return append([]byte{outcomePrefix}, id...) }
 
 func (m *machine) Apply(_, _ uint64, data []byte) {
 	for _, entry := range decode(data, new(catalogpb.Batch)).Proposals {
-		// Refusals are kept too, so that a late copy cannot succeed after its
-		// proposer was told that it had failed.
-		outcome := m.store.Get(outcomeKey(entry.Id))
-		if outcome == nil {
-			outcome = encode(m.decide(entry))
-			m.store.Set(outcomeKey(entry.Id), outcome)
-		}
+		outcome := m.outcome(entry)
 		if proposer, waiting := m.proposers[string(entry.Id)]; waiting {
 			delete(m.proposers, string(entry.Id))
 			m.catalog.config.Network.Send(proposer, transport.Catalog, outcome)
@@ -66,11 +71,29 @@ func (m *machine) Apply(_, _ uint64, data []byte) {
 	}
 }
 
+// outcome decides each proposal once. Refusals are kept too, so that a late copy cannot
+// succeed after its proposer was told that it had failed.
+func (m *machine) outcome(entry *catalogpb.Entry) []byte {
+	if entry.GetBarrier() != nil {
+		return encode(&catalogpb.Outcome{Id: entry.Id, Version: m.view.Version})
+	}
+	outcome := m.store.Get(outcomeKey(entry.Id))
+	if outcome == nil {
+		outcome = encode(m.decide(entry))
+		m.store.Set(outcomeKey(entry.Id), outcome)
+	}
+	return outcome
+}
+
 func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
+	if entry.Change == nil {
+		m.mustUnderstand(entry)
+	}
 	next, err := m.view.apply(entry)
 	if err != nil {
 		return &catalogpb.Outcome{Id: entry.Id, Code: err.(*Error).Code, Message: err.Error()}
 	}
+	m.mustUnderstand(entry) // a release that was refused is no reason to stop
 	m.view, entry.Version = next, next.Version
 	encoded := encode(entry)
 	m.store.Set(binary.BigEndian.AppendUint64([]byte{entryPrefix}, entry.Version), encoded)

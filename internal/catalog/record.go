@@ -18,7 +18,7 @@ type Record struct {
 	Time    time.Time `json:"time"` // by the proposer's clock
 	Actor   string    `json:"actor"`
 	// Kind is found, add_user, add_token, replace_tokens, revoke_tokens,
-	// create_dataset, configure, load, append, unlock_early or arrange.
+	// create_dataset, configure, load, append, unlock_early, arrange or raise_release.
 	Kind string `json:"kind"`
 
 	User            string          `json:"user,omitempty"`
@@ -82,6 +82,8 @@ func newRecord(entry *catalogpb.Entry) Record {
 		r.PartsPerMillion = unlock.PartsPerMillion
 	case *catalogpb.Entry_Arrange:
 		r.Kind, r.Nodes = "arrange", nodeRecords(change.Arrange)
+	case *catalogpb.Entry_RaiseRelease:
+		r.Kind = "raise_release"
 	}
 	return r
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -49,6 +50,16 @@ func (c *Catalog) Refresh(ctx context.Context) {
 	}
 }
 
+// CatchUp asks some peers for their copies, and waits a moment at most. A node that is
+// starting calls it before it acts on where its own copy says that the groups live.
+func (c *Catalog) CatchUp(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	peers := append(c.up(c.View().Placement[Group]), c.strangers()...)
+	slices.Sort(peers)
+	c.pullFromAll(ctx, slices.Compact(peers))
+}
+
 // follow polls one peer for as long as its copy is recent, then finds another.
 func (c *Catalog) follow() {
 	var source transport.NodeID
@@ -72,9 +83,13 @@ func (c *Catalog) search(ctx context.Context) transport.NodeID {
 	if source := c.pullFromAll(ctx, c.up(c.View().Placement[Group])); source != 0 {
 		return source
 	}
+	return c.pullFromAll(ctx, c.strangers())
+}
+
+func (c *Catalog) strangers() []transport.NodeID {
 	peers := c.up(append(c.everyone(), c.config.Seeds...))
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	return c.pullFromAll(ctx, peers[:min(len(peers), strangers)])
+	return peers[:min(len(peers), strangers)]
 }
 
 // up returns those of the nodes that are peers and not known to be down.
@@ -105,15 +120,22 @@ func (c *Catalog) pull(ctx context.Context, peer transport.NodeID) time.Duration
 			timeout = catchUpTimeout
 		}
 		asked := time.Now()
-		reply, err := c.exchange(ctx, peer, timeout, &catalogpb.Exchange{Version: c.View().Version})
+		version := c.View().Version
+		reply, err := c.exchange(ctx, peer, timeout, &catalogpb.Exchange{Version: version})
 		if err != nil {
 			break
 		}
+		if !c.sharesHistory(reply) {
+			if reply.AgeMillis != nil && *reply.AgeMillis < recentAge.Milliseconds() && c.Age() > recentAge {
+				c.noteFork() // the group has a leader, and it is on the peer's side
+			}
+			break
+		}
 		c.accept(reply.Entries)
-		if c.View().Version < reply.Version {
+		if now := c.View().Version; now > version && now < reply.Version {
 			continue
 		}
-		if reply.AgeMillis == nil {
+		if reply.AgeMillis == nil || c.View().Version < reply.Version {
 			break
 		}
 		// Counting from the request, and rounding up, keeps two nodes that poll
@@ -150,7 +172,9 @@ func (c *Catalog) serve(ctx context.Context, from transport.NodeID, payload []by
 		return nil, err
 	}
 	if len(request.Entries) > 0 {
-		c.accept(request.Entries)
+		if c.sharesHistory(request) {
+			c.accept(request.Entries)
+		}
 		if c.View().Version < request.Version {
 			c.pull(ctx, from)
 		}
@@ -163,7 +187,23 @@ func (c *Catalog) serve(ctx context.Context, from transport.NodeID, payload []by
 	reply.Version = c.View().Version
 	entries := c.entriesAfter(request.Version)
 	reply.Entries = entries[:min(len(entries), entriesPerReply)]
+	c.anchor(reply, min(request.Version, reply.Version))
 	return encode(reply), nil
+}
+
+func (c *Catalog) anchor(exchange *catalogpb.Exchange, version uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	exchange.AnchorVersion, exchange.AnchorId = version, c.idAt(version)
+}
+
+// sharesHistory reports whether this node has the entry that an exchange is anchored on.
+// Copies can differ only after a rollback or a second founding, and must then never mix.
+func (c *Catalog) sharesHistory(exchange *catalogpb.Exchange) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	version := exchange.AnchorVersion
+	return version > 0 && version <= uint64(len(c.entries)) && bytes.Equal(c.idAt(version), exchange.AnchorId)
 }
 
 // publish makes a committed change take effect on every reachable node.
@@ -199,6 +239,7 @@ func (c *Catalog) everyone() []transport.NodeID { return slices.Collect(maps.Key
 // announce returns once those of the nodes that are up have a version, or have timed out.
 func (c *Catalog) announce(ctx context.Context, version uint64, nodes []transport.NodeID) {
 	announcement := &catalogpb.Exchange{Version: version, Entries: c.entriesAfter(version - 1)[:1]}
+	c.anchor(announcement, version-1)
 	var calls sync.WaitGroup
 	for _, peer := range c.up(nodes) {
 		// A node that misses this polls within a second of being reachable.

@@ -61,7 +61,7 @@ func TestALostOrDamagedCopyAnswersOnlyAfterCatchingUp(t *testing.T) {
 	for name, harm := range map[string]func(dir string) error{
 		"emptied": os.RemoveAll,
 		"damaged": func(dir string) error {
-			path := filepath.Join(dir, "entries.1")
+			path := filepath.Join(dir, "entries.2")
 			data, err := os.ReadFile(path)
 			if err != nil {
 				return err

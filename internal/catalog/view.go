@@ -34,6 +34,8 @@ type View struct {
 	Placement map[replica.GroupID][]transport.NodeID
 	// Arranged is the version at which Nodes or Placement last changed.
 	Arranged uint64
+	// Release is the oldest among the nodes.
+	Release Release
 
 	users     []*User
 	userIndex *sync.Map // from a name or a tokenHash to a user's ID
@@ -69,9 +71,10 @@ func (v *View) apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.alterDataset(change.UnlockEarly.Dataset, func(d *Dataset) error { return d.unlockEarly(next.Version, change.UnlockEarly) })
 	case *catalogpb.Entry_Arrange:
 		err = next.arrange(change.Arrange)
+	case *catalogpb.Entry_RaiseRelease:
+		err = next.raiseRelease(change.RaiseRelease)
 	default:
-		// Skipping it would let this node's catalog differ from its peers'.
-		panic("catalog: a change from a newer version of Ration; upgrade this node")
+		panic("catalog: an entry was applied without asking Release.understands")
 	}
 	if err != nil {
 		return nil, err
@@ -84,6 +87,7 @@ func (v *View) found(change *catalogpb.Found) error {
 		return refuse(CodeInvalid, "the cluster is already founded")
 	}
 	v.Shards, v.Replicas, v.userIndex = int(change.Shards), int(change.Replicas), new(sync.Map)
+	v.Release = Release020
 	if err := v.arrange(change.Arrange); err != nil {
 		return err
 	}

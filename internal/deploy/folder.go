@@ -14,11 +14,13 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.yaml.in/yaml/v3"
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/catalog"
 	"ration/internal/cluster/pki"
+	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/transport"
 	"ration/internal/server/node"
 )
@@ -35,12 +37,13 @@ const (
 const DefaultPort = 7400
 
 const (
-	secretsFormat   = 1
-	defaultReplicas = 3
-	maxNodes        = 1000
-	maxShards       = 1000
-	maxReplicas     = 9
-	maxPort         = 65535
+	secretsFormat = 1
+	// By default a shard survives two failures if there are nodes enough, and otherwise one.
+	fewReplicas, manyReplicas = 3, 5
+	maxNodes                  = 1000
+	maxShards                 = 1000
+	maxReplicas               = 9
+	maxPort                   = 65535
 )
 
 // Shape is what can never change about a cluster. Zeros stand for the defaults.
@@ -70,9 +73,16 @@ func Init(dir string, sites []Site, shape Shape) (*Folder, error) {
 	return create(dir, sites, shape, false)
 }
 
+func defaultReplicas(nodes int) int {
+	if nodes >= manyReplicas {
+		return manyReplicas
+	}
+	return min(fewReplicas, nodes)
+}
+
 func create(dir string, sites []Site, shape Shape, local bool) (*Folder, error) {
 	shape.Shards = cmp.Or(shape.Shards, 1)
-	shape.Replicas = cmp.Or(shape.Replicas, min(defaultReplicas, len(sites)))
+	shape.Replicas = cmp.Or(shape.Replicas, defaultReplicas(len(sites)))
 	switch {
 	case len(sites) < 1 || len(sites) > maxNodes:
 		return nil, fmt.Errorf("a cluster starts with 1 to %d nodes", maxNodes)
@@ -97,7 +107,7 @@ func create(dir string, sites []Site, shape Shape, local bool) (*Folder, error) 
 		return nil, err
 	}
 	for i, site := range sites {
-		if err := f.WriteNode(founders[i].ID, site, nil); err != nil {
+		if err := f.writeNode(founders[i].ID, site, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -182,9 +192,23 @@ func (f *Folder) URL(site Site) string {
 	return "https://" + site.address(site.Port)
 }
 
-// WriteNode writes a node's configuration folder. A node that is not a founder
+// AddNode writes the configuration folder of a node that a running cluster has added.
+// The ledger may now move to nodes that the first ones, if reinstalled, would not know
+// of. So it also marks every node's folder as that of a cluster which is founded.
+func (f *Folder) AddNode(id transport.NodeID, site Site, peers map[transport.NodeID]string) error {
+	if err := f.writeNode(id, site, peers); err != nil {
+		return err
+	}
+	ids, err := f.nodes()
+	for _, id := range ids {
+		err = errors.Join(err, writeFile(filepath.Join(f.ConfigDir(id), node.FoundedFile), nil))
+	}
+	return err
+}
+
+// writeNode writes a node's configuration folder. A node that is not one of the first
 // needs the addresses of some peers.
-func (f *Folder) WriteNode(id transport.NodeID, site Site, peers map[transport.NodeID]string) error {
+func (f *Folder) writeNode(id transport.NodeID, site Site, peers map[transport.NodeID]string) error {
 	dir := f.ConfigDir(id)
 	credentials, err := f.secrets.Authority.Issue(uint32(id))
 	if err != nil {
@@ -234,9 +258,10 @@ func writeJSON(path string, value any) error {
 	return writeFile(path, append(text, '\n'))
 }
 
-// writeFile replaces a file whole or not at all. Only its owner can read it.
+// writeFile replaces a file durably, and whole or not at all. Only its owner can read it.
 func writeFile(path string, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	folder, err := raftlog.MakeFolder(vfs.Default, filepath.Dir(path))
+	if err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
@@ -247,5 +272,8 @@ func writeFile(path string, data []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return folder.Sync()
 }

@@ -42,6 +42,8 @@ type Entry struct {
 	//	*Entry_CommitLoad
 	//	*Entry_UnlockEarly
 	//	*Entry_Arrange
+	//	*Entry_RaiseRelease
+	//	*Entry_Barrier
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -193,6 +195,24 @@ func (x *Entry) GetArrange() *Arrange {
 	return nil
 }
 
+func (x *Entry) GetRaiseRelease() *RaiseRelease {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_RaiseRelease); ok {
+			return x.RaiseRelease
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetBarrier() *Barrier {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_Barrier); ok {
+			return x.Barrier
+		}
+	}
+	return nil
+}
+
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -233,6 +253,14 @@ type Entry_Arrange struct {
 	Arrange *Arrange `protobuf:"bytes,13,opt,name=arrange,proto3,oneof"`
 }
 
+type Entry_RaiseRelease struct {
+	RaiseRelease *RaiseRelease `protobuf:"bytes,14,opt,name=raise_release,json=raiseRelease,proto3,oneof"`
+}
+
+type Entry_Barrier struct {
+	Barrier *Barrier `protobuf:"bytes,15,opt,name=barrier,proto3,oneof"`
+}
+
 func (*Entry_Found) isEntry_Change() {}
 
 func (*Entry_AddUser) isEntry_Change() {}
@@ -250,6 +278,10 @@ func (*Entry_CommitLoad) isEntry_Change() {}
 func (*Entry_UnlockEarly) isEntry_Change() {}
 
 func (*Entry_Arrange) isEntry_Change() {}
+
+func (*Entry_RaiseRelease) isEntry_Change() {}
+
+func (*Entry_Barrier) isEntry_Change() {}
 
 // Found is the first entry, and only the first.
 type Found struct {
@@ -870,6 +902,97 @@ func (x *Arrange) GetPlacement() []*Members {
 	return nil
 }
 
+// RaiseRelease records that every node has at least this release.
+type RaiseRelease struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Release uint32                 `protobuf:"varint,1,opt,name=release,proto3" json:"release,omitempty"`
+	// The version of the arrangement whose nodes were asked.
+	BaseVersion   uint64 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseRelease) Reset() {
+	*x = RaiseRelease{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseRelease) ProtoMessage() {}
+
+func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
+func (*RaiseRelease) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RaiseRelease) GetRelease() uint32 {
+	if x != nil {
+		return x.Release
+	}
+	return 0
+}
+
+func (x *RaiseRelease) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+// Barrier is a proposal that changes nothing and is not kept. Its outcome has the newest version.
+type Barrier struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Barrier) Reset() {
+	*x = Barrier{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Barrier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Barrier) ProtoMessage() {}
+
+func (x *Barrier) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
+func (*Barrier) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+}
+
 type Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -883,7 +1006,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1018,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1031,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Node) GetId() uint32 {
@@ -956,7 +1079,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1091,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1104,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -1001,7 +1124,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1136,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1149,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -1050,7 +1173,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1185,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1198,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -1114,14 +1237,18 @@ type Exchange struct {
 	// Encoded entries that the receiver is thought to lack, in order.
 	Entries [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// How long ago the sender's version was known to be the newest. Unset if it never was.
-	AgeMillis     *int64 `protobuf:"varint,3,opt,name=age_millis,json=ageMillis,proto3,oneof" json:"age_millis,omitempty"`
+	AgeMillis *int64 `protobuf:"varint,3,opt,name=age_millis,json=ageMillis,proto3,oneof" json:"age_millis,omitempty"`
+	// One of the sender's entries, by which the receiver can tell that they share a history:
+	// the one before those that are sent, or else the last that both may have.
+	AnchorVersion uint64 `protobuf:"varint,4,opt,name=anchor_version,json=anchorVersion,proto3" json:"anchor_version,omitempty"`
+	AnchorId      []byte `protobuf:"bytes,5,opt,name=anchor_id,json=anchorId,proto3" json:"anchor_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1260,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1273,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -1170,11 +1297,25 @@ func (x *Exchange) GetAgeMillis() int64 {
 	return 0
 }
 
+func (x *Exchange) GetAnchorVersion() uint64 {
+	if x != nil {
+		return x.AnchorVersion
+	}
+	return 0
+}
+
+func (x *Exchange) GetAnchorId() []byte {
+	if x != nil {
+		return x.AnchorId
+	}
+	return nil
+}
+
 var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x8e\x05\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x88\x06\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1191,7 +1332,9 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\vcommit_load\x18\v \x01(\v2\x1a.ration.catalog.CommitLoadH\x00R\n" +
 	"commitLoad\x12@\n" +
 	"\funlock_early\x18\f \x01(\v2\x1b.ration.catalog.UnlockEarlyH\x00R\vunlockEarly\x123\n" +
-	"\aarrange\x18\r \x01(\v2\x17.ration.catalog.ArrangeH\x00R\aarrangeB\b\n" +
+	"\aarrange\x18\r \x01(\v2\x17.ration.catalog.ArrangeH\x00R\aarrange\x12C\n" +
+	"\rraise_release\x18\x0e \x01(\v2\x1c.ration.catalog.RaiseReleaseH\x00R\fraiseRelease\x123\n" +
+	"\abarrier\x18\x0f \x01(\v2\x17.ration.catalog.BarrierH\x00R\abarrierB\b\n" +
 	"\x06change\"\x9d\x01\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x1a\n" +
@@ -1236,7 +1379,11 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\aArrange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12*\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x14.ration.catalog.NodeR\x05nodes\x125\n" +
-	"\tplacement\x18\x03 \x03(\v2\x17.ration.catalog.MembersR\tplacement\"u\n" +
+	"\tplacement\x18\x03 \x03(\v2\x17.ration.catalog.MembersR\tplacement\"K\n" +
+	"\fRaiseRelease\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\rR\arelease\x12!\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\t\n" +
+	"\aBarrier\"u\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12!\n" +
@@ -1251,12 +1398,14 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"q\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xb5\x01\n" +
 	"\bExchange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\"\n" +
 	"\n" +
-	"age_millis\x18\x03 \x01(\x03H\x00R\tageMillis\x88\x01\x01B\r\n" +
+	"age_millis\x18\x03 \x01(\x03H\x00R\tageMillis\x88\x01\x01\x12%\n" +
+	"\x0eanchor_version\x18\x04 \x01(\x04R\ranchorVersion\x12\x1b\n" +
+	"\tanchor_id\x18\x05 \x01(\fR\banchorIdB\r\n" +
 	"\v_age_millisB#Z!ration/internal/catalog/catalogpbb\x06proto3"
 
 var (
@@ -1271,7 +1420,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Entry)(nil),         // 0: ration.catalog.Entry
 	(*Found)(nil),         // 1: ration.catalog.Found
@@ -1284,11 +1433,13 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*CommitLoad)(nil),    // 8: ration.catalog.CommitLoad
 	(*UnlockEarly)(nil),   // 9: ration.catalog.UnlockEarly
 	(*Arrange)(nil),       // 10: ration.catalog.Arrange
-	(*Node)(nil),          // 11: ration.catalog.Node
-	(*Members)(nil),       // 12: ration.catalog.Members
-	(*Batch)(nil),         // 13: ration.catalog.Batch
-	(*Outcome)(nil),       // 14: ration.catalog.Outcome
-	(*Exchange)(nil),      // 15: ration.catalog.Exchange
+	(*RaiseRelease)(nil),  // 11: ration.catalog.RaiseRelease
+	(*Barrier)(nil),       // 12: ration.catalog.Barrier
+	(*Node)(nil),          // 13: ration.catalog.Node
+	(*Members)(nil),       // 14: ration.catalog.Members
+	(*Batch)(nil),         // 15: ration.catalog.Batch
+	(*Outcome)(nil),       // 16: ration.catalog.Outcome
+	(*Exchange)(nil),      // 17: ration.catalog.Exchange
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	1,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -1300,18 +1451,20 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	8,  // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
 	9,  // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
 	10, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	10, // 9: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	3,  // 10: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	2,  // 11: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	2,  // 12: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	11, // 13: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	12, // 14: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	0,  // 15: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	12, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	10, // 11: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	3,  // 12: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	2,  // 13: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	2,  // 14: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	13, // 15: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	14, // 16: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	0,  // 17: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -1329,16 +1482,18 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_CommitLoad)(nil),
 		(*Entry_UnlockEarly)(nil),
 		(*Entry_Arrange)(nil),
+		(*Entry_RaiseRelease)(nil),
+		(*Entry_Barrier)(nil),
 	}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

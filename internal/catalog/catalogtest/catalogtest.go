@@ -3,6 +3,7 @@
 package catalogtest
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -22,12 +23,15 @@ import (
 type Cluster struct {
 	Network    *transporttest.Network
 	AdminToken string
-	StaleAfter time.Duration // for catalogs opened from now on
+	StaleAfter time.Duration   // for catalogs opened from now on
+	Release    catalog.Release // likewise; 0 is the program's
 
 	t        testing.TB
 	dir      string
 	founding *catalogpb.Entry
 	catalogs map[transport.NodeID]*catalog.Catalog
+
+	stopped sync.Map // from a node to why its catalog asked it to stop
 
 	mutex   sync.Mutex
 	machine replica.Machine // nil while the group has no majority
@@ -84,7 +88,8 @@ func (c *Cluster) Dir(node transport.NodeID) string { return filepath.Join(c.dir
 func (c *Cluster) Open(node transport.NodeID) *catalog.Catalog {
 	c.t.Helper()
 	opened, err := catalog.Open(catalog.Config{
-		Dir: c.Dir(node), Self: node, Founding: c.founding, Network: c.Transport(node),
+		Dir: c.Dir(node), MarkFile: c.Dir(node) + ".mark", Self: node, Founding: c.founding, Network: c.Transport(node),
+		Release: cmp.Or(c.Release, catalog.ThisRelease), Stop: func(cause error) { c.stopped.Store(node, cause) },
 		StaleAfter: c.StaleAfter, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
@@ -93,6 +98,13 @@ func (c *Cluster) Open(node transport.NodeID) *catalog.Catalog {
 	opened.Start(func(proposal []byte) { c.propose(node, proposal) })
 	c.catalogs[node] = opened
 	return opened
+}
+
+// Stopped returns why a node's catalog has asked it to stop, or nil.
+func (c *Cluster) Stopped(node transport.NodeID) error {
+	cause, _ := c.stopped.Load(node)
+	err, _ := cause.(error)
+	return err
 }
 
 // LoseMajority stops the group for good: nothing is decided or confirmed again.

@@ -167,3 +167,13 @@ func (c *counters) settle(group replica.GroupID, nodes ...replica.NodeID) {
 		})
 	})
 }
+
+// reinstall puts a new machine in the place of one of group 0's three, and waits for it to vote.
+func (c *counters) reinstall(node replica.NodeID) {
+	c.t.Helper()
+	c.settle(0, 1, 2, 3)
+	c.Kill(node)
+	c.Disks[node] = nil
+	c.Start(node)
+	c.settle(0, 1, 2, 3)
+}

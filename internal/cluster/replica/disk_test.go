@@ -74,6 +74,9 @@ func TestNodeThatLostWritesDoesNotVote(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
+			if name == "deleted state" { // a first replica would rebuild all of it from its log
+				c.reinstall(2)
+			}
 			c.add(1, 0, 5, 0)
 			c.settle(0, 1, 2, 3)
 			old := c.Disks[2].CrashClone(vfs.CrashCloneCfg{})

@@ -19,6 +19,7 @@ import (
 	"ration/internal/cluster/replica/core"
 	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/transport"
+	"ration/internal/kv"
 )
 
 type (
@@ -29,6 +30,7 @@ type (
 	MachineFactory = core.MachineFactory
 	Status         = core.Status
 	Member         = core.Member
+	Failure        = core.Failure
 )
 
 const (
@@ -49,9 +51,18 @@ type Config struct {
 	// MarkFile is created and kept up to date by the Host. It must be outside the
 	// node's data folder, so that it shows when that is emptied or restored.
 	MarkFile string
-	// Founding is the placement that the cluster began with, on every start. A group
-	// is founded only if none of its nodes there has ever taken part in it.
-	Founding  Placement
+	// The cluster began with nodes 1 to FirstNodes, and with the placement Founding.
+	// It is founded once all of those are up and blank.
+	FirstNodes int
+	Founding   Placement
+	// MayFound is false if the rest of the node knows that the cluster was founded.
+	MayFound func() bool
+	// Salvage is given a state, with all of its committed entries applied, of which the
+	// group has lost some to a rollback. It must only read the store. It is called every
+	// second, also after restarts, until it returns nil, and the state is then deleted.
+	// Without it the state is kept for good. Its context ends when the replicas stop.
+	Salvage func(ctx context.Context, group GroupID, store kv.Store) error
+
 	Transport *transport.Transport
 	Machine   MachineFactory
 	Logger    *slog.Logger // nil discards
@@ -161,6 +172,16 @@ func (h *Host) Scrubbed() bool {
 	return s != nil && s.scrubbed.Load()
 }
 
+// Slow reports whether this node has lately lost most of its time to pauses or its disk.
+func (h *Host) Slow() bool {
+	s := h.session.Load()
+	return s != nil && s.node.Slow()
+}
+
+// Lineage names the founding that this node's data comes from. It is 0 until the node
+// has heard of one.
+func (h *Host) Lineage() uint64 { return h.router.Lineage() }
+
 // Err says why the replicas are stopped, or is nil while they run.
 func (h *Host) Err() error {
 	h.mutex.Lock()
@@ -217,7 +238,7 @@ func (h *Host) begin(cause error) error {
 	h.stopped = nil
 	h.session.Store(s)
 	h.mutex.Unlock()
-	s.node.Tick()
+	s.node.Tick(time.Now())
 	return nil
 }
 
@@ -230,6 +251,10 @@ func (h *Host) supervise(lock io.Closer) {
 
 // restart returns true once there is a session again, or false at Close.
 func (h *Host) restart(cause error) bool {
+	if errors.Is(cause, core.ErrSecondFounding) {
+		h.config.Logger.Error("the replicas are stopped", "error", cause)
+		<-h.ctx.Done()
+	}
 	failedAt := time.Now()
 	for err := cause; h.ctx.Err() == nil; {
 		if err != cause || !errors.Is(cause, raftlog.ErrUntrusted) {
@@ -273,7 +298,7 @@ func (h *Host) tick() {
 		}
 		h.router.Tick()
 		if s := h.session.Load(); s != nil {
-			s.node.Tick()
+			s.node.Tick(time.Now())
 		}
 	}
 }
@@ -294,11 +319,17 @@ func (h *Host) receiveChunk(_ context.Context, from NodeID, payload []byte) ([]b
 }
 
 func (h *Host) nodeChanged(node NodeID, up bool) {
-	if up || h.ctx.Err() != nil {
+	if h.ctx.Err() != nil {
 		return
 	}
-	h.router.NodeDown(node)
-	if s := h.session.Load(); s != nil {
+	if !up {
+		h.router.NodeDown(node)
+	}
+	switch s := h.session.Load(); {
+	case s == nil:
+	case up:
+		s.node.NodeUp(node)
+	default:
 		s.node.NodeDown(node)
 	}
 }

@@ -68,6 +68,9 @@ func (h *Host) openSession() (*session, error) {
 	s.tasks.Go(s.syncLog)
 	s.tasks.Go(s.trimLog)
 	s.tasks.Go(s.scrub)
+	if h.config.Salvage != nil {
+		s.tasks.Go(s.salvageKept)
+	}
 	return s, nil
 }
 
@@ -88,9 +91,13 @@ func (s *session) open() error {
 	if s.db, err = store.Open(config.FS, config.FS.PathJoin(current, stateName), config.Logger, s.Fail); err != nil {
 		return err
 	}
+	s.host.mutex.Lock()
+	placement := s.host.placement
+	s.host.mutex.Unlock()
 	s.node, err = core.NewNode(core.Config{
 		Self: config.Transport.Self(), Log: s.log, Stores: s.db, Network: config.Transport, Runner: s, Router: s.host.router,
-		Machine: config.Machine, Founding: config.Founding, Random: random, Logger: config.Logger,
+		Machine: config.Machine, Random: random, Logger: config.Logger,
+		FirstNodes: config.FirstNodes, Founding: config.Founding, MayFound: config.MayFound, Placement: placement,
 		CheckpointBytes: int(min(checkpointBytesPerCore*int64(runtime.GOMAXPROCS(0)), mostCheckpointBytes, config.SegmentBytes)),
 	})
 	return err

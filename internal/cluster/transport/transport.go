@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -70,6 +71,7 @@ type Transport struct {
 	ctx      context.Context // ends at Close
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
+	refusals refusals
 	handlers [256]atomic.Pointer[func(NodeID, []byte)]
 	excluded atomic.Pointer[[]NodeID]
 	servers  [256]atomic.Pointer[func(context.Context, NodeID, []byte) ([]byte, error)]
@@ -103,6 +105,8 @@ func New(config Config) (*Transport, error) {
 		peers:   map[NodeID]*peer{},
 		changed: make(chan struct{}, 1),
 	}
+	t.refusals.loggedAt = map[uint32]time.Time{}
+	t.tls.NextProtos, t.tls.VerifyConnection = []string{protocol}, t.verifyProtocol
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.server = t.newServer()
 	t.tasks.Go(func() {

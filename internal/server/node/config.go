@@ -24,7 +24,12 @@ const (
 	ConfigFile   = "node.yaml"
 	IdentityFile = "identity.json"
 	removedFile  = "removed" // empty; written by a node that has left the cluster
+	// FoundedFile is empty, and keeps a first node from ever founding the cluster.
+	FoundedFile = "founded"
 )
+
+// catalogMarkSuffix names the catalog's mark, which lies beside Config.MarkFile.
+const catalogMarkSuffix = ".catalog"
 
 // Config is what an operator may edit. Relative paths start at the
 // configuration folder.

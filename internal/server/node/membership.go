@@ -99,7 +99,9 @@ func (n *node) replaceSilentNodes(ctx context.Context) {
 			continue
 		}
 		silence := map[transport.NodeID]time.Duration{}
-		reports := n.gather(ctx, n.catalog.View())
+		asked := n.catalog.View()
+		reports := n.gather(ctx, asked)
+		n.recordRelease(ctx, asked, reports)
 		for i, report := range reports {
 			id := transport.NodeID(i + 1)
 			// A node whose disk has failed answers, and is of no more use than one that doesn't.
@@ -123,6 +125,24 @@ func (n *node) replaceSilentNodes(ctx context.Context) {
 			n.logger.Warn("the set of lost nodes changed", "lost", view.NodesIn(catalog.Lost))
 		}
 	}
+}
+
+// recordRelease notes in the catalog that the last node has been upgraded.
+func (n *node) recordRelease(ctx context.Context, view *catalog.View, reports []report) {
+	if oldest := oldestRelease(view, reports); oldest > view.Release {
+		if err := n.catalog.RaiseRelease(ctx, repairActor, view, oldest); err != nil {
+			n.logger.Warn("cannot record that every node has been upgraded", "error", err)
+		}
+	}
+}
+
+// oldestRelease is 0 if a node did not answer, as it may come back with any release.
+func oldestRelease(view *catalog.View, reports []report) catalog.Release {
+	oldest := catalog.ThisRelease
+	for id := range view.Peers() {
+		oldest = min(oldest, catalog.Release(reports[id-1].Node.Release))
+	}
+	return oldest
 }
 
 // repairActor stands in the catalog for the cluster itself. No user can have this name.

@@ -94,7 +94,8 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 		return fmt.Errorf("%s is damaged: %w", IdentityFile, err)
 	}
 	n.catalog, err = catalog.Open(catalog.Config{
-		Dir: filepath.Join(n.config.DataDir, "catalog"), Self: n.transport.Self(), Founding: founding,
+		Dir: filepath.Join(n.config.DataDir, "catalog"), MarkFile: n.config.MarkFile + catalogMarkSuffix,
+		Release: catalog.ThisRelease, Stop: stop, Self: n.transport.Self(), Founding: founding,
 		Seeds: slices.Collect(maps.Keys(n.config.Peers)), Network: removalWatch{n.transport, n, stop},
 		StaleAfter: n.config.CatalogStaleAfter, Logger: n.logger,
 	})
@@ -102,6 +103,11 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.catalog.Close()) }()
+	n.setPeers(n.catalog.View())
+	n.catalog.CatchUp(ctx)
+	if outdated, ok := errors.AsType[catalog.OutdatedError](context.Cause(ctx)); ok {
+		return outdated
+	}
 	n.setPeers(n.catalog.View())
 
 	n.store, err = blockstore.Open(blockstore.Config{
@@ -116,12 +122,15 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 		Catalog: n.catalog, Store: n.store, Transport: n.transport,
 		SigningKey: identity.ReceiptKey, Registry: n.metrics.registry,
 	})
+	first := n.catalog.FirstView()
 	n.host = replica.New(replica.Config{
 		Dir: filepath.Join(n.config.DataDir, "replica"), MarkFile: n.config.MarkFile,
-		Founding: n.catalog.FoundingPlacement(), Transport: n.transport, Machine: n.machine, Logger: n.logger,
+		FirstNodes: len(first.Nodes), Founding: first.Placement, MayFound: func() bool { return mayFound(dir, n.catalog.View()) },
+		Transport: n.transport, Machine: n.machine, Logger: n.logger,
 	})
 	n.jobs.Start(n.host)
 	defer n.jobs.Close()
+	n.host.SetPlacement(n.catalog.View().Placement)
 	if err := n.host.Start(); err != nil {
 		return err
 	}
@@ -140,6 +149,9 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	err = n.serve(ctx, clients, httpapi.New(httpapi.Config{
 		Catalog: n.catalog, Store: n.store, Jobs: n.jobs, Cluster: n, Console: console.Handler(), Logger: n.logger,
 	}))
+	if outdated, ok := errors.AsType[catalog.OutdatedError](context.Cause(ctx)); ok {
+		return outdated
+	}
 	if errors.Is(context.Cause(ctx), ErrRemoved) {
 		return errors.Join(ErrRemoved, os.WriteFile(filepath.Join(dir, removedFile), nil, 0o600))
 	}

@@ -3,6 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
@@ -67,4 +70,11 @@ func (n *node) peers(view *catalog.View) map[transport.NodeID]string {
 func isRemoved(view *catalog.View, id transport.NodeID) bool {
 	node := view.Node(id)
 	return node != nil && node.State == catalog.Removed
+}
+
+// mayFound is false if the node's catalog or its configuration folder shows that the
+// cluster was founded.
+func mayFound(dir string, view *catalog.View) bool {
+	_, err := os.Stat(filepath.Join(dir, FoundedFile))
+	return view.Version == 1 && errors.Is(err, fs.ErrNotExist)
 }

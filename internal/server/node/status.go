@@ -29,6 +29,8 @@ type report struct {
 	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
 	BlocksVersion uint64
 	Scrubbing     bool // it has not yet read all of its replicas' state
+	// Rollbacks are the groups that have lost committed entries which this node has kept.
+	Rollbacks []replica.GroupID
 }
 
 func version() string {
@@ -42,6 +44,7 @@ func (n *node) serveReport(context.Context, transport.NodeID, []byte) ([]byte, e
 		Up: true, URL: n.config.URL, Version: version(), Started: n.started.UTC().Truncate(time.Second),
 		CatalogVersion: n.catalog.View().Version, BlocksMissing: blocks.Missing,
 	}}
+	r.Rollbacks, r.Node.Slow, r.Node.Release = n.host.Rollbacks(), n.host.Slow(), uint32(catalog.ThisRelease)
 	if _, err := n.Readiness(); err != nil {
 		r.Node.NotReady = err.Error()
 	}
@@ -89,7 +92,7 @@ func (n *node) Status(ctx context.Context) apitypes.Status {
 
 // summarize joins the reports, of which reports[i] is from node i+1.
 func summarize(view *catalog.View, addresses map[transport.NodeID]string, reports []report) apitypes.Status {
-	status := apitypes.Status{Replicas: view.Replicas, Problems: []string{}}
+	status := apitypes.Status{Replicas: view.Replicas, Release: uint32(view.Release), Problems: []string{}}
 	problem := func(format string, arguments ...any) {
 		status.Problems = append(status.Problems, fmt.Sprintf(format, arguments...))
 	}
@@ -109,12 +112,18 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 			}
 		}
 		status.Nodes = append(status.Nodes, s)
+		for _, group := range reports[node.ID-1].Rollbacks {
+			problem("%s lost committed entries when a machine was rolled back, and node %d has kept them",
+				groupName(group), s.ID)
+		}
 		switch {
 		case node.State != catalog.Active: // what is still needed of it shows in the groups and the other nodes
 		case !s.Up:
 			problem("node %d is down", s.ID)
 		case s.NotReady != "":
 			problem("node %d is not ready: %s", s.ID, s.NotReady)
+		case s.Slow:
+			problem("node %d is slow: it is losing most of its time to pauses or to its disk", s.ID)
 		case reports[node.ID-1].Scrubbing:
 			problem("node %d is checking its ledger's files", s.ID)
 		case s.BlocksMissing > 0:
@@ -124,16 +133,58 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		}
 	}
 	for i, group := range groups {
-		name := fmt.Sprint("shard ", i-1)
-		if replica.GroupID(i) == catalog.Group {
-			name = "the catalog"
-		}
-		if fault := groupFault(group); fault != "" {
-			problem("%s %s", name, fault)
+		id := replica.GroupID(i)
+		if group.Leader == 0 && frozen(view, id, reports) {
+			problem("%s has no leader, and is frozen: it has lost the disks of too many replicas", groupName(id))
+		} else if fault := groupFault(group); fault != "" {
+			problem("%s %s", groupName(id), fault)
 		}
 	}
 	status.Catalog, status.Shards = groups[0], groups[1:]
 	return status
+}
+
+func groupName(group replica.GroupID) string {
+	if group == catalog.Group {
+		return "the catalog"
+	}
+	return fmt.Sprint("shard ", group-1)
+}
+
+// frozen reports whether a group would have no majority even if every node came back.
+func frozen(view *catalog.View, group replica.GroupID, reports []report) bool {
+	var newest replica.Status
+	present := map[uint64]bool{}
+	for _, report := range reports {
+		for _, r := range report.Replicas {
+			if r.Group == group {
+				present[r.Replica] = true
+			}
+			if r.Group == group && r.Applied > newest.Applied {
+				newest = r
+			}
+		}
+	}
+	// Only a node whose replicas are running can be said to lack one.
+	running := func(node transport.NodeID) bool {
+		return int(node) <= len(reports) && reports[node-1].Node.Up && reports[node-1].Node.NotReady == ""
+	}
+	if newest.Applied == 0 {
+		return view.Version > 1 && !slices.ContainsFunc(view.Placement[group], func(node transport.NodeID) bool {
+			return !running(node)
+		})
+	}
+	var voters, lost int
+	for _, member := range newest.Members {
+		if member.Learner {
+			continue
+		}
+		voters++
+		if running(member.Node) && !present[member.Replica] {
+			lost++
+		}
+	}
+	return 2*lost >= voters
 }
 
 // bestKnown describes each group as its most advanced replica does.

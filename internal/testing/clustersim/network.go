@@ -105,6 +105,9 @@ func (p *process) Up(peer core.NodeID) bool { return p.silence[peer-1] < downTic
 func (p *process) watchPeers() {
 	for i, peer := range p.nodes {
 		if peer.process != nil && peer.pauses == 0 && p.link(p.id, peer.id).cuts+p.link(peer.id, p.id).cuts == 0 {
+			if !p.Up(peer.id) {
+				p.replicas.NodeUp(peer.id)
+			}
 			p.silence[i] = 0
 		} else if p.silence[i]++; p.silence[i] == downTicks {
 			p.peerDown(peer.id)

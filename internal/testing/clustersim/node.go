@@ -67,7 +67,6 @@ func (n *node) start() {
 	})
 	p.step(func() {
 		if p.failure = p.openDisk(); p.failure == nil {
-			p.replicas.SetPlacement(n.placement)
 			p.tick()
 		}
 	})
@@ -87,7 +86,8 @@ func (p *process) openDisk() (err error) {
 	}
 	p.replicas, err = core.NewNode(core.Config{
 		Self: p.id, Log: p.log, Stores: p.stores, Network: p, Runner: p, Router: p.router, Machine: p.newMachine,
-		Founding: p.founding, Random: p.drawID, Logger: logger, CheckpointBytes: int(p.segmentBytes / 2),
+		FirstNodes: p.firstNodes, Founding: p.founding, MayFound: func() bool { return true }, Placement: p.placement,
+		Random: p.drawID, Logger: logger, CheckpointBytes: int(p.segmentBytes / 2),
 	})
 	return err
 }
@@ -185,7 +185,7 @@ func (p *process) tick() {
 	p.later(core.TickInterval+p.between(-time.Millisecond, time.Millisecond), p.tick)
 	p.watchPeers()
 	p.router.Tick()
-	p.replicas.Tick()
+	p.replicas.Tick(p.clock())
 	// Until its peers have had their say, a harmed node may show replicas that it lost.
 	if !p.harmed || p.now > p.startedAt+time.Second {
 		p.statuses = p.replicas.Status()
@@ -223,6 +223,13 @@ func (p *process) syncSoon() {
 		if rotated {
 			p.later(p.diskDelay(), func() { p.failure = p.log.Trim(p.stores.flush()) })
 		}
+	})
+}
+
+func (p *process) Flush(done func()) {
+	p.later(p.diskDelay(), func() {
+		p.stores.flush()
+		done()
 	})
 }
 

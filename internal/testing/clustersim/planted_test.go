@@ -54,7 +54,7 @@ var plantedBugs = map[string]patch{
 	"vote from an empty disk": {
 		"cluster/replica/core/group.go", "	if g.replica == nil || g.replica.id != body.GetTo() {",
 		`	if g.replica == nil && body.GetType() == pb.MsgPreVote {
-			g.recreate(&raftlog.Origin{Replica: body.GetTo()}, func() {})
+			g.recreate(&raftlog.Origin{Replica: body.GetTo()}, nil, func() {})
 			return nil
 		}
 		if g.replica == nil || g.replica.id != body.GetTo() {`,

@@ -85,6 +85,7 @@ type world struct {
 // shape is what stays the same through a run.
 type shape struct {
 	shards, replicas int
+	firstNodes       int
 	founding         core.Placement
 	segmentBytes     int64
 	// reckless runs destroy disks even if that ends a majority for good. They
@@ -106,7 +107,7 @@ func (w *world) found() {
 	for shard := range w.shards {
 		w.placement[groupOf(shard)] = w.drawPlacement()
 	}
-	w.founding = w.placement
+	w.firstNodes, w.founding = len(w.nodes), w.placement
 	w.network = newNetwork(len(w.nodes))
 	w.workload = newWorkload(w)
 	w.model = newModel(w)

@@ -19,6 +19,7 @@ const (
 	retryTicks     = 4  // at least, doubled by each of the first elections that fail
 	maxDoublings   = 3
 	askMemberTicks = 100 // without the leader, before an unwanted replica asks why
+	holdBackTicks  = 20  // from its start, for which an unwanted replica asks and does not stand
 	stallTicks     = 40  // without a finished write, before a leader hands over
 	fitLagEntries  = 256 // at most unapplied, in a replica that is fit to lead
 )
@@ -75,13 +76,16 @@ func (r *replica) tickElection() {
 			r.countdown += staggerTicks * r.rank()
 		}
 	}
-	if r.silentTicks%askMemberTicks == 0 && r.unwanted() {
+	// Machines that come back from before their group moved must hear of the move
+	// before they elect one of their own.
+	holdingBack := r.lastLeader == 0 && r.silentTicks < holdBackTicks && r.unwanted()
+	if r.silentTicks%askMemberTicks == 0 && r.unwanted() || holdingBack && r.silentTicks%retryTicks == 1 {
 		for _, node := range r.node.wanted(r.group.id) {
-			r.node.send(node, message{verb: verbAskMember, group: r.group.id, replica: r.id})
+			r.node.send(node, r.introduction(verbAskMember))
 		}
 	}
 	// A slow disk must not make a candidate give up on votes that are on their way.
-	if r.writes > 0 && r.leader == 0 {
+	if r.writes > 0 && r.leader == 0 || holdingBack {
 		return
 	}
 	if r.countdown--; r.countdown <= 0 {
@@ -94,7 +98,7 @@ func (r *replica) campaign() {
 		r.campaigns++
 	}
 	r.countdown = r.retryDelay()
-	if !r.node.retiring.Load() {
+	if !r.node.retiring.Load() && r.divergence == nil {
 		_ = r.raft.Campaign() // it never fails, and does nothing on a learner
 	}
 }
@@ -106,6 +110,9 @@ func (r *replica) retryDelay() int {
 
 // rank counts the voters that should stand before this replica.
 func (r *replica) rank() int {
+	if r.node.slowness.strained.Load() {
+		return len(r.members.Voters)
+	}
 	order := r.node.wanted(r.group.id)
 	preference := func(id uint64) int {
 		if i := slices.Index(order, nodeOf(id)); i >= 0 {
@@ -122,6 +129,25 @@ func (r *replica) rank() int {
 	return rank
 }
 
+// fitness is what a follower says of itself in answer to a heartbeat.
+type fitness uint64
+
+const (
+	unfit    fitness = iota
+	strained         // it could lead, but its node is slow or has lately been
+	well
+)
+
+func (r *replica) fitness() fitness {
+	switch {
+	case !r.fitToLead():
+		return unfit
+	case r.node.slowness.strained.Load():
+		return strained
+	}
+	return well
+}
+
 // fitToLead reports whether this replica could win an election and serve at once.
 func (r *replica) fitToLead() bool {
 	reachable := 0
@@ -131,7 +157,7 @@ func (r *replica) fitToLead() bool {
 		}
 	}
 	return 2*reachable > len(r.members.Voters) && slices.Contains(r.members.Voters, r.id) &&
-		r.commit-r.applied <= fitLagEntries && !r.mustHandOver()
+		r.commit-r.applied <= fitLagEntries && !r.mustHandOver() && r.divergence == nil
 }
 
 func (r *replica) mustHandOver() bool { return r.node.retiring.Load() || r.stalledTicks > stallTicks }

@@ -33,6 +33,8 @@ type Runner interface {
 	// with a checkpoint at the given entry, passes that store and the message to
 	// that node's ReceiveSnapshot, and then closes the contents and calls done.
 	SendSnapshot(to NodeID, message []byte, at *pb.SnapshotMetadata, contents Export, done func(sent bool))
+	// Flush makes the stores' finished commits durable, and then calls done.
+	Flush(done func())
 	// Fail stops the node. The error wraps raftlog.ErrUntrusted if its data must
 	// not be used again.
 	Fail(err error)

@@ -1,84 +1,195 @@
 package core
 
 import (
-	"maps"
+	"errors"
+	"fmt"
 	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"ration/internal/cluster/replica/raftlog"
 )
 
-// A replica is created only by an invitation, from the group's leader or from its
-// founder, the first node of its founding placement. The founder makes the first
-// configuration from the replicas that it is offered, and only if every founding
-// member is blank. Any election leaves a majority of them not blank, so a group
-// that has ever had a leader is not founded again while one of those nodes has
-// kept its data or its mark file.
+// A cluster is founded once, all groups together. Node 1 asks every first node
+// whether it is blank. If all are, it stores a charter, which has a new lineage and
+// names the disks that answered. Any node that has the charter gives it to any that
+// lacks it, so a crash at any point only delays the founding.
+//
+// A group's first replicas follow from the charter alone, and only the disks that it
+// names may create them. Every other replica is invited by a leader. So a new disk
+// never starts a group, whatever has become of that group's other disks.
+//
+// Every message carries its sender's lineage. Two lineages can arise only if no first
+// node remembers the older. Their nodes ignore each other, and the younger ones stop.
 
-// foundingIndex is the entry, of term 1, that a group's empty state stands for.
-// Being compacted from the start, it makes every other replica begin with a
-// snapshot, which tells it the members.
-const foundingIndex = 1
+const (
+	founder NodeID = 1
+	// foundingIndex is the entry, of term 1, that a group's empty state stands for.
+	// Being compacted from the start, it makes every later replica begin with a
+	// snapshot, which tells it the members.
+	foundingIndex = 1
+	// canvassTicks is the life of a node's word that it is blank.
+	canvassTicks = 40
+	// A lineage is the second of its founding, above this many random bits.
+	lineageRandomBits = 30
+)
 
-// blank reports whether this node can be sure that it never took part in the
-// group, and has not heard of it having a leader.
-func (g *group) blank() bool {
-	return g.node.Log.Original() && !g.log.Origin().GetRejoined() && (g.replica == nil || g.replica.term == 0) &&
-		!g.node.Router.hasKnownLeader(g.id)
+// ErrSecondFounding stops the replicas for good: they may hold a second ledger.
+var ErrSecondFounding = errors.New("this node's data is from a second founding of the cluster, " +
+	"and a peer has the first: stop the node, empty its data_dir, and start it again")
+
+type founding struct {
+	mutex    sync.Mutex
+	ticks    int
+	heard    bool // of a cluster that is founded already
+	adopting bool // a charter is being written
+
+	// Only on the founder:
+	round uint64            // names the present canvass
+	disks map[NodeID]uint64 // that are blank, by their answers in this round
 }
 
-func (g *group) answerInvitation(from NodeID, m message) {
-	offer := func() {
-		reply := message{verb: verbOffer, group: g.id, number: m.number, flag: g.blank()}
-		if g.replica != nil {
-			reply.replica = g.replica.id
+// blank reports whether this node knows of no founding, and cannot have forgotten
+// one unless the whole machine is new. It needs the mutex.
+func (n *Node) blank() bool {
+	return n.Log.Original() && n.Log.Lineage() == 0 && !n.founding.heard && !n.founding.adopting && n.MayFound()
+}
+
+func (n *Node) tickFounding(now time.Time) {
+	if n.Log.Lineage() != 0 {
+		return
+	}
+	f := &n.founding
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.ticks%helloTicks == 0 {
+		n.askForCharter()
+	}
+	if f.ticks%canvassTicks == 0 {
+		f.round, f.disks = n.Random(), map[NodeID]uint64{n.Self: n.Log.Mark().Disk}
+	}
+	f.ticks++
+	if n.Self != founder || !n.blank() {
+		return
+	}
+	charter := &raftlog.Charter{Lineage: uint64(now.Unix())<<lineageRandomBits | n.Random()>>(64-lineageRandomBits)}
+	for node := founder; int(node) <= n.FirstNodes; node++ {
+		if disk := f.disks[node]; disk != 0 {
+			charter.Disks = append(charter.Disks, disk)
+		} else {
+			n.send(node, message{verb: verbCanvass, number: f.round})
 		}
-		g.node.send(from, reply)
 	}
-	if !m.flag {
-		g.offers = nil // only a leader sends these
-	}
-	switch {
-	case g.recreating:
-	case g.replica != nil || m.flag && !g.blank():
-		offer()
-	default:
-		g.recreate(&raftlog.Origin{Replica: newReplicaID(g.node.Self, g.node.Random()), Rejoined: g.log.Origin().GetRejoined() || !m.flag}, offer)
+	if len(charter.Disks) == n.FirstNodes {
+		n.Logger.Info("founding the cluster", "lineage", charter.Lineage)
+		n.adopt(charter)
 	}
 }
 
-// canvass invites the founding members that have not answered, and founds the
-// group once all have.
-func (g *group) canvass() {
-	if g.offers == nil || g.recreating {
-		return
-	}
-	if !g.blank() {
-		g.offers = nil
-		return
-	}
-	members := g.node.Founding[g.id]
-	for _, node := range members[1:] {
-		if g.offers[node] == 0 {
-			g.node.send(node, message{verb: verbInvite, flag: true, group: g.id, number: g.node.Log.Mark().Boot})
+// askForCharter tries the founder, and one other first node by chance.
+func (n *Node) askForCharter() {
+	for _, node := range []NodeID{founder, founder + NodeID(n.Random()%uint64(n.FirstNodes))} {
+		if node != n.Self {
+			n.send(node, message{verb: verbAskCharter})
 		}
 	}
-	if len(g.offers) < len(members)-1 {
-		return
-	}
-	id := newReplicaID(g.node.Self, g.node.Random())
-	g.offers[g.node.Self] = id
-	origin := &raftlog.Origin{Replica: id, Store: g.node.Random(), Index: foundingIndex, Term: 1, Founders: slices.Sorted(maps.Values(g.offers))}
-	g.offers = nil
-	g.node.Logger.Debug("founding a group", "group", g.id, "nodes", members)
-	g.recreate(origin, func() { g.replica.campaign() })
 }
 
-func (g *group) countOffer(from NodeID, m message) {
-	switch {
-	case m.number != g.node.Log.Mark().Boot:
-	case m.flag:
-		g.offers[from] = m.replica
+// sameLineage reports whether a message may be read. A node that has no lineage yet
+// learns from it that there is one.
+func (n *Node) sameLineage(from NodeID, m message) bool {
+	switch own := n.Log.Lineage(); {
+	case m.lineage == own || m.lineage == 0:
+	case own == 0:
+		n.founding.mutex.Lock()
+		defer n.founding.mutex.Unlock()
+		n.founding.heard = true
+		if !n.founding.adopting && m.verb != verbCharter {
+			n.send(from, message{verb: verbAskCharter})
+		}
+	case m.lineage < own:
+		n.halt(fmt.Errorf("%w (node %d)", ErrSecondFounding, from))
+		return false
 	default:
-		g.offers = nil
+		n.send(from, message{verb: verbHello})
+		return false
 	}
+	return true
+}
+
+// receiveFounding handles the messages about founding, and reports whether m is
+// another one, between two nodes that have the charter.
+func (n *Node) receiveFounding(from NodeID, m message) bool {
+	if n.Log.Lineage() != 0 {
+		if m.verb == verbCanvass || m.verb == verbAskCharter {
+			n.sendCharter(from)
+		}
+		return m.lineage == n.Log.Lineage() && m.verb != verbCharter
+	}
+	f := &n.founding
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch m.verb {
+	case verbCanvass:
+		if n.blank() {
+			n.send(from, message{verb: verbBlank, number: m.number})
+		}
+	case verbBlank:
+		if f.disks != nil && m.number == f.round {
+			f.disks[from] = m.mark.Disk
+		}
+	case verbCharter:
+		charter := new(raftlog.Charter)
+		if proto.Unmarshal(m.body, charter) == nil {
+			n.adopt(charter)
+		}
+	default:
+	}
+	return false
+}
+
+func (n *Node) sendCharter(to NodeID) {
+	body, _ := proto.Marshal(n.Log.Standing().Charter) // it has no field that can be invalid
+	n.send(to, message{verb: verbCharter, body: body})
+}
+
+// adopt stores the first charter that it is given. It needs the mutex.
+func (n *Node) adopt(charter *raftlog.Charter) {
+	if n.founding.adopting {
+		return
+	}
+	n.founding.adopting = true
+	drawnHere := !n.founding.heard
+	n.Log.Append(raftlog.Write{
+		Amend: func(standing *raftlog.Standing) { standing.Charter = charter },
+		Done: func() {
+			n.Router.setLineage(charter.Lineage)
+			for node := founder + 1; drawnHere && int(node) <= n.FirstNodes; node++ {
+				n.sendCharter(node)
+			}
+			n.wakeAll()
+		},
+	})
+}
+
+// foundIfDue creates the group's first replica on this node, if the charter names
+// this disk and the disk has never had one.
+func (g *group) foundIfDue() {
+	if g.replica != nil || g.recreating || g.log.Origin() != nil {
+		return
+	}
+	n := g.node
+	disks, members := n.Log.Standing().GetCharter().GetDisks(), n.Founding[g.id]
+	if len(disks) == 0 || !slices.Contains(members, n.Self) || disks[n.Self-1] != n.Log.Mark().Disk {
+		return
+	}
+	origin := &raftlog.Origin{
+		Replica: newReplicaID(n.Self, disks[n.Self-1]), Store: n.Random(), Index: foundingIndex, Term: 1,
+	}
+	for _, node := range slices.Sorted(slices.Values(members)) {
+		origin.Founders = append(origin.Founders, newReplicaID(node, disks[node-1]))
+	}
+	g.recreate(origin, nil, func() {})
 }

@@ -32,8 +32,7 @@ type group struct {
 
 	// Only run uses the rest.
 	replica     *replica
-	recreating  bool              // a write that creates or removes the replica is not done
-	offers      map[NodeID]uint64 // not nil while this node may have to found the group
+	recreating  bool // a write that creates or removes the replica is not done
 	spareEvents []event
 }
 
@@ -79,6 +78,7 @@ func (g *group) takeRequests() []request {
 // run takes the messages before the tick, so that a leader's heartbeat that has
 // waited in the mailbox still counts.
 func (g *group) run(now time.Time) {
+	g.foundIfDue()
 	g.mutex.Lock()
 	events := g.events
 	g.events = g.spareEvents[:0]
@@ -94,9 +94,6 @@ func (g *group) run(now time.Time) {
 	g.spareEvents = events
 
 	ticked := g.ticked.Swap(false)
-	if ticked {
-		g.canvass()
-	}
 	if g.replica != nil {
 		g.replica.advance(now, ticked)
 	}
@@ -106,17 +103,15 @@ func (g *group) receive(from NodeID, m message) {
 	switch r := g.replica; {
 	case m.verb == verbRaft:
 		if body := g.addressed(m); body != nil && body.GetType() != pb.MsgSnap {
-			r.receive(body, m.flag)
+			r.receive(body, fitness(m.number))
 		}
 	case m.verb == verbInvite:
-		g.answerInvitation(from, m)
-	case m.verb == verbOffer && g.offers != nil:
-		g.countOffer(from, m)
+		g.answerInvitation(from)
 	case r == nil:
 	case m.verb == verbRemoved:
-		if m.replica == r.id && m.number >= r.commit && r.unwanted() {
-			g.remove()
-		}
+		r.receiveRemoval(m)
+	case m.verb == verbAskMember:
+		r.dismiss(from, m)
 	case r.serving:
 		r.receiveAsLeader(from, m)
 	}
@@ -149,8 +144,12 @@ func (g *group) load() {
 	}
 }
 
-// recreate replaces the replica, and calls then once the new one is durable.
-func (g *group) recreate(origin *raftlog.Origin, then func()) {
+// recreate replaces the replica, and calls then once the new one is durable. A
+// nil state is that of a replica which has seen nothing after its origin.
+func (g *group) recreate(origin *raftlog.Origin, state *pb.HardState, then func()) {
+	if state == nil {
+		state = &pb.HardState{Term: new(origin.Term), Commit: new(origin.Index)}
+	}
 	if g.replica != nil {
 		g.replica.stop(false)
 	}
@@ -159,7 +158,7 @@ func (g *group) recreate(origin *raftlog.Origin, then func()) {
 	g.node.Log.Append(raftlog.Write{
 		Group:     g.log,
 		Origin:    origin,
-		HardState: &pb.HardState{Term: new(origin.Term), Commit: new(origin.Index)},
+		HardState: state,
 		Done: func() {
 			g.post(event{action: func() {
 				g.recreating = false
@@ -168,10 +167,4 @@ func (g *group) recreate(origin *raftlog.Origin, then func()) {
 			}})
 		},
 	})
-}
-
-func (g *group) remove() {
-	g.node.Logger.Info("deleting a replica that has moved to another node", "group", g.id)
-	store := g.replica.origin.Store
-	g.recreate(&raftlog.Origin{Rejoined: true}, func() { g.node.Stores.Drop(store) })
 }

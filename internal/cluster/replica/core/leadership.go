@@ -29,8 +29,8 @@ type leadership struct {
 
 type follower struct {
 	silentTicks int
-	fitTicks    int  // for which it has been caught up and fit to lead
-	fit         bool // by its own last word
+	fitTicks    int     // for which it has been caught up and fit to lead
+	fitness     fitness // by its own last word
 	caughtUp    bool
 	probe       bool // it has answered a heartbeat since the last empty append
 	gone        bool
@@ -48,11 +48,11 @@ func (l *leadership) follower(id uint64) *follower {
 	return l.followers[id]
 }
 
-func (l *leadership) hear(m *pb.Message, fitToLead bool) {
+func (l *leadership) hear(m *pb.Message, fit fitness) {
 	switch m.GetType() {
 	case pb.MsgHeartbeatResp:
 		f := l.follower(m.GetFrom())
-		f.silentTicks, f.gone, f.fit, f.probe = 0, false, fitToLead, true
+		f.silentTicks, f.gone, f.fitness, f.probe = 0, false, fit, true
 	case pb.MsgAppResp:
 		f := l.follower(m.GetFrom())
 		f.silentTicks, f.probe = 0, f.probe || m.GetReject()
@@ -76,16 +76,13 @@ func (r *replica) onlyAnnouncesCommit(m *pb.Message) bool {
 func (r *replica) receiveAsLeader(from NodeID, m message) {
 	switch m.verb {
 	case verbOffer:
-		if nodeOf(m.replica) == from {
+		if nodeOf(m.replica) == from && (!m.flag || !r.dismiss(from, m)) {
 			// It may have been gone, if an operator has put back a disk that lost nothing.
 			r.leadership.offered[from], r.leadership.follower(m.replica).gone = m.replica, false
 		}
 	case verbGone:
 		r.leadership.follower(m.replica).gone = true
-	case verbAskMember:
-		if !slices.ContainsFunc(r.seats(), func(s seat) bool { return s.id == m.replica }) {
-			r.node.send(from, message{verb: verbRemoved, group: r.group.id, replica: m.replica, number: r.applied})
-		}
+		r.node.challenge(from, m.mark.Disk)
 	}
 }
 
@@ -100,6 +97,13 @@ func (r *replica) tickLeadership() {
 	if r.mustHandOver() {
 		r.handOver(successor(r.id, r.seats(), wanted, true))
 		return
+	}
+	if r.node.Slow() {
+		if to := successor(r.id, unstrained(r.seats()), wanted, true); to != 0 {
+			r.node.Logger.Warn("handing a group over, because this node is slow", "group", r.group.id, "to", nodeOf(to))
+			r.handOver(to)
+			return
+		}
 	}
 	if l.changeTicks > 0 {
 		l.changeTicks--
@@ -126,7 +130,14 @@ func (r *replica) tickLeadership() {
 			r.node.send(node, message{verb: verbInvite, group: r.group.id})
 		}
 	}
+	if !r.unwanted() {
+		seats = unstrained(seats)
+	}
 	r.handOver(successor(r.id, seats, wanted, false))
+}
+
+func unstrained(seats []seat) []seat {
+	return slices.DeleteFunc(seats, func(s seat) bool { return s.fitness == strained })
 }
 
 func (r *replica) assessFollowers() {
@@ -141,7 +152,7 @@ func (r *replica) assessFollowers() {
 		f.silentTicks++
 		f.lag = last - min(last, progress.Match)
 		f.caughtUp = f.silentTicks < activeTicks && progress.State == tracker.StateReplicate && progress.Match+fitLagEntries >= l.lastCommit
-		if f.fitTicks < 0 || f.caughtUp && f.fit {
+		if f.fitTicks < 0 || f.caughtUp && f.fitness != unfit {
 			f.fitTicks++
 		} else {
 			f.fitTicks = 0

@@ -6,9 +6,9 @@ import (
 	"ration/internal/cluster/replica/raftlog"
 )
 
-// A replica's ID is its node's ID above 40 random bits. It is drawn when the
-// replica is created and dies with its data, so no replica ever has less than
-// was acknowledged under its ID.
+// A replica's ID is its node's ID above 40 random bits. It is drawn with the
+// replica, or with its disk for a founding one, and dies with its data, so no
+// replica ever has less than was acknowledged under its ID.
 const replicaRandomBits = 40
 
 func newReplicaID(node NodeID, random uint64) uint64 {
@@ -21,26 +21,35 @@ type verb uint8
 
 // Messages between nodes' replicas. The numbers are on the wire.
 const (
-	// verbRaft has a Raft message as its body. flag: the sender is fit to lead.
+	// verbRaft has a Raft message as its body. number: the sender's fitness.
 	verbRaft verb = iota + 1
 	// verbHello shows the sender's mark, and asks for a challenge.
 	verbHello
-	// verbChallenge has the mark that the sender remembers of the receiver's disk.
+	// verbChallenge has the mark that the sender remembers of the receiver's disk,
+	// and then its sightings of the receiver's voters.
 	verbChallenge
-	// verbVouch has a challenge's mark, which the sender's disk covers.
+	// verbVouch has a challenge's mark, of which the sender has forgotten nothing.
 	verbVouch
-	// verbInvite asks a node for a replica of the group. flag: it is for founding.
-	// number: the sender's boot.
+	// verbInvite asks a node for a replica of the group.
 	verbInvite
-	// verbOffer answers with the replica and the invitation's number. flag: neither
-	// the replica nor its node has ever taken part in the group.
+	// verbOffer answers with the replica. flag: it has state. number and body: the
+	// index and term of its last committed entry.
 	verbOffer
 	// verbGone says that the node does not have the replica.
 	verbGone
-	// verbAskMember asks the leader whether the replica is a member.
+	// verbAskMember asks whether the replica is a member, with the fields of verbOffer.
 	verbAskMember
-	// verbRemoved says that the replica is no member as of entry number.
+	// verbRemoved says that the replica is no member as of entry number. flag: the
+	// group lacks the replica's last committed entry.
 	verbRemoved
+	// verbCanvass asks whether a first node is blank. number: the round.
+	verbCanvass
+	// verbBlank says that it is, with the round.
+	verbBlank
+	// verbAskCharter comes from a node that has none.
+	verbAskCharter
+	// verbCharter has a raftlog.Charter as its body.
+	verbCharter
 )
 
 // Messages between routers.
@@ -61,11 +70,12 @@ type message struct {
 	group   GroupID
 	replica uint64
 	number  uint64
+	lineage uint64       // the sender's, or 0 while it has none
 	mark    raftlog.Mark // the sender's; routers leave it zero
 	body    []byte
 }
 
-const headerBytes = 22 + raftlog.MarkBytes
+const headerBytes = 30 + raftlog.MarkBytes
 
 // encode leaves room for spareBytes more of the body.
 func (m message) encode(spareBytes int) []byte {
@@ -76,6 +86,7 @@ func (m message) encode(spareBytes int) []byte {
 	data = binary.LittleEndian.AppendUint32(data, uint32(m.group))
 	data = binary.LittleEndian.AppendUint64(data, m.replica)
 	data = binary.LittleEndian.AppendUint64(data, m.number)
+	data = binary.LittleEndian.AppendUint64(data, m.lineage)
 	return append(m.mark.Append(data), m.body...)
 }
 
@@ -89,7 +100,8 @@ func decodeMessage(data []byte) (m message, ok bool) {
 		group:   GroupID(binary.LittleEndian.Uint32(data[2:])),
 		replica: binary.LittleEndian.Uint64(data[6:]),
 		number:  binary.LittleEndian.Uint64(data[14:]),
-		mark:    raftlog.DecodeMark(data[22:]),
+		lineage: binary.LittleEndian.Uint64(data[22:]),
+		mark:    raftlog.DecodeMark(data[30:]),
 		body:    data[headerBytes:],
 	}, true
 }

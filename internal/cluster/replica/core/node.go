@@ -24,10 +24,15 @@ type Config struct {
 	Runner  Runner
 	Router  *Router
 	Machine MachineFactory
-	// Founding is the placement that the cluster began with.
-	Founding Placement
-	Random   func() uint64 // safe for concurrent use
-	Logger   *slog.Logger
+	// The cluster began with nodes 1 to FirstNodes, and with the placement Founding.
+	FirstNodes int
+	Founding   Placement
+	// MayFound is false if the rest of the node knows that the cluster was founded.
+	MayFound func() bool
+	// Placement is where the groups should be now, or nil if that is not known.
+	Placement Placement
+	Random    func() uint64 // safe for concurrent use
+	Logger    *slog.Logger
 	// CheckpointBytes of applied entries are reason for a checkpoint.
 	CheckpointBytes int
 }
@@ -36,9 +41,11 @@ type Config struct {
 // fails. Its methods only queue work for Run, and are safe for concurrent use.
 type Node struct {
 	Config
-	placement atomic.Pointer[Placement] // nil until known
+	placement atomic.Pointer[Placement] // never nil, though its map may be
 	retiring  atomic.Bool
 	witnesses witnesses
+	founding  founding
+	slowness  slowness
 
 	mutex  sync.RWMutex
 	groups map[GroupID]*group
@@ -48,9 +55,14 @@ type Node struct {
 // NewNode loads the replicas. It fails with raftlog.ErrUntrusted if the stores do
 // not match the log.
 func NewNode(config Config) (n *Node, err error) {
-	defer catchFailure(func(cause error) { n, err = nil, cause })
+	defer CatchFailure(func(cause error) { n, err = nil, cause })
 	n = &Node{Config: config, groups: map[GroupID]*group{}}
+	n.SetPlacement(config.Placement)
+	n.Router.setLineage(n.Log.Lineage())
 	var stores []uint64
+	for _, kept := range n.Log.Standing().Kept {
+		stores = append(stores, kept.Store)
+	}
 	for _, id := range n.Log.Groups() {
 		stores = append(stores, n.Log.Group(id).Origin().Store)
 	}
@@ -61,8 +73,8 @@ func NewNode(config Config) (n *Node, err error) {
 		n.group(GroupID(id)).load()
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.Founding)) {
-		if n.Founding[id][0] == n.Self && n.Log.Original() {
-			n.group(id).offers = map[NodeID]uint64{}
+		if slices.Contains(n.Founding[id], n.Self) {
+			n.group(id)
 		}
 	}
 	n.witnesses.unheard = n.neighbours()
@@ -70,7 +82,8 @@ func NewNode(config Config) (n *Node, err error) {
 	return n, nil
 }
 
-func catchFailure(handle func(error)) {
+// CatchFailure, if it is deferred, ends a panic with a Failure and handles its error.
+func CatchFailure(handle func(error)) {
 	switch cause := recover().(type) {
 	case nil:
 	case Failure:
@@ -85,10 +98,7 @@ func (n *Node) SetPlacement(placement Placement) { n.placement.Store(&placement)
 
 // wanted is empty if the group's placement is not known.
 func (n *Node) wanted(group GroupID) []NodeID {
-	if placement := n.placement.Load(); placement != nil {
-		return (*placement)[group]
-	}
-	return nil
+	return (*n.placement.Load())[group]
 }
 
 // Receive takes a message of the kind transport.Raft.
@@ -109,13 +119,28 @@ func (n *Node) ReceiveSnapshot(from NodeID, payload []byte, store uint64) {
 }
 
 // Tick must be called at the start, and then every TickInterval.
-func (n *Node) Tick() {
+func (n *Node) Tick(now time.Time) {
+	n.slowness.tick(now, n.Log.Awaited())
 	n.tickWitnesses()
+	n.tickFounding(now)
+	n.tickGroups()
+}
+
+func (n *Node) wakeAll() {
+	for _, g := range n.all() {
+		n.Runner.Wake(g.id)
+	}
+}
+
+func (n *Node) tickGroups() {
 	for _, g := range n.all() {
 		g.ticked.Store(true)
 		n.Runner.Wake(g.id)
 	}
 }
+
+// NodeUp greets a node that was down, which may have come back without its data.
+func (n *Node) NodeUp(node NodeID) { n.send(node, message{verb: verbHello}) }
 
 // NodeDown lets the groups that a node led elect another without waiting.
 func (n *Node) NodeDown(node NodeID) {
@@ -131,7 +156,7 @@ func (n *Node) NodeDown(node NodeID) {
 
 // Run does the work queued for a group. Calls for one group must be serial.
 func (n *Node) Run(group GroupID, now time.Time) {
-	defer catchFailure(n.Runner.Fail)
+	defer CatchFailure(n.Runner.Fail)
 	if !n.witnesses.pending.Load() {
 		n.group(group).run(now)
 	}
@@ -140,7 +165,7 @@ func (n *Node) Run(group GroupID, now time.Time) {
 // Retire makes the node hand over the groups that it leads, and lead no more.
 func (n *Node) Retire() {
 	n.retiring.Store(true)
-	n.Tick()
+	n.tickGroups()
 }
 
 // HandingOver reports whether the node leads a group that has another voter.
@@ -196,12 +221,13 @@ func (n *Node) group(id GroupID) *group {
 }
 
 func (n *Node) send(to NodeID, m message) {
-	m.mark = n.Log.Mark()
+	m.lineage, m.mark = n.Log.Lineage(), n.Log.Mark()
 	n.Network.Send(to, transport.Raft, m.encode(0))
 }
 
-func (n *Node) encodeRaft(group GroupID, fit bool, body *pb.Message) []byte {
-	header := message{verb: verbRaft, flag: fit, group: group, mark: n.Log.Mark()}.encode(proto.Size(body))
+func (n *Node) encodeRaft(group GroupID, fit fitness, body *pb.Message) []byte {
+	m := message{verb: verbRaft, group: group, number: uint64(fit), lineage: n.Log.Lineage(), mark: n.Log.Mark()}
+	header := m.encode(proto.Size(body))
 	data, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(header, body)
 	if err != nil {
 		panic(err) // a Raft message has no field that can be invalid

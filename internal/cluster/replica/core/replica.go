@@ -47,6 +47,7 @@ type replica struct {
 	serving    bool        // between the machine's Lead and Follow
 	proposals  int         // of this term, not yet applied
 	turnDue    bool
+	divergence *divergence // while the state is being kept
 }
 
 func newReplica(g *group, origin *raftlog.Origin) *replica {
@@ -86,15 +87,18 @@ func newReplica(g *group, origin *raftlog.Origin) *replica {
 // that is no longer a member.
 func (r *replica) step(m *pb.Message) { _ = r.raft.Step(m) }
 
-func (r *replica) receive(m *pb.Message, fitToLead bool) {
+func (r *replica) receive(m *pb.Message, fit fitness) {
 	if last, _ := r.log.LastIndex(); m.GetType() == pb.MsgHeartbeat && m.GetCommit() > last {
 		panic(Failure{fmt.Errorf("%w: the leader of group %d knows that this node once had entry %d", raftlog.ErrUntrusted, r.group.id, m.GetCommit())})
 	}
 	r.noteForElection(m)
 	if r.leadership != nil {
-		r.leadership.hear(m, fitToLead)
+		r.leadership.hear(m, fit)
 	}
-	r.step(m)
+	r.checkHistory(m)
+	if !r.ignores(m) {
+		r.step(m)
+	}
 }
 
 func (r *replica) advance(now time.Time, ticked bool) {
@@ -109,6 +113,9 @@ func (r *replica) advance(now time.Time, ticked bool) {
 	r.turnDue = r.turnDue || ticked
 	r.turn(now, ticked)
 	r.checkpointIfDue(ticked)
+	if r.divergence != nil {
+		r.keepState()
+	}
 	if ticked || r.serving != wasServing {
 		r.publish()
 	}
@@ -129,6 +136,11 @@ func (r *replica) tick() {
 	r.handleReady()
 	if r.leadership != nil {
 		r.tickLeadership()
+	}
+	// What a leader has answered must show as committed on its disk, or it could not
+	// prove that a later history has lost it. Under load, the next entry says so.
+	if r.writes == 0 && r.commit > r.log.HardState().GetCommit() {
+		r.append(raftlog.Write{Group: r.log, HardState: r.hardState()}, func() {}, func() {})
 	}
 }
 
@@ -168,16 +180,18 @@ func (r *replica) handleReady() {
 				r.unapplied = append(r.unapplied, m)
 			case m.GetType() == pb.MsgSnap:
 				r.sendSnapshot(m)
+			case m.GetType() == pb.MsgHeartbeatResp:
+				r.sendRaft(m, r.fitness())
 			case !r.onlyAnnouncesCommit(m):
-				r.sendRaft(m, m.GetType() == pb.MsgHeartbeatResp && r.fitToLead())
+				r.sendRaft(m, unfit)
 			}
 		}
 	}
 }
 
 // sendRaft is safe on any goroutine.
-func (r *replica) sendRaft(m *pb.Message, fitToLead bool) {
-	r.node.Network.Send(nodeOf(m.GetTo()), transport.Raft, r.node.encodeRaft(r.group.id, fitToLead, m))
+func (r *replica) sendRaft(m *pb.Message, fit fitness) {
+	r.node.Network.Send(nodeOf(m.GetTo()), transport.Raft, r.node.encodeRaft(r.group.id, fit, m))
 }
 
 // observe follows changes of term, role and leader.
@@ -230,7 +244,7 @@ func (r *replica) write(m *pb.Message, mustSync bool) {
 	sendResponses := func() {
 		for _, response := range m.Responses {
 			if response.GetTo() != r.id {
-				r.sendRaft(response, false)
+				r.sendRaft(response, unfit)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ration/internal/cluster/transport"
 )
@@ -20,6 +21,7 @@ type Router struct {
 	self     NodeID
 	network  Network
 	onLeader func(GroupID)
+	lineage  atomic.Uint64 // 0 until the node's disk has a charter
 
 	mutex     sync.Mutex
 	placement Placement
@@ -73,7 +75,7 @@ func (r *Router) Send(group GroupID, payload []byte) {
 	if deliver != nil {
 		deliver(r.self, payload)
 	} else if leader != 0 {
-		r.network.Send(leader, transport.Route, message{verb: verbRequest, group: group, body: payload}.encode(0))
+		r.network.Send(leader, transport.Route, r.encode(message{verb: verbRequest, group: group, body: payload}))
 	}
 }
 
@@ -95,7 +97,7 @@ func (r *Router) Reachable(group GroupID) bool {
 // Receive takes a message of the kind transport.Route.
 func (r *Router) Receive(from NodeID, payload []byte) {
 	m, ok := decodeMessage(payload)
-	if !ok {
+	if own := r.lineage.Load(); !ok || own != 0 && m.lineage != 0 && m.lineage != own {
 		return
 	}
 	r.mutex.Lock()
@@ -156,10 +158,14 @@ func (r *Router) NodeDown(node NodeID) {
 	}
 }
 
-func (r *Router) hasKnownLeader(group GroupID) bool {
-	r.mutex.Lock()
-	defer r.unlock()
-	return r.routes[group] != nil && r.routes[group].term > 0
+// Lineage names the founding that this node's data comes from, or is 0.
+func (r *Router) Lineage() uint64 { return r.lineage.Load() }
+
+func (r *Router) setLineage(lineage uint64) { r.lineage.Store(lineage) }
+
+func (r *Router) encode(m message) []byte {
+	m.lineage = r.lineage.Load()
+	return m.encode(0)
 }
 
 // lead records that the local replica has won an election.
@@ -273,5 +279,5 @@ func (r *Router) flush(route *route) {
 }
 
 func (r *Router) send(to NodeID, m message) {
-	r.after = append(r.after, func() { r.network.Send(to, transport.Route, m.encode(0)) })
+	r.after = append(r.after, func() { r.network.Send(to, transport.Route, r.encode(m)) })
 }

@@ -85,8 +85,8 @@ func successor(self uint64, seats []seat, wanted []NodeID, urgent bool) uint64 {
 		bar = len(wanted) + 1
 	}
 	for _, s := range seats {
-		well := s.fitTicks >= settleTicks || urgent && s.fitTicks > 0
-		if well && !s.learner && !s.gone && preference(s.id) < bar {
+		able := s.fitTicks >= settleTicks || urgent && s.fitTicks > 0
+		if able && !s.learner && !s.gone && preference(s.id) < bar {
 			best, bar = s.id, preference(s.id)
 		}
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,10 +10,15 @@ import (
 	"ration/internal/cluster/replica/raftlog"
 )
 
-// The mark file cannot expose a machine that was rolled back as a whole. Its
-// peers can: every message carries the sender's mark, and they remember the
-// highest. They ignore a node that has restarted until it has vouched for that
-// mark, and the node does nothing until those that it can reach have asked.
+// The mark file cannot expose a machine that was rolled back as a whole. Its peers
+// can, by a challenge, which has two kinds of evidence:
+//
+//   - Every message carries the sender's mark, and peers remember the highest. They
+//     ignore a node that has restarted until it has vouched for that mark.
+//   - A peer's groups may have a voter on the node that is newer than the node's own
+//     replica. Then the node has had another disk since this one.
+//
+// A node that starts does nothing until the peers that it can reach have challenged it.
 
 const (
 	witnessWaitTicks = 10 // for a peer that is neither down nor answering
@@ -29,46 +35,93 @@ type witnesses struct {
 	failed  bool
 }
 
-// admit handles the messages about marks, and reports whether m is another one,
-// from a disk that may be trusted.
+// A sighting says that a replica was a voter of its group as of an applied entry.
+type sighting struct {
+	Group            GroupID
+	Replica, Applied uint64
+}
+
+// admit handles the messages between nodes, and reports whether m is for a group,
+// and from a disk that may be trusted.
 func (n *Node) admit(from NodeID, m message) bool {
-	var subject raftlog.Mark
-	if m.verb != verbRaft && len(m.body) == raftlog.MarkBytes {
-		subject = raftlog.DecodeMark(m.body)
-	}
-	switch m.verb {
-	case verbChallenge:
-		n.answerChallenge(from, subject)
+	if !n.sameLineage(from, m) {
 		return false
-	case verbVouch:
-		n.Log.Remember(m.mark, subject)
+	}
+	switch {
+	case m.verb == verbChallenge && len(m.body) >= raftlog.MarkBytes:
+		n.answerChallenge(from, raftlog.DecodeMark(m.body), m.body[raftlog.MarkBytes:])
+		return false
+	case m.verb == verbVouch && len(m.body) == raftlog.MarkBytes:
+		n.Log.Remember(m.mark, raftlog.DecodeMark(m.body))
 		return false
 	}
 	trusted := n.Log.Remember(m.mark, raftlog.Mark{})
 	if !trusted || m.verb == verbHello {
-		n.send(from, message{verb: verbChallenge, body: n.Log.PeerMark(m.mark.Disk).Append(nil)})
+		n.challenge(from, m.mark.Disk)
 		return false
 	}
-	return true
+	return n.receiveFounding(from, m)
 }
 
-func (n *Node) answerChallenge(from NodeID, remembered raftlog.Mark) {
+func (n *Node) challenge(peer NodeID, disk uint64) {
+	remembered := n.Log.PeerMark(disk)
+	remembered.Disk = disk
+	body := remembered.Append(nil)
+	for _, status := range n.Status() {
+		for _, member := range status.Members {
+			if member.Node == peer && !member.Learner {
+				seen := sighting{status.Group, member.Replica, status.Applied}
+				body, _ = binary.Append(body, binary.LittleEndian, seen) // its size is fixed
+			}
+		}
+	}
+	n.send(peer, message{verb: verbChallenge, body: body})
+}
+
+func (n *Node) answerChallenge(from NodeID, remembered raftlog.Mark, sightings []byte) {
 	own := n.Log.Mark()
-	if remembered.Disk != own.Disk {
+	known := remembered.Boot != 0
+	switch {
+	case remembered.Disk != own.Disk:
 		return // it was meant for this node's previous disk
-	}
-	if !n.Log.Covers(remembered) {
-		n.witnesses.mutex.Lock()
-		n.witnesses.failed = true
-		n.witnesses.pending.Store(true)
-		n.witnesses.mutex.Unlock()
-		n.Runner.Fail(fmt.Errorf("%w: node %d has seen writes that the log lacks", raftlog.ErrUntrusted, from))
+	case known && n.Log.MayHaveForgotten(remembered):
+		n.halt(fmt.Errorf("%w: node %d has seen writes that the log lacks", raftlog.ErrUntrusted, from))
 		return
-	}
-	if remembered.Boot != own.Boot {
+	case n.superseded(sightings):
+		n.halt(fmt.Errorf("%w: node %d has seen a later disk of this node", raftlog.ErrUntrusted, from))
+		return
+	case known && remembered.Boot != own.Boot:
 		n.send(from, message{verb: verbVouch, body: remembered.Append(nil)})
 	}
 	n.excuse(from)
+}
+
+// superseded reports whether a voter on this node joined a group after all that this
+// disk's replica has applied. A node creates a replica only when it has none, so that
+// voter was on a later disk. A stale peer can only show voters from earlier entries.
+func (n *Node) superseded(sightings []byte) bool {
+	for {
+		var seen sighting
+		size, err := binary.Decode(sightings, binary.LittleEndian, &seen)
+		if err != nil {
+			return false
+		}
+		sightings = sightings[size:]
+		own := n.group(seen.Group).status.Load()
+		if own != nil && len(own.Members) > 0 && own.Applied < seen.Applied &&
+			!slices.ContainsFunc(own.Members, func(m Member) bool { return m.Replica == seen.Replica }) {
+			return true
+		}
+	}
+}
+
+// halt stops the replicas at once, and for the rest of this Node's life.
+func (n *Node) halt(cause error) {
+	n.witnesses.mutex.Lock()
+	n.witnesses.failed = true
+	n.witnesses.pending.Store(true)
+	n.witnesses.mutex.Unlock()
+	n.Runner.Fail(cause)
 }
 
 // excuse stops waiting for the peers that have asked or are down.
@@ -84,9 +137,7 @@ func (n *Node) excuse(peer NodeID) {
 	released := len(w.unheard) == 0 && !w.failed && w.pending.Swap(false)
 	w.mutex.Unlock()
 	if released {
-		for _, g := range n.all() {
-			n.Runner.Wake(g.id)
-		}
+		n.wakeAll()
 	}
 }
 
@@ -109,16 +160,20 @@ func (n *Node) tickWitnesses() {
 	n.excuse(0)
 }
 
-// neighbours lists the other nodes with which this one shares a group.
+// neighbours lists the other nodes with which this one shares a group, or should.
 func (n *Node) neighbours() []NodeID {
 	var nodes []NodeID
-	for _, status := range n.Status() {
-		for _, member := range status.Members {
-			if member.Node != n.Self {
+	for _, g := range n.all() {
+		status, wanted := g.status.Load(), n.wanted(g.id)
+		if status != nil {
+			for _, member := range status.Members {
 				nodes = append(nodes, member.Node)
 			}
 		}
+		if status != nil || g.log.Origin() == nil {
+			nodes = append(nodes, wanted...)
+		}
 	}
 	slices.Sort(nodes)
-	return slices.Compact(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node NodeID) bool { return node == n.Self })
 }

@@ -26,9 +26,11 @@ type Frame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first frame of a segment has the identity, every peer and every group,
 	// so that older segments can be deleted.
-	Identity      *Identity   `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Peers         []*PeerMark `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
-	Records       []*Record   `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	Identity *Identity   `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Peers    []*PeerMark `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
+	Records  []*Record   `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// Set in a segment's first frame, and when it changes.
+	Standing      *Standing `protobuf:"bytes,4,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +86,183 @@ func (x *Frame) GetRecords() []*Record {
 	return nil
 }
 
+func (x *Frame) GetStanding() *Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+// Standing is what a disk holds apart from its groups.
+type Standing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset until the node has heard of the cluster's founding.
+	Charter       *Charter     `protobuf:"bytes,1,opt,name=charter,proto3" json:"charter,omitempty"`
+	Kept          []*KeptState `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Standing) GetCharter() *Charter {
+	if x != nil {
+		return x.Charter
+	}
+	return nil
+}
+
+func (x *Standing) GetKept() []*KeptState {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+// Charter is the record of a cluster's founding. It is the same on every node.
+type Charter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the founding. A later founding has a higher one.
+	Lineage uint64 `protobuf:"fixed64,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The disks that the first nodes had, from node 1.
+	Disks         []uint64 `protobuf:"fixed64,2,rep,packed,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charter) Reset() {
+	*x = Charter{}
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charter) ProtoMessage() {}
+
+func (x *Charter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charter.ProtoReflect.Descriptor instead.
+func (*Charter) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Charter) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *Charter) GetDisks() []uint64 {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+// KeptState is a store with committed entries that its group has lost.
+type KeptState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Store         uint64                 `protobuf:"fixed64,2,opt,name=store,proto3" json:"store,omitempty"`
+	Applied       uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptState) Reset() {
+	*x = KeptState{}
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptState) ProtoMessage() {}
+
+func (x *KeptState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
+func (*KeptState) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeptState) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *KeptState) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *KeptState) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
 // Identity is a disk's name and history.
 type Identity struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -98,7 +277,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[1]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -110,7 +289,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[1]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -123,7 +302,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Identity) GetFormat() uint32 {
@@ -166,7 +345,7 @@ type Boot struct {
 
 func (x *Boot) Reset() {
 	*x = Boot{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +357,7 @@ func (x *Boot) String() string {
 func (*Boot) ProtoMessage() {}
 
 func (x *Boot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +370,7 @@ func (x *Boot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boot.ProtoReflect.Descriptor instead.
 func (*Boot) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Boot) GetId() uint64 {
@@ -220,7 +399,7 @@ type PeerMark struct {
 
 func (x *PeerMark) Reset() {
 	*x = PeerMark{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +411,7 @@ func (x *PeerMark) String() string {
 func (*PeerMark) ProtoMessage() {}
 
 func (x *PeerMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +424,7 @@ func (x *PeerMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMark.ProtoReflect.Descriptor instead.
 func (*PeerMark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerMark) GetDisk() uint64 {
@@ -287,7 +466,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +478,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +491,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Record) GetGroup() uint32 {
@@ -369,22 +548,24 @@ type Origin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the replica was removed.
 	Replica uint64 `protobuf:"fixed64,1,opt,name=replica,proto3" json:"replica,omitempty"`
-	// The disk had an earlier replica of this group.
-	Rejoined bool `protobuf:"varint,2,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
 	// 0 until the replica has been given the group's state.
 	Store uint64 `protobuf:"fixed64,3,opt,name=store,proto3" json:"store,omitempty"`
 	// The last entry that the store held at first.
 	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	Term  uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	// The first voters, only on the replica that founded the group.
-	Founders      []uint64 `protobuf:"fixed64,6,rep,packed,name=founders,proto3" json:"founders,omitempty"`
+	// The first voters, only on those replicas.
+	Founders []uint64 `protobuf:"fixed64,6,rep,packed,name=founders,proto3" json:"founders,omitempty"`
+	// The disk's mark when a leader invited the replica; 0 if it may be older than any.
+	Created uint64 `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
+	// While a replica that gave up its log has no state, it votes for no log that ends before this.
+	Floor         *EntryName `protobuf:"bytes,8,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +577,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +590,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Origin) GetReplica() uint64 {
@@ -417,13 +598,6 @@ func (x *Origin) GetReplica() uint64 {
 		return x.Replica
 	}
 	return 0
-}
-
-func (x *Origin) GetRejoined() bool {
-	if x != nil {
-		return x.Rejoined
-	}
-	return false
 }
 
 func (x *Origin) GetStore() uint64 {
@@ -454,6 +628,72 @@ func (x *Origin) GetFounders() []uint64 {
 	return nil
 }
 
+func (x *Origin) GetCreated() uint64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *Origin) GetFloor() *EntryName {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+type EntryName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryName) Reset() {
+	*x = EntryName{}
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryName) ProtoMessage() {}
+
+func (x *EntryName) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryName.ProtoReflect.Descriptor instead.
+func (*EntryName) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EntryName) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *EntryName) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type EntryHead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -465,7 +705,7 @@ type EntryHead struct {
 
 func (x *EntryHead) Reset() {
 	*x = EntryHead{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +717,7 @@ func (x *EntryHead) String() string {
 func (*EntryHead) ProtoMessage() {}
 
 func (x *EntryHead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +730,7 @@ func (x *EntryHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHead.ProtoReflect.Descriptor instead.
 func (*EntryHead) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EntryHead) GetTerm() uint64 {
@@ -518,11 +758,22 @@ var File_internal_cluster_replica_raftlog_frame_proto protoreflect.FileDescripto
 
 const file_internal_cluster_replica_raftlog_frame_proto_rawDesc = "" +
 	"\n" +
-	",internal/cluster/replica/raftlog/frame.proto\x12\x0eration.raftlog\"\x9f\x01\n" +
+	",internal/cluster/replica/raftlog/frame.proto\x12\x0eration.raftlog\"\xd5\x01\n" +
 	"\x05Frame\x124\n" +
 	"\bidentity\x18\x01 \x01(\v2\x18.ration.raftlog.IdentityR\bidentity\x12.\n" +
 	"\x05peers\x18\x02 \x03(\v2\x18.ration.raftlog.PeerMarkR\x05peers\x120\n" +
-	"\arecords\x18\x03 \x03(\v2\x16.ration.raftlog.RecordR\arecords\"~\n" +
+	"\arecords\x18\x03 \x03(\v2\x16.ration.raftlog.RecordR\arecords\x124\n" +
+	"\bstanding\x18\x04 \x01(\v2\x18.ration.raftlog.StandingR\bstanding\"l\n" +
+	"\bStanding\x121\n" +
+	"\acharter\x18\x01 \x01(\v2\x17.ration.raftlog.CharterR\acharter\x12-\n" +
+	"\x04kept\x18\x02 \x03(\v2\x19.ration.raftlog.KeptStateR\x04kept\"9\n" +
+	"\aCharter\x12\x18\n" +
+	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x14\n" +
+	"\x05disks\x18\x02 \x03(\x06R\x05disks\"Q\n" +
+	"\tKeptState\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x18\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\"~\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x1a\n" +
@@ -542,14 +793,18 @@ const file_internal_cluster_replica_raftlog_frame_proto_rawDesc = "" +
 	"\x04vote\x18\x04 \x01(\x06R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x14\n" +
 	"\x05after\x18\x06 \x01(\x04R\x05after\x123\n" +
-	"\aentries\x18\a \x03(\v2\x19.ration.raftlog.EntryHeadR\aentries\"\x9a\x01\n" +
+	"\aentries\x18\a \x03(\v2\x19.ration.raftlog.EntryHeadR\aentries\"\xcf\x01\n" +
 	"\x06Origin\x12\x18\n" +
-	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x1a\n" +
-	"\brejoined\x18\x02 \x01(\bR\brejoined\x12\x14\n" +
+	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x06R\x05store\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bfounders\x18\x06 \x03(\x06R\bfounders\"G\n" +
+	"\bfounders\x18\x06 \x03(\x06R\bfounders\x12\x18\n" +
+	"\acreated\x18\a \x01(\x04R\acreated\x12/\n" +
+	"\x05floor\x18\b \x01(\v2\x19.ration.raftlog.EntryNameR\x05floorJ\x04\b\x02\x10\x03\"5\n" +
+	"\tEntryName\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"G\n" +
 	"\tEntryHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -567,28 +822,36 @@ func file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_replica_raftlog_frame_proto_rawDescData
 }
 
-var file_internal_cluster_replica_raftlog_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_cluster_replica_raftlog_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_cluster_replica_raftlog_frame_proto_goTypes = []any{
 	(*Frame)(nil),     // 0: ration.raftlog.Frame
-	(*Identity)(nil),  // 1: ration.raftlog.Identity
-	(*Boot)(nil),      // 2: ration.raftlog.Boot
-	(*PeerMark)(nil),  // 3: ration.raftlog.PeerMark
-	(*Record)(nil),    // 4: ration.raftlog.Record
-	(*Origin)(nil),    // 5: ration.raftlog.Origin
-	(*EntryHead)(nil), // 6: ration.raftlog.EntryHead
+	(*Standing)(nil),  // 1: ration.raftlog.Standing
+	(*Charter)(nil),   // 2: ration.raftlog.Charter
+	(*KeptState)(nil), // 3: ration.raftlog.KeptState
+	(*Identity)(nil),  // 4: ration.raftlog.Identity
+	(*Boot)(nil),      // 5: ration.raftlog.Boot
+	(*PeerMark)(nil),  // 6: ration.raftlog.PeerMark
+	(*Record)(nil),    // 7: ration.raftlog.Record
+	(*Origin)(nil),    // 8: ration.raftlog.Origin
+	(*EntryName)(nil), // 9: ration.raftlog.EntryName
+	(*EntryHead)(nil), // 10: ration.raftlog.EntryHead
 }
 var file_internal_cluster_replica_raftlog_frame_proto_depIdxs = []int32{
-	1, // 0: ration.raftlog.Frame.identity:type_name -> ration.raftlog.Identity
-	3, // 1: ration.raftlog.Frame.peers:type_name -> ration.raftlog.PeerMark
-	4, // 2: ration.raftlog.Frame.records:type_name -> ration.raftlog.Record
-	2, // 3: ration.raftlog.Identity.boots:type_name -> ration.raftlog.Boot
-	5, // 4: ration.raftlog.Record.origin:type_name -> ration.raftlog.Origin
-	6, // 5: ration.raftlog.Record.entries:type_name -> ration.raftlog.EntryHead
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4,  // 0: ration.raftlog.Frame.identity:type_name -> ration.raftlog.Identity
+	6,  // 1: ration.raftlog.Frame.peers:type_name -> ration.raftlog.PeerMark
+	7,  // 2: ration.raftlog.Frame.records:type_name -> ration.raftlog.Record
+	1,  // 3: ration.raftlog.Frame.standing:type_name -> ration.raftlog.Standing
+	2,  // 4: ration.raftlog.Standing.charter:type_name -> ration.raftlog.Charter
+	3,  // 5: ration.raftlog.Standing.kept:type_name -> ration.raftlog.KeptState
+	5,  // 6: ration.raftlog.Identity.boots:type_name -> ration.raftlog.Boot
+	8,  // 7: ration.raftlog.Record.origin:type_name -> ration.raftlog.Origin
+	10, // 8: ration.raftlog.Record.entries:type_name -> ration.raftlog.EntryHead
+	9,  // 9: ration.raftlog.Origin.floor:type_name -> ration.raftlog.EntryName
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_replica_raftlog_frame_proto_init() }
@@ -602,7 +865,7 @@ func file_internal_cluster_replica_raftlog_frame_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_replica_raftlog_frame_proto_rawDesc), len(file_internal_cluster_replica_raftlog_frame_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

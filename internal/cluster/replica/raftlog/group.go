@@ -81,6 +81,30 @@ func (g *Group) Term(index uint64) (uint64, error) {
 	return g.at(index).term, nil
 }
 
+// Contradicts reports whether a log that has the given entry must differ from this
+// one at or before commit. Terms never fall along a log, so even an entry that is
+// compacted here, or that lies past commit, may show that.
+func (g *Group) Contradicts(commit, index, term uint64) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	commit = min(commit, g.last())
+	termAt := func(index uint64) uint64 {
+		if index <= g.base {
+			return g.baseTerm
+		}
+		return g.at(index).term
+	}
+	switch {
+	case commit == 0 || index == 0:
+		return false
+	case index < g.base:
+		return term > g.baseTerm
+	case index > commit:
+		return term < termAt(commit)
+	}
+	return term != termAt(index)
+}
+
 // Entries returns those in [low, high): the first, and as many more as fit.
 func (g *Group) Entries(low, high, maxBytes uint64) ([]*pb.Entry, error) {
 	g.mutex.Lock()

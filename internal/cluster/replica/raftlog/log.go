@@ -32,7 +32,7 @@ type Config struct {
 	Wake         func() // asks for a call of Sync; must not block
 }
 
-// Write is one step of one group's log.
+// Write is one step of one group's log, or a change to the disk's Standing.
 type Write struct {
 	Group *Group
 	// Origin, if set, starts the log afresh after its index.
@@ -41,6 +41,8 @@ type Write struct {
 	HardState *pb.HardState
 	// Entries replace those at their indexes and after.
 	Entries []*pb.Entry
+	// Amend, in a Write without a Group, alters a copy of the Standing.
+	Amend func(*Standing)
 	// Done is called by Sync, once the write and the mark after it are stored.
 	Done func()
 }
@@ -50,6 +52,9 @@ type Log struct {
 	config   Config
 	identity *Identity     // fixed once open
 	marked   atomic.Uint64 // the last frame that changed a group or began a boot
+	standing atomic.Pointer[Standing]
+	// Of all the writes since the log was opened:
+	appended, finished atomic.Uint64
 
 	mutex        sync.Mutex
 	groups       map[uint32]*Group
@@ -95,8 +100,17 @@ func (l *Log) Groups() []uint32 {
 func (l *Log) Append(write Write) {
 	l.mutex.Lock()
 	l.queue = append(l.queue, write)
+	l.appended.Add(1)
 	l.mutex.Unlock()
 	l.config.Wake()
+}
+
+// Awaited returns the number, from 1, of the oldest write that is not done, or 0.
+func (l *Log) Awaited() uint64 {
+	if finished := l.finished.Load(); finished < l.appended.Load() {
+		return finished + 1
+	}
+	return 0
 }
 
 // Sync makes the queued writes durable, and reports whether it began a new
@@ -113,7 +127,7 @@ func (l *Log) Sync() (rotated bool, err error) {
 		l.config.Wake()
 	}
 
-	frame := &Frame{Peers: peers}
+	frame := &Frame{Peers: peers, Standing: l.amended(writes)}
 	var entries []*pb.Entry
 	ends := map[*Group]uint64{}
 	for _, write := range writes {
@@ -122,15 +136,17 @@ func (l *Log) Sync() (rotated bool, err error) {
 			entries = append(entries, write.Entries...)
 		}
 	}
-	if l.failure == nil && len(frame.Records)+len(peers) > 0 {
+	changed := len(frame.Records) > 0 || frame.Standing != nil
+	if l.failure == nil && (changed || len(peers) > 0) {
 		l.failure = l.write(frame, entries, true)
 	}
-	if l.failure == nil && len(frame.Records) > 0 {
+	if l.failure == nil && changed {
 		l.failure = l.advanceMark()
 	}
 	if l.failure != nil {
 		return false, l.failure
 	}
+	l.finished.Add(uint64(len(writes)))
 	for _, write := range writes {
 		write.Done()
 	}
@@ -211,6 +227,9 @@ func (l *Log) write(frame *Frame, entries []*pb.Entry, cache bool) error {
 
 // absorb takes in the next frame of a segment.
 func (l *Log) absorb(frame *Frame, entries []*pb.Entry, s *segment, encoded []byte, offset int) {
+	if frame.Standing != nil {
+		l.standing.Store(frame.Standing)
+	}
 	for _, record := range frame.Records {
 		offset += l.Group(record.Group).absorb(record, entries, s, s.size+int64(offset), encoded[offset:])
 		if entries != nil {
@@ -235,7 +254,7 @@ func (l *Log) beginSegment() error {
 	}
 	l.segments = append(l.segments, s)
 	l.mutex.Lock()
-	frame := &Frame{Identity: l.identity, Peers: l.peerMarks(slices.Sorted(maps.Keys(l.peers)))}
+	frame := &Frame{Identity: l.identity, Standing: l.Standing(), Peers: l.peerMarks(slices.Sorted(maps.Keys(l.peers)))}
 	l.mutex.Unlock()
 	for _, id := range l.Groups() {
 		g := l.Group(id)

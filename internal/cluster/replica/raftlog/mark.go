@@ -79,6 +79,29 @@ func (l *Log) Covers(mark Mark) bool {
 	return false
 }
 
+// MayHaveForgotten reports whether a replica on this disk may lack something that it
+// had at a mark. A disk that does not cover the mark left that mark's history at the
+// start of one of its own boots, and a replica created since was never in that history.
+func (l *Log) MayHaveForgotten(mark Mark) bool {
+	if l.Covers(mark) {
+		return false
+	}
+	var latestFork uint64
+	for _, boot := range slices.Backward(l.identity.Boots) {
+		if boot.Id == mark.Boot {
+			break
+		}
+		if boot.FirstSequence <= mark.Sequence {
+			latestFork = boot.FirstSequence
+			break
+		}
+	}
+	return latestFork == 0 || slices.ContainsFunc(l.Groups(), func(id uint32) bool {
+		origin := l.Group(id).Origin()
+		return origin.Replica != 0 && origin.Created < latestFork
+	})
+}
+
 // PeerMark returns the mark remembered for another disk, or the zero Mark.
 func (l *Log) PeerMark(disk uint64) Mark {
 	l.mutex.Lock()
@@ -96,7 +119,7 @@ func (l *Log) Remember(mark, covered Mark) bool {
 	if ok && known.Boot != mark.Boot && known != covered {
 		return false
 	}
-	if mark.Sequence > known.Sequence {
+	if mark.Sequence > known.Sequence || mark.Boot != known.Boot {
 		l.peers[mark.Disk] = mark
 		if !slices.Contains(l.unsavedPeers, mark.Disk) {
 			l.unsavedPeers = append(l.unsavedPeers, mark.Disk)

@@ -10,6 +10,7 @@ import (
 // fails with ErrUntrusted if the log is damaged or behind the mark file.
 func Open(config Config) (*Log, error) {
 	l := &Log{config: config, groups: map[uint32]*Group{}, peers: map[uint64]Mark{}}
+	l.standing.Store(new(Standing))
 	if err := l.open(); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
@@ -26,10 +27,14 @@ func (l *Log) open() error {
 	}
 	l.marked.Store(l.sequence)
 	if l.identity == nil {
-		l.identity = &Identity{Format: formatFrames, Disk: l.config.Random(), Original: mark == Mark{}}
+		l.identity = &Identity{Disk: l.config.Random(), Original: mark == Mark{}}
 	} else if mark != (Mark{}) && !l.Covers(mark) {
 		return fmt.Errorf("%w: the log does not reach the node's high-water mark", ErrUntrusted)
 	}
+	if l.identity.Format == formatGroups && len(l.Groups()) > 0 {
+		l.standing.Store(&Standing{Charter: &Charter{Lineage: uncharteredLineage}})
+	}
+	l.identity.Format = formatStanding
 	// Each boot has its own segment, so nothing is ever written after a torn frame.
 	l.identity.Boots = append(l.identity.Boots, &Boot{Id: l.config.Random(), FirstSequence: l.sequence + 1})
 	if err := l.beginSegment(); err != nil {
@@ -80,8 +85,8 @@ func (l *Log) readFrames(s *segment, data []byte) error {
 			return nil
 		}
 		if frame.Identity != nil {
-			if frame.Identity.Format != formatFrames {
-				return fmt.Errorf("%s has format %d, and this version reads %d: run a newer version", s.name(), frame.Identity.Format, formatFrames)
+			if frame.Identity.Format > formatStanding {
+				return fmt.Errorf("%s has format %d, and this version reads %d: run a newer version", s.name(), frame.Identity.Format, formatStanding)
 			}
 			if l.identity != nil && l.identity.Disk != frame.Identity.Disk {
 				return fmt.Errorf("%w: %s is from another disk", ErrUntrusted, s.name())

@@ -9,13 +9,16 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// formatFrames is the layout of a segment: a run of frames, then zeros. A frame is
+// A segment is a run of frames, then zeros. A frame is
 //
 //	checksum of the rest (4 bytes), length of the whole (4), sequence number (8),
 //	length of the Frame message (4), the Frame message, the data of its entries.
 //
 // Sequence numbers have no gaps, and a segment is named for its first.
-const formatFrames = 1
+const (
+	formatGroups   = 1 // frames have the identity, peers' marks and groups' records
+	formatStanding = 2 // they also have the Standing
+)
 
 const (
 	frameHeadBytes    = 20

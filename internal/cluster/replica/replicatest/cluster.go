@@ -99,7 +99,8 @@ func (c *Cluster) start(id replica.NodeID, network *transport.Transport) *Node {
 	node := &Node{ID: id, Transport: network}
 	var factory replica.MachineFactory
 	config := replica.Config{
-		FS: c.Disks[id], Dir: DataDir, MarkFile: MarkFile, SegmentBytes: 256 << 10, Founding: c.options.Placement, Transport: network,
+		FS: c.Disks[id], Dir: DataDir, MarkFile: MarkFile, SegmentBytes: 256 << 10, Transport: network,
+		FirstNodes: c.options.Nodes, Founding: c.options.Placement, MayFound: func() bool { return true },
 		Machine: func(group replica.GroupID, store kv.Store) replica.Machine { return factory(group, store) },
 	}
 	if c.options.Configure != nil {

@@ -1,0 +1,57 @@
+package core
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"ration/internal/cluster/replica/raftlog"
+)
+
+// After the founding, a replica is created only at a leader's invitation, and deleted
+// only on the word of a replica that has applied its removal. One that has been a
+// member never joins again: its node deletes it and offers a new one.
+
+func (g *group) answerInvitation(from NodeID) {
+	offer := func() { g.node.send(from, g.replica.introduction(verbOffer)) }
+	switch {
+	case g.recreating:
+	case g.replica != nil:
+		offer()
+	default:
+		id := newReplicaID(g.node.Self, g.node.Random())
+		g.recreate(&raftlog.Origin{Replica: id, Created: g.node.Log.Mark().Sequence}, nil, offer)
+	}
+}
+
+// introduction names the replica and its last committed entry.
+func (r *replica) introduction(v verb) message {
+	commit := r.loggedCommit()
+	term, _ := r.log.Term(commit) // 0 if a snapshot has just replaced it
+	body := binary.LittleEndian.AppendUint64(nil, term)
+	return message{verb: v, flag: r.store != nil, group: r.group.id, replica: r.id, number: commit, body: body}
+}
+
+// dismiss answers an introduction from a replica that is no member, and reports
+// whether it was one of those.
+func (r *replica) dismiss(from NodeID, m message) bool {
+	if r.store == nil || slices.ContainsFunc(r.seats(), func(s seat) bool { return s.id == m.replica }) {
+		return false
+	}
+	var term uint64
+	_, _ = binary.Decode(m.body, binary.LittleEndian, &term) // without one there is nothing to compare
+	lost := term != 0 && r.contradicts(m.number, term)
+	r.node.send(from, message{verb: verbRemoved, flag: lost, group: r.group.id, replica: m.replica, number: r.applied})
+	return true
+}
+
+func (r *replica) receiveRemoval(m message) {
+	switch {
+	case m.replica != r.id || r.divergence != nil:
+	case m.flag && r.store != nil:
+		r.diverge(nil)
+	case m.number >= max(r.commit, r.origin.GetFloor().GetIndex()) && (r.store != nil || r.unwanted()):
+		r.node.Logger.Info("deleting a replica that its group no longer has", "group", r.group.id)
+		store := r.origin.Store
+		r.recreate(&raftlog.Origin{}, nil, func() { r.node.Stores.Drop(store) })
+	}
+}

@@ -1,0 +1,131 @@
+package core
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"ration/internal/cluster/replica/raftlog"
+)
+
+// Every leader has every committed entry, unless a machine was rolled back while
+// those who could expose it were away. A replica that finds one of its committed
+// entries missing from the group's present history has proof of that, and may have the
+// only copy of what was lost. It applies all that it has committed, keeps that state
+// beside the replicas, and starts again from the leader's snapshot.
+
+// A divergence is the proof, from when it is found until the state has been kept.
+type divergence struct {
+	// rival is an entry of the present history. It is nil if the replica is no member.
+	rival    *raftlog.EntryName
+	flushing bool
+}
+
+// contradicts reports whether a log that has this entry must lack one that this
+// replica has committed.
+func (r *replica) contradicts(index, term uint64) bool {
+	return r.log.Contradicts(r.loggedCommit(), index, term)
+}
+
+// loggedCommit is the highest committed entry that is known to be in the log.
+func (r *replica) loggedCommit() uint64 {
+	if r.writes > 0 {
+		return r.log.HardState().GetCommit()
+	}
+	return r.commit
+}
+
+// checkHistory compares the start of a leader's append with the committed entries.
+func (r *replica) checkHistory(m *pb.Message) {
+	if r.divergence != nil || m.GetType() != pb.MsgApp || m.GetTerm() < r.term {
+		return
+	}
+	index, term := m.GetIndex(), m.GetLogTerm()
+	for next := 0; !r.contradicts(index, term); next++ {
+		if next == len(m.Entries) || index >= r.commit {
+			return
+		}
+		index, term = m.Entries[next].GetIndex(), m.Entries[next].GetTerm()
+	}
+	r.diverge(&raftlog.EntryName{Index: index, Term: term})
+}
+
+func (r *replica) diverge(rival *raftlog.EntryName) {
+	if r.divergence == nil {
+		r.node.Logger.Error("the group has lost committed entries, so another machine was rolled back; keeping them",
+			"group", r.group.id, "committed", r.commit)
+		r.divergence = &divergence{rival: rival}
+	}
+}
+
+// ignores picks out the messages that Raft must not see. A replica that has diverged
+// takes no entries. Once it has emptied its log, it still votes only for a candidate
+// that has all that the two histories share.
+func (r *replica) ignores(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgSnap, pb.MsgTimeoutNow:
+		return r.divergence != nil
+	case pb.MsgVote, pb.MsgPreVote:
+		floor := r.origin.GetFloor()
+		return m.GetLogTerm() < floor.GetTerm() || m.GetLogTerm() == floor.GetTerm() && m.GetIndex() < floor.GetIndex()
+	default:
+		return false
+	}
+}
+
+// keepState takes the next step towards a durable state with every committed entry.
+func (r *replica) keepState() {
+	switch {
+	case r.divergence.flushing || r.applied < r.commit || r.store.Busy():
+	case r.uncheckpointedBytes > 0:
+		r.checkpoint()
+	default:
+		r.divergence.flushing = true
+		r.node.Runner.Flush(func() {
+			r.post(event{action: func() {
+				if r.replica == r {
+					r.startAfresh()
+				}
+			}})
+		})
+	}
+}
+
+// startAfresh leaves the store to Kept. A member keeps its ID, term and vote, since
+// the group has just lost another replica and may have no majority without this one.
+func (r *replica) startAfresh() {
+	kept := &raftlog.KeptState{Group: uint32(r.group.id), Store: r.origin.Store, Applied: r.applied}
+	r.node.Log.Append(raftlog.Write{
+		Amend: func(standing *raftlog.Standing) { standing.Kept = append(without(standing.Kept, kept.Store), kept) },
+		Done:  func() {},
+	})
+	if r.divergence.rival == nil {
+		r.recreate(&raftlog.Origin{}, nil, func() {})
+		return
+	}
+	origin := &raftlog.Origin{Replica: r.id, Created: r.origin.Created, Floor: r.divergence.rival}
+	r.recreate(origin, &pb.HardState{Term: new(r.term), Vote: new(r.vote)}, func() {})
+}
+
+func without(kept []*raftlog.KeptState, store uint64) []*raftlog.KeptState {
+	return slices.DeleteFunc(kept, func(k *raftlog.KeptState) bool { return k.Store == store })
+}
+
+// Kept lists the states that have committed entries which their groups have lost.
+// No replica uses their stores.
+func (n *Node) Kept() []*raftlog.KeptState {
+	return slices.DeleteFunc(slices.Clone(n.Log.Standing().Kept), func(k *raftlog.KeptState) bool {
+		return n.Log.Group(k.Group).Origin().GetStore() == k.Store // it is about to be replaced
+	})
+}
+
+// Discard deletes a kept state, once nothing in it is needed, and then calls done.
+func (n *Node) Discard(store uint64, done func()) {
+	n.Log.Append(raftlog.Write{
+		Amend: func(standing *raftlog.Standing) { standing.Kept = without(standing.Kept, store) },
+		Done: func() {
+			n.Stores.Drop(store)
+			done()
+		},
+	})
+}
