@@ -18,6 +18,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/day"
 	"ration/internal/ingest"
+	"ration/internal/ingest/table"
 )
 
 // The parts of a Report.
@@ -42,10 +43,27 @@ type Options struct {
 	PatientFile string // needed if the schema has patients
 	DateFormat  string // such as MM/DD/YYYY, in place of the format of the schema's day
 	DecimalMark byte   // '.' or ','; with 0, a number that could be read either way is an error
+	Encoding    string // of CSV, such as windows-1252; empty for UTF-8, or for UTF-16 with its byte-order mark
+	INT96       Clock  // what Parquet's timestamps of that type mean, if the file doesn't say
+	// ExactIDs vouches for IDs that look rounded, or that differ only in case, as those of different people.
+	ExactIDs bool
+
+	// These replace DecimalMark and Encoding for the patient file.
+	PatientsDecimalMark byte
+	PatientsEncoding    string
 
 	// Progress, if set, is called serially as the work advances.
 	Progress func(stage Stage, done, total int64)
 }
+
+// Clock says what a timestamp without a zone means.
+type Clock = table.Clock
+
+// The clocks.
+const (
+	UTC   = table.UTC
+	Local = table.Local // the schema's zone
+)
 
 // Repeats is a way to take appended rows that equal stored ones.
 type Repeats string
@@ -100,6 +118,8 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 	}
 	l.rows, err = ingest.Read(ctx, ticket.Schema, ticket.HashKey, path, ingest.Options{
 		Days: l.days, PatientFile: options.PatientFile, DateFormat: options.DateFormat, DecimalMark: options.DecimalMark,
+		Encoding: options.Encoding, INT96: options.INT96, ExactIDs: options.ExactIDs,
+		PatientsDecimalMark: options.PatientsDecimalMark, PatientsEncoding: options.PatientsEncoding,
 		Progress: func(done, total int64) { options.Progress(Reading, done, total) },
 	})
 	if err != nil {

@@ -11,19 +11,22 @@ import (
 func init() { datasetCommands = append(datasetCommands, newDraftCommand) }
 
 func newDraftCommand() *cobra.Command {
-	return &cobra.Command{
+	var encoding string
+	command := &cobra.Command{
 		Use:   "draft FILE",
 		Short: "Draft a schema from a file's header",
-		Long: `Print a schema to start from, for a CSV, gzipped CSV or Parquet file. Only the
+		Long: `Print a schema to start from, for a CSV or Parquet file or a folder. Only the
 header goes into it, because a schema is public. It needs no cluster.`,
 		Example: "  ration dataset draft encounters.csv > encounters.yaml",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			text, err := ingest.Draft(args[0])
+			text, err := ingest.Draft(args[0], encoding)
 			if err != nil {
 				return err
 			}
 			return printResult(command, map[string]string{"schema": string(text)}, func(w io.Writer) { w.Write(text) })
 		},
 	}
+	command.Flags().StringVar(&encoding, "encoding", "", "`name` of the encoding of CSV, such as windows-1252")
+	return command
 }

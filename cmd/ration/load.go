@@ -21,11 +21,12 @@ func init() { register(groupSteward, newLoadCommand) }
 func newLoadCommand() *cobra.Command {
 	var options load.Options
 	var from, to dayFlag
-	var decimalMark string
+	var decimalMark, patientsDecimalMark string
 	command := &cobra.Command{
 		Use:   "load DATASET FILE --from DATE --to DATE",
-		Short: "Load days from a CSV, gzipped CSV or Parquet file",
-		Long: `Load days from a CSV, gzipped CSV or Parquet file, with rows in any order.
+		Short: "Load days from a CSV or Parquet file, or a folder of them",
+		Long: `Load days from a CSV or Parquet file, or a folder of them, with rows in any
+order. CSV may be compressed with gzip, zstd or bzip2.
 
 Every day from --from to --to exists afterwards, with rows or without, and the
 file's other days are skipped. The file replaces what those days held, unless
@@ -48,14 +49,23 @@ report of these stays on this machine.`,
 	flags.StringVar(&options.PatientFile, "patients", "", "patient `file` to join, if the schema has patients")
 	flags.StringVar(&options.DateFormat, "date-format", "", "`format` of the dates, such as MM/DD/YYYY, in place of the schema's")
 	flags.StringVar(&decimalMark, "decimal-mark", "", "`point` or comma, for a file with numbers such as 1,234")
+	flags.StringVar(&options.Encoding, "encoding", "", "`name` of the encoding of CSV, such as windows-1252 (default UTF-8)")
+	flags.StringVar(&patientsDecimalMark, "patients-decimal-mark", "", "`point` or comma, if the patient file's differs")
+	flags.StringVar(&options.PatientsEncoding, "patients-encoding", "", "`name` of the patient file's encoding, if it differs")
+	flags.StringVar((*string)(&options.INT96), "int96", "", "`utc` or local, for Parquet's INT96 timestamps if the file doesn't say")
+	flags.BoolVar(&options.ExactIDs, "exact-ids", false, "vouch for IDs that look rounded, or differ only in case")
 	command.MarkFlagRequired("from")
 	command.MarkFlagRequired("to")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
-		var known bool
-		if options.DecimalMark, known = map[string]byte{"": 0, "point": '.', "comma": ','}[decimalMark]; !known {
-			return fmt.Errorf("--decimal-mark is point or comma, not %q", decimalMark)
+		marks := map[string]byte{"": 0, "point": '.', "comma": ','}
+		for _, given := range []string{decimalMark, patientsDecimalMark} {
+			if _, known := marks[given]; !known {
+				return fmt.Errorf("a decimal mark is point or comma, not %q", given)
+			}
 		}
-		if r := options.Repeats; r != "" && (!options.Append || r != load.SkipRepeats && r != load.KeepRepeats) {
+		options.DecimalMark, options.PatientsDecimalMark = marks[decimalMark], marks[patientsDecimalMark]
+		known := options.Repeats == load.SkipRepeats || options.Repeats == load.KeepRepeats
+		if options.Repeats != "" && (!options.Append || !known) {
 			return errors.New("--repeats is skip or keep, and goes with --append")
 		}
 		options.From, options.To = from.day, to.day
@@ -142,6 +152,9 @@ func listExamples(finding load.Finding) string {
 	var examples []string
 	for _, example := range finding.Examples[:min(shown, len(finding.Examples))] {
 		text := strconv.FormatInt(example.Line, 10)
+		if example.File != "" {
+			text = printable(example.File) + ":" + text
+		}
 		if example.Value != "" {
 			text += fmt.Sprintf(" (%.24q)", example.Value)
 		}

@@ -2,13 +2,13 @@ package ingest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"unicode/utf8"
 
-	"github.com/dchest/siphash"
+	"golang.org/x/text/unicode/norm"
 
 	"ration/internal/day"
 	"ration/internal/ingest/table"
@@ -22,9 +22,13 @@ const noDate = 1 << 31
 // A coder turns the text of one file's fields into codes and days, and notes
 // what it could not take as written. Each goroutine has its own.
 type coder struct {
-	plan    *plan
-	layout  *layout
-	numbers numberReader
+	plan     *plan
+	layout   *layout
+	numbers  numberReader // for text
+	typed    numberReader // for Parquet's numbers, which no decimal mark concerns
+	ids      idSpeller
+	usualID  []byte // a buffer
+	rounding roundingCheck
 
 	// findings has an entry for each field, then each of the schema's columns
 	// (used by the derived ones), and last for whole rows.
@@ -37,7 +41,14 @@ type coder struct {
 }
 
 func newCoder(plan *plan, layout *layout) *coder {
-	c := &coder{plan: plan, layout: layout, numbers: numberReader{mark: plan.options.DecimalMark}, vectors: make([][]uint32, len(layout.fields))}
+	c := &coder{
+		plan:    plan,
+		layout:  layout,
+		numbers: numberReader{mark: layout.decimalMark},
+		typed:   numberReader{mark: '.'},
+		ids:     newIDSpeller(plan.schema, plan.options.ExactIDs, layout.encoding != nil),
+		vectors: make([][]uint32, len(layout.fields)),
+	}
 	for _, field := range layout.fields {
 		c.findings = append(c.findings, findings{column: field.header})
 	}
@@ -66,44 +77,57 @@ func (c *coder) start(batch *table.Batch) {
 
 // hashPatients fills in hashes, and drops the rows that name no patient.
 func (c *coder) hashPatients() error {
-	ids, kept := c.batch.Columns[len(c.layout.fields)], c.selected[:0]
+	key := len(c.layout.fields)
+	ids, kind, kept := c.batch.Columns[key], c.batch.Kinds[key], c.selected[:0]
 	c.hashes = c.hashes[:0]
-	var uuid [36]byte
 	for _, row := range c.selected {
-		id := ids[row]
-		if isBlank(id) {
-			c.ofRows().note(NoPatient, c.batch.Lines[row], nil)
+		line := c.batch.Lines[row]
+		if isBlank(ids[row]) {
+			c.ofRows().note(NoPatient, line, nil)
 			continue
 		}
-		if bytes.IndexByte(id, '.') >= 0 {
-			if roundedID.Match(id) {
-				return fmt.Errorf("line %d: %s is %s, an ID that a spreadsheet has rounded, so patients can't be told apart; export the column as text", c.batch.Lines[row], c.layout.key, id)
-			}
-			id = cutZeroFraction(id)
+		id, keepsCase, err := c.ids.spell(ids[row], kind)
+		if err != nil {
+			return fmt.Errorf("%s: %s is %q, %w", c.layout.file.Where(line), c.layout.key, ids[row], c.explain(err))
 		}
-		// A UUID is the same in either case. Its digits and hyphens already have the bit of lower case.
-		if len(id) == len(uuid) && id[8] == '-' && id[23] == '-' {
-			for i := range uuid {
-				uuid[i] = id[i] | 0x20
-			}
-			id = uuid[:]
+		hash := c.plan.hash(id)
+		kept, c.hashes = append(kept, row), append(c.hashes, hash)
+		if c.ids.exact {
+			continue
 		}
-		kept, c.hashes = append(kept, row), append(c.hashes, siphash.Hash(c.plan.hashKey[0], c.plan.hashKey[1], id))
+		if len(id) > spreadsheetDigits {
+			c.rounding.note(id, line)
+		}
+		usual := id
+		if !c.ids.wide && charsetOf(id)&(numberMarks|beyondASCII) != 0 {
+			usual = plainSpelling(id)
+		}
+		if keepsCase {
+			usual = c.plan.twins.usual(usual, &c.usualID)
+		}
+		if !bytes.Equal(usual, id) {
+			if err := c.plan.twins.remember(usual, oddID{hash, line, c.layout}); err != nil {
+				return err
+			}
+		}
 	}
 	c.selected = kept
 	return nil
 }
 
-var roundedID = regexp.MustCompile(`^-?\d\.\d+[eE]\+\d+$`)
+// These complete a sentence that starts with a value.
+var (
+	errNotUTF8 = errors.New("which is not UTF-8")
+	errGarbled = errors.New("which shows that the file is not in the encoding that was named")
+)
 
-// cutZeroFraction turns 17.0 into 17. Data frames write whole numbers in that
-// way once a column has a gap.
-func cutZeroFraction(text []byte) []byte {
-	whole, fraction, _ := bytes.Cut(text, []byte("."))
-	if len(whole) > 0 && allDigits(bytes.TrimPrefix(whole, []byte("-"))) && len(bytes.TrimRight(fraction, "0")) == 0 {
-		return whole
+// explain adds the remedy to an error about the file's encoding.
+func (c *coder) explain(err error) error {
+	if errors.Is(err, errNotUTF8) || errors.Is(err, errGarbled) {
+		return fmt.Errorf("%w; name its encoding, as in %s windows-1252 for Excel's CSV, or save the file as UTF-8",
+			err, c.layout.flag("encoding"))
 	}
-	return text
+	return err
 }
 
 // isBlank reports whether text is empty, or one of the words that databases
@@ -122,6 +146,10 @@ func (c *coder) codeFields(first int) error {
 		field, texts := &c.layout.fields[f], c.batch.Columns[f]
 		vector := slices.Grow(c.vectors[f][:0], len(c.selected))[:len(c.selected)]
 		c.vectors[f] = vector
+		numbers := &c.numbers
+		if c.batch.Kinds[f] != table.Text {
+			numbers = &c.typed
+		}
 		for i, row := range c.selected {
 			var problem Problem
 			var err error
@@ -129,14 +157,17 @@ func (c *coder) codeFields(first int) error {
 			case field.column == nil:
 				vector[i], problem, err = field.date(text)
 			case field.column.Type == schema.Category:
-				vector[i], problem, err = field.category(text)
+				vector[i], problem = field.category(text)
 			case field.column.Type == schema.Boolean:
 				vector[i], problem = boolean(text)
 			default:
-				vector[i], problem = c.number(field, text, c.batch.Lines[row])
+				vector[i], problem = numbers.code(field, text, c.batch.Lines[row])
+			}
+			if problem == Unreadable || problem == Undeclared {
+				err = field.checkEncoding(texts[row])
 			}
 			if err != nil {
-				return fmt.Errorf("line %d: %w", c.batch.Lines[row], err)
+				return fmt.Errorf("%s: %w", c.layout.file.Where(c.batch.Lines[row]), c.explain(err))
 			}
 			if problem != 0 {
 				c.findings[f].note(problem, c.batch.Lines[row], texts[row])
@@ -170,34 +201,52 @@ func (f *field) date(text []byte) (uint32, Problem, error) {
 	return 0, 0, fmt.Errorf("%s is %q, and %w", f.header, text, err)
 }
 
-func (f *field) category(text []byte) (uint32, Problem, error) {
+func (f *field) category(text []byte) (uint32, Problem) {
 	if code, ok := f.values[string(text)]; ok {
-		return code, 0, nil
-	}
-	if !utf8.Valid(text) {
-		return 0, 0, fmt.Errorf("%s is %q, which is not UTF-8; save the file as UTF-8", f.header, text)
+		return code, 0
 	}
 	if isBlank(text) {
-		return f.column.Null(), Empty, nil
+		return f.column.Null(), Empty
 	}
-	if code, ok := f.lowered[string(bytes.ToLower(cutZeroFraction(text)))]; ok && code != f.column.Null() {
-		return code, Respelled, nil
+	// An accent is the same whether it is part of its letter or follows it.
+	text = norm.NFC.Bytes(text)
+	if code, ok := f.values[string(text)]; ok {
+		return code, 0
 	}
-	return f.column.Null(), Undeclared, nil
+	if code, ok := f.lowered[string(bytes.ToLower(plainCode(text)))]; ok && code != f.column.Null() {
+		return code, Respelled
+	}
+	return f.column.Null(), Undeclared
+}
+
+// checkEncoding returns an error if a value may be unreadable only because of the file's encoding.
+func (f *field) checkEncoding(text []byte) error {
+	switch {
+	case !utf8.Valid(text):
+		return fmt.Errorf("%s is %q, %w", f.header, text, errNotUTF8)
+	case f.encoding == nil || charsetOf(text)&beyondASCII == 0:
+		return nil
+	}
+	// Text in another encoding is hardly ever UTF-8 by chance.
+	original, err := f.encoding.NewEncoder().Bytes(text)
+	if err != nil || utf8.Valid(original) && charsetOf(original)&beyondASCII != 0 {
+		return fmt.Errorf("%s is %q, %w", f.header, text, errGarbled)
+	}
+	return nil
 }
 
 func boolean(text []byte) (uint32, Problem) {
 	switch string(text) {
-	case "false", "False", "FALSE", "f", "F", "no", "No", "NO", "n", "N", "0", "0.0":
+	case "false", "False", "FALSE", "f", "F", "no", "No", "NO", "n", "N", "0", "0.0", "0,0":
 		return 0, 0
-	case "true", "True", "TRUE", "t", "T", "yes", "Yes", "YES", "y", "Y", "1", "1.0":
+	case "true", "True", "TRUE", "t", "T", "yes", "Yes", "YES", "y", "Y", "1", "1.0", "1,0":
 		return 1, 0
 	}
 	return 2, whyNull(text)
 }
 
-func (c *coder) number(f *field, text []byte, line int64) (uint32, Problem) {
-	value, ok := c.numbers.read(text, f, line)
+func (r *numberReader) code(f *field, text []byte, line int64) (uint32, Problem) {
+	value, ok := r.read(text, f, line)
 	if !ok {
 		return f.column.Null(), whyNull(text)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"ration/internal/ingest/table"
 )
@@ -15,12 +16,24 @@ import (
 // Draft writes a schema file to start from. It sees only the file's header:
 // a schema is public, and a bound or a code list taken from the rows would
 // tell every analyst about some patient.
-func Draft(path string) ([]byte, error) {
-	file, err := table.Open(path, nil)
+func Draft(path, encoding string) ([]byte, error) {
+	named, err := findEncoding(encoding)
+	if err != nil {
+		return nil, err
+	}
+	file, err := table.Open(path, table.Options{Encoding: named})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	file.Close()
+	if file.Sample != nil {
+		if err := checkIsHeader(file.Header, file.Sample); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if !utf8.ValidString(strings.Join(file.Header, " ")) {
+		return nil, fmt.Errorf("%s: the header is not UTF-8; name its encoding, as in --encoding windows-1252", path)
+	}
 	base, _, _ := strings.Cut(filepath.Base(path), ".")
 	return draft(sqlName(base), file.Header), nil
 }

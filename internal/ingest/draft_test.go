@@ -9,7 +9,7 @@ import (
 
 func TestADraftLoadsItsFileAndHoldsNoValue(t *testing.T) {
 	path := write(t, "Export of visits\n\nId;Patient ID;Visit Date;AGE;Größe Cost;Order;Last Name\n9;p4711;2026-12-01;87;123.45;rare-code;Zyx\n")
-	text, err := Draft(path)
+	text, err := Draft(path, "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -29,8 +29,16 @@ func TestADraftLoadsItsFileAndHoldsNoValue(t *testing.T) {
 }
 
 func TestARecordIsNotTakenForAHeader(t *testing.T) {
-	for _, content := range []string{"Zyx,2026-12-01,F\nWvu,2026-12-02,M\n", "Zyx,01-Mar-2015,-\n", "Zyx,-7,F\n"} {
-		if text, err := Draft(write(t, content)); err == nil {
+	for _, content := range []string{
+		"Zyx,2026-12-01,F\nWvu,2026-12-02,M\n", "Zyx,01-Mar-2015,-\n", "Zyx,-7,F\n",
+		"Zyx,F,asthma\nWvu,M,flu\n",
+		"Zyx,March 1 2015,F\nWvu,March 2 2015,M\n",
+		"Zyx,NA,F\nWvu,2026-12-02,M\n",
+		"Zyx,,F\nWvu,2026-12-02,M\n",
+		"patient_17,no date,F\npatient_204,2026-12-02,M\n",
+		"Zyx,unknown,F\nWvu,2026-12-02,M\nTsr,2026-12-02,F\n",
+	} {
+		if text, err := Draft(write(t, content), ""); err == nil {
 			t.Errorf("drafted:\n%s", text)
 		}
 	}

@@ -18,9 +18,17 @@ import (
 type Options struct {
 	Days day.Range // rows of other days are skipped
 
-	PatientFile string // needed if the schema has patients
-	DateFormat  string // replaces the format of the schema's day
-	DecimalMark byte   // '.' or ','; with 0, a number that could be read either way is an error
+	PatientFile string      // needed if the schema has patients
+	DateFormat  string      // replaces the format of the schema's day
+	DecimalMark byte        // '.' or ','; with 0, a number that could be read either way is an error
+	Encoding    string      // of CSV, such as windows-1252; empty for UTF-8, or for UTF-16 with its byte-order mark
+	INT96       table.Clock // what Parquet's timestamps of that type mean, if the file doesn't say
+	// ExactIDs vouches for IDs that look rounded, or that differ only in case, as those of different people.
+	ExactIDs bool
+
+	// These replace DecimalMark and Encoding for the patient file.
+	PatientsDecimalMark byte
+	PatientsEncoding    string
 
 	// Progress, if set, is told how much of the file has been read. Calls are serial.
 	Progress func(readBytes, sizeBytes int64)
@@ -30,6 +38,7 @@ type Options struct {
 type Days struct {
 	spill      *spill
 	rowsPerDay int
+	plan       *plan
 
 	mutex   sync.Mutex
 	report  Report
@@ -42,7 +51,7 @@ func Read(ctx context.Context, s *schema.Schema, hashKey []byte, path string, op
 	if err != nil {
 		return nil, err
 	}
-	days := &Days{rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day]Finding{}}
+	days := &Days{plan: plan, rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day]Finding{}}
 	var patients *patientTable
 	if options.PatientFile != "" {
 		if patients, err = readPatients(ctx, plan, &days.report); err != nil {
@@ -60,14 +69,14 @@ func Read(ctx context.Context, s *schema.Schema, hashKey []byte, path string, op
 }
 
 func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTable, path string) error {
-	file, err := plan.visits.open(path, plan.options.DecimalMark)
-	if err != nil {
+	if err := plan.open(&plan.visits, path); err != nil {
 		return err
 	}
+	file := plan.visits.file
 	defer file.Close()
 	var workers []*visitCoder
 	var coders []*coder
-	err = file.Scan(ctx, func() func(*table.Batch) error {
+	err := file.Scan(ctx, func() func(*table.Batch) error {
 		worker := newVisitCoder(plan, patients, d.spill.newWriter())
 		workers, coders = append(workers, worker), append(coders, worker.coder)
 		return func(batch *table.Batch) error {
@@ -81,7 +90,7 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 	if err != nil {
 		return err
 	}
-	if err := d.report.gather(coders, file.Delimiter, false); err != nil {
+	if err := d.report.gather(coders); err != nil {
 		return err
 	}
 	failures := make([]error, len(workers))
@@ -102,6 +111,9 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 		if rows == 0 {
 			d.report.EmptyDays++
 		}
+	}
+	if err := plan.twins.check(plan, d.spill, patients); err != nil {
+		return err
 	}
 	return d.report.checkMostlyReadable()
 }
@@ -140,6 +152,7 @@ func (d *Days) Report() Report {
 	}
 	report.Findings = append([]Finding{}, report.Findings...)
 	if overLimit.Count > 0 {
+		overLimit.locate(d.plan.visits.file)
 		report.Findings = append(report.Findings, overLimit)
 		report.Kept -= overLimit.Count
 	}

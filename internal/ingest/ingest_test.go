@@ -132,7 +132,7 @@ func TestFilesThatStopALoad(t *testing.T) {
 	s := testSchema(t, "columns: {town: {type: category, values: [Zürich]}}")
 	for want, rows := range map[string]string{
 		"line 3: date is \"01/12/2026\", and day, month": "1,2026-12-01,\n2,01/12/2026,\n",
-		"line 2: id is 1.23457E+15":                      "1.23457E+15,2026-12-01,\n",
+		`line 2: id is "1.23457E+15"`:                    "1.23457E+15,2026-12-01,\n",
 		"save the file as UTF-8":                         "1,2026-12-01,Z\xfcrich\n",
 		`2 of 2 rows, such as line 2 with "46357"`:       "1,46357,\n2,46358,\n",
 	} {
@@ -200,7 +200,7 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content string) {
 		s := testSchema(t, "columns: {n: {type: decimal, min: -5, max: 5, places: 1}, c: {type: category, values: [a]}}")
 		path := write(t, content)
-		if text, err := Draft(path); err == nil && len(text) == 0 {
+		if text, err := Draft(path, ""); err == nil && len(text) == 0 {
 			t.Error("an empty draft")
 		}
 		days, report, err := readDays(s, path, Options{Days: december})

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"bytes"
-	"fmt"
 	"strconv"
 
 	"ration/internal/schema"
@@ -11,7 +10,8 @@ import (
 // A numberReader reads numbers exactly, as programs and spreadsheets write
 // them. Most spellings have one meaning. 1,234 and 1.234 have two, so without
 // a declared mark they are read in the English way and remembered, and the load
-// fails unless the rest of the file bears that out.
+// fails unless the rest of the file bears that out. With a declared mark, it
+// fails if the rest of the file goes against that.
 type numberReader struct {
 	mark byte // the declared decimal mark, or 0
 
@@ -43,22 +43,34 @@ func (r *numberReader) merge(other *numberReader) {
 	}
 }
 
-// settle returns an error if a doubtful value may have been misread. Where the
-// decimal mark is a comma, fields are usually separated by semicolons.
-func (r *numberReader) settle(delimiter byte) error {
+// settle returns a doubtful value that may have been misread, if there is one.
+// Where the decimal mark is a comma, fields are usually separated by semicolons.
+func (r *numberReader) settle(semicolons bool) doubt {
 	var open []doubt
 	switch {
-	case r.sawComma || delimiter == ';' && !r.sawPoint:
+	case r.mark != 0 && r.contradiction() == "":
+	case r.mark != 0 || r.sawComma || semicolons && !r.sawPoint:
 		open = []doubt{r.dotted, r.commaInInteger, r.commaInDecimal}
 	case !r.sawPoint:
 		open = []doubt{r.commaInDecimal}
 	}
 	for _, d := range open {
 		if d.line != 0 {
-			return fmt.Errorf("line %d: %s is %s, where the mark could set off thousands or a fraction; give --decimal-mark point or --decimal-mark comma", d.line, d.header, d.text)
+			return d
 		}
 	}
-	return nil
+	return doubt{}
+}
+
+// contradiction returns the end of a message if every certain decimal mark is another than the declared one.
+func (r *numberReader) contradiction() string {
+	switch {
+	case r.mark == ',' && r.sawPoint && !r.sawComma:
+		return " (comma was given, but the file's other numbers have a point)"
+	case r.mark == '.' && r.sawComma && !r.sawPoint:
+		return " (point was given, but the file's other numbers have a comma)"
+	}
+	return ""
 }
 
 // read returns a number in units of the column's last place, rounded half away
@@ -69,7 +81,7 @@ func (r *numberReader) read(text []byte, f *field, line int64) (value int64, ok 
 	for ; at < len(text) && len(text) <= 9; at++ {
 		if digit := text[at] - '0'; digit <= 9 {
 			value = value*10 + int64(digit)
-		} else if text[at] == '.' && fraction < 0 && r.mark != ',' {
+		} else if text[at] == '.' && fraction < 0 {
 			fraction = len(text) - at - 1
 		} else {
 			break
@@ -97,12 +109,12 @@ func (r *numberReader) readSlowly(text []byte, f *field, line int64) (value int6
 		}
 		body, exponent = body[:at], int(parsed)
 	}
-	mark, doubtful := r.mark, false
-	if mark == 0 {
-		mark, doubtful = decimalMark(body)
-		if doubtful && exponent != 0 {
-			mark, doubtful = body[len(body)-4], false
-		}
+	mark, doubtful := decimalMark(body)
+	switch {
+	case doubtful && exponent != 0:
+		mark, doubtful = body[len(body)-len(".000")], false
+	case doubtful && r.mark != 0:
+		mark = r.mark
 	}
 	whole, fraction, hasFraction := bytes.Cut(body, []byte{mark})
 	if r.buffer, ok = appendWhole(r.buffer[:0], whole); !ok || !allDigits(fraction) || len(whole)+len(fraction) == 0 {

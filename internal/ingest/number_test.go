@@ -19,8 +19,8 @@ func TestNumbersWithOneMeaning(t *testing.T) {
 		"$1,200.00": 120_000, "-$5": -500, "$-5": -500, "(12.50)": -1250, "12,50 €": 1250, "−4": -400, "4-": -400, "49112.87100000001": 4_911_287,
 	} {
 		reader := numberReader{}
-		if got, ok := reader.read([]byte(text), cents, 1); !ok || got != want || reader.settle(';') != nil {
-			t.Errorf("%s: got %d, %v, %v; want %d", text, got, ok, reader.settle(';'), want)
+		if got, ok := reader.read([]byte(text), cents, 1); !ok || got != want || reader.settle(true).line != 0 {
+			t.Errorf("%s: got %d, %v, %v; want %d", text, got, ok, reader.settle(true), want)
 		}
 	}
 	for _, text := range []string{"", ".", "-", "NaN", "Infinity", "-inf", "e5", "1e", "0x10", "1.2.3", "12,34,5", "1 2", "12%", "--1", "<5", "2024-01-01"} {
@@ -46,17 +46,20 @@ func TestNumbersWithTwoMeanings(t *testing.T) {
 		{"1,234", ';', ',', 123},
 		{"1.234 2,5", ';', ',', 123_400},
 		{"1,234", ';', '.', 123_400},
+		{"3.250 2.5", ',', ',', 0},
+		{"2.5", ',', ',', 250},
 	} {
 		var values []int64
-		var whole numberReader
+		whole := numberReader{mark: c.mark}
 		for i, text := range strings.Fields(c.texts) {
 			reader := numberReader{mark: c.mark}
 			value, _ := reader.read([]byte(text), cents, int64(i+1))
 			values = append(values, value)
 			whole.merge(&reader)
 		}
-		if err := whole.settle(c.delimiter); (err != nil) != (c.want == 0) || err == nil && values[0] != c.want {
-			t.Errorf("%+v: got %d, %v", c, values[0], err)
+		open := whole.settle(c.delimiter == ';')
+		if stopped := open.line != 0; stopped != (c.want == 0) || !stopped && values[0] != c.want {
+			t.Errorf("%+v: got %d, %v", c, values[0], open)
 		}
 	}
 }

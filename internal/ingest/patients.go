@@ -24,15 +24,15 @@ type patientTable struct {
 const slotHeadWords = 3
 
 func readPatients(ctx context.Context, plan *plan, report *Report) (*patientTable, error) {
-	file, err := plan.patients.open(plan.options.PatientFile, plan.options.DecimalMark)
-	if err != nil {
+	if err := plan.open(&plan.patients, plan.options.PatientFile); err != nil {
 		return nil, err
 	}
+	file := plan.patients.file
 	defer file.Close()
 	t := &patientTable{slotWords: slotHeadWords + len(plan.patients.fields)}
 	var coders []*coder
 	var gathered []*[]uint32 // each goroutine's patients, as slots
-	err = file.Scan(ctx, func() func(*table.Batch) error {
+	err := file.Scan(ctx, func() func(*table.Batch) error {
 		c, slots := newCoder(plan, &plan.patients), new([]uint32)
 		coders, gathered = append(coders, c), append(gathered, slots)
 		return func(batch *table.Batch) error {
@@ -55,7 +55,7 @@ func readPatients(ctx context.Context, plan *plan, report *Report) (*patientTabl
 	if err != nil {
 		return nil, err
 	}
-	if err := report.gather(coders, file.Delimiter, true); err != nil {
+	if err := report.gather(coders); err != nil {
 		return nil, err
 	}
 	for _, field := range plan.patients.fields {
@@ -65,10 +65,10 @@ func readPatients(ctx context.Context, plan *plan, report *Report) (*patientTabl
 		}
 		t.unknown = append(t.unknown, null)
 	}
-	return t, t.build(gathered, plan.patients.fields)
+	return t, t.build(gathered, &plan.patients)
 }
 
-func (t *patientTable) build(gathered []*[]uint32, fields []field) error {
+func (t *patientTable) build(gathered []*[]uint32, from *layout) error {
 	count := 0
 	for _, slots := range gathered {
 		count += len(*slots) / t.slotWords
@@ -83,9 +83,10 @@ func (t *patientTable) build(gathered []*[]uint32, fields []field) error {
 			if slot[2] == 0 {
 				copy(slot, patient)
 			}
-			for f, field := range fields {
+			for f, field := range from.fields {
 				if slot[slotHeadWords+f] != patient[slotHeadWords+f] {
-					return fmt.Errorf("lines %d and %d give one patient two values of %s; keep one row for each patient", min(slot[2], patient[2]), max(slot[2], patient[2]), field.header)
+					return fmt.Errorf("%s and %s give one patient two values of %s; keep one row for each patient",
+						from.file.Where(int64(min(slot[2], patient[2]))), from.file.Where(int64(max(slot[2], patient[2]))), field.header)
 				}
 			}
 		}
@@ -106,6 +107,9 @@ func (t *patientTable) slot(hash uint64) []uint32 {
 		}
 	}
 }
+
+// line returns the line of the patient with a hash, or 0.
+func (t *patientTable) line(hash uint64) int64 { return int64(t.slot(hash)[2]) }
 
 func (t *patientTable) find(hash uint64) (values []uint32, found bool) {
 	if slot := t.slot(hash); slot[2] != 0 {

@@ -35,9 +35,9 @@ e,2026-12-06,2026-12-07
 func TestPatientFilesThatAreRefused(t *testing.T) {
 	s, visits := testSchema(t, joinedColumns), write(t, "id,date,left\n")
 	for want, path := range map[string]string{
-		"name it with --patients":                             "",
-		"lines 2 and 3 give one patient two values of gender": write(t, "person,gender,born\na,F,\na,M,\n"),
-		"has no patients":                                     write(t, "person,gender,born\n"),
+		"name it with --patients":                                 "",
+		"line 2 and line 3 give one patient two values of gender": write(t, "person,gender,born\na,F,\na,M,\n"),
+		"has no patients":                                         write(t, "person,gender,born\n"),
 	} {
 		if _, _, err := readDays(s, visits, Options{Days: december, PatientFile: path}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"ration/internal/ingest/table"
 )
 
 // A Report says what became of a file's rows. It holds values from them, so it
@@ -29,6 +31,7 @@ type Finding struct {
 
 // An Example is a place in a file. In Parquet, Line is the row's number.
 type Example struct {
+	File  string `json:"file,omitempty"` // within the folder, if a folder was loaded
 	Line  int64  `json:"line"`
 	Value string `json:"value,omitempty"`
 }
@@ -59,7 +62,7 @@ var problems = [problemCount]struct{ code, outcome string }{
 	Empty:          {"empty", "empty: stored as NULL"},
 	Unreadable:     {"unreadable", "unreadable: stored as NULL"},
 	Undeclared:     {"undeclared", "not a declared value: stored as NULL"},
-	Respelled:      {"respelled", "a declared value but for its case or a final .0: stored as that value"},
+	Respelled:      {"respelled", "a declared value but for its case or a number's spelling: stored as that value"},
 	BelowMin:       {"below_min", "below min: clamped"},
 	AboveMax:       {"above_max", "above max: clamped"},
 	NoDay:          {"no_day", "no readable date: dropped"},
@@ -84,7 +87,7 @@ func (p Problem) MarshalText() ([]byte, error) { return []byte(problems[p].code)
 func (f *Finding) note(line int64, value []byte) {
 	f.Count++
 	if len(f.Examples) < maxExamples || line < f.Examples[maxExamples-1].Line {
-		f.show(Example{line, strings.ToValidUTF8(string(value[:min(len(value), 60)]), "?")})
+		f.show(Example{Line: line, Value: strings.ToValidUTF8(string(value[:min(len(value), 60)]), "?")})
 	}
 }
 
@@ -101,6 +104,14 @@ func (f *Finding) merge(other Finding) {
 	}
 }
 
+// locate turns the examples' lines in a table into those of its files.
+func (f *Finding) locate(file *table.File) {
+	for i := range f.Examples {
+		example := &f.Examples[i]
+		example.File, example.Line = file.Locate(example.Line)
+	}
+}
+
 // findings are one goroutine's findings in one column.
 type findings struct {
 	column    string
@@ -112,24 +123,32 @@ func (f *findings) note(problem Problem, line int64, value []byte) {
 }
 
 // gather adds what the coders of one file found. It fails if the file as a
-// whole leaves its numbers in doubt.
-func (r *Report) gather(coders []*coder, delimiter byte, inPatientFile bool) error {
+// whole leaves its numbers or IDs in doubt.
+func (r *Report) gather(coders []*coder) error {
+	layout := coders[0].layout
 	for subject, first := range coders[0].findings {
 		for problem := range problemCount {
-			finding := Finding{InPatientFile: inPatientFile, Column: first.column, Problem: problem}
+			finding := Finding{InPatientFile: layout.ofPatients, Column: first.column, Problem: problem}
 			for _, coder := range coders {
 				finding.merge(coder.findings[subject].byProblem[problem])
 			}
 			if finding.Count > 0 {
+				finding.locate(layout.file)
 				r.Findings = append(r.Findings, finding)
 			}
 		}
 	}
-	var numbers numberReader
+	numbers := numberReader{mark: layout.decimalMark}
+	var rounding roundingCheck
 	for _, coder := range coders {
 		numbers.merge(&coder.numbers)
+		rounding.merge(&coder.rounding)
 	}
-	return numbers.settle(delimiter)
+	if open := numbers.settle(layout.file.Semicolons); open.line != 0 {
+		return fmt.Errorf("%s: %s is %s, where the mark could set off thousands or a fraction; give %s point or %[4]s comma%s",
+			layout.file.Where(open.line), open.header, open.text, layout.flag("decimal-mark"), numbers.contradiction())
+	}
+	return rounding.settle(layout)
 }
 
 // checkMostlyReadable refuses a file in which most rows had to be dropped. That
@@ -152,6 +171,9 @@ func (r *Report) checkMostlyReadable() error {
 		}
 	}
 	place := fmt.Sprintf("line %d", worst.Examples[0].Line)
+	if file := worst.Examples[0].File; file != "" {
+		place += " of " + file
+	}
 	if value := worst.Examples[0].Value; value != "" {
 		place += fmt.Sprintf(" with %q", value)
 	}

@@ -71,8 +71,13 @@ func (v *visitCoder) selectDays() (err error) {
 	var date uint32
 	for row, text := range texts {
 		if row == 0 || !bytes.Equal(text, texts[row-1]) {
-			if date, _, err = field.date(text); err != nil {
-				return fmt.Errorf("line %d: %w", v.batch.Lines[row], err)
+			var problem Problem
+			date, problem, err = field.date(text)
+			if problem == Unreadable {
+				err = v.explain(field.checkEncoding(text))
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", v.layout.file.Where(v.batch.Lines[row]), err)
 			}
 		}
 		v.dayOfRow = append(v.dayOfRow, date)

@@ -47,18 +47,19 @@ func (p *planner) groupBinder() expr.Binder {
 }
 
 func (p *planner) isColumn(name string) bool {
-	return name == p.table.Day.Column || p.table.Index(name) >= 0
+	return strings.EqualFold(name, p.table.Day.Column) || p.table.Index(name) >= 0
 }
 
 func (p *planner) isUnit(e *syntax.Expr) bool {
-	return e.Kind == syntax.Column && e.Text == p.table.Unit.Column && (e.Table == "" || e.Table == p.tree.Alias)
+	return e.Kind == syntax.Column && strings.EqualFold(e.Text, p.table.Unit.Column) &&
+		(e.Table == "" || e.Table == p.tree.Alias)
 }
 
 func (p *planner) column(e *syntax.Expr) *expr.Node {
 	if e.Table != "" && e.Table != p.tree.Alias {
 		syntax.Refuse(syntax.UnknownColumn, e.Offset, "%s is not in FROM: write %s.%s, or the column alone", e.Table, p.tree.Alias, e.Text)
 	}
-	if e.Text == p.table.Day.Column {
+	if strings.EqualFold(e.Text, p.table.Day.Column) {
 		return expr.NewVariable(dayVariable, expr.Date, 0, e.Offset)
 	}
 	if i := p.table.Index(e.Text); i >= 0 {

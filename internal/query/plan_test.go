@@ -116,6 +116,14 @@ func TestErrorBuysTheWidestNoiseThatMeetsIt(t *testing.T) {
 	}
 }
 
+func TestQuotedNamesAreFoundInAnyCase(t *testing.T) {
+	const sql = `SELECT "VISIT_DATE", "SEX", COUNT(DISTINCT "PATIENT_ID") FROM visits
+		WHERE "VISIT_DATE" > '2027-01-01' GROUP BY "VISIT_DATE", "SEX"`
+	if _, err := prepare(sql, clinic, clinicDays, hugeRho); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestFingerprintNamesTheQuestion(t *testing.T) {
 	const sql = "SELECT COUNT(*), SUM(age) FROM visits WHERE sex = 'F'"
 	shorter := clinicDays

@@ -76,6 +76,7 @@ func parse(text []byte, readFile func(string) ([]byte, error)) (*Schema, error) 
 		PatientKey: p.text(p.fields(top["patients"], "patients", "key", "")["key"]),
 		Columns:    []Column{},
 	}
+	schema.Unit.IDRules = WideIDRules
 	for pair := range slices.Chunk(p.content(top["columns"], yaml.MappingNode, "a name and a declaration for each column"), 2) {
 		schema.Columns = append(schema.Columns, p.column(pair[0], pair[1]))
 	}

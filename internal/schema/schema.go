@@ -39,7 +39,20 @@ type Unit struct {
 	Column     string `json:"column"`
 	RowsPerDay int    `json:"rows_per_day"`
 	Source     string `json:"source,omitempty"` // the header in a file, if it isn't Column
+
+	// IDRules says which spellings of an ID are stored as one patient. A schema file
+	// always gives the newest rules, and a dataset keeps those that it was created with.
+	IDRules IDRules `json:"id_rules,omitempty"`
 }
+
+// IDRules numbers the ways of spelling a patient's ID before it is hashed.
+type IDRules int
+
+// The rules. Changing one would split the patients that are stored under it.
+const (
+	NarrowIDRules IDRules = 0 // of release 0.1
+	WideIDRules   IDRules = 1
+)
 
 // Day names the column that decides a row's block.
 type Day struct {

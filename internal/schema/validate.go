@@ -93,6 +93,9 @@ func (s *Schema) validateUnitAndDay() error {
 	if s.Unit.RowsPerDay < 1 || s.Unit.RowsPerDay > MaxRowsPerDay {
 		return fmt.Errorf("unit.rows_per_day is %d; give the most rows to keep per patient and day, from 1 to %d", s.Unit.RowsPerDay, MaxRowsPerDay)
 	}
+	if s.Unit.IDRules != NarrowIDRules && s.Unit.IDRules != WideIDRules {
+		return fmt.Errorf("unit.id_rules is %d, which this release doesn't know; upgrade it", s.Unit.IDRules)
+	}
 	if err := checkName("day.column", s.Day.Column); err != nil {
 		return err
 	}

@@ -2,12 +2,14 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync"
 
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -18,27 +20,32 @@ const chunkBytes = 1 << 20
 
 var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
-func (f *File) openCSV(raw io.Reader, wanted []string) error {
-	text := transform.NewReader(raw, unicode.BOMOverride(transform.Nop))
+func (p *part) openCSV(raw io.Reader) error {
+	named := cmp.Or(p.options.Encoding, encoding.Nop)
+	text := transform.NewReader(raw, unicode.BOMOverride(named.NewDecoder()))
 	chunk := chunks.Get().(*[chunkBytes]byte)
 	size, ended, err := fill(text, chunk[:])
 	if err != nil {
 		return err
 	}
-	header, err := findHeader(chunk[:size], wanted)
+	if bytes.HasPrefix(chunk[:size], []byte(parquetMagic)) {
+		return errors.New("this is a Parquet file that was compressed again; unpack it")
+	}
+	header, err := findHeader(chunk[:size], p.options.Wanted, p.fromPath)
 	if err != nil {
 		return err
 	}
-	f.Header, f.Delimiter, f.wanted = header.names, header.dialect.delimiter, header.positions
+	p.header, p.sample, p.positions = header.names, header.below, header.positions
+	p.delimiter = header.dialect.delimiter
 	size = copy(chunk[:], chunk[header.endBytes:size])
 	line := header.nextLine
 
-	f.split = func(send func(piece) bool) error {
+	p.split = func(send func(piece) bool) (int64, error) {
 		for {
 			if !ended {
 				var added int
 				if added, ended, err = fill(text, chunk[size:]); err != nil {
-					return err
+					return 0, err
 				}
 				size += added
 			}
@@ -47,7 +54,8 @@ func (f *File) openCSV(raw io.Reader, wanted []string) error {
 				end = header.dialect.lastRowEnd(chunk[:size])
 			}
 			if end == 0 && !ended {
-				return fmt.Errorf("line %d starts a row of more than %d bytes; look there for a quotation mark that is never closed", line, chunkBytes)
+				return 0, fmt.Errorf("line %d starts a row of more than %d bytes; "+
+					"look there for a quotation mark that is never closed", line, chunkBytes)
 			}
 			full, rows := chunk, scanner{dialect: header.dialect, text: chunk[:end], line: line}
 			chunk = chunks.Get().(*[chunkBytes]byte)
@@ -55,10 +63,10 @@ func (f *File) openCSV(raw io.Reader, wanted []string) error {
 			line += int64(bytes.Count(rows.text, []byte{rows.newline}))
 			sent := send(func(batch *Batch, consume func(*Batch) error) error {
 				defer chunks.Put(full)
-				return f.readRows(&rows, batch, consume)
+				return p.readRows(&rows, batch, consume)
 			})
 			if !sent || ended {
-				return nil
+				return line, nil
 			}
 		}
 	}
@@ -66,7 +74,7 @@ func (f *File) openCSV(raw io.Reader, wanted []string) error {
 }
 
 // fill reads until the buffer is full or the text ends. Unlike io.ReadFull, it
-// tells the end of the text from a gzip stream that was cut short.
+// tells the end of the text from a compressed stream that was cut short.
 func fill(text io.Reader, buffer []byte) (size int, ended bool, err error) {
 	for size < len(buffer) && err == nil {
 		var n int
@@ -82,10 +90,10 @@ func fill(text io.Reader, buffer []byte) (size int, ended bool, err error) {
 	return size, false, err
 }
 
-func (f *File) readRows(rows *scanner, batch *Batch, consume func(*Batch) error) error {
+func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error) error {
 	// Unnamed fields at the end of the header don't count.
-	width := len(f.Header)
-	for f.Header[width-1] == "" {
+	width := len(p.header)
+	for p.header[width-1] == "" {
 		width--
 	}
 	for rows.more() {
@@ -94,20 +102,28 @@ func (f *File) readRows(rows *scanner, batch *Batch, consume func(*Batch) error)
 		if err != nil {
 			return err
 		}
+		if lastLine := rows.line - 1; lastLine > line {
+			if err := p.checkLineBreaks(rows.dialect, fields, line, lastLine); err != nil {
+				return err
+			}
+		}
 		switch {
 		case !slices.ContainsFunc(fields, hasValue):
 			continue
-		case len(fields) > len(f.Header) && slices.ContainsFunc(fields[len(f.Header):], hasValue):
+		case len(fields) > len(p.header) && slices.ContainsFunc(fields[len(p.header):], hasValue):
 			batch.Long = append(batch.Long, line)
 			continue
 		case len(fields) < width:
 			batch.Short = append(batch.Short, line)
 			fields = append(fields, make([][]byte, width-len(fields))...)
 		}
-		for i, position := range f.wanted {
-			batch.Columns[i][len(batch.Lines)] = trim(fields[position])
+		for i, position := range p.positions {
+			if position != inPath {
+				batch.Columns[i][len(batch.Lines)] = trim(fields[position])
+			}
 		}
-		if batch.Lines = append(batch.Lines, line); len(batch.Lines) == batchRows {
+		batch.Lines = append(batch.Lines, line)
+		if len(batch.Lines) == batchRows {
 			if err := batch.flush(consume); err != nil {
 				return err
 			}

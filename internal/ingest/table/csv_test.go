@@ -23,7 +23,7 @@ func readAll(t *testing.T, content string, wanted ...string) ([]string, error) {
 	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	file, err := Open(path, wanted)
+	file, err := Open(path, Options{Wanted: wanted, INT96: UTC})
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // headerRows is how far down a file the header may be, below titles and notes.
@@ -16,27 +19,30 @@ const headerRows = 100
 type header struct {
 	dialect   dialect
 	names     []string
-	positions []int // of the wanted columns
+	positions []int      // of the wanted columns
+	below     [][]string // the rows that follow; only if no columns are wanted
 	endBytes  int
 	nextLine  int64
 }
 
 // findHeader tries each delimiter on the first rows of a file. The wanted names
 // decide which row and which delimiter are right, so nothing is guessed.
-func findHeader(head []byte, wanted []string) (header, error) {
+func findHeader(head []byte, wanted []string, fromPath map[string]string) (header, error) {
 	rows := firstRows(head)
 	if len(rows) == 0 {
 		return header{}, errors.New("the file is empty; it needs at least a header")
 	}
 	if len(wanted) == 0 {
-		return likeliestHeader(rows)
+		return likeliestHeader(rows), nil
 	}
 	best := slices.MaxFunc(rows, func(a, b header) int { return a.matches(wanted) - b.matches(wanted) })
 	if best.matches(wanted) == 0 {
-		return header{}, fmt.Errorf("none of the first %d rows is a header with the columns %s; the file needs one, separated by commas, semicolons, tabs or pipes", headerRows, strings.Join(wanted, ", "))
+		return header{}, fmt.Errorf("none of the first %d rows is a header with the columns %s; "+
+			"the file needs one, separated by commas, semicolons, tabs or pipes%s",
+			headerRows, strings.Join(wanted, ", "), encodingAdvice(string(head[:best.endBytes])))
 	}
 	var err error
-	best.positions, err = locate(best.names, wanted)
+	best.positions, err = locate(best.names, wanted, fromPath)
 	return best, err
 }
 
@@ -91,37 +97,42 @@ func (h header) matches(wanted []string) (count int) {
 	return count
 }
 
-// likeliestHeader returns the first row that is about as wide as any, unless
-// it holds a number or a date. Such a row is a record, and must not be taken
-// for public names.
-func likeliestHeader(rows []header) (header, error) {
+// likeliestHeader returns the first row that is about as wide as any. In a file
+// without a header, that is a record.
+func likeliestHeader(rows []header) header {
 	widest := slices.MaxFunc(rows, func(a, b header) int { return a.filled() - b.filled() })
-	first := rows[slices.IndexFunc(rows, func(row header) bool {
+	at := slices.IndexFunc(rows, func(row header) bool {
 		return row.dialect == widest.dialect && 3*row.filled() > 2*widest.filled()
-	})]
-	for _, name := range first.names {
-		digits := 0
-		for _, r := range name {
-			if unicode.IsDigit(r) {
-				digits++
-			}
-		}
-		if name != "" && 2*digits >= len(name) && unicode.IsDigit(rune(strings.TrimLeft(name, "+-")[0])) {
-			return header{}, fmt.Errorf("line %d holds a number or a date, so it looks like a record; put a header that names the columns above it", first.nextLine-1)
+	})
+	first := rows[at]
+	first.below = [][]string{}
+	for _, row := range rows[at+1:] {
+		if row.dialect == first.dialect {
+			first.below = append(first.below, row.names)
 		}
 	}
-	return first, nil
+	return first
+}
+
+// encodingAdvice returns the end of a message about a header that may be in another encoding.
+func encodingAdvice(text string) string {
+	if utf8.ValidString(text) && !strings.Contains(text, "\x00") {
+		return ""
+	}
+	return "; the text is not UTF-8, so name its encoding, as in --encoding windows-1252 or --encoding utf-16le"
 }
 
 // Identifier spells a header as a schema would: "Visit Date" is visit_date.
 func Identifier(name string) string {
-	words := strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	words := strings.FieldsFunc(strings.ToLower(norm.NFC.String(name)), func(r rune) bool {
+		return !unicode.IsLetter(r) && !unicode.IsDigit(r)
+	})
 	return strings.Join(words, "_")
 }
 
 // locate returns the position of each wanted column. A name that is spelled
-// exactly beats one that differs in case or punctuation.
-func locate(names, wanted []string) ([]int, error) {
+// exactly beats one that differs in case or punctuation, and either beats a folder's name.
+func locate(names, wanted []string, fromPath map[string]string) ([]int, error) {
 	var positions []int
 	var missing []string
 	for _, name := range wanted {
@@ -136,7 +147,10 @@ func locate(names, wanted []string) ([]int, error) {
 		if len(exact) == 0 {
 			exact = similar
 		}
+		_, isInPath := fromPath[Identifier(name)]
 		switch {
+		case len(exact) == 0 && isInPath:
+			exact = []int{inPath}
 		case len(exact) > 1:
 			return nil, fmt.Errorf("columns %d and %d are both named %s; rename or remove one", exact[0]+1, exact[1]+1, name)
 		case len(exact) == 0 && !slices.Contains(missing, name):
@@ -145,7 +159,9 @@ func locate(names, wanted []string) ([]int, error) {
 		positions = append(positions, exact...)
 	}
 	if len(missing) > 0 {
-		return nil, fmt.Errorf("the header lacks %s, which the schema needs; it has %.400s", strings.Join(missing, ", "), strings.Join(names, ", "))
+		present := strings.Join(names, ", ")
+		return nil, fmt.Errorf("the header lacks %s, which the schema needs; it has %.400s%s",
+			strings.Join(missing, ", "), strings.ToValidUTF8(present, "?"), encodingAdvice(present))
 	}
 	return positions, nil
 }

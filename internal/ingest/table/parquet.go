@@ -8,48 +8,98 @@ import (
 	"github.com/parquet-go/parquet-go"
 )
 
-func (f *File) openParquet(wanted []string) (err error) {
+func (p *part) openParquet() (err error) {
 	defer explainDamage(&err)
-	file, err := parquet.OpenFile(f.file, f.size, parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true), parquet.ReadBufferSize(64<<10))
+	info, err := p.file.Stat()
+	if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() {
+		return errors.New("a pipe can't carry Parquet, which is read from its end; save it as a file")
+	}
+	file, err := parquet.OpenFile(p.file, info.Size(),
+		parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true), parquet.ReadBufferSize(64<<10))
 	if err != nil {
 		return damaged(err)
 	}
 	columns := file.Root().Columns()
 	for _, column := range columns {
-		f.Header = append(f.Header, column.Name())
+		p.header = append(p.header, column.Name())
 	}
-	if f.wanted, err = locate(f.Header, wanted); err != nil {
+	if p.positions, err = locate(p.header, p.options.Wanted, p.fromPath); err != nil {
 		return err
 	}
-	spellers := make([]speller, len(wanted))
-	for i, position := range f.wanted {
-		if spellers[i] = spellerFor(columns[position]); spellers[i] == nil {
-			return fmt.Errorf("column %s holds lists, structures or times of day; export it as text, numbers, booleans or dates", f.Header[position])
+	sources := make([]source, len(p.positions))
+	for i, position := range p.positions {
+		if position == inPath {
+			continue
 		}
+		if sources[i], err = newSource(file, columns[position], p.options.INT96); err != nil {
+			return err
+		}
+		p.kinds[i] = kindOf(columns[position])
 	}
-	f.readBytes.Store(0)
-	f.split = func(send func(piece) bool) error {
-		firstRow := int64(1)
-		for _, group := range file.RowGroups() {
-			first, shareBytes := firstRow, f.size/int64(len(file.RowGroups()))
-			firstRow += group.NumRows()
+	p.split = func(send func(piece) bool) (int64, error) {
+		var rows int64
+		for number, group := range file.RowGroups() {
+			firstRow := rows + 1
+			rows += group.NumRows()
 			sent := send(func(batch *Batch, consume func(*Batch) error) (err error) {
-				defer f.readBytes.Add(shareBytes)
+				defer p.readBytes.Add(info.Size() / int64(len(file.RowGroups())))
 				defer explainDamage(&err)
-				cursors := make([]cursor, len(wanted))
-				for i, position := range f.wanted {
-					cursors[i] = cursor{pages: group.ColumnChunks()[columns[position].Index()].Pages(), spell: spellers[i]}
-					defer cursors[i].close()
+				cursors := make([]columnReader, len(sources))
+				for i, source := range sources {
+					if source.column != nil {
+						cursors[i] = source.open(file, number)
+						defer cursors[i].close()
+					}
 				}
-				return readGroup(cursors, first, group.NumRows(), batch, consume)
+				return readGroup(cursors, firstRow, group.NumRows(), batch, consume)
 			})
 			if !sent {
 				break
 			}
 		}
-		return nil
+		return rows, nil
 	}
 	return nil
+}
+
+// A source is a wanted column of a Parquet file.
+type source struct {
+	column *parquet.Column
+	spell  speller
+}
+
+func newSource(file *parquet.File, column *parquet.Column, clock Clock) (source, error) {
+	if column.Leaf() && column.Type().Kind() == parquet.Int96 && clock == "" {
+		var err error
+		if clock, err = clockOf(file, column.Name()); err != nil {
+			return source{}, err
+		}
+	}
+	spell := spellerFor(column, clock)
+	if spell == nil {
+		return source{}, fmt.Errorf("column %s holds lists, structures, intervals or times of day; "+
+			"export it as text, numbers, booleans or dates", column.Name())
+	}
+	return source{column, spell}, nil
+}
+
+// A columnReader reads one column of a row group as text.
+type columnReader interface {
+	// read fills texts with the next rows' values, which are valid until the next call.
+	read(texts [][]byte) error
+	close()
+}
+
+func (s source) open(file *parquet.File, group int) columnReader {
+	chunk := &file.Metadata().RowGroups[group].Columns[s.column.Index()].MetaData
+	if isLoose(chunk, file.Metadata().CreatedBy) {
+		return newLooseCursor(file, chunk, s.column.Optional(), s.spell)
+	}
+	pages := file.RowGroups()[group].ColumnChunks()[s.column.Index()].Pages()
+	return &cursor{pages: pages, raw: rawPages{file: file, chunk: chunk}, spell: s.spell}
 }
 
 func damaged(cause any) error {
@@ -64,11 +114,14 @@ func explainDamage(err *error) {
 	}
 }
 
-func readGroup(cursors []cursor, firstRow, rows int64, batch *Batch, consume func(*Batch) error) error {
+func readGroup(cursors []columnReader, firstRow, rows int64, batch *Batch, consume func(*Batch) error) error {
 	for done := int64(0); done < rows; done += batchRows {
 		count := min(batchRows, rows-done)
-		for i := range cursors {
-			if err := cursors[i].read(batch.Columns[i][:count]); err != nil {
+		for i, column := range cursors {
+			if column == nil {
+				continue // the path gives it
+			}
+			if err := column.read(batch.Columns[i][:count]); err != nil {
 				return damaged(err)
 			}
 		}
@@ -82,15 +135,17 @@ func readGroup(cursors []cursor, firstRow, rows int64, batch *Batch, consume fun
 	return nil
 }
 
-// A cursor reads one column of a row group as text. Going through text gives
+// A cursor reads a column through the library. Going through text gives
 // a value the same meaning as in CSV, and costs little where a dictionary lets
 // each distinct value be spelled once.
 type cursor struct {
 	pages parquet.Pages
+	raw   rawPages // the same pages, for those that the library fails on
 	spell speller
 
-	page parquet.Page
-	left int // rows of page
+	pageNumber int
+	page       parquet.Page // nil if all of its rows are null
+	left       int          // rows of page
 
 	// A page is read either through values, or through the dictionary.
 	values     parquet.ValueReader
@@ -109,13 +164,15 @@ func (c *cursor) close() {
 func (c *cursor) read(texts [][]byte) error {
 	c.text = c.text[:0]
 	for len(texts) > 0 {
-		if c.left == 0 {
+		for c.left == 0 {
 			if err := c.nextPage(); err != nil {
 				return err
 			}
 		}
 		count := min(len(texts), c.left)
-		if c.values == nil {
+		if c.page == nil {
+			clear(texts[:count])
+		} else if c.values == nil {
 			c.lookUp(texts[:count])
 		} else if err := c.spellOut(texts[:count]); err != nil {
 			return err
@@ -127,7 +184,12 @@ func (c *cursor) read(texts [][]byte) error {
 
 func (c *cursor) nextPage() (err error) {
 	parquet.Release(c.page)
+	c.pageNumber++
 	if c.page, err = c.pages.ReadPage(); err != nil {
+		c.page, c.left = nil, c.raw.nullRows(c.pageNumber)
+		if c.left > 0 {
+			return nil
+		}
 		return err
 	}
 	c.left = int(c.page.NumValues())

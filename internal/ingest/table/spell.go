@@ -1,12 +1,15 @@
 package table
 
 import (
+	"encoding/binary"
 	"encoding/hex"
+	"math"
 	"math/big"
 	"strconv"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/format"
 
 	"ration/internal/day"
@@ -16,7 +19,7 @@ import (
 type speller func(text []byte, value parquet.Value) []byte
 
 // spellerFor returns nil for a column that has no plain values.
-func spellerFor(column *parquet.Column) speller {
+func spellerFor(column *parquet.Column, clock Clock) speller {
 	if !column.Leaf() || column.Repeated() {
 		return nil
 	}
@@ -43,7 +46,12 @@ func spellerFor(column *parquet.Column) speller {
 				return strconv.AppendUint(text, value.Uint64()&mask, 10)
 			}
 		}
-	case *format.TimeType, *format.Float16Type:
+	case *format.Float16Type:
+		return appendFloat16
+	case *format.TimeType:
+		return nil
+	}
+	if converted := column.Type().ConvertedType(); converted != nil && *converted == deprecated.Interval {
 		return nil
 	}
 	switch kind {
@@ -52,7 +60,7 @@ func spellerFor(column *parquet.Column) speller {
 	case parquet.Int32, parquet.Int64:
 		return appendInteger
 	case parquet.Int96:
-		return appendInt96
+		return func(text []byte, value parquet.Value) []byte { return appendTime(text, int96Time(value), clock == UTC) }
 	case parquet.Float:
 		return func(text []byte, value parquet.Value) []byte {
 			return strconv.AppendFloat(text, float64(value.Float()), 'f', -1, 32)
@@ -81,21 +89,75 @@ func timestampSpeller(timestamp *format.TimestampType) speller {
 		instant = time.UnixMicro
 	}
 	return func(text []byte, value parquet.Value) []byte {
-		text = instant(value.Int64()).UTC().AppendFormat(text, time.RFC3339)
-		if !timestamp.IsAdjustedToUTC {
-			return text[:len(text)-len("Z")]
-		}
-		return text
+		return appendTime(text, instant(value.Int64()), timestamp.IsAdjustedToUTC)
 	}
 }
 
-// appendInt96 spells the timestamp that Spark and Hive write: nanoseconds into
-// a Julian day, in UTC.
-func appendInt96(text []byte, value parquet.Value) []byte {
+// appendTime spells an instant with a Z, and a wall-clock time without.
+func appendTime(text []byte, moment time.Time, isInstant bool) []byte {
+	text = moment.UTC().AppendFormat(text, time.RFC3339)
+	if !isInstant {
+		return text[:len(text)-len("Z")]
+	}
+	return text
+}
+
+// int96Time reads the timestamp that Spark and Hive write: nanoseconds into a Julian day.
+func int96Time(value parquet.Value) time.Time {
 	const julianDayOfEpoch = 2_440_588
 	words := value.Int96()
 	sinceMidnight := time.Duration(words[1])<<32 | time.Duration(words[0])
-	return (day.Day(words[2]) - julianDayOfEpoch).Time().Add(sinceMidnight).AppendFormat(text, time.RFC3339)
+	return (day.Day(words[2]) - julianDayOfEpoch).Time().Add(sinceMidnight)
+}
+
+// appendFloat16 spells a half-precision number with the fewest places that tell it from its neighbours.
+func appendFloat16(text []byte, value parquet.Value) []byte {
+	const fractionBits, exponentMask, bias, signBit = 10, 0x1f, 15, 1 << 15
+	bits := int(binary.LittleEndian.Uint16(value.ByteArray()))
+	exponent, significand := bits>>fractionBits&exponentMask, bits&(1<<fractionBits-1)
+	switch {
+	case exponent == exponentMask && significand != 0:
+		return append(text, "NaN"...)
+	case exponent == exponentMask:
+		return append(text, "Inf"...)
+	case exponent > 0:
+		significand |= 1 << fractionBits
+	}
+	step := math.Ldexp(1, max(exponent, 1)-bias-fractionBits)
+	number := float64(significand) * step
+	if significand == 1<<fractionBits {
+		step /= 2 // below a power of two, the neighbour is nearer
+	}
+	if bits&signBit != 0 && number != 0 {
+		number = -number
+	}
+	for places, scale := 0, 1.0; ; places, scale = places+1, scale*10 {
+		if rounded := math.Round(number*scale) / scale; math.Abs(rounded-number) < step/2 {
+			return strconv.AppendFloat(text, rounded, 'f', places, 64)
+		}
+	}
+}
+
+// kindOf returns the kind of a column that has a speller.
+func kindOf(column *parquet.Column) Kind {
+	if annotation := column.Type().LogicalType(); annotation != nil {
+		switch annotation.Value.(type) {
+		case *format.Float16Type:
+			return Float16
+		case *format.DecimalType:
+			return ExactNumber
+		}
+	}
+	switch column.Type().Kind() {
+	case parquet.Int32, parquet.Int64:
+		return ExactNumber
+	case parquet.Float:
+		return Float32
+	case parquet.Double:
+		return Float64
+	default:
+		return Text
+	}
 }
 
 func appendUUID(text []byte, value parquet.Value) []byte {

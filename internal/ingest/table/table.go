@@ -1,29 +1,55 @@
-// Package table reads chosen columns of a CSV, gzipped CSV or Parquet file as
-// text, on all cores and in bounded memory.
+// Package table reads chosen columns of a CSV or Parquet file, or of a folder of
+// them, as text, on all cores and in bounded memory.
 package table
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"io"
+	"maps"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/klauspost/pgzip"
+	"golang.org/x/text/encoding"
+)
+
+// Options say what to read.
+type Options struct {
+	// Wanted names the columns, in any case. With none, Open looks for a row of names.
+	Wanted []string
+	// Encoding is that of CSV without a byte-order mark. Nil means UTF-8.
+	Encoding encoding.Encoding
+	// INT96, if set, overrides what a Parquet file says of such timestamps.
+	INT96 Clock
+	// IsRecord reports whether values of the wanted columns look like a row's. It
+	// tells stray quotation marks from quoted line breaks, and is called concurrently.
+	IsRecord func(values [][]byte) bool
+}
+
+// A Kind says what a column's values were before they became text.
+type Kind uint8
+
+// The kinds. All but Text are spelled with a decimal point and no other mark.
+const (
+	Text Kind = iota
+	ExactNumber
+	Float16
+	Float32
+	Float64
 )
 
 // A Batch is a run of rows. It is valid until the call that received it returns.
 type Batch struct {
 	// Lines holds the line on which each row starts, or in Parquet the row's
-	// number. Both count from 1.
+	// number. Both count from 1, and run on through a folder: see File.Locate.
 	Lines []int64
 	// Columns holds each wanted column's values, without surrounding space.
 	Columns [][][]byte
+	Kinds   []Kind // of Columns
 	// Short lists the lines with fewer fields than the header. They are among
 	// the rows, with the missing fields empty.
 	Short []int64
@@ -37,70 +63,54 @@ const batchRows = 512
 
 // A File is an open table whose header has been found.
 type File struct {
-	Header    []string
-	Delimiter byte // 0 in Parquet
+	Header []string
+	// Sample holds some of the rows below the header of CSV. It is nil in Parquet.
+	Sample [][]string
+	// Semicolons says whether they separate the fields. For a folder it is known after Scan.
+	Semicolons bool
 
-	file      *os.File
+	path      string
+	options   Options
 	size      int64
 	readBytes atomic.Int64
-	wanted    []int // positions in Header
-	closeGzip func() error
+	first     *part          // the first member, until Scan takes it
+	closing   sync.WaitGroup // of the members that Scan took
 
-	// split sends the file's pieces in order, until send returns false.
-	split func(send func(piece) bool) error
+	mutex   sync.Mutex
+	members []member
+	started int // members whose linesBefore is known
 }
 
-// A piece is a part of a file that can be read apart from the others.
+// A piece is a stretch of a file that can be read apart from the others.
 type piece func(batch *Batch, consume func(*Batch) error) error
 
-// Open opens a file and finds the header that has all the wanted columns,
-// whatever their case. With none wanted, it looks for a row of names.
-func Open(path string, wanted []string) (*File, error) {
-	file, err := os.Open(path)
+// Open opens a file or a folder, and finds the header that has all the wanted
+// columns. No error from this package names path.
+func Open(path string, options Options) (*File, error) {
+	info, err := os.Stat(path)
 	if err != nil {
-		return nil, errors.Unwrap(err) // no error from this package names the file
+		return nil, errors.Unwrap(err)
 	}
-	f := &File{file: file}
-	if err := f.open(wanted); err != nil {
-		f.Close()
+	f := &File{path: path, options: options}
+	if !info.IsDir() {
+		f.members, f.size = []member{{}}, info.Size()
+	} else if err := f.listFolder(); err != nil {
 		return nil, err
 	}
+	if f.first, err = f.openMember(f.members[0]); err != nil {
+		return nil, err
+	}
+	f.Header, f.Sample = slices.Clone(f.first.header), f.first.sample
+	f.Header = append(f.Header, slices.Sorted(maps.Keys(f.first.fromPath))...)
 	return f, nil
-}
-
-func (f *File) open(wanted []string) error {
-	info, err := f.file.Stat()
-	if err != nil {
-		return err
-	}
-	f.size = info.Size()
-	raw := bufio.NewReaderSize(countingReader{f.file, &f.readBytes}, 256<<10)
-	magic, err := raw.Peek(4)
-	switch {
-	case err != nil && err != io.EOF:
-		return err
-	case string(magic) == "PAR1":
-		return f.openParquet(wanted)
-	case string(magic) == "PK\x03\x04":
-		return errors.New("this is a zip archive or a spreadsheet; unpack it, or save it as CSV")
-	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
-		unpacked, err := pgzip.NewReaderN(raw, 1<<20, 8)
-		if err != nil {
-			return err
-		}
-		f.closeGzip = unpacked.Close
-		return f.openCSV(unpacked, wanted)
-	}
-	return f.openCSV(raw, wanted)
 }
 
 // Close releases the file.
 func (f *File) Close() {
-	// Nothing was written, so there is no error worth reporting.
-	f.file.Close()
-	if f.closeGzip != nil {
-		f.closeGzip()
+	if f.first != nil {
+		f.first.close()
 	}
+	f.closing.Wait()
 }
 
 // Progress returns how many of the file's bytes have been read, and its size,
@@ -127,7 +137,7 @@ func (f *File) Scan(ctx context.Context, newConsumer func() func(*Batch) error) 
 	for range runtime.GOMAXPROCS(0) {
 		consume := newConsumer()
 		workers.Go(func() {
-			batch := &Batch{Columns: make([][][]byte, len(f.wanted))}
+			batch := &Batch{Columns: make([][][]byte, len(f.options.Wanted))}
 			for i := range batch.Columns {
 				batch.Columns[i] = make([][]byte, batchRows)
 			}
@@ -180,15 +190,4 @@ func trim(text []byte) []byte {
 		return text
 	}
 	return bytes.TrimSpace(text)
-}
-
-type countingReader struct {
-	io.Reader
-	count *atomic.Int64
-}
-
-func (r countingReader) Read(buffer []byte) (int, error) {
-	n, err := r.Reader.Read(buffer)
-	r.count.Add(int64(n))
-	return n, err
 }

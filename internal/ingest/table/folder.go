@@ -1,0 +1,192 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// A member is one of the files that make up a table.
+type member struct {
+	name string // within the folder; empty if the table is this file alone
+	// linesBefore is added to the file's own line numbers, so that no two rows of a table have the same.
+	linesBefore int64
+}
+
+// unsafeFolders are signs that a folder's files are not simply its rows.
+var unsafeFolders = map[string]string{
+	"_delta_log": "a Delta table, whose files may hold deleted rows; export it as plain Parquet",
+	".hoodie":    "a Hudi table, whose files may hold deleted rows; export it as plain Parquet",
+	"_temporary": "an export that did not finish; run it again",
+}
+
+// listFolder finds the files that Spark, DuckDB or Arrow write as one table. As
+// in those, a name that starts with a dot or an underscore is not a part of it.
+func (f *File) listFolder() error {
+	err := fs.WalkDir(os.DirFS(f.path), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || name == "." {
+			return err
+		}
+		base := entry.Name()
+		if what, unsafe := unsafeFolders[base]; unsafe {
+			return fmt.Errorf("the folder has %s, so it is %s", name, what)
+		}
+		hidden := base[0] == '.' || base[0] == '_' && !strings.Contains(base, "=")
+		switch {
+		case hidden && entry.IsDir():
+			return fs.SkipDir
+		case hidden || entry.IsDir():
+			return nil
+		}
+		info, err := os.Stat(filepath.Join(f.path, name))
+		if err != nil {
+			return err
+		}
+		// Spark writes an empty CSV part for a task without rows. Parquet always has a footer.
+		if info.Size() > 0 || strings.HasSuffix(base, ".parquet") {
+			f.members = append(f.members, member{name: name})
+			f.size += info.Size()
+		}
+		return nil
+	})
+	if err == nil && len(f.members) == 0 {
+		return errors.New("the folder has no files")
+	}
+	return err
+}
+
+// pathColumns returns the columns that a name such as year=2026/site=a/part-0.parquet gives.
+func pathColumns(name string) map[string]string {
+	unescape := func(text string) string {
+		if plain, err := url.PathUnescape(text); err == nil {
+			return plain
+		}
+		return text
+	}
+	columns := map[string]string{}
+	for folder := range strings.SplitSeq(path.Dir(name), "/") {
+		column, value, found := strings.Cut(folder, "=")
+		if value == "__HIVE_DEFAULT_PARTITION__" {
+			value = ""
+		}
+		if found {
+			columns[Identifier(unescape(column))] = strings.TrimSpace(unescape(value))
+		}
+	}
+	return columns
+}
+
+func (f *File) openMember(m member) (*part, error) {
+	opened, err := openPart(filepath.Join(f.path, m.name), pathColumns(m.name), f.options, &f.readBytes)
+	if err != nil {
+		return nil, m.named(err)
+	}
+	f.Semicolons = f.Semicolons || opened.delimiter == ';'
+	return opened, nil
+}
+
+func (m member) named(err error) error {
+	if err == nil || m.name == "" {
+		return err
+	}
+	return fmt.Errorf("%s: %w", m.name, err)
+}
+
+// split sends the pieces of every member in order, until send returns false.
+func (f *File) split(send func(piece) bool) error {
+	var linesBefore int64
+	for i := range f.members {
+		f.mutex.Lock()
+		f.members[i].linesBefore, f.started = linesBefore, i+1
+		f.mutex.Unlock()
+		m := f.members[i]
+		current := f.first
+		f.first = nil
+		if current == nil {
+			var err error
+			if current, err = f.openMember(m); err != nil {
+				return err
+			}
+		}
+		var reading sync.WaitGroup
+		sent := true
+		lines, err := current.split(func(read piece) bool {
+			reading.Add(1)
+			done := sync.OnceFunc(reading.Done)
+			sent = send(func(batch *Batch, consume func(*Batch) error) error {
+				defer done()
+				return m.read(current, read, batch, consume)
+			})
+			if !sent {
+				done()
+			}
+			return sent
+		})
+		f.closing.Go(func() {
+			reading.Wait()
+			current.close()
+		})
+		if err != nil || !sent {
+			return m.named(err)
+		}
+		linesBefore += lines
+	}
+	return nil
+}
+
+// read reads a piece, and gives its rows their lines in the table and the columns from their path.
+func (m member) read(from *part, read piece, batch *Batch, consume func(*Batch) error) error {
+	batch.Kinds = from.kinds
+	var refused error
+	err := read(batch, func(batch *Batch) error {
+		for _, lines := range [...][]int64{batch.Lines, batch.Short, batch.Long} {
+			for i := range lines {
+				lines[i] += m.linesBefore
+			}
+		}
+		for i, position := range from.positions {
+			if position == inPath {
+				value := []byte(from.fromPath[Identifier(from.options.Wanted[i])])
+				for row := range batch.Columns[i] {
+					batch.Columns[i][row] = value
+				}
+			}
+		}
+		refused = consume(batch)
+		return refused
+	})
+	if refused != nil {
+		return refused // the consumer names the place itself
+	}
+	return m.named(err)
+}
+
+// Locate turns a line of a Batch into a file within the folder, which is empty
+// if there is no folder, and a line of that file. It may be called during Scan
+// and after Close.
+func (f *File) Locate(line int64) (name string, lineInFile int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, m := range slices.Backward(f.members[:f.started]) {
+		if line > m.linesBefore {
+			return m.name, line - m.linesBefore
+		}
+	}
+	return "", line
+}
+
+// Where is Locate in words, such as "line 3" or "line 3 of part-0.csv".
+func (f *File) Where(line int64) string {
+	name, line := f.Locate(line)
+	if name == "" {
+		return fmt.Sprintf("line %d", line)
+	}
+	return fmt.Sprintf("line %d of %s", line, name)
+}

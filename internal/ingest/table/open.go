@@ -1,0 +1,134 @@
+package table
+
+import (
+	"bufio"
+	"bytes"
+	"compress/bzip2"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/pgzip"
+)
+
+// A part is one open file: the whole table, or one of a folder's files.
+type part struct {
+	options Options
+	// fromPath holds the columns that the names of the folders above it give.
+	fromPath map[string]string
+
+	header    []string
+	sample    [][]string
+	delimiter byte
+	positions []int  // of the wanted columns in header, or inPath
+	kinds     []Kind // of the wanted columns
+
+	file          *os.File
+	readBytes     *atomic.Int64
+	closeUnpacker func()
+
+	// split sends the pieces in order, until send returns false. It returns a
+	// number that no line in them exceeds.
+	split func(send func(piece) bool) (lastLine int64, err error)
+}
+
+// inPath is the position of a column that the file's path gives.
+const inPath = -1
+
+const (
+	parquetMagic = "PAR1"
+	magicBytes   = 10 // the longest that is looked for
+	bufferBytes  = 256 << 10
+)
+
+// otherFormats names, by their first bytes, files that are easily taken for ones that can be read.
+var otherFormats = map[string]string{
+	"PK\x03\x04":       "a zip archive or a spreadsheet; unpack it, or save it as CSV",
+	"\xd0\xcf\x11\xe0": "a spreadsheet; save it as CSV",
+	"\xfd7zXZ\x00":     "compressed with xz; unpack it, or pipe it in as /dev/stdin",
+	"\x04\x22\x4d\x18": "compressed with lz4; unpack it, or pipe it in as /dev/stdin",
+	"ARROW1":           "an Arrow or Feather file; export it as Parquet or CSV",
+	"SQLite for":       "an SQLite database; export the table as Parquet or CSV",
+}
+
+func openPart(path string, fromPath map[string]string, options Options, readBytes *atomic.Int64) (*part, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, errors.Unwrap(err) // the caller names the file
+	}
+	p := &part{options: options, fromPath: fromPath, file: file, readBytes: readBytes, closeUnpacker: func() {}}
+	p.kinds = make([]Kind, len(options.Wanted))
+	if err := p.readHeader(); err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *part) readHeader() error {
+	counted := &countingReader{Reader: p.file, count: new(atomic.Int64)}
+	raw := bufio.NewReaderSize(counted, bufferBytes)
+	magic, err := raw.Peek(magicBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if bytes.HasPrefix(magic, []byte(parquetMagic)) {
+		return p.openParquet()
+	}
+	for start, format := range otherFormats {
+		if bytes.HasPrefix(magic, []byte(start)) {
+			return fmt.Errorf("this is %s", format)
+		}
+	}
+	// Parquet counts its progress by row groups, so only now do the bytes read count.
+	p.readBytes.Add(counted.count.Load())
+	counted.count = p.readBytes
+	unpacked, err := p.unpack(raw, magic)
+	if err != nil {
+		return err
+	}
+	return p.openCSV(unpacked)
+}
+
+// unpack undoes the compression that a file's first bytes announce.
+func (p *part) unpack(raw io.Reader, magic []byte) (io.Reader, error) {
+	const gzipBlocksAhead = 8
+	switch {
+	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
+		unpacked, err := pgzip.NewReaderN(raw, chunkBytes, gzipBlocksAhead)
+		if err != nil {
+			return nil, err
+		}
+		p.closeUnpacker = func() { _ = unpacked.Close() }
+		return unpacked, nil
+	case bytes.HasPrefix(magic, []byte("\x28\xb5\x2f\xfd")), bytes.HasPrefix(magic, []byte("\x50\x2a\x4d\x18")):
+		unpacked, err := zstd.NewReader(raw)
+		if err != nil {
+			return nil, err
+		}
+		p.closeUnpacker = unpacked.Close
+		return unpacked, nil
+	case bytes.HasPrefix(magic, []byte("BZh")) && bytes.HasSuffix(magic, []byte("1AY&SY")):
+		return bzip2.NewReader(raw), nil
+	}
+	return raw, nil
+}
+
+func (p *part) close() {
+	_ = p.file.Close() // nothing was written
+	p.closeUnpacker()
+}
+
+type countingReader struct {
+	io.Reader
+	count *atomic.Int64
+}
+
+func (r *countingReader) Read(buffer []byte) (int, error) {
+	n, err := r.Reader.Read(buffer)
+	r.count.Add(int64(n))
+	return n, err
+}
