@@ -33,6 +33,7 @@ type NodeStatus struct {
 	NotReady       string    `json:"not_ready,omitempty" doc:"Why it does not serve clients."`
 	CatalogVersion uint64    `json:"catalog_version"`
 	BlocksMissing  int       `json:"blocks_missing" doc:"Blocks that it should have a copy of, and is still fetching."`
+	AnswersMissing int       `json:"answers_missing" doc:"The same for answers; an estimate while there are many."`
 }
 
 // GroupStatus describes one Raft group.

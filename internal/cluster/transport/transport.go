@@ -39,6 +39,7 @@ const (
 	Scan
 	Block
 	Status
+	Answer
 )
 
 // MaxPayloadBytes bounds a call's request and its reply.

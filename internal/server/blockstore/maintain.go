@@ -210,8 +210,8 @@ func (s *Store) scrub(current map[key]*blockCopy, all bool) (damaged int) {
 func (s *Store) fetch(view *catalog.View, keys []key) (fetched int) {
 	p := s.placementOf(view)
 	ranking := p.ranking(keys)
-	first := int(s.self) % max(1, p.durable)
-	for _, node := range slices.Concat(ranking[first:p.durable], ranking[:first], ranking[p.durable:]) {
+	first := int(s.self) % max(1, p.Durable)
+	for _, node := range slices.Concat(ranking[first:p.Durable], ranking[:first], ranking[p.Durable:]) {
 		for len(keys) > 0 && node != s.self {
 			found, files := s.request(s.ctx, node, blockstorepb.BlockRequest_FETCH, keys, 0)
 			if len(found) == 0 {
@@ -238,11 +238,10 @@ func (s *Store) fetch(view *catalog.View, keys []key) (fetched int) {
 // on each other's word.
 func (s *Store) handOver(view *catalog.View, keys []key, current map[key]*blockCopy) int {
 	p, safe := s.placementOf(view), keys
-	// A node that finds itself counted as lost is about to be active again.
-	if self := view.Node(s.self); self == nil || self.State == catalog.Lost || p.durable < p.quorum {
+	if !p.MayHandOver(s.self) {
 		return 0
 	}
-	for _, node := range p.ranking(keys)[:p.durable] {
+	for _, node := range p.ranking(keys)[:p.Durable] {
 		if len(safe) > 0 {
 			safe, _ = s.request(s.ctx, node, blockstorepb.BlockRequest_VOUCH, safe, view.Version)
 		}

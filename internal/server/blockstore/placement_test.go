@@ -27,16 +27,16 @@ func TestPlacementIsEvenAndSpreadOverZones(t *testing.T) {
 	for _, size := range []struct{ nodes, zones, replicas int }{{1, 1, 1}, {3, 1, 3}, {7, 1, 3}, {9, 3, 3}, {40, 5, 5}, {200, 1, 5}, {200, 3, 5}} {
 		view := viewOf(size.nodes, size.zones, size.replicas)
 		p, load := newPlacement(view), make([]int, size.nodes)
-		for _, ranking := range p.rankings {
+		for _, ranking := range p.Rankings {
 			if len(slices.Compact(slices.Sorted(slices.Values(ranking)))) != size.nodes || len(ranking) != size.nodes {
 				t.Fatalf("%+v: %v doesn't list each node once", size, ranking)
 			}
 			zones := map[string]bool{}
-			for _, node := range ranking[:p.durable] {
+			for _, node := range ranking[:p.Durable] {
 				zones[view.Node(node).Zone] = true
 			}
-			if len(zones) != min(size.zones, size.replicas) || !p.survives(ranking[:p.quorum]) {
-				t.Errorf("%+v: %v lies in %d zones", size, ranking[:p.durable], len(zones))
+			if len(zones) != min(size.zones, size.replicas) || !p.Survives(ranking[:p.Quorum]) {
+				t.Errorf("%+v: %v lies in %d zones", size, ranking[:p.Durable], len(zones))
 			}
 			for _, node := range ranking[:p.holders] {
 				load[node-1]++
@@ -49,7 +49,7 @@ func TestPlacementIsEvenAndSpreadOverZones(t *testing.T) {
 }
 
 func TestOneZoneIsNotEnoughForALoad(t *testing.T) {
-	if p := newPlacement(viewOf(9, 3, 3)); p.survives([]transport.NodeID{1, 4, 7}) || p.survives([]transport.NodeID{1}) || !p.survives([]transport.NodeID{1, 2}) {
+	if p := newPlacement(viewOf(9, 3, 3)); p.Survives([]transport.NodeID{1, 4, 7}) || p.Survives([]transport.NodeID{1}) || !p.Survives([]transport.NodeID{1, 2}) {
 		t.Error("a load must have a majority of copies, in two zones")
 	}
 }
@@ -61,9 +61,9 @@ func TestLosingANodeMovesFewCopies(t *testing.T) {
 		view := viewOf(195, 3, 5)
 		view.Nodes[lost].State = catalog.Lost
 		after := newPlacement(view)
-		for stripe, ranking := range after.rankings {
+		for stripe, ranking := range after.Rankings {
 			for _, node := range ranking[:after.holders] {
-				if !slices.Contains(before.rankings[stripe][:before.holders], node) {
+				if !slices.Contains(before.Rankings[stripe][:before.holders], node) {
 					moved++
 				}
 			}

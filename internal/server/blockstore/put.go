@@ -92,7 +92,7 @@ func (s *Store) replicate(ctx context.Context, p *placement, ranking []transport
 	outcomes, flying := make(chan outcome, len(ranking)), 0
 	startNext := func() {
 		for ; len(ranking) > 0; ranking = ranking[1:] {
-			if node := ranking[0]; p.isActive(node) && s.transport.Up(node) {
+			if node := ranking[0]; p.IsActive(node) && s.transport.Up(node) {
 				ranking, flying = ranking[1:], flying+1
 				go func() {
 					_, err := s.transport.Call(ctx, node, transport.Block, payload)
@@ -102,7 +102,7 @@ func (s *Store) replicate(ctx context.Context, p *placement, ranking []transport
 			}
 		}
 	}
-	for range p.durable {
+	for range p.Durable {
 		startNext()
 	}
 	var synced []transport.NodeID
@@ -121,21 +121,21 @@ func (s *Store) replicate(ctx context.Context, p *placement, ranking []transport
 			} else {
 				cause = o.err
 			}
-			if o.err != nil && ctx.Err() == nil || flying == 0 && !p.survives(synced) {
+			if o.err != nil && ctx.Err() == nil || flying == 0 && !p.Survives(synced) {
 				startNext()
 			}
 		case <-ticker.C:
-			if p.survives(synced) {
+			if p.Survives(synced) {
 				return nil
 			}
 			startNext()
 		}
-		if len(synced) >= p.durable && p.survives(synced) {
+		if len(synced) >= p.Durable && p.Survives(synced) {
 			return nil
 		}
 	}
-	if !p.survives(synced) {
-		return fmt.Errorf("%w: only %d nodes stored the blocks, and %d in %d or more zones must: %w", ErrUnavailable, len(synced), p.quorum, p.quorumZones, cause)
+	if !p.Survives(synced) {
+		return fmt.Errorf("%w: only %d nodes stored the blocks, and %d in %d or more zones must: %w", ErrUnavailable, len(synced), p.Quorum, p.QuorumZones, cause)
 	}
 	return nil
 }
@@ -169,7 +169,7 @@ func (s *Store) countCopies(ctx context.Context, dataset *catalog.Dataset, load 
 		for _, k := range h.keys {
 			holders[k.day-days.First] = append(holders[k.day-days.First], h.node)
 		}
-		for short < len(keys) && p.survives(holders[short]) {
+		for short < len(keys) && p.Survives(holders[short]) {
 			short++
 		}
 		if short == len(keys) {
@@ -180,5 +180,5 @@ func (s *Store) countCopies(ctx context.Context, dataset *catalog.Dataset, load 
 	if 2*len(up) <= len(nodes) { // this node may be cut off, and another can then confirm the same uploads
 		return fmt.Errorf("%w: %d of %d", ErrUnavailable, len(up), len(nodes))
 	}
-	return fmt.Errorf("%w: %s has %d reachable copies and needs %d", ErrIncomplete, keys[short].day, len(holders[short]), p.quorum)
+	return fmt.Errorf("%w: %s has %d reachable copies and needs %d", ErrIncomplete, keys[short].day, len(holders[short]), p.Quorum)
 }

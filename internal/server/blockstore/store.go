@@ -177,12 +177,12 @@ func (s *Store) Status() Status {
 // that it held is on all the nodes that now keep it.
 func (s *Store) Drained() bool {
 	view, last := s.catalog.View(), s.report.Load()
-	return !s.placementOf(view).isActive(s.self) && last.Version >= view.Arranged && last.Surplus == 0
+	return !s.placementOf(view).IsActive(s.self) && last.Version >= view.Arranged && last.Surplus == 0
 }
 
 func (s *Store) placementOf(view *catalog.View) *placement {
 	p := s.placement.Load()
-	if p == nil || p.arranged != view.Arranged {
+	if p == nil || p.Arranged != view.Arranged {
 		p = newPlacement(view)
 		s.placement.Store(p)
 	}

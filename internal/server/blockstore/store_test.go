@@ -88,7 +88,7 @@ func (c *cluster) key(load uint64, d day.Day) key { return key{c.dataset().ID, d
 
 // holders returns the nodes that should hold a day's stripe.
 func (c *cluster) holders(d day.Day) []transport.NodeID {
-	return c.placement().rankings[c.key(0, d).stripe()][:c.placement().holders]
+	return c.placement().Rankings[c.key(0, d).stripe()][:c.placement().holders]
 }
 
 // awayFromNode1 returns an old day of which node 1 holds no copy.

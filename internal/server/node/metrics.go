@@ -92,6 +92,9 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("blocks_missing", "Blocks that this node should have a copy of, and lacks.", float64(blocks.Missing), nil)
 	gauge("blocks_damaged", "Copies that the last check found unreadable.", float64(blocks.Damaged), nil)
 	gauge("scans_waiting", "Scans queued for a core.", float64(blocks.Waiting), nil)
+	answers := g.answers.Status()
+	gauge("answers", "Answers of which this node holds a copy.", float64(answers.Answers), nil)
+	gauge("answers_missing", "Answers that this node should have a copy of, and lacks.", float64(answers.Missing), nil)
 	counter := func(name, help string, value uint64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ration_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
 	}

@@ -23,6 +23,7 @@ import (
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
 	"ration/internal/kv"
+	"ration/internal/server/answerstore"
 	"ration/internal/server/blockstore"
 	"ration/internal/server/console"
 	"ration/internal/server/httpapi"
@@ -43,6 +44,7 @@ type node struct {
 	transport *transport.Transport
 	catalog   *catalog.Catalog
 	store     *blockstore.Store
+	answers   *answerstore.Store
 	jobs      *pipeline.Service
 	host      *replica.Host
 }
@@ -118,6 +120,14 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 		return err
 	}
 	defer n.store.Close()
+	n.answers, err = answerstore.Open(answerstore.Config{
+		Dir: filepath.Join(n.config.DataDir, "answers"), Transport: n.transport, Catalog: n.catalog,
+		Linger: answerstore.DefaultLinger, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer n.answers.Close()
 	n.jobs = pipeline.New(pipeline.Config{
 		Catalog: n.catalog, Store: n.store, Transport: n.transport,
 		SigningKey: identity.ReceiptKey, Registry: n.metrics.registry,

@@ -31,6 +31,7 @@ type report struct {
 	Scrubbing     bool // it has not yet read all of its replicas' state
 	// Rollbacks are the groups that have lost committed entries which this node has kept.
 	Rollbacks []replica.GroupID
+	Answers   *answersReport // nil from a release that has no answer store
 }
 
 func version() string {
@@ -45,6 +46,8 @@ func (n *node) serveReport(context.Context, transport.NodeID, []byte) ([]byte, e
 		CatalogVersion: n.catalog.View().Version, BlocksMissing: blocks.Missing,
 	}}
 	r.Rollbacks, r.Node.Slow, r.Node.Release = n.host.Rollbacks(), n.host.Slow(), uint32(catalog.ThisRelease)
+	r.Answers = n.reportAnswers()
+	r.Node.AnswersMissing = r.Answers.Missing
 	if _, err := n.Readiness(); err != nil {
 		r.Node.NotReady = err.Error()
 	}
@@ -132,6 +135,7 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 			problem("node %d has yet to check its blocks since the last change of nodes", s.ID)
 		}
 	}
+	status.Problems = append(status.Problems, answerProblems(view, reports)...)
 	for i, group := range groups {
 		id := replica.GroupID(i)
 		if group.Leader == 0 && frozen(view, id, reports) {

@@ -1,0 +1,54 @@
+package answerstore
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// A batcher gathers items from many goroutines for one that handles them together.
+type batcher[T any] struct {
+	wake  chan struct{}
+	mutex sync.Mutex
+	items []T
+}
+
+func newBatcher[T any]() *batcher[T] { return &batcher[T]{wake: make(chan struct{}, 1)} }
+
+func (b *batcher[T]) add(item T) {
+	b.mutex.Lock()
+	b.items = append(b.items, item)
+	first := len(b.items) == 1
+	b.mutex.Unlock()
+	if first {
+		b.wake <- struct{}{} // run took the last token before it took the last items
+	}
+}
+
+// run begins a batch at most once in each linger, so an idle batcher adds no delay.
+func (b *batcher[T]) run(ctx context.Context, linger time.Duration, handle func([]T)) {
+	for {
+		select {
+		case <-b.wake:
+		case <-ctx.Done():
+			return
+		}
+		began := time.Now()
+		b.mutex.Lock()
+		items := b.items
+		b.items = nil
+		b.mutex.Unlock()
+		handle(items)
+		sleep(ctx, linger-time.Since(began))
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	if duration <= 0 {
+		return
+	}
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,62 @@
+package answerstore
+
+import "time"
+
+const (
+	// firstScrubWait is how long a node that has just started is not counted as
+	// healthy for want of a scrub. A longer scrub goes on behind.
+	firstScrubWait = time.Second
+	// scrubRestFactor then leaves most of a core, and of the disk, to jobs.
+	scrubRestFactor = 15
+)
+
+// scrubEvery reads every record, at once and then after each interval, so that
+// damage is repaired while other copies are sound. It calls done after each pass.
+func (s *shelf) scrubEvery(interval time.Duration, done func()) {
+	for s.ctx.Err() == nil {
+		s.scrub()
+		done()
+		sleep(s.ctx, interval)
+	}
+	done()
+}
+
+func (s *shelf) scrub() {
+	from := &reader{segments: s.segments}
+	defer from.close()
+	start := time.Now()
+	var page []Key
+	for s.ctx.Err() == nil {
+		began := time.Now()
+		var locations []location
+		var err error
+		page, locations, err = s.index.page(allTime(everyStripe), page)
+		if s.checked(err) != nil {
+			return
+		}
+		for i, key := range page {
+			if _, err := from.read(key, locations[i]); err != nil {
+				s.read(from, key) // notes the damage, unless the record has moved
+			}
+		}
+		if len(page) < pageKeys {
+			return
+		}
+		if time.Since(start) > firstScrubWait {
+			sleep(s.ctx, scrubRestFactor*time.Since(began))
+		}
+		// Repairs make room for the damage that is yet to be found.
+		for tries := 0; tries < repairWaits && s.damagedCount() > maxDamaged-pageKeys; tries++ {
+			sleep(s.ctx, time.Second)
+		}
+	}
+}
+
+// repairWaits is how many seconds a scrub gives repairs that it has overtaken.
+const repairWaits = 30
+
+func (s *shelf) damagedCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.damaged)
+}

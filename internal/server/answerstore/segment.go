@@ -1,0 +1,152 @@
+package answerstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const segmentNamePattern = "%010d.answers"
+
+// A location says where a record is. The zero location is nowhere.
+type location struct{ segment, offset, length uint32 }
+
+func (l location) end() uint32 { return l.offset + l.length }
+
+// segments are the numbered files that hold a node's records, in order of
+// arrival. Only the newest grows. Reading is safe for concurrent use, and writing
+// is not.
+type segments struct {
+	fs       vfs.FS
+	dir      string
+	maxBytes uint32 // after which the next segment is begun
+
+	newest uint32
+	file   vfs.File // the newest, or nil if the next write must begin a segment
+	size   uint32   // of what is synced in file
+}
+
+func (s *segments) path(segment uint32) string {
+	return s.fs.PathJoin(s.dir, fmt.Sprintf(segmentNamePattern, segment))
+}
+
+// list returns the segments' numbers in order.
+func (s *segments) list() ([]uint32, error) {
+	names, err := s.fs.List(s.dir)
+	var numbers []uint32
+	for _, name := range names {
+		var number uint32
+		if _, err := fmt.Sscanf(name, segmentNamePattern, &number); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// append syncs data, and returns where it begins. After an error the next call
+// writes at the same place, so a full disk does not fill with segments.
+func (s *segments) append(data []byte) (location, error) {
+	if s.file == nil || s.size >= s.maxBytes {
+		if err := s.begin(); err != nil {
+			return location{}, err
+		}
+	}
+	if _, err := s.file.WriteAt(data, int64(s.size)); err != nil {
+		return location{}, err
+	}
+	if err := s.file.SyncData(); err != nil {
+		return location{}, err
+	}
+	start := location{segment: s.newest, offset: s.size}
+	s.size += uint32(len(data))
+	return start, nil
+}
+
+func (s *segments) begin() error {
+	if err := s.close(); err != nil {
+		return err
+	}
+	file, err := s.fs.OpenReadWrite(s.path(s.newest+1), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := syncDir(s.fs, s.dir); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	s.newest, s.file, s.size = s.newest+1, file, 0
+	return nil
+}
+
+// close ends the newest segment.
+func (s *segments) close() error {
+	file := s.file
+	if file == nil {
+		return nil
+	}
+	s.file = nil
+	return file.Close()
+}
+
+// readAll returns a whole segment. It syncs it first, since a process that was
+// killed may have left records that are readable and not yet durable.
+func (s *segments) readAll(segment uint32) ([]byte, error) {
+	file, err := s.fs.OpenReadWrite(s.path(segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	return data, errors.Join(err, file.SyncData())
+}
+
+// A reader reads records, and keeps open the segment of the last one.
+type reader struct {
+	segments *segments
+	segment  uint32
+	file     vfs.File
+}
+
+// read returns the record at a location, if it is intact and has the key.
+func (r *reader) read(key Key, at location) (record, error) {
+	if r.file == nil || r.segment != at.segment {
+		r.close()
+		file, err := r.segments.fs.Open(r.segments.path(at.segment))
+		if err != nil {
+			return nil, err
+		}
+		r.file, r.segment = file, at.segment
+	}
+	data := make([]byte, at.length)
+	if _, err := r.file.ReadAt(data, int64(at.offset)); err != nil {
+		return nil, err
+	}
+	found := firstRecord(data)
+	if found == nil || found.key() != key {
+		return nil, errDamaged
+	}
+	return found, nil
+}
+
+func (r *reader) close() {
+	if r.file != nil {
+		_ = r.file.Close() // nothing was written
+		r.file = nil
+	}
+}
+
+func syncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

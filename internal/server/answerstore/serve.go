@@ -1,0 +1,165 @@
+package answerstore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	pb "ration/internal/server/answerstore/answerstorepb"
+)
+
+const (
+	// A message's records are no larger than this, unless there is only one.
+	maxMessageBytes = 2 << 20
+	callTimeout     = 20 * time.Second
+)
+
+// hasRoom reports whether a message with size bytes of records takes one more.
+func hasRoom(size int, next record) bool { return size == 0 || size+len(next) <= maxMessageBytes }
+
+// call asks a node, which may be this one. One that is down is not waited for.
+func (s *Store) call(ctx context.Context, node transport.NodeID, request *pb.Request) (*pb.Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if node == s.self {
+		return s.carryOut(ctx, request)
+	}
+	if !s.config.Transport.Up(node) {
+		return nil, fmt.Errorf("node %d: %w", node, transport.ErrUnreachable)
+	}
+	payload, err := proto.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	payload, err = s.config.Transport.Call(ctx, node, transport.Answer, payload)
+	if err != nil {
+		return nil, err
+	}
+	reply := new(pb.Reply)
+	return reply, proto.Unmarshal(payload, reply)
+}
+
+func (s *Store) serve(ctx context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
+	request := new(pb.Request)
+	if err := proto.Unmarshal(payload, request); err != nil {
+		return nil, err
+	}
+	reply, err := s.carryOut(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return proto.Marshal(reply)
+}
+
+func (s *Store) carryOut(ctx context.Context, request *pb.Request) (*pb.Reply, error) {
+	reply := new(pb.Reply)
+	if request.Verb == pb.Request_STORE {
+		return reply, s.accept(ctx, request.Records)
+	}
+	keys := decodeKeys(request.Keys)
+	chosen := selection{firstMillis: request.FirstMillis, lastMillis: request.LastMillis}
+	copy(chosen.stripes[:], request.Stripes)
+	return reply, s.withShelf(func(shelf *shelf) error {
+		switch request.Verb {
+		case pb.Request_FETCH:
+			reply.Records = readMessage(shelf, keys)
+			return nil
+		case pb.Request_VOUCH:
+			vouched, err := s.vouch(shelf, keys, request.CatalogVersion)
+			reply.Keys = encodeKeys(vouched)
+			return err
+		case pb.Request_TALLY:
+			tallies, err := shelf.index.tallies(chosen, int(min(request.Level, topLevel)))
+			for p, t := range tallies {
+				reply.Tallies = append(reply.Tallies, &pb.Reply_Tally{Period: p.number, Count: t.count, Sum: t.sum})
+			}
+			return shelf.checked(err)
+		case pb.Request_LIST:
+			page, _, err := shelf.index.page(chosen, keys)
+			reply.Keys = encodeKeys(page)
+			return shelf.checked(err)
+		default:
+			return fmt.Errorf("node %d does not know the request: upgrade it", s.self)
+		}
+	})
+}
+
+// readMessage returns as many of the keys' records as fit one message.
+func readMessage(shelf *shelf, keys []Key) (records []byte) {
+	shelf.readEach(keys, func(r record) bool {
+		if !hasRoom(len(records), r) {
+			return false
+		}
+		records = append(records, r...)
+		return true
+	})
+	return records
+}
+
+// An arrival is the records of one call, waiting for a sync.
+type arrival struct {
+	records []record
+	result  chan error // has room for the one result
+}
+
+// accept returns once the records are durable here.
+func (s *Store) accept(ctx context.Context, data []byte) error {
+	// A node that has been found empty may be removed at any moment.
+	self := s.config.Catalog.View().Node(s.self)
+	if self != nil && self.State == catalog.Draining {
+		return fmt.Errorf("node %d is draining", s.self)
+	}
+	records, err := splitRecords(data)
+	if err != nil {
+		return err
+	}
+	a := &arrival{records: records, result: make(chan error, 1)}
+	if s.ctx.Err() == nil {
+		s.incoming.add(a)
+	}
+	select {
+	case err := <-a.result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return errClosed
+	}
+}
+
+// sync writes what has arrived.
+func (s *Store) sync(arrivals []*arrival) {
+	var records []record
+	for _, a := range arrivals {
+		records = append(records, a.records...)
+	}
+	err := s.withShelf(func(shelf *shelf) error { return shelf.write(records) })
+	for _, a := range arrivals {
+		a.result <- err
+	}
+}
+
+// vouch returns the keys whose records this node has intact and will keep.
+//
+// It vouches only if it steers by a catalog at least as new as the asker's, and
+// keeps the stripe by that. So it can drop its own copy only under a newer one
+// still, on the word of other keepers: no two nodes ever drop an answer on each
+// other's word.
+func (s *Store) vouch(shelf *shelf, keys []Key, version uint64) (vouched []Key, err error) {
+	view := s.steering.Load()
+	if view.Version < version {
+		return nil, fmt.Errorf("node %d has yet to act on version %d of the catalog", s.self, version)
+	}
+	l := s.layoutOf(view)
+	keys = slices.DeleteFunc(keys, func(key Key) bool { return !slices.Contains(l.Keepers(key.stripe()), s.self) })
+	shelf.readEach(keys, func(r record) bool {
+		vouched = append(vouched, r.key())
+		return true
+	})
+	return vouched, nil
+}

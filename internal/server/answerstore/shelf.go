@@ -1,0 +1,351 @@
+package answerstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"ration/internal/cluster/database"
+)
+
+const (
+	indexName = "index"
+
+	// Pebble takes its memtables out of the cache's size.
+	memtables       = 4
+	memtableBytes   = 4 << 20
+	indexCacheBytes = memtables*memtableBytes + 16<<20
+	filterBits      = 10
+
+	// maxDamaged bounds the keys that wait for repair. The scrub finds the rest again.
+	maxDamaged = 1 << 16
+)
+
+// shelf is a node's own copies, from when they are opened until the index fails
+// or is closed. It is safe for concurrent use.
+type shelf struct {
+	segments *segments
+	db       *database.DB
+	index    *index
+	logger   *slog.Logger
+	nudge    func() // asks for a round of maintenance
+
+	ctx  context.Context // its cause is why the shelf must be closed
+	fail context.CancelCauseFunc
+
+	writing sync.Mutex // held to change the segments or the index
+	buffer  []byte     // for the writer
+
+	mutex   sync.Mutex
+	damaged map[Key]bool // could not be read. They stay in the index, since the fault may pass.
+}
+
+// openShelf reads only the records that the index has not seen. An error that is
+// database.ErrDamaged calls for the index to be deleted, and so rebuilt.
+func openShelf(ctx context.Context, config Config, segmentBytes uint32, nudge func()) (*shelf, error) {
+	s := &shelf{
+		segments: &segments{fs: config.FS, dir: config.Dir, maxBytes: segmentBytes},
+		logger:   config.Logger, nudge: nudge, damaged: map[Key]bool{},
+	}
+	if err := makeFolder(config.FS, config.Dir); err != nil {
+		return nil, err
+	}
+	s.ctx, s.fail = context.WithCancelCause(ctx)
+	options := &pebble.Options{
+		CacheSize: indexCacheBytes, MemTableSize: memtableBytes, MemTableStopWritesThreshold: memtables,
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBits)
+	// Hashes don't compress.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	var err error
+	s.db, err = database.Open(config.FS, config.FS.PathJoin(config.Dir, indexName), options, config.Logger, s.fail)
+	if err != nil {
+		s.fail(err)
+		return nil, err
+	}
+	if err := s.catchUp(); err != nil {
+		s.fail(err)
+		return nil, errors.Join(database.Classify(err), s.close())
+	}
+	return s, nil
+}
+
+func (s *shelf) catchUp() error {
+	numbers, err := s.segments.list()
+	if err != nil {
+		return err
+	}
+	s.index, err = newIndex(s.db.DB)
+	if err != nil {
+		return err
+	}
+	usages := s.index.segmentUsages()
+	for _, segment := range numbers {
+		s.segments.newest = segment
+		if err := s.catchUpWith(segment, int(usages[segment].indexed)); err != nil {
+			return err
+		}
+		delete(usages, segment)
+	}
+	if len(usages) > 0 {
+		return fmt.Errorf("%w: %d files of answers are gone", database.ErrDamaged, len(usages))
+	}
+	return nil
+}
+
+func (s *shelf) catchUpWith(segment uint32, indexed int) error {
+	path := s.segments.path(segment)
+	info, err := s.segments.fs.Stat(path)
+	switch {
+	case err != nil:
+		return err
+	case info.Size() < int64(indexed):
+		return fmt.Errorf("%w: %s was cut short", database.ErrDamaged, path)
+	case info.Size() == int64(indexed):
+		return context.Cause(s.ctx)
+	}
+	data, err := s.segments.readAll(segment)
+	if err != nil {
+		return err
+	}
+	for offset, r := range intactRecords(data[indexed:]) {
+		if err := s.point(r.key(), location{segment, uint32(indexed + offset), uint32(len(r))}); err != nil {
+			return err
+		}
+	}
+	s.index.markIndexed(segment, uint32(len(data)))
+	return context.Cause(s.ctx)
+}
+
+func (s *shelf) close() error { return errors.Join(s.segments.close(), s.db.Close()) }
+
+// checked ends the shelf at an error of the index, and returns the error.
+func (s *shelf) checked(err error) error {
+	if err != nil {
+		s.fail(database.Classify(err))
+	}
+	return err
+}
+
+// point records where a key is now, which may be nowhere. The caller is the writer.
+func (s *shelf) point(key Key, to location) error {
+	from, err := s.index.find(key)
+	if err == nil && from != to {
+		err = s.index.move(key, from, to)
+	}
+	s.mutex.Lock()
+	delete(s.damaged, key)
+	s.mutex.Unlock()
+	return s.checked(err)
+}
+
+// read returns a key's record, or nil if the shelf has no intact one.
+func (s *shelf) read(from *reader, key Key) record {
+	at, err := s.index.find(key)
+	if s.checked(err) != nil || at == (location{}) {
+		return nil
+	}
+	r, err := from.read(key, at)
+	if err == nil {
+		return r
+	}
+	now, findErr := s.index.find(key)
+	if s.checked(findErr) != nil {
+		return nil
+	}
+	if now != at {
+		return s.read(from, key) // it was moved meanwhile
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.damaged) == 0 {
+		s.logger.Error("an answer is unreadable, and will be fetched again", "file", s.segments.path(at.segment), "error", err)
+		s.nudge()
+	}
+	if len(s.damaged) < maxDamaged {
+		s.damaged[key] = true
+	}
+	return nil
+}
+
+// readEach passes on the intact records of the keys, until visit returns false.
+func (s *shelf) readEach(keys []Key, visit func(record) bool) {
+	from := &reader{segments: s.segments}
+	defer from.close()
+	for _, key := range keys {
+		r := s.read(from, key)
+		if r != nil && !visit(r) {
+			return
+		}
+	}
+}
+
+// stillDamaged returns the keys that could not be read, and still cannot.
+func (s *shelf) stillDamaged() []Key {
+	list := func() []Key {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return slices.SortedFunc(maps.Keys(s.damaged), compareKeys)
+	}
+	from := &reader{segments: s.segments}
+	defer from.close()
+	for _, key := range list() {
+		at, err := s.index.find(key)
+		if s.checked(err) == nil && (at == location{} || s.read(from, key) != nil) {
+			s.mutex.Lock()
+			delete(s.damaged, key)
+			s.mutex.Unlock()
+		}
+	}
+	return list()
+}
+
+// write syncs those of the records of which the shelf has no intact copy.
+func (s *shelf) write(records []record) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	from := &reader{segments: s.segments}
+	defer from.close()
+	seen := make(map[Key]bool, len(records))
+	lacking := make([]record, 0, len(records))
+	for _, r := range records {
+		key := r.key()
+		if !seen[key] && s.read(from, key) == nil {
+			lacking = append(lacking, r)
+		}
+		seen[key] = true
+	}
+	return s.append(lacking)
+}
+
+// append writes records with one sync. The caller is the writer.
+func (s *shelf) append(records []record) error {
+	if s.ctx.Err() != nil || len(records) == 0 {
+		return context.Cause(s.ctx)
+	}
+	data := s.buffer[:0]
+	for _, r := range records {
+		data = append(data, r...)
+	}
+	if len(data) <= maxMessageBytes {
+		s.buffer = data
+	}
+	at, err := s.segments.append(data)
+	if err != nil {
+		return err
+	}
+	beginsSegment := at.offset == 0
+	for _, r := range records {
+		at = location{at.segment, at.end(), uint32(len(r))}
+		if err := s.point(r.key(), at); err != nil {
+			return err
+		}
+	}
+	if !beginsSegment {
+		return nil
+	}
+	// A flush for each segment bounds what a restart has to read.
+	if err := s.index.commit(); err != nil {
+		return s.checked(err)
+	}
+	_, err = s.db.AsyncFlush()
+	return s.checked(err)
+}
+
+// remove takes keys out of the index, and leaves their space to reclaim. A crash
+// may bring them back.
+func (s *shelf) remove(keys []Key) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	for _, key := range keys {
+		if s.ctx.Err() != nil || s.point(key, location{}) != nil {
+			break
+		}
+	}
+	return context.Cause(s.ctx)
+}
+
+// reclaim deletes the segments that are at least a quarter dead, after writing
+// their live records anew. The emptiest go first, since they need the least room.
+func (s *shelf) reclaim() error {
+	usages := s.index.segmentUsages()
+	maps.DeleteFunc(usages, func(_ uint32, u usage) bool { return u.indexed-u.live < max(1, u.indexed/4) })
+	byLive := func(a, b uint32) int { return int(usages[a].live) - int(usages[b].live) }
+	var emptied []uint32
+	for _, segment := range slices.SortedFunc(maps.Keys(usages), byLive) {
+		isEmpty, err := s.empty(segment)
+		if isEmpty {
+			emptied = append(emptied, segment)
+		}
+		if err != nil || usages[segment].live > 0 {
+			if err := errors.Join(err, s.delete(emptied)); err != nil {
+				return err
+			}
+			emptied = nil
+		}
+	}
+	return s.delete(emptied)
+}
+
+// empty moves a segment's live records to the newest. Damaged ones stay behind.
+func (s *shelf) empty(segment uint32) (isEmpty bool, err error) {
+	s.writing.Lock()
+	if segment == s.segments.newest {
+		err = s.segments.close()
+	}
+	s.writing.Unlock()
+	if err != nil || s.index.usage(segment).live == 0 {
+		return err == nil, err
+	}
+	data, err := s.segments.readAll(segment)
+	if err != nil {
+		return false, err
+	}
+	// Only maintenance removes keys, so a record that is live now is still wanted below.
+	var live []record
+	for offset, r := range intactRecords(data) {
+		at, err := s.index.find(r.key())
+		if err != nil {
+			return false, s.checked(err)
+		}
+		if at.segment == segment && at.offset == uint32(offset) {
+			live = append(live, r)
+		}
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.append(live); err != nil {
+		return false, err
+	}
+	return s.index.usage(segment).live == 0, nil
+}
+
+// delete removes empty segments, once the index on disk no longer points to them.
+func (s *shelf) delete(segments []uint32) error {
+	if len(segments) == 0 {
+		return nil
+	}
+	for _, segment := range segments {
+		s.index.forget(segment)
+	}
+	if err := s.index.commit(); err != nil {
+		return s.checked(err)
+	}
+	if err := s.db.Flush(s.ctx.Done()); err != nil {
+		return s.checked(err)
+	}
+	for _, segment := range segments {
+		if err := s.segments.fs.Remove(s.segments.path(segment)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+// Package answerstore keeps copies of answers on the cluster's nodes.
+//
+// An answer never changes and its key holds its hash, so any copy may be read and
+// no leader is needed. The hash picks a stripe, and the catalog's nodes give each
+// stripe its keepers. A write goes to them, or to others that stand in. Keepers
+// compare tallies and fetch what they lack, and any other node hands its copies over.
+package answerstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/database"
+	"ration/internal/cluster/transport"
+	"ration/internal/server/layout"
+)
+
+// DefaultLinger suits a Put that no client waits for.
+const DefaultLinger = 10 * time.Millisecond
+
+// ErrUnavailable means that too few of the nodes that are needed can be reached.
+var ErrUnavailable = errors.New("too few of the nodes that store answers are reachable")
+
+var (
+	errOpening = errors.New("the node is opening its answers")
+	errClosed  = errors.New("the node is shutting down")
+)
+
+// Config is what a Store needs.
+type Config struct {
+	Dir       string // holds nothing but answers
+	Transport *transport.Transport
+	Catalog   *catalog.Catalog
+	Logger    *slog.Logger
+	// Linger is the least time between two batches of Puts, and between two syncs.
+	// A busy Put waits for up to twice that. Zero adds no wait.
+	Linger time.Duration
+	FS     vfs.FS // nil is the real file system
+}
+
+// limits are the same on every node. Only tests shorten them.
+type limits struct {
+	round        time.Duration // between rounds of maintenance that find all well
+	retry        time.Duration // between other rounds, and between tries to open the shelf
+	scrub        time.Duration // between scrubs
+	segmentBytes uint32
+}
+
+var standardLimits = limits{round: 5 * time.Second, retry: time.Second / 2, scrub: 24 * time.Hour, segmentBytes: 32 << 20}
+
+// openWait is how long Open waits for the shelf. Only rebuilding the index takes longer.
+const openWait = time.Second
+
+// Store is one node's part of the answer store. It is safe for concurrent use.
+type Store struct {
+	config   Config
+	self     transport.NodeID
+	limits   limits
+	outgoing *batcher[*write]
+	incoming *batcher[*arrival]
+	layout   atomic.Pointer[layout.Layout] // the last one computed
+
+	using  sync.RWMutex // read-locked by users of the shelf
+	shelf  *shelf       // nil while it is closed
+	closed error        // why it is
+
+	steering atomic.Pointer[catalog.View] // of the latest round of maintenance to begin
+	report   atomic.Pointer[Status]
+	wake     chan struct{}
+	ctx      context.Context // ends at Close
+	stop     context.CancelCauseFunc
+	tasks    sync.WaitGroup
+}
+
+// Open starts to serve and maintain the node's answers. It fails if they are from
+// a later release. A disk that is full or failing is tried again in the background.
+func Open(config Config) (*Store, error) { return open(config, standardLimits) }
+
+func open(config Config, limits limits) (*Store, error) {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	if err := CheckFormat(config.FS, config.Dir); err != nil {
+		return nil, fmt.Errorf("opening the answer store: %w", err)
+	}
+	s := &Store{
+		config: config, self: config.Transport.Self(), limits: limits, closed: errOpening,
+		outgoing: newBatcher[*write](), incoming: newBatcher[*arrival](), wake: make(chan struct{}, 1),
+	}
+	s.ctx, s.stop = context.WithCancelCause(context.Background())
+	s.steering.Store(config.Catalog.View())
+	s.report.Store(new(Status))
+	config.Transport.Serve(transport.Answer, s.serve)
+	config.Transport.OnChange(func(transport.NodeID, bool) { s.nudge() })
+	config.Catalog.Watch(func(view *catalog.View) {
+		if view.Arranged != s.steering.Load().Arranged {
+			s.nudge()
+		}
+	})
+	tried := make(chan struct{})
+	s.tasks.Go(func() { s.supervise(sync.OnceFunc(func() { close(tried) })) })
+	s.tasks.Go(func() { s.outgoing.run(s.ctx, config.Linger, s.send) })
+	s.tasks.Go(func() { s.incoming.run(s.ctx, config.Linger, s.sync) })
+	select {
+	case <-tried:
+	case <-time.After(openWait):
+	}
+	return s, nil
+}
+
+// Close stops the store. Every answer that it acknowledged is already durable.
+func (s *Store) Close() {
+	s.stop(errClosed)
+	s.tasks.Wait()
+}
+
+// supervise keeps the shelf open and maintained. It calls tried after each try to open it.
+func (s *Store) supervise(tried func()) {
+	var reported string
+	for s.ctx.Err() == nil {
+		shelf, err := openShelf(s.ctx, s.config, s.limits.segmentBytes, s.nudge)
+		if err == nil {
+			s.setShelf(shelf, nil)
+			tried()
+			s.maintain(shelf)
+			err, reported = context.Cause(shelf.ctx), ""
+			s.setShelf(nil, err)
+			err = errors.Join(err, shelf.close())
+		}
+		if s.ctx.Err() != nil {
+			return
+		}
+		if errors.Is(err, database.ErrDamaged) {
+			s.config.Logger.Warn("rebuilding the index of answers", "cause", err)
+			err = s.config.FS.RemoveAll(s.config.FS.PathJoin(s.config.Dir, indexName))
+		}
+		if err != nil && err.Error() != reported {
+			reported = err.Error()
+			s.config.Logger.Error("this node stores no answers until the disk works again", "error", err)
+		}
+		s.setShelf(nil, cmp.Or(err, errOpening))
+		s.report.Store(&Status{Fault: err})
+		tried()
+		sleep(s.ctx, s.limits.retry)
+	}
+}
+
+func (s *Store) setShelf(shelf *shelf, closed error) {
+	s.using.Lock()
+	defer s.using.Unlock()
+	s.shelf, s.closed = shelf, closed
+}
+
+// withShelf keeps the shelf open during use, or says why it is closed.
+func (s *Store) withShelf(use func(*shelf) error) error {
+	s.using.RLock()
+	defer s.using.RUnlock()
+	if s.shelf == nil {
+		return s.closed
+	}
+	return use(s.shelf)
+}
+
+// Status is the state of one node's copies.
+type Status struct {
+	// Version is that of the catalog by which the node last compared its answers with
+	// all who keep the same stripes. It is 0 at first, and while one does not answer.
+	Version uint64
+	Answers int   // copies held
+	Missing int   // wanted here, and absent or unreadable; an estimate while many are being fetched
+	Surplus int   // not wanted here, and not yet safe elsewhere
+	Fault   error // why the disk took no writes, if it didn't
+}
+
+// Status returns what maintenance last found.
+func (s *Store) Status() Status { return *s.report.Load() }
+
+func (s *Store) layoutOf(view *catalog.View) *layout.Layout {
+	l := s.layout.Load()
+	if l == nil || l.Arranged != view.Arranged {
+		l = newLayout(view)
+		s.layout.Store(l)
+	}
+	return l
+}
+
+// newLayout lets each node have its mean share of the stripes by hash alone.
+func newLayout(view *catalog.View) *layout.Layout {
+	mean := stripes * view.Replicas / max(1, len(view.NodesIn(catalog.Active)))
+	return layout.New(view, layout.Shape{Stripes: stripes, Allowance: mean})
+}

@@ -1,0 +1,287 @@
+package answerstore
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogtest"
+	"ration/internal/cluster/transport"
+	"ration/internal/format"
+)
+
+const testDir = "/data/answers"
+
+var testLimits = limits{round: 100 * time.Millisecond, retry: 20 * time.Millisecond, scrub: time.Hour, segmentBytes: 64 << 10}
+
+// cluster is a set of stores over real sockets, with disks that can lose power.
+// Node 1 decides the catalog, so tests leave it connected.
+type cluster struct {
+	*catalogtest.Cluster
+	t       *testing.T
+	limits  limits
+	stores  map[transport.NodeID]*Store
+	disks   map[transport.NodeID]*vfs.MemFS
+	full    map[transport.NodeID]*atomic.Bool
+	answers map[Key][]byte // all that were confirmed
+}
+
+func newCluster(t *testing.T, nodes, replicas int) *cluster {
+	t.Parallel()
+	c := &cluster{
+		Cluster: catalogtest.New(t, nodes, 1, replicas), t: t, limits: testLimits, answers: map[Key][]byte{},
+		stores: map[transport.NodeID]*Store{}, disks: map[transport.NodeID]*vfs.MemFS{}, full: map[transport.NodeID]*atomic.Bool{},
+	}
+	for node := range transport.NodeID(nodes) {
+		c.full[node+1] = new(atomic.Bool)
+		c.open(node+1, emptyDisk(t))
+	}
+	return c
+}
+
+func emptyDisk(t testing.TB) *vfs.MemFS {
+	disk := vfs.NewCrashableMem()
+	must(t, errors.Join(disk.MkdirAll("/data", 0o700), syncDir(disk, "/")))
+	return disk
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// open starts a node's store on a disk, in place of any that is running.
+func (c *cluster) open(node transport.NodeID, disk *vfs.MemFS) {
+	if old := c.stores[node]; old != nil {
+		old.Close()
+	}
+	full := c.full[node]
+	fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
+			return &os.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
+		}
+		return nil
+	}))
+	store, err := open(Config{
+		Dir: testDir, FS: fs, Transport: c.Transport(node), Catalog: c.Catalog(node), Logger: slog.New(slog.DiscardHandler),
+	}, c.limits)
+	must(c.t, err)
+	c.t.Cleanup(store.Close)
+	c.stores[node], c.disks[node] = store, disk
+	c.eventually("the store is open", func() bool {
+		return full.Load() || store.withShelf(func(*shelf) error { return nil }) == nil
+	})
+}
+
+// synced returns what a power cut would leave of a node's disk.
+func (c *cluster) synced(node transport.NodeID) *vfs.MemFS {
+	return c.disks[node].CrashClone(vfs.CrashCloneCfg{})
+}
+
+// testAnswer is a table of noisy counts of about that size, charged at a time
+// that may be the same as its neighbours' or years from it.
+func testAnswer(random *rand.Rand, size int) (Key, []byte) {
+	answer := []byte(`{"rows":[`)
+	for len(answer) < size {
+		answer = fmt.Appendf(answer, `["region %d",%d,%.1f],`, len(answer), random.IntN(1e6), random.Float64()*100)
+	}
+	return Key{Millis: 1_800_000_000_000 + random.Int64N(1<<random.IntN(37)), SHA256: sha256.Sum256(answer)}, answer
+}
+
+// put stores new answers through a node, many at once.
+func (c *cluster) put(node transport.NodeID, count int) {
+	c.t.Helper()
+	random := rand.New(rand.NewPCG(uint64(len(c.answers)), 1))
+	var puts sync.WaitGroup
+	for range count {
+		key, answer := testAnswer(random, 100<<random.IntN(5))
+		c.answers[key] = answer
+		puts.Go(func() {
+			if _, err := c.stores[node].Put(c.t.Context(), key, answer); err != nil {
+				c.t.Error(err)
+			}
+		})
+	}
+	puts.Wait()
+}
+
+func (c *cluster) getAll(node transport.NodeID) {
+	c.t.Helper()
+	for key, want := range c.answers {
+		got, err := c.stores[node].Get(c.t.Context(), key)
+		if err != nil || !bytes.Equal(got, want) {
+			c.t.Fatalf("through node %d, got %d bytes of %d: %v", node, len(got), len(want), err)
+		}
+	}
+}
+
+func (c *cluster) has(node transport.NodeID, key Key) bool {
+	_, found := c.stores[node].getFrom(c.t.Context(), node, key)
+	return found
+}
+
+func (c *cluster) eventually(what string, done func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			for node, store := range c.stores {
+				c.t.Logf("node %d: %+v", node, store.Status())
+			}
+			c.t.Fatalf("timed out waiting until %s", what)
+		}
+	}
+}
+
+// settle waits until each node but the excepted ones has just the answers that it keeps, and says so.
+func (c *cluster) settle(except ...transport.NodeID) {
+	c.t.Helper()
+	l := newLayout(c.Catalog(1).View())
+	for node, store := range c.stores {
+		if slices.Contains(except, node) {
+			continue
+		}
+		keeps := func(key Key) bool { return slices.Contains(l.Keepers(key.stripe()), node) }
+		want := Status{}
+		for key := range c.answers {
+			if keeps(key) {
+				want.Answers++
+			}
+		}
+		c.eventually(fmt.Sprintf("node %d has its %d answers", node, want.Answers), func() bool {
+			got := store.Status()
+			want.Version = max(got.Version, l.Arranged)
+			return got == want
+		})
+		for key := range c.answers {
+			if c.has(node, key) != keeps(key) {
+				c.t.Fatalf("node %d reports all well, and has an answer: %v; keeps it: %v", node, !keeps(key), keeps(key))
+			}
+		}
+	}
+}
+
+func (c *cluster) setState(state catalog.NodeState, nodes ...transport.NodeID) {
+	_, err := c.Catalog(1).Arrange(c.t.Context(), "admin", func(all []catalog.Node) ([]catalog.Node, error) {
+		for _, node := range nodes {
+			all[node-1].State = state
+		}
+		return all, nil
+	})
+	must(c.t, err)
+}
+
+func (c *cluster) segmentBytes(node transport.NodeID) (total int64) {
+	files := &segments{fs: c.disks[node], dir: testDir}
+	numbers, _ := files.list()
+	for _, number := range numbers {
+		if info, err := files.fs.Stat(files.path(number)); err == nil {
+			total += info.Size()
+		}
+	}
+	return total
+}
+
+func TestAnswersAreSpreadAndReadThroughAnyNode(t *testing.T) {
+	c := newCluster(t, 5, 3)
+	c.put(1, 300)
+	for node := range c.stores {
+		c.getAll(node)
+	}
+	c.settle()
+	if _, err := c.stores[2].Get(t.Context(), Key{Millis: 1}); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("an answer that was never stored gave %v", err)
+	}
+}
+
+func TestLargeAnswerIsCompressedAndStoredOnce(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	key, answer := testAnswer(rand.New(rand.NewPCG(1, 1)), 10<<20)
+	c.answers[key] = answer
+	var size int
+	for node, store := range c.stores {
+		var err error
+		size, err = store.Put(t.Context(), key, answer)
+		must(t, err)
+		c.getAll(node)
+	}
+	c.settle()
+	if size > len(answer)/2 || c.segmentBytes(2) != int64(size) {
+		t.Errorf("%d bytes were reported as %d, and take %d", len(answer), size, c.segmentBytes(2))
+	}
+}
+
+func TestConfirmedAnswersSurviveAPowerCutAndALostDisk(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.Network.Isolate(3, true)
+	c.put(1, 500)
+	survivor := c.synced(2)
+	c.open(1, emptyDisk(t))
+	c.open(2, survivor)
+	c.getAll(1)
+	c.Network.Isolate(3, false)
+	c.settle()
+}
+
+func TestPutNeedsAMajority(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.Network.Isolate(2, true)
+	c.full[3].Store(true)
+	key, answer := testAnswer(rand.New(rand.NewPCG(1, 1)), 100)
+	if _, err := c.stores[1].Put(t.Context(), key, answer); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("with one working node, Put gave %v", err)
+	}
+}
+
+func TestOthersStandInForKeepersThatAreSilentOrFull(t *testing.T) {
+	c := newCluster(t, 5, 3)
+	c.settle()
+	c.Network.Silence(2, true)
+	c.Network.Silence(3, true)
+	c.full[4].Store(true)
+	c.put(1, 200)
+	c.getAll(5)
+	c.Network.Silence(2, false)
+	c.Network.Silence(3, false)
+	c.eventually("node 4 says why it lacks answers", func() bool { return errors.Is(c.stores[4].Status().Fault, syscall.ENOSPC) })
+	c.open(4, c.synced(4))
+	c.eventually("node 4 says so after a restart", func() bool { return errors.Is(c.stores[4].Status().Fault, syscall.ENOSPC) })
+	c.full[4].Store(false)
+	c.settle()
+}
+
+func TestNewerFormatIsLeftAlone(t *testing.T) {
+	for _, marker := range []string{"format.2", "index/marker.format-version.000099.099"} {
+		t.Run(marker, func(t *testing.T) {
+			c := newCluster(t, 1, 1)
+			c.put(1, 10)
+			c.stores[1].Close()
+			disk := c.disks[1]
+			file, err := disk.Create(testDir+"/"+marker, vfs.WriteCategoryUnspecified)
+			must(t, errors.Join(err, file.Close()))
+			before := disk.String()
+			_, err = Open(Config{Dir: testDir, FS: disk, Transport: c.Transport(1), Catalog: c.Catalog(1)})
+			if !errors.Is(err, format.ErrNewer) || disk.String() != before {
+				t.Fatalf("%v\n%s\n%s", err, before, disk)
+			}
+			must(t, disk.Remove(testDir+"/"+marker))
+			c.open(1, disk)
+			c.getAll(1)
+		})
+	}
+}

@@ -1,0 +1,100 @@
+package answerstore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Answers are dealt to stripes by the first byte of their hash.
+const stripes = 256
+
+func (k Key) stripe() int { return int(k.SHA256[0]) }
+
+// A stripeSet has a bit for each stripe.
+type stripeSet [stripes / 8]byte
+
+var everyStripe = stripeSet(bytes.Repeat([]byte{math.MaxUint8}, len(stripeSet{})))
+
+func (s *stripeSet) add(stripe int)      { s[stripe/8] |= 1 << (stripe % 8) }
+func (s *stripeSet) has(stripe int) bool { return s[stripe/8]&(1<<(stripe%8)) != 0 }
+
+// A selection is the answers of some stripes between two times, both included.
+type selection struct {
+	stripes                 stripeSet
+	firstMillis, lastMillis uint64
+}
+
+func allTime(stripes stripeSet) selection {
+	return selection{stripes: stripes, lastMillis: math.MaxUint64}
+}
+
+// Time is cut into periods at several levels, each period into 64 of the level
+// below: about 0.5 s, 33 s, 35 minutes, 37 hours and 99 days. Two nodes find what
+// they differ in by descending only into the periods whose tallies differ.
+const (
+	levels        = 5
+	topLevel      = levels - 1
+	shortestShift = 9
+	levelShift    = 6
+)
+
+type period struct {
+	level  int
+	number uint64
+}
+
+func shiftOf(level int) int { return shortestShift + level*levelShift }
+
+func periodOf(level int, millis uint64) period { return period{level, millis >> shiftOf(level)} }
+
+// within narrows a selection to a period.
+func (s selection) within(p period) selection {
+	shift := shiftOf(p.level)
+	return selection{stripes: s.stripes, firstMillis: p.number << shift, lastMillis: (p.number+1)<<shift - 1}
+}
+
+// A tally sums up a set of keys. Sums wrap, so a key can be taken out again.
+type tally struct{ count, sum uint64 }
+
+func tallyOf(key Key) tally {
+	return tally{count: 1, sum: xxhash.Sum64(key.appendTo(make([]byte, 0, keyBytes)))}
+}
+
+func (t tally) plus(other tally) tally { return tally{t.count + other.count, t.sum + other.sum} }
+func (t tally) negated() tally         { return tally{-t.count, -t.sum} }
+
+// stripeTallies are the tallies of one period.
+type stripeTallies [stripes]tally
+
+const encodedTallyBytes = 1 + 8 + 8
+
+// encode writes the stripe, count and sum of each tally that is not empty.
+func (t *stripeTallies) encode() []byte {
+	var data []byte
+	for stripe, each := range t {
+		if each.count > 0 {
+			data = binary.BigEndian.AppendUint64(append(data, byte(stripe)), each.count)
+			data = binary.BigEndian.AppendUint64(data, each.sum)
+		}
+	}
+	return data
+}
+
+func decodeTallies(data []byte) (t stripeTallies) {
+	for ; len(data) >= encodedTallyBytes; data = data[encodedTallyBytes:] {
+		t[data[0]] = tally{binary.BigEndian.Uint64(data[1:]), binary.BigEndian.Uint64(data[9:])}
+	}
+	return t
+}
+
+func (t *stripeTallies) total(chosen stripeSet) (total tally) {
+	for stripe, each := range t {
+		if chosen.has(stripe) {
+			total = total.plus(each)
+		}
+	}
+	return total
+}
