@@ -31,8 +31,6 @@ type blockCopy struct {
 	checked atomic.Pointer[check] // nil until the file was read or written
 	image   atomic.Pointer[image] // nil unless the copy is kept in memory
 	loading sync.Mutex            // held while image is being filled
-
-	supersededAt time.Time // when maintain first saw that; no one else uses it
 }
 
 // check records when a file was last found sound, and what it looked like.

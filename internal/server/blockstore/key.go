@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,6 +15,10 @@ type key struct {
 	dataset uint32
 	day     day.Day
 	load    uint64
+}
+
+func compareKeys(a, b key) int {
+	return cmp.Or(cmp.Compare(a.dataset, b.dataset), cmp.Compare(a.day, b.day), cmp.Compare(a.load, b.load))
 }
 
 const fileNamePattern = "%d_%d_%016x.block"

@@ -21,6 +21,8 @@ const (
 	// A full scrub looks at every file, so they are one pause further apart for
 	// each this many blocks.
 	blocksPerPause = 2000
+	// Superseded blocks that may no longer exist are looked for once in this many rounds.
+	roundsPerSearch = 12
 )
 
 // maintain brings this node's copies in line with the catalog, round by round.
@@ -47,92 +49,123 @@ func (s *Store) maintain() {
 }
 
 // nudge starts the next round early.
-func (s *Store) nudge() {
+func (s *Store) nudge() { signal(s.wake) }
+
+// signal wakes whoever waits on a channel of capacity one, now or next time.
+func signal(wake chan struct{}) {
 	select {
-	case s.wake <- struct{}{}:
+	case wake <- struct{}{}:
 	default:
 	}
 }
 
 func (s *Store) round(view *catalog.View, scrubAll bool) Status {
-	s.steering.Store(view)
-	current := s.collect(view)
-	absent, unwanted := s.survey(view, current)
-	status := Status{Version: view.Version, Blocks: len(current), Damaged: s.report.Load().Damaged}
-	for _, keys := range absent {
-		status.Missing += len(keys)
+	last := s.report.Load()
+	rearranged := s.steering.Swap(view).Arranged != view.Arranged
+	s.noteStripesDown()
+	retired := s.superseded.follow(view)
+	kept := s.collect(view, retired)
+	absent, unwanted := s.survey(view, retired, kept)
+	status := Status{Version: view.Version, Blocks: len(kept), Surplus: len(unwanted), Damaged: last.Damaged}
+
+	seekDoubtful := rearranged || time.Since(s.soughtAt) > roundsPerSearch*s.limits.round
+	var wanted, sought []key
+	for _, k := range absent {
+		r, isRetired := retired[k]
+		switch {
+		case !isRetired || r.need == needed:
+			wanted = append(wanted, k)
+		case r.need == unasked:
+			status.Version = last.Version // the count is not complete until the ledger has been asked
+		case seekDoubtful:
+			sought, s.soughtAt = append(sought, k), time.Now()
+		}
 	}
-	for _, keys := range unwanted {
-		status.Surplus += len(keys)
-	}
+	status.Missing = len(wanted) + len(sought)
 	s.report.Store(new(status))
 
-	s.warm(view, current)
-	for _, keys := range absent {
+	s.warm(view, kept)
+	for _, keys := range byDatasetAndStripe(wanted) {
 		status.Missing -= s.fetch(view, keys)
 		s.report.Store(new(status))
 	}
-	for _, keys := range unwanted {
-		status.Surplus -= s.handOver(view, keys, current)
+	for _, keys := range byDatasetAndStripe(sought) {
+		s.fetch(view, keys)
+		status.Missing -= len(keys)
 	}
-	status.Damaged = s.scrub(current, scrubAll)
+	for _, keys := range byDatasetAndStripe(unwanted) {
+		status.Surplus -= s.handOver(view, keys, kept)
+	}
+	status.Damaged = s.scrub(kept, scrubAll)
 	s.report.Store(new(status))
 	return status
 }
 
-// survey returns the current blocks that are wanted here and absent, and those
-// that are here and unwanted, in groups of one dataset and stripe.
-func (s *Store) survey(view *catalog.View, current map[key]*blockCopy) (absent, unwanted [][]key) {
-	p := s.placementOf(view)
+// survey returns the current and retired blocks that are wanted here and absent,
+// and those that are here and unwanted.
+func (s *Store) survey(view *catalog.View, retired map[key]retirement, kept map[key]*blockCopy) (absent, unwanted []key) {
+	keys := slices.SortedFunc(maps.Keys(retired), compareKeys)
 	for _, dataset := range view.Datasets() {
-		var lacking, extra []key
 		for _, span := range dataset.Spans() {
-			for _, k := range appendKeys(nil, dataset.ID, span.Load.ID, span.Days) {
-				switch c, wanted := current[k], p.wants(s.self, dataset, k); {
-				case wanted && (c == nil || c.damaged.Load()):
-					lacking = append(lacking, k)
-				case !wanted && c != nil:
-					extra = append(extra, k)
-				}
-			}
+			keys = appendKeys(keys, dataset.ID, span.Load.ID, span.Days)
 		}
-		absent, unwanted = append(absent, byStripe(lacking)...), append(unwanted, byStripe(extra)...)
+	}
+	p := s.placementOf(view)
+	for _, k := range keys {
+		c, wanted := kept[k], p.wants(s.self, view.DatasetByID(k.dataset), k)
+		switch {
+		case wanted && (c == nil || c.damaged.Load()):
+			absent = append(absent, k)
+		case !wanted && c != nil:
+			unwanted = append(unwanted, k)
+		}
 	}
 	return absent, unwanted
 }
 
+func byDatasetAndStripe(keys []key) (groups [][]key) {
+	byDataset := map[uint32][]key{}
+	for _, k := range keys {
+		byDataset[k.dataset] = append(byDataset[k.dataset], k)
+	}
+	for _, dataset := range slices.Sorted(maps.Keys(byDataset)) {
+		groups = append(groups, byStripe(byDataset[dataset])...)
+	}
+	return groups
+}
+
 // collect deletes the copies that no job will read again, and returns those of
-// current blocks.
-func (s *Store) collect(view *catalog.View) map[key]*blockCopy {
+// current and retired blocks.
+func (s *Store) collect(view *catalog.View, retired map[key]retirement) map[key]*blockCopy {
 	// A copy of the catalog that is behind would take a committed load for an
 	// abandoned one. This one was the newest long after any lease that has run
 	// out was last renewed, and so after the commit that may have followed.
 	fresh := s.catalog.Age() < s.limits.lease/4 && s.catalog.View() == view
-	committed := map[key]bool{}
+	committed := map[key][]day.Range{}
 	for _, dataset := range view.Datasets() {
 		for _, load := range dataset.Loads {
-			committed[key{dataset: dataset.ID, load: load.ID}] = true
+			k := key{dataset: dataset.ID, load: load.ID}
+			committed[k] = append(committed[k], load.Days)
 		}
 	}
-	current := map[key]*blockCopy{}
+	kept := map[key]*blockCopy{}
 	var garbage []*blockCopy
 	for _, c := range s.shelf.list() {
+		_, isRetired := retired[c.key]
+		covers := func(days day.Range) bool { return c.key.isIn(c.key.dataset, days) }
 		switch {
-		case !committed[key{dataset: c.key.dataset, load: c.key.load}]:
+		case !slices.ContainsFunc(committed[key{dataset: c.key.dataset, load: c.key.load}], covers):
 			if fresh && s.shelf.idle(c.key.load) > s.limits.lease {
 				garbage = append(garbage, c)
 			}
-		case isCurrent(view.DatasetByID(c.key.dataset), c.key):
-			current[c.key] = c
-		case c.supersededAt.IsZero():
-			c.supersededAt = time.Now()
-			c.image.Store(nil)
-		case time.Since(c.supersededAt) > s.limits.grace:
+		case isRetired || isCurrent(view.DatasetByID(c.key.dataset), c.key):
+			kept[c.key] = c
+		default:
 			garbage = append(garbage, c)
 		}
 	}
 	s.shelf.remove(garbage)
-	return current
+	return kept
 }
 
 func isCurrent(dataset *catalog.Dataset, k key) bool {
@@ -142,9 +175,9 @@ func isCurrent(dataset *catalog.Dataset, k key) bool {
 
 // warm keeps the newest blocks in memory, as many as fit, and reads them in on
 // several cores. Scans read the others from disk each time.
-func (s *Store) warm(view *catalog.View, current map[key]*blockCopy) {
+func (s *Store) warm(view *catalog.View, kept map[key]*blockCopy) {
 	age := func(c *blockCopy) day.Day { return view.DatasetByID(c.key.dataset).Newest - c.key.day }
-	copies := slices.SortedFunc(maps.Values(current), func(a, b *blockCopy) int {
+	copies := slices.SortedFunc(maps.Values(kept), func(a, b *blockCopy) int {
 		return cmp.Or(cmp.Compare(age(a), age(b)), cmp.Compare(a.key.dataset, b.key.dataset))
 	})
 	open := func(c *blockCopy) (size int) {
@@ -182,9 +215,9 @@ func (s *Store) warm(view *catalog.View, current map[key]*blockCopy) {
 // scrub checks the files that are not known to be sound. With all, it also checks
 // those that have changed, and some not read for long. It rewrites a damaged one
 // from memory if it can, and counts the others.
-func (s *Store) scrub(current map[key]*blockCopy, all bool) (damaged int) {
+func (s *Store) scrub(kept map[key]*blockCopy, all bool) (damaged int) {
 	budget := int64(scrubBytes)
-	for _, c := range current {
+	for _, c := range kept {
 		maxAge, last := forever, c.checked.Load()
 		if !all && last != nil {
 			continue
@@ -219,13 +252,14 @@ func (s *Store) fetch(view *catalog.View, keys []key) (fetched int) {
 			}
 			if err := s.shelf.write(found, files); err != nil {
 				s.shelf.logger.Error("cannot store blocks", "error", err)
-				break
+				return fetched
 			}
 			keys, fetched = without(keys, found), fetched+len(found)
 			s.rebuilt.Add(uint64(len(found)))
 			s.nudge() // to bring them into memory
 		}
 	}
+	s.sightings.noteUnfound(keys)
 	return fetched
 }
 
@@ -236,7 +270,7 @@ func (s *Store) fetch(view *catalog.View, keys []key) (fetched int) {
 // node's and wants the block there. So it can drop its own copy only under a
 // newer one still, on the word of other keepers: no two nodes ever drop a block
 // on each other's word.
-func (s *Store) handOver(view *catalog.View, keys []key, current map[key]*blockCopy) int {
+func (s *Store) handOver(view *catalog.View, keys []key, kept map[key]*blockCopy) int {
 	p, safe := s.placementOf(view), keys
 	if !p.MayHandOver(s.self) {
 		return 0
@@ -247,8 +281,8 @@ func (s *Store) handOver(view *catalog.View, keys []key, current map[key]*blockC
 		}
 	}
 	for _, k := range safe {
-		s.shelf.remove([]*blockCopy{current[k]})
-		delete(current, k) // or the scrub would miss the file, and write it again
+		s.shelf.remove([]*blockCopy{kept[k]})
+		delete(kept, k) // or the scrub would miss the file, and write it again
 	}
 	return len(safe)
 }

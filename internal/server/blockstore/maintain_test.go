@@ -52,8 +52,8 @@ func TestSupersededAndAbandonedLoadsAreCollected(t *testing.T) {
 	store.Close() // the test runs the rounds
 	collect := func(when string, want int) {
 		t.Helper()
-		store.collect(c.Catalog(1).View())
-		store.collect(c.Catalog(1).View())
+		view := c.Catalog(1).View()
+		store.collect(view, store.superseded.follow(view))
 		if files, _ := os.ReadDir(store.shelf.dir); len(files) != want || store.Status().Blocks != want {
 			t.Errorf("%s: %d files, %+v; want %d", when, len(files), store.Status(), want)
 		}
@@ -64,8 +64,8 @@ func TestSupersededAndAbandonedLoadsAreCollected(t *testing.T) {
 		}
 	}
 	collect("at first", 30)
-	store.limits.grace = 0
-	collect("after the grace", 25)
+	store.superseded.release(c.dataset().ID, allDays, c.dataset().Loads[1].Version)
+	collect("once no charge pins the first load", 25)
 	expire()
 	c.must(store.Confirm(t.Context(), c.dataset(), 3, day.Range{First: 1, Last: 10}))
 	c.eventually("the lease is renewed", func() bool { return store.shelf.idle(3) < store.limits.lease })

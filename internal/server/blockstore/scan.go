@@ -117,6 +117,7 @@ func (g *gather) run(ctx context.Context) (*column.Partial, error) {
 	case g.busy:
 		return nil, ErrBusy
 	default:
+		g.store.sightings.noteUnfound(slices.DeleteFunc(slices.Clone(g.keys), g.isCounted))
 		return nil, unavailable(g.keys[lacking])
 	}
 }

@@ -25,6 +25,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
+	"ration/internal/day"
 )
 
 // MaxBlockBytes bounds one day's block, so that it fits one call.
@@ -53,6 +54,12 @@ type Config struct {
 	Transport *transport.Transport
 	Catalog   *catalog.Catalog
 	Logger    *slog.Logger
+	// OldestPin returns a catalog version such that every charge on these days that
+	// has no stored answer, now or in future, is made under it or a later one. It only
+	// rises. A superseded block is kept, repaired and moved like a current one, until
+	// the pin reaches the load that superseded it. Calls may overlap, and begin
+	// before Open returns.
+	OldestPin func(ctx context.Context, dataset *catalog.Dataset, days day.Range) (catalogVersion uint64, err error)
 	// MemoryBytes bounds the blocks kept in memory. Zero means half of what the
 	// machine or its container has.
 	MemoryBytes int64
@@ -65,14 +72,13 @@ type Config struct {
 type limits struct {
 	round    time.Duration // between rounds of maintenance
 	scrubAge time.Duration // before a file is read again
-	grace    time.Duration // for which a superseded block serves jobs that began before
 	lease    time.Duration // for which a load that shows no sign of life may still commit
 
 	entriesPerShare uint64
 }
 
 var standardLimits = limits{
-	round: 5 * time.Second, scrubAge: 6 * time.Hour, grace: 10 * time.Minute, lease: 6 * time.Hour,
+	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour,
 	entriesPerShare: entriesPerShare,
 }
 
@@ -89,6 +95,11 @@ type Store struct {
 	placement atomic.Pointer[placement] // the last one computed
 
 	patientScans chan struct{} // holds a token for each that is being gathered
+
+	oldestPin  func(context.Context, *catalog.Dataset, day.Range) (uint64, error)
+	superseded superseded
+	sightings  sightings
+	soughtAt   time.Time // when maintenance last looked for doubtful blocks; no one else uses it
 
 	steering atomic.Pointer[catalog.View] // of the latest round of maintenance to begin
 	report   atomic.Pointer[Status]       // what maintenance last counted
@@ -118,6 +129,10 @@ func open(config Config, limits limits) (*Store, error) {
 		peers:  peers{flying: map[transport.NodeID]int{}, shunned: map[transport.NodeID]time.Time{}},
 		wake:   make(chan struct{}, 1),
 
+		oldestPin:  config.OldestPin,
+		superseded: superseded{blocks: map[key]retirement{}, histories: map[uint32]*history{}, wake: make(chan struct{}, 1)},
+		sightings:  sightings{where: map[key]transport.NodeID{}, wake: make(chan struct{}, 1)},
+
 		patientScans: make(chan struct{}, mostPatientScans),
 	}
 	var err error
@@ -136,6 +151,9 @@ func open(config Config, limits limits) (*Store, error) {
 		}
 		seen = view
 	})
+	s.transport.OnChange(func(transport.NodeID, bool) { s.noteStripesDown() })
+	s.loops.Go(s.followPins)
+	s.loops.Go(s.searchForUnfound)
 	s.loops.Go(s.maintain)
 	return s, nil
 }
@@ -173,8 +191,8 @@ func (s *Store) Status() Status {
 	return status
 }
 
-// Drained reports whether this node is out of service and every current block
-// that it held is on all the nodes that now keep it.
+// Drained reports whether this node is out of service and every block that it
+// held, and that a job may read, is on all the nodes that now keep it.
 func (s *Store) Drained() bool {
 	view, last := s.catalog.View(), s.report.Load()
 	return !s.placementOf(view).IsActive(s.self) && last.Version >= view.Arranged && last.Surplus == 0

@@ -1,12 +1,14 @@
 package blockstore
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,7 +24,7 @@ import (
 var (
 	// allDays covers every stripe, on both sides of 1970.
 	allDays    = day.Range{First: -40, Last: 299}
-	testLimits = limits{round: 100 * time.Millisecond, scrubAge: time.Hour, grace: time.Hour, lease: time.Hour, entriesPerShare: entriesPerShare}
+	testLimits = limits{round: 100 * time.Millisecond, scrubAge: time.Hour, lease: time.Hour, entriesPerShare: entriesPerShare}
 )
 
 // cluster is a set of stores over real sockets and disks, with one dataset.
@@ -34,6 +36,9 @@ type cluster struct {
 	memoryBytes int64
 	cores       int
 	stores      map[transport.NodeID]*Store
+
+	pin       atomic.Pointer[func(day.Range) (uint64, error)] // nil keeps every superseded block
+	pinsAsked atomic.Int64
 }
 
 func testSchema(t testing.TB) *schema.Schema {
@@ -71,7 +76,7 @@ func (c *cluster) open(node transport.NodeID) {
 	}
 	store, err := open(Config{
 		Dir: filepath.Join(c.Dir(node), "blocks"), Transport: c.Transport(node), Catalog: c.Catalog(node),
-		Logger: slog.New(slog.DiscardHandler), MemoryBytes: c.memoryBytes, Cores: c.cores,
+		Logger: slog.New(slog.DiscardHandler), MemoryBytes: c.memoryBytes, Cores: c.cores, OldestPin: c.oldestPin,
 	}, c.limits)
 	if err != nil {
 		c.t.Fatal(err)
@@ -79,6 +84,16 @@ func (c *cluster) open(node transport.NodeID) {
 	c.t.Cleanup(store.Close)
 	c.stores[node] = store
 }
+
+func (c *cluster) oldestPin(_ context.Context, _ *catalog.Dataset, days day.Range) (uint64, error) {
+	c.pinsAsked.Add(1)
+	if pin := c.pin.Load(); pin != nil {
+		return (*pin)(days)
+	}
+	return 0, nil
+}
+
+func (c *cluster) setPin(pin func(day.Range) (uint64, error)) { c.pin.Store(&pin) }
 
 func (c *cluster) dataset() *catalog.Dataset { return c.Catalog(1).View().Dataset("visits") }
 

@@ -45,6 +45,7 @@ func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, d day.Day) (*
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	s.sightings.noteUnfound(keys)
 	return nil, unavailable(keys[0])
 }
 

@@ -22,6 +22,7 @@ import (
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
+	"ration/internal/day"
 	"ration/internal/kv"
 	"ration/internal/server/answerstore"
 	"ration/internal/server/blockstore"
@@ -114,6 +115,9 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 
 	n.store, err = blockstore.Open(blockstore.Config{
 		Dir: filepath.Join(n.config.DataDir, "blocks"), Transport: n.transport, Catalog: n.catalog,
+		OldestPin: func(context.Context, *catalog.Dataset, day.Range) (uint64, error) {
+			return n.catalog.View().Version, nil
+		},
 		MemoryBytes: int64(n.config.BlockMemoryMiB) << 20, Cores: scanCores, Logger: n.logger,
 	})
 	if err != nil {

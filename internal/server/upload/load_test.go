@@ -55,7 +55,10 @@ func newCluster(t *testing.T) *cluster {
 	logger := slog.New(slog.DiscardHandler)
 	var urls []string
 	for node := transport.NodeID(1); node <= 3; node++ {
-		store, err := blockstore.Open(blockstore.Config{Dir: t.TempDir(), Transport: c.catalogs.Transport(node), Catalog: c.catalogs.Catalog(node), Logger: logger})
+		store, err := blockstore.Open(blockstore.Config{
+			Dir: t.TempDir(), Transport: c.catalogs.Transport(node), Catalog: c.catalogs.Catalog(node), Logger: logger,
+			OldestPin: func(context.Context, *catalog.Dataset, day.Range) (uint64, error) { return 0, nil },
+		})
 		c.check(err)
 		t.Cleanup(func() { store.Close() })
 		handler := httpapi.New(httpapi.Config{Catalog: c.catalogs.Catalog(node), Store: store, Jobs: openLedger{}, Logger: logger})

@@ -1,0 +1,52 @@
+package blockstore
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"ration/internal/day"
+)
+
+func TestDaysWhoseHoldersAreDownAreUnreachable(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	c.load(1, allDays)
+	c.settle(0)
+	store, d := c.stores[1], c.awayFromNode1()
+	oneDay, holder := day.Range{First: d, Last: d}, c.holders(d)[0]
+	c.must(c.scan(1, c.dataset(), allDays))
+	if !store.Reachable(c.dataset(), allDays) {
+		t.Error("some day is unreachable while all is well")
+	}
+	c.Network.Isolate(holder, true)
+	c.eventually("the day is unreachable", func() bool { return !store.Reachable(c.dataset(), allDays) })
+	if !store.Reachable(c.dataset(), day.Range{First: allDays.Last, Last: allDays.Last}) {
+		t.Error("a day that is on this node is unreachable")
+	}
+	c.Network.Isolate(holder, false)
+	c.eventually("the day is reachable again", func() bool { return store.Reachable(c.dataset(), allDays) })
+
+	c.Network.Isolate(holder, true)
+	c.eventually("the day is unreachable again", func() bool { return !store.Reachable(c.dataset(), oneDay) })
+	c.load(2, oneDay)
+	c.eventually("the copy on a stand-in is seen", func() bool { return store.Reachable(c.dataset(), oneDay) })
+}
+
+func TestDayWithNoSoundCopyIsUnreachableUntilOneIsSeen(t *testing.T) {
+	c := newCluster(t, 4, 1, func(c *cluster) { c.memoryBytes = 1 })
+	c.load(1, allDays)
+	c.settle(0)
+	store, k := c.stores[1], c.key(1, c.awayFromNode1())
+	holder := c.holders(k.day)[0]
+	file, err := os.ReadFile(c.path(holder, k))
+	c.must(err)
+	c.corrupt(holder, k)
+	if err := c.scan(1, c.dataset(), allDays); !errors.Is(err, ErrUnavailable) || store.Reachable(c.dataset(), allDays) {
+		t.Fatalf("the scan gave %v, and the days are reachable: %v", err, store.Reachable(c.dataset(), allDays))
+	}
+	if !store.Reachable(c.dataset(), day.Range{First: k.day + 1, Last: allDays.Last}) {
+		t.Error("other days are unreachable")
+	}
+	c.must(os.WriteFile(c.path(holder, k), file, 0o600))
+	c.eventually("the copy is seen", func() bool { return store.Reachable(c.dataset(), allDays) })
+}
