@@ -18,6 +18,9 @@ const (
 	// by plane; the patients; and for each run of each order, its number of rows
 	// as a varint. A checksum ends it.
 	blockFormatOrders = 4
+
+	// NewestBlockFormat is the highest number that Open reads.
+	NewestBlockFormat = blockFormatOrders
 )
 
 const (

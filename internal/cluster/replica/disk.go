@@ -5,8 +5,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ration/internal/cluster/replica/raftlog"
+	"ration/internal/cluster/replica/store"
 )
 
 // Under Config.Dir. Data that cannot be trusted is moved and not deleted, in case
@@ -18,6 +22,28 @@ const (
 	logName      = "log"   // under current
 	stateName    = "state" // under current
 )
+
+// FormatChecks look for the machines' own data from a later release.
+type FormatChecks struct {
+	Entry func(group GroupID, data []byte) error
+	State func(get func(key []byte) []byte) error // is given the state of every group
+}
+
+// CheckFormat returns format.ErrNewer if a later release has written the replicas in a
+// folder, or else the first error from the checks. It changes nothing.
+func CheckFormat(fs vfs.FS, dir string, checks FormatChecks) error {
+	log := raftlog.DiskFolder{FS: fs, Path: fs.PathJoin(dir, currentName, logName)}
+	err := raftlog.CheckFormat(log, func(group uint32, data []byte) error { return checks.Entry(GroupID(group), data) })
+	if err != nil {
+		return err
+	}
+	return store.CheckFormat(fs, fs.PathJoin(dir, currentName, stateName), checks.State)
+}
+
+// mayPass reports whether an error is that of a full or failing disk, which is tried again.
+func mayPass(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO)
+}
 
 // lock keeps a second process away from the data and the mark file.
 func (h *Host) lock() (io.Closer, error) {

@@ -104,7 +104,8 @@ func New(config Config) *Host {
 }
 
 // Start opens the disk and starts the replicas. Data that is damaged or out of
-// date is no error: it is set aside, and the node rejoins its groups.
+// date is no error: it is set aside, and the node rejoins its groups. Nor is a disk
+// that is full or failing: Err says so until it works.
 func (h *Host) Start() error {
 	lock, err := h.lock()
 	if err != nil {
@@ -118,12 +119,13 @@ func (h *Host) Start() error {
 	network.Handle(transport.Raft, h.receive)
 	network.Serve(transport.Snapshot, h.receiveChunk)
 	network.OnChange(h.nodeChanged)
-	if err := h.begin(nil); err != nil {
+	err = h.begin(nil)
+	if err != nil && !mayPass(err) {
 		return errors.Join(err, h.markFile.Close(), lock.Close())
 	}
 	h.tasks.Go(h.tick)
 	h.tasks.Go(h.tellWatchers)
-	h.tasks.Go(func() { h.supervise(lock) })
+	h.tasks.Go(func() { h.supervise(lock, err) })
 	return nil
 }
 
@@ -228,10 +230,12 @@ func (h *Host) begin(cause error) error {
 	if errors.Is(err, raftlog.ErrUntrusted) && !errors.Is(cause, raftlog.ErrUntrusted) {
 		return h.begin(err)
 	}
+	h.mutex.Lock()
 	if err != nil {
+		h.stopped = err
+		h.mutex.Unlock()
 		return err
 	}
-	h.mutex.Lock()
 	if h.placement != nil {
 		s.node.SetPlacement(h.placement)
 	}
@@ -242,9 +246,13 @@ func (h *Host) begin(cause error) error {
 	return nil
 }
 
-func (h *Host) supervise(lock io.Closer) {
+// supervise keeps a session going. failure is why the first did not begin, if it didn't.
+func (h *Host) supervise(lock io.Closer, failure error) {
 	defer lock.Close()
 	defer h.markFile.Close()
+	if failure != nil && !h.restart(failure) {
+		return
+	}
 	for h.restart(h.serve(h.session.Load())) {
 	}
 }

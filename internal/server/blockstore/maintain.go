@@ -251,9 +251,13 @@ func (s *Store) fetch(view *catalog.View, keys []key) (fetched int) {
 				break
 			}
 			if err := s.shelf.write(found, files); err != nil {
-				s.shelf.logger.Error("cannot store blocks", "error", err)
+				if !s.cannotStore {
+					s.shelf.logger.Error("cannot store blocks", "error", err)
+				}
+				s.cannotStore = true
 				return fetched
 			}
+			s.cannotStore = false
 			keys, fetched = without(keys, found), fetched+len(found)
 			s.rebuilt.Add(uint64(len(found)))
 			s.nudge() // to bring them into memory

@@ -99,7 +99,10 @@ type Store struct {
 	oldestPin  func(context.Context, *catalog.Dataset, day.Range) (uint64, error)
 	superseded superseded
 	sightings  sightings
-	soughtAt   time.Time // when maintenance last looked for doubtful blocks; no one else uses it
+
+	// Only maintenance uses these.
+	soughtAt    time.Time // when it last looked for doubtful blocks
+	cannotStore bool      // its last write failed, which is logged once
 
 	steering atomic.Pointer[catalog.View] // of the latest round of maintenance to begin
 	report   atomic.Pointer[Status]       // what maintenance last counted

@@ -89,6 +89,9 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 		return err
 	}
 	defer n.transport.Close()
+	if err := checkFormats(n.config.DataDir); err != nil {
+		return err
+	}
 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -97,7 +100,7 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 		return fmt.Errorf("%s is damaged: %w", IdentityFile, err)
 	}
 	n.catalog, err = catalog.Open(catalog.Config{
-		Dir: filepath.Join(n.config.DataDir, "catalog"), MarkFile: n.config.MarkFile + catalogMarkSuffix,
+		Dir: filepath.Join(n.config.DataDir, catalogFolder), MarkFile: n.config.MarkFile + catalogMarkSuffix,
 		Release: catalog.ThisRelease, Stop: stop, Self: n.transport.Self(), Founding: founding,
 		Seeds: slices.Collect(maps.Keys(n.config.Peers)), Network: removalWatch{n.transport, n, stop},
 		StaleAfter: n.config.CatalogStaleAfter, Logger: n.logger,
@@ -114,7 +117,7 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	n.setPeers(n.catalog.View())
 
 	n.store, err = blockstore.Open(blockstore.Config{
-		Dir: filepath.Join(n.config.DataDir, "blocks"), Transport: n.transport, Catalog: n.catalog,
+		Dir: filepath.Join(n.config.DataDir, blocksFolder), Transport: n.transport, Catalog: n.catalog,
 		OldestPin: func(context.Context, *catalog.Dataset, day.Range) (uint64, error) {
 			return n.catalog.View().Version, nil
 		},
@@ -125,7 +128,7 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	}
 	defer n.store.Close()
 	n.answers, err = answerstore.Open(answerstore.Config{
-		Dir: filepath.Join(n.config.DataDir, "answers"), Transport: n.transport, Catalog: n.catalog,
+		Dir: filepath.Join(n.config.DataDir, answersFolder), Transport: n.transport, Catalog: n.catalog,
 		Linger: answerstore.DefaultLinger, Logger: n.logger,
 	})
 	if err != nil {
@@ -138,7 +141,7 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	})
 	first := n.catalog.FirstView()
 	n.host = replica.New(replica.Config{
-		Dir: filepath.Join(n.config.DataDir, "replica"), MarkFile: n.config.MarkFile,
+		Dir: filepath.Join(n.config.DataDir, replicaFolder), MarkFile: n.config.MarkFile,
 		FirstNodes: len(first.Nodes), Founding: first.Placement, MayFound: func() bool { return mayFound(dir, n.catalog.View()) },
 		Transport: n.transport, Machine: n.machine, Logger: n.logger,
 	})

@@ -76,7 +76,8 @@ func (n *node) Readiness() (apitypes.Readiness, error) {
 	}
 	if err := n.host.Err(); err != nil {
 		// The cause may name files, and this reply needs no token.
-		return apitypes.Readiness{}, apitypes.Errorf(http.StatusServiceUnavailable, "replicas_stopped", "this node's replicas have stopped: see its log")
+		return apitypes.Readiness{}, apitypes.Errorf(http.StatusServiceUnavailable, "replicas_stopped",
+			"this node's replicas have stopped: %s", diskFault(err))
 	}
 	readiness := apitypes.Readiness{Node: uint32(n.transport.Self())}
 	for group, members := range n.catalog.View().Placement {

@@ -19,6 +19,9 @@ const (
 	reportTimeout = 2 * time.Second
 	// laggingEntries is more than a healthy replica has in flight.
 	laggingEntries = 1000
+	// scrubWait is how long after its start a node is not healthy for want of having read
+	// its ledger's files. That takes longer with a long history, and then goes on behind.
+	scrubWait = 3 * time.Second
 )
 
 // report is what a node says of itself to the one that gathers a status. It is
@@ -28,7 +31,7 @@ type report struct {
 	Replicas []replica.Status
 	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
 	BlocksVersion uint64
-	Scrubbing     bool // it has not yet read all of its replicas' state
+	Scrubbing     bool // it has just started, and not yet read all of its replicas' state
 	// Rollbacks are the groups that have lost committed entries which this node has kept.
 	Rollbacks []replica.GroupID
 	Answers   *answersReport // nil from a release that has no answer store
@@ -46,6 +49,8 @@ func (n *node) serveReport(context.Context, transport.NodeID, []byte) ([]byte, e
 		CatalogVersion: n.catalog.View().Version, BlocksMissing: blocks.Missing,
 	}}
 	r.Rollbacks, r.Node.Slow, r.Node.Release = n.host.Rollbacks(), n.host.Slow(), uint32(catalog.ThisRelease)
+	r.Node.Checking = r.Scrubbing
+	r.Scrubbing = r.Scrubbing && time.Since(n.started) < scrubWait
 	r.Answers = n.reportAnswers()
 	r.Node.AnswersMissing = r.Answers.Missing
 	if _, err := n.Readiness(); err != nil {

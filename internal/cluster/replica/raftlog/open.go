@@ -85,8 +85,8 @@ func (l *Log) readFrames(s *segment, data []byte) error {
 			return nil
 		}
 		if frame.Identity != nil {
-			if frame.Identity.Format > formatStanding {
-				return fmt.Errorf("%s has format %d, and this version reads %d: run a newer version", s.name(), frame.Identity.Format, formatStanding)
+			if err := frame.Identity.checkFormat(s.name()); err != nil {
+				return err
 			}
 			if l.identity != nil && l.identity.Disk != frame.Identity.Disk {
 				return fmt.Errorf("%w: %s is from another disk", ErrUntrusted, s.name())

@@ -9,12 +9,10 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,6 +21,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"ration/internal/cluster/database"
 	"ration/internal/cluster/replica/core"
 	"ration/internal/cluster/replica/raftlog"
 )
@@ -49,7 +48,7 @@ func prefix(id uint64, tag byte) []byte { return append(binary.BigEndian.AppendU
 
 // DB is safe for concurrent use.
 type DB struct {
-	pebble  *pebble.DB
+	pebble  *database.DB
 	options *pebble.Options
 	path    string
 	fail    func(error)
@@ -66,43 +65,31 @@ type DB struct {
 func Open(fs vfs.FS, path string, logger *slog.Logger, fail func(error)) (*DB, error) {
 	db := &DB{fail: func(err error) { fail(classify(err)) }, open: map[uint64]*Store{}, committed: map[uint64]uint64{}}
 	options := &pebble.Options{
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		DisableWAL:                  true,
 		CacheSize:                   memtables*memtableBytes + blockCacheBytes,
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: memtables,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       64,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
-		Logger:                      pebbleLogger{logger},
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) {
-				db.fail(err)
-				time.Sleep(10 * time.Millisecond) // Pebble would retry a flush to a full disk without pause
-			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { db.fail(info.Details) },
-		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	// Stored answers are large and never change, so compactions move only their keys.
+	// Records of jobs never change, so compactions move only their keys.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 1000, RewriteMinimumAge: time.Hour, TargetGarbageRatio: 0.3}
 	}
 	var err error
-	switch db.pebble, err = openWithBlobs(fs, path, options); {
-	case err == nil:
-		db.options, db.path = options, path
-		return db, nil
-	case errors.As(err, new(syscall.Errno)):
+	db.pebble, err = database.Open(fs, path, options, logger, db.fail)
+	if err != nil {
 		return nil, classify(err)
 	}
-	// The system could read the files, and Pebble could not make sense of them.
-	return nil, fmt.Errorf("%w: %w", raftlog.ErrUntrusted, err)
+	db.options, db.path = options, path
+	return db, nil
 }
 
 func classify(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) {
+	err = database.Classify(err)
+	if errors.Is(err, database.ErrDamaged) {
 		return fmt.Errorf("%w: %w", raftlog.ErrUntrusted, err)
 	}
 	return err
@@ -176,16 +163,10 @@ func (db *DB) Flush(cancel <-chan struct{}) (map[uint64]uint64, error) {
 	db.mutex.Lock()
 	durable := maps.Clone(db.committed)
 	db.mutex.Unlock()
-	flushed, err := db.pebble.AsyncFlush()
-	if err != nil {
+	if err := db.pebble.Flush(cancel); err != nil {
 		return nil, classify(err)
 	}
-	select {
-	case <-flushed:
-		return durable, nil
-	case <-cancel:
-		return nil, errors.New("the flush was abandoned")
-	}
+	return durable, nil
 }
 
 // Quiesce waits for the commits under way, before a last Flush.
@@ -198,17 +179,4 @@ func (db *DB) Quiesce() {
 func (db *DB) Close() error {
 	db.Quiesce()
 	return db.pebble.Close()
-}
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, args ...any) { l.logger.Debug(fmt.Sprintf(format, args...)) }
-func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.logger.Error(fmt.Sprintf(format, args...))
-}
-
-// Fatalf ends the process, as Pebble requires when its manifest cannot be written.
-func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.Errorf(format, args...)
-	pebble.DefaultLogger.Fatalf(format, args...)
 }

@@ -2,13 +2,15 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -61,8 +63,7 @@ func TestFailingDiskIsNeverTakenForDamage(t *testing.T) {
 		var operations atomic.Int64
 		disk := fs.CrashClone(vfs.CrashCloneCfg{})
 		_, _, err := readBack(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			endsProcess := op.Kind.ReadOrWrite() == errorfs.OpIsWrite && (op.Path == "state" || strings.Contains(op.Path, "MANIFEST"))
-			if !endsProcess && operations.Add(1) == failing {
+			if operations.Add(1) == failing {
 				return &os.PathError{Op: "operation", Path: op.Path, Err: syscall.EIO}
 			}
 			return nil
@@ -75,6 +76,82 @@ func TestFailingDiskIsNeverTakenForDamage(t *testing.T) {
 		}
 		reached = operations.Load() >= failing
 	}
+}
+
+// The disk fails from each operation of a session on, or for that operation alone.
+func TestDiskThatFailsAtAnyWriteLosesNothingFlushed(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	first := uint64(len(fill(t, fs)) - 1)
+	// Large enough for several blocks of a blob file, and to outgrow its buffer.
+	value := make([]byte, 20_000)
+	for i := range value {
+		value[i] = byte(rand.Uint32())
+	}
+	for _, lasting := range []bool{false, true} {
+		for failing, reached := int64(1), true; reached; failing++ {
+			var operations atomic.Int64
+			disk := fs.CrashClone(vfs.CrashCloneCfg{})
+			flushed, cause := checkpointUntilFailure(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
+					return nil
+				}
+				if count := operations.Add(1); count == failing || lasting && count > failing {
+					return &os.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
+				}
+				return nil
+			})), first, value)
+			if cause != nil && (errors.Is(cause, raftlog.ErrUntrusted) || !errors.Is(cause, syscall.ENOSPC)) {
+				t.Errorf("an error in operation %d gave %v", failing, cause)
+			}
+			for _, unsynced := range []int{0, 100} {
+				after := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsynced, RNG: rand.New(rand.NewPCG(1, 1))})
+				pairs, index, err := readBack(after)
+				if err != nil || index < flushed || len(pairs) != int(index) {
+					t.Errorf("after an error in operation %d, checkpoint %d has %d pairs, and %d was flushed: %v",
+						failing, index, len(pairs), flushed, err)
+				}
+				if name := emptyDataFile(t, after); name != "" {
+					t.Errorf("after an error in operation %d, %s outlasted a restart", failing, name)
+				}
+			}
+			reached = operations.Load() >= failing
+		}
+	}
+}
+
+func emptyDataFile(t *testing.T, fs vfs.FS) string {
+	names, err := fs.List("state")
+	must(t, err)
+	for _, name := range names {
+		info, err := fs.Stat("state/" + name)
+		must(t, err)
+		if info.Size() == 0 && (path.Ext(name) == ".blob" || path.Ext(name) == ".sst") {
+			return name
+		}
+	}
+	return ""
+}
+
+// checkpointUntilFailure flushes a pair at a time, often enough for a compaction. It
+// returns the last checkpoint that was reported durable, and the first error.
+func checkpointUntilFailure(fs vfs.FS, flushed uint64, value []byte) (uint64, error) {
+	ctx, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	db, err := Open(fs, "state", slog.New(slog.DiscardHandler), fail)
+	if err != nil {
+		return flushed, err
+	}
+	defer db.Close()
+	s, _, err := db.Open(1)
+	for last := flushed + 3; err == nil && flushed < last; {
+		s.Set([]byte{byte(flushed)}, value)
+		s.Commit(&pb.SnapshotMetadata{Index: new(flushed + 1)})
+		s.(*Store).committing.Wait()
+		var durable map[uint64]uint64
+		durable, err = db.Flush(ctx.Done())
+		flushed = max(flushed, durable[1])
+	}
+	return flushed, cmp.Or(context.Cause(ctx), err)
 }
 
 // An older checkpoint is allowed here: the Raft log then either has the rest or

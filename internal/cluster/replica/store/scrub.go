@@ -19,7 +19,7 @@ const (
 )
 
 // Scrub reads everything that is stored, and returns the first damage. Old
-// answers are otherwise read only to rebuild another replica, which is the worst
+// records are otherwise read only to rebuild another replica, which is the worst
 // moment to lose this one: the group may then have no majority, for good.
 func (db *DB) Scrub(ctx context.Context) error {
 	rested := func(work func() error) error {
@@ -39,7 +39,7 @@ func (db *DB) Scrub(ctx context.Context) error {
 			err = rested(func() error { return db.scrubTable(ctx, table.BackingSSTNum.String()+".sst") })
 		}
 	}
-	for next := []byte{}; next != nil && err == nil; {
+	for next := prefix(0, 0); next != nil && err == nil; {
 		err = rested(func() (err error) { next, err = db.scrubValues(next); return err })
 	}
 	return err

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"errors"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
+	"ration/internal/format"
+	"ration/internal/server/answerstore"
+	"ration/internal/server/blockstore"
+)
+
+// The folders under a node's data_dir.
+const (
+	catalogFolder = "catalog"
+	blocksFolder  = "blocks"
+	answersFolder = "answers"
+	replicaFolder = "replica"
+)
+
+// checkFormats fails if a later release has written any of the node's data. It runs
+// before any part opens its own, since opening alone writes files and moves marks.
+// Other faults are left to the parts, which know how to recover from them.
+func checkFormats(dataDir string) error {
+	for _, err := range []error{
+		catalog.CheckFormat(filepath.Join(dataDir, catalogFolder)),
+		blockstore.CheckFormat(filepath.Join(dataDir, blocksFolder)),
+		answerstore.CheckFormat(vfs.Default, filepath.Join(dataDir, answersFolder)),
+		replica.CheckFormat(vfs.Default, filepath.Join(dataDir, replicaFolder), replica.FormatChecks{
+			Entry: func(replica.GroupID, []byte) error { return nil },
+			State: func(func([]byte) []byte) error { return nil },
+		}),
+	} {
+		if errors.Is(err, format.ErrNewer) {
+			return err
+		}
+	}
+	return nil
+}
