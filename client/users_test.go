@@ -9,12 +9,13 @@ import (
 
 	"ration/client"
 	"ration/internal/catalog/catalogtest"
+	"ration/internal/server/admission/admissiontest"
 	"ration/internal/server/httpapi"
 )
 
 func TestALostReplyLosesNoToken(t *testing.T) {
 	catalogs := catalogtest.New(t, 1, 1, 1)
-	handler := httpapi.New(httpapi.Config{Catalog: catalogs.Catalog(1), Logger: slog.New(slog.DiscardHandler)})
+	handler := httpapi.New(httpapi.Config{Admission: admissiontest.New(2), Catalog: catalogs.Catalog(1), Logger: slog.New(slog.DiscardHandler)})
 	var loseReply atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if handler.ServeHTTP(w, r); loseReply.Swap(false) {

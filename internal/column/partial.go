@@ -71,12 +71,53 @@ func (p *Partial) Merge(other *Partial) {
 	}
 }
 
-// CountPatients keeps only the numbers of distinct patients, which frees their
-// memory. After it, p can only be read, or be merged with other Shares of the
-// same blocks that have been counted too.
-func (p *Partial) CountPatients() {
-	for m := range p.cells {
-		p.Cells(m)
+// PatientParts is the number of parts that distinct patients are counted in.
+const PatientParts = parts
+
+// PatientCounter counts some of the parts of a Partial's distinct patients.
+// Several may work on one Partial at once.
+type PatientCounter struct {
+	partial  *Partial
+	counters []partCounter // by measure
+}
+
+// PatientCounters returns a source of counters. No more blocks may be added to p.
+func (p *Partial) PatientCounters() func() *PatientCounter {
+	p.settle()
+	for _, set := range p.patients {
+		if set != nil {
+			set.seal()
+		}
+	}
+	return func() *PatientCounter { return &PatientCounter{p, make([]partCounter, len(p.patients))} }
+}
+
+// Count counts one part.
+func (c *PatientCounter) Count(part int) {
+	for m, set := range c.partial.patients {
+		if set == nil || len(set.batches) == 0 {
+			continue
+		}
+		if c.counters[m].groups == nil {
+			c.counters[m].groups = make([]groupCount, set.groups)
+		}
+		c.counters[m].countPart(set.batches, part)
+	}
+}
+
+// KeepCounts replaces the distinct patients by their numbers, which frees their
+// memory. The counters must have counted each part once between them. After it, p
+// can only be read, or be merged with other Shares of the same blocks that have
+// been counted too.
+func (p *Partial) KeepCounts(counters []*PatientCounter) {
+	for m, set := range p.patients {
+		if set == nil {
+			continue
+		}
+		clear(p.cells[m])
+		for _, c := range counters {
+			c.counters[m].addTo(p.cells[m])
+		}
 		p.patients[m] = nil
 	}
 }

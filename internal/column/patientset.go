@@ -3,7 +3,6 @@ package column
 import (
 	"encoding/binary"
 	"math/bits"
-	"runtime"
 	"slices"
 	"sync"
 )
@@ -136,28 +135,16 @@ func (s *patientSet) merge(other *patientSet) {
 
 // count sets each group's cell to its number of patients.
 func (s *patientSet) count(cells []Cell) {
-	const mostCores = 8
 	s.seal()
-	counters := make([]partCounter, min(mostCores, runtime.GOMAXPROCS(0), len(s.batches)))
-	var wait sync.WaitGroup
-	for core := range counters {
-		wait.Go(func() {
-			c := partCounter{groups: make([]groupCount, s.groups)}
-			for part := core * parts / len(counters); part < (core+1)*parts/len(counters); part++ {
-				c.gather(s.batches, part)
-				c.sortByPatient()
-				c.count(part)
-			}
-			counters[core] = c
-		})
-	}
-	wait.Wait()
 	clear(cells)
-	for _, c := range counters {
-		for group := range cells {
-			cells[group].Low += c.groups[group].patients
-		}
+	if len(s.batches) == 0 {
+		return
 	}
+	c := partCounter{groups: make([]groupCount, s.groups)}
+	for part := range parts {
+		c.countPart(s.batches, part)
+	}
+	c.addTo(cells)
 }
 
 // partCounter counts one part after another. It brings each patient's entries
@@ -175,6 +162,18 @@ type partCounter struct {
 type groupCount struct{ lastPatient, patients uint64 }
 
 func resized[T any](scratch []T, length int) []T { return slices.Grow(scratch[:0], length)[:length] }
+
+func (c *partCounter) countPart(batches []batch, part int) {
+	c.gather(batches, part)
+	c.sortByPatient()
+	c.count(part)
+}
+
+func (c *partCounter) addTo(cells []Cell) {
+	for group := range c.groups {
+		cells[group].Low += c.groups[group].patients
+	}
+}
 
 func (c *partCounter) gather(batches []batch, part int) {
 	entries, tags := c.entries[:0], c.tags[:0]

@@ -69,9 +69,17 @@ func TestSharesAddUpToTheWhole(t *testing.T) {
 	if part, all := len(must(sum.MarshalBinary())), len(must(whole.MarshalBinary())); 2*part > all {
 		t.Errorf("a third of the patients take %d of %d bytes", part, all)
 	}
-	sum.CountPatients()
+	countPatients := func(partial *Partial) {
+		newCounter := partial.PatientCounters()
+		counters := []*PatientCounter{newCounter(), newCounter()}
+		for part := range PatientParts {
+			counters[part%len(counters)].Count(part)
+		}
+		partial.KeepCounts(counters)
+	}
+	countPatients(sum)
 	for _, other := range []*Partial{run(Share{1, 2, 1}), run(Share{2, 2, 1})} {
-		other.CountPatients()
+		countPatients(other)
 		sum.Merge(other)
 	}
 	for m := range whole.cells {

@@ -118,6 +118,15 @@ func newWorker(partial *Partial) *worker {
 // Add adds the rows of a day's block to a partial result of p. Days outside
 // the scan's range add nothing. The block is not read once Add has returned.
 func (p *Program) Add(partial *Partial, d day.Day, block *Block) {
+	p.AddWhile(partial, d, block, func() bool { return true })
+}
+
+// A step is one tally of one tile, or instructionsPerStep. Few take over 20 µs.
+const stepsPerPause, instructionsPerStep = 16, 2048
+
+// AddWhile is Add, but calls proceed between steps of a long block, at places that
+// depend only on the number of rows. If that fails, the partial result is useless.
+func (p *Program) AddWhile(partial *Partial, d day.Day, block *Block, proceed func() bool) {
 	if !p.scan.Days.Contains(d) || block.rows == 0 {
 		return
 	}
@@ -133,12 +142,14 @@ func (p *Program) Add(partial *Partial, d day.Day, block *Block) {
 	}
 	w.block = &block.views[p.order]
 	w.lookAhead(0)
+	steps := 0
 	for w.tile = 0; w.tile < block.tiles(); w.tile++ {
 		w.kernels.prefetch(w.ahead)
 		w.rows = block.rowsIn(w.tile)
 		w.provideInputs(dayCode)
 		w.kernels.execute(w.machine.code, w.operands)
 		w.lookAhead(w.tile + 1)
+		steps += len(w.machine.code) / instructionsPerStep
 		for i := range w.totals {
 			t := &w.totals[i]
 			if t.offset == noCell {
@@ -149,6 +160,13 @@ func (p *Program) Add(partial *Partial, d day.Day, block *Block) {
 			}
 			t.rows += w.rows
 			w.tallies[i].counter.add(w, t)
+			steps++
+			if steps >= stepsPerPause {
+				if !proceed() {
+					return
+				}
+				steps = 0
+			}
 		}
 	}
 }

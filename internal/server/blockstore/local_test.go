@@ -10,6 +10,7 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/server/admission"
 )
 
 func TestCoresAreSharedAndReturnedWhateverIsCancelled(t *testing.T) {
@@ -41,10 +42,9 @@ func TestCoresAreSharedAndReturnedWhateverIsCancelled(t *testing.T) {
 			})
 		}
 		scans.Wait()
-		taken := 0
-		c.eventually("all cores are idle", func() bool { taken += store.cores.borrow(cores + 1); return taken == cores })
-		for range cores {
-			store.cores.release()
-		}
+		c.eventually("all cores and memory are given back", func() bool {
+			return store.admission.Cores.Usage() == admission.Usage{Capacity: cores} &&
+				store.admission.Patients.Usage().Used == 0
+		})
 	}
 }

@@ -191,7 +191,7 @@ func (s *Store) warm(view *catalog.View, kept map[key]*blockCopy) {
 	room, largest, evicted := s.memory.limit, 0, false
 	for i, c := range copies {
 		// Only near the end of memory does it matter which copy is read first.
-		if wave := copies[i:min(i+s.cores.count, len(copies))]; largest > 0 && c.image.Load() == nil && !c.damaged.Load() &&
+		if wave := copies[i:min(i+s.admission.Cores.Count(), len(copies))]; largest > 0 && c.image.Load() == nil && !c.damaged.Load() &&
 			room >= 0 && s.memory.hasRoom(2*largest*len(wave)) {
 			var readers sync.WaitGroup
 			for _, c := range wave {

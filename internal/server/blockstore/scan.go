@@ -12,23 +12,31 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/column"
+	"ration/internal/server/admission"
 	"ration/internal/server/blockstore/blockstorepb"
 )
+
+// servingBytes is the memory of even the smallest scan: the vectors that it works on.
+const servingBytes = 256 << 10
 
 var errTooLarge = errors.New("the partial result is too large for one reply")
 
 // Scan returns the exact result of a scan over the blocks that are current in
 // this Dataset value. It counts each of them exactly once, or fails: with
-// ErrBusy, ErrUnavailable, the context's error, or because the scan is invalid.
+// ErrUnavailable, because the context has ended or may queue no longer, or because
+// the scan is invalid. Its work counts against the context's user, on every node.
 func (s *Store) Scan(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan) (*column.Partial, error) {
 	if sets := patientSets(scan); sets > 0 {
 		return s.scanInShares(ctx, dataset, scan, sets)
 	}
-	return s.scanOnce(ctx, dataset, scan)
+	return s.scanOnce(ctx, dataset, scan, 0)
 }
 
-func (s *Store) scanOnce(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan) (*column.Partial, error) {
-	program, err := column.Compile(dataset.Schema, scan)
+// scanOnce makes one pass over the blocks. patientBytes estimates its sets of patients.
+func (s *Store) scanOnce(
+	ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, patientBytes int64,
+) (*column.Partial, error) {
+	program, err := s.compile(ctx, dataset.Schema, scan)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +46,7 @@ func (s *Store) scanOnce(ctx context.Context, dataset *catalog.Dataset, scan *co
 	}
 	if copies, absent := s.shelf.find(keys); len(absent) == 0 {
 		partial, skipped, err := s.scanLocal(ctx, dataset.Schema, program, copies)
-		if len(skipped) == 0 && !errors.Is(err, ErrBusy) {
+		if len(skipped) == 0 {
 			return partial, err
 		}
 	}
@@ -50,7 +58,7 @@ func (s *Store) scanOnce(ctx context.Context, dataset *catalog.Dataset, scan *co
 	defer cancel()
 	g := &gather{
 		store: s, dataset: dataset, program: program, encodedScan: encoded, placement: s.placementOf(s.catalog.View()),
-		keys: keys, counted: make([]bool, len(keys)), ended: make(chan *call, stripes),
+		keys: keys, counted: make([]bool, len(keys)), ended: make(chan *call, stripes), patientBytes: patientBytes,
 	}
 	if patientSets(scan) > 0 {
 		g.patience = patientHedgeDelay
@@ -64,19 +72,19 @@ func (s *Store) scanOnce(ctx context.Context, dataset *catalog.Dataset, scan *co
 // of its blocks is counted yet. Each uncounted block is always in a call, or
 // has been tried on every node that is up.
 type gather struct {
-	store       *Store
-	dataset     *catalog.Dataset
-	program     *column.Program
-	encodedScan []byte
-	placement   *placement
-	patience    time.Duration // added to the usual wait before a hedge
+	store        *Store
+	dataset      *catalog.Dataset
+	program      compiled
+	encodedScan  []byte
+	placement    *placement
+	patientBytes int64
+	patience     time.Duration // added to the usual wait before a hedge
 
 	keys    []key  // of consecutive days
 	counted []bool // by position in keys
 	total   *column.Partial
 	flying  []*call
 	ended   chan *call
-	busy    bool // some node refused for lack of time
 }
 
 // call asks one node, which may be this one, for some blocks.
@@ -114,8 +122,6 @@ func (g *gather) run(ctx context.Context) (*column.Partial, error) {
 		return g.total, nil
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
-	case g.busy:
-		return nil, ErrBusy
 	default:
 		g.store.sightings.noteUnfound(slices.DeleteFunc(slices.Clone(g.keys), g.isCounted))
 		return nil, unavailable(g.keys[lacking])
@@ -183,7 +189,6 @@ func (g *gather) receive(ctx context.Context, c *call) {
 		return
 	}
 	if c.err != nil {
-		g.busy = g.busy || c.err == ErrBusy
 		c.skipped = c.keys
 	}
 	switch scanned := without(c.keys, c.skipped); {
@@ -191,13 +196,13 @@ func (g *gather) receive(ctx context.Context, c *call) {
 		// A rival was faster on some blocks, and a sum cannot be taken apart.
 		g.ask(ctx, scanned, c.tried)
 	case len(scanned) > 0:
-		for _, k := range scanned {
-			g.counted[k.day-g.keys[0].day] = true
-		}
 		if g.total == nil {
 			g.total = c.partial
-		} else {
-			g.total.Merge(c.partial)
+		} else if g.store.overCells(ctx, g.program.cost, func() { g.total.Merge(c.partial) }) != nil {
+			return // the context has ended
+		}
+		for _, k := range scanned {
+			g.counted[k.day-g.keys[0].day] = true
 		}
 	}
 	if len(c.skipped) > 0 && !c.hedged {
@@ -225,24 +230,28 @@ func (g *gather) passOver(ctx context.Context, c *call, keys []key) {
 }
 
 func (g *gather) scanRemote(ctx context.Context, node transport.NodeID, keys []key) (*column.Partial, []key, error) {
-	request := &blockstorepb.ScanRequest{Keys: encodeKeys(keys), Scan: g.encodedScan, CatalogVersion: g.dataset.Loads[0].Version}
+	request := &blockstorepb.ScanRequest{
+		Keys: encodeKeys(keys), Scan: g.encodedScan, CatalogVersion: g.dataset.Loads[0].Version,
+		User: admission.UserOf(ctx), PatientBytes: g.patientBytes * int64(len(keys)) / int64(len(g.keys)),
+	}
 	reply := new(blockstorepb.ScanReply)
 	if err := g.store.call(ctx, node, transport.Scan, request, reply); err != nil {
 		return nil, nil, err
 	}
-	switch reply.Outcome {
-	case blockstorepb.ScanReply_BUSY:
-		return nil, nil, ErrBusy
-	case blockstorepb.ScanReply_TOO_LARGE:
+	if reply.Outcome == blockstorepb.ScanReply_TOO_LARGE {
 		return nil, nil, errTooLarge
 	}
-	partial, err := g.program.DecodePartial(reply.Partial)
-	return partial, decodeKeys(reply.Skipped), err
+	var partial *column.Partial
+	var damaged error
+	ended := g.store.admission.Cores.Compute(ctx, codingTime(g.program.cost, request.PatientBytes), func() {
+		partial, damaged = g.program.DecodePartial(reply.Partial)
+	})
+	return partial, decodeKeys(reply.Skipped), errors.Join(ended, damaged)
 }
 
 // scanHeld scans those of the blocks that this node has, and returns the keys
 // of the others in their order.
-func (s *Store) scanHeld(ctx context.Context, dataset *catalog.Dataset, program *column.Program, keys []key) (*column.Partial, []key, error) {
+func (s *Store) scanHeld(ctx context.Context, dataset *catalog.Dataset, program compiled, keys []key) (*column.Partial, []key, error) {
 	copies, absent := s.shelf.find(keys)
 	partial, unreadable, err := s.scanLocal(ctx, dataset.Schema, program, copies)
 	if len(unreadable) > 0 {
@@ -263,20 +272,38 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 	if dataset == nil {
 		return nil, fmt.Errorf("there is no dataset %d", request.Keys.GetDataset())
 	}
-	program, err := column.Compile(dataset.Schema, scan)
+	ctx = admission.For(ctx, request.User)
+	memory, err := s.admission.Serving.Take(ctx, servingBytes+s.ScanBytes(scan.Cost())+partialCopies*request.PatientBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer memory.Release()
+	program, err := s.compile(ctx, dataset.Schema, scan)
 	if err != nil {
 		return nil, err
 	}
 	partial, skipped, err := s.scanHeld(ctx, dataset, program, decodeKeys(request.Keys))
-	if err == ErrBusy {
-		return proto.Marshal(&blockstorepb.ScanReply{Outcome: blockstorepb.ScanReply_BUSY})
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
-	reply := &blockstorepb.ScanReply{Skipped: encodeKeys(skipped)}
-	if reply.Partial, err = partial.MarshalBinary(); err != nil {
+	var reply []byte
+	ended := s.admission.Cores.Compute(ctx, codingTime(program.cost, request.PatientBytes), func() {
+		reply, err = encodeScanReply(partial, skipped)
+	})
+	return reply, errors.Join(ended, err)
+}
+
+// codingTime estimates the work of encoding or decoding a partial result.
+func codingTime(cost column.Cost, patientBytes int64) time.Duration {
+	return time.Duration(int64(cost.Cells)+patientBytes/entryBytes) * cellTime
+}
+
+func encodeScanReply(partial *column.Partial, skipped []key) ([]byte, error) {
+	encoded, err := partial.MarshalBinary()
+	if err != nil {
 		return nil, err
 	}
+	reply := &blockstorepb.ScanReply{Partial: encoded, Skipped: encodeKeys(skipped)}
 	if proto.Size(reply) > transport.MaxPayloadBytes {
 		reply = &blockstorepb.ScanReply{Outcome: blockstorepb.ScanReply_TOO_LARGE}
 	}

@@ -13,7 +13,9 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
+	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/server/admission"
 	"ration/internal/server/blockstore/blockstorepb"
 )
 
@@ -134,24 +136,21 @@ func TestLargeRepliesAreSplit(t *testing.T) {
 	c.must(c.scan(1, c.dataset(), allDays))
 }
 
-func TestBusyNodesPassScansOnOrRefuse(t *testing.T) {
-	c := newCluster(t, 3, 3)
+func TestScansForOtherNodesCountAgainstTheirUser(t *testing.T) {
+	const flooder, other = 7, 8
+	c := newCluster(t, 3, 1)
 	c.load(1, allDays)
 	c.settle(0)
-	jam := func(node transport.NodeID) {
-		cores := c.stores[node].cores
-		cores.borrow(cores.count)
-		cores.mutex.Lock()
-		defer cores.mutex.Unlock()
-		for range maxWaiting {
-			cores.enqueue(new(claimant))
-		}
+	serving, flooding := c.stores[2].admission.Serving, admission.For(t.Context(), flooder)
+	share := serving.Count(flooding, serving.Usage().Capacity/2)
+	scanAs := func(ctx context.Context) error {
+		_, err := c.stores[1].Scan(ctx, c.dataset(), &column.Scan{Days: allDays, Measures: []column.Measure{{}}})
+		return err
 	}
-	jam(1)
-	jam(2)
-	c.must(c.scan(1, c.dataset(), allDays))
-	jam(3)
-	if err := c.scan(1, c.dataset(), allDays); !errors.Is(err, ErrBusy) {
-		t.Errorf("got %v, want ErrBusy", err)
-	}
+	flooded := make(chan error)
+	go func() { flooded <- scanAs(flooding) }()
+	c.eventually("the flooder's scan waits on node 2", func() bool { return serving.Usage().Waiting > 0 })
+	c.must(scanAs(admission.For(t.Context(), other)))
+	share.Release()
+	c.must(<-flooded)
 }

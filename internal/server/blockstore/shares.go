@@ -10,14 +10,19 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/column"
+	"ration/internal/server/admission"
 )
 
 const (
-	// entriesPerShare bounds the rows that one pass holds.
-	// At up to 10 bytes each, they fit one reply.
+	// entriesPerShare bounds the rows that one pass holds, if memory does not.
+	// At up to entryBytes each, they fit one reply.
 	entriesPerShare = 24 << 20
-	// mostPatientScans is how many such passes a node gathers at a time.
-	mostPatientScans = 2
+	entryBytes      = 10
+	// passesAtOnce lets one pass be counted while the next is scanned.
+	passesAtOnce = 2
+	mostCounters = 8
+	// entryTime is what counting takes for one row.
+	entryTime = 15 * time.Nanosecond
 	// patientHedgeDelay is added for them, as they are slow and dear to repeat.
 	patientHedgeDelay = time.Second
 )
@@ -34,32 +39,37 @@ func patientSets(scan *column.Scan) (count uint32) {
 // scanInShares bounds the memory of a scan for distinct patients, by running it
 // once for each such measure and share of the patients.
 func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, sets uint32) (*column.Partial, error) {
-	rows, err := s.scanOnce(ctx, dataset, &column.Scan{Days: scan.Days, Measures: []column.Measure{{Kind: column.Count}}})
+	rows, err := s.scanOnce(ctx, dataset, &column.Scan{Days: scan.Days, Measures: []column.Measure{{Kind: column.Count}}}, 0)
 	if err != nil {
 		return nil, err
 	}
 	// With a fixed size, one row could decide between two numbers of passes.
-	entries := s.limits.entriesPerShare - rand.Uint64N(s.limits.entriesPerShare/4)
-	shares := 1 + uint32(rows.Cells(0)[0].Low/entries)
+	entries := min(s.limits.entriesPerShare, uint64(s.admission.Patients.LargestTake()/entryBytes))
+	entries -= rand.Uint64N(entries / 4)
+	count, cost := rows.Cells(0)[0].Low, scan.Cost()
+	shares := 1 + uint32(count/entries)
+	// Nor may one row decide whether a pass waits for memory.
+	patientBytes := int64(count) * entryBytes / int64(shares)
+	patientBytes += rand.Int64N(1 + patientBytes/4)
 	var total *column.Partial
 	var mutex sync.Mutex
 	passes, ctx := errgroup.WithContext(ctx)
-	passes.SetLimit(mostPatientScans) // one is counted while the next is scanned
+	passes.SetLimit(passesAtOnce)
 	for pass := range sets * shares {
 		passes.Go(func() error {
 			part := *scan
 			part.Share = column.Share{Index: pass % shares, Last: shares - 1, Set: 1 + pass/shares}
-			partial, err := s.scanShare(ctx, dataset, &part)
+			partial, err := s.scanShare(ctx, dataset, &part, patientBytes)
 			if err != nil {
 				return err
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if total != nil {
-				partial.Merge(total)
+			if total == nil {
+				total = partial
+				return nil
 			}
-			total = partial
-			return nil
+			return s.overCells(ctx, cost, func() { total.Merge(partial) })
 		})
 	}
 	if err := passes.Wait(); err != nil {
@@ -68,16 +78,33 @@ func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan
 	return total, nil
 }
 
-func (s *Store) scanShare(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan) (*column.Partial, error) {
-	select {
-	case s.patientScans <- struct{}{}:
-		defer func() { <-s.patientScans }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+func (s *Store) scanShare(
+	ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, patientBytes int64,
+) (*column.Partial, error) {
+	// A job that has begun goes on for as long as its context lasts.
+	memory, err := s.admission.Patients.Take(admission.For(ctx, admission.UserOf(ctx)), patientBytes)
+	if err != nil {
+		return nil, err
 	}
-	partial, err := s.scanOnce(ctx, dataset, scan)
-	if err == nil {
-		partial.CountPatients()
+	defer memory.Release()
+	partial, err := s.scanOnce(ctx, dataset, scan, patientBytes)
+	if err != nil {
+		return nil, err
 	}
-	return partial, err
+	var newCounter func() *column.PatientCounter
+	err = s.admission.Cores.Compute(ctx, admission.Slice, func() { newCounter = partial.PatientCounters() })
+	if err != nil {
+		return nil, err
+	}
+	counting := spread[*column.PatientCounter]{
+		cores: s.admission.Cores, pieces: column.PatientParts, mostTotals: mostCounters, newTotal: newCounter,
+		typical: time.Duration(patientBytes/entryBytes) * entryTime / column.PatientParts,
+		do:      func(counter *column.PatientCounter, part int, _ func() bool) { counter.Count(part) },
+	}
+	counters, err := counting.run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	partial.KeepCounts(counters)
+	return partial, nil
 }

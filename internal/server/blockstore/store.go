@@ -10,30 +10,25 @@
 package blockstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
+	"ration/internal/server/admission"
 )
 
 // MaxBlockBytes bounds one day's block, so that it fits one call.
 const MaxBlockBytes = transport.MaxPayloadBytes - 1<<20
 
 var (
-	// ErrBusy means that every node with the data has too many scans queued.
-	ErrBusy = errors.New("the nodes that hold these days have too many scans queued: retry shortly")
 	// ErrUnavailable means that too few of the nodes that are needed can be reached.
 	ErrUnavailable = errors.New("too few data nodes are reachable")
 	// ErrIncomplete means that a load must not be committed.
@@ -60,12 +55,10 @@ type Config struct {
 	// the pin reaches the load that superseded it. Calls may overlap, and begin
 	// before Open returns.
 	OldestPin func(ctx context.Context, dataset *catalog.Dataset, days day.Range) (catalogVersion uint64, err error)
-	// MemoryBytes bounds the blocks kept in memory. Zero means half of what the
-	// machine or its container has.
+	// Admission shares the cores and the memory of scans among users.
+	Admission *admission.Controller
+	// MemoryBytes bounds the blocks kept in memory.
 	MemoryBytes int64
-	// Cores bounds the threads that scan at once. Zero means all of Go's
-	// processors but one, which is left to Raft and the network poller.
-	Cores int
 }
 
 // limits are the same on every node. Only tests shorten them.
@@ -90,11 +83,9 @@ type Store struct {
 	limits    limits
 	shelf     *shelf
 	memory    memory
-	cores     *cores
+	admission *admission.Controller
 	peers     peers
 	placement atomic.Pointer[placement] // the last one computed
-
-	patientScans chan struct{} // holds a token for each that is being gathered
 
 	oldestPin  func(context.Context, *catalog.Dataset, day.Range) (uint64, error)
 	superseded superseded
@@ -118,25 +109,16 @@ type Store struct {
 func Open(config Config) (*Store, error) { return open(config, standardLimits) }
 
 func open(config Config, limits limits) (*Store, error) {
-	if config.MemoryBytes == 0 {
-		total, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-		if err != nil {
-			return nil, fmt.Errorf("finding the size of memory: %w", err)
-		}
-		config.MemoryBytes = int64(total / 2)
-	}
 	s := &Store{
 		self: config.Transport.Self(), transport: config.Transport, catalog: config.Catalog, limits: limits,
-		memory: memory{limit: config.MemoryBytes},
-		cores:  newCores(cmp.Or(config.Cores, max(1, runtime.GOMAXPROCS(0)-1))),
-		peers:  peers{flying: map[transport.NodeID]int{}, shunned: map[transport.NodeID]time.Time{}},
-		wake:   make(chan struct{}, 1),
+		memory:    memory{limit: config.MemoryBytes},
+		admission: config.Admission,
+		peers:     peers{flying: map[transport.NodeID]int{}, shunned: map[transport.NodeID]time.Time{}},
+		wake:      make(chan struct{}, 1),
 
 		oldestPin:  config.OldestPin,
 		superseded: superseded{blocks: map[key]retirement{}, histories: map[uint32]*history{}, wake: make(chan struct{}, 1)},
 		sightings:  sightings{where: map[key]transport.NodeID{}, wake: make(chan struct{}, 1)},
-
-		patientScans: make(chan struct{}, mostPatientScans),
 	}
 	var err error
 	if s.shelf, err = openShelf(config.Dir, config.Logger, s.nudge); err != nil {
@@ -187,12 +169,15 @@ type Status struct {
 // Status returns figures for operators.
 func (s *Store) Status() Status {
 	status := *s.report.Load()
-	status.Blocks, status.Waiting, status.Fetched = len(s.shelf.list()), s.cores.queued(), s.rebuilt.Load()
+	status.Blocks, status.Waiting, status.Fetched = len(s.shelf.list()), s.admission.Cores.Usage().Waiting, s.rebuilt.Load()
 	s.peers.mutex.Lock()
 	defer s.peers.mutex.Unlock()
 	status.Calls, status.Hedges = s.peers.calls, s.peers.hedges
 	return status
 }
+
+// MemoryBytes returns the size of the blocks that are in memory.
+func (s *Store) MemoryBytes() int64 { return s.memory.used.Load() }
 
 // Drained reports whether this node is out of service and every block that it
 // held, and that a job may read, is on all the nodes that now keep it.

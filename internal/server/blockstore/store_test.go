@@ -1,12 +1,14 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -19,6 +21,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ledger/budget"
 	"ration/internal/schema"
+	"ration/internal/server/admission/admissiontest"
 )
 
 var (
@@ -76,7 +79,8 @@ func (c *cluster) open(node transport.NodeID) {
 	}
 	store, err := open(Config{
 		Dir: filepath.Join(c.Dir(node), "blocks"), Transport: c.Transport(node), Catalog: c.Catalog(node),
-		Logger: slog.New(slog.DiscardHandler), MemoryBytes: c.memoryBytes, Cores: c.cores, OldestPin: c.oldestPin,
+		Logger: slog.New(slog.DiscardHandler), MemoryBytes: cmp.Or(c.memoryBytes, 8<<30), OldestPin: c.oldestPin,
+		Admission: admissiontest.New(cmp.Or(c.cores, runtime.GOMAXPROCS(0))),
 	}, c.limits)
 	if err != nil {
 		c.t.Fatal(err)

@@ -2,16 +2,21 @@ package httpapi
 
 import (
 	"net/http"
+	"time"
 
 	"ration/internal/catalog"
 )
 
-const jsonLines = "application/jsonl"
+const (
+	jsonLines     = "application/jsonl"
+	exportTimeout = 6 * time.Hour
+)
 
 func (s *Server) addAuditRoutes() {
 	s.handle(route{
 		name: "exportAudit", method: http.MethodGet, path: "/v1/datasets/{name}/audit", roles: catalog.Steward | catalog.Auditor,
 		summary: "Export the dataset's ledger, signed, for ration audit verify", response: mediaType(jsonLines),
+		wait: bulkWait, timeout: exportTimeout,
 	}, s.exportAudit)
 }
 
@@ -20,7 +25,12 @@ func (s *Server) exportAudit(c *call) error {
 	if err != nil {
 		return err
 	}
-	body := &exportBody{writer: c.writer}
+	turn, err := s.Admission.Exports.Take(c.context(), 1)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
+	body := &exportBody{call: c}
 	if err = s.Jobs.Export(c.context(), dataset, body); err != nil && body.started {
 		// It is too late for a 503. A broken connection is how HTTP says that a body is not whole.
 		s.Logger.Warn("audit export cut short", "dataset", dataset.Schema.Name, "error", err)
@@ -31,11 +41,14 @@ func (s *Server) exportAudit(c *call) error {
 
 // exportBody commits to a 200 only with its first byte.
 type exportBody struct {
-	writer  http.ResponseWriter
+	*call
 	started bool
 }
 
 func (b *exportBody) Write(data []byte) (int, error) {
+	if err := b.ended(); err != nil {
+		return 0, err
+	}
 	if !b.started {
 		b.started = true
 		header := b.writer.Header()

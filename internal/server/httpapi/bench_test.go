@@ -12,6 +12,7 @@ import (
 	"ration/client"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/server/admission/admissiontest"
 )
 
 // instantJobs answers at once, which leaves the cost of HTTP alone.
@@ -27,7 +28,7 @@ func (instantJobs) Submit(context.Context, *catalog.User, string, apitypes.JobRe
 // cpu-µs/op covers both ends, and the kernel.
 func BenchmarkSubmit(b *testing.B) {
 	f := newFixture(b)
-	f.Jobs = instantJobs{}
+	f.Jobs, f.Admission = instantJobs{}, admissiontest.New(1000) // so that the one user is not paced
 	node := httptest.NewServer(f)
 	defer node.Close()
 	cluster, err := client.New(client.Config{URLs: []string{node.URL, node.URL}, Token: f.tokens["analyst"]})

@@ -2,29 +2,32 @@ package httpapi
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/server/admission"
 )
-
-// maxBodyBytes bounds the JSON bodies of handleJSON. Schemas with long code lists are the largest.
-const maxBodyBytes = 8 << 20
 
 // call is one request, from a user with the right role.
 type call struct {
-	writer  http.ResponseWriter
-	request *http.Request
-	user    *catalog.User // nil on a public route
+	server   *Server
+	writer   http.ResponseWriter
+	request  *http.Request
+	ctx      context.Context
+	user     *catalog.User      // nil on a public route
+	wait     time.Duration      // that the caller offers
+	admitted *admission.Request // nil if admission refused it
 }
 
-func (c *call) context() context.Context { return c.request.Context() }
+func (c *call) context() context.Context { return c.ctx }
+
+// ended returns why the request's work must stop, or nil.
+func (c *call) ended() error { return context.Cause(c.ctx) }
 
 // Header values are shared between replies, to spare an allocation each.
 var (
@@ -36,6 +39,14 @@ var (
 // reply sends a JSON reply. It returns nil, so that a handler can end with it:
 // a failed write means that the client has gone, and a retry gets the same reply.
 func (c *call) reply(reply apitypes.Reply) error {
+	if c.admitted != nil {
+		if revoked := c.admitted.Revoked(c.server.Catalog.View()); revoked != nil {
+			reply = c.server.explain(c, revoked).Reply()
+		} else if reply.Status == http.StatusServiceUnavailable && c.ended() == admission.ErrDeadline {
+			reply = c.server.explain(c, admission.ErrDeadline).Reply()
+		}
+		c.admitted.Replying(c.ctx, cap(reply.Body))
+	}
 	header := c.writer.Header()
 	header["Content-Type"] = jsonType
 	header["X-Content-Type-Options"] = noSniff
@@ -49,27 +60,6 @@ func (c *call) reply(reply apitypes.Reply) error {
 	}
 	c.writer.WriteHeader(reply.Status)
 	c.writer.Write(reply.Body)
-	return nil
-}
-
-// body returns the request's body, which fails with a 413 once past limitBytes.
-func (c *call) body(limitBytes int64) io.Reader {
-	return http.MaxBytesReader(c.writer, c.request.Body, limitBytes)
-}
-
-// decode reads a body that is one JSON object with no unknown field.
-func (c *call) decode(into any, limitBytes int64) error {
-	if c.request.ContentLength > limitBytes {
-		return &http.MaxBytesError{Limit: limitBytes}
-	}
-	decoder := json.NewDecoder(c.body(limitBytes))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
-		return explainJSON(err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return badRequest("bad_json", "the body must be one JSON object, with nothing after it")
-	}
 	return nil
 }
 

@@ -57,8 +57,10 @@ func (s *Server) addClusterRoutes() {
 		name: "getMetrics", method: http.MethodGet, path: "/metrics", roles: catalog.Operator,
 		summary: "Read this node's Prometheus metrics", response: mediaType("text/plain"),
 	}, func(c *call) error {
-		s.Cluster.ServeMetrics(c.writer, c.request)
-		return nil
+		return c.read(func() error {
+			s.Cluster.ServeMetrics(c.writer, c.request)
+			return nil
+		})
 	})
 
 	// There is no execution trace, since it would time each draw of noise.
@@ -68,11 +70,17 @@ func (s *Server) addClusterRoutes() {
 		query:    []parameter{{"seconds", "How long to profile for.", 0}},
 		response: mediaType("application/octet-stream"),
 	}, func(c *call) error {
+		turn, err := s.Admission.Exports.Take(c.context(), 1)
+		if err != nil {
+			return err
+		}
+		defer turn.Release()
+		request := c.request.WithContext(c.context())
 		switch name := c.request.PathValue("profile"); name {
 		case "profile":
-			pprof.Profile(c.writer, c.request)
+			pprof.Profile(c.writer, request)
 		case "heap", "allocs", "goroutine":
-			pprof.Handler(name).ServeHTTP(c.writer, c.request)
+			pprof.Handler(name).ServeHTTP(c.writer, request)
 		default:
 			return apitypes.Errorf(http.StatusNotFound, "unknown_profile", "the profiles are profile (CPU), heap, allocs and goroutine")
 		}

@@ -11,6 +11,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/query"
+	"ration/internal/server/admission"
 )
 
 func badRequest(code, format string, args ...any) error {
@@ -47,6 +48,13 @@ func (s *Server) explain(c *call, err error) *apitypes.Error {
 		}
 		return &apitypes.Error{Status: status, Code: refusal.Code, Message: refusal.Message}
 	}
+	if refusal, ok := errors.AsType[*admission.Error](err); ok {
+		status := http.StatusTooManyRequests
+		if refusal == admission.ErrDeadline {
+			status = http.StatusServiceUnavailable
+		}
+		return &apitypes.Error{Status: status, Code: refusal.Code, Message: refusal.Message}
+	}
 	if fault, ok := errors.AsType[*query.Error](err); ok {
 		return &apitypes.Error{Status: http.StatusBadRequest, Code: fault.Code, Message: fault.Message, Position: fault.Position}
 	}
@@ -62,7 +70,7 @@ func (s *Server) explain(c *call, err error) *apitypes.Error {
 
 // explainJSON words a decoder's error without Go's type names.
 func explainJSON(err error) error {
-	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok || err == errSlowBody {
 		return err
 	}
 	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -9,11 +10,17 @@ import (
 	"ration/internal/server/upload"
 )
 
+const (
+	// bulkWait is how long an upload or an export may queue.
+	bulkWait      = time.Minute
+	uploadTimeout = 30 * time.Minute
+)
+
 // Store is what loading needs of the block store.
 type Store = upload.Store
 
 func (s *Server) addLoadRoutes() {
-	loads := upload.NewService(s.Catalog, s.Store, s.Jobs)
+	loads := upload.NewService(s.Catalog, s.Store, s.Jobs, s.Admission)
 
 	handleJSON(s, route{
 		name: "beginLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads", roles: catalog.Steward,
@@ -26,20 +33,25 @@ func (s *Server) addLoadRoutes() {
 		return loads.Begin(c.context(), dataset, request)
 	})
 
-	handleJSON(s, route{
+	s.handle(route{
 		name: "uploadDays", method: http.MethodPut, path: "/v1/datasets/{name}/loads/{id}/days/{first}", roles: catalog.Steward,
 		summary: "Upload the coded rows of consecutive days, as the ration command and the Go client do.",
-		request: mediaType("application/octet-stream"),
-	}, func(c *call, _ none) (apitypes.Upload, error) {
+		request: mediaType("application/octet-stream"), response: apitypes.Upload{}, wait: bulkWait, timeout: uploadTimeout,
+	}, func(c *call) error {
 		dataset, err := s.dataset(c)
 		if err != nil {
-			return apitypes.Upload{}, err
+			return err
 		}
 		first, err := day.Parse(c.request.PathValue("first"))
 		if err != nil {
-			return apitypes.Upload{}, badRequest("bad_date", "the path must end in a date like 2026-12-01")
+			return badRequest("bad_date", "the path must end in a date like 2026-12-01")
 		}
-		return loads.Upload(c.context(), dataset, c.request.PathValue("id"), first, c.request.Body, c.request.ContentLength)
+		id, body := c.request.PathValue("id"), &steadyBody{call: c}
+		counts, err := loads.Upload(c.context(), dataset, id, first, body, c.request.ContentLength)
+		if err != nil {
+			return err
+		}
+		return c.reply(apitypes.NewReply(http.StatusOK, counts))
 	})
 
 	handleJSON(s, route{

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"reflect"
 	"strings"
+	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -20,6 +21,13 @@ type route struct {
 	summary string
 	roles   catalog.Roles // the caller needs one of them
 	query   []parameter
+
+	// wait is how long a request may queue even if its caller offers less.
+	wait time.Duration
+	// timeout replaces admission.WorkTimeout, if it is not zero.
+	timeout time.Duration
+	// changesTokens lets a request finish although it revokes its own token.
+	changesTokens bool
 
 	// The bodies, for the OpenAPI document: a value of the JSON type, a
 	// mediaType, or nil. handleJSON fills them in.
@@ -48,11 +56,11 @@ func (s *Server) handle(r route, handler func(*call) error) {
 	}
 	s.routes = append(s.routes, r)
 	s.document(r)
-	s.mux.HandleFunc(r.method+" "+r.path, s.guard(r.roles, handler))
+	s.mux.HandleFunc(r.method+" "+r.path, s.guard(r, handler))
 }
 
 // handleJSON adds an endpoint that takes an In, unless that is none, and
-// replies 200 with an Out.
+// replies 200 with an Out. The handler runs as one of admission's reads.
 func handleJSON[In, Out any](s *Server, r route, handler func(*call, In) (Out, error)) {
 	takesBody := reflect.TypeFor[In]() != reflect.TypeFor[none]()
 	if takesBody {
@@ -66,44 +74,19 @@ func handleJSON[In, Out any](s *Server, r route, handler func(*call, In) (Out, e
 				return err
 			}
 		}
-		out, err := handler(c, in)
+		var reply apitypes.Reply
+		err := c.read(func() error {
+			out, err := handler(c, in)
+			if err == nil {
+				reply = apitypes.NewReply(http.StatusOK, out)
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		return c.reply(apitypes.NewReply(http.StatusOK, out))
+		return c.reply(reply)
 	})
-}
-
-// guard lets only callers with one of the roles through to handler, and reports errors.
-func (s *Server) guard(roles catalog.Roles, handler func(*call) error) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		c := &call{writer: w, request: r}
-		err := s.authorize(c, roles)
-		if err == nil {
-			err = handler(c)
-		}
-		if err != nil {
-			c.reply(s.explain(c, err).Reply())
-		}
-	}
-}
-
-func (s *Server) authorize(c *call, roles catalog.Roles) (err error) {
-	if roles == public {
-		return nil
-	}
-	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
-	if token = strings.TrimSpace(token); token == "" || !strings.EqualFold(scheme, "Bearer") {
-		return apitypes.Errorf(http.StatusUnauthorized, "no_token", "send your token in the header Authorization: Bearer TOKEN")
-	}
-	if c.user, err = s.Catalog.Authenticate(token); err != nil {
-		return err
-	}
-	if !c.user.Roles.Has(roles) {
-		return apitypes.Errorf(http.StatusForbidden, "wrong_role", "this needs the role %s, and %s has only %s",
-			strings.Join(roles.Names(), " or "), c.user.Name, strings.Join(c.user.Roles.Names(), " and "))
-	}
-	return nil
 }
 
 // refuseUnknownRoute stands in for the plain-text 404 and 405 of http.ServeMux.

@@ -17,6 +17,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/server/admission"
 )
 
 // Jobs is the job service. Its errors are *apitypes.Error.
@@ -36,10 +37,11 @@ type Jobs interface {
 
 // Config holds the parts of a node that the API calls.
 type Config struct {
-	Catalog *catalog.Catalog
-	Store   Store
-	Jobs    Jobs
-	Cluster Cluster
+	Admission *admission.Controller
+	Catalog   *catalog.Catalog
+	Store     Store
+	Jobs      Jobs
+	Cluster   Cluster
 	// Console serves the web console's static files, at / and under /console/.
 	Console http.Handler
 	Logger  *slog.Logger
@@ -65,10 +67,14 @@ func New(config Config) *Server {
 	s.addClusterRoutes()
 	s.addOpenAPIRoute()
 	if s.Console != nil {
-		s.mux.Handle("GET /{$}", s.Console)
-		s.mux.Handle("GET /console/", s.Console)
+		console := s.guard(route{roles: public}, func(c *call) error {
+			s.Console.ServeHTTP(c.writer, c.request)
+			return nil
+		})
+		s.mux.Handle("GET /{$}", console)
+		s.mux.Handle("GET /console/", console)
 	}
-	s.mux.HandleFunc("/", s.guard(catalog.AllRoles, s.refuseUnknownRoute))
+	s.mux.HandleFunc("/", s.guard(route{roles: catalog.AllRoles}, s.refuseUnknownRoute))
 	return s
 }
 

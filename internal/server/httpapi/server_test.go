@@ -17,6 +17,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/lab/synth"
 	"ration/internal/ledger/budget"
+	"ration/internal/server/admission/admissiontest"
 )
 
 // recordingJobs stands in for the job service, and keeps the last call's arguments.
@@ -96,7 +97,11 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	cluster := catalogtest.New(t, 1, 1, 1)
 	f := &fixture{t: t, jobs: &recordingJobs{}, tokens: map[string]string{"admin": cluster.AdminToken}}
-	f.Server = New(Config{Catalog: cluster.Catalog(1), Jobs: f.jobs, Cluster: idleCluster{}, Logger: slog.New(slog.DiscardHandler)})
+	f.Server = New(Config{
+		Admission: admissiontest.New(4), Catalog: cluster.Catalog(1), Jobs: f.jobs, Cluster: idleCluster{},
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	f.Catalog.Watch(f.Admission.Follow)
 	for _, name := range catalog.AllRoles.Names() {
 		role, _ := catalog.ParseRoles(name)
 		token := apitypes.NewTokenText()

@@ -24,11 +24,11 @@ func (s *Server) addUserRoutes() {
 	}, s.addUser)
 	handleJSON(s, route{
 		name: "addToken", method: http.MethodPost, path: "/v1/users/{user}/tokens", roles: catalog.Operator,
-		summary: "Issue another token to a user",
+		summary: "Issue another token to a user", changesTokens: true,
 	}, s.addToken)
 	handleJSON(s, route{
 		name: "revokeTokens", method: http.MethodDelete, path: "/v1/users/{user}/tokens", roles: catalog.Operator,
-		summary: "Revoke all of a user's tokens",
+		summary: "Revoke all of a user's tokens", changesTokens: true,
 	}, s.revokeTokens)
 }
 

@@ -52,7 +52,11 @@ type Config struct {
 	// CatalogStaleAfter bounds the life of a revoked token on a node that is cut off.
 	// It also makes jobs depend on the catalog, so the default is 0, which is no bound.
 	CatalogStaleAfter time.Duration `yaml:"catalog_stale_after"`
-	// BlockMemoryMiB bounds the blocks kept in memory. 0 is half of the machine's.
+	// MemoryMiB is the memory that the node may use. 0 is all of its machine's or container's.
+	MemoryMiB uint32 `yaml:"memory_mib"`
+	// UserStorageMiBPerDay bounds what one user's jobs may store through this node. 0 is the default.
+	UserStorageMiBPerDay uint32 `yaml:"user_storage_mib_per_day"`
+	// BlockMemoryMiB bounds the blocks kept in memory. 0 is half of the node's.
 	BlockMemoryMiB uint32     `yaml:"block_memory_mib"`
 	LogLevel       slog.Level `yaml:"log_level"`
 }

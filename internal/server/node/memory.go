@@ -1,10 +1,19 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"math"
+	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
+	"syscall"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"ration/internal/server/admission"
 )
 
 const (
@@ -13,7 +22,53 @@ const (
 	idleBytes = 8 << 20
 	// garbageBytes is how much garbage is worth a collection.
 	garbageBytes = 16 << 20
+
+	limitInterval = 2 * time.Second
+	// An eighth of memory is left to the kernel and the program's code. The heap has a quarter at least.
+	headroomParts, leastHeapParts = 8, 4
 )
+
+// sizeOf returns what the node has to share among its callers.
+func sizeOf(config Config, scanCores int) (admission.Config, error) {
+	size := admission.Config{
+		// One processor is left to Raft and the network poller.
+		Cores: cmp.Or(scanCores, max(1, runtime.GOMAXPROCS(0)-1)), Processors: runtime.GOMAXPROCS(0),
+		MemoryBytes:       int64(config.MemoryMiB) << 20,
+		StoredBytesPerDay: cmp.Or(int64(config.UserStorageMiBPerDay)<<20, admission.DefaultStoredBytesPerDay),
+	}
+	if size.MemoryBytes == 0 {
+		total, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+		if err != nil {
+			return size, fmt.Errorf("finding the size of memory: %w; set memory_mib", err)
+		}
+		size.MemoryBytes = int64(total)
+	}
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+		return size, fmt.Errorf("finding the limit on open files: %w", err)
+	}
+	size.Descriptors = int(min(descriptors.Cur, math.MaxInt32))
+	return size, nil
+}
+
+func blockMemory(config Config, size admission.Config) int64 {
+	return cmp.Or(int64(config.BlockMemoryMiB)<<20, size.MemoryBytes/2)
+}
+
+// limitHeap makes the collector keep garbage within the memory that blocks leave.
+// Admission bounds only what is in use. An operator's GOMEMLIMIT can lower the limit.
+func (n *node) limitHeap(ctx context.Context, memoryBytes int64) {
+	given := debug.SetMemoryLimit(-1)
+	for {
+		left := memoryBytes - memoryBytes/headroomParts - n.store.MemoryBytes()
+		debug.SetMemoryLimit(min(given, max(left, memoryBytes/leastHeapParts)))
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(limitInterval):
+		}
+	}
+}
 
 // returnMemoryWhenIdle gives the system the memory that a busy spell left
 // behind. The runtime would keep it for the next one.

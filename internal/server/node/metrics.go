@@ -95,6 +95,12 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	answers := g.answers.Status()
 	gauge("answers", "Answers of which this node holds a copy.", float64(answers.Answers), nil)
 	gauge("answers_missing", "Answers that this node should have a copy of, and lacks.", float64(answers.Missing), nil)
+	for name, usage := range g.admission.Usage() {
+		resource := prometheus.Labels{"resource": name}
+		gauge("admission_used", "How much of a resource callers hold.", float64(usage.Used), resource)
+		gauge("admission_capacity", "How much of a resource there is.", float64(usage.Capacity), resource)
+		gauge("admission_waiting", "Work that is queued for a resource.", float64(usage.Waiting), resource)
+	}
 	counter := func(name, help string, value uint64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ration_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
 	}

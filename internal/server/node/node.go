@@ -24,6 +24,7 @@ import (
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
 	"ration/internal/kv"
+	"ration/internal/server/admission"
 	"ration/internal/server/answerstore"
 	"ration/internal/server/blockstore"
 	"ration/internal/server/console"
@@ -42,6 +43,7 @@ type node struct {
 	started   time.Time
 	stopping  atomic.Bool
 	metrics   *metrics
+	admission *admission.Controller
 	transport *transport.Transport
 	catalog   *catalog.Catalog
 	store     *blockstore.Store
@@ -73,10 +75,15 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	n.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", self)
 	slog.SetDefault(n.logger) // for libraries that use package log
 	n.metrics = newMetrics(n)
+	size, err := sizeOf(n.config, scanCores)
+	if err != nil {
+		return err
+	}
+	n.admission = admission.New(size)
 
 	// The ports are taken before any file is touched, so a second process for
 	// the same node stops here.
-	clients, err := listenForClients(n.config)
+	clients, err := n.listenForClients()
 	if err != nil {
 		return err
 	}
@@ -115,13 +122,14 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 		return outdated
 	}
 	n.setPeers(n.catalog.View())
+	n.catalog.Watch(n.admission.Follow)
 
 	n.store, err = blockstore.Open(blockstore.Config{
 		Dir: filepath.Join(n.config.DataDir, blocksFolder), Transport: n.transport, Catalog: n.catalog,
 		OldestPin: func(context.Context, *catalog.Dataset, day.Range) (uint64, error) {
 			return n.catalog.View().Version, nil
 		},
-		MemoryBytes: int64(n.config.BlockMemoryMiB) << 20, Cores: scanCores, Logger: n.logger,
+		MemoryBytes: blockMemory(n.config, size), Admission: n.admission, Logger: n.logger,
 	})
 	if err != nil {
 		return err
@@ -161,10 +169,12 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	n.followArrangement(stop)
 	loops.Go(func() { n.replaceSilentNodes(ctx) })
 	loops.Go(func() { returnMemoryWhenIdle(ctx) })
+	loops.Go(func() { n.limitHeap(ctx, size.MemoryBytes) })
 
 	n.logger.Info("started", "url", n.config.URL, "version", version())
 	err = n.serve(ctx, clients, httpapi.New(httpapi.Config{
-		Catalog: n.catalog, Store: n.store, Jobs: n.jobs, Cluster: n, Console: console.Handler(), Logger: n.logger,
+		Admission: n.admission,
+		Catalog:   n.catalog, Store: n.store, Jobs: n.jobs, Cluster: n, Console: console.Handler(), Logger: n.logger,
 	}))
 	if outdated, ok := errors.AsType[catalog.OutdatedError](context.Cause(ctx)); ok {
 		return outdated

@@ -7,10 +7,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/server/admission"
+	"ration/internal/server/httpapi"
 )
 
 const (
@@ -20,17 +23,31 @@ const (
 	finishTimeout = 3 * time.Second
 	// replyTimeout is how long cancelled requests then get to say so.
 	replyTimeout = time.Second
+
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 16 << 10
 )
 
-func listenForClients(config Config) (net.Listener, error) {
-	if config.TLSCertificate == "" {
-		return net.Listen("tcp", config.Listen) // Config.validate has seen that it is loopback
+// listenForClients speaks only HTTP/1.1, in which a request has a connection to
+// itself. HTTP/2 would let one connection hold many requests' buffers, and stall
+// each where no deadline on the socket sees it.
+func (n *node) listenForClients() (net.Listener, error) {
+	var secured *tls.Config // without it, Config.validate has seen that the address is loopback
+	if n.config.TLSCertificate != "" {
+		certificate, err := tls.LoadX509KeyPair(n.config.TLSCertificate, n.config.TLSKey)
+		if err != nil {
+			return nil, fmt.Errorf("reading tls_certificate and tls_key: %w", err)
+		}
+		secured = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}}
 	}
-	certificate, err := tls.LoadX509KeyPair(config.TLSCertificate, config.TLSKey)
+	sockets, err := net.Listen("tcp", n.config.Listen)
 	if err != nil {
-		return nil, fmt.Errorf("reading tls_certificate and tls_key: %w", err)
+		return nil, err
 	}
-	return tls.Listen("tcp", config.Listen, &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}})
+	if secured == nil {
+		return n.admission.Listen(sockets), nil
+	}
+	return tls.NewListener(n.admission.Listen(sockets), secured), nil
 }
 
 // serve answers clients until ctx ends and their requests have finished.
@@ -38,12 +55,14 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 	requests, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
 	server := &http.Server{
-		Handler:           n.metrics.measure(handler),
-		BaseContext:       func(net.Listener) context.Context { return requests },
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
-		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
+		Handler:        n.metrics.measure(handler),
+		BaseContext:    func(net.Listener) context.Context { return requests },
+		ConnContext:    httpapi.ConnectionContext,
+		ReadTimeout:    admission.ProgressTimeout, // a handler that reads a body extends it
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		// Anybody can make a handshake fail, and so fill the log.
+		ErrorLog: slog.NewLogLogger(withoutHandshakes{n.logger.Handler()}, slog.LevelWarn),
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
@@ -63,6 +82,19 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 		n.logger.Warn("closing connections that are still open")
 	}
 	return nil
+}
+
+// withoutHandshakes logs failed TLS handshakes at the debug level.
+type withoutHandshakes struct{ slog.Handler }
+
+func (h withoutHandshakes) Handle(ctx context.Context, record slog.Record) error {
+	if strings.HasPrefix(record.Message, "http: TLS handshake error") {
+		record.Level = slog.LevelDebug
+	}
+	if !h.Enabled(ctx, record.Level) {
+		return nil
+	}
+	return h.Handler.Handle(ctx, record)
 }
 
 // Readiness fails while clients should use another node. A group without a

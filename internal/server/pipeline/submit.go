@@ -14,7 +14,6 @@ import (
 	"ration/internal/ledger"
 	pb "ration/internal/ledger/ledgerpb"
 	"ration/internal/privacy"
-	"ration/internal/server/blockstore"
 )
 
 const (
@@ -155,9 +154,6 @@ func (r *run) submit(ctx context.Context) (*pb.Record, error) {
 func (r *run) candidate(ctx context.Context) (*pb.Release, error) {
 	exact, err := r.Store.Scan(ctx, r.dataset, r.Scan)
 	r.turn.scanned()
-	if errors.Is(err, blockstore.ErrBusy) {
-		return nil, errOverloaded
-	}
 	if err != nil {
 		return nil, apitypes.Errorf(http.StatusServiceUnavailable, "data_unavailable",
 			"No copy of some of the job's days can be reached from this node. Retry with the same ID.")

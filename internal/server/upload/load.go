@@ -14,13 +14,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
+	"ration/internal/server/admission"
 	"ration/internal/server/blockstore"
 )
 
@@ -44,20 +43,24 @@ const (
 	putBytes = 32 << 20
 	// uploadFloorBytes is the least that an upload counts for, as a small one may append to large days.
 	uploadFloorBytes = 4 << 20
-	ledgerPatience   = 20 * time.Second
+	// uploadCopies counts the body, and the blocks that are built from it.
+	uploadCopies = 2
+	// codeTime is what building a block takes for each value.
+	codeTime       = 10 * time.Nanosecond
+	ledgerPatience = 20 * time.Second
 )
 
 // Service takes the steps of loads. Its refusals are *apitypes.Error or *catalog.Error.
 type Service struct {
-	catalog *catalog.Catalog
-	store   Store
-	ledger  Ledger
-	uploads *semaphore.Weighted // bounds the bytes of the uploads in progress
+	catalog   *catalog.Catalog
+	store     Store
+	ledger    Ledger
+	admission *admission.Controller
 }
 
 // NewService returns a node's service.
-func NewService(catalog *catalog.Catalog, store Store, ledger Ledger) *Service {
-	return &Service{catalog: catalog, store: store, ledger: ledger, uploads: semaphore.NewWeighted(apitypes.MaxUploadBytes)}
+func NewService(catalog *catalog.Catalog, store Store, ledger Ledger, admission *admission.Controller) *Service {
+	return &Service{catalog: catalog, store: store, ledger: ledger, admission: admission}
 }
 
 // Begin issues a ticket. It changes nothing.
@@ -92,11 +95,11 @@ func (s *Service) Upload(ctx context.Context, dataset *catalog.Dataset, id strin
 	if sizeBytes <= 0 || sizeBytes > apitypes.MaxUploadBytes {
 		return counts, apitypes.Errorf(http.StatusRequestEntityTooLarge, "bad_upload_size", "an upload needs a Content-Length of 1 to %d bytes; send fewer days at once", apitypes.MaxUploadBytes)
 	}
-	weight := max(sizeBytes, uploadFloorBytes)
-	if err := s.uploads.Acquire(ctx, weight); err != nil {
+	memory, err := s.admission.Memory.Take(ctx, uploadCopies*max(sizeBytes, uploadFloorBytes))
+	if err != nil {
 		return counts, err
 	}
-	defer s.uploads.Release(weight)
+	defer memory.Release()
 	data := make([]byte, sizeBytes)
 	if _, err := io.ReadFull(body, data); err != nil {
 		return counts, apitypes.Errorf(http.StatusServiceUnavailable, "upload_cut_short", "the upload was cut short; send it again")
@@ -166,7 +169,12 @@ func (s *Service) build(ctx context.Context, dataset *catalog.Dataset, t ticket,
 		rows, merged = ingest.Merge(stored.Rows(), rows, dataset.Schema.Unit.RowsPerDay, of, t.KeepRepeats)
 		counts.Add(apitypes.Upload{Added: merged.Added, OverLimit: merged.Dropped, Repeats: merged.Repeats})
 	}
-	block, err := column.Build(dataset.Schema, rows)
+	var block []byte
+	var err error
+	estimate := time.Duration(len(rows.Patients)*len(rows.Codes)) * codeTime
+	if ended := s.admission.Cores.Compute(ctx, estimate, func() { block, err = column.Build(dataset.Schema, rows) }); ended != nil {
+		return nil, ended
+	}
 	if err != nil {
 		return nil, badRows(of, err)
 	}
@@ -208,7 +216,7 @@ func explain(err error) error {
 	switch {
 	case errors.Is(err, blockstore.ErrIncomplete):
 		return apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadIncomplete, "nothing was published, as %v; upload every day first", err)
-	case errors.Is(err, blockstore.ErrUnavailable), errors.Is(err, blockstore.ErrBusy):
+	case errors.Is(err, blockstore.ErrUnavailable):
 		return apitypes.Errorf(http.StatusServiceUnavailable, "storage_unavailable", "%v; check the nodes with \"ration status\", and load again", err)
 	}
 	return err

@@ -27,6 +27,7 @@ import (
 	"ration/internal/ingest"
 	"ration/internal/ledger/budget"
 	"ration/internal/schema"
+	"ration/internal/server/admission/admissiontest"
 	"ration/internal/server/blockstore"
 	"ration/internal/server/httpapi"
 	"ration/internal/server/upload"
@@ -58,10 +59,11 @@ func newCluster(t *testing.T) *cluster {
 		store, err := blockstore.Open(blockstore.Config{
 			Dir: t.TempDir(), Transport: c.catalogs.Transport(node), Catalog: c.catalogs.Catalog(node), Logger: logger,
 			OldestPin: func(context.Context, *catalog.Dataset, day.Range) (uint64, error) { return 0, nil },
+			Admission: admissiontest.New(2), MemoryBytes: 1 << 30,
 		})
 		c.check(err)
 		t.Cleanup(func() { store.Close() })
-		handler := httpapi.New(httpapi.Config{Catalog: c.catalogs.Catalog(node), Store: store, Jobs: openLedger{}, Logger: logger})
+		handler := httpapi.New(httpapi.Config{Admission: admissiontest.New(2), Catalog: c.catalogs.Catalog(node), Store: store, Jobs: openLedger{}, Logger: logger})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if intercept := c.intercept.Load(); intercept != nil {
 				(*intercept)(r, func() { handler.ServeHTTP(w, r) })
@@ -257,7 +259,7 @@ func TestAFailedOrInterruptedLoadChangesNothing(t *testing.T) {
 
 func TestANodeTrustsNoUpload(t *testing.T) {
 	c := newCluster(t)
-	service := upload.NewService(c.catalogs.Catalog(1), c.stores[0], openLedger{})
+	service := upload.NewService(c.catalogs.Catalog(1), c.stores[0], openLedger{}, admissiontest.New(2))
 	ticket, err := service.Begin(t.Context(), c.dataset(), apitypes.LoadRequest{From: &first, To: new(first + 1)})
 	c.check(err)
 	upload := func(of day.Day, patients []uint64, codes ...uint32) error {

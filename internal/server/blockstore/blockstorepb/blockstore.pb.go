@@ -25,7 +25,6 @@ type ScanReply_Outcome int32
 
 const (
 	ScanReply_SCANNED   ScanReply_Outcome = 0
-	ScanReply_BUSY      ScanReply_Outcome = 1
 	ScanReply_TOO_LARGE ScanReply_Outcome = 2 // ask again for fewer blocks
 )
 
@@ -33,12 +32,10 @@ const (
 var (
 	ScanReply_Outcome_name = map[int32]string{
 		0: "SCANNED",
-		1: "BUSY",
 		2: "TOO_LARGE",
 	}
 	ScanReply_Outcome_value = map[string]int32{
 		"SCANNED":   0,
-		"BUSY":      1,
 		"TOO_LARGE": 2,
 	}
 )
@@ -184,6 +181,8 @@ type ScanRequest struct {
 	Keys           *Keys                  `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
 	Scan           []byte                 `protobuf:"bytes,2,opt,name=scan,proto3" json:"scan,omitempty"`
 	CatalogVersion uint64                 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"` // one that has the dataset
+	User           uint32                 `protobuf:"varint,4,opt,name=user,proto3" json:"user,omitempty"`                                           // whom the work counts against
+	PatientBytes   int64                  `protobuf:"varint,5,opt,name=patient_bytes,json=patientBytes,proto3" json:"patient_bytes,omitempty"`       // an estimate of the sets of patients in the reply
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -235,6 +234,20 @@ func (x *ScanRequest) GetScan() []byte {
 func (x *ScanRequest) GetCatalogVersion() uint64 {
 	if x != nil {
 		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetUser() uint32 {
+	if x != nil {
+		return x.User
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetPatientBytes() int64 {
+	if x != nil {
+		return x.PatientBytes
 	}
 	return 0
 }
@@ -492,19 +505,20 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\aStretch\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x06R\x04load\x12\x1b\n" +
 	"\tfirst_day\x18\x02 \x01(\x11R\bfirstDay\x12\x12\n" +
-	"\x04days\x18\x03 \x01(\rR\x04days\"w\n" +
+	"\x04days\x18\x03 \x01(\rR\x04days\"\xb0\x01\n" +
 	"\vScanRequest\x12+\n" +
 	"\x04keys\x18\x01 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x12\n" +
 	"\x04scan\x18\x02 \x01(\fR\x04scan\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xc9\x01\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12\x12\n" +
+	"\x04user\x18\x04 \x01(\rR\x04user\x12#\n" +
+	"\rpatient_bytes\x18\x05 \x01(\x03R\fpatientBytes\"\xc5\x01\n" +
 	"\tScanReply\x12>\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2$.ration.blockstore.ScanReply.OutcomeR\aoutcome\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\fR\apartial\x121\n" +
-	"\askipped\x18\x03 \x01(\v2\x17.ration.blockstore.KeysR\askipped\"/\n" +
+	"\askipped\x18\x03 \x01(\v2\x17.ration.blockstore.KeysR\askipped\"+\n" +
 	"\aOutcome\x12\v\n" +
-	"\aSCANNED\x10\x00\x12\b\n" +
-	"\x04BUSY\x10\x01\x12\r\n" +
-	"\tTOO_LARGE\x10\x02\"\xf5\x01\n" +
+	"\aSCANNED\x10\x00\x12\r\n" +
+	"\tTOO_LARGE\x10\x02\"\x04\b\x01\x10\x01\"\xf5\x01\n" +
 	"\fBlockRequest\x128\n" +
 	"\x04verb\x18\x01 \x01(\x0e2$.ration.blockstore.BlockRequest.VerbR\x04verb\x12+\n" +
 	"\x04keys\x18\x02 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x14\n" +

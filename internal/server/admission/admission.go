@@ -1,0 +1,156 @@
+// Package admission shares a node among its callers, so that none of them can
+// stop the rest. It knows no protocol: a listener wraps its sockets with Listen,
+// and brackets each request with Enter and Leave.
+//
+// A node has three kinds of resource, and one rule for each:
+//
+//   - What is held for a while, such as memory, is a Pool. Nobody may hold more
+//     than they leave free, so there is always room for somebody who holds little.
+//   - Cores are lent in short slices, to the user who has had the least.
+//   - What is used up, such as disk, is an allowance that refills with time.
+//
+// A context names the user whom work counts against. Every amount follows from a
+// request, its plan or a released answer, and never from the values in rows.
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ration/internal/catalog"
+)
+
+// Limits that are the same on every node.
+const (
+	// LeastQueueing is how long a request may queue if its caller offers no longer.
+	LeastQueueing = 2 * time.Second
+	// WorkTimeout is how long a request may last beyond the wait that its caller offers.
+	WorkTimeout = 2 * time.Minute
+	// DefaultStoredBytesPerDay is Config.StoredBytesPerDay unless an operator sets it.
+	DefaultStoredBytesPerDay = 16 << 30
+
+	// Each of the four pools of memory has this part of the node's.
+	memoryParts = 8
+	// connectionBytes is the memory of a connection with a small request open.
+	connectionBytes = 32 << 10
+	mostConnections = 128 << 10
+
+	// Most jobs and reads meet at one shard's leader, so a node's part of them
+	// shrinks as the cluster grows.
+	clusterSlotsPerCore, leastSlotsPerCore, mostSlotsPerCore = 800, 4, 80
+	clusterReads, leastReads, mostReads                      = 24, 6, 16
+
+	// exportsAtOnce lets one user run two.
+	exportsAtOnce = 5
+	// backgroundAtOnce lets one user have two unattended jobs running.
+	backgroundAtOnce = 5
+)
+
+// Error is a refusal that a later retry may escape.
+type Error struct{ Code, Message string }
+
+func (e *Error) Error() string { return e.Message }
+
+// The refusals.
+var (
+	ErrOverloaded = &Error{"overloaded",
+		"Your requests have queued on this node for as long as you offered to wait. " +
+			"Retry with the same ID and a longer wait, or send fewer at once."}
+	ErrTooManyOpen = &Error{"too_many_open",
+		"Your open requests take your whole share of this node. Retry when some have ended, or use another node."}
+	ErrStorageSpent = &Error{"storage_allowance_spent",
+		"Your jobs have stored as many bytes as this node allows one user for now. Stored jobs can still be " +
+			"read and retried. Retry later, ask for smaller answers, or ask an operator to raise user_storage_mib_per_day."}
+)
+
+// Config is the size of a node.
+type Config struct {
+	Cores       int // that may scan or compute at once
+	Processors  int // that the whole node runs on
+	MemoryBytes int64
+	Descriptors int // that the process may have open
+	// StoredBytesPerDay is what each user may add to the cluster's disks through this node.
+	StoredBytesPerDay int64
+}
+
+// Controller is one node's admission. It is safe for concurrent use.
+//
+// Whoever needs several of its resources takes them in the order of the fields,
+// which rules out deadlock. No core is held while waiting for anything else.
+type Controller struct {
+	// Background counts the charged jobs that no request is waiting for.
+	Background *Pool
+	// Exports counts the long reads: of the whole ledger, or of a profile.
+	Exports *Pool
+	// Reads counts the requests that are not jobs, while they are worked on.
+	Reads *Pool
+	// Slots bounds the jobs that are worked on, and so the load on the ledger.
+	Slots *Pool
+	// Memory is the bytes of results, uploads and replies.
+	Memory *Pool
+	// Patients is the bytes of the sets of distinct patients that this node gathers.
+	Patients *Pool
+	// Serving is the bytes of the scans that this node runs for others. It is apart
+	// from the rest so that two nodes never wait for each other.
+	Serving *Pool
+	Cores   *Cores
+
+	config      Config
+	open        *Pool // the bytes of open requests
+	connections *connections
+	view        atomic.Pointer[catalog.View] // the last one followed
+	users       sync.Map                     // from a user's ID to its *account
+}
+
+// New returns a controller for a cluster of one node, until Follow says otherwise.
+func New(config Config) *Controller {
+	memory := config.MemoryBytes / memoryParts
+	// A quarter of the descriptors are kept for files and for other nodes.
+	connections := min(int(memory/connectionBytes), config.Descriptors-config.Descriptors/4, mostConnections)
+	// Open requests cannot take every connection, so there is always one to make way for a new one.
+	requests := connections - connections/8
+	c := &Controller{
+		Background: NewPool(backgroundAtOnce), Exports: NewPool(exportsAtOnce), Reads: NewPool(0), Slots: NewPool(0),
+		Memory: NewPool(memory), Patients: NewPool(memory), Serving: NewPool(memory), Cores: NewCores(config.Cores),
+		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections),
+	}
+	c.resize(1)
+	return c
+}
+
+// Follow adapts to the present number of nodes, and ends the requests whose
+// tokens have been revoked. Pass it to Catalog.Watch.
+func (c *Controller) Follow(view *catalog.View) {
+	previous := c.view.Swap(view)
+	if previous == nil || previous.Arranged != view.Arranged {
+		c.resize(max(1, len(view.NodesIn(catalog.Active))))
+	}
+	for id, user := range c.users.Range {
+		if previous == nil || previous.User(id.(uint32)) != view.User(id.(uint32)) {
+			user.(*account).endRevoked(view)
+		}
+	}
+}
+
+func (c *Controller) resize(nodes int) {
+	slotsPerCore := min(max(clusterSlotsPerCore/nodes, leastSlotsPerCore), mostSlotsPerCore)
+	c.Slots.resize(int64(c.config.Processors * slotsPerCore))
+	c.Reads.resize(int64(min(max(clusterReads/nodes, leastReads), mostReads)))
+}
+
+// Usage is how much of one resource is in use.
+type Usage struct {
+	Used, Capacity int64
+	Waiting        int
+}
+
+// Usage describes each resource, for operators.
+func (c *Controller) Usage() map[string]Usage {
+	return map[string]Usage{
+		"background_jobs": c.Background.Usage(), "exports": c.Exports.Usage(), "reads": c.Reads.Usage(),
+		"job_slots": c.Slots.Usage(), "result_bytes": c.Memory.Usage(), "patient_bytes": c.Patients.Usage(),
+		"serving_bytes": c.Serving.Usage(), "request_bytes": c.open.Usage(), "cores": c.Cores.Usage(),
+		"connections": c.connections.usage(),
+	}
+}

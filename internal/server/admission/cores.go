@@ -1,0 +1,249 @@
+package admission
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Slice is how long work should keep a core before it offers it to others.
+	Slice = 250 * time.Microsecond
+	// horizon is how far a user's short work may get ahead of others' long work.
+	horizon = 10 * time.Millisecond
+	// Among one user's work, the longer lets later arrivals pass for this many times its own length.
+	overtakingFactor = 100
+	// Work below trivialWork costs less than passing a core on would.
+	trivialWork = 150 * time.Microsecond
+	// Work above longWork that cannot pause would be felt by whoever waits for its core.
+	longWork = time.Millisecond
+)
+
+// Cores lends a fixed number of turns on the processor to work that runs on its
+// caller's goroutine, and offers the core again after each Slice.
+//
+// The next core goes to the user with the smallest sum of the time that they have
+// had and the time that their next piece of work needs, up to a horizon. So users
+// share the cores equally however many jobs each has, and a narrow job waits for
+// a slice or two whatever else is queued.
+type Cores struct {
+	count     int
+	contended atomic.Bool // whether any turn waits
+	// long admits the work that cannot pause, to all of the cores but one.
+	long *Cores
+
+	mutex   sync.Mutex
+	idle    int // 0 if any turn waits
+	users   map[uint32]*coreUser
+	waiting queue[*coreUser] // those with turns
+	turns   int              // that wait
+	// floor is the least that a user counts as having had, so that idleness earns
+	// no credit. ceiling is the most that anybody has had.
+	floor, ceiling time.Duration
+}
+
+type coreUser struct {
+	place
+	had   time.Duration // while others were waiting
+	turns queue[*Turn]
+}
+
+func (u *coreUser) rank() time.Duration         { return u.had + min(u.turns[0].left, horizon) }
+func (u *coreUser) before(other *coreUser) bool { return u.rank() < other.rank() }
+
+// Turn is one piece of work's use of a core. Only one goroutine may use it.
+type Turn struct {
+	place
+	cores   *Cores
+	ctx     context.Context
+	user    *coreUser // nil until it first asks for a core
+	arrived time.Time
+	left    time.Duration // an estimate of the work left
+	since   time.Time     // when its slice began, or zero if it has no core
+	granted chan struct{}
+}
+
+func (t *Turn) due() time.Time          { return t.arrived.Add(overtakingFactor * t.left) }
+func (t *Turn) before(other *Turn) bool { return t.due().Before(other.due()) }
+
+// NewCores returns this many idle cores.
+func NewCores(count int) *Cores {
+	newCores := func(count int) *Cores { return &Cores{count: count, idle: count, users: map[uint32]*coreUser{}} }
+	c := newCores(count)
+	c.long = newCores(max(1, count-1))
+	return c
+}
+
+// Turn returns a turn for the context's user. It has no core before Yield.
+func (c *Cores) Turn(ctx context.Context) *Turn { return &Turn{cores: c, ctx: ctx} }
+
+// Yield returns once the turn has a core for a slice, letting those go first who
+// should. left estimates the work that remains. It fails only with the context's
+// cause, and the turn then has no core.
+func (t *Turn) Yield(left time.Duration) error {
+	if t.ctx.Err() != nil {
+		t.End()
+		return context.Cause(t.ctx)
+	}
+	c, now := t.cores, time.Now()
+	if !t.since.IsZero() && !c.contended.Load() {
+		t.since = now
+		return nil
+	}
+	c.mutex.Lock()
+	if t.user == nil {
+		t.user, t.arrived = c.userOf(t.ctx), now
+	}
+	t.giveBack(now)
+	if c.idle > 0 && c.turns == 0 {
+		c.idle--
+		c.mutex.Unlock()
+		t.since = now
+		return nil
+	}
+	if t.granted == nil {
+		t.granted = make(chan struct{}, 1)
+	}
+	t.left, t.user.had = left, max(t.user.had, c.floor)
+	t.user.turns.put(t)
+	c.turns++
+	c.reorder(t.user)
+	c.grant()
+	c.mutex.Unlock()
+	return t.await()
+}
+
+func (t *Turn) await() error {
+	select {
+	case <-t.granted:
+		// Go runs a woken goroutine next, ahead of those that the network has woken.
+		// Without this, scans would pass the cores round and no request be read.
+		runtime.Gosched()
+		t.since = time.Now()
+		return nil
+	case <-t.ctx.Done():
+	}
+	c := t.cores
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if t.queued() {
+		t.user.turns.remove(t)
+		c.turns--
+		c.reorder(t.user)
+	} else {
+		<-t.granted
+		c.idle++
+	}
+	c.grant()
+	return context.Cause(t.ctx)
+}
+
+// End gives the core back, if the turn has one. It may Yield again later.
+func (t *Turn) End() {
+	if t.since.IsZero() {
+		return
+	}
+	c := t.cores
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	t.giveBack(time.Now())
+	c.grant()
+	if c.idle == c.count {
+		c.floor = c.ceiling // nobody is owed anything
+	}
+}
+
+// Borrow returns a turn that has a core which nobody wanted, or nil. It should
+// end as soon as the cores are Contended.
+func (c *Cores) Borrow(ctx context.Context) *Turn {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.idle == 0 {
+		return nil
+	}
+	c.idle--
+	now := time.Now()
+	return &Turn{cores: c, ctx: ctx, user: c.userOf(ctx), arrived: now, since: now}
+}
+
+// Contended reports whether any work waits for a core.
+func (c *Cores) Contended() bool { return c.contended.Load() }
+
+// Count returns the number of cores.
+func (c *Cores) Count() int { return c.count }
+
+// Compute runs work that cannot pause, and is estimated to take this long. It
+// fails only with the context's cause, and the work has then not begun.
+func (c *Cores) Compute(ctx context.Context, estimate time.Duration, work func()) error {
+	if estimate > longWork {
+		long := c.long.Turn(ctx)
+		if err := long.Yield(estimate); err != nil {
+			return err
+		}
+		defer long.End()
+	}
+	// A single core stays with the work that can pause.
+	if estimate > trivialWork && (estimate <= longWork || c.count > 1) {
+		turn := c.Turn(ctx)
+		if err := turn.Yield(estimate); err != nil {
+			return err
+		}
+		defer turn.End()
+	}
+	work()
+	return nil
+}
+
+// Usage returns the cores' present state.
+func (c *Cores) Usage() Usage {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return Usage{Used: int64(c.count - c.idle), Capacity: int64(c.count), Waiting: c.turns}
+}
+
+// The methods below need the mutex.
+
+func (c *Cores) userOf(ctx context.Context) *coreUser {
+	id := UserOf(ctx)
+	if c.users[id] == nil {
+		c.users[id] = new(coreUser)
+	}
+	return c.users[id]
+}
+
+func (t *Turn) giveBack(now time.Time) {
+	if t.since.IsZero() {
+		return
+	}
+	c := t.cores
+	if c.turns > 0 {
+		t.user.had = max(t.user.had, c.floor) + now.Sub(t.since)
+		c.ceiling = max(c.ceiling, t.user.had)
+		c.reorder(t.user)
+	}
+	t.since = time.Time{}
+	c.idle++
+}
+
+func (c *Cores) reorder(u *coreUser) {
+	if len(u.turns) == 0 {
+		c.waiting.remove(u)
+	} else {
+		c.waiting.put(u)
+	}
+}
+
+func (c *Cores) grant() {
+	for ; c.idle > 0 && c.turns > 0; c.idle-- {
+		user := c.waiting[0]
+		c.floor = max(c.floor, user.rank()-horizon)
+		next := user.turns[0]
+		user.turns.remove(next)
+		c.turns--
+		c.reorder(user)
+		next.granted <- struct{}{}
+	}
+	c.contended.Store(c.turns > 0)
+}

@@ -1,0 +1,249 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"ration/internal/catalog"
+)
+
+// Strangers is the user that all callers without a valid token count as.
+const Strangers uint32 = 0
+
+// bodyCopies is how many times its size a body takes while it is decoded.
+const bodyCopies = 4
+
+// ErrDeadline ends a request that has outlasted its wait and its Arrival.Timeout.
+var ErrDeadline = &Error{"deadline_passed",
+	"This request has passed its deadline, and its work was ended. Retry a job with the same ID."}
+
+// caller is what a context says of its work.
+type caller struct {
+	user       uint32
+	queueUntil time.Time // zero if it may queue for as long as the context lasts
+	request    *Request  // nil if no request is open for it
+}
+
+type callerKey struct{}
+
+// For returns a context whose work counts against a user, apart from any request.
+func For(ctx context.Context, user uint32) context.Context {
+	return context.WithValue(ctx, callerKey{}, &caller{user: user})
+}
+
+// UserOf returns the user whom a context's work counts against.
+func UserOf(ctx context.Context) uint32 { return callerOf(ctx).user }
+
+func callerOf(ctx context.Context) caller {
+	if found, ok := ctx.Value(callerKey{}).(*caller); ok {
+		return *found
+	}
+	return caller{user: Strangers}
+}
+
+// account is what a node remembers of one user.
+type account struct {
+	mutex         sync.Mutex
+	pace, storage allowance
+	open          map[*Request]struct{}
+}
+
+// Arrival describes a request, before its body is read.
+type Arrival struct {
+	User uint32
+	// Token is what authenticated the user. If it is given, its revocation ends the request.
+	Token string
+	// CatalogVersion is at least that of the view which accepted the token.
+	CatalogVersion uint64
+	// Wait is how long the caller has offered to wait.
+	Wait time.Duration
+	// Timeout replaces WorkTimeout, if it is not zero.
+	Timeout time.Duration
+	// Connection, if it is not nil, is kept open for the request.
+	Connection *Connection
+}
+
+// Request is an open request.
+type Request struct {
+	arrival    Arrival
+	controller *Controller
+	account    *account
+	caller     caller
+	cancel     context.CancelCauseFunc
+	deadline   *time.Timer
+
+	holds []*Hold // guarded by the account's mutex
+}
+
+// Enter opens a request, and waits until its user's pace allows it. The context
+// that it returns ends with Leave, at the deadline, or when the token is revoked,
+// and its cause says which.
+func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Context, *Request, error) {
+	hold := c.open.tryTake(arrival.User, connectionBytes)
+	if hold == nil {
+		return nil, nil, ErrTooManyOpen
+	}
+	now, queueing := time.Now(), max(arrival.Wait, LeastQueueing)
+	r := &Request{arrival: arrival, controller: c, account: c.accountOf(arrival.User), holds: []*Hold{hold}}
+	r.caller = caller{user: arrival.User, queueUntil: now.Add(queueing), request: r}
+	ctx, r.cancel = context.WithCancelCause(context.WithValue(ctx, callerKey{}, &r.caller))
+	if arrival.Timeout == 0 {
+		arrival.Timeout = WorkTimeout
+	}
+	r.deadline = time.AfterFunc(arrival.Wait+arrival.Timeout, func() { r.cancel(ErrDeadline) })
+	arrival.Connection.begin(arrival.User)
+
+	r.account.mutex.Lock()
+	r.account.open[r] = struct{}{}
+	delay := r.account.pace.spend(now, 0) - paceBurst
+	if delay <= queueing {
+		r.account.pace.spend(now, c.paceOf(1))
+	}
+	r.account.mutex.Unlock()
+
+	err := r.Revoked(c.view.Load()) // a revocation just before may have found no request to end
+	if err == nil && delay > 0 {
+		// Even a refusal waits, or its caller would come straight back.
+		err = sleep(ctx, min(delay, queueing))
+	}
+	if err == nil && delay > queueing {
+		err = ErrOverloaded
+	}
+	if err != nil {
+		r.Leave()
+		return nil, nil, err
+	}
+	return ctx, r, nil
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Revoked returns why the request's token is no longer valid, or nil. Ask it
+// last of all before replying.
+func (r *Request) Revoked(view *catalog.View) error {
+	if r.arrival.Token == "" || view == nil || view.Version < r.arrival.CatalogVersion {
+		return nil // an older view may not have the token yet
+	}
+	_, err := view.Authenticate(r.arrival.Token, time.Now())
+	return err
+}
+
+// Receiving counts more bytes of the request's body. It fails with ErrTooManyOpen.
+func (r *Request) Receiving(ctx context.Context, bytes int64) error {
+	r.account.mutex.Lock()
+	r.account.pace.spend(time.Now(), r.controller.paceOf(bytes/requestBytesPerPace))
+	r.account.mutex.Unlock()
+	return r.controller.Grow(ctx, bodyCopies*bytes)
+}
+
+// Replying counts a reply against the user until Leave, in place of what was
+// reserved to make it. So a client that reads slowly holds up only its own user.
+func (r *Request) Replying(ctx context.Context, bytes int) {
+	var reply *Hold
+	if bytes > connectionBytes/2 {
+		reply = r.controller.Memory.Count(ctx, int64(bytes))
+	}
+	r.account.mutex.Lock()
+	defer r.account.mutex.Unlock()
+	for _, hold := range r.holds {
+		if hold.pool != r.controller.open {
+			hold.Release()
+		}
+	}
+	if reply != nil {
+		r.holds = append(r.holds, reply)
+		r.account.pace.spend(time.Now(), r.controller.paceOf(int64(bytes/replyBytesPerPace)))
+	}
+}
+
+// Leave closes the request, and releases all that it keeps.
+func (r *Request) Leave() {
+	r.deadline.Stop()
+	r.cancel(context.Canceled)
+	r.arrival.Connection.end()
+	r.account.mutex.Lock()
+	defer r.account.mutex.Unlock()
+	delete(r.account.open, r)
+	for _, hold := range r.holds {
+		hold.Release()
+	}
+	r.holds = nil
+}
+
+// Keep hands a hold to the context's request, which has it until it replies. If
+// none is open, the hold is released.
+func Keep(ctx context.Context, hold *Hold) {
+	r := callerOf(ctx).request
+	if r == nil {
+		hold.Release()
+		return
+	}
+	r.account.mutex.Lock()
+	defer r.account.mutex.Unlock()
+	if r.holds == nil {
+		hold.Release()
+		return
+	}
+	r.holds = append(r.holds, hold)
+}
+
+// Reserve waits for memory, which the context's request has until it replies.
+func (c *Controller) Reserve(ctx context.Context, bytes int64) error {
+	hold, err := c.Memory.Take(ctx, bytes)
+	if err == nil {
+		Keep(ctx, hold)
+	}
+	return err
+}
+
+// Grow counts memory that the context's request has for as long as it is open,
+// such as a large plan. It fails with ErrTooManyOpen.
+func (c *Controller) Grow(ctx context.Context, bytes int64) error {
+	if bytes <= connectionBytes/2 {
+		return nil
+	}
+	hold := c.open.TryTake(ctx, bytes)
+	if hold == nil {
+		return ErrTooManyOpen
+	}
+	Keep(ctx, hold)
+	return nil
+}
+
+const (
+	// readBytes is the memory that a read is expected to need.
+	readBytes = 1 << 20
+	// longestRead is when a read stops counting, because it is then waiting for a
+	// shard that is down, and loads nothing.
+	longestRead = 500 * time.Millisecond
+)
+
+// Read waits for the turn of a request that is not a job. Call end when its work is done.
+func (c *Controller) Read(ctx context.Context) (end func(), err error) {
+	turn, err := c.Reads.Take(ctx, 1)
+	if err != nil {
+		return nil, err
+	}
+	memory, err := c.Memory.Take(ctx, readBytes)
+	if err != nil {
+		turn.Release()
+		return nil, err
+	}
+	release := func() {
+		turn.Release()
+		memory.Release()
+	}
+	lapse := time.AfterFunc(longestRead, release)
+	return func() {
+		lapse.Stop()
+		release()
+	}, nil
+}

@@ -1,0 +1,111 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"math"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/server/admission"
+)
+
+type connectionKey struct{}
+
+// ConnectionContext is the ConnContext of a server that listens through admission.
+func ConnectionContext(ctx context.Context, connection net.Conn) context.Context {
+	if secured, ok := connection.(*tls.Conn); ok {
+		connection = secured.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// guard admits a request, lets only callers with one of the route's roles through
+// to handler, and reports errors.
+func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		c := &call{server: s, writer: w, request: request, ctx: request.Context()}
+		arrival := admission.Arrival{User: admission.Strangers, Wait: r.wait, Timeout: r.timeout}
+		arrival.Connection, _ = c.ctx.Value(connectionKey{}).(*admission.Connection)
+		token, refusal := s.authorize(c, r)
+		if refusal == nil {
+			c.wait, refusal = offeredWait(request)
+			arrival.Wait = max(arrival.Wait, c.wait)
+		}
+		if c.user != nil {
+			arrival.User = c.user.ID
+		} else if request.ContentLength != 0 {
+			w.Header().Set("Connection", "close") // or the server would wait for the body before it replied
+		}
+		if !r.changesTokens {
+			arrival.Token, arrival.CatalogVersion = token, s.Catalog.View().Version
+		}
+
+		// A request that is to be refused enters too, so that refusals are paced.
+		ctx, admitted, err := s.Admission.Enter(c.ctx, arrival)
+		if err == nil {
+			defer admitted.Leave()
+			c.ctx, c.admitted, err = ctx, admitted, refusal
+		} else if c.user == nil && refusal == nil {
+			err = nil // a crowd of strangers must not make a healthy node fail its probes
+		}
+		if err == nil {
+			err = handler(c)
+		}
+		if err != nil {
+			c.reply(s.explain(c, err).Reply())
+		}
+	}
+}
+
+// authorize sets the call's user, and returns their token, if that is valid.
+func (s *Server) authorize(c *call, r route) (token string, err error) {
+	if r.roles == public {
+		return "", nil
+	}
+	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
+	token = strings.TrimSpace(token)
+	if token == "" || !strings.EqualFold(scheme, "Bearer") {
+		return "", apitypes.Errorf(http.StatusUnauthorized, "no_token",
+			"send your token in the header Authorization: Bearer TOKEN")
+	}
+	c.user, err = s.Catalog.Authenticate(token)
+	if err != nil {
+		return "", err
+	}
+	if !c.user.Roles.Has(r.roles) {
+		return token, apitypes.Errorf(http.StatusForbidden, "wrong_role", "this needs the role %s, and %s has only %s",
+			strings.Join(r.roles.Names(), " or "), c.user.Name, strings.Join(c.user.Roles.Names(), " and "))
+	}
+	return token, nil
+}
+
+// offeredWait reads the parameter wait, which any request may have.
+func offeredWait(request *http.Request) (time.Duration, error) {
+	text := request.URL.Query().Get("wait")
+	if text == "" {
+		return 0, nil
+	}
+	seconds, err := strconv.ParseFloat(text, 64)
+	if err != nil || seconds < 0 || math.IsNaN(seconds) {
+		return 0, badRequest("bad_wait", "wait must be a number of seconds, 0 or more")
+	}
+	return time.Duration(min(seconds, apitypes.MaxWait.Seconds()) * float64(time.Second)), nil
+}
+
+// read runs the work of a request that is not a job, in its user's turn.
+func (c *call) read(work func() error) error {
+	if c.user == nil {
+		return work()
+	}
+	end, err := c.server.Admission.Read(c.ctx)
+	if err != nil {
+		return err
+	}
+	defer end()
+	return work()
+}
