@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -8,14 +9,20 @@ import (
 	"testing"
 
 	"ration/client"
+	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/server/admission/admissiontest"
 	"ration/internal/server/httpapi"
 )
 
+// noShards is a ledger on which every revocation is in force at once.
+type noShards struct{ httpapi.Accounts }
+
+func (noShards) AwaitRevocation(context.Context, *catalog.User) error { return nil }
+
 func TestALostReplyLosesNoToken(t *testing.T) {
 	catalogs := catalogtest.New(t, 1, 1, 1)
-	handler := httpapi.New(httpapi.Config{Admission: admissiontest.New(2), Catalog: catalogs.Catalog(1), Logger: slog.New(slog.DiscardHandler)})
+	handler := httpapi.New(httpapi.Config{Admission: admissiontest.New(2), Catalog: catalogs.Catalog(1), Accounts: noShards{}, Logger: slog.New(slog.DiscardHandler)})
 	var loseReply atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if handler.ServeHTTP(w, r); loseReply.Swap(false) {

@@ -487,6 +487,7 @@ class Receipt(NamedTuple):
     cost: int
     data_version: int
     seal: bytes
+    answer: bytes  # its hash
     signature: bytes
     charge: tuple[int, Mark] | None  # the home, and its log just after the charge
 
@@ -498,7 +499,7 @@ def open_reply(key: bytes, dataset: str, cap: Cap, text: bytes) -> Receipt | Pro
         signed = reply.get("receipt")
         if signed is None and reply.get("rows") is None and reply.get("state") != "answered":
             return "not_answers"
-        if signed is None or signed["format"] != 1:
+        if signed is None or signed["format"] not in (1, 2):
             raise ValueError("it is an answer without a receipt of a known format")
         signature = base64.b64decode(signed.pop("signature"), validate=True)
         if not is_signed(key, canonical(signed).encode(), signature):
@@ -522,10 +523,12 @@ def open_reply(key: bytes, dataset: str, cap: Cap, text: bytes) -> Receipt | Pro
             return Problem("underpriced", f"it paid {to_rho(cost)} for noise of {to_rho(math.ceil(price))}")
         if charge is not None:
             charge = int(charge["shard"]), Mark(int(charge["charges"]), bytes.fromhex(charge["chain"]))
-        seal, version = sha256(canonical(release).encode()), int(release["data_version"])
-        return Receipt(
-            str(signed["analyst"]), str(signed["job"]), days, cost, version, seal, signature, charge
-        )
+        sealed = release
+        if signed["format"] == 2:
+            sealed = {name: release[name] for name in ("data_version", "noise", "nonce")}
+        seal, version = sha256(canonical(sealed).encode()), int(release["data_version"])
+        analyst, job, shown = str(signed["analyst"]), str(signed["job"]), release["answer_sha256"]
+        return Receipt(analyst, job, days, cost, version, seal, bytes.fromhex(shown), signature, charge)
     except UNUSABLE as error:
         return Problem("malformed", f"it is unusable: {error!r}")
 
@@ -567,6 +570,7 @@ def check_answers(ledger: Ledger, lines: Iterable[bytes]) -> dict[str, int]:
     counts = dict.fromkeys(("charged", "reused", "repeated", "other_datasets", "not_answers"), 0)
     by_seal = {job.seal: job for shard in ledger.shards for job in shard.jobs.values() if job.is_paid()}
     signatures: dict[tuple[str, str, int], bytes] = {}
+    answer_of: dict[bytes, bytes] = {}  # by seal
     for number, reply in enumerate(open_replies(ledger, lines), 1):
         if isinstance(reply, str):
             counts[reply] += 1
@@ -578,6 +582,8 @@ def check_answers(ledger: Ledger, lines: Iterable[bytes]) -> dict[str, int]:
         key = reply.analyst, reply.job, ledger.shard_of(reply.days[-1])
         if problem := find_charge(ledger, by_seal, reply):
             ledger.fail(problem.code, f"{name} {problem.message}")
+        elif answer_of.setdefault(reply.seal, reply.answer) != reply.answer:
+            ledger.fail("two_answers", f"{name} is a second answer for one charge")
         elif signatures.get(key) == reply.signature:
             counts["repeated"] += 1
         elif key in signatures or (reply.charge is None and not ledger.claim_id(*key)):

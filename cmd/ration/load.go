@@ -126,9 +126,6 @@ func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
 	case report.LoadedDays > 0 && !dryRun:
 		fmt.Fprintf(w, "This replaces the earlier rows of %s; spend is unchanged.\n", counted(int64(report.LoadedDays), "day"))
 	}
-	if !report.Ready && !dryRun {
-		fmt.Fprintln(w, "Part of the ledger is unreachable. Its days open for jobs when it returns.")
-	}
 	if len(report.Findings) == 0 {
 		return
 	}

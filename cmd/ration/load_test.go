@@ -11,7 +11,6 @@ import (
 
 func TestLoadReportNamesLinesAndKeepsValuesText(t *testing.T) {
 	report := &load.Report{Dataset: "visits", From: client.Date(2026, 12, 1), To: client.Date(2026, 12, 7), LoadedDays: 1}
-	report.Ready = true
 	report.Report = ingest.Report{Rows: 10, Kept: 7, OtherDays: 2, Dropped: 1, EmptyDays: 3, Findings: []load.Finding{
 		{InPatientFile: true, Column: "sex", Problem: ingest.Undeclared, Count: 1, Examples: []ingest.Example{{Line: 4, Value: "\x1b[31mU"}}},
 		{Problem: ingest.OverLimit, Count: 1, Examples: []ingest.Example{{Line: 9}}},

@@ -104,3 +104,11 @@ func HasCode(err error, code string) bool {
 	failure, ok := errors.AsType[*Error](err)
 	return ok && failure.Code == code
 }
+
+// Codes of 503 that say more than "retry".
+const (
+	// CodeFinishing means that the job is charged, and its answer is on the way.
+	CodeFinishing = "finishing"
+	// CodeNotInForce means that a change is recorded, and some shards have yet to log it.
+	CodeNotInForce = "not_in_force"
+)

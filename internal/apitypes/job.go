@@ -25,6 +25,21 @@ const (
 	Unavailable State = "unavailable"
 )
 
+// Status returns the HTTP status of a job that its home has in this state.
+func (s State) Status() int {
+	switch s {
+	case Answered:
+		return http.StatusOK
+	case Waiting:
+		return http.StatusAccepted
+	case Refused:
+		return http.StatusUnprocessableEntity
+	case Cancelled, Expired:
+		return http.StatusGone
+	}
+	return http.StatusServiceUnavailable
+}
+
 // Limits on a job request.
 const (
 	MaxIDBytes      = 128

@@ -50,5 +50,5 @@ func (u *Upload) Add(other Upload) {
 // LoadCommit describes a published load.
 type LoadCommit struct {
 	Version uint64 `json:"version" doc:"The new version of each of the load's blocks."`
-	Ready   bool   `json:"ready" doc:"False if a ledger shard is unreachable; it opens its days when it returns."`
+	Ready   bool   `json:"ready" doc:"Always true: a load that is not yet in force on every shard gets 503."`
 }

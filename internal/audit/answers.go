@@ -31,6 +31,7 @@ func (v *verifier) readAnswers(answers io.Reader) error {
 	v.report.Answers = counts
 	bySeal := sync.OnceValue(v.indexSeals)
 	receipts := map[jobAtHome]shortHash{}
+	answerOf := map[shortHash]shortHash{} // by seal
 	reusedAt := map[shortHash]uint16{}
 	judge := func(reader *canonical.Reader, text []byte) verdict { return v.judge(reader, text, bySeal) }
 	err := eachLine(answers, judge, func(number int, _ []byte, judged *verdict) bool {
@@ -50,6 +51,12 @@ func (v *verifier) readAnswers(answers io.Reader) error {
 		key, signature := jobAtHome{judged.job, uint16(home)}, shorten(opened.Signature)
 		earlier, seen := receipts[key]
 		charged, chargedHere := v.chargedAt(judged.job, home)
+		seal, answer := shorten(opened.Seal[:]), shorten(opened.Release.AnswerSHA256[:])
+		if first, shown := answerOf[seal]; shown && first != answer {
+			v.fail(CodeTwoAnswers, "line %d of the answers: the charge behind %s has paid for two different answers", number, name)
+			return true
+		}
+		answerOf[seal] = answer
 		switch {
 		case seen && earlier == signature:
 			counts.Repeated++

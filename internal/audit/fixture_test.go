@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -83,7 +84,9 @@ func epsilonCap(t testing.TB) privacy.Cap {
 // usualBooks has jobs of each width and kind of noise, and then a reused answer.
 func usualBooks(t testing.TB) *books {
 	b := newBooks(t, epsilonCap(t))
-	b.answer("narrow", weekOn(0), privacy.Ask{Rho: "0.000001"})
+	format1 := b.release(weekOn(0), privacy.Ask{Rho: "0.000001"})
+	format1.Nonce = nil
+	b.reply("narrow", format1, b.charge("narrow", format1))
 	wide := b.answer("wide \"é\"", loaded, privacy.Ask{Rho: "0.1"})
 	b.answer("laplace", day.Range{First: 20, Last: 40}, privacy.Ask{Epsilon: "0.3"})
 	b.answer("middle", weekOn(1), privacy.Ask{Error: "2500"})
@@ -112,7 +115,7 @@ func (b *books) release(days day.Range, ask privacy.Ask) receipt.Release {
 	must(b.t, err)
 	return receipt.Release{
 		AnswerSHA256: sha256.Sum256([]byte("{" + answerText + "}")), Cost: cost, DataVersion: loadVersion,
-		Dataset: b.dataset, Days: days, Noise: receipt.AppendNoise(nil, noises),
+		Dataset: b.dataset, Days: days, Noise: receipt.AppendNoise(nil, noises), Nonce: []byte(rand.Text()[:ledger.NonceBytes]),
 	}
 }
 

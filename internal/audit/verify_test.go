@@ -83,8 +83,21 @@ var forgeries = []struct {
 		b.limit.Epsilon++
 		b.setCap(b.limit)
 	}},
-	{name: "an answer altered and signed again", code: CodeMissingCharge, answers: true, forge: func(b *books) {
+	{name: "a second draw for one charge, given as a reuse", code: CodeTwoAnswers, answers: true, forge: func(b *books) {
+		second := b.answer("first", weekOn(0), privacy.Ask{Rho: "0.01"})
+		second.AnswerSHA256 = sha256.Sum256([]byte("{" + strings.Replace(answerText, "5.25", "5.5", 1) + "}"))
+		b.reply("second", second, nil)
+		b.answers[len(b.answers)-1] = strings.Replace(b.answers[len(b.answers)-1], "5.25", "5.5", 1)
+	}},
+	{name: "a draw on other data than its charge pinned", code: CodeMissingCharge, answers: true, forge: func(b *books) {
+		shown := b.release(weekOn(0), privacy.Ask{Rho: "0.01"})
+		paid := shown
+		paid.DataVersion++
+		b.reply("swapped", shown, b.charge("swapped", paid))
+	}},
+	{name: "an answer of format 1 altered and signed again", code: CodeMissingCharge, answers: true, forge: func(b *books) {
 		paid := b.release(weekOn(0), privacy.Ask{Rho: "0.01"})
+		paid.Nonce = nil
 		shown := paid
 		paid.AnswerSHA256[0]++
 		b.reply("swapped", shown, b.charge("swapped", paid))

@@ -6,14 +6,13 @@ import (
 
 	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/privacy"
 )
 
 // attempt is the home's side of one try at running a job.
 type attempt struct {
 	job       *pb.Job
-	candidate *pb.Release // only on arrival
-	submitter *caller     // only on arrival
-	brief     bool        // see Submit
+	submitter *caller // only on arrival
 	// probe asks the shards what stands in the job's way, and holds nothing.
 	probe bool
 	// ordered takes holds one shard at a time, the home's among them. Of two
@@ -23,12 +22,16 @@ type attempt struct {
 	name     *pb.Attempt // once it may hold
 	asked    []int       // the shards that were asked to hold
 	obstacle *pb.Obstacle
-	stale    bool
-	after    []func()
+	// settingsVersion is what the other shards must have before they hold.
+	settingsVersion uint64
+	proposed        bool // the book's advice counts it
+	after           []func()
 }
 
 // then calls next once the attempt has ended.
 func (a *attempt) then(next func()) { a.after = append(a.after, next) }
+
+func (a *attempt) holdsAt(shard int) bool { return slices.Contains(a.asked, shard) }
 
 // block records that the job must not be charged, and returns the reason to
 // add to.
@@ -46,7 +49,6 @@ func (a *attempt) count(shard int, vote *pb.Reply) {
 		a.block().Unreachable = append(a.block().Unreachable, uint32(shard))
 	case vote.Status != pb.Status_STATUS_OK || vote.Verdict != nil || vote.Outcome != pb.Outcome_OUTCOME_UNKNOWN:
 		a.block().Verdict = budget.Merge(a.block().Verdict, vote.Verdict)
-		a.stale = a.stale || vote.Status == pb.Status_STATUS_STALE
 	}
 }
 
@@ -60,8 +62,9 @@ func (l *leader) retry(key jobKey, probe bool) *attempt {
 func (l *leader) start(a *attempt) {
 	l.attempts[keyOf(a.job)] = a
 	claim := ClaimOf(a.job.Claim)
-	if !spansShards(claim.Days, l.shards) && !a.probe {
-		l.proposeDecision(a)
+	alone := !spansShards(claim.Days, l.shards)
+	if alone && a.submitter != nil {
+		l.conclude(a) // its log entry is soon enough to find a release to reuse
 		return
 	}
 	if l.sourceFor(a.job) != nil {
@@ -69,7 +72,11 @@ func (l *leader) start(a *attempt) {
 		l.proposeDecision(a)
 		return
 	}
-	a.count(l.index, &pb.Reply{Verdict: l.datasets[a.job.Claim.Dataset].book.Check(claim)})
+	a.count(l.index, &pb.Reply{Verdict: l.advise(a.job.Claim)})
+	if alone {
+		l.conclude(a)
+		return
+	}
 	shards := slices.DeleteFunc(ShardsOf(claim.Days, l.shards), func(shard int) bool {
 		reachable := l.reachable(shard)
 		if !reachable {
@@ -84,7 +91,8 @@ func (l *leader) start(a *attempt) {
 		l.undecided[l.sequence] = struct{}{}
 		a.name = &pb.Attempt{Home: uint32(l.index), Term: l.leadTerm, Sequence: l.sequence}
 	}
-	reserve := &pb.Reserve{Attempt: a.name, Claim: a.job.Claim, DataVersion: a.job.DataVersion, Fresh: a.candidate != nil}
+	a.settingsVersion = l.datasets[a.job.Claim.Dataset].settingsVersion
+	reserve := &pb.Reserve{Attempt: a.name, Claim: a.job.Claim, CatalogVersion: max(a.job.DataVersion, a.settingsVersion)}
 	request := func(int) *pb.Request { return &pb.Request{Kind: &pb.Request_Reserve{Reserve: reserve}} }
 	if a.name != nil && a.ordered {
 		l.reserveInOrder(a, shards, request)
@@ -109,23 +117,32 @@ func (l *leader) conclude(a *attempt) {
 	if a.probe {
 		a.block()
 	}
+	if a.obstacle == nil && !a.holdsAt(l.index) {
+		a.count(l.index, &pb.Reply{Verdict: l.advise(a.job.Claim)})
+	}
 	if a.obstacle != nil {
 		l.resolveAttempt(a, false)
 	}
-	switch {
-	case a.stale:
-		l.endAttempt(a, result{status: pb.Status_STATUS_STALE})
-	case a.obstacle == nil || a.candidate != nil || a.obstacle.Verdict.Final():
+	if a.obstacle == nil || a.submitter != nil || a.obstacle.Verdict.Final() {
 		l.proposeDecision(a)
-	default:
+	} else {
 		l.endAttempt(a, result{}) // it waited before and still does
 	}
 }
 
 func (l *leader) proposeDecision(a *attempt) {
-	decide := &pb.Decide{Job: a.job, Candidate: a.candidate, Attempt: a.name, Obstacle: a.obstacle}
+	decide := &pb.Decide{Job: a.job, Attempt: a.name, Obstacle: a.obstacle, SettingsVersion: a.settingsVersion}
+	if a.obstacle == nil {
+		secrets := make([]byte, NonceBytes+len(privacy.Seed{}))
+		l.env.Random(secrets)
+		decide.Nonce, decide.Seed = secrets[:NonceBytes], secrets[NonceBytes:]
+		if !a.holdsAt(l.index) {
+			l.countProposal(a)
+		}
+	}
 	l.propose(&pb.Command{Kind: &pb.Command_Decide{Decide: decide}}, func(r result) {
-		l.resolveAttempt(a, r.outcome == pb.Outcome_OUTCOME_COMMITTED)
+		l.withdrawProposal(a)
+		l.resolveAttempt(a, r.charged != nil)
 		if a.obstacle == nil {
 			a.obstacle = &pb.Obstacle{Verdict: r.verdict}
 		}
@@ -150,28 +167,43 @@ func (l *leader) resolveAttempt(a *attempt, committed bool) {
 func (l *leader) endAttempt(a *attempt, r result) {
 	key := keyOf(a.job)
 	delete(l.attempts, key)
-	if waiter := l.waiting.byKey[key]; waiter != nil {
-		note := l.noteOn(key)
-		note.obstacle, note.checkedAt = a.obstacle, l.now
-		note.clashed = note.clashed || a.candidate == nil && !a.probe
-		if a.candidate != nil {
-			heap.Push(&l.expiries, l.expiryOf(waiter))
-		}
-		// Unless only unlocking can help, the next pass may find that it fits.
-		if verdict := a.obstacle.Verdict; verdict.GetSteps() == 0 && len(a.obstacle.Unreachable) == 0 {
-			l.planFor(a.job.Claim.Dataset).urgent = true
-		}
-	} else if r.record != nil {
+	switch waiter := l.waiting.byKey[key]; {
+	case waiter != nil:
+		l.noteWait(a, waiter)
+	case r.charged != nil && a.submitter != nil:
+		record := r.charged.record
+		l.expectAnswer(r.charged, a.submitter.node)
+		l.reply(*a.submitter, &pb.Reply{Record: Encode(&pb.Record{
+			State: record.State, Head: record.Head, Release: record.Release, CatalogVersion: record.CatalogVersion,
+		})})
+	case r.charged != nil:
+		l.expectAnswer(r.charged, l.announce(key, l.stored(key)))
+	case r.record != nil:
 		l.announce(key, r.record)
 	}
-	if a.brief && r.head != nil {
-		r.record = Encode(&pb.Record{State: pb.State_STATE_ANSWERED, Head: r.head, Release: &pb.Release{Seal: r.seal}})
-	}
-	if a.submitter != nil {
-		l.reply(*a.submitter, &pb.Reply{Status: r.status, Record: r.record})
+	switch {
+	case a.submitter == nil || r.charged != nil:
+	case r.status != pb.Status_STATUS_OK:
+		l.reply(*a.submitter, &pb.Reply{Status: r.status})
+	default:
+		l.replyRecord(*a.submitter, key, r.record, false)
 	}
 	for _, next := range a.after {
 		next()
+	}
+}
+
+// noteWait remembers why a job waits after an attempt.
+func (l *leader) noteWait(a *attempt, waiter *pb.Waiter) {
+	note := l.noteOn(keyOf(a.job))
+	note.obstacle, note.checkedAt = a.obstacle, l.now
+	note.clashed = note.clashed || a.submitter == nil && !a.probe
+	if a.submitter != nil {
+		heap.Push(&l.expiries, l.expiryOf(waiter))
+	}
+	// Unless only unlocking can help, the next pass may find that it fits.
+	if verdict := a.obstacle.Verdict; verdict.GetSteps() == 0 && len(a.obstacle.Unreachable) == 0 {
+		l.planFor(a.job.Claim.Dataset).urgent = true
 	}
 }
 

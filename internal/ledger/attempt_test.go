@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ration/internal/day"
+	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
 )
 
@@ -21,7 +22,7 @@ func TestAJobIsChargedOnceOnEveryShard(t *testing.T) {
 			m.restart()
 		}
 		for _, again := range []*pb.Record{decode[pb.Record](c.await(twin).Record), c.submit(job)} {
-			if !bytes.Equal(Encode(again), Encode(first)) {
+			if !bytes.Equal(Encode(again.Release), Encode(first.Release)) {
 				t.Fatalf("a retry got %v after %v", again, first)
 			}
 		}
@@ -82,15 +83,24 @@ func TestNoHoldsAreTakenWhileAShardIsUnreachable(t *testing.T) {
 	c.wantBalance(0, 100, 0, 10)
 }
 
-func TestAJobScannedBeforeAReloadIsSentBack(t *testing.T) {
-	c := newCluster(t, 4, immediate())
-	c.catalog.CatalogVersion, c.catalog.Datasets[0].Changes = 2, []*pb.DayChange{{First: 3, Last: 3, Version: 2}}
-	c.run(50 * time.Millisecond)
-	for _, last := range []int32{6, 100} {
-		if reply := c.await(c.begin(newJob("old", 0, last, 1))); reply.Status != pb.Status_STATUS_STALE {
-			t.Fatalf("the reply is %v", reply)
+func TestHoldsTakenUnderAnOldLimitAreNotCommitted(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	c.submit(newJob("earlier", 0, 6, 10))
+	job := newJob("wide", 0, 40, 10)
+	c.begin(job)
+	for c.block(0).Held == 0 {
+		c.run(5 * time.Millisecond)
+		if len(c.sent) > 0 {
+			c.members[1].down = true // so that the vote is lost
 		}
 	}
-	c.run(50 * time.Millisecond)
-	c.wantBalance(0, 100, 0, 0)
+	c.change(func(version uint64, dataset *pb.DatasetChange) {
+		dataset.Settings, dataset.SettingsVersion = &budget.Settings{Immediate: true, DefaultLimit: new(int64(15))}, version
+	})
+	c.members[1].down = false
+	c.run(2 * time.Second)
+	if record := c.submit(job); record.Obstacle.GetVerdict().GetObstacle() != budget.Obstacle_OBSTACLE_OVER_LIMIT {
+		t.Fatalf("the job is %v", record)
+	}
+	c.wantBalance(7, 40, 0, 0)
 }

@@ -3,8 +3,10 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"slices"
+	"strconv"
 
 	"ration/internal/day"
 	"ration/internal/kv"
@@ -72,6 +74,20 @@ func DecodeCharges(page []byte) (charges []Charge, err error) {
 func Chain(before [sha256.Size]byte, encoded []byte) [sha256.Size]byte {
 	var buffer [256]byte
 	return sha256.Sum256(append(append(buffer[:0], before[:]...), encoded...))
+}
+
+// NonceBytes is the size of a release's nonce.
+const NonceBytes = 16
+
+// Seal returns the hash that ties a charge to the terms of its release, which
+// receipts show: it is of their canonical JSON. noise is JSON already.
+func Seal(dataVersion uint64, noise, nonce []byte) []byte {
+	var buffer [256]byte
+	json := strconv.AppendUint(append(buffer[:0], `{"data_version":`...), dataVersion, 10)
+	json = append(append(json, `,"noise":`...), noise...)
+	json = hex.AppendEncode(append(json, `,"nonce":"`...), nonce)
+	seal := sha256.Sum256(append(json, `"}`...))
+	return seal[:]
 }
 
 func (s *shard) chargeOf(claim *pb.Claim, attempt *pb.Attempt, id string, seal []byte) Charge {

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"fmt"
+	"crypto/rand"
 	"maps"
 	"testing"
 	"time"
@@ -31,6 +31,8 @@ type cluster struct {
 	lose func(to int, request *pb.Request) bool
 	// sent has every request between shards.
 	sent []*pb.Request
+	// reminded has, by node, the jobs that it was asked to finish.
+	reminded map[uint32][]*pb.Record
 }
 
 type member struct {
@@ -43,7 +45,7 @@ type member struct {
 }
 
 func newCluster(t *testing.T, shards int, settings *budget.Settings) *cluster {
-	c := &cluster{t: t, now: time.Unix(1_800_000_000, 0), replies: map[uint64]*pb.Reply{}}
+	c := &cluster{t: t, now: time.Unix(1_800_000_000, 0), replies: map[uint64]*pb.Reply{}, reminded: map[uint32][]*pb.Record{}}
 	c.catalog = &pb.Configure{CatalogVersion: 1, Datasets: []*pb.DatasetChange{{
 		Id: 1, Cap: testCap, Settings: settings, Newest: testDays - 1, Changes: []*pb.DayChange{{Last: testDays - 1, Version: 1}},
 	}}}
@@ -83,17 +85,23 @@ func (m *member) SendShard(shard int, data []byte) {
 	}
 }
 
-func (m *member) SendNode(_ uint32, data []byte) {
-	for _, reply := range decode[pb.Message](data).Replies {
+func (m *member) SendNode(node uint32, data []byte) {
+	message := decode[pb.Message](data)
+	for _, reply := range message.Replies {
 		m.replies[reply.Call] = reply
+	}
+	for _, record := range message.Unfinished {
+		m.reminded[node] = append(m.reminded[node], decode[pb.Record](record))
 	}
 }
 
 func (m *member) Route(shard int) (uint64, bool) {
 	return m.members[shard].term, !m.members[shard].down
 }
-func (m *member) Go(work func())     { work() }
-func (m *member) Wake(time.Duration) {}
+func (m *member) Nodes() []uint32      { return []uint32{1, 2, 3} }
+func (m *member) Random(secret []byte) { rand.Read(secret) }
+func (m *member) Go(work func())       { work() }
+func (m *member) Wake(time.Duration)   {}
 func (m *member) Catalog(after uint64) *pb.Configure {
 	if after < m.catalog.CatalogVersion {
 		return decode[pb.Configure](Encode(m.catalog))
@@ -138,21 +146,40 @@ func (c *cluster) ask(shard int, request *pb.Request) *pb.Reply {
 func newJob(id string, first, last int32, cost int64) *pb.Job {
 	return &pb.Job{
 		Id: id, Claim: &pb.Claim{Dataset: 1, Analyst: 1, First: first, Last: last, Cost: cost},
-		Digest: []byte(id), Question: []byte(id), DataVersion: 1, PatienceMillis: 3_600_000,
+		Digest: []byte(id), Fingerprint: []byte(id), Noise: []byte("[]"), NoiseSize: 1 / float64(cost), DataVersion: 1, PatienceMillis: 3_600_000,
 	}
 }
 
 func (c *cluster) homeOf(job *pb.Job) int { return Home(ClaimOf(job.Claim).Days, len(c.members)) }
 
-// begin submits a job with a candidate that no other call has.
 func (c *cluster) begin(job *pb.Job) (call uint64) {
-	candidate := &pb.Release{Answer: fmt.Appendf(nil, "candidate %d", c.calls), Cost: job.Claim.Cost, Seal: []byte("seal")}
-	return c.send(c.homeOf(job), &pb.Request{Kind: &pb.Request_Submit{Submit: &pb.Submit{Job: job, Candidate: candidate}}})
+	return c.send(c.homeOf(job), &pb.Request{Kind: &pb.Request_Submit{Submit: job}})
 }
 
 func (c *cluster) submit(job *pb.Job) *pb.Record {
 	c.t.Helper()
 	return decode[pb.Record](c.await(c.begin(job)).Record)
+}
+
+// change moves the catalog on by one version, which edit is given.
+func (c *cluster) change(edit func(version uint64, dataset *pb.DatasetChange)) {
+	c.catalog.CatalogVersion++
+	c.catalog.Datasets[0].Changes = nil
+	edit(c.catalog.CatalogVersion, c.catalog.Datasets[0])
+}
+
+func (c *cluster) reload(first, last int32) {
+	c.change(func(version uint64, dataset *pb.DatasetChange) {
+		dataset.Changes = []*pb.DayChange{{First: first, Last: last, Version: version}}
+	})
+	c.run(50 * time.Millisecond)
+}
+
+func (c *cluster) revoke(user uint32) {
+	c.change(func(version uint64, _ *pb.DatasetChange) {
+		c.catalog.Revocations = []*pb.Revocation{{User: user, Version: version}}
+	})
+	c.run(50 * time.Millisecond)
 }
 
 func (c *cluster) lookup(job *pb.Job) *pb.Record {
@@ -175,8 +202,8 @@ func (c *cluster) wantBalance(first, last day.Day, held, spent privacy.Rho) {
 
 func (c *cluster) wantState(record *pb.Record, state pb.State) {
 	c.t.Helper()
-	answered := state == pb.State_STATE_ANSWERED || state == pb.State_STATE_REUSED
-	if record == nil || record.State != state || (record.Release != nil) != answered {
+	paid, reused := state == pb.State_STATE_ANSWERED, state == pb.State_STATE_REUSED
+	if record == nil || record.State != state || (record.Release != nil) != paid || (record.Source != nil) != reused {
 		c.t.Fatalf("the record is %v, want %v", record, state)
 	}
 }

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -15,15 +15,15 @@ func TestReuseNeedsTheSameQuestionAtLeastAsAccurately(t *testing.T) {
 		c := newCluster(t, 2, &budget.Settings{Immediate: true, Reuse: scope})
 		ask := func(id string, analyst uint32, cost int64, reuse bool, want pb.State) *pb.Record {
 			job := newJob(id, 0, 40, cost)
-			job.Question, job.Claim.Analyst, job.Reuse = []byte("question"), analyst, reuse
+			job.Fingerprint, job.Claim.Analyst, job.Reuse = []byte("question"), analyst, reuse
 			record := c.submit(job)
 			c.wantState(record, want)
 			return record
 		}
-		best := ask("first", 1, 10, false, answered)
+		ask("first", 1, 10, false, answered)
 		ask("fresh", 1, 5, false, answered)
-		if got := ask("again", 1, 7, true, reused); !bytes.Equal(got.Release.Answer, best.Release.Answer) {
-			t.Fatalf("reused %q and not %q", got.Release.Answer, best.Release.Answer)
+		if got := ask("again", 1, 7, true, reused); got.Source.Id != "first" {
+			t.Fatalf("reused %v", got.Source)
 		}
 		ask("finer", 1, 11, true, answered)
 		c.run(time.Second)
@@ -35,8 +35,81 @@ func TestReuseNeedsTheSameQuestionAtLeastAsAccurately(t *testing.T) {
 func TestAnAttemptOfAnotherTermCannotCommit(t *testing.T) {
 	c := newCluster(t, 2, immediate())
 	home := c.members[1]
-	decide := &pb.Decide{Job: newJob("job", 0, 40, 10), Candidate: &pb.Release{}, Attempt: &pb.Attempt{Home: 1, Term: home.term, Sequence: 1}}
-	home.machine.Apply(home.term+1, 0, Encode(&pb.Batch{Format: formatV1, Commands: []*pb.Command{{Kind: &pb.Command_Decide{Decide: decide}}}}))
+	decide := &pb.Decide{Job: newJob("job", 0, 40, 10), Attempt: &pb.Attempt{Home: 1, Term: home.term, Sequence: 1}}
+	home.machine.Apply(home.term+1, 0, Encode(&pb.Batch{Format: formatV2, Commands: []*pb.Command{{Kind: &pb.Command_Decide{Decide: decide}}}}))
 	c.wantState(decode[pb.Record](home.machine.shard.stored(jobKey{1, "job"})), pb.State_STATE_WAITING)
 	c.wantBalance(0, 40, 0, 0)
+}
+
+func TestAtTheLeastCostOnlyLessNoiseIsReused(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	for i, step := range []struct {
+		noise float64
+		want  pb.State
+	}{{1e15, pb.State_STATE_ANSWERED}, {2e6, pb.State_STATE_ANSWERED}, {3e6, pb.State_STATE_REUSED}} {
+		job := newJob(fmt.Sprint(i), 0, 6, 1)
+		job.Fingerprint, job.NoiseSize, job.Reuse = []byte("question"), step.noise, true
+		c.wantState(c.submit(job), step.want)
+	}
+}
+
+func TestAChargePinsTheDataOfItsOwnMomentOnEveryShard(t *testing.T) {
+	c := newCluster(t, 4, locked())
+	job := newJob("wide", 0, 100, 10)
+	c.wantState(c.submit(job), pb.State_STATE_WAITING)
+	c.reload(3, 3)
+	c.reload(105, 105)
+	c.unlockEarly(1_000_000)
+	c.run(5 * time.Second)
+	if release := c.lookup(job).Release; release.GetDataVersion() != 2 {
+		t.Fatalf("the release is %v", release)
+	}
+}
+
+func TestAReloadOnAnotherShardEndsReuse(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	ask := func(id string, want pb.State) {
+		job := newJob(id, 0, 40, 10)
+		job.Fingerprint, job.Reuse = []byte("question"), true
+		c.wantState(c.submit(job), want)
+	}
+	ask("first", pb.State_STATE_ANSWERED)
+	ask("again", pb.State_STATE_REUSED)
+	c.reload(3, 3)
+	c.members[1].restart()
+	ask("after", pb.State_STATE_ANSWERED)
+}
+
+func TestARevokedTokenSpendsAndReadsNothing(t *testing.T) {
+	c := newCluster(t, 2, locked())
+	waiting := newJob("waiting", 0, 40, 10)
+	c.wantState(c.submit(waiting), pb.State_STATE_WAITING)
+	watch := c.send(1, &pb.Request{Bearer: &pb.Bearer{User: 1}, Kind: &pb.Request_Watch{Watch: &pb.JobKey{Analyst: 1, Id: "waiting"}}})
+	c.run(50 * time.Millisecond)
+	c.revoke(1)
+	c.members[0].restart()
+	c.unlockEarly(1_000_000)
+	c.run(5 * time.Second)
+	for _, call := range []uint64{watch, c.begin(newJob("late", 0, 6, 10))} {
+		if reply := c.await(call); reply.Status != pb.Status_STATUS_REVOKED || reply.Record != nil {
+			t.Errorf("the reply is %v", reply)
+		}
+	}
+	c.wantState(c.lookup(waiting), pb.State_STATE_CANCELLED)
+	c.wantBalance(0, 40, 0, 0)
+
+	reissued := newJob("reissued", 0, 40, 10)
+	reissued.RevokedAt = 2
+	c.wantState(c.submit(reissued), pb.State_STATE_ANSWERED)
+}
+
+// The leader would never propose this, and the state must not ask the policy.
+func TestAnEntryIsAppliedWhateverThePolicySays(t *testing.T) {
+	c := newCluster(t, 1, locked())
+	for i, want := range []pb.State{pb.State_STATE_ANSWERED, pb.State_STATE_REFUSED} {
+		decide := &pb.Decide{Job: newJob(fmt.Sprint(i), 0, 6, testCap-1), Seed: []byte("seed"), Nonce: []byte("nonce")}
+		home := c.members[0]
+		home.machine.Apply(home.term+1, 0, Encode(&pb.Batch{Format: formatV2, Commands: []*pb.Command{{Kind: &pb.Command_Decide{Decide: decide}}}}))
+		c.wantState(home.machine.Record(1, decide.Job.Id), want)
+	}
 }

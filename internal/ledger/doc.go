@@ -2,16 +2,21 @@
 // the protocol by which its leader commits jobs that span shards. It has no
 // clock, goroutine, disk or network of its own, so a simulation can run it.
 //
-// The simple version has one shard. A job arrives with a candidate answer, and
-// one log entry checks the budget, charges it and stores the answer, which is
-// released from that entry and nowhere else. With many shards the job's home,
-// the shard of its last day, still writes that entry, but only once every other
-// shard of the job has logged a hold for it.
+// The simple version has one shard. A job arrives as a bare request, and one log
+// entry checks the cap, charges it, and pins a version of the data and a secret
+// seed. Only then can a node draw the noise. The answer is stored elsewhere, and
+// a later entry trades the seed for its key. With many shards the job's home,
+// the shard of its last day, still writes those entries, but it charges only
+// once every other shard of the job has logged a hold.
 //
 // The invariants:
 //
 //   - Every change to spend is made by a shard, from its own log, after its own
-//     check. A leader and a scheduling pass only give advice.
+//     check of the cap and the analyst's limit. Fairness is the leader's choice of
+//     what to propose, so no policy can change what a log means.
+//   - Nothing that the ledger decides or says depends on a row.
+//   - A seed belongs to one charge and one version of the data, and leaves the
+//     leader only once that charge is committed.
 //   - The first final state logged for a job is its state for good.
 //   - An attempt commits only in an entry of its own term of its home. So its
 //     leader can abort it by not proposing it, and any later leader knows its

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
 )
 
@@ -20,12 +21,12 @@ func idOf(attempt *pb.Attempt) attemptID {
 
 // hold reserves a claim for an attempt. The answer is yes unless the result's
 // outcome is aborted, and a no is permanent.
-func (s *shard) hold(hold *pb.Hold) result {
+func (s *shard) hold(hold *pb.Hold, take func(*budget.Book, budget.Claim) *budget.Verdict) result {
 	id := idOf(hold.Attempt)
 	if outcome := s.outcomes.get(id); outcome != pb.Outcome_OUTCOME_UNKNOWN || s.holds[id] != nil {
 		return result{outcome: outcome}
 	}
-	if verdict := s.datasets[hold.Claim.Dataset].book.Hold(ClaimOf(hold.Claim)); verdict != nil {
+	if verdict := take(s.datasets[hold.Claim.Dataset].book, ClaimOf(hold.Claim)); verdict != nil {
 		s.outcomes.set(id, pb.Outcome_OUTCOME_ABORTED)
 		return result{outcome: pb.Outcome_OUTCOME_ABORTED, verdict: verdict}
 	}

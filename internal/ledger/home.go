@@ -1,23 +1,19 @@
 package ledger
 
 import (
-	"container/heap"
 	"time"
 
 	pb "ration/internal/ledger/ledgerpb"
 )
 
 const (
-	// MaxWaitingJobs bounds one analyst's queue at one home.
-	MaxWaitingJobs = 250_000
+	// MaxWaitingJobs and MaxWaitingBytes bound one analyst's queue at one home.
+	MaxWaitingJobs  = 250_000
+	MaxWaitingBytes = 256 << 20
 	// WatchLife is how long a home remembers that a node waits for a job.
 	WatchLife = 15 * time.Second
 	// obstacleLife is how old a waiting job's stated reason may be.
 	obstacleLife = 5 * time.Second
-	// conflictGraceMillis lets a job with no patience outlast a clash with
-	// another job's holds, which says nothing about whether it fits.
-	conflictGraceMillis = 1000
-	expiriesPerTick     = 2000
 )
 
 // home is a leader's soft state about the jobs that its shard stores.
@@ -47,12 +43,9 @@ type watcher struct {
 }
 
 func newHome(s *shard) home {
-	h := home{attempts: map[jobKey]*attempt{}, undecided: map[uint64]struct{}{}, notes: map[jobKey]*note{}}
-	for waiter := range s.waiting.from(0) {
-		h.expiries = append(h.expiries, s.expiryOf(waiter))
+	return home{
+		attempts: map[jobKey]*attempt{}, undecided: map[uint64]struct{}{}, notes: map[jobKey]*note{}, expiries: s.allExpiries(),
 	}
-	heap.Init(&h.expiries)
-	return h
 }
 
 func (l *leader) noteOn(key jobKey) *note {
@@ -63,36 +56,45 @@ func (l *leader) noteOn(key jobKey) *note {
 }
 
 // submit replies with the job's first durable state, or its present one.
-func (l *leader) submit(from caller, submit *pb.Submit) {
-	job, key := submit.Job, keyOf(submit.Job)
-	if running := l.attempts[key]; running != nil && running.candidate != nil {
-		running.then(func() { l.submit(from, submit) })
+func (l *leader) submit(from caller, job *pb.Job) {
+	key := keyOf(job)
+	if running := l.attempts[key]; running != nil && running.submitter != nil {
+		running.then(func() { l.submit(from, job) })
 		return
 	}
-	status := l.currency(job.Claim, job.DataVersion, true)
-	if l.waiting.perAnalyst[key.analyst] >= MaxWaitingJobs {
+	status := pb.Status_STATUS_OK
+	if queue := l.waiting.perAnalyst[key.analyst]; queue.jobs >= MaxWaitingJobs || queue.bytes >= MaxWaitingBytes {
 		status = pb.Status_STATUS_QUEUE_FULL
 	}
-	// A job within one shard takes no holds, so its log entry is soon enough to
-	// find out that it is a retry.
-	mustKnow := status != pb.Status_STATUS_OK || spansShards(Days(job.Claim.First, job.Claim.Last), l.shards)
+	if l.isBehind(job.Claim.Dataset, job.DataVersion) {
+		status = pb.Status_STATUS_BEHIND
+	}
+	// A job that needs no other shard can find out from its log entry that it is a retry.
+	unlisted := job.Indexing == pb.Indexing_INDEXING_LATER
+	mustKnow := status != pb.Status_STATUS_OK || unlisted || spansShards(Days(job.Claim.First, job.Claim.Last), l.shards)
+	a := &attempt{job: job, submitter: &from}
 	switch {
 	case l.waiting.byKey[key] != nil || mustKnow && l.stored(key) != nil:
 		l.lookup(from, key, false)
 	case status != pb.Status_STATUS_OK:
 		l.reply(from, &pb.Reply{Status: status})
+	case unlisted:
+		l.attempts[key] = a
+		l.claimID(job, func(conflict bool) {
+			if conflict {
+				l.endAttempt(a, result{status: pb.Status_STATUS_CONFLICT})
+			} else {
+				l.start(a)
+			}
+		})
 	default:
-		l.start(&attempt{job: job, candidate: submit.Candidate, submitter: &from, brief: submit.Brief})
+		l.start(a)
 	}
 }
 
-// lookup replies with a job's record. A final one is true on any replica. That
-// a job waits or is unknown is true only if this replica still leads.
+// lookup replies with a job's record, once this replica is shown still to lead.
+// Otherwise it could call a job unknown, or miss a revocation.
 func (l *leader) lookup(from caller, key jobKey, brief bool) {
-	if stored := l.stored(key); stored != nil && l.waiting.byKey[key] == nil {
-		l.replyRecord(from, key, stored, brief)
-		return
-	}
 	reply := func() { l.barrier(func() { l.replyRecord(from, key, l.stored(key), brief) }) }
 	running := l.attempts[key]
 	if running == nil && !brief && l.waiting.byKey[key] != nil && !l.pending(l.noteOn(key).checkedAt.Add(obstacleLife), obstacleLife) {
@@ -106,14 +108,15 @@ func (l *leader) lookup(from caller, key jobKey, brief bool) {
 }
 
 func (l *leader) replyRecord(to caller, key jobKey, stored []byte, brief bool) {
-	if brief && stored != nil {
-		record := decode[pb.Record](stored)
-		record.Release = nil
-		stored = Encode(record)
-	}
 	reply := &pb.Reply{Record: stored}
-	if stored == nil {
+	switch record := decode[pb.Record](stored); {
+	case record == nil:
 		reply.CatalogVersion = l.catalogVersion
+	case brief:
+		record.Release, record.Job.Noise = nil, nil
+		reply.Record = Encode(record)
+	case record.Source != nil:
+		reply.Source = l.stored(keyIn(record.Source))
 	}
 	if note := l.notes[key]; note != nil {
 		reply.Obstacle = note.obstacle
@@ -126,7 +129,7 @@ func (l *leader) watch(from caller, key jobKey) {
 	stored := l.stored(key)
 	if l.waiting.byKey[key] == nil {
 		if stored != nil {
-			l.replyRecord(from, key, stored, false)
+			l.lookup(from, key, false)
 		}
 		return
 	}
@@ -144,7 +147,7 @@ func (l *leader) watch(from caller, key jobKey) {
 }
 
 func (l *leader) cancel(from caller, key jobKey) {
-	if running := l.attempts[key]; running != nil && running.candidate != nil {
+	if running := l.attempts[key]; running != nil && running.submitter != nil {
 		running.then(func() { l.cancel(from, key) })
 		return
 	}
@@ -162,50 +165,15 @@ func (l *leader) proposeEnd(key jobKey, state pb.State, then func(stored []byte)
 	})
 }
 
-// announce gives the record of a job that no longer waits to its watchers.
-func (l *leader) announce(key jobKey, stored []byte) {
+// announce gives the record of a job that no longer waits to its watchers, and
+// returns the node of one of them, or zero.
+func (l *leader) announce(key jobKey, stored []byte) (node uint32) {
 	if note := l.notes[key]; note != nil {
 		delete(l.notes, key)
 		for _, watcher := range note.watchers {
 			l.replyRecord(watcher.caller, key, stored, false)
+			node = watcher.node
 		}
 	}
-}
-
-// expiry names its job by ticket, so that a job that has left is not kept alive.
-type expiry struct {
-	millis int64
-	ticket uint64
-}
-
-func (s *shard) expiryOf(waiter *pb.Waiter) expiry {
-	millis := waiter.ExpiryMillis
-	if spansShards(Days(waiter.Claim.First, waiter.Claim.Last), s.shards) {
-		millis = max(millis, waiter.ArrivalMillis+conflictGraceMillis)
-	}
-	return expiry{millis, waiter.Ticket}
-}
-
-func (l *leader) expireJobs() {
-	for range expiriesPerTick {
-		if len(l.expiries) == 0 || l.expiries[0].millis > l.now.UnixMilli() {
-			return
-		}
-		if waiter := l.waiting.withTicket(heap.Pop(&l.expiries).(expiry).ticket); waiter != nil {
-			l.proposeEnd(waiterKey(waiter), pb.State_STATE_EXPIRED, func([]byte) {})
-		}
-	}
-}
-
-// expiries is a heap, soonest first.
-type expiries []expiry
-
-func (e expiries) Len() int           { return len(e) }
-func (e expiries) Less(i, j int) bool { return e[i].millis < e[j].millis }
-func (e expiries) Swap(i, j int)      { e[i], e[j] = e[j], e[i] }
-func (e *expiries) Push(item any)     { *e = append(*e, item.(expiry)) }
-func (e *expiries) Pop() any {
-	last := (*e)[len(*e)-1]
-	*e = (*e)[:len(*e)-1]
-	return last
+	return node
 }

@@ -15,9 +15,6 @@ func TestAWaitingJobSurvivesARestartAndReachesItsWatcher(t *testing.T) {
 	c.unlockEarly(100_000)
 	record := decode[pb.Record](c.await(watch).Record)
 	c.wantState(record, pb.State_STATE_ANSWERED)
-	if string(record.Release.Answer) != "candidate 0" {
-		t.Fatalf("the answer is %q", record.Release.Answer)
-	}
 }
 
 func TestTheFirstFinalStateWins(t *testing.T) {

@@ -95,3 +95,29 @@ func (l *leader) catchUpIndexes() {
 		}
 	}
 }
+
+// claimID makes a last try for a job whose node could not reach the index. A job
+// may depend on no shard but its own, so if this leader cannot either, the job
+// goes ahead unless a shard that answers has the ID for another request.
+func (l *leader) claimID(job *pb.Job, done func(conflict bool)) {
+	index := IndexShard(job.Claim.Analyst, l.shards)
+	l.call(index, &pb.Request{Kind: &pb.Request_List{List: ListingOf(job, l.shards)}}, func(reply *pb.Reply) {
+		if reply != nil {
+			job.Indexing = pb.Indexing_INDEXING_DONE
+			done(len(reply.Listings) > 0 && !bytes.Equal(reply.Listings[0].Digest, job.Digest))
+			return
+		}
+		var others []int
+		for shard := range l.shards {
+			if shard != index && shard != l.index && l.reachable(shard) {
+				others = append(others, shard)
+			}
+		}
+		lookup := &pb.Lookup{Analyst: job.Claim.Analyst, Id: job.Id, Brief: true}
+		conflict := false
+		l.callEach(others,
+			func(int) *pb.Request { return &pb.Request{Kind: &pb.Request_Lookup{Lookup: lookup}} },
+			func(_ int, reply *pb.Reply) { conflict = conflict || reply.GetRecord() != nil },
+			func() { done(conflict) })
+	})
+}

@@ -46,3 +46,17 @@ func TestAnIDClaimedForAnotherRequestIsNotCharged(t *testing.T) {
 	c.run(time.Second)
 	c.wantBalance(0, 40, 0, 0)
 }
+
+func TestAnIDIsNotUsedTwiceBecauseANodeOrTheIndexIsCutOff(t *testing.T) {
+	for _, indexDown := range []bool{false, true} {
+		c := newCluster(t, 4, immediate())
+		first, second := newJob("job", 0, 6, 10), newJob("job", 60, 66, 10)
+		c.ask(1, &pb.Request{Kind: &pb.Request_List{List: ListingOf(first, 4)}})
+		c.wantState(c.submit(first), pb.State_STATE_ANSWERED)
+		c.members[1].down = indexDown
+		second.Digest, second.Indexing = []byte("other"), pb.Indexing_INDEXING_LATER
+		if reply := c.await(c.begin(second)); reply.Status != pb.Status_STATUS_CONFLICT {
+			t.Fatalf("with the index down %v, the reply is %v", indexDown, reply)
+		}
+	}
+}

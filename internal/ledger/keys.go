@@ -5,24 +5,34 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
+
+	pb "ration/internal/ledger/ledgerpb"
 )
 
-// formatV1 numbers the log entries and the keys and values below.
-const formatV1 = 1
+// The formats of the log's entries, and of the keys and values below.
+const (
+	// formatV1 logs each answer with its charge: see format1.go.
+	formatV1 = 1
+	// formatV2 logs a charge before its answer exists.
+	formatV2 = 2
+)
 
 // The first byte of a key says what it holds. Numbers are big-endian.
 const (
-	prefixHeader    = 'h' // → Header
-	prefixBook      = 'b' // dataset, the book's own key → the book's own record
-	prefixRecord    = 'j' // analyst, ID → Record
-	prefixCandidate = 'p' // analyst, ID → Release, while the job waits
-	prefixWaiter    = 'w' // ticket → Waiter
-	prefixSource    = 'r' // question, and the analyst if reuse is theirs only → Source
-	prefixCharges   = 'c' // dataset, page → encoded charges
-	prefixOutcomes  = 'o' // home, term, page → two bits an attempt
-	prefixIndex     = 'i' // analyst, ID → Listing
-	prefixListing   = 'l' // analyst, inverted number → Listing
-	prefixUnlisted  = 'u' // index shard, analyst, ID → Listing
+	prefixHeader     = 'h' // → Header
+	prefixBook       = 'b' // dataset, the book's own key → the book's own record
+	prefixRecord     = 'j' // analyst, ID → Record
+	prefixCandidate  = 'p' // analyst, ID → Release, while the job waits; format 1 only
+	prefixWaiter     = 'w' // ticket → Waiter
+	prefixSource     = 'r' // question, and the analyst if reuse is theirs only → Source
+	prefixCharges    = 'c' // dataset, page → encoded charges
+	prefixOutcomes   = 'o' // home, term, page → two bits an attempt
+	prefixIndex      = 'i' // analyst, ID → Listing
+	prefixListing    = 'l' // analyst, inverted number → Listing
+	prefixUnfinished = 'a' // analyst, ID → Unfinished
+	prefixLoad       = 'd' // dataset, version → DayChange
+	prefixRevocation = 'v' // user → Revocation
+	prefixUnlisted   = 'u' // index shard, analyst, ID → Listing
 )
 
 // jobKey names a job. IDs belong to the analyst.
@@ -30,6 +40,10 @@ type jobKey struct {
 	analyst uint32
 	id      string
 }
+
+func keyOf(job *pb.Job) jobKey { return jobKey{job.Claim.Analyst, job.Id} }
+
+func keyIn(key *pb.JobKey) jobKey { return jobKey{key.GetAnalyst(), key.GetId()} }
 
 // under returns the job's storage key below a prefix.
 func (k jobKey) under(prefix ...byte) []byte {

@@ -28,11 +28,15 @@ type leader struct {
 	// finished brings back what follows work given to Env.Go.
 	finished    chan func()
 	configuring bool
-	listing     map[int]int // by index shard, listings that it is being told of
+	// clock is the shard's own, moved on by the time that this leader has seen pass.
+	clock   time.Duration
+	listing map[int]int // by index shard, listings that it is being told of
 
 	proposals
 	mail
 	home
+	advisor
+	finisher
 	recovery
 	planner
 }
@@ -45,19 +49,23 @@ type envelope struct {
 func newLeader(s *shard, term uint64, env Env) *leader {
 	return &leader{
 		shard: s, leadTerm: term, env: env, finished: make(chan func(), maxPasses), listing: map[int]int{},
+		clock: time.Duration(s.clockMillis) * time.Millisecond, advisor: newAdvisor(), finisher: newFinisher(s),
 		mail: newMail(term, s.shards), home: newHome(s), recovery: newRecovery(s), planner: planner{plans: map[uint32]*plan{}},
 	}
 }
 
 func (l *leader) turn(now time.Time) []byte {
-	l.now = now
+	l.advanceClock(now)
 	l.followCatalog()
+	if l.format == formatV1 {
+		return l.nextEntry() // the inbox waits for the entry that leaves that format
+	}
 	for _, received := range l.inbox {
 		for _, reply := range received.message.Replies {
 			l.finishCall(reply.Call, reply)
 		}
 		for _, request := range received.message.Requests {
-			l.handle(caller{received.from, received.message.Shard, request.Call}, request)
+			l.handle(callerOf(received, request), request)
 		}
 	}
 	clear(l.inbox)
@@ -72,6 +80,7 @@ func (l *leader) turn(now time.Time) []byte {
 		l.tickCalls()
 		l.chaseHolds()
 		l.expireJobs()
+		l.remind()
 		l.catchUpIndexes()
 		l.tickPlans()
 	}
@@ -80,19 +89,27 @@ func (l *leader) turn(now time.Time) []byte {
 }
 
 func (l *leader) handle(from caller, request *pb.Request) {
+	if l.isRevoked(from.user, from.revokedAt) {
+		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_REVOKED})
+		return
+	}
 	switch request := request.Kind.(type) {
 	case *pb.Request_Submit:
 		l.submit(from, request.Submit)
 	case *pb.Request_Lookup:
 		l.lookup(from, jobKey{request.Lookup.Analyst, request.Lookup.Id}, request.Lookup.Brief)
 	case *pb.Request_Watch:
-		l.watch(from, jobKey{request.Watch.Analyst, request.Watch.Id})
+		l.watch(from, keyIn(request.Watch))
 	case *pb.Request_Cancel:
-		l.cancel(from, jobKey{request.Cancel.Analyst, request.Cancel.Id})
+		l.cancel(from, keyIn(request.Cancel))
+	case *pb.Request_Stored:
+		l.noteStored(from, request.Stored)
+	case *pb.Request_Working:
+		l.noteWorking(from, keyIn(request.Working))
 	case *pb.Request_List:
 		l.propose(&pb.Command{Kind: &pb.Command_List{List: request.List}}, func(r result) { l.replyListing(from, r.listing) })
 	case *pb.Request_Find:
-		l.findJob(from, jobKey{request.Find.Analyst, request.Find.Id})
+		l.findJob(from, keyIn(request.Find))
 	case *pb.Request_Page:
 		l.barrier(func() {
 			listings, next := l.page(request.Page)
@@ -126,10 +143,21 @@ func (l *leader) followCatalog() {
 	if l.configuring {
 		return
 	}
-	if configure := l.env.Catalog(l.catalogVersion); configure != nil {
-		l.configuring = true
-		l.propose(&pb.Command{Kind: &pb.Command_Configure{Configure: configure}}, func(result) { l.configuring = false })
+	after := l.catalogVersion
+	if l.format == formatV1 {
+		after = 0 // format 1 kept neither revocations nor other shards' loads
 	}
+	configure := l.env.Catalog(after)
+	if configure == nil || configure.CatalogVersion < l.catalogVersion {
+		return
+	}
+	l.configuring = true
+	l.propose(&pb.Command{Kind: &pb.Command_Configure{Configure: configure}}, func(result) {
+		l.configuring = false
+		if after == 0 || len(configure.Revocations) > 0 {
+			l.expiries = l.allExpiries()
+		}
+	})
 }
 
 // findJob trusts a listing at once, since none ever changes.

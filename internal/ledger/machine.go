@@ -15,13 +15,17 @@ import (
 type Env interface {
 	// SendShard sends an encoded Message to a shard's leader, even this one's.
 	SendShard(shard int, message []byte)
-	// SendNode sends an encoded Message of replies to the node that asked.
+	// SendNode sends an encoded Message to a node.
 	SendNode(node uint32, message []byte)
 	// Route reports whether a shard seems to have a leader that can be reached.
 	// The epoch changes when another node is believed to lead it.
 	Route(shard int) (epoch uint64, reachable bool)
 	// Catalog returns what changed after a catalog version, or nil if nothing did.
 	Catalog(after uint64) *pb.Configure
+	// Nodes lists the nodes that seem able to finish a job.
+	Nodes() []uint32
+	// Random fills secret with bytes that nobody can guess.
+	Random(secret []byte)
 	// Go runs slow work that touches nothing of the Machine's, now or later.
 	Go(work func())
 	// Wake asks for a Turn after a delay. Work given to Go may call it.
@@ -58,6 +62,7 @@ func (m *Machine) Checkpoint() { m.shard.checkpoint() }
 // Lead starts a term as leader. An entry of that term must have been applied,
 // so that every earlier attempt's outcome is in the state.
 func (m *Machine) Lead(term uint64) {
+	m.Follow()
 	// Demand that this replica saw as a follower was the last leader's to report.
 	for _, d := range m.shard.datasets {
 		d.demand = scheduler.Demand{}
@@ -66,7 +71,20 @@ func (m *Machine) Lead(term uint64) {
 }
 
 // Follow drops all that the leader had under way. Senders try again elsewhere.
-func (m *Machine) Follow() { m.leader = nil }
+func (m *Machine) Follow() {
+	if m.leader == nil {
+		return
+	}
+	m.leader = nil
+	for _, d := range m.shard.datasets {
+		d.book.WithdrawAll()
+	}
+}
+
+// Record returns a job as this replica has applied it, which may be out of date, or nil.
+func (m *Machine) Record(analyst uint32, id string) *pb.Record {
+	return decode[pb.Record](m.shard.stored(jobKey{analyst, id}))
+}
 
 // Receive takes an encoded Message, to be handled at the next Turn.
 func (m *Machine) Receive(from uint32, payload []byte) {

@@ -25,6 +25,13 @@ type caller struct {
 	node  uint32
 	shard *uint32
 	call  uint64
+	// The request's Bearer, if it has one.
+	user      uint32
+	revokedAt uint64
+}
+
+func callerOf(received envelope, request *pb.Request) caller {
+	return caller{received.from, received.message.Shard, request.Call, request.Bearer.GetUser(), request.Bearer.GetRevokedAt()}
 }
 
 // mail gathers what a leader sends, into one message a turn for each receiver,
@@ -136,19 +143,28 @@ func (l *leader) tickCalls() {
 	}
 }
 
+// reply shows nothing to a caller whose token was revoked while it waited.
 func (l *leader) reply(to caller, reply *pb.Reply) {
+	if l.isRevoked(to.user, to.revokedAt) {
+		reply = &pb.Reply{Status: pb.Status_STATUS_REVOKED}
+	}
 	reply.Call = to.call
 	if to.shard != nil {
 		box := &l.toShards[*to.shard]
 		box.replies, box.urgent = append(box.replies, reply), true
 		return
 	}
-	message := l.toNodes[to.node]
+	message := l.messageTo(to.node)
+	message.Replies = append(message.Replies, reply)
+}
+
+func (l *leader) messageTo(node uint32) *pb.Message {
+	message := l.toNodes[node]
 	if message == nil {
 		message = &pb.Message{}
-		l.toNodes[to.node], l.nodes = message, append(l.nodes, to.node)
+		l.toNodes[node], l.nodes = message, append(l.nodes, node)
 	}
-	message.Replies = append(message.Replies, reply)
+	return message
 }
 
 func (l *leader) flushMail() {

@@ -12,8 +12,9 @@ import (
 func locked() *budget.Settings { return &budget.Settings{Policy: budget.PolicyDPFT, Parameter: 30_000} }
 
 func (c *cluster) unlockEarly(partsPerMillion uint32) {
-	c.catalog.CatalogVersion++
-	c.catalog.Datasets[0].Changes = []*pb.DayChange{{Last: testDays - 1, PartsPerMillion: partsPerMillion}}
+	c.change(func(_ uint64, dataset *pb.DatasetChange) {
+		dataset.Changes = []*pb.DayChange{{Last: testDays - 1, PartsPerMillion: partsPerMillion}}
+	})
 }
 
 func TestJobsWithDifferentHomesAreRankedTogether(t *testing.T) {

@@ -59,7 +59,8 @@ func (l *leader) proposeLazily(command *pb.Command) { l.openEntry(lazyDelay).add
 func (e *entry) add(command *pb.Command, applied func(result)) {
 	e.batch.Commands = append(e.batch.Commands, command)
 	e.applied = append(e.applied, applied)
-	e.bytes += len(command.GetDecide().GetCandidate().GetAnswer()) + len(command.GetDecide().GetJob().GetRequest())
+	job := command.GetDecide().GetJob()
+	e.bytes += len(job.GetRequest()) + len(job.GetNoise())
 }
 
 // barrier calls then once the state includes all that was committed before
@@ -78,7 +79,7 @@ func (l *leader) nextEntry() []byte {
 		return nil
 	}
 	l.inFlight++
-	next.batch.Format, next.batch.NowMillis = formatV1, l.now.UnixMilli()
+	next.batch.Format, next.batch.NowMillis, next.batch.ClockMillis = formatV2, l.now.UnixMilli(), l.clock.Milliseconds()
 	next.data = Encode(&next.batch)
 	return next.data
 }

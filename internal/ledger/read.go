@@ -24,7 +24,7 @@ type settlingRead struct {
 }
 
 func (l *leader) read(from caller, read *pb.Read) {
-	if l.catalogVersion < read.CatalogVersion || read.Dataset != 0 && l.datasets[read.Dataset] == nil {
+	if l.isBehind(read.Dataset, read.CatalogVersion) {
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
 		return
 	}
@@ -64,14 +64,12 @@ func (l *leader) answerSettledReads() {
 }
 
 func (l *leader) answerRead(to caller, read *pb.Read) {
-	reply := &pb.Reply{}
+	reply := &pb.Reply{Holds: l.holdsInDoubt()}
 	defer l.reply(to, reply)
-	if read.Dataset == 0 {
-		for _, c := range l.chased {
-			if c.inDoubt && l.isOpen(c) && !slices.Contains(reply.Holds, c.hold) {
-				reply.Holds = append(reply.Holds, c.hold)
-			}
-		}
+	if read.OldestPin {
+		reply.CatalogVersion = min(l.catalogVersion, l.unfinished.oldestPin(read.Dataset, Days(read.First, read.Last)))
+	}
+	if read.OldestPin || read.Dataset == 0 {
 		return
 	}
 	d, days := l.datasets[read.Dataset], Days(read.First, read.Last)

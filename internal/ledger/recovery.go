@@ -37,8 +37,8 @@ func newRecovery(s *shard) (r recovery) {
 
 // reserve votes on an attempt. A yes is durable before it is sent.
 func (l *leader) reserve(from caller, reserve *pb.Reserve) {
-	if status := l.currency(reserve.Claim, reserve.DataVersion, reserve.Fresh); status != pb.Status_STATUS_OK {
-		l.reply(from, &pb.Reply{Status: status})
+	if l.isBehind(reserve.Claim.Dataset, reserve.CatalogVersion) {
+		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
 		return
 	}
 	id := idOf(reserve.Attempt)
@@ -46,12 +46,19 @@ func (l *leader) reserve(from caller, reserve *pb.Reserve) {
 		l.reply(from, &pb.Reply{})
 		return
 	}
-	if verdict := l.datasets[reserve.Claim.Dataset].book.Check(ClaimOf(reserve.Claim)); verdict != nil || reserve.Attempt == nil {
+	if l.proposedHolds[id] {
+		return // a repeat, which the first one's vote answers
+	}
+	if verdict := l.advise(reserve.Claim); verdict != nil || reserve.Attempt == nil {
 		l.reply(from, &pb.Reply{Verdict: verdict})
 		return
 	}
-	hold := &pb.Hold{Attempt: reserve.Attempt, Claim: reserve.Claim}
+	hold, book := &pb.Hold{Attempt: reserve.Attempt, Claim: reserve.Claim}, l.datasets[reserve.Claim.Dataset].book
+	l.proposedHolds[id] = true
+	book.Propose(ClaimOf(hold.Claim))
 	l.propose(&pb.Command{Kind: &pb.Command_Hold{Hold: hold}}, func(r result) {
+		delete(l.proposedHolds, id)
+		book.Withdraw(ClaimOf(hold.Claim))
 		if held := l.holds[id]; held != nil {
 			l.chased = append(l.chased, &chase{hold: held, askAt: l.now.Add(overdueAfter)})
 		}
@@ -115,4 +122,14 @@ func (l *leader) askAbout(c *chase) {
 		})
 		l.callEach(peers, func(int) *pb.Request { return &pb.Request{Kind: &pb.Request_Fence{Fence: attempt}} }, learn, done)
 	})
+}
+
+// holdsInDoubt lists the open holds whose home has not answered.
+func (l *leader) holdsInDoubt() (holds []*pb.Hold) {
+	for _, c := range l.chased {
+		if c.inDoubt && l.isOpen(c) {
+			holds = append(holds, c.hold)
+		}
+	}
+	return holds
 }

@@ -74,3 +74,14 @@ func TestABalanceWaitsForAReleasedAnswersHolds(t *testing.T) {
 	c.ask(0, &pb.Request{Kind: &pb.Request_Read{Read: &pb.Read{Dataset: 1, Last: 50, Freshness: pb.Freshness_FRESHNESS_SETTLED}}})
 	c.wantBalance(0, 50, 0, 10)
 }
+
+func TestAJobBehindAHoldInDoubtIsToldSo(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	c.lose = func(_ int, request *pb.Request) bool { return request.GetResolve() != nil }
+	c.submit(newJob("wide", 0, 50, testCap))
+	c.members[1].down = true
+	c.run(3 * time.Second)
+	if record := c.submit(newJob("behind", 0, 6, 1)); !record.Obstacle.GetVerdict().GetInDoubt() {
+		t.Fatalf("the job is %v", record)
+	}
+}

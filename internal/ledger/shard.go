@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"ration/internal/day"
 	"ration/internal/kv"
 	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
@@ -19,25 +18,32 @@ type shard struct {
 	index, shards int
 	store         kv.Store
 
+	format         uint32
 	catalogVersion uint64
+	revocations    map[uint32]*pb.Revocation // by user
 	datasets       map[uint32]*dataset
 	holds          map[attemptID]*pb.Hold
 	outcomes       outcomes
 	waiting        waitingJobs
+	unfinished     unfinishedJobs
 	listings       uint64      // how many jobs this shard's index has listed
 	unlisted       map[int]int // by index shard, the jobs here that it has not heard of
-	// knownSources has, by key, costs that the stored Source has at least.
-	knownSources map[string]int64
+	// knownSources has, by key, accuracies that the stored Source has at least.
+	knownSources map[string]accuracy
 
 	// Of the entry being applied.
-	term      uint64
-	nowMillis int64
+	term        uint64
+	nowMillis   int64
+	clockMillis int64
 }
 
 type dataset struct {
-	book          *budget.Book
-	charges       chargeLog
-	steppedMillis int64
+	book            *budget.Book
+	charges         chargeLog
+	steppedMillis   int64
+	settingsVersion uint64
+	// loads are of every shard's days, oldest first, since a home pins them all.
+	loads []*pb.DayChange
 	// demand is advice for unlocking. It is not stored, and nothing here reads it.
 	demand scheduler.Demand
 }
@@ -45,29 +51,29 @@ type dataset struct {
 // result is what applying one command tells the leader that proposed it.
 type result struct {
 	status  pb.Status
-	record  []byte // the job's encoded Record, if it has one
+	record  []byte // the job's encoded Record, if it has one and this command did not charge it
 	outcome pb.Outcome
-	head    *pb.Head // with seal, only if this command charged the job
-	seal    []byte
+	charged *unfinishedJob // only if this command charged the job
 	verdict *budget.Verdict
 	listing *pb.Listing // what the index had before
 }
 
 func openShard(index, shards int, store kv.Store) *shard {
 	s := &shard{
-		index: index, shards: shards, store: store,
-		datasets: map[uint32]*dataset{}, holds: map[attemptID]*pb.Hold{}, unlisted: map[int]int{}, knownSources: map[string]int64{},
-		outcomes: newOutcomes(store), waiting: openWaitingJobs(store),
+		index: index, shards: shards, store: store, format: formatV1, revocations: openRevocations(store),
+		datasets: map[uint32]*dataset{}, holds: map[attemptID]*pb.Hold{}, unlisted: map[int]int{}, knownSources: map[string]accuracy{},
+		outcomes: newOutcomes(store), waiting: openWaitingJobs(store), unfinished: openUnfinishedJobs(store),
 	}
 	header := decode[pb.Header](store.Get([]byte{prefixHeader}))
 	if header == nil {
 		return s
 	}
 	requireFormat(header.Format)
+	s.format, s.clockMillis = header.Format, header.ClockMillis
 	s.catalogVersion, s.waiting.tickets, s.listings = header.CatalogVersion, header.Tickets, header.Listings
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
-		d.steppedMillis = stored.SteppedMillis
+		d.steppedMillis, d.settingsVersion, d.loads = stored.SteppedMillis, stored.SettingsVersion, openLoads(store, stored.Id)
 		prefix := numberedKey(prefixBook, stored.Id)
 		for key, value := range store.Range(prefix, numberedKey(prefixBook, stored.Id+1)) {
 			if err := d.book.Restore(key[len(prefix):], value); err != nil {
@@ -85,7 +91,7 @@ func openShard(index, shards int, store kv.Store) *shard {
 }
 
 func requireFormat(format uint32) {
-	if format != formatV1 {
+	if format != formatV1 && format != formatV2 {
 		panic(fmt.Sprintf("ledger: format %d is from a later version of Ration; upgrade this node", format))
 	}
 }
@@ -99,86 +105,72 @@ func (s *shard) datasetIDs() []uint32 { return slices.Sorted(maps.Keys(s.dataset
 
 func (s *shard) checkpoint() {
 	header := &pb.Header{
-		Format: formatV1, CatalogVersion: s.catalogVersion, Tickets: s.waiting.tickets, Listings: s.listings, Holds: s.openHolds(),
+		Format: s.format, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis,
+		Tickets: s.waiting.tickets, Listings: s.listings, Holds: s.openHolds(),
 	}
 	for _, id := range s.datasetIDs() {
 		d := s.datasets[id]
 		d.book.Checkpoint(func(key, value []byte) { s.store.Set(append(numberedKey(prefixBook, id), key...), value) })
 		d.charges.checkpoint()
-		header.Datasets = append(header.Datasets, &pb.DatasetHeader{Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(), SteppedMillis: d.steppedMillis})
+		header.Datasets = append(header.Datasets, &pb.DatasetHeader{
+			Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(),
+			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion,
+		})
 	}
 	s.outcomes.checkpoint()
+	s.unfinished.checkpoint()
 	s.store.Set([]byte{prefixHeader}, Encode(header))
 }
 
 // apply runs a committed batch and reports each command's result, in order.
 func (s *shard) apply(term uint64, batch *pb.Batch, report func(command int, r result)) {
 	requireFormat(batch.Format)
-	s.term, s.nowMillis = term, batch.NowMillis
+	s.term, s.nowMillis, s.clockMillis = term, batch.NowMillis, batch.ClockMillis
 	for i, command := range batch.Commands {
-		var r result
-		switch command := command.Kind.(type) {
-		case *pb.Command_Decide:
-			r = s.decide(command.Decide)
-		case *pb.Command_End:
-			r.record = s.end(command.End)
-		case *pb.Command_Hold:
-			r = s.hold(command.Hold)
-		case *pb.Command_Resolve:
-			s.resolve(idOf(command.Resolve.Attempt), command.Resolve.Committed)
-		case *pb.Command_Fence:
-			r.outcome = s.fence(idOf(command.Fence))
-		case *pb.Command_List:
-			r.listing = s.list(command.List)
-		case *pb.Command_Listed:
-			s.markListed(command.Listed)
-		case *pb.Command_Configure:
-			s.configure(command.Configure)
-		case *pb.Command_Unlock:
-			s.unlock(command.Unlock)
+		switch {
+		case batch.Format == formatV1:
+			s.applyFormat1(command)
+		case s.format == formatV1:
+			s.leaveFormat1(command.GetConfigure())
+			report(i, result{})
 		default:
-			panic("ledger: a command is from a later version of Ration; upgrade this node")
+			report(i, s.applyCommand(command))
 		}
-		report(i, r)
 	}
 }
 
-// configure follows the catalog. A cap is read once, so nothing can raise it.
-func (s *shard) configure(configure *pb.Configure) {
-	if configure.CatalogVersion <= s.catalogVersion {
-		return
-	}
-	for _, change := range configure.Datasets {
-		d := s.datasets[change.Id]
-		if d == nil {
-			d = s.addDataset(change.Id, change.Cap, nil)
+func (s *shard) applyCommand(command *pb.Command) (r result) {
+	switch command := command.Kind.(type) {
+	case *pb.Command_Decide:
+		r = s.decide(command.Decide)
+	case *pb.Command_Stored:
+		s.unfinished.markStored(command.Stored)
+	case *pb.Command_End:
+		r.record = s.end(command.End)
+	case *pb.Command_Hold:
+		r = s.hold(command.Hold, (*budget.Book).Hold)
+	case *pb.Command_Resolve:
+		s.resolve(idOf(command.Resolve.Attempt), command.Resolve.Committed)
+	case *pb.Command_Fence:
+		r.outcome = s.fence(idOf(command.Fence))
+	case *pb.Command_List:
+		r.listing = s.list(command.List)
+	case *pb.Command_Listed:
+		s.markListed(command.Listed)
+	case *pb.Command_Configure:
+		if command.Configure.CatalogVersion > s.catalogVersion {
+			s.configure(command.Configure)
 		}
-		d.book.Configure(change.Settings)
-		for _, days := range change.Changes {
-			if days.PartsPerMillion > 0 {
-				d.book.UnlockEarly(Days(days.First, days.Last), days.PartsPerMillion)
-			} else {
-				d.book.Open(Days(days.First, days.Last), days.Version, day.Day(change.Newest))
-			}
-		}
+	case *pb.Command_Unlock:
+		s.unlock(command.Unlock)
+	default:
+		panic("ledger: a command is from a later version of Ration; upgrade this node")
 	}
-	s.catalogVersion = configure.CatalogVersion
+	return r
 }
 
 func (s *shard) unlock(unlock *pb.Unlock) {
 	if d := s.datasets[unlock.Dataset]; d != nil && d.book.Unlock(unlock.Step) {
 		d.steppedMillis = unlock.SteppedMillis
 	}
-}
-
-// currency compares the data version that a job scanned with the shard's.
-func (s *shard) currency(claim *pb.Claim, dataVersion uint64, fresh bool) pb.Status {
-	d := s.datasets[claim.Dataset]
-	switch {
-	case d == nil || s.catalogVersion < dataVersion:
-		return pb.Status_STATUS_BEHIND
-	case fresh && s.catalogVersion > dataVersion && d.book.Version(Days(claim.First, claim.Last)) > dataVersion:
-		return pb.Status_STATUS_STALE
-	}
-	return pb.Status_STATUS_OK
 }

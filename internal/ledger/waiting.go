@@ -18,12 +18,18 @@ type waitingJobs struct {
 	// queue is in ticket order. It keeps jobs that have left until they are
 	// the greater part, so byKey has the last word.
 	queue      []*pb.Waiter
-	perAnalyst map[uint32]int
+	perAnalyst map[uint32]queueSize
 	perDataset map[uint32]int
 }
 
+type queueSize struct{ jobs, bytes int }
+
+// conflictGraceMillis lets a job with no patience outlast a clash with another
+// job's holds, which says nothing about whether it fits.
+const conflictGraceMillis = 1000
+
 func openWaitingJobs(store kv.Store) waitingJobs {
-	w := waitingJobs{store: store, byKey: map[jobKey]*pb.Waiter{}, perAnalyst: map[uint32]int{}, perDataset: map[uint32]int{}}
+	w := waitingJobs{store: store, byKey: map[jobKey]*pb.Waiter{}, perAnalyst: map[uint32]queueSize{}, perDataset: map[uint32]int{}}
 	for _, value := range store.Range([]byte{prefixWaiter}, []byte{prefixWaiter + 1}) {
 		w.insert(decode[pb.Waiter](value))
 	}
@@ -35,15 +41,35 @@ func waiterKey(waiter *pb.Waiter) jobKey { return jobKey{waiter.Claim.Analyst, w
 func (w *waitingJobs) insert(waiter *pb.Waiter) {
 	w.byKey[waiterKey(waiter)] = waiter
 	w.queue = append(w.queue, waiter)
-	w.perAnalyst[waiter.Claim.Analyst]++
-	w.perDataset[waiter.Claim.Dataset]++
+	w.count(waiter, 1)
 }
 
-func (w *waitingJobs) add(job *pb.Job, nowMillis int64) {
-	w.tickets++
-	waiter := &pb.Waiter{Ticket: w.tickets, Id: job.Id, Claim: job.Claim, ArrivalMillis: nowMillis, ExpiryMillis: nowMillis + job.PatienceMillis}
+func (w *waitingJobs) count(waiter *pb.Waiter, sign int) {
+	size := w.perAnalyst[waiter.Claim.Analyst]
+	w.perAnalyst[waiter.Claim.Analyst] = queueSize{size.jobs + sign, size.bytes + sign*int(waiter.Bytes)}
+	w.perDataset[waiter.Claim.Dataset] += sign
+}
+
+// enqueue stores a new job as waiting, and returns its encoded record.
+func (s *shard) enqueue(record *pb.Record) []byte {
+	job, stored := record.Job, Encode(record)
+	patience := job.PatienceMillis
+	if spansShards(Days(job.Claim.First, job.Claim.Last), s.shards) {
+		patience = max(patience, conflictGraceMillis)
+	}
+	s.waiting.tickets++
+	waiter := &pb.Waiter{
+		Ticket: s.waiting.tickets, Id: job.Id, Claim: job.Claim, RevokedAt: job.RevokedAt, Bytes: uint32(len(stored)),
+		ArrivalMillis: s.nowMillis, ExpiryMillis: s.clockMillis + patience,
+	}
+	s.store.Set(keyOf(job).under(prefixRecord), stored)
+	s.waiting.save(waiter)
+	s.waiting.insert(waiter)
+	return stored
+}
+
+func (w *waitingJobs) save(waiter *pb.Waiter) {
 	w.store.Set(numberedKey(prefixWaiter, 0, waiter.Ticket), Encode(waiter))
-	w.insert(waiter)
 }
 
 // remove reports whether the job was waiting.
@@ -54,8 +80,7 @@ func (w *waitingJobs) remove(key jobKey) bool {
 	}
 	delete(w.byKey, key)
 	w.store.Delete(numberedKey(prefixWaiter, 0, waiter.Ticket))
-	w.perAnalyst[key.analyst]--
-	w.perDataset[waiter.Claim.Dataset]--
+	w.count(waiter, -1)
 	if len(w.queue) > 2*len(w.byKey) {
 		w.queue = slices.DeleteFunc(w.queue, func(other *pb.Waiter) bool { return !w.has(other) })
 	}

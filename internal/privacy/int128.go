@@ -24,7 +24,7 @@ func (a Int128) Add(b Int128) Int128 {
 // Float64 returns a to within rounding, and exactly if it is below 2^53 in size.
 func (a Int128) Float64() float64 {
 	// Reading Low as signed keeps small negative numbers from cancelling.
-	return float64(a.High+int64(a.Low>>63))*0x1p64 + float64(int64(a.Low))
+	return float64(float64(a.High+int64(a.Low>>63))*0x1p64) + float64(int64(a.Low))
 }
 
 // Big returns a exactly.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"ration/internal/portable"
 )
 
 // Mechanism names a distribution on the integers.
@@ -41,8 +43,8 @@ func (n Noise) Variance() float64 {
 	if n.Mechanism == Gaussian {
 		return n.Scale * n.Scale
 	}
-	gap := math.Expm1(-1 / n.Scale)
-	return 2 * math.Exp(-1/n.Scale) / (gap * gap)
+	gap := portable.Expm1(-1 / n.Scale)
+	return 2 * portable.Exp(-1/n.Scale) / (gap * gap)
 }
 
 // HalfWidth95 returns the least whole h such that a draw lies in [−h, h] with
@@ -54,7 +56,7 @@ func (n Noise) HalfWidth95() float64 {
 	if h, _ := slices.BinarySearch(narrowGaussians(), n.Scale); h < len(narrowGaussians()) {
 		return float64(h)
 	}
-	h := math.Ceil(normal95*math.Sqrt(n.Scale*n.Scale-1.0/12) - 0.5)
+	h := math.Ceil(float64(normal95*math.Sqrt(float64(n.Scale*n.Scale)-1.0/12)) - 0.5)
 	if widestGaussian(h) < n.Scale {
 		h++
 	}
@@ -70,14 +72,14 @@ const (
 // laplaceReach returns the h + 1, in scales, at which the two tails of the
 // discrete Laplace, 2·q^(h+1) / (1 + q) with q = exp(−1/scale), hold 5%.
 func laplaceReach(scale float64) float64 {
-	return math.Log(2 / miss95 / (1 + math.Exp(-1/scale)))
+	return portable.Log(2 / miss95 / (1 + portable.Exp(-1/scale)))
 }
 
 // widestLaplace returns the largest scale whose half-width is h.
 func widestLaplace(h float64) float64 {
 	// The iteration contracts at least 25 times a step, and rises towards its
 	// fixed point or stays within rounding of it.
-	scale := (h + 1) / math.Log(2/miss95)
+	scale := (h + 1) / portable.Log(2/miss95)
 	for previous := 0.0; scale > previous*(1+roundingMargin); {
 		previous, scale = scale, (h+1)/laplaceReach(scale)
 	}
@@ -118,7 +120,7 @@ var narrowGaussians = sync.OnceValue(func() []float64 {
 func gaussianTails(scale float64, h int) float64 {
 	outside, all := 0.0, 1.0
 	for x := int(10*scale) + h + 1; x > 0; x-- {
-		mass := 2 * math.Exp(-float64(x)*float64(x)/(2*scale*scale))
+		mass := 2 * portable.Exp(-float64(x)*float64(x)/(2*scale*scale))
 		all += mass
 		if x > h {
 			outside += mass

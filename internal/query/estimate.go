@@ -3,6 +3,7 @@ package query
 import (
 	"math"
 
+	"ration/internal/portable"
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
 )
@@ -31,7 +32,7 @@ func (a *aggregate) margin(noises []privacy.Noise) float64 {
 	if !a.centred {
 		return math.Floor(margin(noises[a.sum]))
 	}
-	return math.Round(math.Hypot(margin(noises[a.sum]), float64(a.low+a.high)*margin(noises[a.rows])) / 2)
+	return math.Round(portable.Hypot(margin(noises[a.sum]), float64(a.low+a.high)*margin(noises[a.rows])) / 2)
 }
 
 // halfWidth returns the error of a count or a sum on its own, in whole units.
@@ -116,15 +117,16 @@ const floatSlack = 1e-13
 // centred sum allow: those with |sum − μ·rows| within that difference's own
 // margin (Fieller's interval). It stays honest when the count is mostly noise.
 func (e *estimator) centredMeans(rows, sum, width float64) (low, high float64) {
-	a := rows*rows - e.rowsMargin*e.rowsMargin
+	a := float64(rows*rows) - float64(e.rowsMargin*e.rowsMargin)
 	if rows <= e.rowsMargin {
 		return -width, width
 	}
 	// Noise can carry the sum past what any rows could give. Cutting the interval
 	// there would leave a sliver that claims certainty, so it is moved inside.
 	sum = clamp(sum, -width*rows, width*rows)
-	root := math.Sqrt(a*e.sumMargin*e.sumMargin+sum*sum*e.rowsMargin*e.rowsMargin) + floatSlack*a*width
-	return clamp((rows*sum-root)/a, -width, width), clamp((rows*sum+root)/a, -width, width)
+	middle := float64(rows * sum)
+	root := portable.Hypot(math.Sqrt(a)*e.sumMargin, sum*e.rowsMargin) + float64(floatSlack*a*width)
+	return clamp((middle-root)/a, -width, width), clamp((middle+root)/a, -width, width)
 }
 
 func clamp(x, low, high float64) float64 { return min(max(x, low), high) }
@@ -176,14 +178,17 @@ func (e *estimator) variance(group int) estimate {
 	fewRows, manyRows := math.Ceil(rows-e.rowsMargin), math.Floor(rows+e.rowsMargin)
 	value, low, high := expr.Null, 0.0, width*width
 	if rows >= fewest {
-		variance := clamp(((centredSquares+width*width*rows)/2*rows-sum*sum)/(rows*rows), 0, width*width)
+		squares := (centredSquares + float64(width*width*rows)) / 2
+		variance := clamp((float64(squares*rows)-float64(sum*sum))/(rows*rows), 0, width*width)
 		value = expr.Real(finish(variance, rows))
 		if fewRows >= 1 {
 			mean := sum / rows
 			lowMean, highMean := e.centredMeans(rows, sum, width)
 			drift := max(highMean-mean, mean-lowMean)
-			reach := math.Hypot(math.Hypot(e.squaresMargin/2, 2*mean*e.sumMargin), (2*mean*mean-centredSquares/(2*rows))*e.rowsMargin) / fewRows
-			low, high = variance-reach-floatSlack*width*width, variance+reach+drift*drift+floatSlack*width*width
+			byRows := (float64(2*mean*mean) - centredSquares/(2*rows)) * e.rowsMargin
+			reach := portable.Hypot(portable.Hypot(e.squaresMargin/2, 2*mean*e.sumMargin), byRows) / fewRows
+			slack := float64(floatSlack * width * width)
+			low, high = variance-reach-slack, variance+reach+float64(drift*drift)+slack
 		}
 	}
 	return within(value, finish(low, manyRows), finish(high, fewRows), fewRows < fewest)

@@ -126,7 +126,7 @@ func (l linear) widenScale(scale int64) int64 {
 func (p *planner) reach(l linear) float64 {
 	total := math.Abs(l.constant.Float())
 	for _, t := range l.terms {
-		total += math.Abs(t.factor.Float()) * float64(p.size(t.variable))
+		total += float64(math.Abs(t.factor.Float()) * float64(p.size(t.variable)))
 	}
 	return total
 }

@@ -1,11 +1,11 @@
 package query
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 
 	"ration/internal/column"
+	"ration/internal/portable"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 )
@@ -67,10 +67,16 @@ func (p *planner) planQuantile(index int, when *column.Filter) {
 		return
 	}
 
-	for t.levels = 1; math.Pow(maxFanout, float64(t.levels)) < float64(t.buckets); {
+	covers := func(fanout, levels int) bool {
+		return portable.Pow(float64(fanout), float64(levels)) >= float64(t.buckets)
+	}
+	t.levels, t.fanout = 1, 1
+	for !covers(maxFanout, t.levels) {
 		t.levels++
 	}
-	t.fanout = max(1, int(math.Ceil(math.Pow(float64(t.buckets), 1/float64(t.levels)))))
+	for !covers(t.fanout, t.levels) {
+		t.fanout++
+	}
 	t.firstLevel, t.aggregates = len(p.statistics), []int{index}
 	level := statistic{sensitivity: p.perRow(1)}
 	level.sensitivity.Weight = min(1, 2/float64(t.levels)) // a tree gets no more of the cost than a mean

@@ -105,7 +105,7 @@ func (t *noisyTree) quantile(a *aggregate, nodeMargin float64) estimate {
 	if rows < 1 {
 		return estimate{expr.Null, interval}
 	}
-	rank := a.fraction * (rows - 1)
+	rank := float64(a.fraction * (rows - 1))
 	if a.discrete {
 		rank = max(math.Ceil(a.fraction*rows)-1, 0)
 	}
@@ -116,7 +116,8 @@ func (t *noisyTree) quantile(a *aggregate, nodeMargin float64) estimate {
 	// or its complement. At each lower level it is a bridge, pinned at both ends,
 	// whose variance is at most a quarter of the family's.
 	side := max(a.fraction, 1-a.fraction)
-	reach := nodeMargin * math.Sqrt(float64(t.fanout)*(side*side+float64(len(t.levels)-1)/4))
+	bridges := float64(float64(len(t.levels)-1) / 4)
+	reach := float64(nodeMargin * math.Sqrt(float64(t.fanout)*(float64(side*side)+bridges)))
 	if low := math.Floor(rank - reach); low >= 0 {
 		interval.Low = t.search(low, rows, firstCrossing)
 	}
@@ -126,7 +127,7 @@ func (t *noisyTree) quantile(a *aggregate, nodeMargin float64) estimate {
 	value := t.search(math.Floor(rank), rows, middleCrossing)
 	if !a.discrete {
 		low, high := value.Float(), t.search(math.Ceil(rank), rows, middleCrossing).Float()
-		value = expr.Real(low + (rank-math.Floor(rank))*(high-low))
+		value = expr.Real(low + float64((rank-math.Floor(rank))*(high-low)))
 	}
 	return estimate{value, interval.Union(expr.Only(value))}
 }

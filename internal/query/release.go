@@ -1,12 +1,32 @@
 package query
 
 import (
+	"errors"
 	"slices"
 
 	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
 )
+
+// Sampler numbers the code that turns a plan, a scan's result and a seed into an
+// answer's bytes. A charge pins it, and its answer may be computed again on any
+// processor and by any later release. So a change to those bytes takes the next
+// number, and keeps the old behaviour for the old one.
+const Sampler = 1
+
+// AsCharged returns the plan with the noises that a charge pinned. It fails unless
+// they were made for this plan, since they might then protect too little.
+func (p *Plan) AsCharged(sampler uint32, days day.Range, noises []privacy.Noise) (*Plan, error) {
+	alike := func(a, b privacy.Noise) bool { return a.Mechanism == b.Mechanism && a.Sensitivity == b.Sensitivity }
+	if sampler != Sampler || days != p.Days || !slices.EqualFunc(noises, p.Noises, alike) {
+		return nil, errors.New("the job was charged under a plan that this version of Ration does not make")
+	}
+	charged := *p
+	charged.Noises = noises
+	return &charged, nil
+}
 
 // Release adds a seed's noise to the result of the plan's Scan, and returns the
 // answer as a canonical JSON object: columns, rows, intervals, partial (the

@@ -58,6 +58,9 @@ func checkArchive(t *testing.T, path string) {
 }
 
 func checkCatalog(t *testing.T, admin *client.Client, old record) {
+	if limit := old.Policy.DefaultLimit; limit != nil && *limit == 0 {
+		old.Policy.DefaultLimit = nil // release 0.1 showed no limit as 0
+	}
 	if policy, err := admin.Policy(t.Context(), "scarce"); err != nil || !reflect.DeepEqual(policy, old.Policy) {
 		t.Errorf("the policy was %+v, and is %+v, %v", old.Policy, policy, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 
@@ -37,14 +38,19 @@ func Open(reader *canonical.Reader, json []byte, key ed25519.PublicKey) (*Opened
 	if !signed.Present() {
 		return nil, errors.New("it is an answer without a receipt")
 	}
-	if format := signed.Get("format").Whole(32); reader.Err() == nil && format != FormatV1 {
+	format := signed.Get("format").Whole(32)
+	if reader.Err() == nil && format != FormatV1 && format != FormatV2 {
 		return nil, fmt.Errorf("its receipt has format %d: use a newer version of Ration", format)
 	}
 	opened := read(signed)
 	signed.Remove("signature")
 	text := signed.Append(make([]byte, 0, len(json)))
 	genuine := ed25519.Verify(key, text, opened.Signature)
-	opened.Seal = sha256.Sum256(signed.Get("release").Append(text[:0]))
+	if format == FormatV2 {
+		// A nonce that is not hexadecimal gives a seal that no charge has.
+		opened.Release.Nonce, _ = hex.AppendDecode([]byte{}, []byte(signed.Get("release").Get("nonce").Text()))
+	}
+	opened.Seal = [sha256.Size]byte(opened.Release.Seal())
 
 	// A library that reads numbers as floats may have rounded the charge.
 	charged := 0.0

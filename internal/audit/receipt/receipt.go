@@ -15,11 +15,17 @@ import (
 
 	"ration/internal/canonical"
 	"ration/internal/day"
+	"ration/internal/ledger"
 	"ration/internal/privacy"
 )
 
-// FormatV1 numbers the fields of a receipt and of a seal.
-const FormatV1 = 1
+// The formats of a receipt and of its seal.
+const (
+	// FormatV1 seals the whole release, answer included.
+	FormatV1 = 1
+	// FormatV2 is for a charge that came before its answer. It seals the terms, and a nonce.
+	FormatV2 = 2
+)
 
 // Release describes one noisy answer, without saying who asked for it.
 type Release struct {
@@ -31,13 +37,24 @@ type Release struct {
 	Dataset     string
 	Days        day.Range
 	Noise       []byte // from AppendNoise
+	Nonce       []byte // names the one charge that paid for it; nil in format 1
 }
 
 // Seal returns the hash that the ledger logs with the release's charge.
 func (r Release) Seal() []byte {
+	if r.Nonce != nil {
+		return ledger.Seal(r.DataVersion, r.Noise, r.Nonce)
+	}
 	var buffer [512]byte
 	seal := sha256.Sum256(r.append(buffer[:0]))
 	return seal[:]
+}
+
+func (r Release) format() int64 {
+	if r.Nonce == nil {
+		return FormatV1
+	}
+	return FormatV2
 }
 
 func (r Release) append(json []byte) []byte {
@@ -47,6 +64,9 @@ func (r Release) append(json []byte) []byte {
 	json = canonical.AppendString(append(json, `,"dataset":`...), r.Dataset)
 	json = r.Days.First.Append(append(json, `,"from":"`...))
 	json = append(append(json, `","noise":`...), r.Noise...)
+	if r.Nonce != nil {
+		json = append(hex.AppendEncode(append(json, `,"nonce":"`...), r.Nonce), '"')
+	}
 	json = r.Days.Last.Append(append(json, `,"to":"`...))
 	return append(json, `"}`...)
 }
@@ -94,7 +114,7 @@ func (r Receipt) AppendSigned(json []byte, key ed25519.PrivateKey) []byte {
 		json = strconv.AppendUint(append(json, `","charges":`...), r.Charge.Charges, 10)
 		json = append(strconv.AppendInt(append(json, `,"shard":`...), int64(r.Charge.Shard), 10), '}')
 	}
-	json = strconv.AppendInt(append(json, `,"format":`...), FormatV1, 10)
+	json = strconv.AppendInt(append(json, `,"format":`...), r.Release.format(), 10)
 	json = canonical.AppendString(append(json, `,"job":`...), r.Job)
 	json = r.Release.append(append(json, `,"release":`...))
 	json = append(append(append(json, `,"request":`...), r.Request...), '}')

@@ -272,7 +272,9 @@ type Verdict struct {
 	Steps uint32 `protobuf:"varint,7,opt,name=steps,proto3" json:"steps,omitempty"`
 	// The claim waits for a level to rise, which is a matter of chance, so steps
 	// is only the time by which its odds are even.
-	ByChance      bool `protobuf:"varint,8,opt,name=by_chance,json=byChance,proto3" json:"by_chance,omitempty"`
+	ByChance bool `protobuf:"varint,8,opt,name=by_chance,json=byChance,proto3" json:"by_chance,omitempty"`
+	// A hold in its way is in doubt, and lasts until its own home has a majority.
+	InDoubt       bool `protobuf:"varint,9,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +361,13 @@ func (x *Verdict) GetSteps() uint32 {
 func (x *Verdict) GetByChance() bool {
 	if x != nil {
 		return x.ByChance
+	}
+	return false
+}
+
+func (x *Verdict) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
 	}
 	return false
 }
@@ -909,7 +918,7 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\vLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x10\n" +
-	"\x0e_default_limit\"\xdf\x01\n" +
+	"\x0e_default_limit\"\xfa\x01\n" +
 	"\aVerdict\x123\n" +
 	"\bobstacle\x18\x01 \x01(\x0e2\x17.ration.budget.ObstacleR\bobstacle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -918,7 +927,8 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\btightest\x18\x05 \x01(\x11R\btightest\x12\x12\n" +
 	"\x04free\x18\x06 \x01(\x03R\x04free\x12\x14\n" +
 	"\x05steps\x18\a \x01(\rR\x05steps\x12\x1b\n" +
-	"\tby_chance\x18\b \x01(\bR\bbyChance\"\xde\x01\n" +
+	"\tby_chance\x18\b \x01(\bR\bbyChance\x12\x19\n" +
+	"\bin_doubt\x18\t \x01(\bR\ainDoubt\"\xde\x01\n" +
 	"\x04Step\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x1a\n" +

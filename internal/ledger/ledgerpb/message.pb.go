@@ -10,13 +10,15 @@
 package ledgerpb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	budget "ration/internal/ledger/budget"
-	scheduler "ration/internal/ledger/scheduler"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	budget "ration/internal/ledger/budget"
+	scheduler "ration/internal/ledger/scheduler"
 )
 
 const (
@@ -84,8 +86,8 @@ const (
 	Status_STATUS_OK Status = 0
 	// The shard has not yet applied the catalog version that the sender has.
 	Status_STATUS_BEHIND Status = 1
-	// The sender scanned days that were loaded again since.
-	Status_STATUS_STALE Status = 2
+	// The bearer's token is revoked.
+	Status_STATUS_REVOKED Status = 2
 	// The index has the ID for another request.
 	Status_STATUS_CONFLICT Status = 3
 	// The analyst has too many jobs waiting.
@@ -97,14 +99,14 @@ var (
 	Status_name = map[int32]string{
 		0: "STATUS_OK",
 		1: "STATUS_BEHIND",
-		2: "STATUS_STALE",
+		2: "STATUS_REVOKED",
 		3: "STATUS_CONFLICT",
 		4: "STATUS_QUEUE_FULL",
 	}
 	Status_value = map[string]int32{
 		"STATUS_OK":         0,
 		"STATUS_BEHIND":     1,
-		"STATUS_STALE":      2,
+		"STATUS_REVOKED":    2,
 		"STATUS_CONFLICT":   3,
 		"STATUS_QUEUE_FULL": 4,
 	}
@@ -189,9 +191,11 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by a shard's leader, whose replies go to whoever then leads the shard.
-	Shard         *uint32    `protobuf:"varint,1,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
-	Requests      []*Request `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
-	Replies       []*Reply   `protobuf:"bytes,3,rep,name=replies,proto3" json:"replies,omitempty"`
+	Shard    *uint32    `protobuf:"varint,1,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Requests []*Request `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	Replies  []*Reply   `protobuf:"bytes,3,rep,name=replies,proto3" json:"replies,omitempty"`
+	// From a home to a node: the encoded Records of charged jobs to finish.
+	Unfinished    [][]byte `protobuf:"bytes,4,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,16 +251,26 @@ func (x *Message) GetReplies() []*Reply {
 	return nil
 }
 
+func (x *Message) GetUnfinished() [][]byte {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero asks for no reply.
-	Call uint64 `protobuf:"varint,1,opt,name=call,proto3" json:"call,omitempty"`
+	Call   uint64  `protobuf:"varint,1,opt,name=call,proto3" json:"call,omitempty"`
+	Bearer *Bearer `protobuf:"bytes,19,opt,name=bearer,proto3" json:"bearer,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Request_Submit
 	//	*Request_Lookup
 	//	*Request_Watch
 	//	*Request_Cancel
+	//	*Request_Stored
+	//	*Request_Working
 	//	*Request_List
 	//	*Request_Find
 	//	*Request_Page
@@ -312,6 +326,13 @@ func (x *Request) GetCall() uint64 {
 	return 0
 }
 
+func (x *Request) GetBearer() *Bearer {
+	if x != nil {
+		return x.Bearer
+	}
+	return nil
+}
+
 func (x *Request) GetKind() isRequest_Kind {
 	if x != nil {
 		return x.Kind
@@ -319,7 +340,7 @@ func (x *Request) GetKind() isRequest_Kind {
 	return nil
 }
 
-func (x *Request) GetSubmit() *Submit {
+func (x *Request) GetSubmit() *Job {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Submit); ok {
 			return x.Submit
@@ -350,6 +371,24 @@ func (x *Request) GetCancel() *JobKey {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Cancel); ok {
 			return x.Cancel
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetStored() *Stored {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Stored); ok {
+			return x.Stored
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetWorking() *JobKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Working); ok {
+			return x.Working
 		}
 	}
 	return nil
@@ -478,7 +517,7 @@ type isRequest_Kind interface {
 
 type Request_Submit struct {
 	// To a job's home.
-	Submit *Submit `protobuf:"bytes,2,opt,name=submit,proto3,oneof"`
+	Submit *Job `protobuf:"bytes,2,opt,name=submit,proto3,oneof"`
 }
 
 type Request_Lookup struct {
@@ -491,6 +530,15 @@ type Request_Watch struct {
 
 type Request_Cancel struct {
 	Cancel *JobKey `protobuf:"bytes,5,opt,name=cancel,proto3,oneof"`
+}
+
+type Request_Stored struct {
+	Stored *Stored `protobuf:"bytes,20,opt,name=stored,proto3,oneof"`
+}
+
+type Request_Working struct {
+	// The sender is still finishing this job.
+	Working *JobKey `protobuf:"bytes,21,opt,name=working,proto3,oneof"`
 }
 
 type Request_List struct {
@@ -557,6 +605,10 @@ func (*Request_Watch) isRequest_Kind() {}
 
 func (*Request_Cancel) isRequest_Kind() {}
 
+func (*Request_Stored) isRequest_Kind() {}
+
+func (*Request_Working) isRequest_Kind() {}
+
 func (*Request_List) isRequest_Kind() {}
 
 func (*Request_Find) isRequest_Kind() {}
@@ -583,28 +635,31 @@ func (*Request_Unlock) isRequest_Kind() {}
 
 func (*Request_Grant) isRequest_Kind() {}
 
-type JobKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Analyst       uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+// Bearer is the user for whom a node asks.
+type Bearer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  uint32                 `protobuf:"varint,1,opt,name=user,proto3" json:"user,omitempty"`
+	// The user's last revocation that the node knew of when it accepted their
+	// token. Any later one has revoked that token.
+	RevokedAt     uint64 `protobuf:"varint,2,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *JobKey) Reset() {
-	*x = JobKey{}
+func (x *Bearer) Reset() {
+	*x = Bearer{}
 	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *JobKey) String() string {
+func (x *Bearer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*JobKey) ProtoMessage() {}
+func (*Bearer) ProtoMessage() {}
 
-func (x *JobKey) ProtoReflect() protoreflect.Message {
+func (x *Bearer) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -616,92 +671,30 @@ func (x *JobKey) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use JobKey.ProtoReflect.Descriptor instead.
-func (*JobKey) Descriptor() ([]byte, []int) {
+// Deprecated: Use Bearer.ProtoReflect.Descriptor instead.
+func (*Bearer) Descriptor() ([]byte, []int) {
 	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *JobKey) GetAnalyst() uint32 {
+func (x *Bearer) GetUser() uint32 {
 	if x != nil {
-		return x.Analyst
+		return x.User
 	}
 	return 0
 }
 
-func (x *JobKey) GetId() string {
+func (x *Bearer) GetRevokedAt() uint64 {
 	if x != nil {
-		return x.Id
+		return x.RevokedAt
 	}
-	return ""
-}
-
-type Submit struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Job       *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Candidate *Release               `protobuf:"bytes,2,opt,name=candidate,proto3" json:"candidate,omitempty"`
-	// If this very candidate is released, the reply's record may leave out the
-	// job and the answer, which the sender has. The seal shows that it did.
-	Brief         bool `protobuf:"varint,3,opt,name=brief,proto3" json:"brief,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Submit) Reset() {
-	*x = Submit{}
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Submit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Submit) ProtoMessage() {}
-
-func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Submit.ProtoReflect.Descriptor instead.
-func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Submit) GetJob() *Job {
-	if x != nil {
-		return x.Job
-	}
-	return nil
-}
-
-func (x *Submit) GetCandidate() *Release {
-	if x != nil {
-		return x.Candidate
-	}
-	return nil
-}
-
-func (x *Submit) GetBrief() bool {
-	if x != nil {
-		return x.Brief
-	}
-	return false
+	return 0
 }
 
 type Lookup struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Analyst uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
 	Id      string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	// Leaves the answer out, and does not renew a waiting job's obstacle.
+	// Leaves the release out, and does not renew a waiting job's obstacle.
 	Brief         bool `protobuf:"varint,3,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -709,7 +702,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +714,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +727,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lookup) GetAnalyst() uint32 {
@@ -770,7 +763,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +775,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +788,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Page) GetAnalyst() uint32 {
@@ -822,19 +815,17 @@ func (x *Page) GetLimit() uint32 {
 type Reserve struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent to ask whether the claim fits without holding anything.
-	Attempt     *Attempt `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Claim       *Claim   `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
-	DataVersion uint64   `protobuf:"varint,3,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
-	// Refuses a job that was scanned before a later load. A job that waited
-	// keeps the versions that it arrived with.
-	Fresh         bool `protobuf:"varint,4,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Attempt *Attempt `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Claim   *Claim   `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The least catalog version that the shard must have.
+	CatalogVersion uint64 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +837,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +850,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reserve) GetAttempt() *Attempt {
@@ -876,18 +867,11 @@ func (x *Reserve) GetClaim() *Claim {
 	return nil
 }
 
-func (x *Reserve) GetDataVersion() uint64 {
+func (x *Reserve) GetCatalogVersion() uint64 {
 	if x != nil {
-		return x.DataVersion
+		return x.CatalogVersion
 	}
 	return 0
-}
-
-func (x *Reserve) GetFresh() bool {
-	if x != nil {
-		return x.Fresh
-	}
-	return false
 }
 
 type Read struct {
@@ -900,16 +884,20 @@ type Read struct {
 	// Whose spend to include.
 	Analysts     []uint32 `protobuf:"varint,5,rep,packed,name=analysts,proto3" json:"analysts,omitempty"`
 	ListAnalysts bool     `protobuf:"varint,6,opt,name=list_analysts,json=listAnalysts,proto3" json:"list_analysts,omitempty"`
-	ListHolds    bool     `protobuf:"varint,7,opt,name=list_holds,json=listHolds,proto3" json:"list_holds,omitempty"`
+	// Lists every open hold, and not only those in doubt.
+	ListHolds bool `protobuf:"varint,7,opt,name=list_holds,json=listHolds,proto3" json:"list_holds,omitempty"`
 	// The least catalog version that the shard must have.
 	CatalogVersion uint64 `protobuf:"varint,8,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Asks only for the oldest catalog version that an unfinished job, present or
+	// future, was charged under.
+	OldestPin     bool `protobuf:"varint,9,opt,name=oldest_pin,json=oldestPin,proto3" json:"oldest_pin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +909,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +922,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Read) GetDataset() uint32 {
@@ -993,6 +981,13 @@ func (x *Read) GetCatalogVersion() uint64 {
 	return 0
 }
 
+func (x *Read) GetOldestPin() bool {
+	if x != nil {
+		return x.OldestPin
+	}
+	return false
+}
+
 type ReadCharges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dataset       uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -1003,7 +998,7 @@ type ReadCharges struct {
 
 func (x *ReadCharges) Reset() {
 	*x = ReadCharges{}
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1010,7 @@ func (x *ReadCharges) String() string {
 func (*ReadCharges) ProtoMessage() {}
 
 func (x *ReadCharges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1023,7 @@ func (x *ReadCharges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCharges.ProtoReflect.Descriptor instead.
 func (*ReadCharges) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadCharges) GetDataset() uint32 {
@@ -1058,7 +1053,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1065,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1078,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Survey) GetDataset() uint32 {
@@ -1137,7 +1132,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1144,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1157,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Grant) GetDataset() uint32 {
@@ -1198,8 +1193,11 @@ type Reply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Call   uint64                 `protobuf:"varint,1,opt,name=call,proto3" json:"call,omitempty"`
 	Status Status                 `protobuf:"varint,2,opt,name=status,proto3,enum=ration.ledger.Status" json:"status,omitempty"`
-	// An encoded Record, or nothing if there is no such job.
+	// An encoded Record, or nothing if there is no such job. If the request itself
+	// was charged, the record leaves out the job, which the sender has.
 	Record []byte `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	// The encoded Record that a reused one refers to.
+	Source []byte `protobuf:"bytes,17,opt,name=source,proto3" json:"source,omitempty"`
 	// A waiting job's latest obstacle.
 	Obstacle *Obstacle `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// What the index had before the request.
@@ -1216,7 +1214,7 @@ type Reply struct {
 	Pages   [][]byte          `protobuf:"bytes,13,rep,name=pages,proto3" json:"pages,omitempty"`
 	Waiters []*Waiter         `protobuf:"bytes,14,rep,name=waiters,proto3" json:"waiters,omitempty"`
 	Demand  *scheduler.Report `protobuf:"bytes,15,opt,name=demand,proto3" json:"demand,omitempty"`
-	// How much of the catalog a home has applied, if it has no such job.
+	// How much of the catalog a home has applied, if it has no such job; or the oldest pin.
 	CatalogVersion uint64 `protobuf:"varint,16,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1224,7 +1222,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1234,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledgerpb_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1247,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_ledgerpb_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -1269,6 +1267,13 @@ func (x *Reply) GetStatus() Status {
 func (x *Reply) GetRecord() []byte {
 	if x != nil {
 		return x.Record
+	}
+	return nil
+}
+
+func (x *Reply) GetSource() []byte {
+	if x != nil {
+		return x.Source
 	}
 	return nil
 }
@@ -1368,18 +1373,24 @@ var File_internal_ledger_ledgerpb_message_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledgerpb_message_proto_rawDesc = "" +
 	"\n" +
-	"&internal/ledger/ledgerpb/message.proto\x12\rration.ledger\x1a#internal/ledger/budget/budget.proto\x1a$internal/ledger/ledgerpb/state.proto\x1a)internal/ledger/scheduler/scheduler.proto\"\x92\x01\n" +
+	"&internal/ledger/ledgerpb/message.proto\x12\rration.ledger\x1a#internal/ledger/budget/budget.proto\x1a$internal/ledger/ledgerpb/state.proto\x1a)internal/ledger/scheduler/scheduler.proto\"\xb2\x01\n" +
 	"\aMessage\x12\x19\n" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x122\n" +
 	"\brequests\x18\x02 \x03(\v2\x16.ration.ledger.RequestR\brequests\x12.\n" +
-	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xc4\x06\n" +
+	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\areplies\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x04 \x03(\fR\n" +
+	"unfinishedB\b\n" +
+	"\x06_shard\"\xd4\a\n" +
 	"\aRequest\x12\x12\n" +
-	"\x04call\x18\x01 \x01(\x04R\x04call\x12/\n" +
-	"\x06submit\x18\x02 \x01(\v2\x15.ration.ledger.SubmitH\x00R\x06submit\x12/\n" +
+	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
+	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12,\n" +
+	"\x06submit\x18\x02 \x01(\v2\x12.ration.ledger.JobH\x00R\x06submit\x12/\n" +
 	"\x06lookup\x18\x03 \x01(\v2\x15.ration.ledger.LookupH\x00R\x06lookup\x12-\n" +
 	"\x05watch\x18\x04 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x05watch\x12/\n" +
-	"\x06cancel\x18\x05 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x06cancel\x12,\n" +
+	"\x06cancel\x18\x05 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x06cancel\x12/\n" +
+	"\x06stored\x18\x14 \x01(\v2\x15.ration.ledger.StoredH\x00R\x06stored\x121\n" +
+	"\aworking\x18\x15 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\aworking\x12,\n" +
 	"\x04list\x18\x06 \x01(\v2\x16.ration.ledger.ListingH\x00R\x04list\x12+\n" +
 	"\x04find\x18\a \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x04find\x12)\n" +
 	"\x04page\x18\b \x01(\v2\x13.ration.ledger.PageH\x00R\x04page\x122\n" +
@@ -1394,14 +1405,11 @@ const file_internal_ledger_ledgerpb_message_proto_rawDesc = "" +
 	"\x06survey\x18\x10 \x01(\v2\x15.ration.ledger.SurveyH\x00R\x06survey\x12/\n" +
 	"\x06unlock\x18\x11 \x01(\v2\x15.ration.ledger.UnlockH\x00R\x06unlock\x12,\n" +
 	"\x05grant\x18\x12 \x01(\v2\x14.ration.ledger.GrantH\x00R\x05grantB\x06\n" +
-	"\x04kind\"2\n" +
-	"\x06JobKey\x12\x18\n" +
-	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"z\n" +
-	"\x06Submit\x12$\n" +
-	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x124\n" +
-	"\tcandidate\x18\x02 \x01(\v2\x16.ration.ledger.ReleaseR\tcandidate\x12\x14\n" +
-	"\x05brief\x18\x03 \x01(\bR\x05brief\"H\n" +
+	"\x04kind\";\n" +
+	"\x06Bearer\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\rR\x04user\x12\x1d\n" +
+	"\n" +
+	"revoked_at\x18\x02 \x01(\x04R\trevokedAt\"H\n" +
 	"\x06Lookup\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
@@ -1409,12 +1417,11 @@ const file_internal_ledger_ledgerpb_message_proto_rawDesc = "" +
 	"\x04Page\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xa0\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x90\x01\n" +
 	"\aReserve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
-	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
-	"\fdata_version\x18\x03 \x01(\x04R\vdataVersion\x12\x14\n" +
-	"\x05fresh\x18\x04 \x01(\bR\x05fresh\"\x8b\x02\n" +
+	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xaa\x02\n" +
 	"\x04Read\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -1424,7 +1431,9 @@ const file_internal_ledger_ledgerpb_message_proto_rawDesc = "" +
 	"\rlist_analysts\x18\x06 \x01(\bR\flistAnalysts\x12\x1d\n" +
 	"\n" +
 	"list_holds\x18\a \x01(\bR\tlistHolds\x12'\n" +
-	"\x0fcatalog_version\x18\b \x01(\x04R\x0ecatalogVersion\";\n" +
+	"\x0fcatalog_version\x18\b \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
+	"\n" +
+	"oldest_pin\x18\t \x01(\bR\toldestPin\";\n" +
 	"\vReadCharges\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\x04R\x04page\"\x8f\x01\n" +
@@ -1438,11 +1447,12 @@ const file_internal_ledger_ledgerpb_message_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06doomed\x18\x03 \x03(\x04R\x06doomed\x12\x14\n" +
-	"\x05blind\x18\x04 \x03(\rR\x05blind\"\x8a\x05\n" +
+	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xa2\x05\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
-	"\x06record\x18\x03 \x01(\fR\x06record\x123\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\x12\x16\n" +
+	"\x06source\x18\x11 \x01(\fR\x06source\x123\n" +
 	"\bobstacle\x18\x04 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\x122\n" +
 	"\blistings\x18\x05 \x03(\v2\x16.ration.ledger.ListingR\blistings\x12\x12\n" +
 	"\x04next\x18\x06 \x01(\x04R\x04next\x120\n" +
@@ -1460,11 +1470,11 @@ const file_internal_ledger_ledgerpb_message_proto_rawDesc = "" +
 	"\tFreshness\x12\x13\n" +
 	"\x0fFRESHNESS_LOOSE\x10\x00\x12\x15\n" +
 	"\x11FRESHNESS_CURRENT\x10\x01\x12\x15\n" +
-	"\x11FRESHNESS_SETTLED\x10\x02*h\n" +
+	"\x11FRESHNESS_SETTLED\x10\x02*j\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x11\n" +
-	"\rSTATUS_BEHIND\x10\x01\x12\x10\n" +
-	"\fSTATUS_STALE\x10\x02\x12\x13\n" +
+	"\rSTATUS_BEHIND\x10\x01\x12\x12\n" +
+	"\x0eSTATUS_REVOKED\x10\x02\x12\x13\n" +
 	"\x0fSTATUS_CONFLICT\x10\x03\x12\x15\n" +
 	"\x11STATUS_QUEUE_FULL\x10\x04*J\n" +
 	"\aOutcome\x12\x13\n" +
@@ -1485,29 +1495,29 @@ func file_internal_ledger_ledgerpb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledgerpb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_ledgerpb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_ledger_ledgerpb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_ledger_ledgerpb_message_proto_goTypes = []any{
 	(Freshness)(0),           // 0: ration.ledger.Freshness
 	(Status)(0),              // 1: ration.ledger.Status
 	(Outcome)(0),             // 2: ration.ledger.Outcome
 	(*Message)(nil),          // 3: ration.ledger.Message
 	(*Request)(nil),          // 4: ration.ledger.Request
-	(*JobKey)(nil),           // 5: ration.ledger.JobKey
-	(*Submit)(nil),           // 6: ration.ledger.Submit
-	(*Lookup)(nil),           // 7: ration.ledger.Lookup
-	(*Page)(nil),             // 8: ration.ledger.Page
-	(*Reserve)(nil),          // 9: ration.ledger.Reserve
-	(*Read)(nil),             // 10: ration.ledger.Read
-	(*ReadCharges)(nil),      // 11: ration.ledger.ReadCharges
-	(*Survey)(nil),           // 12: ration.ledger.Survey
-	(*Grant)(nil),            // 13: ration.ledger.Grant
-	(*Reply)(nil),            // 14: ration.ledger.Reply
-	(*Listing)(nil),          // 15: ration.ledger.Listing
-	(*Resolve)(nil),          // 16: ration.ledger.Resolve
-	(*Attempt)(nil),          // 17: ration.ledger.Attempt
-	(*Unlock)(nil),           // 18: ration.ledger.Unlock
-	(*Job)(nil),              // 19: ration.ledger.Job
-	(*Release)(nil),          // 20: ration.ledger.Release
+	(*Bearer)(nil),           // 5: ration.ledger.Bearer
+	(*Lookup)(nil),           // 6: ration.ledger.Lookup
+	(*Page)(nil),             // 7: ration.ledger.Page
+	(*Reserve)(nil),          // 8: ration.ledger.Reserve
+	(*Read)(nil),             // 9: ration.ledger.Read
+	(*ReadCharges)(nil),      // 10: ration.ledger.ReadCharges
+	(*Survey)(nil),           // 11: ration.ledger.Survey
+	(*Grant)(nil),            // 12: ration.ledger.Grant
+	(*Reply)(nil),            // 13: ration.ledger.Reply
+	(*Job)(nil),              // 14: ration.ledger.Job
+	(*JobKey)(nil),           // 15: ration.ledger.JobKey
+	(*Stored)(nil),           // 16: ration.ledger.Stored
+	(*Listing)(nil),          // 17: ration.ledger.Listing
+	(*Resolve)(nil),          // 18: ration.ledger.Resolve
+	(*Attempt)(nil),          // 19: ration.ledger.Attempt
+	(*Unlock)(nil),           // 20: ration.ledger.Unlock
 	(*Claim)(nil),            // 21: ration.ledger.Claim
 	(*Obstacle)(nil),         // 22: ration.ledger.Obstacle
 	(*budget.Verdict)(nil),   // 23: ration.budget.Verdict
@@ -1519,43 +1529,44 @@ var file_internal_ledger_ledgerpb_message_proto_goTypes = []any{
 }
 var file_internal_ledger_ledgerpb_message_proto_depIdxs = []int32{
 	4,  // 0: ration.ledger.Message.requests:type_name -> ration.ledger.Request
-	14, // 1: ration.ledger.Message.replies:type_name -> ration.ledger.Reply
-	6,  // 2: ration.ledger.Request.submit:type_name -> ration.ledger.Submit
-	7,  // 3: ration.ledger.Request.lookup:type_name -> ration.ledger.Lookup
-	5,  // 4: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
-	5,  // 5: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
-	15, // 6: ration.ledger.Request.list:type_name -> ration.ledger.Listing
-	5,  // 7: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
-	8,  // 8: ration.ledger.Request.page:type_name -> ration.ledger.Page
-	9,  // 9: ration.ledger.Request.reserve:type_name -> ration.ledger.Reserve
-	16, // 10: ration.ledger.Request.resolve:type_name -> ration.ledger.Resolve
-	17, // 11: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
-	17, // 12: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
-	10, // 13: ration.ledger.Request.read:type_name -> ration.ledger.Read
-	11, // 14: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
-	12, // 15: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
-	18, // 16: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
-	13, // 17: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
-	19, // 18: ration.ledger.Submit.job:type_name -> ration.ledger.Job
-	20, // 19: ration.ledger.Submit.candidate:type_name -> ration.ledger.Release
-	17, // 20: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
-	21, // 21: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
-	0,  // 22: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
-	1,  // 23: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	22, // 24: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	15, // 25: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
-	23, // 26: ration.ledger.Reply.verdict:type_name -> ration.budget.Verdict
-	2,  // 27: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	24, // 28: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	25, // 29: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	26, // 30: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	27, // 31: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	28, // 32: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	13, // 1: ration.ledger.Message.replies:type_name -> ration.ledger.Reply
+	5,  // 2: ration.ledger.Request.bearer:type_name -> ration.ledger.Bearer
+	14, // 3: ration.ledger.Request.submit:type_name -> ration.ledger.Job
+	6,  // 4: ration.ledger.Request.lookup:type_name -> ration.ledger.Lookup
+	15, // 5: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
+	15, // 6: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
+	16, // 7: ration.ledger.Request.stored:type_name -> ration.ledger.Stored
+	15, // 8: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
+	17, // 9: ration.ledger.Request.list:type_name -> ration.ledger.Listing
+	15, // 10: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
+	7,  // 11: ration.ledger.Request.page:type_name -> ration.ledger.Page
+	8,  // 12: ration.ledger.Request.reserve:type_name -> ration.ledger.Reserve
+	18, // 13: ration.ledger.Request.resolve:type_name -> ration.ledger.Resolve
+	19, // 14: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
+	19, // 15: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
+	9,  // 16: ration.ledger.Request.read:type_name -> ration.ledger.Read
+	10, // 17: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
+	11, // 18: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
+	20, // 19: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
+	12, // 20: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
+	19, // 21: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
+	21, // 22: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
+	0,  // 23: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
+	1,  // 24: ration.ledger.Reply.status:type_name -> ration.ledger.Status
+	22, // 25: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	17, // 26: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	23, // 27: ration.ledger.Reply.verdict:type_name -> ration.budget.Verdict
+	2,  // 28: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
+	24, // 29: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	25, // 30: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	26, // 31: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	27, // 32: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	28, // 33: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledgerpb_message_proto_init() }
@@ -1570,6 +1581,8 @@ func file_internal_ledger_ledgerpb_message_proto_init() {
 		(*Request_Lookup)(nil),
 		(*Request_Watch)(nil),
 		(*Request_Cancel)(nil),
+		(*Request_Stored)(nil),
+		(*Request_Working)(nil),
 		(*Request_List)(nil),
 		(*Request_Find)(nil),
 		(*Request_Page)(nil),
@@ -1590,7 +1603,7 @@ func file_internal_ledger_ledgerpb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledgerpb_message_proto_rawDesc), len(file_internal_ledger_ledgerpb_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

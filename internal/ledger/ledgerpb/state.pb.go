@@ -10,12 +10,14 @@
 package ledgerpb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	budget "ration/internal/ledger/budget"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	budget "ration/internal/ledger/budget"
 )
 
 const (
@@ -274,28 +276,93 @@ func (x *Attempt) GetSequence() uint64 {
 	return 0
 }
 
+type JobKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Analyst       uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobKey) Reset() {
+	*x = JobKey{}
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobKey) ProtoMessage() {}
+
+func (x *JobKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobKey.ProtoReflect.Descriptor instead.
+func (*JobKey) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *JobKey) GetAnalyst() uint32 {
+	if x != nil {
+		return x.Analyst
+	}
+	return 0
+}
+
+func (x *JobKey) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// Job is a request, as the node that took it planned and priced it. Nothing in
+// it depends on a row.
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Claim *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
 	// Hash of the request, which tells a retry from another use of the ID.
 	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The highest catalog version among the loads that were scanned.
+	// The newest load of the job's days that the node knew of. The charge pins
+	// this one or a later one.
 	DataVersion uint64 `protobuf:"varint,4,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
-	// Equal for jobs that one release can answer.
+	// Format 1 has this in place of fingerprint: its hash with data_version.
 	Question       []byte `protobuf:"bytes,5,opt,name=question,proto3" json:"question,omitempty"`
 	Reuse          bool   `protobuf:"varint,6,opt,name=reuse,proto3" json:"reuse,omitempty"`
 	PatienceMillis int64  `protobuf:"varint,7,opt,name=patience_millis,json=patienceMillis,proto3" json:"patience_millis,omitempty"`
 	// The request as the analyst made it. The ledger does not read it.
-	Request       []byte   `protobuf:"bytes,8,opt,name=request,proto3" json:"request,omitempty"`
-	Indexing      Indexing `protobuf:"varint,9,opt,name=indexing,proto3,enum=ration.ledger.Indexing" json:"indexing,omitempty"`
+	Request  []byte   `protobuf:"bytes,8,opt,name=request,proto3" json:"request,omitempty"`
+	Indexing Indexing `protobuf:"varint,9,opt,name=indexing,proto3,enum=ration.ledger.Indexing" json:"indexing,omitempty"`
+	// Equal for jobs that one release can answer, if it is accurate enough.
+	Fingerprint []byte `protobuf:"bytes,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The noise that the cost pays for, as a receipt gives it.
+	Noise []byte `protobuf:"bytes,11,opt,name=noise,proto3" json:"noise,omitempty"`
+	// See NoiseSize.
+	NoiseSize float64 `protobuf:"fixed64,12,opt,name=noise_size,json=noiseSize,proto3" json:"noise_size,omitempty"`
+	// Names the code that turns a seed and a scan into an answer's bytes.
+	Sampler uint32 `protobuf:"varint,13,opt,name=sampler,proto3" json:"sampler,omitempty"`
+	// See Bearer.
+	RevokedAt     uint64 `protobuf:"varint,14,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +374,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +387,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Job) GetId() string {
@@ -386,24 +453,67 @@ func (x *Job) GetIndexing() Indexing {
 	return Indexing_INDEXING_DONE
 }
 
-// Release is a noisy answer. Until it is paid for it is a candidate, and no
-// reply contains it.
+func (x *Job) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *Job) GetNoise() []byte {
+	if x != nil {
+		return x.Noise
+	}
+	return nil
+}
+
+func (x *Job) GetNoiseSize() float64 {
+	if x != nil {
+		return x.NoiseSize
+	}
+	return 0
+}
+
+func (x *Job) GetSampler() uint32 {
+	if x != nil {
+		return x.Sampler
+	}
+	return 0
+}
+
+func (x *Job) GetRevokedAt() uint64 {
+	if x != nil {
+		return x.RevokedAt
+	}
+	return 0
+}
+
+// Release is what a charge paid for: one draw of noise on one version of the data.
 type Release struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Answer []byte                 `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
-	Noise  []byte                 `protobuf:"bytes,2,opt,name=noise,proto3" json:"noise,omitempty"`
-	Cost   int64                  `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
-	// Binds the answer, its noise and its cost to the charge that pays for them.
-	Seal []byte `protobuf:"bytes,4,opt,name=seal,proto3" json:"seal,omitempty"`
-	// The answer is a Zstandard frame.
-	Compressed    bool `protobuf:"varint,5,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Format 1 kept the answer itself, with these.
+	Answer     []byte `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	Noise      []byte `protobuf:"bytes,2,opt,name=noise,proto3" json:"noise,omitempty"`
+	Cost       int64  `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
+	Seal       []byte `protobuf:"bytes,4,opt,name=seal,proto3" json:"seal,omitempty"`
+	Compressed bool   `protobuf:"varint,5,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	// The newest load of the job's days at the moment of the charge.
+	DataVersion uint64 `protobuf:"varint,6,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
+	// Random. It names the charge in receipts, and makes its seal unguessable.
+	Nonce []byte `protobuf:"bytes,7,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The secret that decides the noise. It is kept only until the answer is stored.
+	Seed []byte `protobuf:"bytes,8,opt,name=seed,proto3" json:"seed,omitempty"`
+	// With charged_millis, the stored answer's key. Absent while seed is present.
+	AnswerSha256  []byte `protobuf:"bytes,9,opt,name=answer_sha256,json=answerSha256,proto3" json:"answer_sha256,omitempty"`
+	AnswerBytes   uint32 `protobuf:"varint,10,opt,name=answer_bytes,json=answerBytes,proto3" json:"answer_bytes,omitempty"`
+	ChargedMillis int64  `protobuf:"varint,11,opt,name=charged_millis,json=chargedMillis,proto3" json:"charged_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +525,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +538,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Release) GetAnswer() []byte {
@@ -466,6 +576,48 @@ func (x *Release) GetCompressed() bool {
 	return false
 }
 
+func (x *Release) GetDataVersion() uint64 {
+	if x != nil {
+		return x.DataVersion
+	}
+	return 0
+}
+
+func (x *Release) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Release) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+func (x *Release) GetAnswerSha256() []byte {
+	if x != nil {
+		return x.AnswerSha256
+	}
+	return nil
+}
+
+func (x *Release) GetAnswerBytes() uint32 {
+	if x != nil {
+		return x.AnswerBytes
+	}
+	return 0
+}
+
+func (x *Release) GetChargedMillis() int64 {
+	if x != nil {
+		return x.ChargedMillis
+	}
+	return 0
+}
+
 // Obstacle says why a job did not run. An empty one means that it has not
 // been tried since it last could have.
 type Obstacle struct {
@@ -478,7 +630,7 @@ type Obstacle struct {
 
 func (x *Obstacle) Reset() {
 	*x = Obstacle{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +642,7 @@ func (x *Obstacle) String() string {
 func (*Obstacle) ProtoMessage() {}
 
 func (x *Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +655,7 @@ func (x *Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
 func (*Obstacle) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Obstacle) GetVerdict() *budget.Verdict {
@@ -520,24 +672,31 @@ func (x *Obstacle) GetUnreachable() []uint32 {
 	return nil
 }
 
-// Record is what a home knows of a job. It never changes once it is final.
+// Record is what a home knows of a job. Once it is final, the only change is
+// that its release trades the seed for the stored answer's key.
 type Record struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Job             *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	State           State                  `protobuf:"varint,2,opt,name=state,proto3,enum=ration.ledger.State" json:"state,omitempty"`
 	SubmittedMillis int64                  `protobuf:"varint,3,opt,name=submitted_millis,json=submittedMillis,proto3" json:"submitted_millis,omitempty"`
-	// Only when answered or reused.
+	// Only when answered, or reused in format 1.
 	Release *Release `protobuf:"bytes,4,opt,name=release,proto3" json:"release,omitempty"`
 	// Only when answered: the home's charge log just after this job's charge.
-	Head          *Head     `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
-	Obstacle      *Obstacle `protobuf:"bytes,6,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Head     *Head     `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
+	Obstacle *Obstacle `protobuf:"bytes,6,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// Only when reused: the job, at the same home, that paid for the release.
+	Source *JobKey `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
+	// How much of the catalog the home had applied when the job ended.
+	CatalogVersion uint64 `protobuf:"varint,8,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	// It was cancelled because its token was revoked.
+	Revoked       bool `protobuf:"varint,9,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +708,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +721,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Record) GetJob() *Job {
@@ -607,6 +766,96 @@ func (x *Record) GetObstacle() *Obstacle {
 	return nil
 }
 
+func (x *Record) GetSource() *JobKey {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Record) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *Record) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+// Unfinished marks a job that is charged, and whose answer is not stored yet.
+type Unfinished struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Claim          *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
+	CatalogVersion uint64                 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	RevokedAt      uint64                 `protobuf:"varint,4,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Unfinished) Reset() {
+	*x = Unfinished{}
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unfinished) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unfinished) ProtoMessage() {}
+
+func (x *Unfinished) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
+func (*Unfinished) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Unfinished) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Unfinished) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *Unfinished) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *Unfinished) GetRevokedAt() uint64 {
+	if x != nil {
+		return x.RevokedAt
+	}
+	return 0
+}
+
 // Head identifies all of one shard's charges on one dataset up to a point.
 type Head struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -618,7 +867,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +879,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +892,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Head) GetCharges() uint64 {
@@ -667,14 +916,18 @@ type Waiter struct {
 	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Claim         *Claim                 `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	ArrivalMillis int64                  `protobuf:"varint,4,opt,name=arrival_millis,json=arrivalMillis,proto3" json:"arrival_millis,omitempty"`
-	ExpiryMillis  int64                  `protobuf:"varint,5,opt,name=expiry_millis,json=expiryMillis,proto3" json:"expiry_millis,omitempty"`
+	// By the shard's own clock: see Batch.
+	ExpiryMillis int64  `protobuf:"varint,5,opt,name=expiry_millis,json=expiryMillis,proto3" json:"expiry_millis,omitempty"`
+	RevokedAt    uint64 `protobuf:"varint,6,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"`
+	// The size of its request.
+	Bytes         uint32 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +939,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +952,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Waiter) GetTicket() uint64 {
@@ -737,6 +990,20 @@ func (x *Waiter) GetExpiryMillis() int64 {
 	return 0
 }
 
+func (x *Waiter) GetRevokedAt() uint64 {
+	if x != nil {
+		return x.RevokedAt
+	}
+	return 0
+}
+
+func (x *Waiter) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -748,7 +1015,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +1027,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +1040,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -810,7 +1077,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +1089,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +1102,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Listing) GetAnalyst() uint32 {
@@ -868,17 +1135,19 @@ func (x *Listing) GetHome() uint32 {
 
 // Source is the most accurate release of a question.
 type Source struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Analyst       uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Cost          int64                  `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Analyst uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
+	Id      string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Cost    int64                  `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
+	// Absent in format 1.
+	NoiseSize     float64 `protobuf:"fixed64,4,opt,name=noise_size,json=noiseSize,proto3" json:"noise_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1159,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1172,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Source) GetAnalyst() uint32 {
@@ -927,6 +1196,13 @@ func (x *Source) GetCost() int64 {
 	return 0
 }
 
+func (x *Source) GetNoiseSize() float64 {
+	if x != nil {
+		return x.NoiseSize
+	}
+	return 0
+}
+
 // Header is the state that a shard writes whole at each checkpoint.
 type Header struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -936,13 +1212,14 @@ type Header struct {
 	Listings       uint64                 `protobuf:"varint,4,opt,name=listings,proto3" json:"listings,omitempty"`
 	Datasets       []*DatasetHeader       `protobuf:"bytes,5,rep,name=datasets,proto3" json:"datasets,omitempty"`
 	Holds          []*Hold                `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`
+	ClockMillis    int64                  `protobuf:"varint,7,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1231,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1244,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Header) GetFormat() uint32 {
@@ -1012,19 +1289,27 @@ func (x *Header) GetHolds() []*Hold {
 	return nil
 }
 
+func (x *Header) GetClockMillis() int64 {
+	if x != nil {
+		return x.ClockMillis
+	}
+	return 0
+}
+
 type DatasetHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Cap           int64                  `protobuf:"varint,2,opt,name=cap,proto3" json:"cap,omitempty"`
-	Head          *Head                  `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
-	SteppedMillis int64                  `protobuf:"varint,4,opt,name=stepped_millis,json=steppedMillis,proto3" json:"stepped_millis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Cap             int64                  `protobuf:"varint,2,opt,name=cap,proto3" json:"cap,omitempty"`
+	Head            *Head                  `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	SteppedMillis   int64                  `protobuf:"varint,4,opt,name=stepped_millis,json=steppedMillis,proto3" json:"stepped_millis,omitempty"`
+	SettingsVersion uint64                 `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DatasetHeader) Reset() {
 	*x = DatasetHeader{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1321,7 @@ func (x *DatasetHeader) String() string {
 func (*DatasetHeader) ProtoMessage() {}
 
 func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1334,7 @@ func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetHeader.ProtoReflect.Descriptor instead.
 func (*DatasetHeader) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DatasetHeader) GetId() uint32 {
@@ -1080,19 +1365,29 @@ func (x *DatasetHeader) GetSteppedMillis() int64 {
 	return 0
 }
 
+func (x *DatasetHeader) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
 // Batch is one log entry.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	NowMillis     int64                  `protobuf:"varint,2,opt,name=now_millis,json=nowMillis,proto3" json:"now_millis,omitempty"`
-	Commands      []*Command             `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	// The leader's time of day, which may be wrong.
+	NowMillis int64      `protobuf:"varint,2,opt,name=now_millis,json=nowMillis,proto3" json:"now_millis,omitempty"`
+	Commands  []*Command `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The shard's own clock, which counts the time that its leaders have seen pass.
+	ClockMillis   int64 `protobuf:"varint,4,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1399,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1412,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Batch) GetFormat() uint32 {
@@ -1141,6 +1436,13 @@ func (x *Batch) GetCommands() []*Command {
 	return nil
 }
 
+func (x *Batch) GetClockMillis() int64 {
+	if x != nil {
+		return x.ClockMillis
+	}
+	return 0
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -1154,6 +1456,7 @@ type Command struct {
 	//	*Command_Listed
 	//	*Command_Configure
 	//	*Command_Unlock
+	//	*Command_Stored
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1161,7 +1464,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1476,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1489,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1277,6 +1580,15 @@ func (x *Command) GetUnlock() *Unlock {
 	return nil
 }
 
+func (x *Command) GetStored() *Stored {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Stored); ok {
+			return x.Stored
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1317,6 +1629,10 @@ type Command_Unlock struct {
 	Unlock *Unlock `protobuf:"bytes,9,opt,name=unlock,proto3,oneof"`
 }
 
+type Command_Stored struct {
+	Stored *Stored `protobuf:"bytes,10,opt,name=stored,proto3,oneof"`
+}
+
 func (*Command_Decide) isCommand_Kind() {}
 
 func (*Command_End) isCommand_Kind() {}
@@ -1335,23 +1651,30 @@ func (*Command_Configure) isCommand_Kind() {}
 
 func (*Command_Unlock) isCommand_Kind() {}
 
-// Decide answers a job if it can, and otherwise queues or refuses it.
+func (*Command_Stored) isCommand_Kind() {}
+
+// Decide reuses a release for a job, or charges it, or queues or refuses it.
 type Decide struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	// Absent for a job that waits, whose candidate is stored already.
+	// Format 1 only: the answer, for a job that arrives.
 	Candidate *Release `protobuf:"bytes,2,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	// Set when every other shard of the job holds it.
 	Attempt *Attempt `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// Set when the job must not be charged.
-	Obstacle      *Obstacle `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set when the leader has chosen not to charge the job now.
+	Obstacle *Obstacle `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// Fresh from the leader's source of randomness, unless there is an obstacle.
+	Seed  []byte `protobuf:"bytes,5,opt,name=seed,proto3" json:"seed,omitempty"`
+	Nonce []byte `protobuf:"bytes,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The version of the dataset's settings that the attempt's holds were checked against.
+	SettingsVersion uint64 `protobuf:"varint,7,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1686,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1699,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Decide) GetJob() *Job {
@@ -1407,6 +1730,96 @@ func (x *Decide) GetObstacle() *Obstacle {
 	return nil
 }
 
+func (x *Decide) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+func (x *Decide) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Decide) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+// Stored says that a charge's answer is durable in the answer store.
+type Stored struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *JobKey                `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	AnswerSha256  []byte                 `protobuf:"bytes,3,opt,name=answer_sha256,json=answerSha256,proto3" json:"answer_sha256,omitempty"`
+	AnswerBytes   uint32                 `protobuf:"varint,4,opt,name=answer_bytes,json=answerBytes,proto3" json:"answer_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stored) Reset() {
+	*x = Stored{}
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stored) ProtoMessage() {}
+
+func (x *Stored) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stored.ProtoReflect.Descriptor instead.
+func (*Stored) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Stored) GetJob() *JobKey {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *Stored) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Stored) GetAnswerSha256() []byte {
+	if x != nil {
+		return x.AnswerSha256
+	}
+	return nil
+}
+
+func (x *Stored) GetAnswerBytes() uint32 {
+	if x != nil {
+		return x.AnswerBytes
+	}
+	return 0
+}
+
 // End cancels or expires a job that still waits.
 type End struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1420,7 +1833,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1845,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1858,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *End) GetAnalyst() uint32 {
@@ -1486,7 +1899,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1911,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1924,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Resolve) GetAttempt() *Attempt {
@@ -1533,13 +1946,14 @@ type Configure struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	CatalogVersion uint64                 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	Datasets       []*DatasetChange       `protobuf:"bytes,2,rep,name=datasets,proto3" json:"datasets,omitempty"`
+	Revocations    []*Revocation          `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1965,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1978,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Configure) GetCatalogVersion() uint64 {
@@ -1581,6 +1995,75 @@ func (x *Configure) GetDatasets() []*DatasetChange {
 	return nil
 }
 
+func (x *Configure) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+// Revocation is the last time that a user's tokens were revoked.
+type Revocation struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	User    uint32                 `protobuf:"varint,1,opt,name=user,proto3" json:"user,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The user has been given a token since.
+	Reissued      bool `protobuf:"varint,3,opt,name=reissued,proto3" json:"reissued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Revocation) GetUser() uint32 {
+	if x != nil {
+		return x.User
+	}
+	return 0
+}
+
+func (x *Revocation) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Revocation) GetReissued() bool {
+	if x != nil {
+		return x.Reissued
+	}
+	return false
+}
+
 type DatasetChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1589,14 +2072,15 @@ type DatasetChange struct {
 	Settings *budget.Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	Newest   int32            `protobuf:"zigzag32,4,opt,name=newest,proto3" json:"newest,omitempty"`
 	// In the catalog's order.
-	Changes       []*DayChange `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Changes         []*DayChange `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
+	SettingsVersion uint64       `protobuf:"varint,6,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DatasetChange) Reset() {
 	*x = DatasetChange{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +2092,7 @@ func (x *DatasetChange) String() string {
 func (*DatasetChange) ProtoMessage() {}
 
 func (x *DatasetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +2105,7 @@ func (x *DatasetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetChange.ProtoReflect.Descriptor instead.
 func (*DatasetChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DatasetChange) GetId() uint32 {
@@ -1659,6 +2143,13 @@ func (x *DatasetChange) GetChanges() []*DayChange {
 	return nil
 }
 
+func (x *DatasetChange) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
 // DayChange is a load or, with parts_per_million, an early unlock.
 type DayChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1672,7 +2163,7 @@ type DayChange struct {
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +2175,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +2188,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -1739,7 +2230,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +2242,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +2255,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -1802,7 +2293,10 @@ const file_internal_ledger_ledgerpb_state_proto_rawDesc = "" +
 	"\aAttempt\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xa6\x02\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"2\n" +
+	"\x06JobKey\x12\x18\n" +
+	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xb6\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12\x16\n" +
@@ -1812,7 +2306,15 @@ const file_internal_ledger_ledgerpb_state_proto_rawDesc = "" +
 	"\x05reuse\x18\x06 \x01(\bR\x05reuse\x12'\n" +
 	"\x0fpatience_millis\x18\a \x01(\x03R\x0epatienceMillis\x12\x18\n" +
 	"\arequest\x18\b \x01(\fR\arequest\x123\n" +
-	"\bindexing\x18\t \x01(\x0e2\x17.ration.ledger.IndexingR\bindexing\"\x7f\n" +
+	"\bindexing\x18\t \x01(\x0e2\x17.ration.ledger.IndexingR\bindexing\x12 \n" +
+	"\vfingerprint\x18\n" +
+	" \x01(\fR\vfingerprint\x12\x14\n" +
+	"\x05noise\x18\v \x01(\fR\x05noise\x12\x1d\n" +
+	"\n" +
+	"noise_size\x18\f \x01(\x01R\tnoiseSize\x12\x18\n" +
+	"\asampler\x18\r \x01(\rR\asampler\x12\x1d\n" +
+	"\n" +
+	"revoked_at\x18\x0e \x01(\x04R\trevokedAt\"\xbb\x02\n" +
 	"\aRelease\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x14\n" +
 	"\x05noise\x18\x02 \x01(\fR\x05noise\x12\x12\n" +
@@ -1820,26 +2322,46 @@ const file_internal_ledger_ledgerpb_state_proto_rawDesc = "" +
 	"\x04seal\x18\x04 \x01(\fR\x04seal\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\x05 \x01(\bR\n" +
-	"compressed\"^\n" +
+	"compressed\x12!\n" +
+	"\fdata_version\x18\x06 \x01(\x04R\vdataVersion\x12\x14\n" +
+	"\x05nonce\x18\a \x01(\fR\x05nonce\x12\x12\n" +
+	"\x04seed\x18\b \x01(\fR\x04seed\x12#\n" +
+	"\ranswer_sha256\x18\t \x01(\fR\fanswerSha256\x12!\n" +
+	"\fanswer_bytes\x18\n" +
+	" \x01(\rR\vanswerBytes\x12%\n" +
+	"\x0echarged_millis\x18\v \x01(\x03R\rchargedMillis\"^\n" +
 	"\bObstacle\x120\n" +
 	"\averdict\x18\x01 \x01(\v2\x16.ration.budget.VerdictR\averdict\x12 \n" +
-	"\vunreachable\x18\x02 \x03(\rR\vunreachable\"\x95\x02\n" +
+	"\vunreachable\x18\x02 \x03(\rR\vunreachable\"\x87\x03\n" +
 	"\x06Record\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.ration.ledger.StateR\x05state\x12)\n" +
 	"\x10submitted_millis\x18\x03 \x01(\x03R\x0fsubmittedMillis\x120\n" +
 	"\arelease\x18\x04 \x01(\v2\x16.ration.ledger.ReleaseR\arelease\x12'\n" +
 	"\x04head\x18\x05 \x01(\v2\x13.ration.ledger.HeadR\x04head\x123\n" +
-	"\bobstacle\x18\x06 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\"6\n" +
+	"\bobstacle\x18\x06 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\x12-\n" +
+	"\x06source\x18\a \x01(\v2\x15.ration.ledger.JobKeyR\x06source\x12'\n" +
+	"\x0fcatalog_version\x18\b \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
+	"\arevoked\x18\t \x01(\bR\arevoked\"\x90\x01\n" +
+	"\n" +
+	"Unfinished\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
+	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
+	"\n" +
+	"revoked_at\x18\x04 \x01(\x04R\trevokedAt\"6\n" +
 	"\x04Head\x12\x18\n" +
 	"\acharges\x18\x01 \x01(\x04R\acharges\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xa8\x01\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xdd\x01\n" +
 	"\x06Waiter\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x03 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12%\n" +
 	"\x0earrival_millis\x18\x04 \x01(\x03R\rarrivalMillis\x12#\n" +
-	"\rexpiry_millis\x18\x05 \x01(\x03R\fexpiryMillis\"\x87\x01\n" +
+	"\rexpiry_millis\x18\x05 \x01(\x03R\fexpiryMillis\x12\x1d\n" +
+	"\n" +
+	"revoked_at\x18\x06 \x01(\x04R\trevokedAt\x12\x14\n" +
+	"\x05bytes\x18\a \x01(\rR\x05bytes\"\x87\x01\n" +
 	"\x04Hold\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -1848,28 +2370,33 @@ const file_internal_ledger_ledgerpb_state_proto_rawDesc = "" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x12\n" +
-	"\x04home\x18\x04 \x01(\rR\x04home\"F\n" +
+	"\x04home\x18\x04 \x01(\rR\x04home\"e\n" +
 	"\x06Source\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
-	"\x04cost\x18\x03 \x01(\x03R\x04cost\"\xe4\x01\n" +
+	"\x04cost\x18\x03 \x01(\x03R\x04cost\x12\x1d\n" +
+	"\n" +
+	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\"\x87\x02\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
 	"\atickets\x18\x03 \x01(\x04R\atickets\x12\x1a\n" +
 	"\blistings\x18\x04 \x01(\x04R\blistings\x128\n" +
 	"\bdatasets\x18\x05 \x03(\v2\x1c.ration.ledger.DatasetHeaderR\bdatasets\x12)\n" +
-	"\x05holds\x18\x06 \x03(\v2\x13.ration.ledger.HoldR\x05holds\"\x81\x01\n" +
+	"\x05holds\x18\x06 \x03(\v2\x13.ration.ledger.HoldR\x05holds\x12!\n" +
+	"\fclock_millis\x18\a \x01(\x03R\vclockMillis\"\xac\x01\n" +
 	"\rDatasetHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12'\n" +
 	"\x04head\x18\x03 \x01(\v2\x13.ration.ledger.HeadR\x04head\x12%\n" +
-	"\x0estepped_millis\x18\x04 \x01(\x03R\rsteppedMillis\"r\n" +
+	"\x0estepped_millis\x18\x04 \x01(\x03R\rsteppedMillis\x12)\n" +
+	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\"\x95\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1d\n" +
 	"\n" +
 	"now_millis\x18\x02 \x01(\x03R\tnowMillis\x122\n" +
-	"\bcommands\x18\x03 \x03(\v2\x16.ration.ledger.CommandR\bcommands\"\xc4\x03\n" +
+	"\bcommands\x18\x03 \x03(\v2\x16.ration.ledger.CommandR\bcommands\x12!\n" +
+	"\fclock_millis\x18\x04 \x01(\x03R\vclockMillis\"\xf5\x03\n" +
 	"\aCommand\x12/\n" +
 	"\x06decide\x18\x01 \x01(\v2\x15.ration.ledger.DecideH\x00R\x06decide\x12&\n" +
 	"\x03end\x18\x02 \x01(\v2\x12.ration.ledger.EndH\x00R\x03end\x12)\n" +
@@ -1879,13 +2406,23 @@ const file_internal_ledger_ledgerpb_state_proto_rawDesc = "" +
 	"\x04list\x18\x06 \x01(\v2\x16.ration.ledger.ListingH\x00R\x04list\x120\n" +
 	"\x06listed\x18\a \x01(\v2\x16.ration.ledger.ListingH\x00R\x06listed\x128\n" +
 	"\tconfigure\x18\b \x01(\v2\x18.ration.ledger.ConfigureH\x00R\tconfigure\x12/\n" +
-	"\x06unlock\x18\t \x01(\v2\x15.ration.ledger.UnlockH\x00R\x06unlockB\x06\n" +
-	"\x04kind\"\xcb\x01\n" +
+	"\x06unlock\x18\t \x01(\v2\x15.ration.ledger.UnlockH\x00R\x06unlock\x12/\n" +
+	"\x06stored\x18\n" +
+	" \x01(\v2\x15.ration.ledger.StoredH\x00R\x06storedB\x06\n" +
+	"\x04kind\"\xa0\x02\n" +
 	"\x06Decide\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x124\n" +
 	"\tcandidate\x18\x02 \x01(\v2\x16.ration.ledger.ReleaseR\tcandidate\x120\n" +
 	"\aattempt\x18\x03 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x123\n" +
-	"\bobstacle\x18\x04 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\"\x90\x01\n" +
+	"\bobstacle\x18\x04 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\x12\x12\n" +
+	"\x04seed\x18\x05 \x01(\fR\x04seed\x12\x14\n" +
+	"\x05nonce\x18\x06 \x01(\fR\x05nonce\x12)\n" +
+	"\x10settings_version\x18\a \x01(\x04R\x0fsettingsVersion\"\x8f\x01\n" +
+	"\x06Stored\x12'\n" +
+	"\x03job\x18\x01 \x01(\v2\x15.ration.ledger.JobKeyR\x03job\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12#\n" +
+	"\ranswer_sha256\x18\x03 \x01(\fR\fanswerSha256\x12!\n" +
+	"\fanswer_bytes\x18\x04 \x01(\rR\vanswerBytes\"\x90\x01\n" +
 	"\x03End\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12*\n" +
@@ -1893,16 +2430,23 @@ const file_internal_ledger_ledgerpb_state_proto_rawDesc = "" +
 	"\bobstacle\x18\x04 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\"Y\n" +
 	"\aResolve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"n\n" +
+	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\xab\x01\n" +
 	"\tConfigure\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x128\n" +
-	"\bdatasets\x18\x02 \x03(\v2\x1c.ration.ledger.DatasetChangeR\bdatasets\"\xb2\x01\n" +
+	"\bdatasets\x18\x02 \x03(\v2\x1c.ration.ledger.DatasetChangeR\bdatasets\x12;\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x19.ration.ledger.RevocationR\vrevocations\"V\n" +
+	"\n" +
+	"Revocation\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\rR\x04user\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
+	"\breissued\x18\x03 \x01(\bR\breissued\"\xdd\x01\n" +
 	"\rDatasetChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x123\n" +
 	"\bsettings\x18\x03 \x01(\v2\x17.ration.budget.SettingsR\bsettings\x12\x16\n" +
 	"\x06newest\x18\x04 \x01(\x11R\x06newest\x122\n" +
-	"\achanges\x18\x05 \x03(\v2\x18.ration.ledger.DayChangeR\achanges\"{\n" +
+	"\achanges\x18\x05 \x03(\v2\x18.ration.ledger.DayChangeR\achanges\x12)\n" +
+	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\"{\n" +
 	"\tDayChange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x11R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x11R\x04last\x12\x18\n" +
@@ -1937,77 +2481,86 @@ func file_internal_ledger_ledgerpb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledgerpb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_ledgerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_ledger_ledgerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_ledger_ledgerpb_state_proto_goTypes = []any{
 	(Indexing)(0),           // 0: ration.ledger.Indexing
 	(State)(0),              // 1: ration.ledger.State
 	(*Claim)(nil),           // 2: ration.ledger.Claim
 	(*Attempt)(nil),         // 3: ration.ledger.Attempt
-	(*Job)(nil),             // 4: ration.ledger.Job
-	(*Release)(nil),         // 5: ration.ledger.Release
-	(*Obstacle)(nil),        // 6: ration.ledger.Obstacle
-	(*Record)(nil),          // 7: ration.ledger.Record
-	(*Head)(nil),            // 8: ration.ledger.Head
-	(*Waiter)(nil),          // 9: ration.ledger.Waiter
-	(*Hold)(nil),            // 10: ration.ledger.Hold
-	(*Listing)(nil),         // 11: ration.ledger.Listing
-	(*Source)(nil),          // 12: ration.ledger.Source
-	(*Header)(nil),          // 13: ration.ledger.Header
-	(*DatasetHeader)(nil),   // 14: ration.ledger.DatasetHeader
-	(*Batch)(nil),           // 15: ration.ledger.Batch
-	(*Command)(nil),         // 16: ration.ledger.Command
-	(*Decide)(nil),          // 17: ration.ledger.Decide
-	(*End)(nil),             // 18: ration.ledger.End
-	(*Resolve)(nil),         // 19: ration.ledger.Resolve
-	(*Configure)(nil),       // 20: ration.ledger.Configure
-	(*DatasetChange)(nil),   // 21: ration.ledger.DatasetChange
-	(*DayChange)(nil),       // 22: ration.ledger.DayChange
-	(*Unlock)(nil),          // 23: ration.ledger.Unlock
-	(*budget.Verdict)(nil),  // 24: ration.budget.Verdict
-	(*budget.Settings)(nil), // 25: ration.budget.Settings
-	(*budget.Step)(nil),     // 26: ration.budget.Step
+	(*JobKey)(nil),          // 4: ration.ledger.JobKey
+	(*Job)(nil),             // 5: ration.ledger.Job
+	(*Release)(nil),         // 6: ration.ledger.Release
+	(*Obstacle)(nil),        // 7: ration.ledger.Obstacle
+	(*Record)(nil),          // 8: ration.ledger.Record
+	(*Unfinished)(nil),      // 9: ration.ledger.Unfinished
+	(*Head)(nil),            // 10: ration.ledger.Head
+	(*Waiter)(nil),          // 11: ration.ledger.Waiter
+	(*Hold)(nil),            // 12: ration.ledger.Hold
+	(*Listing)(nil),         // 13: ration.ledger.Listing
+	(*Source)(nil),          // 14: ration.ledger.Source
+	(*Header)(nil),          // 15: ration.ledger.Header
+	(*DatasetHeader)(nil),   // 16: ration.ledger.DatasetHeader
+	(*Batch)(nil),           // 17: ration.ledger.Batch
+	(*Command)(nil),         // 18: ration.ledger.Command
+	(*Decide)(nil),          // 19: ration.ledger.Decide
+	(*Stored)(nil),          // 20: ration.ledger.Stored
+	(*End)(nil),             // 21: ration.ledger.End
+	(*Resolve)(nil),         // 22: ration.ledger.Resolve
+	(*Configure)(nil),       // 23: ration.ledger.Configure
+	(*Revocation)(nil),      // 24: ration.ledger.Revocation
+	(*DatasetChange)(nil),   // 25: ration.ledger.DatasetChange
+	(*DayChange)(nil),       // 26: ration.ledger.DayChange
+	(*Unlock)(nil),          // 27: ration.ledger.Unlock
+	(*budget.Verdict)(nil),  // 28: ration.budget.Verdict
+	(*budget.Settings)(nil), // 29: ration.budget.Settings
+	(*budget.Step)(nil),     // 30: ration.budget.Step
 }
 var file_internal_ledger_ledgerpb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
-	24, // 2: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
-	4,  // 3: ration.ledger.Record.job:type_name -> ration.ledger.Job
+	28, // 2: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	5,  // 3: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 4: ration.ledger.Record.state:type_name -> ration.ledger.State
-	5,  // 5: ration.ledger.Record.release:type_name -> ration.ledger.Release
-	8,  // 6: ration.ledger.Record.head:type_name -> ration.ledger.Head
-	6,  // 7: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
-	2,  // 8: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
-	3,  // 9: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
-	2,  // 10: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
-	14, // 11: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
-	10, // 12: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	8,  // 13: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	16, // 14: ration.ledger.Batch.commands:type_name -> ration.ledger.Command
-	17, // 15: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	18, // 16: ration.ledger.Command.end:type_name -> ration.ledger.End
-	10, // 17: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	19, // 18: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 19: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	11, // 20: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	11, // 21: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	20, // 22: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	23, // 23: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	4,  // 24: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	5,  // 25: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
-	3,  // 26: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	6,  // 27: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	1,  // 28: ration.ledger.End.state:type_name -> ration.ledger.State
-	6,  // 29: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	3,  // 30: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	21, // 31: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	25, // 32: ration.ledger.DatasetChange.settings:type_name -> ration.budget.Settings
-	22, // 33: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	26, // 34: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	6,  // 5: ration.ledger.Record.release:type_name -> ration.ledger.Release
+	10, // 6: ration.ledger.Record.head:type_name -> ration.ledger.Head
+	7,  // 7: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
+	4,  // 8: ration.ledger.Record.source:type_name -> ration.ledger.JobKey
+	2,  // 9: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
+	2,  // 10: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
+	3,  // 11: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
+	2,  // 12: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
+	16, // 13: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
+	12, // 14: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
+	10, // 15: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	18, // 16: ration.ledger.Batch.commands:type_name -> ration.ledger.Command
+	19, // 17: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	21, // 18: ration.ledger.Command.end:type_name -> ration.ledger.End
+	12, // 19: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	22, // 20: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 21: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	13, // 22: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	13, // 23: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	23, // 24: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	27, // 25: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	20, // 26: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	5,  // 27: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	6,  // 28: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
+	3,  // 29: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	7,  // 30: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	4,  // 31: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 32: ration.ledger.End.state:type_name -> ration.ledger.State
+	7,  // 33: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	3,  // 34: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	25, // 35: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	24, // 36: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	29, // 37: ration.ledger.DatasetChange.settings:type_name -> ration.budget.Settings
+	26, // 38: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	30, // 39: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledgerpb_state_proto_init() }
@@ -2015,7 +2568,7 @@ func file_internal_ledger_ledgerpb_state_proto_init() {
 	if File_internal_ledger_ledgerpb_state_proto != nil {
 		return
 	}
-	file_internal_ledger_ledgerpb_state_proto_msgTypes[14].OneofWrappers = []any{
+	file_internal_ledger_ledgerpb_state_proto_msgTypes[16].OneofWrappers = []any{
 		(*Command_Decide)(nil),
 		(*Command_End)(nil),
 		(*Command_Hold)(nil),
@@ -2025,6 +2578,7 @@ func file_internal_ledger_ledgerpb_state_proto_init() {
 		(*Command_Listed)(nil),
 		(*Command_Configure)(nil),
 		(*Command_Unlock)(nil),
+		(*Command_Stored)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2032,7 +2586,7 @@ func file_internal_ledger_ledgerpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledgerpb_state_proto_rawDesc), len(file_internal_ledger_ledgerpb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,10 +17,11 @@ const (
 	CodeOverLimit       = "over_limit"
 	CodeBudgetLocked    = "budget_locked"
 	CodeBudgetHeld      = "budget_held"
+	CodeBudgetInDoubt   = "budget_in_doubt"
 )
 
 // Explain puts a verdict that is not nil into words, for a job with this much
-// patience. The likely wait is zero if the verdict is final.
+// patience. The likely wait is zero if the verdict is final, or nobody can tell.
 func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration, settings *budget.Settings) (code, message string, wait time.Duration) {
 	days, tightest, free := describeDays(verdict), day.Day(verdict.Tightest), privacy.Rho(verdict.Free)
 	switch verdict.Obstacle {
@@ -33,6 +34,11 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration
 		limit, _ := settings.Limit(claim.Analyst)
 		return CodeOverLimit, fmt.Sprintf("This job would pass your limit of rho %s a day on %s: it asks for %s, and you have %s left on %s. Ask for less, or ask the steward for a higher limit.",
 			limit, days, claim.Cost, free, tightest), 0
+	}
+	if verdict.Steps == 0 && verdict.InDoubt {
+		return CodeBudgetInDoubt, fmt.Sprintf("The budget of %s is held for a job whose ledger shard has no majority, so nobody can tell whether it was spent. "+
+			"This job asks for rho %s a day, and %s has %s free. It waits until an operator has brought that shard back.",
+			days, claim.Cost, tightest, free), 0
 	}
 	if verdict.Steps == 0 {
 		return CodeBudgetHeld, fmt.Sprintf("Jobs under way hold the budget of %s: this job asks for rho %s a day, and %s has %s free. It runs within seconds if they fail.",

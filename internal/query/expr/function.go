@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"ration/internal/portable"
 )
 
 // Function is an operation on one or two values, neither of them NULL.
@@ -85,18 +87,19 @@ var ofOneNumber = map[string]struct {
 	"round":   {toWhole, 0},
 	"sign":    {unary(func(v Value) Value { return Whole(int64(Compare(v, Whole(0)))) }, always), 0},
 	"sqrt":    {increasing(math.Sqrt), unknownPlaces},
-	"exp":     {increasing(math.Exp), unknownPlaces},
-	"ln":      {increasing(math.Log), unknownPlaces},
+	"exp":     {increasing(portable.Exp), unknownPlaces},
+	"ln":      {increasing(portable.Log), unknownPlaces},
 	"log":     {increasing(log10), unknownPlaces},
 	"log10":   {increasing(log10), unknownPlaces},
 }
 
 // log10 is exact at the powers of ten, where FLOOR(LOG(x)) steps.
 func log10(x float64) float64 {
-	if nearest := math.Round(math.Log10(x)); x > 0 && math.Pow10(int(nearest)) == x {
+	log := float64(portable.Log(x) * math.Log10E)
+	if nearest := math.Round(log); x > 0 && math.Pow10(int(nearest)) == x {
 		return nearest
 	}
-	return math.Log10(x)
+	return log
 }
 
 func pick(first bool, a, b Value) Value {
@@ -116,7 +119,7 @@ func modulo(a, b Value) Value {
 
 func raise(base, exponent Value) Value {
 	if base.denominator < 0 || exponent.denominator != 1 || exponent.numerator < 0 || exponent.numerator > 8 {
-		return Real(math.Pow(base.Float(), exponent.Float()))
+		return Real(portable.Pow(base.Float(), exponent.Float()))
 	}
 	result := Whole(1)
 	for range exponent.numerator {

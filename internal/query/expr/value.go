@@ -44,7 +44,7 @@ func Fraction(numerator, denominator int64) Value {
 
 // Real returns a float, or NULL in place of an infinity or NaN.
 func Real(f float64) Value {
-	if f-f != 0 {
+	if math.IsInf(f, 0) || math.IsNaN(f) {
 		return Null
 	}
 	if f == 0 {

@@ -31,7 +31,7 @@ func (s *Server) exportAudit(c *call) error {
 	}
 	defer turn.Release()
 	body := &exportBody{call: c}
-	if err = s.Jobs.Export(c.context(), dataset, body); err != nil && body.started {
+	if err = s.Accounts.Export(c.context(), dataset, body); err != nil && body.started {
 		// It is too late for a 503. A broken connection is how HTTP says that a body is not whole.
 		s.Logger.Warn("audit export cut short", "dataset", dataset.Schema.Name, "error", err)
 		panic(http.ErrAbortHandler)

@@ -13,15 +13,16 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/server/admission/admissiontest"
+	"ration/internal/server/pipeline"
 )
 
 // instantJobs answers at once, which leaves the cost of HTTP alone.
 type instantJobs struct{ Jobs }
 
-var typicalAnswer = apitypes.NewReply(http.StatusOK, map[string]string{"state": "answered", "unit": strings.Repeat("x", 1000)})
+var typicalAnswer = pipeline.Outcome{Job: cannedOutcome.Job, Answer: []byte(`{"unit":"` + strings.Repeat("x", 1000) + `"}`)}
 
-func (instantJobs) Submit(context.Context, *catalog.User, string, apitypes.JobRequest, time.Duration) apitypes.Reply {
-	return typicalAnswer
+func (instantJobs) Submit(context.Context, *catalog.User, string, apitypes.JobRequest, time.Duration) (pipeline.Outcome, error) {
+	return typicalAnswer, nil
 }
 
 // BenchmarkSubmit sends jobs from the Go client to the API over loopback. Its

@@ -84,7 +84,7 @@ func describeDataset(dataset *catalog.Dataset) apitypes.Dataset {
 func (s *Server) getBudget(c *call, _ none) (balances apitypes.Budget, err error) {
 	dataset, days, err := s.datasetDays(c)
 	if err == nil && days.Len() > 0 {
-		balances, err = s.Jobs.Budget(c.context(), c.user, dataset, days)
+		balances, err = s.Accounts.Budget(c.context(), c.user, dataset, days)
 	}
 	balances.Blocks = orEmpty(balances.Blocks)
 	return balances, err
@@ -93,14 +93,14 @@ func (s *Server) getBudget(c *call, _ none) (balances apitypes.Budget, err error
 func (s *Server) getUsage(c *call, _ none) (usage apitypes.Usage, err error) {
 	dataset, days, err := s.datasetDays(c)
 	if err == nil && days.Len() > 0 {
-		usage, err = s.Jobs.Usage(c.context(), dataset, days)
+		usage, err = s.Accounts.Usage(c.context(), dataset, days)
 	}
 	usage.Analysts = orEmpty(usage.Analysts)
 	return usage, err
 }
 
 func (s *Server) listHolds(c *call, _ none) (apitypes.Holds, error) {
-	holds, err := s.Jobs.Holds(c.context())
+	holds, err := s.Accounts.Holds(c.context())
 	holds.Holds = orEmpty(holds.Holds)
 	return holds, err
 }

@@ -61,7 +61,7 @@ func (s *Server) submitJob(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(s.Jobs.Submit(c.context(), c.user, id, request, wait))
+	return c.replyOutcome(s.Jobs.Submit(c.context(), c.user, id, request, wait))
 }
 
 func (s *Server) getJob(c *call) error {
@@ -69,7 +69,7 @@ func (s *Server) getJob(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(s.Jobs.Get(c.context(), c.user, id, wait))
+	return c.replyOutcome(s.Jobs.Get(c.context(), c.user, id, wait))
 }
 
 func (s *Server) cancelJob(c *call) error {
@@ -77,7 +77,11 @@ func (s *Server) cancelJob(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(s.Jobs.Cancel(c.context(), c.user, id))
+	outcome, err := s.Jobs.Cancel(c.context(), c.user, id)
+	if err == nil && outcome.State == apitypes.Cancelled {
+		return c.reply(apitypes.NewReply(http.StatusOK, outcome.Job))
+	}
+	return c.replyOutcome(outcome, err)
 }
 
 func (s *Server) listJobs(c *call, _ none) (apitypes.JobList, error) {
@@ -111,7 +115,7 @@ func (s *Server) dryRunJob(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(s.Jobs.DryRun(c.context(), c.user, request))
+	return c.replyOutcome(s.Jobs.DryRun(c.context(), c.user, request))
 }
 
 // jobTarget reads a job's ID and the time to wait for it.

@@ -20,7 +20,7 @@ const (
 type Store = upload.Store
 
 func (s *Server) addLoadRoutes() {
-	loads := upload.NewService(s.Catalog, s.Store, s.Jobs, s.Admission)
+	loads := upload.NewService(s.Catalog, s.Store, s.Accounts, s.Admission)
 
 	handleJSON(s, route{
 		name: "beginLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads", roles: catalog.Steward,

@@ -45,6 +45,9 @@ func (s *Server) changePolicy(c *call, change apitypes.PolicyChange) (apitypes.P
 	dataset, err = s.Catalog.Configure(c.context(), c.user.Name, dataset.Schema.Name, func(settings *budget.Settings) error {
 		return applyPolicy(s.Catalog.View(), settings, change)
 	})
+	if err == nil {
+		err = s.Accounts.AwaitSettings(c.context(), dataset)
+	}
 	if err != nil {
 		return apitypes.Policy{}, err
 	}
@@ -165,6 +168,9 @@ func (s *Server) unlockEarly(c *call, unlock apitypes.EarlyUnlock) (apitypes.Ear
 	if _, missing := dataset.Version(days); missing != nil {
 		return unlock, badRequest("day_not_loaded", "%s is not loaded; load it first, or narrow the range", missing)
 	}
-	_, err = s.Catalog.UnlockEarly(c.context(), c.user.Name, dataset.Schema.Name, days, uint32(parts))
-	return unlock, err
+	version, err := s.Catalog.UnlockEarly(c.context(), c.user.Name, dataset.Schema.Name, days, uint32(parts))
+	if err != nil {
+		return unlock, err
+	}
+	return unlock, s.Accounts.AwaitUnlock(c.context(), days, version)
 }

@@ -18,20 +18,28 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/server/admission"
+	"ration/internal/server/pipeline"
 )
 
-// Jobs is the job service. Its errors are *apitypes.Error.
+// Jobs is the job service. Its errors are *apitypes.Error or *catalog.Error.
 type Jobs interface {
-	Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) apitypes.Reply
-	Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) apitypes.Reply
-	Cancel(ctx context.Context, user *catalog.User, id string) apitypes.Reply
-	DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) apitypes.Reply
+	Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) (pipeline.Outcome, error)
+	Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) (pipeline.Outcome, error)
+	Cancel(ctx context.Context, user *catalog.User, id string) (pipeline.Outcome, error)
+	DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (pipeline.Outcome, error)
 	List(ctx context.Context, user *catalog.User, before string, limit int) (apitypes.JobList, error)
 	Quote(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error)
+}
+
+// Accounts reads the ledger, and tells when a change binds. Its errors are as those of Jobs.
+type Accounts interface {
 	Budget(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, days day.Range) (apitypes.Budget, error)
 	Usage(ctx context.Context, dataset *catalog.Dataset, days day.Range) (apitypes.Usage, error)
 	Holds(ctx context.Context) (apitypes.Holds, error)
 	Export(ctx context.Context, dataset *catalog.Dataset, w io.Writer) error
+	AwaitRevocation(ctx context.Context, user *catalog.User) error
+	AwaitSettings(ctx context.Context, dataset *catalog.Dataset) error
+	AwaitUnlock(ctx context.Context, days day.Range, version uint64) error
 	AwaitLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, version uint64) error
 }
 
@@ -41,6 +49,7 @@ type Config struct {
 	Catalog   *catalog.Catalog
 	Store     Store
 	Jobs      Jobs
+	Accounts  Accounts
 	Cluster   Cluster
 	// Console serves the web console's static files, at / and under /console/.
 	Console http.Handler

@@ -17,7 +17,9 @@ import (
 	"ration/internal/day"
 	"ration/internal/lab/synth"
 	"ration/internal/ledger/budget"
+	"ration/internal/privacy"
 	"ration/internal/server/admission/admissiontest"
+	"ration/internal/server/pipeline"
 )
 
 // recordingJobs stands in for the job service, and keeps the last call's arguments.
@@ -31,22 +33,29 @@ type recordingJobs struct {
 	err     error  // returned by the methods that return one
 }
 
-var cannedAnswer = apitypes.Reply{Status: http.StatusOK, Body: []byte(`{"state": "answered",  "charged": 0.100000000000}`)}
+var (
+	cannedOutcome = pipeline.Outcome{
+		Job:    apitypes.Job{ID: "a", State: apitypes.Answered, From: &december.First, To: &december.Last, Charged: privacy.One / 10, Receipt: []byte(`{}`)},
+		Answer: []byte(`{"rows": [[1.50]]}`),
+	}
+	cannedAnswer = apitypes.Reply{Status: http.StatusOK, Body: []byte(
+		`{"id":"a","state":"answered","from":"2026-12-01","to":"2026-12-31","rows": [[1.50]],"charged":0.1,"receipt":{}}`)}
+)
 
-func (j *recordingJobs) Submit(_ context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) apitypes.Reply {
+func (j *recordingJobs) Submit(_ context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) (pipeline.Outcome, error) {
 	j.user, j.id, j.request, j.wait = user, id, request, wait
-	return cannedAnswer
+	return cannedOutcome, nil
 }
 
-func (j *recordingJobs) Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) apitypes.Reply {
+func (j *recordingJobs) Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) (pipeline.Outcome, error) {
 	return j.Submit(ctx, user, id, apitypes.JobRequest{}, wait)
 }
 
-func (j *recordingJobs) Cancel(ctx context.Context, user *catalog.User, id string) apitypes.Reply {
+func (j *recordingJobs) Cancel(ctx context.Context, user *catalog.User, id string) (pipeline.Outcome, error) {
 	return j.Get(ctx, user, id, 0)
 }
 
-func (j *recordingJobs) DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) apitypes.Reply {
+func (j *recordingJobs) DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (pipeline.Outcome, error) {
 	return j.Submit(ctx, user, "", request, 0)
 }
 
@@ -83,6 +92,10 @@ func (j *recordingJobs) AwaitLoad(context.Context, *catalog.Dataset, day.Range, 
 	return j.err
 }
 
+func (j *recordingJobs) AwaitRevocation(context.Context, *catalog.User) error  { return j.err }
+func (j *recordingJobs) AwaitSettings(context.Context, *catalog.Dataset) error { return j.err }
+func (j *recordingJobs) AwaitUnlock(context.Context, day.Range, uint64) error  { return j.err }
+
 var december = day.Range{First: day.Date(2026, 12, 1), Last: day.Date(2026, 12, 31)}
 
 // fixture is a server on a real catalog, with one user for each role, named
@@ -98,7 +111,7 @@ func newFixture(t testing.TB) *fixture {
 	cluster := catalogtest.New(t, 1, 1, 1)
 	f := &fixture{t: t, jobs: &recordingJobs{}, tokens: map[string]string{"admin": cluster.AdminToken}}
 	f.Server = New(Config{
-		Admission: admissiontest.New(4), Catalog: cluster.Catalog(1), Jobs: f.jobs, Cluster: idleCluster{},
+		Admission: admissiontest.New(4), Catalog: cluster.Catalog(1), Jobs: f.jobs, Accounts: f.jobs, Cluster: idleCluster{},
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	f.Catalog.Watch(f.Admission.Follow)

@@ -58,6 +58,9 @@ func (s *Server) addToken(c *call, in apitypes.NewToken) (apitypes.Credential, e
 	if err == nil {
 		err = s.Catalog.AddToken(c.context(), c.user.Name, issued.Name, issued.Token, issued.Expires, in.Replace)
 	}
+	if err == nil && in.Replace {
+		err = s.Accounts.AwaitRevocation(c.context(), s.Catalog.View().UserNamed(issued.Name))
+	}
 	return issued, err
 }
 
@@ -66,7 +69,8 @@ func (s *Server) revokeTokens(c *call, _ none) (apitypes.User, error) {
 	if err := s.Catalog.RevokeTokens(c.context(), c.user.Name, name); err != nil {
 		return apitypes.User{}, err
 	}
-	return describeUser(s.Catalog.View().UserNamed(name)), nil
+	user := s.Catalog.View().UserNamed(name)
+	return describeUser(user), s.Accounts.AwaitRevocation(c.context(), user)
 }
 
 // newCredential checks a request for a token, and rounds its expiry as the catalog will.

@@ -22,14 +22,15 @@ import (
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
-	"ration/internal/day"
 	"ration/internal/kv"
+	"ration/internal/server/account"
 	"ration/internal/server/admission"
 	"ration/internal/server/answerstore"
 	"ration/internal/server/blockstore"
 	"ration/internal/server/console"
 	"ration/internal/server/httpapi"
 	"ration/internal/server/pipeline"
+	"ration/internal/server/shardrpc"
 )
 
 // ErrRemoved is why a node stops when it learns that it has left the cluster.
@@ -48,6 +49,8 @@ type node struct {
 	catalog   *catalog.Catalog
 	store     *blockstore.Store
 	answers   *answerstore.Store
+	shards    *shardrpc.Client
+	accounts  *account.Service
 	jobs      *pipeline.Service
 	host      *replica.Host
 }
@@ -124,11 +127,18 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	n.setPeers(n.catalog.View())
 	n.catalog.Watch(n.admission.Follow)
 
+	first := n.catalog.FirstView()
+	n.host = replica.New(replica.Config{
+		Dir: filepath.Join(n.config.DataDir, replicaFolder), MarkFile: n.config.MarkFile,
+		FirstNodes: len(first.Nodes), Founding: first.Placement, MayFound: func() bool { return mayFound(dir, n.catalog.View()) },
+		Transport: n.transport, Machine: n.machine, Logger: n.logger,
+	})
+	n.shards = shardrpc.New(n.transport, n.catalog, n.host)
+	defer n.shards.Close()
+	n.accounts = account.New(n.catalog, n.shards, identity.ReceiptKey)
 	n.store, err = blockstore.Open(blockstore.Config{
 		Dir: filepath.Join(n.config.DataDir, blocksFolder), Transport: n.transport, Catalog: n.catalog,
-		OldestPin: func(context.Context, *catalog.Dataset, day.Range) (uint64, error) {
-			return n.catalog.View().Version, nil
-		},
+		OldestPin:   n.accounts.OldestPin,
 		MemoryBytes: blockMemory(n.config, size), Admission: n.admission, Logger: n.logger,
 	})
 	if err != nil {
@@ -144,16 +154,9 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	}
 	defer n.answers.Close()
 	n.jobs = pipeline.New(pipeline.Config{
-		Catalog: n.catalog, Store: n.store, Transport: n.transport,
-		SigningKey: identity.ReceiptKey, Registry: n.metrics.registry,
+		Catalog: n.catalog, Blocks: n.store, Answers: n.answers, Shards: n.shards, Accounts: n.accounts,
+		SigningKey: identity.ReceiptKey, Registry: n.metrics.registry, Logger: n.logger,
 	})
-	first := n.catalog.FirstView()
-	n.host = replica.New(replica.Config{
-		Dir: filepath.Join(n.config.DataDir, replicaFolder), MarkFile: n.config.MarkFile,
-		FirstNodes: len(first.Nodes), Founding: first.Placement, MayFound: func() bool { return mayFound(dir, n.catalog.View()) },
-		Transport: n.transport, Machine: n.machine, Logger: n.logger,
-	})
-	n.jobs.Start(n.host)
 	defer n.jobs.Close()
 	n.host.SetPlacement(n.catalog.View().Placement)
 	if err := n.host.Start(); err != nil {
@@ -174,7 +177,8 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	n.logger.Info("started", "url", n.config.URL, "version", version())
 	err = n.serve(ctx, clients, httpapi.New(httpapi.Config{
 		Admission: n.admission,
-		Catalog:   n.catalog, Store: n.store, Jobs: n.jobs, Cluster: n, Console: console.Handler(), Logger: n.logger,
+		Catalog:   n.catalog, Store: n.store, Jobs: n.jobs, Accounts: n.accounts, Cluster: n,
+		Console: console.Handler(), Logger: n.logger,
 	}))
 	if outdated, ok := errors.AsType[catalog.OutdatedError](context.Cause(ctx)); ok {
 		return outdated
@@ -189,5 +193,5 @@ func (n *node) machine(group replica.GroupID, store kv.Store) replica.Machine {
 	if group == catalog.Group {
 		return n.catalog.Machine(store)
 	}
-	return n.jobs.Machine(group, store)
+	return n.shards.Machine(group, store)
 }

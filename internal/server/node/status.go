@@ -84,7 +84,7 @@ func (n *node) Status(ctx context.Context) apitypes.Status {
 	view := n.catalog.View()
 	reports := make(chan []report)
 	go func() { reports <- n.gather(ctx, view) }()
-	holds, err := n.jobs.Holds(ctx)
+	holds, err := n.accounts.Holds(ctx)
 
 	status := summarize(view, n.peers(view), <-reports)
 	status.Cluster, status.InDoubt = n.clusterID, append([]apitypes.Hold{}, holds.Holds...)

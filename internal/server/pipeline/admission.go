@@ -3,13 +3,12 @@ package pipeline
 import (
 	"container/heap"
 	"context"
-	"net/http"
 	"runtime"
 	"sync"
 	"time"
 
-	"ration/internal/apitypes"
 	"ration/internal/query"
+	"ration/internal/server/shardrpc"
 )
 
 const (
@@ -27,8 +26,7 @@ const (
 	daysPerSlot  = 32
 )
 
-var errOverloaded = apitypes.Errorf(http.StatusTooManyRequests, "overloaded",
-	"This node has more jobs than it can run. Retry with the same ID in a moment, or send fewer jobs at once.")
+var errOverloaded = shardrpc.ErrOverloaded
 
 // admission bounds the jobs that a node works on at once. The rest queue by
 // analyst, and the analyst who has been given the least work goes next, so a

@@ -2,51 +2,41 @@ package pipeline
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
-	"sync/atomic"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger"
 	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/server/shardrpc"
 )
 
 var errUnknownJob = apitypes.Errorf(http.StatusNotFound, "unknown_job", "You have no job with this ID.")
 
 // Get reads a job, and waits up to wait for a final state.
-func (s *Service) Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) apitypes.Reply {
+func (s *Service) Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) (Outcome, error) {
 	until := time.Now().Add(wait)
-	record, err := s.locate(ctx, user.ID, id)
-	if err == nil && record == nil {
-		err = errUnknownJob
-	}
+	stored, err := s.locate(ctx, user, id)
 	if err != nil {
-		return failure(err)
+		return Outcome{}, known(err)
 	}
-	return s.render(ctx, user, s.await(ctx, record, until))
+	return s.outcomeBy(ctx, user, stored, until)
 }
 
 // Cancel ends a waiting job. A job that has ended already is reported as it is.
-func (s *Service) Cancel(ctx context.Context, user *catalog.User, id string) apitypes.Reply {
-	record, err := s.locate(ctx, user.ID, id)
-	if record != nil && record.State == pb.State_STATE_WAITING {
-		record, err = recordIn(s.ledger.call(ctx, s.homeOf(record), required, &pb.Request{Kind: &pb.Request_Cancel{Cancel: &pb.JobKey{Analyst: user.ID, Id: id}}}))
-	}
-	if err == nil && record == nil {
-		err = errUnknownJob
+func (s *Service) Cancel(ctx context.Context, user *catalog.User, id string) (Outcome, error) {
+	stored, err := s.locate(ctx, user, id)
+	if err == nil && stored.State == pb.State_STATE_WAITING {
+		cancel := &pb.Request{Bearer: shardrpc.BearerOf(user), Kind: &pb.Request_Cancel{Cancel: keyOf(stored.Job)}}
+		stored, err = storedIn(s.Shards.Call(ctx, s.homeOf(stored.Job), shardrpc.Required, cancel))
 	}
 	if err != nil {
-		return failure(err)
+		return Outcome{}, known(err)
 	}
-	reply := s.render(ctx, user, record)
-	if record.State == pb.State_STATE_CANCELLED && reply.Status == http.StatusGone {
-		reply.Status = http.StatusOK
-	}
-	return reply
+	return s.outcomeBy(ctx, user, stored, time.Now())
 }
 
 // List returns a page of the user's jobs, newest first.
@@ -57,107 +47,95 @@ func (s *Service) List(ctx context.Context, user *catalog.User, before string, l
 			return list, apitypes.Errorf(http.StatusBadRequest, "bad_cursor", "before must be the next of an earlier page")
 		}
 	}
-	index, err := s.ledger.call(ctx, ledger.IndexShard(user.ID, s.shards), required, &pb.Request{Kind: &pb.Request_Page{Page: page}})
+	request := &pb.Request{Bearer: shardrpc.BearerOf(user), Kind: &pb.Request_Page{Page: page}}
+	index, err := s.Shards.Call(ctx, ledger.IndexShard(user.ID, s.Shards.Count()), shardrpc.Required, request)
 	if err != nil {
 		return list, err
 	}
 	if index.Next != 0 {
 		list.Next = strconv.FormatUint(index.Next, 10)
 	}
-	var calls []*call
+	var calls []*shardrpc.Call
 	for _, listing := range index.Listings {
-		calls = append(calls, s.ledger.begin(int(listing.Home), required, lookupRequest(user.ID, listing.Id, true), nil))
+		calls = append(calls, s.Shards.Begin(int(listing.Home), shardrpc.Required, lookupRequest(user, listing.Id, true), nil))
 	}
 	for i, pending := range calls {
-		record, err := recordIn(pending.wait(ctx))
-		switch {
-		case err != nil:
-			list.Jobs = append(list.Jobs, apitypes.JobSummary{ID: index.Listings[i].Id, State: apitypes.Unavailable, Reason: new(asError(err).Failure().Reason)})
-		case record != nil: // an ID may be claimed for a job that never reached its home
-			list.Jobs = append(list.Jobs, s.summary(record))
+		stored, err := storedIn(pending.Wait(ctx))
+		if failure, ok := errors.AsType[*apitypes.Error](err); ok {
+			list.Jobs = append(list.Jobs, apitypes.JobSummary{ID: index.Listings[i].Id, State: apitypes.Unavailable, Reason: new(failure.Failure().Reason)})
+		} else if err != nil {
+			return list, known(err)
+		} else if stored != nil { // an ID may be claimed for a job that never reached its home
+			list.Jobs = append(list.Jobs, s.summary(stored.Record))
 		}
 	}
 	return list, nil
 }
 
-func (s *Service) homeOf(record *pb.Record) int {
-	return ledger.Home(ledger.ClaimOf(record.Job.Claim).Days, s.shards)
+func lookupRequest(user *catalog.User, id string, brief bool) *pb.Request {
+	return &pb.Request{Bearer: shardrpc.BearerOf(user), Kind: &pb.Request_Lookup{Lookup: &pb.Lookup{Analyst: user.ID, Id: id, Brief: brief}}}
 }
 
-func lookupRequest(analyst uint32, id string, brief bool) *pb.Request {
-	return &pb.Request{Kind: &pb.Request_Lookup{Lookup: &pb.Lookup{Analyst: analyst, Id: id, Brief: brief}}}
-}
-
-func (s *Service) lookup(ctx context.Context, home int, analyst uint32, id string) (*pb.Record, error) {
-	return recordIn(s.ledger.call(ctx, home, required, lookupRequest(analyst, id, false)))
-}
-
-// locate finds a job from its ID alone. The index may be down or behind, so nil
-// means that every shard has said that it has no such job.
-func (s *Service) locate(ctx context.Context, analyst uint32, id string) (*pb.Record, error) {
-	if s.shards > 1 {
-		index, _ := s.ledger.call(ctx, ledger.IndexShard(analyst, s.shards), optional, &pb.Request{Kind: &pb.Request_Find{Find: &pb.JobKey{Analyst: analyst, Id: id}}})
+// locate finds a job from its ID alone. The index may be down or behind, so
+// errUnknownJob means that every shard has said that it has no such job.
+func (s *Service) locate(ctx context.Context, user *catalog.User, id string) (*storedJob, error) {
+	if shards := s.Shards.Count(); shards > 1 {
+		find := &pb.Request{Kind: &pb.Request_Find{Find: &pb.JobKey{Analyst: user.ID, Id: id}}}
+		index, _ := s.Shards.Call(ctx, ledger.IndexShard(user.ID, shards), shardrpc.Preferred, find)
 		for _, listing := range index.GetListings() {
-			if record, err := s.lookup(ctx, int(listing.Home), analyst, id); record != nil || err != nil {
-				return record, err
+			stored, err := storedIn(s.Shards.Call(ctx, int(listing.Home), shardrpc.Required, lookupRequest(user, id, false)))
+			if stored != nil || err != nil {
+				return stored, err
 			}
 		}
 	}
-	// Once the job is found, a shard that is down is not waited for.
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	var found atomic.Pointer[pb.Reply]
-	calls := make([]*call, s.shards)
-	for shard := range calls {
-		calls[shard] = s.ledger.begin(shard, required, lookupRequest(analyst, id, false), func(reply *pb.Reply) {
-			if reply.Record != nil && found.CompareAndSwap(nil, reply) {
-				stop()
-			}
-		})
-	}
-	if _, err := waitAll(ctx, calls); found.Load() == nil {
-		return nil, err
-	}
-	return recordIn(found.Load(), nil)
+	return s.search(ctx, user, id)
 }
 
-func (s *Service) allShards() []int {
-	shards := make([]int, s.shards)
-	for i := range shards {
-		shards[i] = i
+// search asks every shard for a job. One that went ahead without its index may
+// share its ID with another. Then the one that claimed the ID stands for it, or
+// else the earlier, so that reads do not switch between the two.
+func (s *Service) search(ctx context.Context, user *catalog.User, id string) (*storedJob, error) {
+	type finding struct {
+		stored *storedJob
+		err    error
 	}
-	return shards
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	findings := make(chan finding, s.Shards.Count())
+	for shard := range s.Shards.Count() {
+		go func() {
+			stored, err := storedIn(s.Shards.Call(ctx, shard, shardrpc.Required, lookupRequest(user, id, false)))
+			findings <- finding{stored, err}
+		}()
+	}
+	best := finding{err: errUnknownJob}
+	for range s.Shards.Count() {
+		switch next := <-findings; {
+		case next.err != nil && best.stored == nil:
+			best = next
+		case next.stored == nil:
+		case next.stored.Job.Indexing != pb.Indexing_INDEXING_LATER:
+			return next.stored, nil
+		case best.stored == nil || next.stored.SubmittedMillis < best.stored.SubmittedMillis:
+			best = next
+		}
+	}
+	return best.stored, best.err
 }
 
 // await returns a job's final record if it comes in time. Otherwise it returns
 // the waiting one, which was true during this request.
-func (s *Service) await(ctx context.Context, record *pb.Record, until time.Time) *pb.Record {
-	if record.State != pb.State_STATE_WAITING || !time.Now().Before(until) {
-		return record
+func (s *Service) await(ctx context.Context, user *catalog.User, stored *storedJob, until time.Time) (*storedJob, error) {
+	if stored.State != pb.State_STATE_WAITING || !time.Now().Before(until) {
+		return stored, nil
 	}
 	ctx, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
-	watch := &pb.Request{Kind: &pb.Request_Watch{Watch: &pb.JobKey{Analyst: record.Job.Claim.Analyst, Id: record.Job.Id}}}
-	if final, err := recordIn(s.ledger.call(ctx, s.homeOf(record), watching, watch)); err == nil {
-		return final
+	watch := &pb.Request{Bearer: shardrpc.BearerOf(user), Kind: &pb.Request_Watch{Watch: keyOf(stored.Job)}}
+	final, err := storedIn(s.Shards.Call(ctx, s.homeOf(stored.Job), shardrpc.Watching, watch))
+	if err == nil || errors.Is(err, catalog.ErrRevokedToken) {
+		return final, err
 	}
-	return record
-}
-
-// recordIn returns the record in a home's reply, or nil if it has none.
-func recordIn(reply *pb.Reply, err error) (*pb.Record, error) {
-	if err != nil || reply.Record == nil {
-		return nil, err
-	}
-	record := &pb.Record{}
-	if err := proto.Unmarshal(reply.Record, record); err != nil {
-		return nil, err
-	}
-	if reply.Obstacle != nil && record.State == pb.State_STATE_WAITING {
-		record.Obstacle = reply.Obstacle
-	}
-	if err := unpack(record.Release); err != nil {
-		return nil, err
-	}
-	return record, nil
+	return stored, nil
 }

@@ -1,8 +1,12 @@
 package pipeline
 
 import (
+	"errors"
+	"net/http"
 	"strconv"
 	"time"
+
+	"ration/internal/apitypes"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -12,6 +16,7 @@ import (
 type metrics struct {
 	submits   *prometheus.HistogramVec
 	unindexed prometheus.Counter
+	putOff    prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer) metrics {
@@ -22,11 +27,20 @@ func newMetrics(registry prometheus.Registerer) metrics {
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 		}, []string{"status"}),
 		unindexed: factory.NewCounter(prometheus.CounterOpts{
-			Name: "ration_jobs_unindexed_total", Help: "Jobs that went ahead while their analyst's index had no majority.",
+			Name: "ration_jobs_unindexed_total", Help: "Jobs that went ahead while their analyst's index could not be reached from this node.",
+		}),
+		putOff: factory.NewCounter(prometheus.CounterOpts{
+			Name: "ration_answers_put_off_total", Help: "Tries at computing and storing a charged job's answer that failed, and will be repeated.",
 		}),
 	}
 }
 
-func (m metrics) submitted(status int, since time.Time) {
+func (m metrics) submitted(stored *storedJob, err error, since time.Time) {
+	status := http.StatusUnauthorized
+	if err == nil {
+		status = states[stored.State].Status()
+	} else if failure, ok := errors.AsType[*apitypes.Error](known(err)); ok {
+		status = failure.Status
+	}
 	m.submits.WithLabelValues(strconv.Itoa(status)).Observe(time.Since(since).Seconds())
 }

@@ -3,14 +3,15 @@ package pipeline
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"net/http"
 
 	"ration/internal/apitypes"
+	"ration/internal/audit/receipt"
 	"ration/internal/canonical"
 	"ration/internal/catalog"
+	"ration/internal/ledger"
 	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
 	"ration/internal/ledger/scheduler"
@@ -57,7 +58,7 @@ func prepareWith(view *catalog.View, statement *query.Statement, request apitype
 		return prepared{}, notInCatalog{version: view.Version, refusal: apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset,
 			"There is no dataset %q. List them with: ration dataset list", statement.Dataset())}
 	}
-	plan, err := query.Prepare(statement, dataset.Schema, request.Days(), privacy.Ask{Rho: request.Rho, Epsilon: request.Epsilon, Error: request.Error})
+	plan, err := query.Prepare(statement, dataset.Schema, request.Days(), askOf(request))
 	if err != nil {
 		return prepared{}, refusal(err)
 	}
@@ -88,12 +89,34 @@ func (p prepared) claim(user *catalog.User) budget.Claim {
 // job returns the request as its home stores it.
 func (p prepared) job(user *catalog.User, id string, request apitypes.JobRequest) *pb.Job {
 	identity := identityOf(request)
-	question := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(p.Fingerprint[:], p.dataset.ID), p.dataVersion))
 	return &pb.Job{
-		Id: id, Request: identity, Digest: digestOf(identity), DataVersion: p.dataVersion,
-		Claim:    &pb.Claim{Dataset: p.dataset.ID, Analyst: user.ID, First: int32(p.Days.First), Last: int32(p.Days.Last), Cost: int64(p.Cost)},
-		Question: question[:24], Reuse: request.MayReuse(), PatienceMillis: request.PatienceOrDefault().Milliseconds(),
+		Id: id, Request: identity, Digest: digestOf(identity), DataVersion: p.dataVersion, RevokedAt: user.RevokedAt,
+		Claim:       &pb.Claim{Dataset: p.dataset.ID, Analyst: user.ID, First: int32(p.Days.First), Last: int32(p.Days.Last), Cost: int64(p.Cost)},
+		Fingerprint: p.Fingerprint[:], Reuse: request.MayReuse(), PatienceMillis: request.PatienceOrDefault().Milliseconds(),
+		Noise: receipt.AppendNoise(nil, p.Noises), NoiseSize: ledger.NoiseSize(p.Noises), Sampler: query.Sampler,
 	}
+}
+
+// replan returns the plan of a stored job, with the noise that it was priced for.
+func replan(job *pb.Job, dataset *catalog.Dataset) (*query.Plan, error) {
+	var request apitypes.JobRequest
+	var noises []privacy.Noise
+	if err := errors.Join(json.Unmarshal(job.Request, &request), json.Unmarshal(job.Noise, &noises)); err != nil {
+		return nil, err
+	}
+	statement, err := query.Parse(request.SQL)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := query.Prepare(statement, dataset.Schema, request.Days(), askOf(request))
+	if err != nil {
+		return nil, err
+	}
+	return plan.AsCharged(job.Sampler, ledger.ClaimOf(job.Claim).Days, noises)
+}
+
+func askOf(request apitypes.JobRequest) privacy.Ask {
+	return privacy.Ask{Rho: request.Rho, Epsilon: request.Epsilon, Error: request.Error}
 }
 
 // identityOf returns, as canonical JSON, all that makes two requests the same.

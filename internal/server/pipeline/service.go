@@ -1,72 +1,73 @@
-// Package pipeline runs analysts' jobs on the node that takes the request: it plans,
-// scans and adds noise, and then asks the job's home shard to pay for the
-// answer. It also connects this node's ledger replicas to the network.
+// Package pipeline takes an analyst's job from its request to its answer, on the
+// node that is asked. It plans and prices the job, has the job's home charge it,
+// and only then scans, draws the noise and evaluates the analyst's expressions.
+// So no reply that is not paid for comes after any work on rows.
 //
-// The node keeps nothing about a job. All that it reports comes from a record
-// that the home has committed, so any node can take any retry.
+// The node keeps nothing that matters about a job. All that it reports follows
+// from a record that the home has committed, so any node can take any retry.
 package pipeline
 
 import (
 	"context"
 	"crypto/ed25519"
+	"log/slog"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ration/internal/catalog"
-	"ration/internal/cluster/replica"
-	"ration/internal/cluster/transport"
 	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/server/account"
+	"ration/internal/server/answerstore"
+	"ration/internal/server/shardrpc"
 )
 
-// Scanner computes exact results, which must never leave the cluster.
-type Scanner interface {
+// Blocks computes exact results, which must never leave the cluster.
+type Blocks interface {
 	Scan(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan) (*column.Partial, error)
+	// Reachable is false if some day is known to have no copy that this node can use.
+	Reachable(dataset *catalog.Dataset, days day.Range) bool
 }
 
 // Config holds the parts of a node that jobs use.
 type Config struct {
 	Catalog    *catalog.Catalog
-	Store      Scanner
-	Transport  *transport.Transport
+	Blocks     Blocks
+	Answers    *answerstore.Store
+	Shards     *shardrpc.Client
+	Accounts   *account.Service
 	SigningKey ed25519.PrivateKey
 	Registry   prometheus.Registerer // may be nil
+	Logger     *slog.Logger
 }
 
-// Service is safe for concurrent use. Its errors are *apitypes.Error.
+// Service is safe for concurrent use. Its errors are *apitypes.Error or *catalog.Error.
 type Service struct {
 	Config
-	shards    int
-	ledger    *shardClient
 	admission *admission
-	retries   retryShare
 	offers    chan struct{} // bounds the offers being worked out for refused jobs
 	metrics   metrics
+
+	// ctx ends at Close. Charged jobs are finished under it, not under their requests.
+	ctx  context.Context
+	stop context.CancelFunc
+
+	mutex        sync.Mutex
+	computations map[nonce]*computation
 }
 
-// New returns a service that can build machines at once, and serves after Start.
+// New returns a service, which also finishes the jobs that homes pass to this node.
 func New(config Config) *Service {
-	view := config.Catalog.View()
-	nodes := len(view.NodesIn(catalog.Active))
+	nodes := len(config.Catalog.View().NodesIn(catalog.Active))
 	s := &Service{
-		Config: config, shards: view.Shards, ledger: newShardClient(config.Transport, view.Shards, nodes),
-		admission: newAdmission(slotsAmong(nodes)), offers: make(chan struct{}, 8),
-		metrics: newMetrics(config.Registry),
+		Config: config, admission: newAdmission(slotsAmong(nodes)), offers: make(chan struct{}, 8),
+		metrics: newMetrics(config.Registry), computations: map[nonce]*computation{},
 	}
-	config.Catalog.Watch(s.arrangeRelays)
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.Shards.OnUnfinished(s.finishOverdue)
 	return s
 }
 
-func (s *Service) arrangeRelays(view *catalog.View) {
-	var nodes []transport.NodeID
-	for _, node := range view.NodesIn(catalog.Active) {
-		nodes = append(nodes, node.ID)
-	}
-	s.ledger.post.Arrange(nodes, func(shard int) []transport.NodeID { return view.Placement[groupOf(shard)] })
-}
-
-// Start connects the service to the node's replicas. It must come before the
-// host's own Start.
-func (s *Service) Start(host *replica.Host) { s.ledger.start(host) }
-
-// Close fails the calls that are under way.
-func (s *Service) Close() { s.ledger.close() }
+// Close abandons the jobs being finished. Their homes will ask other nodes.
+func (s *Service) Close() { s.stop() }

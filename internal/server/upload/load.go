@@ -46,8 +46,7 @@ const (
 	// uploadCopies counts the body, and the blocks that are built from it.
 	uploadCopies = 2
 	// codeTime is what building a block takes for each value.
-	codeTime       = 10 * time.Nanosecond
-	ledgerPatience = 20 * time.Second
+	codeTime = 10 * time.Nanosecond
 )
 
 // Service takes the steps of loads. Its refusals are *apitypes.Error or *catalog.Error.
@@ -205,10 +204,8 @@ func (s *Service) Commit(ctx context.Context, actor string, dataset *catalog.Dat
 			return apitypes.LoadCommit{}, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
 	err = s.ledger.AwaitLoad(ctx, s.catalog.View().DatasetByID(t.Dataset), t.Days, version)
-	return apitypes.LoadCommit{Version: version, Ready: err == nil}, nil
+	return apitypes.LoadCommit{Version: version, Ready: err == nil}, err
 }
 
 // explain gives the block store's failures their codes.

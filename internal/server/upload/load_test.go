@@ -36,7 +36,7 @@ import (
 var first = day.Date(2026, 12, 1)
 
 // openLedger stands in for the job service, of which loading needs one method.
-type openLedger struct{ httpapi.Jobs }
+type openLedger struct{ httpapi.Accounts }
 
 func (openLedger) AwaitLoad(context.Context, *catalog.Dataset, day.Range, uint64) error { return nil }
 
@@ -63,7 +63,7 @@ func newCluster(t *testing.T) *cluster {
 		})
 		c.check(err)
 		t.Cleanup(func() { store.Close() })
-		handler := httpapi.New(httpapi.Config{Admission: admissiontest.New(2), Catalog: c.catalogs.Catalog(node), Store: store, Jobs: openLedger{}, Logger: logger})
+		handler := httpapi.New(httpapi.Config{Admission: admissiontest.New(2), Catalog: c.catalogs.Catalog(node), Store: store, Accounts: openLedger{}, Logger: logger})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if intercept := c.intercept.Load(); intercept != nil {
 				(*intercept)(r, func() { handler.ServeHTTP(w, r) })

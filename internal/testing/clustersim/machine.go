@@ -77,6 +77,19 @@ func (e environment) Route(shard int) (epoch uint64, reachable bool) {
 
 func (e environment) Catalog(after uint64) *pb.Configure { return e.machine.process.catalog(after) }
 
+func (e environment) Nodes() (nodes []uint32) {
+	for _, n := range e.machine.process.nodes {
+		nodes = append(nodes, uint32(n.id))
+	}
+	return nodes
+}
+
+func (e environment) Random(secret []byte) {
+	for i := range secret {
+		secret[i] = byte(e.machine.process.random.Uint32())
+	}
+}
+
 func (e environment) Go(work func()) {
 	e.machine.process.later(e.machine.process.between(0, 10*time.Millisecond), work)
 }

@@ -95,27 +95,25 @@ func (w *world) readAll(freshness pb.Freshness) *pb.Request {
 }
 
 func (m *model) observe(shard int, batch *pb.Batch) {
-	requests := []*pb.Request{m.readAll(pb.Freshness_FRESHNESS_LOOSE)}
-	for _, command := range batch.Commands {
-		if id := cmp.Or(command.GetDecide().GetJob().GetId(), command.GetEnd().GetId()); id != "" {
-			j := m.job(id)
-			j.logged = j.logged || command.GetDecide().GetCandidate() != nil
-			request := j.lookup()
-			request.GetLookup().Brief = j.final != nil && j.final.Release == nil
-			requests = append(requests, request)
-		}
-	}
-	replies := m.logs[shard].observer.ask(requests)
-	if balance := replies[0]; balance.Status == pb.Status_STATUS_OK {
+	observer := m.logs[shard].observer
+	if balance := observer.ask([]*pb.Request{m.readAll(pb.Freshness_FRESHNESS_LOOSE)})[0]; balance.Status == pb.Status_STATUS_OK {
 		m.noteBalance(shard, balance)
 	}
-	// An entry's answers come first, since they may be why it reuses or refuses.
 	var records []*pb.Record
-	for _, reply := range replies[1:] {
-		if record := decode(reply.Record, &pb.Record{}); record.State != pb.State_STATE_WAITING {
+	for _, command := range batch.Commands {
+		id := cmp.Or(command.GetDecide().GetJob().GetId(), command.GetEnd().GetId(), command.GetStored().GetJob().GetId())
+		if id == "" {
+			continue
+		}
+		j := m.job(id)
+		record := observer.machine.Record(j.Claim.Analyst, id)
+		j.logged = record != nil
+		j.stored = record.GetRelease().GetAnswerSha256() != nil
+		if record.GetState() != pb.State_STATE_WAITING {
 			records = append(records, record)
 		}
 	}
+	// An entry's answers come first, since they may be why it reuses or refuses.
 	slices.SortStableFunc(records, func(a, b *pb.Record) int { return cmp.Compare(a.State, b.State) })
 	for _, record := range records {
 		m.noteFinal(record)
@@ -172,7 +170,7 @@ func (m *model) blocksOf(claim *pb.Claim) []block { return m.blocks[claim.First 
 func (m *model) noteFinal(record *pb.Record) {
 	j := m.job(record.Job.Id)
 	if j.final != nil {
-		if !proto.Equal(j.final, record) {
+		if !sameEnd(j.final, record) {
 			failf("job %s ended as %v, and then as %v", j.Id, j.final, record)
 		}
 		return
@@ -180,14 +178,14 @@ func (m *model) noteFinal(record *pb.Record) {
 	var justified bool
 	switch record.State {
 	case pb.State_STATE_ANSWERED:
-		justified = slices.Contains(j.candidates, string(record.Release.GetAnswer()))
+		justified = record.Release.GetDataVersion() >= record.Job.DataVersion
 		for i := range m.blocksOf(j.Claim) {
 			m.blocksOf(j.Claim)[i].answered += j.Claim.Cost
 		}
 	case pb.State_STATE_REUSED:
 		justified = j.Reuse && slices.ContainsFunc(m.jobs, func(paid *job) bool {
-			return paid.final.GetState() == pb.State_STATE_ANSWERED && proto.Equal(paid.final.Release, record.Release) &&
-				bytes.Equal(paid.Question, j.Question) && paid.Claim.Cost >= j.Claim.Cost
+			return paid.final.GetState() == pb.State_STATE_ANSWERED && paid.Id == record.Source.GetId() &&
+				bytes.Equal(paid.Fingerprint, j.Fingerprint) && paid.Claim.Cost >= j.Claim.Cost
 		})
 	case pb.State_STATE_REFUSED:
 		justified = record.Release == nil && slices.ContainsFunc(m.blocksOf(j.Claim), func(b block) bool { return b.answered+j.Claim.Cost > blockCap })
@@ -201,6 +199,22 @@ func (m *model) noteFinal(record *pb.Record) {
 	}
 	j.final = record
 	m.count("job: " + record.State.String())
+}
+
+// sameEnd reports whether a record shows the end that was first committed. It may
+// leave out the job, and may have traded its seed for its answer's key.
+func sameEnd(first, shown *pb.Record) bool {
+	if first == nil {
+		return false
+	}
+	first, shown = proto.CloneOf(first), proto.CloneOf(shown)
+	if shown.Job == nil {
+		first.Job, first.SubmittedMillis = nil, 0
+	}
+	if first.Release != nil && shown.Release != nil && (first.Release.Seed == nil || shown.Release.Seed == nil) {
+		first.Release.Seed, first.Release.AnswerSha256 = shown.Release.Seed, shown.Release.AnswerSha256
+	}
+	return proto.Equal(first, shown)
 }
 
 // checkBlocks is promises 1 and 2: every answer is held or spent on all of its
@@ -223,7 +237,13 @@ func (m *model) checkBlocks() {
 
 // replied is promise 3. It sees each reply to a client as it leaves a leader.
 func (m *model) replied(message []byte) {
-	for _, reply := range decode(message, &pb.Message{}).Replies {
+	sent := decode(message, &pb.Message{})
+	for _, encoded := range sent.Unfinished {
+		if record := decode(encoded, &pb.Record{}); !sameEnd(m.job(record.Job.Id).final, record) {
+			failf("a node is asked to finish %v, and its committed end is %v", record, m.job(record.Job.Id).final)
+		}
+	}
+	for _, reply := range sent.Replies {
 		c := m.calls[reply.Call-1]
 		if c.job == nil || reply.Status != pb.Status_STATUS_OK {
 			continue
@@ -235,10 +255,10 @@ func (m *model) replied(message []byte) {
 			}
 		case record.State == pb.State_STATE_WAITING:
 			if !c.job.logged || record.Release != nil {
-				failf("job %s is called waiting before it is committed, or shows its candidate: %v", c.job.Id, record)
+				failf("job %s is called waiting before it is committed, or shows a seed: %v", c.job.Id, record)
 			}
 			m.count("job: told to wait")
-		case !proto.Equal(record, c.job.final):
+		case !sameEnd(c.job.final, record):
 			failf("job %s is given as %v, and its committed end is %v", c.job.Id, record, c.job.final)
 		}
 	}

@@ -23,7 +23,7 @@ var plantedBugs = map[string]patch{
 		"ledger/attempt.go", "func (l *leader) proposeDecision(a *attempt) {",
 		`func (l *leader) proposeDecision(a *attempt) {
 		if a.submitter != nil && a.name != nil {
-			l.reply(*a.submitter, &pb.Reply{Record: Encode(&pb.Record{Job: a.job, State: pb.State_STATE_ANSWERED, Release: a.candidate})})
+			l.reply(*a.submitter, &pb.Reply{Record: Encode(&pb.Record{Job: a.job, State: pb.State_STATE_ANSWERED, Release: &pb.Release{}})})
 		}`,
 	},
 	"hold freed by a timer": {

@@ -69,6 +69,9 @@ func (w *world) owedHold(began time.Duration, healthy []bool) (owed string) {
 // owedJob is promise 5.
 func (w *world) owedJob(fittingSince map[*job]time.Duration, healthy []bool) (owed string) {
 	for _, j := range w.jobs {
+		if j.final.GetState() == pb.State_STATE_ANSWERED && !j.stored && healthy[j.home] {
+			owed = fmt.Sprintf("the stored answer of %v, which is charged", j.Job)
+		}
 		fits := j.logged && j.final == nil &&
 			!slices.ContainsFunc(j.shards, func(shard int) bool { return !healthy[shard] }) &&
 			!slices.ContainsFunc(w.model.blocksOf(j.Claim), func(b block) bool { return b.spent+b.held+j.Claim.Cost > b.unlocked })

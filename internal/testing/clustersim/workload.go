@@ -41,9 +41,9 @@ type job struct {
 	shards []int
 
 	// The model's knowledge.
-	candidates []string
 	logged     bool       // its home has committed something about it
 	final      *pb.Record // once its home has committed one
+	stored bool // its home has committed its answer's key
 	cancelled  bool       // somebody has asked for that
 }
 
@@ -128,7 +128,7 @@ func (w *world) newJob(first, last int32) *job {
 	id, days := fmt.Sprint(len(w.jobs)), ledger.Days(claim.First, claim.Last)
 	j := &job{
 		Job: &pb.Job{
-			Id: id, Claim: claim, Digest: []byte(id), Question: fmt.Append(nil, claim.First, claim.Last), Reuse: w.chance(0.15),
+			Id: id, Claim: claim, Digest: []byte(id), Fingerprint: fmt.Append(nil, claim.First, claim.Last), Reuse: w.chance(0.15),
 			PatienceMillis: pick[int64](w, 0, 3000, 3_600_000, 3_600_000), Indexing: pb.Indexing_INDEXING_LATER,
 		},
 		home: ledger.Home(days, w.shards), shards: ledger.ShardsOf(days, w.shards),
@@ -144,17 +144,21 @@ func (j *job) lookup() *pb.Request {
 	return &pb.Request{Kind: &pb.Request_Lookup{Lookup: &pb.Lookup{Analyst: j.Claim.Analyst, Id: j.Id}}}
 }
 
-// submit draws new noise on each try, as a node does.
 func (w *world) submit(j *job) {
 	w.ask(j, func(via *node) *pb.Request {
-		scanned := proto.CloneOf(j.Job)
-		if scanned.DataVersion = 1; j.Claim.Last >= w.days-reloadedDays {
-			scanned.DataVersion = max(1, via.catalogVersion)
+		planned := proto.CloneOf(j.Job)
+		if planned.DataVersion = 1; j.Claim.Last >= w.days-reloadedDays {
+			planned.DataVersion = max(1, via.catalogVersion)
 		}
-		answer := fmt.Sprintf("<answer %s.%d>", j.Id, len(j.candidates))
-		j.candidates = append(j.candidates, answer)
-		candidate := &pb.Release{Answer: []byte(answer), Cost: j.Claim.Cost, Seal: []byte(j.Id)}
-		return &pb.Request{Kind: &pb.Request_Submit{Submit: &pb.Submit{Job: scanned, Candidate: candidate}}}
+		return &pb.Request{Kind: &pb.Request_Submit{Submit: planned}}
+	})
+}
+
+// finish stands for a node's work on a charged job, which a crash can interrupt.
+func (p *process) finish(j *job, release *pb.Release) {
+	stored := &pb.Stored{Job: &pb.JobKey{Analyst: j.Claim.Analyst, Id: j.Id}, Nonce: release.Nonce, AnswerSha256: []byte(j.Id)}
+	p.later(p.between(0, 300*time.Millisecond), func() {
+		p.router.Send(groupOf(j.home), ledger.Encode(&pb.Message{Requests: []*pb.Request{{Kind: &pb.Request_Stored{Stored: stored}}}}))
 	})
 }
 
@@ -193,8 +197,18 @@ func (p *process) resendCalls(shard int) {
 }
 
 func (p *process) receiveReplies(payload []byte) {
-	for _, reply := range decode(payload, &pb.Message{}).Replies {
-		p.calls[reply.Call-1].reply = reply
+	message := decode(payload, &pb.Message{})
+	for _, reply := range message.Replies {
+		c := p.calls[reply.Call-1]
+		c.reply = reply
+		if release := decode(reply.Record, &pb.Record{}).Release; release.GetSeed() != nil {
+			p.finish(c.job, release)
+		}
+	}
+	for _, encoded := range message.Unfinished {
+		record := decode(encoded, &pb.Record{})
+		p.count("recovery: charged job passed on")
+		p.finish(p.job(record.Job.Id), record.Release)
 	}
 }
 

@@ -1,4 +1,4 @@
-package pipeline
+package account
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
 	"ration/internal/privacy"
+	"ration/internal/server/shardrpc"
 )
 
 // analystsPerRead keeps one read from holding up a shard's leader.
@@ -48,7 +49,7 @@ func (s *Service) Budget(ctx context.Context, user *catalog.User, dataset *catal
 	if days = days.Intersect(loadedDays(dataset)); days.Len() == 0 {
 		return balances, nil
 	}
-	book, err := s.readBook(ctx, dataset, days, user.ID, pb.Freshness_FRESHNESS_SETTLED, required)
+	book, _, err := s.readBook(ctx, user, dataset, days, pb.Freshness_FRESHNESS_SETTLED, shardrpc.Required)
 	if err != nil {
 		return balances, err
 	}
@@ -68,9 +69,9 @@ func (s *Service) Usage(ctx context.Context, dataset *catalog.Dataset, days day.
 	if days = days.Intersect(loadedDays(dataset)); days.Len() == 0 {
 		return usage, nil
 	}
-	shards, read := ledger.ShardsOf(days, s.shards), readOf(dataset, days, pb.Freshness_FRESHNESS_SETTLED)
+	shards, read := ledger.ShardsOf(days, s.shards.Count()), readOf(dataset, days, pb.Freshness_FRESHNESS_SETTLED)
 	read.ListAnalysts = true
-	replies, err := s.ledger.callEach(ctx, shards, required, readRequest(read))
+	replies, err := s.shards.CallEach(ctx, shards, shardrpc.Required, readRequest(read))
 	if err != nil {
 		return usage, err
 	}
@@ -82,7 +83,7 @@ func (s *Service) Usage(ctx context.Context, dataset *catalog.Dataset, days day.
 	for page := range slices.Chunk(slices.Compact(analysts), analystsPerRead) {
 		read = readOf(dataset, days, pb.Freshness_FRESHNESS_LOOSE)
 		read.Analysts = page
-		if replies, err = s.ledger.callEach(ctx, shards, required, readRequest(read)); err != nil {
+		if replies, err = s.shards.CallEach(ctx, shards, shardrpc.Required, readRequest(read)); err != nil {
 			return usage, err
 		}
 		book := assemble(replies)
@@ -105,7 +106,7 @@ func (s *Service) Usage(ctx context.Context, dataset *catalog.Dataset, days day.
 // Holds lists the holds whose home cannot be asked how their attempt ended.
 func (s *Service) Holds(ctx context.Context) (apitypes.Holds, error) {
 	holds := apitypes.Holds{Holds: []apitypes.Hold{}}
-	replies, _ := s.ledger.callEach(ctx, s.allShards(), optional, readRequest(&pb.Read{}))
+	replies, _ := s.shards.CallEach(ctx, s.shards.All(), shardrpc.Optional, readRequest(&pb.Read{}))
 	for shard, reply := range replies {
 		if reply == nil {
 			holds.Unreachable = append(holds.Unreachable, shard)
@@ -116,7 +117,7 @@ func (s *Service) Holds(ctx context.Context) (apitypes.Holds, error) {
 				From: day.Day(hold.Claim.First), To: day.Day(hold.Claim.Last), Cost: privacy.Rho(hold.Claim.Cost),
 				Since: time.UnixMilli(hold.SinceMillis).UTC(),
 			}
-			if dataset := s.Catalog.View().DatasetByID(hold.Claim.Dataset); dataset != nil {
+			if dataset := s.catalog.View().DatasetByID(hold.Claim.Dataset); dataset != nil {
 				shown.Dataset = dataset.Schema.Name
 			}
 			holds.Holds = append(holds.Holds, shown)
@@ -125,15 +126,8 @@ func (s *Service) Holds(ctx context.Context) (apitypes.Holds, error) {
 	return holds, ctx.Err()
 }
 
-// AwaitLoad returns once the shards of a load's days have opened them, so that
-// no job on an older version of those days can start afterwards.
-func (s *Service) AwaitLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, version uint64) error {
-	_, err := s.ledger.callEach(ctx, ledger.ShardsOf(days, s.shards), required, readRequest(&pb.Read{Dataset: dataset.ID, First: 1, CatalogVersion: version}))
-	return err
-}
-
 func (s *Service) nameOf(analyst uint32) string {
-	if user := s.Catalog.View().User(analyst); user != nil {
+	if user := s.catalog.View().User(analyst); user != nil {
 		return user.Name
 	}
 	return "(new user)"

@@ -1,7 +1,8 @@
-package pipeline
+package shardrpc
 
 import (
 	"cmp"
+	"crypto/rand"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,14 +19,14 @@ import (
 	"ration/internal/server/shardrpc/relay"
 )
 
-// groupOf returns a ledger shard's Raft group. Group 0 is the catalog.
-func groupOf(shard int) replica.GroupID { return replica.GroupID(shard + 1) }
+// GroupOf returns a ledger shard's Raft group. Group 0 is the catalog.
+func GroupOf(shard int) replica.GroupID { return replica.GroupID(shard + 1) }
 
 // Machine returns the state machine of one of this node's ledger replicas.
-func (s *Service) Machine(group replica.GroupID, store kv.Store) replica.Machine {
+func (c *Client) Machine(group replica.GroupID, store kv.Store) replica.Machine {
 	shard := int(group) - 1
-	e := &environment{service: s, shard: shard, desk: s.ledger.post.NewDesk(shard)}
-	return machine{ledger.NewMachine(shard, s.shards, store, e), e}
+	e := &environment{client: c, shard: shard, desk: c.post.NewDesk(shard)}
+	return machine{ledger.NewMachine(shard, c.Count(), store, e), e}
 }
 
 type machine struct {
@@ -53,10 +54,10 @@ func (m machine) Turn(now time.Time) []byte {
 
 // environment is the ledger.Env of one replica.
 type environment struct {
-	service *Service
-	shard   int
-	desk    *relay.Desk
-	waking  atomic.Bool // a timer for Wake is running
+	client *Client
+	shard  int
+	desk   *relay.Desk
+	waking atomic.Bool // a timer for Wake is running
 }
 
 func (e *environment) SendShard(shard int, message []byte) { e.desk.SendShard(shard, message) }
@@ -66,8 +67,19 @@ func (e *environment) SendNode(node uint32, message []byte) {
 }
 
 func (e *environment) Route(shard int) (epoch uint64, reachable bool) {
-	return e.service.ledger.route(shard)
+	return e.client.route(shard)
 }
+
+func (e *environment) Nodes() (nodes []uint32) {
+	for _, node := range e.client.catalog.View().NodesIn(catalog.Active) {
+		if node.ID == e.client.Self() || e.client.Up(node.ID) {
+			nodes = append(nodes, uint32(node.ID))
+		}
+	}
+	return nodes
+}
+
+func (e *environment) Random(secret []byte) { rand.Read(secret) }
 
 func (e *environment) Go(work func()) { go work() }
 
@@ -76,13 +88,13 @@ func (e *environment) Wake(after time.Duration) {
 	if e.waking.CompareAndSwap(false, true) {
 		time.AfterFunc(after, func() {
 			e.waking.Store(false)
-			e.service.ledger.SendShard(e.shard, []byte{})
+			e.client.SendShard(e.shard, []byte{})
 		})
 	}
 }
 
 func (e *environment) Catalog(after uint64) *pb.Configure {
-	view := e.service.Catalog.View()
+	view := e.client.catalog.View()
 	if view.Version <= after {
 		return nil
 	}
@@ -91,9 +103,14 @@ func (e *environment) Catalog(after uint64) *pb.Configure {
 		settings := proto.CloneOf(cmp.Or(dataset.Settings, &budget.Settings{}))
 		settings.Analysts = uint32(view.Analysts)
 		configure.Datasets = append(configure.Datasets, &pb.DatasetChange{
-			Id: dataset.ID, Cap: int64(dataset.Schema.Cap.Rho), Settings: settings,
+			Id: dataset.ID, Cap: int64(dataset.Schema.Cap.Rho), Settings: settings, SettingsVersion: dataset.SettingsVersion,
 			Newest: int32(dataset.Newest), Changes: dayChanges(dataset, after),
 		})
+	}
+	for _, user := range view.Users() {
+		if user.RevokedAt > after {
+			configure.Revocations = append(configure.Revocations, &pb.Revocation{User: user.ID, Version: user.RevokedAt, Reissued: len(user.Tokens) > 0})
+		}
 	}
 	return configure
 }
@@ -111,6 +128,6 @@ func dayChanges(dataset *catalog.Dataset, after uint64) (changes []*pb.DayChange
 			})
 		}
 	}
-	slices.SortFunc(changes, func(a, b *pb.DayChange) int { return cmp.Compare(a.Version, b.Version) })
+	slices.SortStableFunc(changes, func(a, b *pb.DayChange) int { return cmp.Compare(a.Version, b.Version) })
 	return changes
 }

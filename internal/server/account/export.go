@@ -1,4 +1,4 @@
-package pipeline
+package account
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
 	"ration/internal/privacy"
+	"ration/internal/server/shardrpc"
 )
 
 // everyDay also covers the days that are loaded while an export is read.
@@ -27,20 +28,20 @@ var errCatalogBehind = apitypes.Errorf(http.StatusServiceUnavailable, catalog.Co
 // shard has answered. Package audit says why they are read twice.
 func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, w io.Writer) error {
 	export := audit.Export{Dataset: dataset.Schema.Name, Taken: time.Now()}
-	before, err := s.ledger.callEach(ctx, s.allShards(), required, readRequest(readOf(dataset, day.Range{First: 1}, pb.Freshness_FRESHNESS_CURRENT)))
+	before, err := s.shards.CallEach(ctx, s.shards.All(), shardrpc.Required, readRequest(readOf(dataset, day.Range{First: 1}, pb.Freshness_FRESHNESS_CURRENT)))
 	if err != nil {
 		return err
 	}
 	read := readOf(dataset, everyDay, pb.Freshness_FRESHNESS_SETTLED)
 	read.ListHolds = true
-	states, err := s.ledger.callEach(ctx, s.allShards(), required, readRequest(read))
+	states, err := s.shards.CallEach(ctx, s.shards.All(), shardrpc.Required, readRequest(read))
 	if err != nil {
 		return err
 	}
 
-	s.Catalog.Refresh(ctx)
-	view := s.Catalog.View()
-	export.Changes = s.Catalog.Changes(0)
+	s.catalog.Refresh(ctx)
+	view := s.catalog.View()
+	export.Changes = s.catalog.Changes(0)
 	for index, state := range states {
 		shard := audit.Shard{
 			Settled: before[index].Head.Charges, Charges: state.Head.Charges, Chain: state.Head.Chain,
@@ -63,7 +64,7 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, w io.Wri
 		}
 		export.Shards = append(export.Shards, shard)
 	}
-	return export.Write(w, s.SigningKey)
+	return export.Write(w, s.signingKey)
 }
 
 // chargeLog yields the first length charges of a shard, a few pages at a time.
@@ -91,8 +92,8 @@ func (s *Service) chargeLog(ctx context.Context, view *catalog.View, dataset *ca
 // deposed leader may lack them, and is asked until its successor is found.
 func (s *Service) chargesAfter(ctx context.Context, dataset *catalog.Dataset, shard int, done uint64) ([]ledger.Charge, error) {
 	request := &pb.Request{Kind: &pb.Request_Charges{Charges: &pb.ReadCharges{Dataset: dataset.ID, Page: done / ledger.ChargesPerPage}}}
-	for deadline := time.Now().Add(required.total); time.Now().Before(deadline); time.Sleep(resendInterval) {
-		reply, err := s.ledger.call(ctx, shard, required, request)
+	for deadline := time.Now().Add(shardrpc.Required.Total); time.Now().Before(deadline); time.Sleep(shardrpc.Required.Resend) {
+		reply, err := s.shards.Call(ctx, shard, shardrpc.Required, request)
 		if err != nil {
 			return nil, err
 		}
@@ -108,5 +109,5 @@ func (s *Service) chargesAfter(ctx context.Context, dataset *catalog.Dataset, sh
 			return charges[had:], nil
 		}
 	}
-	return nil, errNoMajority(shard)
+	return nil, shardrpc.ErrNoMajority(shard)
 }

@@ -1,9 +1,9 @@
-package pipeline
+package shardrpc
 
 import "time"
 
 // sweepUntilClosed keeps the timers of all calls, and sleeps while there are none.
-func (c *shardClient) sweepUntilClosed() {
+func (c *Client) sweepUntilClosed() {
 	for {
 		var tick <-chan time.Time
 		busy := false
@@ -24,11 +24,18 @@ func (c *shardClient) sweepUntilClosed() {
 }
 
 // sweep resends and fails one shard's calls, and reports whether it had any.
-func (c *shardClient) sweep(shard int, now time.Time) bool {
+func (c *Client) sweep(shard int, now time.Time) bool {
 	state := &c.shards[shard]
 	state.mutex.Lock()
-	idle := len(state.calls) == 0 && state.downSince.IsZero()
+	idle := len(state.calls) == 0 && state.downSince.IsZero() && state.notices == nil
+	var notices []byte
+	if !now.Before(state.noticesDue) {
+		notices, state.notices = state.notices, nil
+	}
 	state.mutex.Unlock()
+	if notices != nil {
+		c.post.Send(shard, notices)
+	}
 	if idle {
 		return false
 	}
@@ -41,11 +48,11 @@ func (c *shardClient) sweep(shard int, now time.Time) bool {
 		state.downSince = now
 	}
 	for number, pending := range state.calls {
-		if now.After(pending.deadline) || !reachable && now.Sub(state.downSince) >= pending.patience.outage {
+		if now.After(pending.deadline) || !reachable && now.Sub(state.downSince) >= pending.patience.Outage {
 			state.remove(number)
-			pending.done <- callResult{err: errNoMajority(shard)}
+			pending.done <- callResult{err: ErrNoMajority(shard)}
 		} else if pending.epoch != epoch || now.After(pending.resendAt) {
-			pending.epoch, pending.resendAt, pending.resends = epoch, now.Add(pending.patience.resend), pending.resends+1
+			pending.epoch, pending.resendAt, pending.resends = epoch, now.Add(pending.patience.Resend), pending.resends+1
 			if pending.resends%directEvery == 0 {
 				direct = append(direct, pending.message)
 			} else {

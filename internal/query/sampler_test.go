@@ -1,0 +1,128 @@
+package query
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/privacy"
+)
+
+var writeAnswers = flag.Bool("write-answers", false, "record the answers of a new Sampler")
+
+// pinnedAnswer is what a charge pins, and the hash of the answer that follows.
+type pinnedAnswer struct {
+	SQL    string
+	Ask    privacy.Ask
+	Noises []privacy.Noise
+	SHA256 string
+}
+
+// evenData uses no floats, so that it is the same on every processor.
+func evenData() *dataset {
+	random := rand.NewPCG(1, 1)
+	return newDataset(clinic, clinicDays, func(day.Day) column.Rows {
+		rows := column.Rows{Codes: make([][]uint32, len(clinic.Columns))}
+		for patient := range uint64(40) {
+			var codes []uint32
+			for i := range clinic.Columns {
+				codes = append(codes, uint32(random.Uint64()%uint64(clinic.Columns[i].Size())))
+			}
+			appendRow(&rows, patient+40*(random.Uint64()%9), codes)
+		}
+		return rows
+	})
+}
+
+func (d *dataset) hashOf(t *testing.T, sampler uint32, pinned pinnedAnswer) string {
+	plan := d.plan(t, pinned.SQL, pinned.Ask)
+	plan = must(plan.AsCharged(sampler, plan.Days, pinned.Noises))
+	return fmt.Sprintf("%x", sha256.Sum256(plan.Release(d.scan(plan), sha256.Sum256([]byte(pinned.SQL)))))
+}
+
+func recordAnswers(t *testing.T, data *dataset, path string) {
+	queries := []string{
+		"SELECT sex, EXP(AVG(fever) / 7), LN(SUM(cost)), LOG(COUNT(*)), POWER(AVG(age), 1.7) FROM visits GROUP BY sex",
+		"SELECT FLOOR(10 * LN(age + 1)), STDDEV(cost), VARIANCE(stay), MEDIAN(cost) FROM visits GROUP BY 1",
+	}
+	for seed := range uint64(120) {
+		queries = append(queries, randomQuery(seed))
+	}
+	var text bytes.Buffer
+	for i, sql := range queries {
+		pinned := pinnedAnswer{SQL: sql, Ask: []privacy.Ask{{Rho: "40"}, {Epsilon: "9"}, {Rho: "0.01"}}[i%3]}
+		if plan, err := prepare(sql, clinic, clinicDays, pinned.Ask); err == nil && plan.Cells < 20_000 {
+			pinned.Noises = plan.Noises
+			pinned.SHA256 = data.hashOf(t, Sampler, pinned)
+			fmt.Fprintf(&text, "%s\n", must(json.Marshal(pinned)))
+		}
+	}
+	if err := os.WriteFile(path, text.Bytes(), 0o644); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A failure here means that a job which was charged before an upgrade could get
+// other bytes after it. Never record a released Sampler again: add the next one.
+func TestEverySamplerGivesTheBytesThatItAlwaysGave(t *testing.T) {
+	data := evenData()
+	for sampler := uint32(1); sampler <= Sampler; sampler++ {
+		path := fmt.Sprintf("testdata/sampler-%d.jsonl", sampler)
+		if *writeAnswers && sampler == Sampler {
+			recordAnswers(t, data, path)
+		}
+		for line := range bytes.Lines(must(os.ReadFile(path))) {
+			var pinned pinnedAnswer
+			if err := json.Unmarshal(line, &pinned); err != nil {
+				t.Fatal(err)
+			}
+			if data.hashOf(t, sampler, pinned) != pinned.SHA256 {
+				t.Errorf("sampler %d gives another answer to %s", sampler, pinned.SQL)
+			}
+		}
+	}
+}
+
+func TestNoiseThatWasPricedForAnotherPlanIsRefused(t *testing.T) {
+	data := evenData()
+	count, sum := data.plan(t, "SELECT COUNT(*) FROM visits", hugeRho), data.plan(t, "SELECT SUM(stay) FROM visits", hugeRho)
+	if _, err := sum.AsCharged(Sampler, sum.Days, count.Noises); err == nil {
+		t.Error("a sum took a count's noise")
+	}
+	if _, err := count.AsCharged(Sampler+1, count.Days, count.Noises); err == nil {
+		t.Error("a later sampler was taken for this one")
+	}
+}
+
+// The Arm compiler fuses every product and sum that it may, so its listing shows
+// all the places where processors could differ.
+func TestAnswersUseNoArithmeticThatVariesByProcessor(t *testing.T) {
+	build := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", "./...", "../privacy", "../canonical")
+	build.Env = append(os.Environ(), "GOARCH=arm64", "CGO_ENABLED=0")
+	listing, err := build.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %.2000s", err, listing)
+	}
+	varies := regexp.MustCompile(`internal/(\S+\.go):\d+\)\s+(FN?M(ADD|SUB)D|CALL\s+math\.(arch)?(?i:exp|log|pow\(|hypot|cbrt|erf|sin|cos|tan)).*`)
+	// Prices and scales are pinned by the charge, and the sampler's draws are exact
+	// whichever way its floats round.
+	exempt := regexp.MustCompile(`^(portable/.*|privacy/(cap|calibrate|sample)\.go)$`)
+	found := varies.FindAllSubmatch(listing, -1)
+	for _, match := range found {
+		if !exempt.Match(match[1]) {
+			t.Errorf("%s: use package portable, or round the product with float64()", match[0])
+		}
+	}
+	if len(found) == 0 {
+		t.Error("not even the exempt files match, so the listing's format has changed")
+	}
+}
