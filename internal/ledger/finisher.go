@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	pb "ration/internal/ledger/ledgerpb"
 )
 
 const (
@@ -55,15 +53,6 @@ func (l *leader) expectAnswer(job *unfinishedJob, node uint32) {
 		job.reminder.dueAt = l.now.Add(finishPatience)
 	}
 	l.expected = append(l.expected, job)
-}
-
-func (l *leader) noteStored(from caller, stored *pb.Stored) {
-	command := &pb.Command{Kind: &pb.Command_Stored{Stored: stored}}
-	if from.call != 0 {
-		l.propose(command, func(result) { l.replyRecord(from, keyIn(stored.Job), l.stored(keyIn(stored.Job)), false) })
-		return
-	}
-	l.proposeLazily(command)
 }
 
 func (l *leader) noteWorking(from caller, key jobKey) {

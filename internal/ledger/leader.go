@@ -103,7 +103,7 @@ func (l *leader) handle(from caller, request *pb.Request) {
 	case *pb.Request_Cancel:
 		l.cancel(from, keyIn(request.Cancel))
 	case *pb.Request_Stored:
-		l.noteStored(from, request.Stored)
+		l.proposeLazily(&pb.Command{Kind: &pb.Command_Stored{Stored: request.Stored}})
 	case *pb.Request_Working:
 		l.noteWorking(from, keyIn(request.Working))
 	case *pb.Request_List:

@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -13,11 +12,10 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/server/answerstore"
-	"ration/internal/server/shardrpc"
 )
 
-// An answer is released once it is stored and its home has logged its hash. Until
-// then, any node that is asked computes it again, and gets the same bytes:
+// An answer is released as soon as it is computed, and stored behind. Until it is
+// stored, any node that is asked computes it again, and gets the same bytes:
 //
 //   - the charge pins the seed, the noise's scales, the sampler and the data version;
 //   - the block store keeps that version until the home says that no charge needs it;
@@ -90,12 +88,12 @@ func (s *Service) finish(c *computation, record *pb.Record, plan *query.Plan, tu
 		defer turn.end()
 		c.answer, err = s.release(s.ctx, record, plan, turn)
 	}
-	if err == nil {
-		err = s.store(s.ctx, record, c.answer)
-	}
 	c.err = err
 	close(c.done)
-	return err
+	if err != nil {
+		return err
+	}
+	return s.store(s.ctx, record, c.answer)
 }
 
 // resume plans a job that another request was charged for, and waits for its turn.
@@ -141,11 +139,8 @@ func (s *Service) store(ctx context.Context, record *pb.Record, computed answer)
 	if _, err := s.Answers.Put(ctx, key, computed.json); err != nil {
 		return err
 	}
-	first, err := storedIn(s.Shards.Call(ctx, s.homeOf(record.Job), shardrpc.Required, &pb.Request{Kind: &pb.Request_Stored{Stored: &pb.Stored{
+	s.Shards.Notify(s.homeOf(record.Job), &pb.Request{Kind: &pb.Request_Stored{Stored: &pb.Stored{
 		Job: keyOf(record.Job), Nonce: record.Release.Nonce, AnswerSha256: key.SHA256[:], AnswerBytes: uint32(len(computed.json)),
-	}}}))
-	if err == nil && (first == nil || !bytes.Equal(first.Release.GetAnswerSha256(), key.SHA256[:])) {
-		return errFinishing // another node's bytes were first, and a retry reads those
-	}
-	return err
+	}}})
+	return nil
 }
