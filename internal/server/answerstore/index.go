@@ -40,7 +40,8 @@ type index struct {
 
 	mutex        sync.Mutex
 	usages       map[uint32]usage // of every segment
-	newestMillis uint64           // no key in db is later, so most new keys need no look there
+	commits      uint64
+	newestMillis uint64 // no key in db is later, so most new keys need no look there
 
 	// Changes that db lacks:
 	recent        map[Key]location // the zero location is a deletion
@@ -103,37 +104,9 @@ func (x *index) each(lower, upper []byte, visit func(key, value []byte) bool) er
 	return iterator.Close()
 }
 
-// get returns a committed value, or nil.
-func (x *index) get(key []byte) ([]byte, error) {
-	value, closer, err := x.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	return bytes.Clone(value), closer.Close()
-}
-
-// find returns where a key's record is, which may be nowhere.
-func (x *index) find(key Key) (location, error) {
-	x.mutex.Lock()
-	at, isRecent := x.recent[key]
-	isNew := uint64(key.Millis) > x.newestMillis
-	x.mutex.Unlock()
-	if isRecent || isNew {
-		return at, nil
-	}
-	value, err := x.get(answerKey(key))
-	if value == nil {
-		return location{}, err
-	}
-	return decodeLocation(value), err
-}
-
 // move points a key from where find says that it is to another location. Either
 // may be nowhere. Calls must not overlap, and none may follow one that failed.
-func (x *index) move(key Key, from, to location) error {
+func (x *index) move(c *cursor, key Key, from, to location) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.recent[key] = to
@@ -151,7 +124,7 @@ func (x *index) move(key Key, from, to location) error {
 		p := periodOf(level, uint64(key.Millis))
 		tallies := x.recentTallies[p]
 		if tallies == nil {
-			value, err := x.get(tallyKey(p))
+			value, err := c.get(tallyKey(p), x.commits)
 			if err != nil {
 				return err
 			}
@@ -226,6 +199,7 @@ func (x *index) commitLocked() error {
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
+	x.commits++
 	clear(x.recent)
 	clear(x.recentTallies)
 	clear(x.recentUsages)

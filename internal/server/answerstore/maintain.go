@@ -187,15 +187,9 @@ func (r *round) fetchListed(node transport.NodeID, chosen selection, expected in
 			return err
 		}
 		page := decodeKeys(reply.Keys)
-		var lacking []Key
-		for _, key := range page {
-			at, err := r.shelf.index.find(key)
-			if err != nil {
-				return r.shelf.checked(err)
-			}
-			if at == (location{}) {
-				lacking = append(lacking, key)
-			}
+		lacking, err := r.shelf.lacking(page)
+		if err != nil {
+			return err
 		}
 		left := r.fetch(node, lacking)
 		r.status.Missing += len(left)

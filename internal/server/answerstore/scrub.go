@@ -22,8 +22,6 @@ func (s *shelf) scrubEvery(interval time.Duration, done func()) {
 }
 
 func (s *shelf) scrub() {
-	from := &reader{segments: s.segments}
-	defer from.close()
 	start := time.Now()
 	var page []Key
 	for s.ctx.Err() == nil {
@@ -34,11 +32,13 @@ func (s *shelf) scrub() {
 		if s.checked(err) != nil {
 			return
 		}
+		v := s.visit()
 		for i, key := range page {
-			if _, err := from.read(key, locations[i]); err != nil {
-				s.read(from, key) // notes the damage, unless the record has moved
+			if _, err := v.reader.read(key, locations[i]); err != nil {
+				s.read(v, key) // notes the damage, unless the record has moved
 			}
 		}
+		v.close()
 		if len(page) < pageKeys {
 			return
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 
@@ -116,8 +115,10 @@ func (s *shelf) catchUpWith(segment uint32, indexed int) error {
 	if err != nil {
 		return err
 	}
+	v := s.visit()
+	defer v.close()
 	for offset, r := range intactRecords(data[indexed:]) {
-		if err := s.point(r.key(), location{segment, uint32(indexed + offset), uint32(len(r))}); err != nil {
+		if err := s.point(v, r.key(), location{segment, uint32(indexed + offset), uint32(len(r))}); err != nil {
 			return err
 		}
 	}
@@ -136,10 +137,10 @@ func (s *shelf) checked(err error) error {
 }
 
 // point records where a key is now, which may be nowhere. The caller is the writer.
-func (s *shelf) point(key Key, to location) error {
-	from, err := s.index.find(key)
+func (s *shelf) point(v *visit, key Key, to location) error {
+	from, err := v.cursor.find(key)
 	if err == nil && from != to {
-		err = s.index.move(key, from, to)
+		err = s.index.move(&v.cursor, key, from, to)
 	}
 	s.mutex.Lock()
 	delete(s.damaged, key)
@@ -148,21 +149,21 @@ func (s *shelf) point(key Key, to location) error {
 }
 
 // read returns a key's record, or nil if the shelf has no intact one.
-func (s *shelf) read(from *reader, key Key) record {
-	at, err := s.index.find(key)
+func (s *shelf) read(v *visit, key Key) record {
+	at, err := v.cursor.find(key)
 	if s.checked(err) != nil || at == (location{}) {
 		return nil
 	}
-	r, err := from.read(key, at)
+	r, err := v.reader.read(key, at)
 	if err == nil {
 		return r
 	}
-	now, findErr := s.index.find(key)
+	now, findErr := v.cursor.find(key)
 	if s.checked(findErr) != nil {
 		return nil
 	}
 	if now != at {
-		return s.read(from, key) // it was moved meanwhile
+		return s.read(v, key) // it was moved meanwhile
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -176,16 +177,32 @@ func (s *shelf) read(from *reader, key Key) record {
 	return nil
 }
 
-// readEach passes on the intact records of the keys, until visit returns false.
-func (s *shelf) readEach(keys []Key, visit func(record) bool) {
-	from := &reader{segments: s.segments}
-	defer from.close()
+// readEach passes on the intact records of the keys, until use returns false.
+func (s *shelf) readEach(keys []Key, use func(record) bool) {
+	v := s.visit()
+	defer v.close()
 	for _, key := range keys {
-		r := s.read(from, key)
-		if r != nil && !visit(r) {
+		r := s.read(v, key)
+		if r != nil && !use(r) {
 			return
 		}
 	}
+}
+
+// lacking returns the keys that are not in the index.
+func (s *shelf) lacking(keys []Key) (lacking []Key, err error) {
+	v := s.visit()
+	defer v.close()
+	for _, key := range keys {
+		at, err := v.cursor.find(key)
+		if err != nil {
+			return nil, s.checked(err)
+		}
+		if at == (location{}) {
+			lacking = append(lacking, key)
+		}
+	}
+	return lacking, nil
 }
 
 // stillDamaged returns the keys that could not be read, and still cannot.
@@ -195,11 +212,11 @@ func (s *shelf) stillDamaged() []Key {
 		defer s.mutex.Unlock()
 		return slices.SortedFunc(maps.Keys(s.damaged), compareKeys)
 	}
-	from := &reader{segments: s.segments}
-	defer from.close()
+	v := s.visit()
+	defer v.close()
 	for _, key := range list() {
-		at, err := s.index.find(key)
-		if s.checked(err) == nil && (at == location{} || s.read(from, key) != nil) {
+		at, err := v.cursor.find(key)
+		if s.checked(err) == nil && (at == location{} || s.read(v, key) != nil) {
 			s.mutex.Lock()
 			delete(s.damaged, key)
 			s.mutex.Unlock()
@@ -212,22 +229,22 @@ func (s *shelf) stillDamaged() []Key {
 func (s *shelf) write(records []record) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	from := &reader{segments: s.segments}
-	defer from.close()
+	v := s.visit()
+	defer v.close()
 	seen := make(map[Key]bool, len(records))
 	lacking := make([]record, 0, len(records))
 	for _, r := range records {
 		key := r.key()
-		if !seen[key] && s.read(from, key) == nil {
+		if !seen[key] && s.read(v, key) == nil {
 			lacking = append(lacking, r)
 		}
 		seen[key] = true
 	}
-	return s.append(lacking)
+	return s.append(v, lacking)
 }
 
 // append writes records with one sync. The caller is the writer.
-func (s *shelf) append(records []record) error {
+func (s *shelf) append(v *visit, records []record) error {
 	if s.ctx.Err() != nil || len(records) == 0 {
 		return context.Cause(s.ctx)
 	}
@@ -245,7 +262,7 @@ func (s *shelf) append(records []record) error {
 	beginsSegment := at.offset == 0
 	for _, r := range records {
 		at = location{at.segment, at.end(), uint32(len(r))}
-		if err := s.point(r.key(), at); err != nil {
+		if err := s.point(v, r.key(), at); err != nil {
 			return err
 		}
 	}
@@ -265,87 +282,12 @@ func (s *shelf) append(records []record) error {
 func (s *shelf) remove(keys []Key) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	v := s.visit()
+	defer v.close()
 	for _, key := range keys {
-		if s.ctx.Err() != nil || s.point(key, location{}) != nil {
+		if s.ctx.Err() != nil || s.point(v, key, location{}) != nil {
 			break
 		}
 	}
 	return context.Cause(s.ctx)
-}
-
-// reclaim deletes the segments that are at least a quarter dead, after writing
-// their live records anew. The emptiest go first, since they need the least room.
-func (s *shelf) reclaim() error {
-	usages := s.index.segmentUsages()
-	maps.DeleteFunc(usages, func(_ uint32, u usage) bool { return u.indexed-u.live < max(1, u.indexed/4) })
-	byLive := func(a, b uint32) int { return int(usages[a].live) - int(usages[b].live) }
-	var emptied []uint32
-	for _, segment := range slices.SortedFunc(maps.Keys(usages), byLive) {
-		isEmpty, err := s.empty(segment)
-		if isEmpty {
-			emptied = append(emptied, segment)
-		}
-		if err != nil || usages[segment].live > 0 {
-			if err := errors.Join(err, s.delete(emptied)); err != nil {
-				return err
-			}
-			emptied = nil
-		}
-	}
-	return s.delete(emptied)
-}
-
-// empty moves a segment's live records to the newest. Damaged ones stay behind.
-func (s *shelf) empty(segment uint32) (isEmpty bool, err error) {
-	s.writing.Lock()
-	if segment == s.segments.newest {
-		err = s.segments.close()
-	}
-	s.writing.Unlock()
-	if err != nil || s.index.usage(segment).live == 0 {
-		return err == nil, err
-	}
-	data, err := s.segments.readAll(segment)
-	if err != nil {
-		return false, err
-	}
-	// Only maintenance removes keys, so a record that is live now is still wanted below.
-	var live []record
-	for offset, r := range intactRecords(data) {
-		at, err := s.index.find(r.key())
-		if err != nil {
-			return false, s.checked(err)
-		}
-		if at.segment == segment && at.offset == uint32(offset) {
-			live = append(live, r)
-		}
-	}
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if err := s.append(live); err != nil {
-		return false, err
-	}
-	return s.index.usage(segment).live == 0, nil
-}
-
-// delete removes empty segments, once the index on disk no longer points to them.
-func (s *shelf) delete(segments []uint32) error {
-	if len(segments) == 0 {
-		return nil
-	}
-	for _, segment := range segments {
-		s.index.forget(segment)
-	}
-	if err := s.index.commit(); err != nil {
-		return s.checked(err)
-	}
-	if err := s.db.Flush(s.ctx.Done()); err != nil {
-		return s.checked(err)
-	}
-	for _, segment := range segments {
-		if err := s.segments.fs.Remove(s.segments.path(segment)); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
 }

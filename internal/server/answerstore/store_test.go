@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -136,6 +137,20 @@ func (c *cluster) has(node transport.NodeID, key Key) bool {
 	return found
 }
 
+// intact returns the keys of the confirmed answers that a node can read.
+func (c *cluster) intact(node transport.NodeID) map[Key]bool {
+	keys := map[Key]bool{}
+	must(c.t, c.stores[node].withShelf(func(s *shelf) error {
+		s.readEach(slices.SortedFunc(maps.Keys(c.answers), compareKeys), func(r record) bool {
+			_, err := r.answer(r.key())
+			keys[r.key()] = err == nil
+			return true
+		})
+		return nil
+	}))
+	return keys
+}
+
 func (c *cluster) eventually(what string, done func() bool) {
 	c.t.Helper()
 	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
@@ -168,9 +183,10 @@ func (c *cluster) settle(except ...transport.NodeID) {
 			want.Version = max(got.Version, l.Arranged)
 			return got == want
 		})
+		intact := c.intact(node)
 		for key := range c.answers {
-			if c.has(node, key) != keeps(key) {
-				c.t.Fatalf("node %d reports all well, and has an answer: %v; keeps it: %v", node, !keeps(key), keeps(key))
+			if intact[key] != keeps(key) {
+				c.t.Fatalf("node %d reports all well, and has an answer: %v; keeps it: %v", node, intact[key], keeps(key))
 			}
 		}
 	}
