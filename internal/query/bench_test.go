@@ -77,9 +77,16 @@ func BenchmarkFreeWork(b *testing.B) {
 		{"refuse-joined-key", count + "GROUP BY age || facility || diagnosis"},
 		{"refuse-patterns", count + "WHERE " + numbered("UPPER(diagnosis || 'x') LIKE '%%%d_'", 1200, " OR ")},
 		{"refuse-dates", count + "WHERE " + numbered("to_char(visit_date, 'YYYY-MM') = '%d'", 1000, " OR ")},
+		{"refuse-orderings", "SELECT " + nest("COALESCE(%s, 1) * 1.1", "AVG(cost)", 11) + " FROM visits ORDER BY " + listOf("1", 250)},
+		{"refuse-folding", "SELECT COUNT(*), '" + strings.Repeat("a", 4000) + "' LIKE '%" + strings.Repeat("a", 250) +
+			"b' FROM visits ORDER BY " + listOf("2", 250)},
+		{"refuse-lists", "SELECT COUNT(*) FILTER (WHERE sex IN (" + numbered("'%d'", 7000, ",") + ")) FROM visits ORDER BY " +
+			listOf("1", 250)},
+		{"refuse-fractions", count + "WHERE " + nest("(%s * 1.000001 / 1.000003 %% 77777.77) ^ 1", "cost", 8) + " > 5"},
+		{"refuse-texts", count + "GROUP BY UPPER(LOWER(UPPER(diagnosis || '" + strings.Repeat("a", 30_000) + "')))"},
 		{"dry-sorted", "SELECT age, length_of_stay, readmitted, COUNT(*), AVG(cost) FROM visits GROUP BY 1, 2, 3 ORDER BY 4"},
 		{"dry-medians", "SELECT diagnosis, MEDIAN(cost) FROM visits GROUP BY 1"},
-		{"dry-patients", "SELECT " + numbered("COUNT(DISTINCT patient_id) FILTER (WHERE age > %d)", 100, ", ") + " FROM visits"},
+		{"dry-patients", "SELECT " + numbered("COUNT(DISTINCT patient_id) FILTER (WHERE age > %d)", 20, ", ") + " FROM visits"},
 		{"dry-arithmetic", count + "WHERE " + numbered("cost + %d * wait_minutes > 77 * age", 40, " OR ")},
 	} {
 		b.Run(c.name, func(b *testing.B) {

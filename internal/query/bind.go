@@ -17,12 +17,12 @@ const dayVariable = 0
 func (p *Plan) firstSlot() int { return len(p.table.Columns) + 1 }
 
 var columnTypes = map[schema.Type]expr.Type{
-	schema.Integer: expr.Integer, schema.Decimal: expr.Numeric, schema.Category: expr.Text, schema.Boolean: expr.Boolean,
+	schema.Integer: expr.Integer, schema.Decimal: expr.Numeric, schema.Boolean: expr.Boolean,
 }
 
 // rowBinder binds expressions of one row, which stand in the named clause.
 func (p *planner) rowBinder(clause string) expr.Binder {
-	return expr.Binder{Steps: &p.bindSteps, Resolve: func(e *syntax.Expr) *expr.Node {
+	return expr.Binder{Steps: &p.bindSteps, Spent: p.countBinding, Resolve: func(e *syntax.Expr) *expr.Node {
 		if e.Kind == syntax.Column {
 			return p.column(e)
 		}
@@ -35,7 +35,7 @@ func (p *planner) rowBinder(clause string) expr.Binder {
 
 // groupBinder binds expressions that may hold aggregates.
 func (p *planner) groupBinder() expr.Binder {
-	return expr.Binder{Steps: &p.bindSteps, Resolve: func(e *syntax.Expr) *expr.Node {
+	return expr.Binder{Steps: &p.bindSteps, Spent: p.countBinding, Resolve: func(e *syntax.Expr) *expr.Node {
 		if e.Kind == syntax.Column {
 			return p.column(e)
 		}
@@ -64,6 +64,9 @@ func (p *planner) column(e *syntax.Expr) *expr.Node {
 	}
 	if i := p.table.Index(e.Text); i >= 0 {
 		c := &p.table.Columns[i]
+		if c.Type == schema.Category {
+			return expr.NewTextVariable(i+1, p.widthOf(i), e.Offset)
+		}
 		return expr.NewVariable(i+1, columnTypes[c.Type], c.Places, e.Offset)
 	}
 	switch {
@@ -80,6 +83,20 @@ func (p *planner) column(e *syntax.Expr) *expr.Node {
 	}
 	syntax.Refuse(syntax.UnknownColumn, e.Offset, "%s has no column %.40q: use one of %s; text goes in single quotes", p.table.Name, e.Text, strings.Join(names, ", "))
 	return nil
+}
+
+// widthOf returns the expr.TextWidth of a category's longest value.
+func (p *planner) widthOf(column int) int {
+	if p.widths[column] == 0 {
+		values := p.table.Columns[column].Values
+		p.pauser.count(len(values) / valuesPerStep)
+		for _, value := range values {
+			p.widths[column] = max(p.widths[column], expr.TextWidth(value))
+		}
+		p.steps += min(len(values)*(p.widths[column]/bytesPerExtraStep), maxStepsForValues)
+		p.steps = min(p.steps, maxSteps+maxStepsForValues)
+	}
+	return p.widths[column]
 }
 
 func refuseClock(e *syntax.Expr) {
@@ -158,7 +175,7 @@ func (p *Plan) keySlot(key int) int { return p.firstSlot() + len(p.aggregates) +
 
 // grouped makes n read the keys in place of the columns.
 func (p *planner) grouped(n *expr.Node, keys []*expr.Node) *expr.Node {
-	p.spend(n, n.Size*len(keys))
+	p.spend(n, n.Size*max(1, len(keys)))
 	return n.Rewrite(func(part *expr.Node) *expr.Node {
 		for i, key := range keys {
 			if expr.Equal(part, key) {

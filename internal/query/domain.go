@@ -95,8 +95,8 @@ func (t *tabulation) cover(first, last uint32) bool {
 		return true
 	}
 	if last-first < leastBisected || t.isCategory(variable) {
-		t.spend(n, n.Size*int(last-first+1))
 		for code := first; code <= last; code++ {
+			t.spend(n, n.Size)
 			t.add(code, code, t.evalAt(n, code))
 		}
 		return t.repeat()

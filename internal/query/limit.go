@@ -20,7 +20,7 @@ const (
 	maxMeasures = 400
 	// maxBindSteps and maxSteps bound the work of planning, in nodes bound and
 	// nodes evaluated, and maxResultSteps that of the expressions in a result.
-	// Planning is free and comes before admission, so its limits are tight.
+	// Planning is free, so its limits are tight.
 	maxBindSteps   = 50_000
 	maxSteps       = 150_000
 	maxResultSteps = 8_000_000
@@ -28,6 +28,10 @@ const (
 	// An expression of a category is evaluated for each value, so a schema with
 	// long lists of values is allowed more steps, up to a ceiling.
 	stepsPerValue, maxStepsForValues = 12, 2_000_000
+	// Long values earn one more step each for every bytesPerExtraStep.
+	bytesPerExtraStep = 8
+	// valuesPerStep are measured in the time of one step, and binding takes stepsPerBinding.
+	valuesPerStep, stepsPerBinding = 16, 3
 )
 
 func stepsFor(table *schema.Schema) int {
@@ -43,7 +47,10 @@ func (p *planner) spend(n *expr.Node, steps int) {
 	if p.steps -= steps; p.steps < 0 {
 		syntax.Refuse(syntax.TooComplex, n.Offset, "this expression has too many cases to plan: compare wide columns with constants, and band them with FLOOR or CASE")
 	}
+	p.pauser.count(steps)
 }
+
+func (p *planner) countBinding(steps int) { p.pauser.count(stepsPerBinding * steps) }
 
 // checkLimits counts the Cells, and refuses a plan whose scan or answer would be too large.
 func (p *planner) checkLimits(keys []*expr.Node) {

@@ -28,7 +28,8 @@ type Error = syntax.Error
 
 // Statement is a parsed query. It is immutable.
 type Statement struct {
-	tree *syntax.Select
+	tree   *syntax.Select
+	sharer Sharer // may be nil
 }
 
 // Parse reads one SELECT statement.
@@ -37,8 +38,11 @@ func Parse(sql string) (*Statement, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Statement{tree}, nil
+	return &Statement{tree: tree}, nil
 }
+
+// Sharing returns the same statement, whose planning gives way through sharer.
+func (s *Statement) Sharing(sharer Sharer) *Statement { return &Statement{s.tree, sharer} }
 
 // Dataset returns the name after FROM.
 func (s *Statement) Dataset() string { return s.tree.Table }
@@ -51,6 +55,7 @@ type Plan struct {
 	Noises []privacy.Noise
 	Scan   *column.Scan
 	Cells  int // in the result of Scan
+	Work   Work
 	// Fingerprint is the same for plans whose answers differ only by the scale
 	// of their noise, so that a dearer one can stand in for a cheaper one.
 	Fingerprint [32]byte
@@ -93,6 +98,8 @@ type planner struct {
 	bindSteps, steps int // left
 	values           []expr.Value
 	ranges           []expr.Range
+	widths           []int // by column, once widthOf has been asked
+	pauser           pauser
 }
 
 func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *planner {
@@ -103,6 +110,7 @@ func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *pla
 	return &planner{
 		Plan: plan, tree: statement.tree, bindSteps: maxBindSteps, steps: stepsFor(table),
 		values: make([]expr.Value, plan.firstSlot()), ranges: make([]expr.Range, plan.firstSlot()),
+		widths: make([]int, len(table.Columns)), pauser: pauser{sharer: statement.sharer},
 	}
 }
 
@@ -119,6 +127,7 @@ func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask pr
 	p.planKeys(keys)
 	p.planAggregates()
 	p.checkLimits(keys)
+	p.weigh()
 	p.price(ask)
 	return p.Plan, nil
 }

@@ -3,7 +3,6 @@ package query
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -70,12 +69,6 @@ func TestRefusalsPointAtThePlaceAndSayWhatToDo(t *testing.T) {
 }
 
 func TestExplosiveQueriesAreRefused(t *testing.T) {
-	nest := func(format, inner string, depth int) string {
-		for range depth {
-			inner = fmt.Sprintf(format, inner)
-		}
-		return inner
-	}
 	for _, condition := range []string{
 		nest("COALESCE(%s, stay)", "age", 40) + " > 1",
 		nest("(%s) BETWEEN true AND true", "true", 28),
@@ -166,7 +159,7 @@ func FuzzQuery(f *testing.F) {
 			t.Fatal(err)
 		}
 		if plan.Cells < 5000 {
-			if text := plan.Release(data.scan(plan), privacy.NewSeed()); !json.Valid(text) {
+			if text := plan.Release(data.scan(plan), privacy.NewSeed()); !json.Valid(text) || int64(len(text)) > plan.Work.AnswerBytes {
 				t.Fatalf("got %s", text)
 			}
 		}

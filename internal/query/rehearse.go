@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"ration/internal/column"
 	"ration/internal/day"
@@ -20,14 +21,19 @@ const (
 	maxDummyWork, measureWork, patientsWork = 1_500_000, 200, 1200
 	// A rehearsal is free, so its result has tighter limits than a job's.
 	maxDummyGroups, maxDummyCells, maxDummySteps = 20_000, 600_000, 400_000
+	maxDummyBytes                                = 16 << 20
 
 	dummyNote = "This is a free run on made-up rows, drawn evenly from the declared values. It says nothing about the real data."
 )
 
+// RehearsalTime estimates the longest that Rehearse takes.
+const RehearsalTime = 35 * time.Millisecond
+
 // Rehearse returns what Release would on rows made up from the schema alone,
 // so that an analyst can debug a query for free.
 func (p *Plan) Rehearse() ([]byte, error) {
-	if groups := p.Scan.Groups(); groups > maxDummyGroups || p.Cells > maxDummyCells || p.resultSteps > maxDummySteps {
+	if groups := p.Scan.Groups(); groups > maxDummyGroups || p.Cells > maxDummyCells || p.resultSteps > maxDummySteps ||
+		p.Work.AnswerBytes > maxDummyBytes {
 		return nil, &Error{Code: syntax.TooLarge, Message: fmt.Sprintf(
 			"%d groups of these columns are too many for a dry run, though not for a job: try it with fewer or coarser groups, or ask for a quote", groups)}
 	}

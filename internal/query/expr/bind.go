@@ -14,16 +14,35 @@ type Binder struct {
 	// Resolve is asked about every column and call. For a call it may return
 	// nil, which leaves it to the built-in functions.
 	Resolve func(*syntax.Expr) *Node
-	// Steps counts down the nodes that may still be bound. BETWEEN and CASE
-	// share subexpressions, so nesting them takes exponential work.
+	// Steps counts down the work that binding may still take. An expression takes
+	// at least its Size, so this also bounds any later walk over all of them:
+	// COALESCE and CASE share subexpressions, and nesting them grows exponentially.
 	Steps *int
+	// Spent, unless it is nil, is told of each such work.
+	Spent func(steps int)
 }
 
 // Bind returns the meaning of e.
 func (b Binder) Bind(e *syntax.Expr) *Node {
-	if *b.Steps--; *b.Steps < 0 {
+	before := *b.Steps
+	b.spend(e, 1)
+	n := b.bind(e)
+	b.spend(e, n.folding+max(0, n.Size-(before-*b.Steps)))
+	n.folding = 0
+	return n
+}
+
+func (b Binder) spend(e *syntax.Expr, steps int) {
+	*b.Steps -= steps
+	if *b.Steps < 0 {
 		syntax.Refuse(syntax.TooComplex, e.Offset, "the query has too many terms: simplify it, or split it in two")
 	}
+	if b.Spent != nil {
+		b.Spent(steps)
+	}
+}
+
+func (b Binder) bind(e *syntax.Expr) *Node {
 	switch e.Kind {
 	case syntax.Number:
 		return number(e)
@@ -160,7 +179,7 @@ func equal(a, b *Node) *Node {
 
 func member(n *Node, set ...Value) *Node {
 	slices.SortFunc(set, Compare)
-	return build(Node{Op: In, Type: Boolean, Args: []*Node{n}, Set: set, Offset: n.Offset})
+	return build(Node{Op: In, Type: Boolean, Args: []*Node{n}, Set: set, setDigest: digestOf(set), Offset: n.Offset})
 }
 
 func (b Binder) in(subject *Node, list []*syntax.Expr) *Node {
@@ -168,6 +187,7 @@ func (b Binder) in(subject *Node, list []*syntax.Expr) *Node {
 	var others []*Node
 	for _, e := range list {
 		if e.Kind == syntax.String && subject.Type == Text {
+			b.spend(e, 1+len(e.Text)/bytesPerStep)
 			set = append(set, String(e.Text))
 		} else if item := b.Bind(e); item.Op == Constant && !item.Value.IsNull() && subject.Type != Untyped && !(subject.Type.IsNumber() && item.Type > subject.Type) {
 			set = append(set, Coerce(item, subject.Type).Value)

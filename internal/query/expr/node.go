@@ -4,11 +4,7 @@
 // zero, is NULL.
 package expr
 
-import (
-	"slices"
-
-	"ration/internal/query/syntax"
-)
+import "slices"
 
 // Type is a Node's SQL type. Each type of number converts to the later ones.
 type Type uint8
@@ -55,9 +51,6 @@ const (
 	ManyVariables = -2
 )
 
-// MaxSize bounds an expression's Size.
-const MaxSize = 20_000
-
 // unknownPlaces marks a numeric whose number of decimal places can vary.
 const unknownPlaces = -1
 
@@ -75,7 +68,12 @@ type Node struct {
 	Size   int // the work of one evaluation, with shared parts counted each time
 	Offset int // in the query's text
 
-	places int // that PostgreSQL would print
+	// Width bounds the bytes of a text, as JSON writes it. It is 0 for other types.
+	Width int
+
+	places    int    // that PostgreSQL would print
+	setDigest string // stands for Set, if that is long
+	folding   int    // the work of evaluating constant parts that no Binder has counted yet
 }
 
 // NewVariable returns a reference to a variable. A Numeric is printed with the
@@ -84,13 +82,22 @@ func NewVariable(number int, t Type, places, offset int) *Node {
 	return &Node{Op: Variable, Type: t, Reads: number, Size: 1, Offset: offset, places: places}
 }
 
+// NewTextVariable returns a reference to a variable whose values have at most this TextWidth.
+func NewTextVariable(number, width, offset int) *Node {
+	return &Node{Op: Variable, Type: Text, Reads: number, Size: 1, Offset: offset, Width: width}
+}
+
 // NewConstant returns a literal.
 func NewConstant(v Value, t Type, offset int) *Node {
-	return &Node{Type: t, Value: v, Reads: NoVariable, Size: 1 + len(v.text)/8, Offset: offset}
+	return &Node{Type: t, Value: v, Reads: NoVariable, Size: 1 + len(v.text)/8, Offset: offset, Width: TextWidth(v.text)}
 }
 
 // StandIn returns a variable that can take n's place.
-func (n *Node) StandIn(number int) *Node { return NewVariable(number, n.Type, n.places, n.Offset) }
+func (n *Node) StandIn(number int) *Node {
+	variable := NewVariable(number, n.Type, n.places, n.Offset)
+	variable.Width = n.Width
+	return variable
+}
 
 func apply(f *Function, t Type, args ...*Node) *Node {
 	return build(Node{Op: Apply, Type: t, Function: f, Args: args, Offset: args[0].Offset})
@@ -102,6 +109,17 @@ func logic(op Op, args ...*Node) *Node {
 
 // build completes a node that has arguments, and simplifies it.
 func build(n Node) *Node {
+	folding := 0
+	for _, arg := range n.Args {
+		folding, arg.folding = folding+arg.folding, 0
+	}
+	built := simplified(n)
+	built.folding += folding
+	checkSize(built.folding, n.Offset)
+	return built
+}
+
+func simplified(n Node) *Node {
 	if n.Op == Case {
 		if n.Args = reachable(n.Args); len(n.Args) == 1 {
 			return n.Args[0].retyped(n.Type)
@@ -119,18 +137,12 @@ func build(n Node) *Node {
 			n.Reads = ManyVariables
 		}
 	}
-	switch n.Function {
-	case Like:
-		n.Size += n.Args[0].Size * n.Args[1].Size
-	case toChar:
-		n.Size += len(n.Args[1].Value.text)
-	}
-	if n.Size > MaxSize {
-		syntax.Refuse(syntax.TooComplex, n.Offset, "this expression expands to more than %d terms: simplify it, most of all nested COALESCE, GREATEST and LEAST", MaxSize)
-	}
+	n.Width = n.width()
+	n.Size += n.extraSteps()
+	checkSize(n.Size, n.Offset)
 	if n.Reads == NoVariable {
 		folded := NewConstant(n.Eval(nil), n.Type, n.Offset)
-		folded.places = n.places
+		folded.places, folded.folding = n.places, n.Size-len(n.Args)-1
 		return folded
 	}
 	return &n
@@ -162,7 +174,8 @@ func (n *Node) retyped(t Type) *Node {
 // way. Either may be nil.
 func Equal(a, b *Node) bool {
 	return a == b || a != nil && b != nil && a.Size == b.Size && a.Op == b.Op && a.Reads == b.Reads && a.Value == b.Value &&
-		a.Function == b.Function && slices.Equal(a.Set, b.Set) && slices.EqualFunc(a.Args, b.Args, Equal)
+		a.Function == b.Function && a.setDigest == b.setDigest && (a.setDigest != "" || slices.Equal(a.Set, b.Set)) &&
+		slices.EqualFunc(a.Args, b.Args, Equal)
 }
 
 // Find returns the first subexpression, outermost first, that matches, or nil.

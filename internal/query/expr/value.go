@@ -3,7 +3,6 @@ package expr
 import (
 	"cmp"
 	"math"
-	"math/big"
 	"math/bits"
 	"strconv"
 	"strings"
@@ -111,9 +110,20 @@ func Compare(a, b Value) int {
 		if order := cmp.Compare(a.Float(), b.Float()); order != 0 && max(magnitude(a.numerator), magnitude(b.numerator), uint64(a.denominator), uint64(b.denominator)) < 1<<53 {
 			return order // both quotients are correctly rounded, so they cannot swap
 		}
-		return big.NewRat(a.numerator, a.denominator).Cmp(big.NewRat(b.numerator, b.denominator))
+		return compareFractions(a, b)
 	}
 	return cmp.Compare(a.Float(), b.Float())
+}
+
+// compareFractions multiplies each numerator by the other denominator, in 128 bits.
+func compareFractions(a, b Value) int {
+	sign, otherSign := cmp.Compare(a.numerator, 0), cmp.Compare(b.numerator, 0)
+	if sign != otherSign {
+		return cmp.Compare(sign, otherSign)
+	}
+	high, low := bits.Mul64(magnitude(a.numerator), uint64(b.denominator))
+	otherHigh, otherLow := bits.Mul64(magnitude(b.numerator), uint64(a.denominator))
+	return sign * cmp.Or(cmp.Compare(high, otherHigh), cmp.Compare(low, otherLow))
 }
 
 func magnitude(n int64) uint64 {

@@ -24,6 +24,7 @@ const (
 	TooDeep         = "query_too_deep"
 	TooComplex      = "query_too_complex"
 	TooLarge        = "result_too_large"
+	TooSlow         = "query_too_slow"
 	NoDays          = "no_days"
 	BadCost         = "bad_cost"
 	ErrorTarget     = "error_needs_counts"
@@ -56,12 +57,23 @@ func Refuse(code string, offset int, format string, args ...any) {
 	panic(refusal{code, offset, fmt.Sprintf(format, args...)})
 }
 
-// Catch, when deferred, turns a call of Refuse into an *Error about sql.
+type abandoned struct{ err error }
+
+// Abandon ends the work on a query with an error that is not the query's fault, unless that is nil.
+func Abandon(err error) {
+	if err != nil {
+		panic(abandoned{err})
+	}
+}
+
+// Catch, when deferred, turns a call of Refuse into an *Error about sql, and one of Abandon into its error.
 func Catch(sql string, err *error) {
 	switch caught := recover().(type) {
 	case nil:
 	case refusal:
 		*err = caught.locate(sql)
+	case abandoned:
+		*err = caught.err
 	default:
 		panic(caught)
 	}

@@ -1,0 +1,104 @@
+package expr
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"strings"
+
+	"ration/internal/query/syntax"
+)
+
+const (
+	// MaxSize bounds an expression's Size.
+	MaxSize = 20_000
+
+	// bytesPerStep is the text that a function handles in the time of one node.
+	bytesPerStep = 64
+	// numberWidth fits any float in plain decimals, and dateWidth any date.
+	numberWidth, dateWidth, booleanWidth = 350, 12, 5
+	// widthPerPatternByte fits the longest name of a month or a day in place of its pattern.
+	widthPerPatternByte = 4
+	// A list of more than shortSet values is compared by its digest.
+	shortSet = 16
+)
+
+// TextWidth returns the bytes of a text in JSON, without its quotes.
+func TextWidth(text string) int {
+	const quoteExtra, controlExtra = len(`\"`) - 1, len(`\u0000`) - 1
+	width := len(text)
+	for _, c := range []byte(text) {
+		if c < ' ' {
+			width += controlExtra
+		} else if c == '"' || c == '\\' {
+			width += quoteExtra
+		}
+	}
+	return width
+}
+
+// width works out the Width of a node that has arguments.
+func (n *Node) width() (width int) {
+	switch {
+	case n.Type != Text:
+		return 0
+	case n.Function == concatenate:
+		return n.Args[0].Width + n.Args[1].Width
+	case n.Function == numberToText:
+		return numberWidth
+	case n.Function == dateToText:
+		return dateWidth
+	case n.Function == booleanToText:
+		return booleanWidth
+	case n.Function == toChar:
+		return widthPerPatternByte * n.Args[1].Width
+	}
+	// All else gives one of its arguments, or a part of one.
+	for _, arg := range n.Args {
+		width = max(width, arg.Width)
+	}
+	return width
+}
+
+// extraSteps returns the work of a node beyond the usual, apart from its arguments'.
+func (n *Node) extraSteps() (steps int) {
+	const slowArithmetic = 3
+	if n.Op == Apply || n.Op == In {
+		for _, arg := range n.Args {
+			steps += arg.Width / bytesPerStep
+		}
+	}
+	switch n.Function {
+	case Like:
+		steps++
+		// A match starts again at each byte of the text after a % that is not at the end.
+		if strings.Contains(strings.TrimRight(n.Args[1].Value.text, "%"), "%") {
+			steps += n.Args[0].Width * n.Args[1].Width / bytesPerStep
+		}
+	case toChar:
+		steps += len(n.Args[1].Value.text)
+	case power, numberToText:
+		steps += slowArithmetic
+	}
+	return steps
+}
+
+func checkSize(steps, offset int) {
+	if steps > MaxSize {
+		syntax.Refuse(syntax.TooComplex, offset, "this expression comes to more than %d steps: "+
+			"shorten its text, or simplify it, most of all nested COALESCE, GREATEST and LEAST", MaxSize)
+	}
+}
+
+// digestOf returns what stands for a long set when expressions are compared, or "".
+func digestOf(set []Value) string {
+	if len(set) <= shortSet {
+		return ""
+	}
+	var encoded []byte
+	for _, v := range set {
+		encoded = binary.AppendVarint(binary.AppendVarint(encoded, v.numerator), v.denominator)
+		encoded = append(binary.AppendUvarint(encoded, uint64(len(v.text))), v.text...)
+	}
+	digest := sha256.Sum256(encoded)
+	return string(digest[:])
+}

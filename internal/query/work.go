@@ -1,0 +1,153 @@
+package query
+
+import (
+	"time"
+
+	"ration/internal/column"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+const (
+	// MaxAnswerBytes bounds an answer, with every cell as long as it could be.
+	MaxAnswerBytes = 64 << 20
+	// MaxScanTime bounds one core's estimated time for a scan, if each day has
+	// nominalRows. The real number of rows is private, and is not used.
+	MaxScanTime = time.Minute
+	nominalRows = 100_000
+	// A scan with more than certainSpans may be too intricate to compile, and is tried.
+	certainSpans = 2_000
+
+	// The bytes of a number in an answer: a noisy total has up to 39 digits, and
+	// appendNumber keeps any other below 1e60.
+	totalBytes, numberBytes, otherBytes = 42, 64, 16
+	// cellPunctuation is the quotes, brackets and commas of a cell and its interval, or its null.
+	cellPunctuation = 9
+	// rowPunctuation includes the row's place among the partial ones.
+	rowPunctuation = 16
+	// headingBytes fits the unit and the names of the answer's fields.
+	headingBytes = 1 << 10
+
+	// The memory of an expr.Value, an expr.Node with its syntax, a span, and a cell while noise is added.
+	valueBytes, nodeBytes, spanBytes, noisyCellBytes = 32, 256, 16, 48
+	// answerCopies counts an answer, its intervals while they are apart, and its stored form.
+	answerCopies = 2
+
+	stepTime, noisyCellTime = 40 * time.Nanosecond, 100 * time.Nanosecond
+	answerCellTime          = 50 * time.Nanosecond
+)
+
+// Work is what a plan takes to run. It follows from the query and the schema alone.
+type Work struct {
+	Scan column.Cost
+	// PlanBytes estimates the memory of the plan itself.
+	PlanBytes int64
+	// AnswerBytes is at least the size of any answer.
+	AnswerBytes int64
+	// ReleaseBytes and ReleaseTime estimate the making of an answer from a scan's result.
+	ReleaseBytes int64
+	ReleaseTime  time.Duration
+}
+
+// weigh sets the plan's Work, and refuses a plan that would take too much.
+func (p *planner) weigh() {
+	groups := p.Scan.Groups()
+	rows := min(groups, p.limit)
+	w := Work{Scan: p.Scan.Cost(), AnswerBytes: p.answerBytes(rows)}
+	if w.AnswerBytes > MaxAnswerBytes {
+		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "the answer's %d rows could take %d MiB and the limit is %d: "+
+			"select shorter text or fewer columns, group more coarsely, or add LIMIT",
+			rows, w.AnswerBytes>>20, MaxAnswerBytes>>20)
+	}
+	perDay := w.Scan.Time(nominalRows)
+	if mostDays := int(MaxScanTime / max(perDay, 1)); p.Days.Len() > mostDays {
+		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "this is too much work for %d days, and can cover at most %d: "+
+			"ask for fewer days or fewer aggregates; each COUNT(DISTINCT ...) weighs most", p.Days.Len(), mostDays)
+	}
+	if w.Scan.Spans > certainSpans {
+		p.checkCompiles(w.Scan)
+	}
+
+	w.PlanBytes = int64((maxBindSteps-p.bindSteps)*nodeBytes + w.Scan.Spans*spanBytes + len(p.tree.SQL))
+	for i := range p.dimensions {
+		for _, v := range p.dimensions[i].values {
+			w.PlanBytes += int64(valueBytes + len(v.Text()))
+		}
+	}
+	w.ReleaseBytes = int64(p.Cells)*noisyCellBytes + answerCopies*w.AnswerBytes
+	for _, o := range p.order {
+		w.ReleaseBytes += int64(groups) * int64(valueBytes+o.value.Width)
+	}
+	w.ReleaseTime = time.Duration(p.resultSteps)*stepTime + time.Duration(p.Cells)*noisyCellTime +
+		time.Duration(rows*len(p.outputs))*answerCellTime
+	p.Work = w
+}
+
+// answerBytes bounds what encode writes for this many rows.
+func (p *planner) answerBytes(rows int) int64 {
+	heading, row := headingBytes+expr.TextWidth(p.table.Unit.Column), rowPunctuation
+	for _, note := range p.Notes {
+		heading += expr.TextWidth(note) + cellPunctuation
+	}
+	for _, o := range p.outputs {
+		heading += expr.TextWidth(o.name) + cellPunctuation
+		row += p.cellBytes(o) + cellPunctuation
+	}
+	return int64(heading) + int64(rows)*int64(row)
+}
+
+func (p *planner) cellBytes(o output) int {
+	const withInterval = 3
+	_, plain := p.plainTotal(o)
+	switch {
+	case plain:
+		return withInterval * totalBytes
+	case o.value.Type.IsNumber() && o.noisy:
+		return withInterval * numberBytes
+	case o.value.Type.IsNumber():
+		return numberBytes
+	}
+	return max(o.value.Width, otherBytes)
+}
+
+// checkCompiles refuses a scan that would fail only after it had been paid for.
+func (p *planner) checkCompiles(cost column.Cost) {
+	var err error
+	p.pauser.compute(cost.Compile, func() { _, err = column.Compile(p.table, p.Scan) })
+	if err != nil {
+		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the conditions and groups are too intricate: list fewer values")
+	}
+}
+
+// Sharer lets planning share a processor. An error from either method ends it.
+type Sharer interface {
+	// Pause is called after about every quarter of a millisecond of work.
+	Pause() error
+	// Compute runs work that cannot pause.
+	Compute(estimate time.Duration, work func()) error
+}
+
+// stepsPerPause makes most queries need no pause.
+const stepsPerPause = 2_500
+
+// pauser calls a Sharer, which may be nil.
+type pauser struct {
+	sharer Sharer
+	steps  int // since the last pause
+}
+
+func (p *pauser) count(steps int) {
+	p.steps += steps
+	if p.steps >= stepsPerPause && p.sharer != nil {
+		p.steps = 0
+		syntax.Abandon(p.sharer.Pause())
+	}
+}
+
+func (p *pauser) compute(estimate time.Duration, work func()) {
+	if p.sharer == nil {
+		work()
+		return
+	}
+	syntax.Abandon(p.sharer.Compute(estimate, work))
+}

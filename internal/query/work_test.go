@@ -1,0 +1,144 @@
+package query
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"ration/internal/lab/synth"
+	"ration/internal/privacy"
+	"ration/internal/query/syntax"
+)
+
+func nest(format, inner string, depth int) string {
+	for range depth {
+		inner = fmt.Sprintf(format, inner)
+	}
+	return inner
+}
+
+func listOf(term string, times int) string { return term + strings.Repeat(", "+term, times-1) }
+
+func distinctCounts(count int) string {
+	return "SELECT " + everyOther(count, func(i int) string {
+		return fmt.Sprintf("COUNT(DISTINCT patient_id) FILTER (WHERE wait_minutes > %d)", i)
+	}) + " FROM visits"
+}
+
+func TestTooMuchWorkIsRefusedFromThePlan(t *testing.T) {
+	long := func(bytes int) string { return "'" + strings.Repeat("a", bytes) + "'" }
+	const groups = " FROM visits GROUP BY diagnosis, facility"
+	slowMatch := " LIKE '%" + strings.Repeat("a", 250) + "b'"
+	for name, c := range map[string]struct{ sql, code string }{
+		"a long constant":       {"SELECT COUNT(*), " + long(700) + " FROM visits GROUP BY diagnosis, age, sex", syntax.TooLarge},
+		"escapes":               {"SELECT COUNT(*), '" + strings.Repeat("\x01", 120) + "'" + groups, syntax.TooLarge},
+		"a long key":            {"SELECT COUNT(*), sex || " + long(2000) + " FROM visits GROUP BY 2, diagnosis, age", syntax.TooLarge},
+		"long noisy text":       {"SELECT (COUNT(*) * 1e300)::bigint::text || (COUNT(*) * 1e300)::bigint::text" + groups, syntax.TooLarge},
+		"many distinct counts":  {distinctCounts(100), syntax.TooSlow},
+		"a slow match":          {"SELECT (COUNT(*)::text || " + long(6000) + ")" + slowMatch + " FROM visits", syntax.TooComplex},
+		"a slow match of a key": {"SELECT COUNT(*) FROM visits WHERE (diagnosis || " + long(400) + ")" + slowMatch, syntax.TooComplex},
+		"slow constants": {
+			"SELECT COUNT(*), " + long(4000) + slowMatch + " FROM visits ORDER BY " + listOf("2", 250), syntax.TooComplex,
+		},
+		"deep orderings": {
+			"SELECT " + nest("COALESCE(%s, 1) * 1.1", "AVG(cost)", 11) + " FROM visits ORDER BY " + listOf("1", 250),
+			syntax.TooComplex,
+		},
+		"one long argument": {"SELECT COUNT(*), GREATEST(" + long(9000) + ", " + listOf("''", 9000) + ") FROM visits", syntax.TooComplex},
+	} {
+		_, err := prepare(c.sql, synth.Schema(), threeYears, modestRho)
+		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != c.code {
+			t.Errorf("%s: got %.200v, want %s", name, err, c.code)
+		}
+	}
+}
+
+func TestLargeRealQueriesAreWithinTheLimits(t *testing.T) {
+	counts := everyOther(100, func(i int) string { return fmt.Sprintf("COUNT(*) FILTER (WHERE wait_minutes > %d)", i) })
+	queries := []string{
+		distinctCounts(20),
+		"SELECT region, " + counts + " FROM visits GROUP BY 1",
+		"SELECT diagnosis, facility, COUNT(*), AVG(cost) FROM visits GROUP BY 1, 2",
+		"SELECT facility, COUNT(*) FROM visits GROUP BY 1, visit_date",
+		"SELECT age / 10 * 10 || ' to ' || age / 10 * 10 + 9, diagnosis, COUNT(*) FROM visits GROUP BY 1, 2",
+	}
+	for _, shape := range shapes {
+		queries = append(queries, shape.sql)
+	}
+	for _, sql := range queries {
+		if _, err := prepare(sql, synth.Schema(), threeYears, modestRho); err != nil {
+			t.Errorf("%.80s: %v", sql, err)
+		}
+	}
+}
+
+func TestNoAnswerIsLongerThanItsBound(t *testing.T) {
+	data := clinicData(3, 1)
+	queries := []string{
+		`SELECT COUNT(*) * 9e52, COUNT(*) * 1.234567e-35, SUM(cost), SUM(age / 7.0), VARIANCE(cost) FROM visits`,
+		`SELECT (COUNT(*) * 1e290)::bigint::text, ('"' || sex || '\') AS "a""b" FROM visits GROUP BY sex`,
+		`SELECT to_char(visit_date, 'Day Month DDD Q'), visit_date, visit_date::text, COUNT(*) FROM visits GROUP BY 2`,
+	}
+	for seed := range uint64(300) {
+		queries = append(queries, randomQuery(seed))
+	}
+	answered := 0
+	for i, sql := range queries {
+		plan, err := prepare(sql, clinic, clinicDays, privacy.Ask{Rho: "1e-9"})
+		if err != nil && i < 3 {
+			t.Errorf("%s: %v", sql, err)
+		}
+		if err != nil || plan.Cells > 5000 {
+			continue
+		}
+		answered++
+		if answer := plan.Release(data.scan(plan), privacy.NewSeed()); int64(len(answer)) > plan.Work.AnswerBytes {
+			t.Errorf("%s: %d bytes, above the bound of %d", sql, len(answer), plan.Work.AnswerBytes)
+		}
+	}
+	if answered < 100 {
+		t.Errorf("only %d queries were answered", answered)
+	}
+}
+
+// countingSharer counts its calls, and fails the pause numbered failAt.
+type countingSharer struct{ pauses, computes, failAt int }
+
+var errInterrupted = errors.New("interrupted")
+
+func (s *countingSharer) Pause() error {
+	s.pauses++
+	if s.pauses == s.failAt {
+		return errInterrupted
+	}
+	return nil
+}
+
+func (s *countingSharer) Compute(_ time.Duration, work func()) error {
+	s.computes++
+	work()
+	return nil
+}
+
+func TestLongPlanningPausesAndCanBeEnded(t *testing.T) {
+	plan := func(sql string, sharer *countingSharer) error {
+		_, err := Prepare(must(Parse(sql)).Sharing(sharer), synth.Schema(), threeYears, modestRho)
+		return err
+	}
+	var short, long, intricate countingSharer
+	const bands = "SELECT COUNT(*) FROM visits GROUP BY FLOOR(cost / 10)"
+	if err := errors.Join(plan(shapes[0].sql, &short), plan(bands, &long)); err != nil || short.pauses > 0 || long.pauses < 10 {
+		t.Errorf("a short query paused %d times and a long one %d (%v)", short.pauses, long.pauses, err)
+	}
+	if err := plan(bands, &countingSharer{failAt: 2}); err != errInterrupted {
+		t.Errorf("got %v", err)
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	costs := everyOther(4000, func(int) string { return fmt.Sprintf("%.2f", 50_000*random.Float64()) })
+	if err := plan("SELECT COUNT(*) FROM visits WHERE cost IN ("+costs+")", &intricate); err != nil || intricate.computes != 1 {
+		t.Errorf("an intricate scan was compiled %d times (%v)", intricate.computes, err)
+	}
+}
