@@ -93,8 +93,8 @@ func (p *planner) widthOf(column int) int {
 		for _, value := range values {
 			p.widths[column] = max(p.widths[column], expr.TextWidth(value))
 		}
-		p.steps += min(len(values)*(p.widths[column]/bytesPerExtraStep), maxStepsForValues)
-		p.steps = min(p.steps, maxSteps+maxStepsForValues)
+		earned := len(values) * (p.widths[column] / bytesPerExtraStep)
+		p.steps = max(p.steps, min(p.steps+earned, maxSteps+maxStepsForValues))
 	}
 	return p.widths[column]
 }

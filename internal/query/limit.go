@@ -28,6 +28,8 @@ const (
 	// An expression of a category is evaluated for each value, so a schema with
 	// long lists of values is allowed more steps, up to a ceiling.
 	stepsPerValue, maxStepsForValues = 12, 2_000_000
+	// acceptedSteps is for a job that is stored already, perhaps by a release that counted steps otherwise.
+	acceptedSteps = 100_000_000
 	// Long values earn one more step each for every bytesPerExtraStep.
 	bytesPerExtraStep = 8
 	// valuesPerStep are measured in the time of one step, and binding takes stepsPerBinding.
@@ -50,7 +52,10 @@ func (p *planner) spend(n *expr.Node, steps int) {
 	p.pauser.count(steps)
 }
 
-func (p *planner) countBinding(steps int) { p.pauser.count(stepsPerBinding * steps) }
+func (p *planner) countBinding(steps int) {
+	p.bound += steps
+	p.pauser.count(stepsPerBinding * steps)
+}
 
 // checkLimits counts the Cells, and refuses a plan whose scan or answer would be too large.
 func (p *planner) checkLimits(keys []*expr.Node) {
@@ -74,7 +79,7 @@ func (p *planner) checkLimits(keys []*expr.Node) {
 			}
 		}
 	}
-	if p.resultSteps = groups * p.stepsPerGroup(keys); p.Cells > column.MaxCells || p.resultSteps > maxResultSteps {
+	if p.resultSteps = groups * p.stepsPerGroup(keys); p.Cells > column.MaxCells || p.resultSteps > maxResultSteps && !p.accepted {
 		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "%d groups are too many for these columns: group more coarsely, or ask for fewer aggregates; percentiles weigh most", groups)
 	}
 }

@@ -10,10 +10,12 @@
 package query
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"ration/internal/column"
 	"ration/internal/day"
@@ -28,8 +30,9 @@ type Error = syntax.Error
 
 // Statement is a parsed query. It is immutable.
 type Statement struct {
-	tree   *syntax.Select
-	sharer Sharer // may be nil
+	tree     *syntax.Select
+	sharer   Sharer // may be nil
+	accepted bool
 }
 
 // Parse reads one SELECT statement.
@@ -41,8 +44,21 @@ func Parse(sql string) (*Statement, error) {
 	return &Statement{tree: tree}, nil
 }
 
-// Sharing returns the same statement, whose planning gives way through sharer.
-func (s *Statement) Sharing(sharer Sharer) *Statement { return &Statement{s.tree, sharer} }
+// ParseSharing is Parse, for a statement whose parsing and planning give way through sharer.
+func ParseSharing(sql string, sharer Sharer) (*Statement, error) {
+	statement := &Statement{sharer: sharer}
+	var fault error
+	parse := func() { statement.tree, fault = syntax.Parse(sql) }
+	ended := sharer.Compute(time.Duration(len(sql))*byteTime, parse)
+	if err := cmp.Or(ended, fault); err != nil {
+		return nil, err
+	}
+	return statement, nil
+}
+
+// Accepted returns the same statement for a job that has been charged. That must be
+// finished, even if it came in under an earlier release's limits on work.
+func (s *Statement) Accepted() *Statement { return &Statement{s.tree, s.sharer, true} }
 
 // Dataset returns the name after FROM.
 func (s *Statement) Dataset() string { return s.tree.Table }
@@ -99,6 +115,8 @@ type planner struct {
 	values           []expr.Value
 	ranges           []expr.Range
 	widths           []int // by column, once widthOf has been asked
+	bound            int   // steps of binding so far
+	accepted         bool
 	pauser           pauser
 }
 
@@ -107,11 +125,15 @@ func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *pla
 		syntax.Refuse(syntax.UnknownDataset, statement.tree.TableOffset, "this is not the dataset at hand: write FROM %s", table.Name)
 	}
 	plan := &Plan{table: table, Days: days, limit: statement.tree.Limit, skip: statement.tree.Skip}
-	return &planner{
+	p := &planner{
 		Plan: plan, tree: statement.tree, bindSteps: maxBindSteps, steps: stepsFor(table),
 		values: make([]expr.Value, plan.firstSlot()), ranges: make([]expr.Range, plan.firstSlot()),
-		widths: make([]int, len(table.Columns)), pauser: pauser{sharer: statement.sharer},
+		widths: make([]int, len(table.Columns)), pauser: pauser{sharer: statement.sharer}, accepted: statement.accepted,
 	}
+	if p.accepted {
+		p.bindSteps, p.steps = acceptedSteps, acceptedSteps
+	}
+	return p
 }
 
 // Prepare plans and prices a statement over the days asked for.

@@ -29,6 +29,11 @@ const (
 // RehearsalTime estimates the longest that Rehearse takes.
 const RehearsalTime = 35 * time.Millisecond
 
+// RehearsalBytes estimates the memory that Rehearse takes.
+func (p *Plan) RehearsalBytes() int64 {
+	return min(p.Work.Scan.PartialBytes()+p.Work.ReleaseBytes, answerCopies*maxDummyBytes)
+}
+
 // Rehearse returns what Release would on rows made up from the schema alone,
 // so that an analyst can debug a query for free.
 func (p *Plan) Rehearse() ([]byte, error) {

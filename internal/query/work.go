@@ -34,12 +34,15 @@ const (
 	answerCopies = 2
 
 	stepTime, noisyCellTime = 40 * time.Nanosecond, 100 * time.Nanosecond
+	byteTime                = 30 * time.Nanosecond
 	answerCellTime          = 50 * time.Nanosecond
 )
 
 // Work is what a plan takes to run. It follows from the query and the schema alone.
 type Work struct {
 	Scan column.Cost
+	// ScanTime estimates one core's time for the scan, if each day has nominalRows.
+	ScanTime time.Duration
 	// PlanBytes estimates the memory of the plan itself.
 	PlanBytes int64
 	// AnswerBytes is at least the size of any answer.
@@ -54,21 +57,12 @@ func (p *planner) weigh() {
 	groups := p.Scan.Groups()
 	rows := min(groups, p.limit)
 	w := Work{Scan: p.Scan.Cost(), AnswerBytes: p.answerBytes(rows)}
-	if w.AnswerBytes > MaxAnswerBytes {
-		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "the answer's %d rows could take %d MiB and the limit is %d: "+
-			"select shorter text or fewer columns, group more coarsely, or add LIMIT",
-			rows, w.AnswerBytes>>20, MaxAnswerBytes>>20)
-	}
-	perDay := w.Scan.Time(nominalRows)
-	if mostDays := int(MaxScanTime / max(perDay, 1)); p.Days.Len() > mostDays {
-		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "this is too much work for %d days, and can cover at most %d: "+
-			"ask for fewer days or fewer aggregates; each COUNT(DISTINCT ...) weighs most", p.Days.Len(), mostDays)
-	}
-	if w.Scan.Spans > certainSpans {
-		p.checkCompiles(w.Scan)
+	w.ScanTime = w.Scan.Time(nominalRows * int64(p.Days.Len()))
+	if !p.accepted {
+		p.checkWork(w, rows)
 	}
 
-	w.PlanBytes = int64((maxBindSteps-p.bindSteps)*nodeBytes + w.Scan.Spans*spanBytes + len(p.tree.SQL))
+	w.PlanBytes = int64(p.bound*nodeBytes + w.Scan.Spans*spanBytes + len(p.tree.SQL))
 	for i := range p.dimensions {
 		for _, v := range p.dimensions[i].values {
 			w.PlanBytes += int64(valueBytes + len(v.Text()))
@@ -81,6 +75,22 @@ func (p *planner) weigh() {
 	w.ReleaseTime = time.Duration(p.resultSteps)*stepTime + time.Duration(p.Cells)*noisyCellTime +
 		time.Duration(rows*len(p.outputs))*answerCellTime
 	p.Work = w
+}
+
+func (p *planner) checkWork(w Work, rows int) {
+	if w.AnswerBytes > MaxAnswerBytes {
+		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "the answer's %d rows could take %d MiB and the limit is %d: "+
+			"select shorter text or fewer columns, group more coarsely, or add LIMIT",
+			rows, w.AnswerBytes>>20, MaxAnswerBytes>>20)
+	}
+	if w.ScanTime > MaxScanTime {
+		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "this is too much work for %d days, and can cover at most %d: "+
+			"ask for fewer days or fewer aggregates; each COUNT(DISTINCT ...) weighs most",
+			p.Days.Len(), int(MaxScanTime/w.Scan.Time(nominalRows)))
+	}
+	if w.Scan.Spans > certainSpans {
+		p.checkCompiles(w.Scan)
+	}
 }
 
 // answerBytes bounds what encode writes for this many rows.

@@ -56,6 +56,12 @@ func TestTooMuchWorkIsRefusedFromThePlan(t *testing.T) {
 	}
 }
 
+func TestAChargedJobIsPlannedPastTheLimitsOnWork(t *testing.T) {
+	if _, err := Prepare(must(Parse(distinctCounts(100))).Accepted(), synth.Schema(), threeYears, modestRho); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestLargeRealQueriesAreWithinTheLimits(t *testing.T) {
 	counts := everyOther(100, func(i int) string { return fmt.Sprintf("COUNT(*) FILTER (WHERE wait_minutes > %d)", i) })
 	queries := []string{
@@ -125,7 +131,7 @@ func (s *countingSharer) Compute(_ time.Duration, work func()) error {
 
 func TestLongPlanningPausesAndCanBeEnded(t *testing.T) {
 	plan := func(sql string, sharer *countingSharer) error {
-		_, err := Prepare(must(Parse(sql)).Sharing(sharer), synth.Schema(), threeYears, modestRho)
+		_, err := Prepare(must(ParseSharing(sql, sharer)), synth.Schema(), threeYears, modestRho)
 		return err
 	}
 	var short, long, intricate countingSharer
@@ -138,7 +144,7 @@ func TestLongPlanningPausesAndCanBeEnded(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	costs := everyOther(4000, func(int) string { return fmt.Sprintf("%.2f", 50_000*random.Float64()) })
-	if err := plan("SELECT COUNT(*) FROM visits WHERE cost IN ("+costs+")", &intricate); err != nil || intricate.computes != 1 {
-		t.Errorf("an intricate scan was compiled %d times (%v)", intricate.computes, err)
+	if err := plan("SELECT COUNT(*) FROM visits WHERE cost IN ("+costs+")", &intricate); err != nil || intricate.computes != 2 {
+		t.Errorf("parsing and compiling an intricate scan took %d turns (%v)", intricate.computes, err)
 	}
 }

@@ -40,11 +40,11 @@ const (
 	// shrinks as the cluster grows.
 	clusterSlotsPerCore, leastSlotsPerCore, mostSlotsPerCore = 800, 4, 80
 	clusterReads, leastReads, mostReads                      = 24, 6, 16
+	clusterStalled, leastStalled                             = 16_000, 80
 
 	// exportsAtOnce lets one user run two.
-	exportsAtOnce = 5
-	// backgroundAtOnce lets one user have two unattended jobs running.
-	backgroundAtOnce = 5
+	exportsAtOnce    = 5
+	backgroundAtOnce = 80
 )
 
 // Error is a refusal that a later retry may escape.
@@ -76,17 +76,16 @@ type Config struct {
 
 // Controller is one node's admission. It is safe for concurrent use.
 //
-// Whoever needs several of its resources takes them in the order of the fields,
-// which rules out deadlock. No core is held while waiting for anything else.
+// Whoever needs several of its pools takes them in the order of the fields, which
+// rules out deadlock. No core is held while waiting for a pool.
 type Controller struct {
-	// Background counts the charged jobs that no request is waiting for.
-	Background *Pool
+	open       *Pool // the bytes of open requests
+	background *Pool // charged jobs whose own requests are not at hand
 	// Exports counts the long reads: of the whole ledger, or of a profile.
 	Exports *Pool
-	// Reads counts the requests that are not jobs, while they are worked on.
-	Reads *Pool
-	// Slots bounds the jobs that are worked on, and so the load on the ledger.
-	Slots *Pool
+	reads   *Pool // requests that are not about one job, while they are worked on
+	slots   *Pool // jobs that are worked on, and so the load on the ledger
+	stalled *Pool // jobs that wait for a shard's new leader
 	// Memory is the bytes of results, uploads and replies.
 	Memory *Pool
 	// Patients is the bytes of the sets of distinct patients that this node gathers.
@@ -97,7 +96,6 @@ type Controller struct {
 	Cores   *Cores
 
 	config      Config
-	open        *Pool // the bytes of open requests
 	connections *connections
 	view        atomic.Pointer[catalog.View] // the last one followed
 	users       sync.Map                     // from a user's ID to its *account
@@ -111,7 +109,8 @@ func New(config Config) *Controller {
 	// Open requests cannot take every connection, so there is always one to make way for a new one.
 	requests := connections - connections/8
 	c := &Controller{
-		Background: NewPool(backgroundAtOnce), Exports: NewPool(exportsAtOnce), Reads: NewPool(0), Slots: NewPool(0),
+		background: NewPool(backgroundAtOnce), Exports: NewPool(exportsAtOnce),
+		reads: NewPool(0), slots: NewPool(0), stalled: NewPool(0),
 		Memory: NewPool(memory), Patients: NewPool(memory), Serving: NewPool(memory), Cores: NewCores(config.Cores),
 		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections),
 	}
@@ -135,8 +134,9 @@ func (c *Controller) Follow(view *catalog.View) {
 
 func (c *Controller) resize(nodes int) {
 	slotsPerCore := min(max(clusterSlotsPerCore/nodes, leastSlotsPerCore), mostSlotsPerCore)
-	c.Slots.resize(int64(c.config.Processors * slotsPerCore))
-	c.Reads.resize(int64(min(max(clusterReads/nodes, leastReads), mostReads)))
+	c.stalled.resize(int64(max(clusterStalled/nodes, leastStalled)))
+	c.slots.resize(int64(c.config.Processors * slotsPerCore))
+	c.reads.resize(int64(min(max(clusterReads/nodes, leastReads), mostReads)))
 }
 
 // Usage is how much of one resource is in use.
@@ -148,9 +148,9 @@ type Usage struct {
 // Usage describes each resource, for operators.
 func (c *Controller) Usage() map[string]Usage {
 	return map[string]Usage{
-		"background_jobs": c.Background.Usage(), "exports": c.Exports.Usage(), "reads": c.Reads.Usage(),
-		"job_slots": c.Slots.Usage(), "result_bytes": c.Memory.Usage(), "patient_bytes": c.Patients.Usage(),
+		"background_jobs": c.background.Usage(), "exports": c.Exports.Usage(), "reads": c.reads.Usage(),
+		"job_slots": c.slots.Usage(), "result_bytes": c.Memory.Usage(), "patient_bytes": c.Patients.Usage(),
 		"serving_bytes": c.Serving.Usage(), "request_bytes": c.open.Usage(), "cores": c.Cores.Usage(),
-		"connections": c.connections.usage(),
+		"connections": c.connections.usage(), "stalled_jobs": c.stalled.Usage(),
 	}
 }

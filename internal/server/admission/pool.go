@@ -161,6 +161,8 @@ func (p *Pool) Usage() Usage {
 	return Usage{Used: p.used, Capacity: p.capacity, Waiting: p.takes}
 }
 
+func (p *Pool) capacityNow() int64 { return p.Usage().Capacity }
+
 func (p *Pool) resize(capacity int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

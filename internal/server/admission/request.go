@@ -218,32 +218,19 @@ func (c *Controller) Grow(ctx context.Context, bytes int64) error {
 	return nil
 }
 
-const (
-	// readBytes is the memory that a read is expected to need.
-	readBytes = 1 << 20
-	// longestRead is when a read stops counting, because it is then waiting for a
-	// shard that is down, and loads nothing.
-	longestRead = 500 * time.Millisecond
-)
-
-// Read waits for the turn of a request that is not a job. Call end when its work is done.
-func (c *Controller) Read(ctx context.Context) (end func(), err error) {
-	turn, err := c.Reads.Take(ctx, 1)
-	if err != nil {
-		return nil, err
+// Outlive returns a context for work that the request in ctx has begun, and that
+// goes on if its caller leaves. It ends with parent, after WorkTimeout, or when the
+// request's token is revoked. Call end when the work is done.
+func (c *Controller) Outlive(ctx, parent context.Context) (_ context.Context, end func()) {
+	from := callerOf(ctx)
+	r := &Request{controller: c, account: c.accountOf(from.user), caller: caller{user: from.user}}
+	if from.request != nil {
+		r.arrival = Arrival{Token: from.request.arrival.Token, CatalogVersion: from.request.arrival.CatalogVersion}
 	}
-	memory, err := c.Memory.Take(ctx, readBytes)
-	if err != nil {
-		turn.Release()
-		return nil, err
-	}
-	release := func() {
-		turn.Release()
-		memory.Release()
-	}
-	lapse := time.AfterFunc(longestRead, release)
-	return func() {
-		lapse.Stop()
-		release()
-	}, nil
+	ctx, r.cancel = context.WithCancelCause(context.WithValue(parent, callerKey{}, &r.caller))
+	r.deadline = time.AfterFunc(WorkTimeout, func() { r.cancel(ErrDeadline) })
+	r.account.mutex.Lock()
+	r.account.open[r] = struct{}{}
+	r.account.mutex.Unlock()
+	return ctx, r.Leave
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"strconv"
-	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -19,7 +18,7 @@ const (
 
 func (s *Server) addJobRoutes() {
 	const jobPath = "/v1/jobs/{id}"
-	wait := []parameter{{"wait", "Seconds to wait for a final state. Default 0; cut to 600.", 0.0}}
+	wait := []parameter{{"wait", "Seconds to wait for a turn, and for a final state. Default 0; cut to 600.", 0.0}}
 	statuses := map[int]string{
 		http.StatusAccepted: "Durably queued, and waiting for budget.",
 		http.StatusGone:     "Cancelled or expired. Nothing was charged.",
@@ -53,7 +52,7 @@ func (s *Server) addJobRoutes() {
 }
 
 func (s *Server) submitJob(c *call) error {
-	id, wait, err := c.jobTarget()
+	id, err := c.jobID()
 	if err != nil {
 		return err
 	}
@@ -61,19 +60,19 @@ func (s *Server) submitJob(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.replyOutcome(s.Jobs.Submit(c.context(), c.user, id, request, wait))
+	return c.replyOutcome(s.Jobs.Submit(c.context(), c.user, id, request, c.wait))
 }
 
 func (s *Server) getJob(c *call) error {
-	id, wait, err := c.jobTarget()
+	id, err := c.jobID()
 	if err != nil {
 		return err
 	}
-	return c.replyOutcome(s.Jobs.Get(c.context(), c.user, id, wait))
+	return c.replyOutcome(s.Jobs.Get(c.context(), c.user, id, c.wait))
 }
 
 func (s *Server) cancelJob(c *call) error {
-	id, _, err := c.jobTarget()
+	id, err := c.jobID()
 	if err != nil {
 		return err
 	}
@@ -118,21 +117,9 @@ func (s *Server) dryRunJob(c *call) error {
 	return c.replyOutcome(s.Jobs.DryRun(c.context(), c.user, request))
 }
 
-// jobTarget reads a job's ID and the time to wait for it.
-func (c *call) jobTarget() (id string, wait time.Duration, err error) {
-	id = c.request.PathValue("id")
-	if err := apitypes.CheckID(id); err != nil {
-		return "", 0, err
-	}
-	text := c.request.URL.Query().Get("wait")
-	if text == "" {
-		return id, 0, nil
-	}
-	seconds, err := strconv.ParseFloat(text, 64)
-	if err != nil || !(seconds >= 0) {
-		return "", 0, badRequest("bad_wait", "wait must be a number of seconds, 0 or more")
-	}
-	return id, time.Duration(min(seconds, apitypes.MaxWait.Seconds()) * float64(time.Second)), nil
+func (c *call) jobID() (string, error) {
+	id := c.request.PathValue("id")
+	return id, apitypes.CheckID(id)
 }
 
 // jobRequest reads a job's body and checks all but its SQL and its cost, which
@@ -160,7 +147,9 @@ func (s *Server) jobRequest(c *call) (apitypes.JobRequest, error) {
 // on the query and the schema alone, never on which days are loaded, so that a
 // retry is the same request.
 func (s *Server) takeRangeFromWhere(ctx context.Context, request *apitypes.JobRequest) error {
-	statement, err := query.Parse(request.SQL)
+	planning := s.Admission.Cores.Planning(ctx)
+	defer planning.End()
+	statement, err := query.ParseSharing(request.SQL, planning)
 	if err != nil {
 		return err
 	}

@@ -154,7 +154,8 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	}
 	defer n.answers.Close()
 	n.jobs = pipeline.New(pipeline.Config{
-		Catalog: n.catalog, Blocks: n.store, Answers: n.answers, Shards: n.shards, Accounts: n.accounts,
+		Admission: n.admission,
+		Catalog:   n.catalog, Blocks: n.store, Answers: n.answers, Shards: n.shards, Accounts: n.accounts,
 		SigningKey: identity.ReceiptKey, Registry: n.metrics.registry, Logger: n.logger,
 	})
 	defer n.jobs.Close()

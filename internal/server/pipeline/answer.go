@@ -21,6 +21,13 @@ import (
 // even if it offered to wait less.
 const leastAnswerWait = 10 * time.Second
 
+const (
+	// readCopies counts a stored answer as it is fetched, unpacked and put in a reply.
+	readCopies = 3
+	// format1Growth is the same for an answer that has been fetched, by its compressed size.
+	format1Growth = 16
+)
+
 var (
 	errFinishing = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeFinishing,
 		"The job is paid for, and its answer is not ready yet. Retry with the same ID, which costs nothing more.")
@@ -39,13 +46,20 @@ func (s *Service) answerOf(ctx context.Context, stored *storedJob, until time.Ti
 	case release.Seed != nil:
 		return s.awaitComputation(ctx, stored, until)
 	case release.AnswerSha256 != nil:
+		if err := s.Admission.Reserve(ctx, readCopies*int64(release.AnswerBytes)); err != nil {
+			return answer{}, err
+		}
 		key := answerstore.Key{Millis: release.ChargedMillis, SHA256: [sha256.Size]byte(release.AnswerSha256)}
 		json, err := s.Answers.Get(ctx, key)
 		if err != nil {
 			return answer{}, errNoAnswer
 		}
 		return answer{json, key.SHA256}, nil
-	case release.Compressed:
+	}
+	if err := s.Admission.Reserve(ctx, format1Growth*int64(len(release.Answer))); err != nil {
+		return answer{}, err
+	}
+	if release.Compressed {
 		json, err := format1Answers.DecodeAll(release.Answer, nil)
 		return answer{json, sha256.Sum256(json)}, err
 	}
@@ -55,12 +69,15 @@ func (s *Service) answerOf(ctx context.Context, stored *storedJob, until time.Ti
 func (s *Service) awaitComputation(ctx context.Context, stored *storedJob, until time.Time) (answer, error) {
 	c := stored.computation
 	if c == nil {
-		c = s.compute(stored.paid, nil, nil)
+		c = s.computeInBackground(stored.paid)
 	}
 	timer := time.NewTimer(max(time.Until(until), leastAnswerWait))
 	defer timer.Stop()
 	select {
 	case <-c.done:
+		if c.err == nil && stored.computation == nil {
+			return c.answer, s.Admission.Reserve(ctx, int64(len(c.json))) // for this request's reply
+		}
 		if c.err == nil {
 			return c.answer, nil
 		}

@@ -11,6 +11,7 @@ import (
 	pb "ration/internal/ledger/ledgerpb"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/server/admission"
 	"ration/internal/server/answerstore"
 )
 
@@ -51,25 +52,71 @@ func (s *Service) finishOverdue(encoded []byte) {
 		s.Shards.Notify(s.homeOf(record.Job), &pb.Request{Kind: &pb.Request_Working{Working: keyOf(record.Job)}})
 		return
 	}
-	s.compute(record, nil, nil)
+	s.computeInBackground(record)
 }
 
-// compute starts on a charged job, unless this node has already. plan and turn may
-// be nil, and otherwise are those of the request that was charged. It ends the turn.
-func (s *Service) compute(record *pb.Record, plan *query.Plan, turn *turn) *computation {
+// computeCharged starts on a job that the request in ctx was charged for, and ends
+// its turn. The work is put off at its deadline, or if the token is revoked.
+func (s *Service) computeCharged(ctx context.Context, record *pb.Record, plan *query.Plan, turn *admission.Job) *computation {
+	if turn.Stalled() {
+		turn.End()
+		return s.computeInBackground(record)
+	}
+	c, started := s.compute(record, func(c *computation) (*admission.Job, error) {
+		ctx, end := s.Admission.Outlive(ctx, s.ctx)
+		defer end()
+		return turn, s.release(ctx, c, record, plan, turn)
+	})
+	if !started {
+		turn.End()
+	}
+	return c
+}
+
+// computeInBackground starts on a job that another request was charged for. The
+// work has no deadline, since the job must be finished, but little runs at once.
+func (s *Service) computeInBackground(record *pb.Record) *computation {
+	c, _ := s.compute(record, func(c *computation) (*admission.Job, error) {
+		job := record.Job
+		ctx := admission.For(s.ctx, job.Claim.Analyst)
+		place, err := s.Admission.Background(ctx, ledger.ClaimOf(job.Claim).Days.Len(), len(job.Request))
+		if err != nil {
+			return nil, err
+		}
+		defer place.Release()
+		plan, err := s.replan(ctx, job)
+		if err != nil {
+			return nil, err
+		}
+		turn, err := s.Admission.AdmitJob(ctx, s.sizeOf(plan, job))
+		if err != nil {
+			return nil, err
+		}
+		return turn, s.release(ctx, c, record, plan, turn)
+	})
+	return c
+}
+
+// compute has work set a charged job's answer and then stores that, unless this
+// node is doing so already. work returns the turn that it has, if any.
+func (s *Service) compute(record *pb.Record, work func(*computation) (*admission.Job, error)) (_ *computation, started bool) {
 	name := nonce(record.Release.Nonce)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if running := s.computations[name]; running != nil {
-		if turn != nil {
-			turn.end()
-		}
-		return running
+		return running, false
 	}
 	c := &computation{done: make(chan struct{})}
 	s.computations[name] = c
 	go func() {
-		if err := s.finish(c, record, plan, turn); err != nil && s.ctx.Err() == nil {
+		turn, err := work(c)
+		c.err = err
+		close(c.done)
+		if err == nil {
+			err = s.store(admission.For(s.ctx, record.Job.Claim.Analyst), record, c.answer)
+		}
+		turn.End()
+		if err != nil && s.ctx.Err() == nil {
 			s.Logger.Debug("a charged job is put off", "error", err)
 			s.metrics.putOff.Inc()
 		}
@@ -77,68 +124,41 @@ func (s *Service) compute(record *pb.Record, plan *query.Plan, turn *turn) *comp
 		delete(s.computations, name)
 		s.mutex.Unlock()
 	}()
-	return c
-}
-
-func (s *Service) finish(c *computation, record *pb.Record, plan *query.Plan, turn *turn) (err error) {
-	if plan == nil {
-		plan, turn, err = s.resume(s.ctx, record)
-	}
-	if err == nil {
-		defer turn.end()
-		c.answer, err = s.release(s.ctx, record, plan, turn)
-	}
-	c.err = err
-	close(c.done)
-	if err != nil {
-		return err
-	}
-	return s.store(s.ctx, record, c.answer)
-}
-
-// resume plans a job that another request was charged for, and waits for its turn.
-func (s *Service) resume(ctx context.Context, record *pb.Record) (*query.Plan, *turn, error) {
-	dataset, err := s.datasetOf(ctx, record.Job)
-	if err != nil {
-		return nil, nil, err
-	}
-	plan, err := replan(record.Job, dataset)
-	if err != nil {
-		s.Logger.Error("a charged job cannot be planned", "error", err)
-		return nil, nil, err
-	}
-	turn, err := s.admission.admit(ctx, record.Job.Claim.Analyst, plan)
-	return plan, turn, err
+	return c, true
 }
 
 // release is the only place where noise meets real rows, and it takes a committed charge.
-func (s *Service) release(ctx context.Context, record *pb.Record, plan *query.Plan, turn *turn) (answer, error) {
+func (s *Service) release(ctx context.Context, c *computation, record *pb.Record, plan *query.Plan, turn *admission.Job) error {
 	pinned := record.Release.DataVersion
 	catchingUp, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
 	if err := s.Catalog.Await(catchingUp, pinned); err != nil {
-		return answer{}, err
+		return err
 	}
 	dataset := s.Catalog.View().DatasetByID(record.Job.Claim.Dataset).AsOf(pinned)
 	// One draw on two versions of the data would reveal their exact difference.
 	if version, missing := dataset.Version(plan.Days); version != pinned || missing != nil {
-		return answer{}, fmt.Errorf("the charge pins version %d of the data, and the catalog gives %d", pinned, version)
+		return fmt.Errorf("the charge pins version %d of the data, and the catalog gives %d", pinned, version)
 	}
 	exact, err := s.Blocks.Scan(ctx, dataset, plan.Scan)
-	turn.scanned()
+	turn.Scanned()
 	if err != nil {
-		return answer{}, err
+		return err
 	}
-	json := plan.Release(exact, privacy.Seed(record.Release.Seed))
-	return answer{json, sha256.Sum256(json)}, nil
+	return s.Admission.Cores.Compute(ctx, plan.Work.ReleaseTime, func() {
+		json := plan.Release(exact, privacy.Seed(record.Release.Seed))
+		c.answer = answer{json, sha256.Sum256(json)}
+	})
 }
 
 // store makes an answer durable, and lets its home drop the seed.
 func (s *Service) store(ctx context.Context, record *pb.Record, computed answer) error {
 	key := answerstore.Key{Millis: record.Release.ChargedMillis, SHA256: computed.sha256}
-	if _, err := s.Answers.Put(ctx, key, computed.json); err != nil {
+	storedBytes, err := s.Answers.Put(ctx, key, computed.json)
+	if err != nil {
 		return err
 	}
+	s.Admission.Stored(ctx, storedBytes)
 	s.Shards.Notify(s.homeOf(record.Job), &pb.Request{Kind: &pb.Request_Stored{Stored: &pb.Stored{
 		Job: keyOf(record.Job), Nonce: record.Release.Nonce, AnswerSha256: key.SHA256[:], AnswerBytes: uint32(len(computed.json)),
 	}}})

@@ -30,8 +30,7 @@ func (s *Service) Get(ctx context.Context, user *catalog.User, id string, wait t
 func (s *Service) Cancel(ctx context.Context, user *catalog.User, id string) (Outcome, error) {
 	stored, err := s.locate(ctx, user, id)
 	if err == nil && stored.State == pb.State_STATE_WAITING {
-		cancel := &pb.Request{Bearer: shardrpc.BearerOf(user), Kind: &pb.Request_Cancel{Cancel: keyOf(stored.Job)}}
-		stored, err = storedIn(s.Shards.Call(ctx, s.homeOf(stored.Job), shardrpc.Required, cancel))
+		stored, err = s.cancel(ctx, user, stored.Job)
 	}
 	if err != nil {
 		return Outcome{}, known(err)
@@ -39,8 +38,43 @@ func (s *Service) Cancel(ctx context.Context, user *catalog.User, id string) (Ou
 	return s.outcomeBy(ctx, user, stored, time.Now())
 }
 
+func (s *Service) cancel(ctx context.Context, user *catalog.User, job *pb.Job) (*storedJob, error) {
+	end, err := s.Admission.Lookup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	cancel := &pb.Request{Bearer: shardrpc.BearerOf(user), Kind: &pb.Request_Cancel{Cancel: keyOf(job)}}
+	return storedIn(s.Shards.Call(ctx, s.homeOf(job), shardrpc.Required, cancel))
+}
+
+const (
+	// jobsPerStep keeps a long page from holding up a shard's leader.
+	jobsPerStep = 25
+	// pageBytes ends a page of long queries early.
+	pageBytes = 2 << 20
+)
+
 // List returns a page of the user's jobs, newest first.
-func (s *Service) List(ctx context.Context, user *catalog.User, before string, limit int) (list apitypes.JobList, err error) {
+func (s *Service) List(ctx context.Context, user *catalog.User, before string, limit int) (apitypes.JobList, error) {
+	list := apitypes.JobList{Next: before}
+	for bytes := 0; limit > 0 && bytes < pageBytes; limit -= jobsPerStep {
+		step, err := s.listStep(ctx, user, list.Next, min(limit, jobsPerStep))
+		if err != nil {
+			return apitypes.JobList{}, err
+		}
+		for _, job := range step.Jobs {
+			bytes += len(job.SQL)
+		}
+		list.Jobs, list.Next = append(list.Jobs, step.Jobs...), step.Next
+		if list.Next == "" {
+			break
+		}
+	}
+	return list, nil
+}
+
+func (s *Service) listStep(ctx context.Context, user *catalog.User, before string, limit int) (list apitypes.JobList, err error) {
 	page := &pb.Page{Analyst: user.ID, Limit: uint32(limit)}
 	if before != "" {
 		if page.Before, err = strconv.ParseUint(before, 10, 64); err != nil {
@@ -79,6 +113,11 @@ func lookupRequest(user *catalog.User, id string, brief bool) *pb.Request {
 // locate finds a job from its ID alone. The index may be down or behind, so
 // errUnknownJob means that every shard has said that it has no such job.
 func (s *Service) locate(ctx context.Context, user *catalog.User, id string) (*storedJob, error) {
+	end, err := s.Admission.Lookup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	if shards := s.Shards.Count(); shards > 1 {
 		find := &pb.Request{Kind: &pb.Request_Find{Find: &pb.JobKey{Analyst: user.ID, Id: id}}}
 		index, _ := s.Shards.Call(ctx, ledger.IndexShard(user.ID, shards), shardrpc.Preferred, find)

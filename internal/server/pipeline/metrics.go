@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
+	"ration/internal/server/admission"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -41,6 +42,8 @@ func (m metrics) submitted(stored *storedJob, err error, since time.Time) {
 		status = states[stored.State].Status()
 	} else if failure, ok := errors.AsType[*apitypes.Error](known(err)); ok {
 		status = failure.Status
+	} else if _, ok := errors.AsType[*admission.Error](err); ok {
+		status = http.StatusTooManyRequests
 	}
 	m.submits.WithLabelValues(strconv.Itoa(status)).Observe(time.Since(since).Seconds())
 }

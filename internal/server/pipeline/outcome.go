@@ -15,6 +15,7 @@ import (
 	pb "ration/internal/ledger/ledgerpb"
 	"ration/internal/ledger/scheduler"
 	"ration/internal/privacy"
+	"ration/internal/server/admission"
 )
 
 // catalogPatience bounds the wait for a version of the catalog that a home has.
@@ -41,7 +42,8 @@ var states = [...]apitypes.State{
 // known treats any unforeseen error as leaving the outcome unknown.
 func known(err error) error {
 	_, refusal := errors.AsType[*apitypes.Error](err)
-	if refusal || errors.Is(err, catalog.ErrRevokedToken) {
+	_, notAdmitted := errors.AsType[*admission.Error](err)
+	if refusal || notAdmitted || errors.Is(err, catalog.ErrRevokedToken) {
 		return err
 	}
 	return apitypes.Errorf(http.StatusServiceUnavailable, "interrupted", "The request was interrupted (%v). Retry with the same ID.", err)

@@ -40,14 +40,25 @@ func (e notInCatalog) Unwrap() error { return e.refusal }
 // prepare plans a request. It asks its peers before it says that a dataset or a
 // day does not exist.
 func (s *Service) prepare(ctx context.Context, request apitypes.JobRequest) (prepared, error) {
-	statement, err := query.Parse(request.SQL)
+	planning := s.Admission.Cores.Planning(ctx)
+	statement, err := query.ParseSharing(request.SQL, planning)
 	if err != nil {
 		return prepared{}, refusal(err)
 	}
 	p, err := prepareWith(s.Catalog.View(), statement, request)
+	planning.End()
 	if _, missing := errors.AsType[notInCatalog](err); missing {
 		s.Catalog.Refresh(ctx)
-		return prepareWith(s.Catalog.View(), statement, request)
+		p, err = prepareWith(s.Catalog.View(), statement, request)
+		planning.End()
+	}
+	if missing, ok := errors.AsType[notInCatalog](err); ok && missing.plan != nil {
+		p.Plan = missing.plan
+	}
+	if p.Plan != nil {
+		if crowded := s.Admission.Grow(ctx, p.Work.PlanBytes); crowded != nil {
+			return prepared{}, crowded
+		}
 	}
 	return p, err
 }
@@ -98,17 +109,31 @@ func (p prepared) job(user *catalog.User, id string, request apitypes.JobRequest
 }
 
 // replan returns the plan of a stored job, with the noise that it was priced for.
-func replan(job *pb.Job, dataset *catalog.Dataset) (*query.Plan, error) {
+func (s *Service) replan(ctx context.Context, job *pb.Job) (*query.Plan, error) {
+	dataset, err := s.datasetOf(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	planning := s.Admission.Cores.Planning(ctx)
+	defer planning.End()
+	plan, err := planCharged(job, dataset, planning)
+	if err != nil && ctx.Err() == nil {
+		s.Logger.Error("a charged job cannot be planned", "error", err)
+	}
+	return plan, err
+}
+
+func planCharged(job *pb.Job, dataset *catalog.Dataset, sharer query.Sharer) (*query.Plan, error) {
 	var request apitypes.JobRequest
 	var noises []privacy.Noise
 	if err := errors.Join(json.Unmarshal(job.Request, &request), json.Unmarshal(job.Noise, &noises)); err != nil {
 		return nil, err
 	}
-	statement, err := query.Parse(request.SQL)
+	statement, err := query.ParseSharing(request.SQL, sharer)
 	if err != nil {
 		return nil, err
 	}
-	plan, err := query.Prepare(statement, dataset.Schema, request.Days(), askOf(request))
+	plan, err := query.Prepare(statement.Accepted(), dataset.Schema, request.Days(), askOf(request))
 	if err != nil {
 		return nil, err
 	}

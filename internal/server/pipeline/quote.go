@@ -3,13 +3,12 @@ package pipeline
 import (
 	"context"
 	"errors"
-	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
-	"ration/internal/server/account"
+	"ration/internal/query"
 )
 
 // Quote tells what a job would cost and when it would run. It reads no rows.
@@ -18,6 +17,11 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 	if err != nil {
 		return apitypes.Quote{}, err
 	}
+	end, err := s.Admission.Read(ctx)
+	if err != nil {
+		return apitypes.Quote{}, err
+	}
+	defer end()
 	quote := apitypes.Quote{Cost: p.Cost, From: p.Days.First, To: p.Days.Last, Notes: p.Notes, Errors: []apitypes.ColumnError{}}
 	for _, column := range p.Errors() {
 		quote.Errors = append(quote.Errors, apitypes.ColumnError(column))
@@ -43,17 +47,18 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 func (s *Service) DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (Outcome, error) {
 	p, err := s.prepare(ctx, request)
 	if missing, ok := errors.AsType[notInCatalog](err); ok && missing.plan != nil {
-		p.Plan, err = missing.plan, nil // made-up rows need no loaded days
+		err = nil // made-up rows need no loaded days
 	}
 	if err != nil {
 		return Outcome{}, err
 	}
-	turn, err := s.admission.admit(ctx, user.ID, p.Plan)
-	if err != nil {
+	if err := s.Admission.Reserve(ctx, p.RehearsalBytes()); err != nil {
 		return Outcome{}, err
 	}
-	defer turn.end()
-	rehearsed, err := p.Rehearse()
+	var rehearsed []byte
+	if ended := s.Admission.Cores.Compute(ctx, query.RehearsalTime, func() { rehearsed, err = p.Rehearse() }); ended != nil {
+		return Outcome{}, ended
+	}
 	if err != nil {
 		return Outcome{}, refusal(err)
 	}
@@ -61,14 +66,12 @@ func (s *Service) DryRun(ctx context.Context, user *catalog.User, request apityp
 	return Outcome{Job: job, Answer: rehearsed}, nil
 }
 
-// offerIfIdle makes an offer, unless the node is refusing jobs faster than it can
-// read every shard for them.
+// offerIfIdle makes an offer, unless reading every shard for it would have to wait.
 func (s *Service) offerIfIdle(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, claim budget.Claim) *apitypes.Offer {
-	select {
-	case s.offers <- struct{}{}:
-		time.AfterFunc(account.OfferTimeout, func() { <-s.offers })
-		return s.Accounts.Offer(ctx, user, dataset, claim)
-	default:
+	turn := s.Admission.TryRead(ctx)
+	if turn == nil {
 		return nil
 	}
+	defer turn.Release()
+	return s.Accounts.Offer(ctx, user, dataset, claim)
 }

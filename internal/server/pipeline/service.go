@@ -19,6 +19,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/server/account"
+	"ration/internal/server/admission"
 	"ration/internal/server/answerstore"
 	"ration/internal/server/shardrpc"
 )
@@ -26,12 +27,14 @@ import (
 // Blocks computes exact results, which must never leave the cluster.
 type Blocks interface {
 	Scan(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan) (*column.Partial, error)
+	ScanBytes(cost column.Cost) int64
 	// Reachable is false if some day is known to have no copy that this node can use.
 	Reachable(dataset *catalog.Dataset, days day.Range) bool
 }
 
 // Config holds the parts of a node that jobs use.
 type Config struct {
+	Admission  *admission.Controller
 	Catalog    *catalog.Catalog
 	Blocks     Blocks
 	Answers    *answerstore.Store
@@ -42,12 +45,10 @@ type Config struct {
 	Logger     *slog.Logger
 }
 
-// Service is safe for concurrent use. Its errors are *apitypes.Error or *catalog.Error.
+// Service is safe for concurrent use. Its errors are *apitypes.Error, *admission.Error or *catalog.Error.
 type Service struct {
 	Config
-	admission *admission
-	offers    chan struct{} // bounds the offers being worked out for refused jobs
-	metrics   metrics
+	metrics metrics
 
 	// ctx ends at Close. Charged jobs are finished under it, not under their requests.
 	ctx  context.Context
@@ -59,10 +60,8 @@ type Service struct {
 
 // New returns a service, which also finishes the jobs that homes pass to this node.
 func New(config Config) *Service {
-	nodes := len(config.Catalog.View().NodesIn(catalog.Active))
 	s := &Service{
-		Config: config, admission: newAdmission(slotsAmong(nodes)), offers: make(chan struct{}, 8),
-		metrics: newMetrics(config.Registry), computations: map[nonce]*computation{},
+		Config: config, metrics: newMetrics(config.Registry), computations: map[nonce]*computation{},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.Shards.OnUnfinished(s.finishOverdue)

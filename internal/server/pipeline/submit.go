@@ -5,14 +5,21 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger"
 	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/query"
+	"ration/internal/query/syntax"
+	"ration/internal/server/admission"
 	"ration/internal/server/shardrpc"
 )
+
+// recordBytes is about what the ledger stores for a job, beside its ID, request and noise.
+const recordBytes = 300
 
 var (
 	errConflict = apitypes.Errorf(http.StatusConflict, "id_reused",
@@ -47,34 +54,49 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id string, req
 	if missing, ok := errors.AsType[notInCatalog](err); ok {
 		return s.retryOfUnknown(ctx, user, id, request, missing)
 	}
-	if err != nil {
-		return nil, err
+	if isOverLimit(err) {
+		return s.retryOfLarge(ctx, user, id, request, err)
 	}
-	turn, err := s.admission.admit(ctx, user.ID, p.Plan)
 	if err != nil {
 		return nil, err
 	}
 	job := p.job(user, id, request)
-	stored, err := s.decide(ctx, user, job, s.Blocks.Reachable(p.dataset, p.Days), turn)
+	turn, err := s.Admission.AdmitJob(ctx, s.sizeOf(p.Plan, job))
+	if err != nil {
+		return nil, err
+	}
+	obstacle := s.Admission.MayStore(ctx)
+	if !s.Blocks.Reachable(p.dataset, p.Days) {
+		obstacle = errNoData
+	}
+	stored, err := s.decide(ctx, user, job, obstacle, turn)
 	if err == nil && !bytes.Equal(stored.Job.Digest, job.Digest) {
 		stored, err = nil, errConflict
 	}
 	if err == nil && stored.Job == job {
-		stored.computation = s.compute(stored.Record, p.Plan, turn) // this very request was charged
+		stored.computation = s.computeCharged(ctx, stored.Record, p.Plan, turn) // this very request was charged
 	} else {
-		turn.end()
+		turn.End()
 	}
 	return stored, err
 }
 
-// decide has the home decide a job, unless its ID names another request or its
-// data cannot be had. In those cases the home may still have it from an earlier try.
-func (s *Service) decide(ctx context.Context, user *catalog.User, job *pb.Job, reachable bool, turn *turn) (*storedJob, error) {
+// sizeOf returns what admission is to set aside for a job.
+func (s *Service) sizeOf(plan *query.Plan, job *pb.Job) admission.Size {
+	return admission.Size{
+		Days: plan.Days.Len(), ScanTime: plan.Work.ScanTime, RequestBytes: len(job.Request),
+		MemoryBytes: s.Blocks.ScanBytes(plan.Work.Scan) + plan.Work.ReleaseBytes,
+	}
+}
+
+// decide has the home decide a job, unless its ID names another request or there
+// is an obstacle. In those cases the home may still have it from an earlier try.
+func (s *Service) decide(ctx context.Context, user *catalog.User, job *pb.Job, obstacle error, turn *admission.Job) (*storedJob, error) {
 	// The job keeps its turn while the ledger is busy, which is how that load reaches
 	// admission, but not while a shard is between leaders, which would hold up the others.
 	call := func(shard int, patience shardrpc.Patience, request *pb.Request) (*pb.Reply, error) {
 		request.Bearer = shardrpc.BearerOf(user)
-		return s.Shards.Begin(shard, patience, request, nil).WaitOrStall(ctx, turn.end)
+		return s.Shards.Begin(shard, patience, request, nil).WaitOrStall(ctx, func() { turn.Stall(ctx) })
 	}
 	home := s.homeOf(job)
 	earlierOr := func(refusal error) (*storedJob, error) {
@@ -84,9 +106,11 @@ func (s *Service) decide(ctx context.Context, user *catalog.User, job *pb.Job, r
 		}
 		return stored, err
 	}
-	if !reachable {
-		return earlierOr(errNoData)
+	if obstacle != nil {
+		return earlierOr(obstacle)
 	}
+	// The home keeps the request whatever it decides.
+	s.Admission.Stored(ctx, recordBytes+len(job.Id)+len(job.Request)+len(job.Noise))
 
 	if index := ledger.IndexShard(user.ID, s.Shards.Count()); index == home {
 		job.Indexing = pb.Indexing_INDEXING_HERE
@@ -118,9 +142,32 @@ func (s *Service) decide(ctx context.Context, user *catalog.User, job *pb.Job, r
 	return stored, err
 }
 
+// isOverLimit reports whether a query was refused for the work that it would take.
+func isOverLimit(err error) bool {
+	failure, ok := errors.AsType[*apitypes.Error](err)
+	return ok && slices.Contains([]string{syntax.TooLarge, syntax.TooSlow, syntax.TooComplex}, failure.Code)
+}
+
+// retryOfLarge refuses a request that is over a limit, unless it was stored under
+// an earlier release's limits.
+func (s *Service) retryOfLarge(
+	ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, refusal error,
+) (*storedJob, error) {
+	stored, err := s.locate(ctx, user, id)
+	if errors.Is(err, errUnknownJob) || err == nil && !bytes.Equal(stored.Job.Digest, digestOf(identityOf(request))) {
+		return nil, refusal
+	}
+	return stored, err
+}
+
 // retryOfUnknown refuses a request for data that this node does not know of, but
 // only once every shard that could be its home has no such job, and no newer catalog.
 func (s *Service) retryOfUnknown(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, missing notInCatalog) (*storedJob, error) {
+	end, err := s.Admission.Lookup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	homes := s.Shards.All()
 	if missing.plan != nil {
 		homes = []int{ledger.Home(missing.plan.Days, s.Shards.Count())}

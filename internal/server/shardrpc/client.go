@@ -30,9 +30,6 @@ const (
 	// noticeDelay is how long a notice looks for a request to travel with.
 	noticeDelay = 30 * time.Millisecond
 	stallAfter  = 150 * time.Millisecond
-	// A node has its share of maxSubmits under way to one shard. That covers an
-	// election, and bounds what then meets the new leader.
-	maxSubmits, leastSubmits = 12_000, 50
 )
 
 // Patience says when a call gives up: once its shard has seemed to have no
@@ -54,13 +51,12 @@ var (
 // to repeat, so it resends until there is a reply.
 type Client struct {
 	*transport.Transport
-	catalog     *catalog.Catalog
-	finish      atomic.Pointer[func(record []byte)] // see OnUnfinished
-	host        *replica.Host
-	post        *relay.Post
-	shards      []shardCalls
-	number      atomic.Uint64
-	submitLimit int
+	catalog *catalog.Catalog
+	finish  atomic.Pointer[func(record []byte)] // see OnUnfinished
+	host    *replica.Host
+	post    *relay.Post
+	shards  []shardCalls
+	number  atomic.Uint64
 	// changed wakes the sweeper when there are calls again.
 	changed chan struct{}
 	closed  chan struct{}
@@ -71,25 +67,11 @@ type shardCalls struct {
 	replies atomic.Uint64
 	mutex   sync.Mutex
 	calls   map[uint64]*Call
-	submits int // among calls
 	// downSince is when a sweep first found the shard unreachable, or zero.
 	downSince time.Time
 	// notices are encoded requests that need no reply, and leave by noticesDue.
 	notices    []byte
 	noticesDue time.Time
-}
-
-func (s *shardCalls) add(c *Call) {
-	if s.calls[c.number] = c; c.submits {
-		s.submits++
-	}
-}
-
-func (s *shardCalls) remove(number uint64) {
-	if c := s.calls[number]; c != nil && c.submits {
-		s.submits--
-	}
-	delete(s.calls, number)
 }
 
 // Call is a request under way. Exactly one value arrives on done.
@@ -99,7 +81,6 @@ type Call struct {
 	number   uint64
 	message  []byte
 	patience Patience
-	submits  bool
 	// onReply, if set, sees the reply first, on the network's goroutine.
 	onReply func(*pb.Reply)
 	done    chan callResult
@@ -117,9 +98,9 @@ type callResult struct {
 
 // New returns a client for a host that has not started yet, since it builds its machines.
 func New(network *transport.Transport, cat *catalog.Catalog, host *replica.Host) *Client {
-	shards, nodes := cat.View().Shards, len(cat.View().NodesIn(catalog.Active))
+	shards := cat.View().Shards
 	c := &Client{
-		Transport: network, catalog: cat, host: host, submitLimit: max(maxSubmits/max(nodes, 1), leastSubmits),
+		Transport: network, catalog: cat, host: host,
 		shards: make([]shardCalls, shards), changed: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 	for i := range c.shards {
@@ -200,10 +181,6 @@ func ErrNoMajority(shard int) error {
 		"This node cannot reach a majority of the replicas of ledger shard %d. Retry with the same ID, through another node if you can.", shard)
 }
 
-// ErrOverloaded refuses a job for lack of room on this node.
-var ErrOverloaded = apitypes.Errorf(http.StatusTooManyRequests, "overloaded",
-	"This node has more jobs than it can run. Retry with the same ID in a moment, or send fewer jobs at once.")
-
 var errStopping = apitypes.Errorf(http.StatusServiceUnavailable, "node_stopping", "This node is stopping. Retry with the same ID through another node.")
 
 // Call asks a shard's leader and waits for the reply.
@@ -237,25 +214,18 @@ func (c *Client) Begin(shard int, patience Patience, request *pb.Request, onRepl
 	now, state := time.Now(), &c.shards[shard]
 	number := c.number.Add(1)*uint64(len(c.shards)) + uint64(shard)
 	pending := &Call{
-		client: c, shard: shard, number: number, patience: patience, submits: request.GetSubmit() != nil, onReply: onReply, done: make(chan callResult, 1),
+		client: c, shard: shard, number: number, patience: patience, onReply: onReply, done: make(chan callResult, 1),
 		message: ledger.Encode(&pb.Message{Requests: []*pb.Request{{Call: number, Bearer: request.Bearer, Kind: request.Kind}}}),
 		epoch:   state.epoch.Load(), resendAt: now.Add(patience.Resend), deadline: now.Add(patience.Total),
 	}
 	state.mutex.Lock()
 	others := len(state.calls)
-	full := pending.submits && state.submits >= c.submitLimit
+	state.calls[number] = pending
 	first := pending.message
-	if !full {
-		state.add(pending)
-		if state.notices != nil {
-			first, state.notices = append(state.notices, first...), nil // messages join by concatenation
-		}
+	if state.notices != nil {
+		first, state.notices = append(state.notices, first...), nil // messages join by concatenation
 	}
 	state.mutex.Unlock()
-	if full {
-		pending.done <- callResult{err: ErrOverloaded}
-		return pending
-	}
 	if others == 0 {
 		c.wake()
 	}
@@ -288,7 +258,7 @@ func (p *Call) Wait(ctx context.Context) (*pb.Reply, error) {
 	case <-ctx.Done():
 		state := &p.client.shards[p.shard]
 		state.mutex.Lock()
-		state.remove(p.number)
+		delete(state.calls, p.number)
 		state.mutex.Unlock()
 		return nil, ctx.Err()
 	}
@@ -336,7 +306,7 @@ func (c *Client) Deliver(payload []byte) {
 		if pending != nil && reply.Status == pb.Status_STATUS_BEHIND {
 			pending.resendAt, pending = time.Time{}, nil
 		} else {
-			state.remove(reply.Call)
+			delete(state.calls, reply.Call)
 		}
 		state.mutex.Unlock()
 		if pending != nil {

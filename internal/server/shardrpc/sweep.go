@@ -49,7 +49,7 @@ func (c *Client) sweep(shard int, now time.Time) bool {
 	}
 	for number, pending := range state.calls {
 		if now.After(pending.deadline) || !reachable && now.Sub(state.downSince) >= pending.patience.Outage {
-			state.remove(number)
+			delete(state.calls, number)
 			pending.done <- callResult{err: ErrNoMajority(shard)}
 		} else if pending.epoch != epoch || now.After(pending.resendAt) {
 			pending.epoch, pending.resendAt, pending.resends = epoch, now.Add(pending.patience.Resend), pending.resends+1

@@ -41,7 +41,7 @@ func (o *observer) SendNode(_ uint32, message []byte) {
 func (*observer) SendShard(int, []byte)        {}
 func (*observer) Route(int) (uint64, bool)     { return 0, false }
 func (*observer) Catalog(uint64) *pb.Configure { return nil }
-func (*observer) Nodes() []uint32 { return nil }
-func (*observer) Random([]byte) {}
+func (*observer) Nodes() []uint32              { return nil }
+func (*observer) Random([]byte)                {}
 func (*observer) Go(func())                    {}
 func (*observer) Wake(time.Duration)           {}

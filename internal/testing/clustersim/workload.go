@@ -41,10 +41,10 @@ type job struct {
 	shards []int
 
 	// The model's knowledge.
-	logged     bool       // its home has committed something about it
-	final      *pb.Record // once its home has committed one
-	stored bool // its home has committed its answer's key
-	cancelled  bool       // somebody has asked for that
+	logged    bool       // its home has committed something about it
+	final     *pb.Record // once its home has committed one
+	stored    bool       // its home has committed its answer's key
+	cancelled bool       // somebody has asked for that
 }
 
 type call struct {
