@@ -17,7 +17,7 @@ copying in the library call that handles byte-order marks and UTF-16, which isn'
 
 ## Splitting fields
 
-`go test ./internal/table -bench Split`, in MB/s on one core, two runs each:
+`go test ./internal/ingest/table -bench Split`, in MB/s on one core, two runs each:
 
 | Rows | `encoding/csv` | Ours |
 |---|---|---|
@@ -60,3 +60,32 @@ once would have refused every spreadsheet with a thousands mark, and deciding ro
 
 Re-saving sample files in about 75 ways each found two more gaps: `Outpatient` for `outpatient`, and `185345009.0` from a data
 frame, both became NULL. They now match, and are reported.
+
+## Stray quotation marks
+
+A note `"hit my head` in row 10 and `cut of 2"` in row 900 are a well-formed quoted field. 1,000 rows loaded as 110, with no
+finding. I had thought that refusing an unclosed mark, and text after a closing one, covered stray marks. It covers an odd number.
+
+| Option | Why not |
+|---|---|
+| Refuse every quoted line break | Real notes have them. |
+| Refuse a field of more than some number of lines | Two marks on neighbouring lines lose a row too. |
+| Refuse if a line inside has as many delimiters as the header | A file of four columns and a note `head, neck, arm, leg` trips it. |
+| Repair: take the marks as text | A guess. A note may really quote a row, and then a row is invented. |
+
+Chosen: split the row again as if the marks were text, and count the lines with a date where the day's column is (in a patient file,
+a one-word ID and a readable value). A true row gives at most itself. The count matters: in `1,"fell⏎head, neck",2026-12-01` the
+second line alone looks like a row. Only rows of several lines pay. These options were judged by counterexamples, not built.
+
+## Parquet that bends the format
+
+parquet-go v0.34.1 reads LZ4, but still decodes DuckDB's 33-bit differences of 32-bit integers to other numbers without an error,
+refuses fastparquet's padded INT96 pages, and can't unpack a compressed page of only nulls. It doesn't let a caller replace a standard
+encoding. So those column chunks are taken apart in `table/pages.go`, with the library's decoders. Refusing them would have been
+shorter, but would refuse a common writer's ordinary output. Of 62 files and folders of one table from pyarrow, fastparquet, Polars
+and DuckDB, 60 give the CSV's rows, and 2 stop with their cause (xz, and INT96 without a zone).
+
+INT96 has no zone flag. Spark means UTC and pandas means the wall clock, so either fixed choice moves some rows a day. The writer's
+notes in the footer decide, and otherwise the steward does.
+
+Re-saving two samples in about 70 ways each then found curly apostrophes and full-width digits becoming NULL. Both now match.

@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"unicode/utf8"
 
-	"golang.org/x/text/unicode/norm"
-
 	"ration/internal/day"
 	"ration/internal/ingest/table"
 	"ration/internal/schema"
@@ -95,12 +93,15 @@ func (c *coder) hashPatients() error {
 		if c.ids.exact {
 			continue
 		}
-		if len(id) > spreadsheetDigits {
+		if len(id) > spreadsheetDigits && len(id) != uuidBytes {
 			c.rounding.note(id, line)
 		}
+		if c.ids.wide && !keepsCase {
+			continue // it has no other spelling
+		}
 		usual := id
-		if !c.ids.wide && charsetOf(id)&(numberMarks|beyondASCII) != 0 {
-			usual = plainSpelling(id)
+		if !c.ids.wide && charsetOf(id)&(numberMarks|unusualBytes) != 0 {
+			usual = plainSpelling(plainText(id))
 		}
 		if keepsCase {
 			usual = c.plan.twins.usual(usual, &c.usualID)
@@ -187,6 +188,9 @@ func whyNull(text []byte) Problem {
 
 func (f *field) date(text []byte) (uint32, Problem, error) {
 	date, err := f.dates.Parse(text)
+	if err != nil {
+		date, err = f.dates.Parse(plainText(text))
+	}
 	switch err {
 	case nil:
 		return uint32(date), 0, nil
@@ -208,12 +212,11 @@ func (f *field) category(text []byte) (uint32, Problem) {
 	if isBlank(text) {
 		return f.column.Null(), Empty
 	}
-	// An accent is the same whether it is part of its letter or follows it.
-	text = norm.NFC.Bytes(text)
+	text = plainText(text)
 	if code, ok := f.values[string(text)]; ok {
 		return code, 0
 	}
-	if code, ok := f.lowered[string(bytes.ToLower(plainCode(text)))]; ok && code != f.column.Null() {
+	if code, ok := f.lowered[looseKey(plainCode(text))]; ok && code != f.column.Null() {
 		return code, Respelled
 	}
 	return f.column.Null(), Undeclared
@@ -224,12 +227,12 @@ func (f *field) checkEncoding(text []byte) error {
 	switch {
 	case !utf8.Valid(text):
 		return fmt.Errorf("%s is %q, %w", f.header, text, errNotUTF8)
-	case f.encoding == nil || charsetOf(text)&beyondASCII == 0:
+	case f.encoding == nil || charsetOf(text)&unusualBytes == 0:
 		return nil
 	}
 	// Text in another encoding is hardly ever UTF-8 by chance.
 	original, err := f.encoding.NewEncoder().Bytes(text)
-	if err != nil || utf8.Valid(original) && charsetOf(original)&beyondASCII != 0 {
+	if err != nil || utf8.Valid(original) && utf8.RuneCount(original) < len(original) {
 		return fmt.Errorf("%s is %q, %w", f.header, text, errGarbled)
 	}
 	return nil
@@ -242,11 +245,17 @@ func boolean(text []byte) (uint32, Problem) {
 	case "true", "True", "TRUE", "t", "T", "yes", "Yes", "YES", "y", "Y", "1", "1.0", "1,0":
 		return 1, 0
 	}
+	if plain := plainText(text); !bytes.Equal(plain, text) {
+		return boolean(plain)
+	}
 	return 2, whyNull(text)
 }
 
 func (r *numberReader) code(f *field, text []byte, line int64) (uint32, Problem) {
 	value, ok := r.read(text, f, line)
+	if !ok {
+		value, ok = r.read(plainText(text), f, line)
+	}
 	if !ok {
 		return f.column.Null(), whyNull(text)
 	}

@@ -196,3 +196,10 @@ columns:
 		}
 	}
 }
+
+func TestTypographyChangesNoValue(t *testing.T) {
+	s := testSchema(t, `columns: {town: {type: category, values: ["St. John's", A-1, 100000]}, x: {type: integer, min: 0, max: 99}}`)
+	const typed = "id,date,town,x\n1,２０２６-12-01,St.\u00a0John’s,１２\n2,2026-12-01,A–1\x00,\u200b3\n3,2026-12-01,1e+05,4\n"
+	const clean = "id,date,town,x\n1,2026-12-01,St. John's,12\n2,2026-12-01,A-1,3\n3,2026-12-01,100000,4\n"
+	expectTwin(t, s, write(t, typed), Options{}, clean)
+}

@@ -2,14 +2,13 @@ package ingest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math"
 	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf8"
-
-	"golang.org/x/text/unicode/norm"
 
 	"ration/internal/ingest/table"
 	"ration/internal/schema"
@@ -37,8 +36,8 @@ const (
 	hexLetters charset = 1 << iota
 	otherLetters
 	hyphens
-	numberMarks // those that a number may be written with, such as a point
-	beyondASCII
+	numberMarks  // those that a number may be written with, such as a point
+	unusualBytes // NUL, and those beyond ASCII
 	otherMarks
 
 	letters = hexLetters | otherLetters
@@ -48,8 +47,8 @@ var charsets = func() (sets [256]charset) {
 	for b := range sets {
 		switch lower := b | caseBit; {
 		case b >= '0' && b <= '9':
-		case b >= utf8.RuneSelf:
-			sets[b] = beyondASCII
+		case b == 0 || b >= utf8.RuneSelf:
+			sets[b] = unusualBytes
 		case lower >= 'a' && lower <= 'f':
 			sets[b] = hexLetters
 		case lower >= 'a' && lower <= 'z':
@@ -102,9 +101,14 @@ func (s *idSpeller) spell(id []byte, kind table.Kind) (spelled []byte, keepsCase
 		return s.lower(id), false, nil
 	}
 	set := charsetOf(id)
-	if set&(numberMarks|beyondASCII) != 0 {
+	if s.wide && set&unusualBytes != 0 {
+		if plain := plainText(id); len(plain) > 0 && !bytes.Equal(plain, id) {
+			return s.spell(plain, kind)
+		}
+	}
+	if set&(numberMarks|unusualBytes) != 0 {
 		spelled, err = s.spellUnusual(id, set)
-		return spelled, charsetOf(spelled)&(letters|beyondASCII) != 0, err
+		return spelled, charsetOf(spelled)&(letters|unusualBytes) != 0, err
 	}
 	if set&letters == 0 {
 		return id, false, nil
@@ -116,7 +120,7 @@ func (s *idSpeller) spell(id []byte, kind table.Kind) (spelled []byte, keepsCase
 }
 
 func (s *idSpeller) spellUnusual(id []byte, set charset) ([]byte, error) {
-	if set&beyondASCII != 0 {
+	if set&unusualBytes != 0 {
 		switch {
 		case s.wide && !s.exact && !utf8.Valid(id):
 			return nil, errNotUTF8
@@ -218,14 +222,18 @@ func (s *idSpeller) spellHexadecimal(id []byte, set charset) []byte {
 
 func (s *idSpeller) lower(id []byte) []byte {
 	s.buffer = append(s.buffer[:0], id...)
-	lowered := s.buffer
-	for i := range lowered {
-		lowered[i] |= caseBit
+	const wordBytes, caseBits = 8, caseBit * 0x0101010101010101
+	rest := s.buffer
+	for ; len(rest) >= wordBytes; rest = rest[wordBytes:] {
+		binary.LittleEndian.PutUint64(rest, binary.LittleEndian.Uint64(rest)|caseBits)
 	}
-	return lowered
+	for i := range rest {
+		rest[i] |= caseBit
+	}
+	return s.buffer
 }
 
-// plainSpelling writes 17.0, 17,0 and 1,234,567 as bare digits, and composes accents.
+// plainSpelling writes 17.0, 17,0 and 1,234,567 as bare digits, and leaves any other ID as it is.
 func plainSpelling(id []byte) []byte {
 	if cut := cutZeroFraction(id); len(cut) < len(id) {
 		return cut
@@ -243,7 +251,7 @@ func plainSpelling(id []byte) []byte {
 			return digits
 		}
 	}
-	return norm.NFC.Bytes(id)
+	return id
 }
 
 // cutZeroFraction turns 17.0 into 17. Data frames write whole numbers in that

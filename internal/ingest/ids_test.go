@@ -71,7 +71,7 @@ func TestPatientsOfTheFirstReleaseKeepTheirHashes(t *testing.T) {
 
 func TestSpellingsOfOneIDAreOnePatientInSeparateLoads(t *testing.T) {
 	for _, spellings := range [][]string{
-		{"17", "17.0", "17,0", "17.00", "1.7e+01"},
+		{"17", "17.0", "17,0", "17.00", "1.7e+01", "１７", "\ufeff17", "17\x00"},
 		{"100000", "1e+05", "100,000", "100 000", "100,000.00", "1.00000E+05", "1.0E5"},
 		{"15000000", "1.5e+07", "1,5e+07", "1.5E7", "15.000.000"},
 		{"00013d2efd8e45d1", "00013D2EFD8E45D1"},

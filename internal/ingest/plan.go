@@ -6,13 +6,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/dchest/siphash"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/unicode/norm"
 
 	"ration/internal/ingest/table"
 	"ration/internal/schema"
@@ -48,8 +46,8 @@ type field struct {
 	encoding encoding.Encoding // of its file
 
 	column *schema.Column
-	// A category's codes by their values, and by those in lower case. The
-	// second holds NULL where values differ only in case.
+	// A category's codes by their values, and by the looseKey of those. The
+	// second holds NULL where several values have one key.
 	values, lowered map[string]uint32
 
 	dates     *dates.Parser
@@ -133,11 +131,11 @@ func (p *plan) add(source string, f field) (added input) {
 func codedField(column *schema.Column) field {
 	f := field{column: column, values: map[string]uint32{}, lowered: map[string]uint32{}}
 	for code, value := range column.Values {
-		composed := norm.NFC.String(value)
-		if _, declared := f.values[composed]; !declared {
-			f.values[composed] = uint32(code)
+		plain := string(plainText([]byte(value)))
+		if _, declared := f.values[plain]; !declared {
+			f.values[plain] = uint32(code)
 		}
-		lower := strings.ToLower(composed)
+		lower := looseKey([]byte(value))
 		_, taken := f.lowered[lower]
 		f.values[value], f.lowered[lower] = uint32(code), uint32(code)
 		if taken {

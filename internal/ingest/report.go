@@ -62,7 +62,7 @@ var problems = [problemCount]struct{ code, outcome string }{
 	Empty:          {"empty", "empty: stored as NULL"},
 	Unreadable:     {"unreadable", "unreadable: stored as NULL"},
 	Undeclared:     {"undeclared", "not a declared value: stored as NULL"},
-	Respelled:      {"respelled", "a declared value but for its case or a number's spelling: stored as that value"},
+	Respelled:      {"respelled", "a declared value but for its case or spelling: stored as that value"},
 	BelowMin:       {"below_min", "below min: clamped"},
 	AboveMax:       {"above_max", "above max: clamped"},
 	NoDay:          {"no_day", "no readable date: dropped"},

@@ -54,6 +54,9 @@ func (t *twins) usual(id []byte, buffer *[]byte) []byte {
 		upper = t.upper.Load()
 	}
 	for i, b := range id {
+		if b < 'A' {
+			continue
+		}
 		if b >= utf8.RuneSelf || charsets[b]&letters != 0 && (b&caseBit == 0) != upper[min(i, casedBytes-1)] {
 			return respell(id, upper, buffer)
 		}
