@@ -9,6 +9,8 @@ dependencies:
   - mypy=1.20
   - ruff=0.16
   - pytest=9
+  - pip
+  - setuptools>=77
   - r-base=4.5
   - r-httr2
   - r-jsonlite

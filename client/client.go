@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
 	"time"
@@ -81,7 +82,8 @@ func New(config Config) (*Client, error) {
 func (c *Client) WithToken(token string) *Client {
 	other := *c
 	// A control character would end the header. No token has one.
-	other.authorization = []string{"Bearer " + strings.Join(strings.FieldsFunc(token, unicode.IsControl), " ")}
+	words := strings.FieldsFunc(strings.TrimSpace(token), unicode.IsControl)
+	other.authorization = []string{"Bearer " + strings.Join(words, " ")}
 	return &other
 }
 
@@ -111,6 +113,10 @@ type request struct {
 	hedgeAfter time.Duration
 	// isJob marks a request for /v1/jobs/{id}, the hot path.
 	isJob bool
+	// delivery, if set, learns whether the request may have reached a node.
+	delivery *delivery
+	// finishBy is how long a job that is finishing is asked for, even beyond RetryFor.
+	finishBy time.Time
 
 	// Set by send, from body.
 	encoded     []byte
@@ -168,6 +174,7 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 	}
 	var last Reply
 	var giveUp time.Time
+	var hopeless error // that no retry can mend
 	pause := firstPause
 	for attempts := 1; ; attempts++ {
 		reply, err := attempt(ctx, c.nodes.pick(), r)
@@ -181,11 +188,19 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 		case err == nil:
 			last = reply
 		}
-		if giveUp.IsZero() {
+		if err == nil && isFinishing(reply) && time.Now().Before(r.finishBy) {
+			giveUp = time.Time{} // the cluster is well, and the answer is paid for
+		} else if giveUp.IsZero() {
 			giveUp = time.Now().Add(c.retryFor)
 		}
-		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-		if untrusted && attempts >= c.nodes.count() || !time.Now().Before(giveUp) {
+		if remedy := remedyFor(err); remedy != "" {
+			hopeless = fmt.Errorf("%w; %s", err, remedy)
+		}
+		// One node with a bad certificate is passed over, as long as another replies.
+		if hopeless != nil && last.Status == 0 && attempts >= c.nodes.count() {
+			return Reply{}, hopeless
+		}
+		if !giveUp.IsZero() && !time.Now().Before(giveUp) {
 			if last.Status != 0 {
 				return last, nil
 			}
@@ -232,7 +247,7 @@ func (c *Client) attempt(ctx context.Context, node *node, r request) (Reply, err
 		}
 		return Reply{}, fmt.Errorf("%s: %w", node.url, err)
 	}
-	if reply.Status < http.StatusInternalServerError {
+	if reply.Status < http.StatusInternalServerError || isFinishing(reply) {
 		node.served()
 	}
 	return reply, nil
@@ -251,7 +266,15 @@ func (c *Client) exchange(ctx context.Context, node *node, r request) (Reply, er
 		outgoing.Header["Content-Type"] = r.contentType
 		outgoing.Body, outgoing.ContentLength = io.NopCloser(bytes.NewReader(r.encoded)), int64(len(r.encoded))
 	}
-	// RoundTrip follows no redirect, so the token goes to the configured nodes only.
+	if r.delivery != nil {
+		attempt := ctx
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+			if r.delivery.begin(attempt) != nil {
+				_ = got.Conn.Close()
+			}
+		}})
+	}
+	// RoundTrip follows no redirect and uses no proxy, so the token goes to the configured nodes only.
 	response, err := c.transport.RoundTrip(outgoing.WithContext(ctx))
 	if err != nil {
 		return Reply{}, err

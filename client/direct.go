@@ -119,6 +119,9 @@ func (c *Client) exchangeOn(ctx context.Context, conn *connection, deadline time
 	if err := conn.SetDeadline(deadline); err != nil {
 		return Reply{}, err
 	}
+	if err := r.delivery.begin(ctx); err != nil {
+		return Reply{}, err
+	}
 	if _, err := conn.Write(conn.message); err != nil {
 		return Reply{}, err
 	}

@@ -21,6 +21,8 @@ const (
 	jobTimeout = time.Minute
 )
 
+var never = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // Job is a job that is answered, waiting, cancelled or expired. Numbers in
 // Rows are json.Number, so no digit is lost.
 type Job struct {
@@ -39,8 +41,9 @@ func (c *Client) Query(ctx context.Context, job JobRequest) (*Job, error) {
 	return c.Run(ctx, NewID(), job, nil)
 }
 
-// A JobError is a failure of Run or Query. Unless it wraps a refusal, the job
-// may have been charged: run it again with this ID to get its answer for free.
+// A JobError is a failure of Run or Query. Unless it wraps a refusal or
+// ErrNotSent, the job may have been charged: run it again with this ID to get
+// its answer for free.
 type JobError struct {
 	ID  string
 	Err error
@@ -56,8 +59,9 @@ func (e *JobError) Unwrap() error { return e.Err }
 func (c *Client) Run(ctx context.Context, id string, job JobRequest, onWait func(*Job)) (*Job, error) {
 	// Later rounds submit again, rather than read, because the request names
 	// the job's home shard and so needs no other.
+	submit := request{method: http.MethodPut, body: jobBody(job), delivery: new(delivery), finishBy: never}
 	for wait := time.Duration(0); ; wait = pollWait {
-		reply, err := c.sendJob(ctx, http.MethodPut, id, jobBody(job), wait)
+		reply, err := c.sendJob(ctx, id, submit, wait)
 		if err == nil {
 			err = reply.Err()
 		}
@@ -84,33 +88,35 @@ func (c *Client) Submit(ctx context.Context, id string, job JobRequest, wait tim
 func (c *Client) SubmitRaw(ctx context.Context, id string, job JobRequest, wait time.Duration) (Reply, error) {
 	// Without a wait a node replies as soon as the job is answered or queued, so
 	// its silence can be told from a wait for budget.
-	body := jobBody(job)
-	reply, err := c.sendJob(ctx, http.MethodPut, id, body, 0)
+	submit := request{method: http.MethodPut, body: jobBody(job), delivery: new(delivery), finishBy: time.Now().Add(wait)}
+	reply, err := c.sendJob(ctx, id, submit, 0)
 	if err != nil || reply.Status != http.StatusAccepted || wait <= 0 {
 		return reply, err
 	}
-	return c.sendJob(ctx, http.MethodPut, id, body, wait)
+	return c.sendJob(ctx, id, submit, wait)
 }
 
 // Job reads one of the caller's jobs, and waits at most wait for it to end.
 func (c *Client) Job(ctx context.Context, id string, wait time.Duration) (*Job, error) {
-	return decodeJob(c.sendJob(ctx, http.MethodGet, id, nil, wait))
+	return decodeJob(c.sendJob(ctx, id, request{method: http.MethodGet, finishBy: time.Now().Add(wait)}, wait))
 }
 
 // Cancel cancels a waiting job. If it comes too late it returns the answer.
 func (c *Client) Cancel(ctx context.Context, id string) (*Job, error) {
-	return decodeJob(c.sendJob(ctx, http.MethodDelete, id, nil, 0))
+	return decodeJob(c.sendJob(ctx, id, request{method: http.MethodDelete}, 0))
 }
 
-func (c *Client) sendJob(ctx context.Context, method, id string, body any, wait time.Duration) (Reply, error) {
+func (c *Client) sendJob(ctx context.Context, id string, r request, wait time.Duration) (Reply, error) {
 	if err := apitypes.CheckID(id); err != nil {
 		return Reply{}, err
 	}
-	r := request{method: method, path: "/v1/jobs/" + id, body: body, timeout: wait + jobTimeout, isJob: true, hedgeAfter: wait + hedgeAfter}
+	r.path, r.isJob = "/v1/jobs/"+id, true
+	r.timeout, r.hedgeAfter = wait+jobTimeout, wait+hedgeAfter
 	if wait > 0 {
 		r.query = url.Values{"wait": {strconv.FormatFloat(wait.Seconds(), 'f', -1, 64)}}
 	}
-	return c.send(ctx, r)
+	reply, err := c.send(ctx, r)
+	return reply, r.delivery.explain(err)
 }
 
 // jobBody leaves out the ends of the range that are FromWhere.

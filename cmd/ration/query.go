@@ -109,10 +109,10 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 			}
 			return withHints(refusal, request.SQL)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, client.ErrNotSent) {
 			return fmt.Errorf("%w\n%s", err, recoveryAdvice(id))
 		}
-		return nil
+		return err
 	})
 }
 

@@ -15,16 +15,20 @@ ration_new_id <- function() {
 # error, among the other fields of the job. Without from and to, the range comes
 # from the query's WHERE. The same id and job give the same answer, charged once.
 ration_query <- function(sql, ..., id = ration_new_id(), urls = Sys.getenv("RATION_URL"),
-                         token = Sys.getenv("RATION_TOKEN"), retry_seconds = 30) {
+                         token = Sys.getenv("RATION_TOKEN"), ca_file = Sys.getenv("RATION_CA"),
+                         retry_seconds = 30) {
   urls <- trimws(unlist(strsplit(urls, ",")))
+  token <- trimws(token)
   if (length(urls) == 0 || token == "") stop("set RATION_URL and RATION_TOKEN", call. = FALSE)
   if (!all(grepl("^(https://|http://(localhost|127\\.0\\.0\\.1|\\[::1\\])(:[0-9]+)?/?$)", urls))) {
     stop("use https for a node on another machine, or the token travels unencrypted", call. = FALSE)
   }
   body <- jsonlite::toJSON(list(sql = sql, ...), auto_unbox = TRUE, digits = NA)
+  if (nzchar(ca_file) && !file.exists(ca_file)) stop("RATION_CA names ", ca_file, ", which is not there", call. = FALSE)
+  job <- list2env(list(id = id, body = body, token = token, ca_file = ca_file, sent = FALSE))
   told <- FALSE
   repeat {
-    reply <- ration_submit(urls, token, id, body, if (told) 10 else 0, retry_seconds)
+    reply <- ration_submit(urls, job, if (told) 10 else 0, retry_seconds)
     if (reply$state == "answered") return(ration_frame(reply))
     if (reply$state != "waiting") stop(reply$state, ": ", reply$reason$message, call. = FALSE)
     if (!told) message("Job ", id, " is waiting: ", reply$reason$message)
@@ -34,31 +38,75 @@ ration_query <- function(sql, ..., id = ration_new_id(), urls = Sys.getenv("RATI
 
 # Tries each node in turn until one gives a definite reply. Sending a job again
 # is safe, because its ID stays the same.
-ration_submit <- function(urls, token, id, body, wait_seconds, retry_seconds) {
-  give_up <- Sys.time() + retry_seconds
+ration_submit <- function(urls, job, wait_seconds, retry_seconds) {
+  give_up <- NULL
+  stated <- NULL # a node's own reason says more than a connection error
   repeat {
+    reasons <- list()
     for (url in urls) {
-      request <- httr2::request(url) |>
-        httr2::req_url_path_append("v1", "jobs", utils::URLencode(id, reserved = TRUE)) |>
-        httr2::req_url_query(wait = wait_seconds) |>
-        httr2::req_auth_bearer_token(token) |>
-        httr2::req_body_raw(as.character(body), "application/json") |>
-        httr2::req_method("PUT") |>
-        httr2::req_timeout(wait_seconds + 10) |>
-        httr2::req_error(is_error = function(response) FALSE)
-      if (nzchar(Sys.getenv("RATION_CA"))) request <- httr2::req_options(request, cainfo = Sys.getenv("RATION_CA"))
-      reply <- tryCatch(
-        httr2::resp_body_json(httr2::req_perform(request)),
-        error = function(failure) list(state = "unavailable", reason = list(message = conditionMessage(failure)))
-      )
+      reply <- ration_attempt(url, job, wait_seconds)
       if (reply$state != "unavailable") return(reply)
+      reasons[[reply$reason$code]] <- reply$reason$message
+      if (!reply$reason$code %in% c("unreachable", "untrusted")) stated <- reply$reason$message
     }
-    if (Sys.time() >= give_up) {
-      stop(reply$reason$message, "\nThe job may have been charged: run it again with id = \"", id, "\".", call. = FALSE)
+    # One node with a bad certificate is passed over, as long as another replies.
+    if (is.null(stated) && !is.null(reasons[["untrusted"]])) ration_fail(job, reasons[["untrusted"]])
+    if (!is.null(reasons[["finishing"]])) {
+      give_up <- NULL # the cluster is well, and the answer is paid for
+    } else {
+      if (is.null(give_up)) give_up <- Sys.time() + retry_seconds
+      if (Sys.time() >= give_up) ration_fail(job, c(stated, reply$reason$message)[[1]])
     }
     Sys.sleep(0.5)
   }
 }
+
+ration_fail <- function(job, problem) {
+  if (!job$sent) stop(problem, "\nThe job was never sent.", call. = FALSE)
+  stop(problem, "\nThe job may have been charged: run it again with id = \"", job$id, "\".", call. = FALSE)
+}
+
+# Asks one node once. Whatever goes wrong, the result has a state and a reason.
+ration_attempt <- function(url, job, wait_seconds) {
+  # curl reports each header that it writes, and a proxy's starts with CONNECT.
+  header_out <- 2
+  note_sent <- function(type, data) if (type == header_out && startsWith(rawToChar(data), "PUT ")) job$sent <- TRUE
+  request <- httr2::request(url) |>
+    httr2::req_url_path_append("v1", "jobs", utils::URLencode(job$id, reserved = TRUE)) |>
+    httr2::req_url_query(wait = wait_seconds) |>
+    httr2::req_auth_bearer_token(job$token) |>
+    httr2::req_body_raw(as.character(job$body), "application/json") |>
+    httr2::req_method("PUT") |>
+    httr2::req_timeout(wait_seconds + 10) |>
+    httr2::req_options(connecttimeout = 3, followlocation = FALSE, verbose = TRUE, debugfunction = note_sent) |>
+    httr2::req_error(is_error = function(response) FALSE)
+  if (grepl("^https?://(localhost|127\\.[0-9.]+|\\[::1\\])([:/]|$)", url)) {
+    request <- httr2::req_options(request, noproxy = "*")
+  }
+  if (nzchar(job$ca_file)) request <- httr2::req_options(request, cainfo = path.expand(job$ca_file))
+  tryCatch(ration_read(httr2::req_perform(request)), httr2_failure = function(failure) {
+    problem <- paste0(url, ": ", conditionMessage(failure$parent))
+    untrusted <- c("curl_error_peer_failed_verification", "curl_error_ssl_cacert", "curl_error_ssl_cacert_badfile")
+    if (!inherits(failure$parent, untrusted)) return(ration_failure("unavailable", "unreachable", problem))
+    ration_failure("unavailable", "untrusted", problem, "\nSet RATION_CA to the authority that signed the nodes' ",
+                   "certificates, and name the nodes as those do.")
+  })
+}
+
+# The status says whether to try again, since a gateway may send a body of any kind.
+ration_read <- function(response) {
+  status <- httr2::resp_status(response)
+  state <- if (status == 429 || status >= 500) "unavailable" else "refused"
+  reply <- tryCatch(httr2::resp_body_json(response), error = function(failure) NULL)
+  has_reason <- is.list(reply) && is.list(reply[["reason"]]) && is.character(reply[["reason"]][["code"]])
+  if (has_reason && state == "unavailable") return(ration_failure(state, reply$reason$code, reply$reason$message))
+  if (state != "unavailable" && is.list(reply) && is.character(reply[["state"]])) return(reply)
+  # A success that can't be read may still have been charged.
+  if (status < 300) state <- "unavailable"
+  ration_failure(state, "not_ration", "the server replied ", status, ", and not as a Ration node does")
+}
+
+ration_failure <- function(state, code, ...) list(state = state, reason = list(code = code, message = paste0(...)))
 
 ration_frame <- function(reply) {
   fill <- function(value, missing) if (is.null(value)) missing else value

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import logging
+import math
 import os
 import secrets
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal, InvalidOperation
 from typing import Any, TypedDict, Unpack
@@ -15,7 +17,7 @@ from urllib.parse import quote, urlencode
 import pandas as pd
 
 from ration.errors import RefusedError
-from ration.nodes import Nodes
+from ration.nodes import Delivery, Nodes
 from ration.replies import Job, Quote, parse
 
 _log = logging.getLogger("ration")
@@ -83,31 +85,37 @@ class Client:
         """
         id = new_id() if id is None else id
         body = _encode(sql, terms)
-        job = self._submit(id, body, 0)
-        told = None
-        while job.state == "waiting":
-            if job.reason and job.reason.code != told:
-                told = job.reason.code
-                _log.warning("job %s is waiting: %s", id, job.reason.message)
-            job = self._submit(id, body, _POLL_SECONDS)
-        return job
+        with _delivering(id) as delivery:
+            job = self._submit(id, body, 0, math.inf, delivery)
+            told = None
+            while job.state == "waiting":
+                if job.reason and job.reason.code != told:
+                    told = job.reason.code
+                    _log.warning("job %s is waiting: %s", id, job.reason.message)
+                job = self._submit(id, body, _POLL_SECONDS, math.inf, delivery)
+            return job
 
     def submit(self, sql: str, *, id: str | None = None, **terms: Unpack[Terms]) -> Job:
         """Submits a job. If it has to wait for budget, leaves it queued and returns."""
-        return self._submit(new_id() if id is None else id, _encode(sql, terms), 0)
+        id = new_id() if id is None else id
+        body = _encode(sql, terms)
+        with _delivering(id) as delivery:
+            return self._submit(id, body, 0, 0, delivery)
 
-    def _submit(self, id: str, body: bytes, wait_seconds: float) -> Job:
-        try:
-            return Job.of(self._nodes.send("PUT", _job_path(id, wait_seconds), body, wait_seconds))
-        except RefusedError:
-            raise
-        except BaseException as error:  # KeyboardInterrupt too
-            error.add_note(f"The job may have been charged. client.job({id!r}) fetches its answer, free.")
-            raise
+    def _submit(
+        self, id: str, body: bytes, wait_seconds: float, finish_seconds: float, delivery: Delivery
+    ) -> Job:
+        path = _job_path(id, wait_seconds)
+        return Job.of(
+            self._nodes.send(
+                "PUT", path, body, wait_seconds, finish_seconds=finish_seconds, delivery=delivery
+            )
+        )
 
     def job(self, id: str, *, wait_seconds: float = 0) -> Job:
         """Fetches one of your jobs again, free."""
-        return Job.of(self._nodes.send("GET", _job_path(id, wait_seconds), None, wait_seconds))
+        path = _job_path(id, wait_seconds)
+        return Job.of(self._nodes.send("GET", path, None, wait_seconds, finish_seconds=wait_seconds))
 
     def cancel(self, id: str) -> Job:
         """Cancels a waiting job. If it is too late, returns the answered job."""
@@ -149,6 +157,22 @@ class Client:
         frame = frame.set_index(pd.to_datetime(frame.pop("day"))).astype(float)
         frame.attrs = {"equal_share": reply["equal_share"]}
         return frame
+
+
+@contextlib.contextmanager
+def _delivering(id: str) -> Iterator[Delivery]:
+    """Adds to any failure but a refusal a note on whether the job may have been charged."""
+    delivery = Delivery()
+    try:
+        yield delivery
+    except RefusedError:
+        raise
+    except BaseException as error:  # KeyboardInterrupt too
+        if delivery.end():
+            error.add_note(f"The job may have been charged. client.job({id!r}) fetches its answer, free.")
+        else:
+            error.add_note("The job was never sent.")
+        raise
 
 
 def _job_path(id: str, wait_seconds: float) -> str:

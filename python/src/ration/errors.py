@@ -29,7 +29,8 @@ class NotAnsweredError(RationError):
 
 
 class UnavailableError(RationError):
-    """No node gave a definite reply in time.
+    """No node gave a definite reply in time, or none could be trusted.
 
-    A job may have been charged. Running it again under the same ID gets its answer for free.
+    For a job, a note says whether it was sent. If so it may have been charged, and running it again
+    under the same ID gets its answer for free.
     """

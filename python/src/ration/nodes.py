@@ -24,6 +24,30 @@ _REPLY_SECONDS = 60.0
 _FIRST_PAUSE_SECONDS = 0.02
 _LONGEST_PAUSE_SECONDS = 1.0
 
+# A node gives this code for a job that is charged, and whose answer is on the way.
+_FINISHING = "finishing"
+
+
+class Delivery:
+    """Records whether any attempt at a request got as far as a connection."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._sent = self._ended = False
+
+    def begin(self) -> None:
+        """Is called before a request is written, and raises if it must not be."""
+        with self._lock:
+            if self._ended:
+                raise ConnectionAbortedError("the call has ended")
+            self._sent = True
+
+    def end(self) -> bool:
+        """Stops the attempts that are still connecting, and returns whether a node may have the request."""
+        with self._lock:
+            self._ended = True
+            return self._sent
+
 
 class Nodes:
     """Sends requests to one node for as long as it serves, and then to the next.
@@ -38,16 +62,33 @@ class Nodes:
             raise ValueError("give a node's URL, or set RATION_URL")
         self._current = random.randrange(len(self._urls))
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        self._tls = ssl.create_default_context(cafile=ca_file)
+        try:
+            self._tls = ssl.create_default_context(cafile=ca_file)
+        except OSError as error:
+            raise ValueError(f"{ca_file} (ca_file or RATION_CA) is not a PEM certificate: {error}") from None
         self._retry_seconds = retry_seconds
 
-    def send(self, method: str, path: str, body: bytes | None = None, wait_seconds: float = 0) -> bytes:
-        """Returns the body of a success, or of a job that is gone. The request must be safe to repeat."""
+    def send(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        wait_seconds: float = 0,
+        *,
+        finish_seconds: float = 0,
+        delivery: Delivery | None = None,
+    ) -> bytes:
+        """Returns the body of a success, or of a job that is gone. The request must be safe to repeat.
+
+        A job that is finishing is asked for during finish_seconds, even beyond retry_seconds.
+        """
+        finish_by = time.monotonic() + finish_seconds
         outcomes: queue.SimpleQueue[tuple[int, tuple[int, bytes] | Exception]] = queue.SimpleQueue()
 
         def ask(node: int) -> None:
             try:
-                outcomes.put((node, self._attempt(self._urls[node], method, path, body, wait_seconds)))
+                reply = self._attempt(self._urls[node], method, path, body, wait_seconds, delivery)
+                outcomes.put((node, reply))
             except Exception as error:
                 outcomes.put((node, error))
 
@@ -57,6 +98,8 @@ class Nodes:
         failures, pause = 0, _FIRST_PAUSE_SECONDS
         give_up: float | None = None
         stated: Reason | None = None  # a node's own reason says more than a connection error
+        hopeless: Reason | None = None  # that no retry can mend
+        finishing = False  # in this round of the nodes
         while True:
             node = next(node for node in turns if node not in asked)
             asked.add(node)
@@ -71,6 +114,7 @@ class Nodes:
                 unreachable = Reason(
                     "unreachable", f"no node answered: {self._urls[node].geturl()}: {outcome}"
                 )
+                hopeless = _hopeless(self._urls[node], outcome) or hopeless
             elif isinstance(outcome, Exception):
                 raise outcome
             else:
@@ -81,18 +125,32 @@ class Nodes:
                 stated, offer = _failure(status, reply)
                 if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
                     raise RefusedError(stated, offer)
+                finishing = finishing or stated.code == _FINISHING
             failures += 1
             if failures % count == 0:
-                give_up = give_up or time.monotonic() + self._retry_seconds
-                if time.monotonic() >= give_up:
-                    raise UnavailableError(stated or unreachable)
+                # One node with a bad certificate is passed over, as long as another replies.
+                if hopeless and not stated:
+                    raise UnavailableError(hopeless)
+                if finishing and time.monotonic() < finish_by:
+                    give_up = None  # the cluster is well, and the answer is paid for
+                else:
+                    give_up = give_up or time.monotonic() + self._retry_seconds
+                    if time.monotonic() >= give_up:
+                        raise UnavailableError(stated or unreachable)
+                finishing = False
                 time.sleep(pause * random.uniform(0.5, 1.5))
                 pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
 
     def _attempt(
-        self, url: SplitResult, method: str, path: str, body: bytes | None, wait_seconds: float
+        self,
+        url: SplitResult,
+        method: str,
+        path: str,
+        body: bytes | None,
+        wait_seconds: float,
+        delivery: Delivery | None,
     ) -> tuple[int, bytes]:
-        # http.client follows no redirect, so the token goes to the configured nodes only.
+        # http.client follows no redirect and uses no proxy, so the token goes to the configured nodes only.
         connection = (
             http.client.HTTPSConnection(url.netloc, timeout=_CONNECT_SECONDS, context=self._tls)
             if url.scheme == "https"
@@ -100,10 +158,25 @@ class Nodes:
         )
         with contextlib.closing(connection):
             connection.connect()
+            if delivery:
+                delivery.begin()
             connection.sock.settimeout(wait_seconds + _REPLY_SECONDS)
             connection.request(method, url.path.rstrip("/") + path, body, self._headers)
             response = connection.getresponse()
             return response.status, response.read()
+
+
+def _hopeless(url: SplitResult, error: Exception) -> Reason | None:
+    """Returns the reason and the remedy, for an error that no retry can mend."""
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return Reason(
+            "untrusted",
+            f"{url.geturl()}: {error.verify_message}; set RATION_CA or ca_file to the authority that "
+            "signed the nodes' certificates, and name the nodes as those do",
+        )
+    if isinstance(error, ssl.SSLError) and error.reason in ("WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE"):
+        return Reason("not_https", f"{url.geturl()}: check the URL, as this port doesn't serve https")
+    return None
 
 
 def _failure(status: int, body: bytes) -> tuple[Reason, Offer | None]:
