@@ -21,7 +21,7 @@ func TestAnExportWaitsOutA503(t *testing.T) {
 
 func TestADownloadThatFallsSilentIsCutShort(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		io.WriteString(w, "part")
+		_, _ = io.WriteString(w, "part")
 		http.NewResponseController(w).Flush()
 		<-r.Context().Done()
 	}))

@@ -39,7 +39,7 @@ func newScript(t *testing.T, replies ...Reply) *script {
 			panic(http.ErrAbortHandler)
 		}
 		w.WriteHeader(reply.Status)
-		w.Write(reply.Body)
+		_, _ = w.Write(reply.Body)
 	}))
 	t.Cleanup(s.Close)
 	return s
@@ -96,7 +96,7 @@ func TestRetriesEndWithTheContext(t *testing.T) {
 }
 
 func TestCertificatesAreChecked(t *testing.T) {
-	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(me.Body) }))
+	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(me.Body) }))
 	node.Config.ErrorLog = log.New(io.Discard, "", 0)
 	node.StartTLS()
 	defer node.Close()

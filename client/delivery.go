@@ -52,7 +52,5 @@ func remedyFor(err error) string {
 
 // isFinishing reports whether a reply says that the job is charged, and its answer is on the way.
 func isFinishing(reply Reply) bool {
-	return reply.Status == http.StatusServiceUnavailable && apitypes.HasCode(reply.Err(), codeFinishing)
+	return reply.Status == http.StatusServiceUnavailable && apitypes.HasCode(reply.Err(), apitypes.CodeFinishing)
 }
-
-const codeFinishing = "finishing"

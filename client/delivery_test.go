@@ -15,7 +15,7 @@ import (
 	"ration/internal/apitypes"
 )
 
-var finishing = apitypes.Errorf(http.StatusServiceUnavailable, codeFinishing, "charged").Reply()
+var finishing = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeFinishing, "charged").Reply()
 
 func TestAJobThatWasNeverSentSaysSo(t *testing.T) {
 	closed := newScript(t, answered)
@@ -67,7 +67,7 @@ func TestAFinishingJobIsAwaitedAsAWaitingOneIs(t *testing.T) {
 		}
 	}
 	c := connect(t, Config{URLs: []string{newScript(t, finishing).URL}, RetryFor: -1})
-	if _, err := c.Submit(t.Context(), "a", countJob, 0); !apitypes.HasCode(err, codeFinishing) {
+	if _, err := c.Submit(t.Context(), "a", countJob, 0); !apitypes.HasCode(err, apitypes.CodeFinishing) {
 		t.Errorf("without a wait: got %v", err)
 	}
 }

@@ -125,6 +125,7 @@ func (c *Client) exchangeOn(ctx context.Context, conn *connection, deadline time
 	if _, err := conn.Write(conn.message); err != nil {
 		return Reply{}, err
 	}
+	//nolint:bodyclose // readReply drains the body, and otherwise the connection is closed
 	response, err := http.ReadResponse(conn.reader, nil)
 	if err != nil {
 		return Reply{}, err

@@ -12,7 +12,7 @@ import (
 func TestASilentNodeIsHedgedAndShunned(t *testing.T) {
 	asked := make(chan string, 10)
 	paused := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		io.Copy(io.Discard, r.Body)
+		_, _ = io.Copy(io.Discard, r.Body)
 		asked <- r.URL.Path
 		<-r.Context().Done()
 	}))
@@ -32,7 +32,7 @@ func TestASilentNodeIsHedgedAndShunned(t *testing.T) {
 func TestASlowNodeThatServesOthersIsNotHedged(t *testing.T) {
 	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		time.Sleep(50 * time.Millisecond)
-		w.Write(answered.Body)
+		_, _ = w.Write(answered.Body)
 	}))
 	defer slow.Close()
 	other := newScript(t, answered)

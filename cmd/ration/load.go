@@ -54,8 +54,8 @@ report of these stays on this machine.`,
 	flags.StringVar(&options.PatientsEncoding, "patients-encoding", "", "`name` of the patient file's encoding, if it differs")
 	flags.StringVar((*string)(&options.INT96), "int96", "", "`utc` or local, for Parquet's INT96 timestamps if the file doesn't say")
 	flags.BoolVar(&options.ExactIDs, "exact-ids", false, "vouch for IDs that look rounded, or differ only in case")
-	command.MarkFlagRequired("from")
-	command.MarkFlagRequired("to")
+	_ = command.MarkFlagRequired("from")
+	_ = command.MarkFlagRequired("to")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		marks := map[string]byte{"": 0, "point": '.', "comma": ','}
 		for _, given := range []string{decimalMark, patientsDecimalMark} {
@@ -92,12 +92,12 @@ func (p *stagedProgress) show(stage load.Stage, done, total int64) {
 		p.clear()
 		p.stage, p.bar = stage, newProgressBar(p.command, string(stage), total)
 	}
-	p.bar.Set64(done)
+	_ = p.bar.Set64(done)
 }
 
 func (p *stagedProgress) clear() {
 	if p.bar != nil {
-		p.bar.Finish()
+		_ = p.bar.Finish()
 	}
 }
 

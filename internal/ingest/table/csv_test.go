@@ -60,7 +60,7 @@ func readAll(t *testing.T, content string, wanted ...string) ([]string, error) {
 func gzipped(text string) string {
 	var packed bytes.Buffer
 	packer := gzip.NewWriter(&packed)
-	packer.Write([]byte(text))
+	_, _ = packer.Write([]byte(text))
 	packer.Close()
 	return packed.String()
 }

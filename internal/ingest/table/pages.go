@@ -39,6 +39,7 @@ type looseCursor struct {
 // isLoose reports whether a column chunk needs a looseCursor.
 func isLoose(chunk *format.ColumnMetaData, writer string) bool {
 	uses := func(encoding format.Encoding) bool { return slices.Contains(chunk.Encoding, encoding) }
+	//nolint:staticcheck // writers still use the deprecated name
 	if uses(format.PlainDictionary) || uses(format.RLEDictionary) {
 		return false
 	}

@@ -79,7 +79,7 @@ func BenchmarkSplit(b *testing.B) {
 			b.SetBytes(int64(len(text)))
 			for b.Loop() {
 				for s := (scanner{dialect: commas, text: text}); s.more(); {
-					s.next()
+					_, _ = s.next()
 				}
 			}
 		})
