@@ -46,7 +46,7 @@ func openOnDisk(b *testing.B, c *catalogtest.Cluster, node transport.NodeID, lin
 func BenchmarkPut(b *testing.B) {
 	for _, shape := range []struct{ nodes, replicas, perSecond int }{{3, 3, 4000}, {3, 3, 30_000}, {40, 5, 4000}} {
 		for _, size := range []int{300, 5000} {
-			for _, linger := range []time.Duration{0, DefaultLinger} {
+			for _, linger := range []time.Duration{0, DefaultLinger, 5 * DefaultLinger} {
 				b.Run(fmt.Sprintf("%d-nodes/%d-a-second/%d-bytes/linger-%v", shape.nodes, shape.perSecond, size, linger), func(b *testing.B) {
 					c := catalogtest.New(b, shape.nodes, 1, shape.replicas)
 					var stores []*Store
