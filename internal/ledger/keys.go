@@ -15,6 +15,8 @@ const (
 	formatV1 = 1
 	// formatV2 logs a charge before its answer exists.
 	formatV2 = 2
+
+	newestFormat = formatV2
 )
 
 // The first byte of a key says what it holds. Numbers are big-endian.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
 	"os/exec"
@@ -16,9 +17,13 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"ration/client"
+	"ration/internal/catalog"
+	"ration/internal/cluster/database"
 	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
@@ -82,6 +87,23 @@ func alterFrames(t *testing.T, segment []byte, change func(frame *raftlog.Frame,
 	}
 }
 
+// swapLedgerFormat changes the number in the header of a node's only shard.
+func swapLedgerFormat(t *testing.T, path string, number byte) (old byte) {
+	db, err := database.Open(vfs.Default, path, new(pebble.Options), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	must(t, err)
+	iterator, err := db.NewIter(nil)
+	must(t, err)
+	for more := iterator.First(); more; more = iterator.Next() {
+		if string(iterator.Key()[8:]) == "\x02h" { // after the store's ID
+			header := slices.Clone(iterator.Value())
+			old, header[1] = header[1], number
+			must(t, db.Set(iterator.Key(), header, pebble.NoSync))
+		}
+	}
+	must(t, errors.Join(iterator.Close(), db.Flush(nil), db.Close()))
+	return old
+}
+
 func TestDataFromALaterReleaseStopsTheNodeAndIsLeftAlone(t *testing.T) {
 	const later = 99
 	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
@@ -114,6 +136,25 @@ func TestDataFromALaterReleaseStopsTheNodeAndIsLeftAlone(t *testing.T) {
 					}
 				})
 			})
+		},
+		"the ledger's entries": func() func() error {
+			return alter(t, data+"/replica/current/log/*.log", func(segment []byte) {
+				alterFrames(t, segment, func(frame *raftlog.Frame, entries []byte) {
+					for _, record := range frame.Records {
+						for _, head := range record.Entries {
+							if record.Group != uint32(catalog.Group) && head.Type == 0 && head.Size > 0 {
+								entries[1] = later // the value of the first field
+							}
+							entries = entries[head.Size:]
+						}
+					}
+				})
+			})
+		},
+		"the ledger's state": func() func() error {
+			setLedgerFormat := func(number byte) (old byte) { return swapLedgerFormat(t, data+"/replica/current/state", number) }
+			old := setLedgerFormat(later)
+			return func() error { setLedgerFormat(old); return nil }
 		},
 	} {
 		undo := upgrade()

@@ -23,9 +23,8 @@ func (s *Store) Get(ctx context.Context, key Key) ([]byte, error) {
 	l := s.layoutOf(s.config.Catalog.View())
 	ranking, keepers := l.Rankings[key.stripe()], l.Keepers(key.stripe())
 	if slices.Contains(keepers, s.self) {
-		if answer, found := s.getFrom(ctx, s.self, key); found {
-			return answer, nil
-		}
+		isSelf := func(node transport.NodeID) bool { return node == s.self }
+		ranking = append([]transport.NodeID{s.self}, slices.DeleteFunc(slices.Clone(ranking), isSelf)...)
 	}
 	// A copy that is handed over during the search is with the keepers at its end.
 	for _, nodes := range [][]transport.NodeID{ranking, keepers} {

@@ -10,17 +10,7 @@ const (
 	scrubRestFactor = 15
 )
 
-// scrubEvery reads every record, at once and then after each interval, so that
-// damage is repaired while other copies are sound. It calls done after each pass.
-func (s *shelf) scrubEvery(interval time.Duration, done func()) {
-	for s.ctx.Err() == nil {
-		s.scrub()
-		done()
-		sleep(s.ctx, interval)
-	}
-	done()
-}
-
+// scrub reads every record, so that damage is repaired while other copies are sound.
 func (s *shelf) scrub() {
 	start := time.Now()
 	var page []Key

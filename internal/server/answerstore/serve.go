@@ -16,7 +16,9 @@ import (
 const (
 	// A message's records are no larger than this, unless there is only one.
 	maxMessageBytes = 2 << 20
-	callTimeout     = 20 * time.Second
+	// maxUnsyncedBytes bounds the memory that a slow disk can tie up. Writes then go elsewhere.
+	maxUnsyncedBytes = 128 << 20
+	callTimeout      = 20 * time.Second
 )
 
 // hasRoom reports whether a message with size bytes of records takes one more.
@@ -104,6 +106,7 @@ func readMessage(shelf *shelf, keys []Key) (records []byte) {
 // An arrival is the records of one call, waiting for a sync.
 type arrival struct {
 	records []record
+	bytes   int
 	result  chan error // has room for the one result
 }
 
@@ -118,7 +121,11 @@ func (s *Store) accept(ctx context.Context, data []byte) error {
 	if err != nil {
 		return err
 	}
-	a := &arrival{records: records, result: make(chan error, 1)}
+	if s.unsyncedBytes.Load() > maxUnsyncedBytes {
+		return fmt.Errorf("the disk of node %d is not keeping up", s.self)
+	}
+	s.unsyncedBytes.Add(int64(len(data)))
+	a := &arrival{records: records, bytes: len(data), result: make(chan error, 1)}
 	if s.ctx.Err() == nil {
 		s.incoming.add(a)
 	}
@@ -140,6 +147,7 @@ func (s *Store) sync(arrivals []*arrival) {
 	}
 	err := s.withShelf(func(shelf *shelf) error { return shelf.write(records) })
 	for _, a := range arrivals {
+		s.unsyncedBytes.Add(-int64(a.bytes))
 		a.result <- err
 	}
 }

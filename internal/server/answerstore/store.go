@@ -69,6 +69,9 @@ type Store struct {
 	incoming *batcher[*arrival]
 	layout   atomic.Pointer[layout.Layout] // the last one computed
 
+	unsyncedBytes atomic.Int64 // of the arrivals
+	scrubbed      atomic.Bool  // every record has been read since the node started
+
 	using  sync.RWMutex // read-locked by users of the shelf
 	shelf  *shelf       // nil while it is closed
 	closed error        // why it is
@@ -181,6 +184,9 @@ type Status struct {
 
 // Status returns what maintenance last found.
 func (s *Store) Status() Status { return *s.report.Load() }
+
+// Scrubbed reports whether every copy has been read since the node started.
+func (s *Store) Scrubbed() bool { return s.scrubbed.Load() }
 
 func (s *Store) layoutOf(view *catalog.View) *layout.Layout {
 	l := s.layout.Load()

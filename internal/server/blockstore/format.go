@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -24,17 +25,17 @@ func CheckFormat(dir string) error {
 	var readers errgroup.Group
 	readers.SetLimit(parallelWrites)
 	for _, file := range files {
-		if _, isBlock := parseFileName(file.Name()); isBlock {
-			readers.Go(func() error { return checkFileFormat(filepath.Join(dir, file.Name())) })
+		if k, isBlock := parseFileName(file.Name()); isBlock {
+			readers.Go(func() error { return checkFileFormat(filepath.Join(dir, file.Name()), k) })
 		}
 	}
 	return readers.Wait()
 }
 
 // checkFileFormat relies on what every format keeps: a file begins with its block's
-// number, and ends with its own and a checksum. A higher number under a wrong
-// checksum is damage, and so is a file that cannot be read.
-func checkFileFormat(path string) error {
+// number, and ends with its key, its own number and a checksum. A higher number
+// beside a wrong key or checksum is damage, and so is a file that cannot be read.
+func checkFileFormat(path string, k key) error {
 	const numberBytes = 4
 	file, _ := os.Open(path)
 	if file == nil {
@@ -60,9 +61,13 @@ func checkFileFormat(path string) error {
 	default:
 		return nil
 	}
+	// One file in 256 that has lost its last byte still ends in a right checksum.
+	want := appendLabel(nil, k)[:trailerBytes-numberBytes-crc32.Size]
+	label := make([]byte, len(want))
+	_, _ = file.ReadAt(label, info.Size()-trailerBytes)
 	sum := crc32.New(castagnoli)
 	_, _ = io.CopyN(sum, file, sumAt) // after an error the checksum is wrong
-	if uint64(sum.Sum32()) != numberAt(sumAt) {
+	if !bytes.Equal(label, want) || uint64(sum.Sum32()) != numberAt(sumAt) {
 		return nil
 	}
 	return newer

@@ -9,6 +9,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/format"
+	"ration/internal/ledger"
 	"ration/internal/server/answerstore"
 	"ration/internal/server/blockstore"
 )
@@ -30,8 +31,7 @@ func checkFormats(dataDir string) error {
 		blockstore.CheckFormat(filepath.Join(dataDir, blocksFolder)),
 		answerstore.CheckFormat(vfs.Default, filepath.Join(dataDir, answersFolder)),
 		replica.CheckFormat(vfs.Default, filepath.Join(dataDir, replicaFolder), replica.FormatChecks{
-			Entry: func(replica.GroupID, []byte) error { return nil },
-			State: func(func([]byte) []byte) error { return nil },
+			Entry: checkEntry, State: ledger.CheckState, // the catalog's state has no key of the ledger's header
 		}),
 	} {
 		if errors.Is(err, format.ErrNewer) {
@@ -39,4 +39,12 @@ func checkFormats(dataDir string) error {
 		}
 	}
 	return nil
+}
+
+// checkEntry leaves the catalog's entries to the catalog, whose copy of them is read first.
+func checkEntry(group replica.GroupID, data []byte) error {
+	if group == catalog.Group {
+		return nil
+	}
+	return ledger.CheckEntry(data)
 }

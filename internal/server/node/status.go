@@ -49,7 +49,7 @@ func (n *node) serveReport(context.Context, transport.NodeID, []byte) ([]byte, e
 		CatalogVersion: n.catalog.View().Version, BlocksMissing: blocks.Missing,
 	}}
 	r.Rollbacks, r.Node.Slow, r.Node.Release = n.host.Rollbacks(), n.host.Slow(), uint32(catalog.ThisRelease)
-	r.Node.Checking = r.Scrubbing
+	r.Node.Checking = r.Scrubbing || !n.answers.Scrubbed()
 	r.Scrubbing = r.Scrubbing && time.Since(n.started) < scrubWait
 	r.Answers = n.reportAnswers()
 	r.Node.AnswersMissing = r.Answers.Missing

@@ -8,14 +8,17 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"ration/client"
+	"ration/internal/apitypes"
 	"ration/test/faults/record"
 )
 
@@ -95,11 +98,14 @@ func (s *Session) Close() {
 	s.http.CloseIdleConnections()
 }
 
-// AwaitHealthy waits until every replica and block is where it should be.
+// AwaitHealthy waits until every replica and block is where it should be, and has been checked.
 func (s *Session) AwaitHealthy(ctx context.Context) (status client.Status, err error) {
 	err = Persist(ctx, func() (err error) {
 		if status, err = s.Admin.Status(ctx); err == nil && !status.Healthy {
 			err = fmt.Errorf("the cluster is not healthy: %q", status.Problems)
+		}
+		if err == nil && slices.ContainsFunc(status.Nodes, func(node apitypes.NodeStatus) bool { return node.Checking }) {
+			err = errors.New("a node is still checking its files")
 		}
 		return err
 	})

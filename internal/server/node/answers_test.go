@@ -1,0 +1,27 @@
+package node
+
+import (
+	"strings"
+	"testing"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+)
+
+func TestHealthWaitsForAnswersOnActiveAndDrainingNodes(t *testing.T) {
+	view := &catalog.View{Arranged: 5, Nodes: []catalog.Node{{ID: 1}, {ID: 2, State: catalog.Draining}}}
+	settled := answersReport{Version: 5}
+	for want, states := range map[string][2]answersReport{
+		"":                                 {settled, settled},
+		"node 1 is fetching 3 answers":     {{Version: 5, Missing: 3}, settled},
+		"node 2 is handing over 4 answers": {settled, {Version: 5, Surplus: 4}},
+		"node 2 has yet to compare its answers with the other nodes'": {settled, {Version: 4}},
+		"node 1 cannot store answers: full":                           {{Fault: "full"}, {Fault: "full"}},
+	} {
+		up := apitypes.NodeStatus{Up: true}
+		problems := answerProblems(view, []report{{Node: up, Answers: &states[0]}, {Node: up, Answers: &states[1]}})
+		if got := strings.Join(problems, "; "); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}

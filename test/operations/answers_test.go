@@ -1,0 +1,69 @@
+package operations
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"ration/client"
+	"ration/internal/day"
+	"ration/internal/lab/synth"
+	"ration/internal/testing/clustertest"
+)
+
+func TestAnswersOutlastEveryDiskAndNodeThatFirstHadThem(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	spec := synth.Spec{From: day.Date(2026, 1, 1), Days: 2, Rows: 100}
+	days := cluster.LoadVisits(synth.Schema(), spec)
+	submit := func(through, job int) []byte {
+		sql := fmt.Sprintf("%s WHERE age > %d", countSQL, job)
+		request := client.JobRequest{SQL: sql, From: days.First, To: days.Last, Rho: "0.0000001"}
+		reply, err := cluster.Through(through).SubmitRaw(t.Context(), fmt.Sprint("job", job), request, 0)
+		if err != nil || reply.Status != http.StatusOK {
+			t.Fatalf("job %d: %d %s: %v", job, reply.Status, reply.Body, err)
+		}
+		return reply.Body
+	}
+	var answers [][]byte
+	for job := range 30 {
+		answers = append(answers, submit(1, job))
+	}
+	// The blocks go once no charge pins them, and then no answer can be computed again.
+	blocks := filepath.Join(cluster.Node(1).Dir, "blocks", "*.block")
+	old, err := filepath.Glob(blocks)
+	must(t, err)
+	cluster.Run("load", "visits", writeVisits(t, cluster), "--from", days.First.String(), "--to", days.Last.String())
+	clustertest.Await(t, func() error {
+		if _, err := os.Stat(old[0]); err == nil {
+			return fmt.Errorf("%s is still there", old[0])
+		}
+		return nil
+	})
+
+	for id := 1; id <= 3; id++ {
+		cluster.Kill(id)
+		must(t, os.RemoveAll(cluster.Node(id).Dir))
+		cluster.Restart(id)
+		cluster.AwaitHealthy()
+	}
+	for id := 1; id <= 2; id++ {
+		cluster.Run("cluster", "add", "--dir", cluster.Dir, "--replace", fmt.Sprint(id))
+		cluster.Restart(3 + id)
+		cluster.Run("cluster", "remove", fmt.Sprint(id))
+	}
+	cluster.Kill(3)
+	for job, want := range answers {
+		if got := submit(4, job); !bytes.Equal(got, want) {
+			t.Errorf("job %d had %s, and now has %s", job, want, got)
+		}
+	}
+}
+
+func writeVisits(t *testing.T, cluster *clustertest.Cluster) string {
+	path := filepath.Join(t.TempDir(), "visits.csv")
+	cluster.Run("synth", "--from", "2026-01-01", "--days", "2", "--rows", "100", "--out", path)
+	return path
+}
