@@ -71,7 +71,7 @@ func Open(fs vfs.FS, path string, options *pebble.Options, logger *slog.Logger, 
 	case err == nil && failure == nil:
 		return db, nil
 	case err == nil:
-		return nil, errors.Join(failure, db.DB.Close())
+		return nil, errors.Join(failure, db.Close())
 	case failure != nil:
 		return nil, failure
 	case errors.As(err, new(syscall.Errno)):
