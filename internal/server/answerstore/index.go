@@ -19,11 +19,8 @@ const (
 	tagTally   = 't' // then a period; holds its stripeTallies
 )
 
-const (
-	// Changes wait in memory until there are this many answers or periods among them.
-	maxRecentAnswers = 8192
-	maxRecentPeriods = 512
-)
+// Changes wait in memory until they concern this many answers.
+const maxRecentAnswers = 4096
 
 // usage describes a segment.
 type usage struct {
@@ -45,7 +42,7 @@ type index struct {
 
 	// Changes that db lacks:
 	recent        map[Key]location // the zero location is a deletion
-	recentTallies map[period]*stripeTallies
+	recentTallies map[period]stripeTallies
 	recentUsages  map[uint32]bool
 }
 
@@ -57,6 +54,20 @@ func segmentKey(segment uint32) []byte {
 
 func tallyKey(p period) []byte {
 	return binary.BigEndian.AppendUint64([]byte{tagTally, byte(p.level)}, p.number)
+}
+
+// splitAtKinds ends Pebble's files where the answers, and each level of tallies, end.
+// Each kind grows at its own end, and a file that had two would overlap all between.
+func splitAtKinds(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	switch {
+	case len(start) == 0:
+		end = []byte{tagAnswer + 1}
+	case start[0] == tagTally && len(start) > 1:
+		end = []byte{tagTally, start[1] + 1}
+	default:
+		end = []byte{start[0] + 1}
+	}
+	return pebble.SpanPolicy{}, end, nil
 }
 
 func encodeNumbers(numbers ...uint32) []byte {
@@ -76,7 +87,7 @@ func decodeLocation(data []byte) location {
 func newIndex(db *pebble.DB) (*index, error) {
 	x := &index{
 		db: db, usages: map[uint32]usage{},
-		recent: map[Key]location{}, recentTallies: map[period]*stripeTallies{}, recentUsages: map[uint32]bool{},
+		recent: map[Key]location{}, recentTallies: map[period]stripeTallies{}, recentUsages: map[uint32]bool{},
 	}
 	answers, err := db.NewIter(&pebble.IterOptions{UpperBound: []byte{tagAnswer + 1}})
 	if err != nil {
@@ -122,18 +133,17 @@ func (x *index) move(c *cursor, key Key, from, to location) error {
 	}
 	for level := range levels {
 		p := periodOf(level, uint64(key.Millis))
-		tallies := x.recentTallies[p]
-		if tallies == nil {
+		tallies, isRecent := x.recentTallies[p]
+		if !isRecent && p.number <= periodOf(level, x.newestMillis).number {
 			value, err := c.get(tallyKey(p), x.commits)
 			if err != nil {
 				return err
 			}
-			tallies = new(decodeTallies(value))
-			x.recentTallies[p] = tallies
+			tallies = bytes.Clone(value)
 		}
-		tallies[key.stripe()] = tallies[key.stripe()].plus(change)
+		x.recentTallies[p] = tallies.add(key.stripe(), change)
 	}
-	if len(x.recent) < maxRecentAnswers && len(x.recentTallies) < maxRecentPeriods {
+	if len(x.recent) < maxRecentAnswers {
 		return nil
 	}
 	return x.commitLocked()
@@ -190,8 +200,7 @@ func (x *index) commitLocked() error {
 		write(segmentKey(segment), encodeNumbers(u.indexed, u.live), present)
 	}
 	for p, tallies := range x.recentTallies {
-		value := tallies.encode()
-		write(tallyKey(p), value, len(value) > 0)
+		write(tallyKey(p), tallies, len(tallies) > 0)
 	}
 	if err != nil {
 		return err
@@ -221,8 +230,7 @@ func (x *index) tallies(chosen selection, level int) (map[period]tally, error) {
 	first, last := periodOf(level, chosen.firstMillis), periodOf(level, chosen.lastMillis)
 	found := map[period]tally{}
 	err := x.each(tallyKey(first), append(tallyKey(last), 0), func(key, value []byte) bool {
-		tallies := decodeTallies(value)
-		total := tallies.total(chosen.stripes)
+		total := stripeTallies(value).total(chosen.stripes)
 		if total.count > 0 {
 			found[period{level, binary.BigEndian.Uint64(key[2:])}] = total
 		}

@@ -62,6 +62,7 @@ func openShelf(ctx context.Context, config Config, segmentBytes uint32, nudge fu
 		CacheSize: indexCacheBytes, MemTableSize: memtableBytes, MemTableStopWritesThreshold: memtables,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBits)
+	options.Experimental.SpanPolicyFunc = splitAtKinds
 	// Hashes don't compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	var err error

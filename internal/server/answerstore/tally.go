@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -66,34 +68,40 @@ func tallyOf(key Key) tally {
 func (t tally) plus(other tally) tally { return tally{t.count + other.count, t.sum + other.sum} }
 func (t tally) negated() tally         { return tally{-t.count, -t.sum} }
 
-// stripeTallies are the tallies of one period.
-type stripeTallies [stripes]tally
+// stripeTallies are the tallies of one period that are not empty, in order of stripe
+// and as they are stored: each is a stripe, a count and a sum.
+type stripeTallies []byte
 
-const encodedTallyBytes = 1 + 8 + 8
+const (
+	countAt    = 1
+	sumAt      = countAt + 8
+	tallyBytes = sumAt + 8
+)
 
-// encode writes the stripe, count and sum of each tally that is not empty.
-func (t *stripeTallies) encode() []byte {
-	var data []byte
-	for stripe, each := range t {
-		if each.count > 0 {
-			data = binary.BigEndian.AppendUint64(append(data, byte(stripe)), each.count)
-			data = binary.BigEndian.AppendUint64(data, each.sum)
-		}
-	}
-	return data
+func decodeTally(data []byte) tally {
+	return tally{binary.BigEndian.Uint64(data[countAt:]), binary.BigEndian.Uint64(data[sumAt:])}
 }
 
-func decodeTallies(data []byte) (t stripeTallies) {
-	for ; len(data) >= encodedTallyBytes; data = data[encodedTallyBytes:] {
-		t[data[0]] = tally{binary.BigEndian.Uint64(data[1:]), binary.BigEndian.Uint64(data[9:])}
+// add changes a stripe's tally in place, as append does.
+func (t stripeTallies) add(stripe int, change tally) stripeTallies {
+	at := tallyBytes * sort.Search(len(t)/tallyBytes, func(i int) bool { return int(t[i*tallyBytes]) >= stripe })
+	if at == len(t) || int(t[at]) != stripe {
+		empty := [tallyBytes]byte{byte(stripe)}
+		t = slices.Insert(t, at, empty[:]...)
 	}
+	changed := decodeTally(t[at:]).plus(change)
+	if changed.count == 0 {
+		return slices.Delete(t, at, at+tallyBytes)
+	}
+	binary.BigEndian.PutUint64(t[at+countAt:], changed.count)
+	binary.BigEndian.PutUint64(t[at+sumAt:], changed.sum)
 	return t
 }
 
-func (t *stripeTallies) total(chosen stripeSet) (total tally) {
-	for stripe, each := range t {
-		if chosen.has(stripe) {
-			total = total.plus(each)
+func (t stripeTallies) total(chosen stripeSet) (total tally) {
+	for each := range slices.Chunk(t, tallyBytes) {
+		if chosen.has(int(each[0])) {
+			total = total.plus(decodeTally(each))
 		}
 	}
 	return total
