@@ -97,6 +97,7 @@ type Controller struct {
 
 	config      Config
 	connections *connections
+	company     company
 	view        atomic.Pointer[catalog.View] // the last one followed
 	users       sync.Map                     // from a user's ID to its *account
 }

@@ -2,19 +2,25 @@ package admission
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"ration/internal/catalog"
 )
 
 const (
-	// A user's requests are spaced out to requestsPerCore a second for each core,
-	// after a burst of paceBurst's worth. That bounds the work which is over too
-	// soon to queue for a core: reading a request, refusing it, writing a reply.
-	requestsPerCore = 2500
-	paceBurst       = 20 * time.Millisecond
-	// These many bytes of a request, or of a reply, count as one more request.
-	requestBytesPerPace, replyBytesPerPace = 2 << 10, 32 << 10
+	// A user's requests are spaced out to requestsPerProcessor a second for each
+	// processor, after a burst of paceBurst's worth. That bounds the work which is
+	// over too soon to queue for a core: reading a request, writing a reply.
+	requestsPerProcessor = 1200
+	paceBurst            = 50 * time.Millisecond
+	// These many bytes of a request, a reply or a stream count as one more request.
+	requestBytesPerPace, replyBytesPerPace, streamBytesPerPace = 2 << 10, 32 << 10, 4 << 10
+	// A faulty request counts as this many more, as it may have been planned first.
+	faultPace = 7
+	// A job counts as this many more for companyTime after another user's. That keeps
+	// one user's jobs from forming a queue at the ledger, where nobody can pass.
+	companyPace, companyTime = 3, time.Second
 
 	storagePeriod = 24 * time.Hour
 )
@@ -34,7 +40,34 @@ func (a *allowance) spend(now time.Time, refill time.Duration) time.Duration {
 
 // paceOf returns the time that this many requests use of a user's pace.
 func (c *Controller) paceOf(requests int64) time.Duration {
-	return time.Duration(requests) * time.Second / time.Duration(requestsPerCore*c.config.Cores)
+	return time.Duration(requests) * time.Second / time.Duration(requestsPerProcessor*c.config.Processors)
+}
+
+// slow counts this many more requests against a user, and returns how long their next one will wait.
+func (c *Controller) slow(a *account, requests int64) time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.pace.spend(time.Now(), c.paceOf(requests)) - paceBurst
+}
+
+// company knows whether more than one user has sent jobs of late.
+type company struct {
+	mutex   sync.Mutex
+	last    uint32
+	lastAt  time.Time
+	otherAt time.Time // of the last job that was not last's
+}
+
+// join notes a user's job, and reports whether they have company.
+func (c *company) join(user uint32) bool {
+	now := time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if user != c.last {
+		c.last, c.otherAt = user, c.lastAt
+	}
+	c.lastAt = now
+	return now.Sub(c.otherAt) < companyTime
 }
 
 // MayStore fails with ErrStorageSpent if the context's user may start no new job for now.

@@ -6,8 +6,13 @@ import (
 	"time"
 )
 
-// largestTakeParts makes any one take fit beside what another user holds.
-const largestTakeParts = 4
+const (
+	// largestTakeParts makes any one take fit beside what another user holds.
+	largestTakeParts = 4
+	// A user's queue that has lasted LeastQueueing is an overload, which waiting does
+	// not cure. A caller who offered no wait then has shedAfter to reach its front.
+	shedAfter = 50 * time.Millisecond
+)
 
 // Pool shares something that is held for a while and cannot be taken back.
 //
@@ -26,8 +31,9 @@ type Pool struct {
 
 type holder struct {
 	place
-	held  int64
-	takes queue[*take]
+	held        int64
+	takes       queue[*take]
+	queuedSince time.Time // when takes was last empty
 }
 
 // wants is what the holder will have once its next take is granted.
@@ -73,6 +79,12 @@ func (p *Pool) Take(ctx context.Context, amount int64) (*Hold, error) {
 	}
 	p.arrivals++
 	own := &take{amount: hold.amount, arrival: p.arrivals, granted: make(chan struct{})}
+	now := time.Now()
+	if len(hold.holder.takes) == 0 {
+		hold.holder.queuedSince = now
+	} else if caller.hurried && now.Sub(hold.holder.queuedSince) > LeastQueueing {
+		caller.queueUntil = now.Add(shedAfter)
+	}
 	hold.holder.takes.put(own)
 	p.takes++
 	p.reconsider(hold.holder)

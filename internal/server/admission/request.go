@@ -22,6 +22,7 @@ var ErrDeadline = &Error{"deadline_passed",
 type caller struct {
 	user       uint32
 	queueUntil time.Time // zero if it may queue for as long as the context lasts
+	hurried    bool      // its caller has offered no wait
 	request    *Request  // nil if no request is open for it
 }
 
@@ -86,7 +87,7 @@ func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Contex
 	}
 	now, queueing := time.Now(), max(arrival.Wait, LeastQueueing)
 	r := &Request{arrival: arrival, controller: c, account: c.accountOf(arrival.User), holds: []*Hold{hold}}
-	r.caller = caller{user: arrival.User, queueUntil: now.Add(queueing), request: r}
+	r.caller = caller{user: arrival.User, queueUntil: now.Add(queueing), hurried: arrival.Wait == 0, request: r}
 	ctx, r.cancel = context.WithCancelCause(context.WithValue(ctx, callerKey{}, &r.caller))
 	if arrival.Timeout == 0 {
 		arrival.Timeout = WorkTimeout
@@ -138,11 +139,20 @@ func (r *Request) Revoked(view *catalog.View) error {
 
 // Receiving counts more bytes of the request's body. It fails with ErrTooManyOpen.
 func (r *Request) Receiving(ctx context.Context, bytes int64) error {
-	r.account.mutex.Lock()
-	r.account.pace.spend(time.Now(), r.controller.paceOf(bytes/requestBytesPerPace))
-	r.account.mutex.Unlock()
+	r.controller.slow(r.account, bytes/requestBytesPerPace)
 	return r.controller.Grow(ctx, bodyCopies*bytes)
 }
+
+// Streaming waits until the user's pace allows more bytes of a long reply.
+func (r *Request) Streaming(ctx context.Context, bytes int) error {
+	if delay := r.controller.slow(r.account, 1+int64(bytes/streamBytesPerPace)); delay > 0 {
+		return sleep(ctx, delay)
+	}
+	return context.Cause(ctx)
+}
+
+// Faulty notes that the request is refused for what it says.
+func (r *Request) Faulty() { r.controller.slow(r.account, faultPace) }
 
 // Replying counts a reply against the user until Leave, in place of what was
 // reserved to make it. So a client that reads slowly holds up only its own user.

@@ -46,7 +46,7 @@ type exportBody struct {
 }
 
 func (b *exportBody) Write(data []byte) (int, error) {
-	if err := b.ended(); err != nil {
+	if err := b.admitted.Streaming(b.ctx, len(data)); err != nil {
 		return 0, err
 	}
 	if !b.started {

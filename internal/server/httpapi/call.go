@@ -45,6 +45,9 @@ func (c *call) reply(reply apitypes.Reply) error {
 		} else if reply.Status == http.StatusServiceUnavailable && c.ended() == admission.ErrDeadline {
 			reply = c.server.explain(c, admission.ErrDeadline).Reply()
 		}
+		if reply.Status == http.StatusBadRequest {
+			c.admitted.Faulty()
+		}
 		c.admitted.Replying(c.ctx, cap(reply.Body))
 	}
 	header := c.writer.Header()

@@ -57,7 +57,7 @@ func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
 			err = handler(c)
 		}
 		if err != nil {
-			c.reply(s.explain(c, err).Reply())
+			_ = c.reply(s.explain(c, err).Reply()) // it never fails
 		}
 	}
 }

@@ -1,0 +1,119 @@
+package admission
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func as(t *testing.T, user uint32) context.Context { return For(t.Context(), user) }
+
+func TestEachGreedyUserLeavesRoomForTheNext(t *testing.T) {
+	p := NewPool(1024)
+	for user, want := range []int{512, 256, 128, 64} {
+		taken := 0
+		for p.TryTake(as(t, uint32(user)), 1) != nil {
+			taken++
+		}
+		if taken != want {
+			t.Errorf("user %d took %d, want %d", user, taken, want)
+		}
+	}
+}
+
+func TestWhoeverWouldHoldLeastGoesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPool(100)
+		blocker := p.Count(as(t, 9), 100)
+		p.Count(as(t, 1), 10)
+		var order []int64
+		for _, c := range []struct {
+			user   uint32
+			amount int64
+		}{{1, 9}, {1, 2}, {2, 15}, {3, 3}} {
+			go func() {
+				if _, err := p.Take(as(t, c.user), c.amount); err == nil {
+					order = append(order, c.amount)
+				}
+			}()
+			synctest.Wait()
+		}
+		for left := int64(99); left >= 0; left-- {
+			blocker.Shrink(left)
+			synctest.Wait()
+		}
+		if want := []int64{3, 2, 15, 9}; !slices.Equal(order, want) {
+			t.Errorf("got %v, want %v", order, want)
+		}
+	})
+}
+
+func TestATakeQueuesForAsLongAsItsCallerOffered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newController()
+		c.Memory.Count(as(t, 1), c.Memory.Usage().Capacity/2)
+		for offered, want := range map[time.Duration]time.Duration{0: LeastQueueing, 30 * time.Second: 30 * time.Second} {
+			ctx, request, _ := c.Enter(t.Context(), Arrival{User: 1, Wait: offered})
+			start := time.Now()
+			if err := c.Reserve(ctx, 1); err != ErrOverloaded || time.Since(start) != want {
+				t.Errorf("offered %v: got %v after %v", offered, err, time.Since(start))
+			}
+			request.Leave()
+		}
+		if err := c.Reserve(as(t, 2), 1<<20); err != nil {
+			t.Errorf("another user got %v", err)
+		}
+	})
+}
+
+func TestAStandingQueueShedsOnlyItsUsersHurriedRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newController()
+		c.Memory.Count(as(t, 9), c.Memory.Usage().Capacity)
+		queueing := func(user uint32, wait time.Duration) time.Duration {
+			ctx, request, _ := c.Enter(t.Context(), Arrival{User: user, Wait: wait})
+			defer request.Leave()
+			start := time.Now()
+			_ = c.Reserve(ctx, 1) // the pool is full
+			return time.Since(start)
+		}
+		go queueing(1, time.Minute)
+		time.Sleep(2 * LeastQueueing)
+		got := []time.Duration{queueing(1, 0), queueing(1, 5*time.Second), queueing(2, 0)}
+		if want := []time.Duration{shedAfter, 5 * time.Second, LeastQueueing}; !slices.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	})
+}
+
+func TestAPoolLosesNothingWhateverIsCancelledOrResized(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPool(40)
+		var takers sync.WaitGroup
+		for i := range 500 {
+			takers.Go(func() {
+				ctx, cancel := context.WithTimeout(as(t, uint32(i%7)), rand.N(50*time.Second))
+				defer cancel()
+				if i%2 == 0 {
+					ctx = as(t, uint32(i%7))
+				}
+				hold, err := p.Take(ctx, 1+rand.Int64N(30))
+				if err != nil && i%2 == 0 {
+					t.Error(err)
+				}
+				time.Sleep(time.Second)
+				p.resize(8 + rand.Int64N(40))
+				hold.Release()
+				hold.Release()
+			})
+		}
+		takers.Wait()
+		if usage := p.Usage(); usage.Used != 0 || usage.Waiting != 0 {
+			t.Errorf("got %+v", usage)
+		}
+	})
+}
