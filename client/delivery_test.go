@@ -1,7 +1,6 @@
 package client
 
 import (
-	"crypto/x509"
 	"errors"
 	"io"
 	"log"
@@ -30,7 +29,7 @@ func TestAJobThatWasNeverSentSaysSo(t *testing.T) {
 	for _, job := range []JobRequest{countJob, large} {
 		for want, config := range map[string]Config{
 			"no node answered":    {URLs: []string{closed.URL}, RetryFor: -1},
-			"set RATION_CA":       {URLs: []string{untrusted.URL, closed.URL}, RootCAs: x509.NewCertPool(), RetryFor: time.Hour},
+			"set RATION_CA":       {URLs: []string{untrusted.URL, closed.URL}, RetryFor: time.Hour},
 			"doesn't serve https": {URLs: []string{plain}, RetryFor: time.Hour},
 		} {
 			_, err := connect(t, config).Query(t.Context(), job)

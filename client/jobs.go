@@ -88,7 +88,8 @@ func (c *Client) Submit(ctx context.Context, id string, job JobRequest, wait tim
 func (c *Client) SubmitRaw(ctx context.Context, id string, job JobRequest, wait time.Duration) (Reply, error) {
 	// Without a wait a node replies as soon as the job is answered or queued, so
 	// its silence can be told from a wait for budget.
-	submit := request{method: http.MethodPut, body: jobBody(job), delivery: new(delivery), finishBy: time.Now().Add(wait)}
+	submit := request{method: http.MethodPut, body: jobBody(job), delivery: new(delivery)}
+	submit.finishBy = time.Now().Add(wait)
 	reply, err := c.sendJob(ctx, id, submit, 0)
 	if err != nil || reply.Status != http.StatusAccepted || wait <= 0 {
 		return reply, err

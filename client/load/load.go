@@ -117,8 +117,9 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 		return nil, err
 	}
 	l.rows, err = ingest.Read(ctx, ticket.Schema, ticket.HashKey, path, ingest.Options{
-		Days: l.days, PatientFile: options.PatientFile, DateFormat: options.DateFormat, DecimalMark: options.DecimalMark,
-		Encoding: options.Encoding, INT96: options.INT96, ExactIDs: options.ExactIDs,
+		Days: l.days, PatientFile: options.PatientFile, DateFormat: options.DateFormat,
+		DecimalMark: options.DecimalMark,
+		Encoding:    options.Encoding, INT96: options.INT96, ExactIDs: options.ExactIDs,
 		PatientsDecimalMark: options.PatientsDecimalMark, PatientsEncoding: options.PatientsEncoding,
 		Progress: func(done, total int64) { options.Progress(Reading, done, total) },
 	})
@@ -133,7 +134,8 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 			report.Dataset = ticket.Schema.Name
 			return report, nil
 		}
-		passing := apitypes.HasCode(err, apitypes.CodeLoadConflict) || apitypes.HasCode(err, apitypes.CodeLoadIncomplete)
+		passing := apitypes.HasCode(err, apitypes.CodeLoadConflict) ||
+			apitypes.HasCode(err, apitypes.CodeLoadIncomplete)
 		if attempt == loadAttempts || !passing {
 			return nil, err
 		}
@@ -182,8 +184,9 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 		return nil, unchanged(ctx, err)
 	}
 	if counts.Repeats > 0 && counts.Added > 0 && l.options.Repeats == "" {
-		return nil, unchanged(ctx, fmt.Errorf("beside %d new rows, the file has %d that equal stored ones in patient, day and every declared column; "+
-			"give --repeats skip if it overlaps an earlier file, or --repeats keep if they are further visits", counts.Added, counts.Repeats))
+		return nil, unchanged(ctx, fmt.Errorf("beside %d new rows, the file has %d that equal stored ones "+
+			"in patient, day and every declared column; give --repeats skip if it overlaps an earlier file, "+
+			"or --repeats keep if they are further visits", counts.Added, counts.Repeats))
 	}
 	report := &Report{From: l.days.First, To: l.days.Last, LoadedDays: ticket.LoadedDays, Report: l.rows.Report()}
 	if l.options.DryRun {
@@ -203,7 +206,8 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 // checkDates refuses a range that is more likely mistyped than meant, where it would do harm.
 func (l *loader) checkDates(ticket apitypes.LoadTicket) error {
 	if file := l.rows.Report(); !l.options.Append && ticket.LoadedDays > 0 && file.Kept == 0 && file.Rows > 0 {
-		return fmt.Errorf("none of the file's rows falls in %s, so loading it would empty days that are loaded; check the file and the dates, or load a header alone to empty them", l.days)
+		return fmt.Errorf("none of the file's rows falls in %s, so loading it would empty days that are loaded; "+
+			"check the file and the dates, or load a header alone to empty them", l.days)
 	}
 	if ticket.PacedFrom == nil || l.days.Last <= *ticket.PacedFrom+mostDaysAhead {
 		return nil
@@ -213,8 +217,9 @@ func (l *loader) checkDates(ticket apitypes.LoadTicket) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("%s is more than %d days after today, the newest loaded day and the file's last row; check the year. "+
-		"Budget unlocks by age, counted from the newest day, and a loaded day cannot be taken back", l.days.Last, mostDaysAhead)
+	return fmt.Errorf("%s is more than %d days after today, the newest loaded day and the file's last row; "+
+		"check the year. Budget unlocks by age, counted from the newest day, "+
+		"and a loaded day cannot be taken back", l.days.Last, mostDaysAhead)
 }
 
 func (l *loader) uploadAll(ctx context.Context, id string) (counts apitypes.Upload, err error) {
@@ -225,7 +230,10 @@ func (l *loader) uploadAll(ctx context.Context, id string) (counts apitypes.Uplo
 	uploads.SetLimit(min(max(runtime.GOMAXPROCS(0), 4), 16))
 	for next := l.days.First; next <= l.days.Last; {
 		days, size := day.Range{First: next, Last: next}, l.rows.Bytes(next)
-		for next++; next <= l.days.Last && days.Len() < apitypes.MaxUploadDays && size+l.rows.Bytes(next) <= uploadBytes; next++ {
+		for next++; next <= l.days.Last; next++ {
+			if days.Len() >= apitypes.MaxUploadDays || size+l.rows.Bytes(next) > uploadBytes {
+				break
+			}
 			days.Last, size = next, size+l.rows.Bytes(next)
 		}
 		weight := int64(min(size, flyingBytes))

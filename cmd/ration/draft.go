@@ -24,7 +24,8 @@ header goes into it, because a schema is public. It needs no cluster.`,
 			if err != nil {
 				return err
 			}
-			return printResult(command, map[string]string{"schema": string(text)}, func(w io.Writer) { _, _ = w.Write(text) })
+			result := map[string]string{"schema": string(text)}
+			return printResult(command, result, func(w io.Writer) { _, _ = w.Write(text) })
 		},
 	}
 	command.Flags().StringVar(&encoding, "encoding", "", "`name` of the encoding of CSV, such as windows-1252")

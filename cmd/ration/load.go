@@ -49,10 +49,14 @@ report of these stays on this machine.`,
 	flags.StringVar(&options.PatientFile, "patients", "", "patient `file` to join, if the schema has patients")
 	flags.StringVar(&options.DateFormat, "date-format", "", "`format` of the dates, such as MM/DD/YYYY, in place of the schema's")
 	flags.StringVar(&decimalMark, "decimal-mark", "", "`point` or comma, for a file with numbers such as 1,234")
-	flags.StringVar(&options.Encoding, "encoding", "", "`name` of the encoding of CSV, such as windows-1252 (default UTF-8)")
-	flags.StringVar(&patientsDecimalMark, "patients-decimal-mark", "", "`point` or comma, if the patient file's differs")
-	flags.StringVar(&options.PatientsEncoding, "patients-encoding", "", "`name` of the patient file's encoding, if it differs")
-	flags.StringVar((*string)(&options.INT96), "int96", "", "`utc` or local, for Parquet's INT96 timestamps if the file doesn't say")
+	flags.StringVar(&options.Encoding, "encoding", "",
+		"`name` of the encoding of CSV, such as windows-1252 (default UTF-8)")
+	flags.StringVar(&patientsDecimalMark, "patients-decimal-mark", "",
+		"`point` or comma, if the patient file's differs")
+	flags.StringVar(&options.PatientsEncoding, "patients-encoding", "",
+		"`name` of the patient file's encoding, if it differs")
+	flags.StringVar((*string)(&options.INT96), "int96", "",
+		"`utc` or local, for Parquet's INT96 timestamps if the file doesn't say")
 	flags.BoolVar(&options.ExactIDs, "exact-ids", false, "vouch for IDs that look rounded, or differ only in case")
 	_ = command.MarkFlagRequired("from")
 	_ = command.MarkFlagRequired("to")

@@ -100,7 +100,8 @@ func TestStrayQuotationMarksStopTheLoad(t *testing.T) {
 			"1,2026-12-01,1,\"hit my head\n2,2026-12-01,1,\n3,2026-12-01,1,cut of 2\"\n",
 		"line 3 opens a quotation mark that line 4 closes": "note;id;date;x\r\n" +
 			";1;2026-12-01;1\r\n\"hit;2;2026-12-01;1\r\n2\";3;2026-12-01;1\r\n",
-		"line 2 opens a quotation mark that line 3 closes": "id,a,date,x,b\n1,\"hit,2026-12-01,1,\n2,,2026-12-01,1,2\"\n",
+		"line 2 opens a quotation mark that line 3 closes": "id,a,date,x,b\n" +
+			"1,\"hit,2026-12-01,1,\n2,,2026-12-01,1,2\"\n",
 		"line 4 opens a quotation mark that line 5 closes": "id,date,x,note\n\n\n1,,1,\"hit\n2,2026-12-01,1,2\"\n",
 	} {
 		_, _, err := readDays(s, write(t, text), Options{Days: december})
@@ -160,7 +161,8 @@ func TestAFolderIsOneTable(t *testing.T) {
 }
 
 func TestAnEncodingIsNamedAndAccentsMatch(t *testing.T) {
-	s := testSchema(t, "columns: {town: {type: category, values: [Z\u00fcrich, Gene\u0300ve]}, cost: {type: integer, min: 0, max: 9}}")
+	s := testSchema(t, "columns: {town: {type: category, values: [Z\u00fcrich, Gene\u0300ve]}, "+
+		"cost: {type: integer, min: 0, max: 9}}")
 	const clean = "id,date,town,cost\nJos\u00e9,2026-12-01,Z\u00fcrich,5\n2,2026-12-01,Gene\u0300ve,5\n"
 	const excel = "id,date,town,cost\nJos\xe9,2026-12-01,Z\xfcrich,5\n2,2026-12-01,Gen\xe8ve,5 \x80\n"
 	expectTwin(t, s, write(t, strings.ReplaceAll(clean, "\u00fc", "u\u0308")), Options{}, clean)
@@ -198,8 +200,10 @@ columns:
 }
 
 func TestTypographyChangesNoValue(t *testing.T) {
-	s := testSchema(t, `columns: {town: {type: category, values: ["St. John's", A-1, 100000]}, x: {type: integer, min: 0, max: 99}}`)
-	const typed = "id,date,town,x\n1,２０２６-12-01,St.\u00a0John’s,１２\n2,2026-12-01,A–1\x00,\u200b3\n3,2026-12-01,1e+05,4\n"
+	s := testSchema(t, `columns: {town: {type: category, values: ["St. John's", A-1, 100000]}, `+
+		`x: {type: integer, min: 0, max: 99}}`)
+	const typed = "id,date,town,x\n1,２０２６-12-01,St.\u00a0John’s,１２\n" +
+		"2,2026-12-01,A–1\x00,\u200b3\n3,2026-12-01,1e+05,4\n"
 	const clean = "id,date,town,x\n1,2026-12-01,St. John's,12\n2,2026-12-01,A-1,3\n3,2026-12-01,100000,4\n"
 	expectTwin(t, s, write(t, typed), Options{}, clean)
 }

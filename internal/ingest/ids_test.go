@@ -138,7 +138,9 @@ func TestIDsThatMayBeOnePatientStopTheLoad(t *testing.T) {
 }
 
 func TestRoundedIDsStopTheLoad(t *testing.T) {
-	for _, id := range []string{"1.23457E+15", "1,23457E+15", "1.23457E+11", "1E+11", "1.23457e+06", "8.8e+17", "1e+16", "8.8E17"} {
+	for _, id := range []string{
+		"1.23457E+15", "1,23457E+15", "1.23457E+11", "1E+11", "1.23457e+06", "8.8e+17", "1e+16", "8.8E17",
+	} {
 		for _, rules := range []schema.IDRules{schema.NarrowIDRules, schema.WideIDRules} {
 			_, err := hashesOf(t, rules, Options{}, id)
 			expectError(t, err, "may have rounded")

@@ -85,8 +85,9 @@ func (t *patientTable) build(gathered []*[]uint32, from *layout) error {
 			}
 			for f, field := range from.fields {
 				if slot[slotHeadWords+f] != patient[slotHeadWords+f] {
+					first, second := min(slot[2], patient[2]), max(slot[2], patient[2])
 					return fmt.Errorf("%s and %s give one patient two values of %s; keep one row for each patient",
-						from.file.Where(int64(min(slot[2], patient[2]))), from.file.Where(int64(max(slot[2], patient[2]))), field.header)
+						from.file.Where(int64(first)), from.file.Where(int64(second)), field.header)
 				}
 			}
 		}

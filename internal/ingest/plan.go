@@ -65,7 +65,7 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 	case len(hashKey) < 16:
 		return nil, errors.New("the dataset's hash key is shorter than 16 bytes")
 	case s.Unit.IDRules > schema.WideIDRules:
-		return nil, fmt.Errorf("%s was created by a newer release, which spells IDs in other ways; load it with that", s.Name)
+		return nil, fmt.Errorf("%s was created by a newer release, with other rules for IDs; load it with that", s.Name)
 	case options.INT96 != "" && options.INT96 != table.UTC && options.INT96 != table.Local:
 		return nil, fmt.Errorf("--int96 is utc or local, not %q", options.INT96)
 	case s.PatientKey != "" && options.PatientFile == "":

@@ -145,7 +145,8 @@ func (r *Report) gather(coders []*coder) error {
 		rounding.merge(&coder.rounding)
 	}
 	if open := numbers.settle(layout.file.Semicolons); open.line != 0 {
-		return fmt.Errorf("%s: %s is %s, where the mark could set off thousands or a fraction; give %s point or %[4]s comma%s",
+		return fmt.Errorf("%s: %s is %s, where the mark could set off thousands or a fraction; "+
+			"give %s point or %[4]s comma%s",
 			layout.file.Where(open.line), open.header, open.text, layout.flag("decimal-mark"), numbers.contradiction())
 	}
 	return rounding.settle(layout)

@@ -47,7 +47,8 @@ func (r *roundingCheck) note(id []byte, line int64) {
 	if len(id) > len(firstSharedDouble) || string(id) >= firstSharedDouble {
 		double, _ := strconv.ParseFloat(string(id), 64)
 		r.ruledOut[exactDouble] = r.ruledOut[exactDouble] || strconv.FormatFloat(double, 'f', 0, 64) != string(id)
-		r.ruledOut[shortestDouble] = r.ruledOut[shortestDouble] || strconv.FormatFloat(double, 'f', -1, 64) != string(id)
+		r.ruledOut[shortestDouble] = r.ruledOut[shortestDouble] ||
+			strconv.FormatFloat(double, 'f', -1, 64) != string(id)
 	} else if r.ruledOut[spreadsheet] {
 		return // it fits a double, so it says nothing more
 	}
@@ -88,5 +89,6 @@ func (r *roundingCheck) settle(of *layout) error {
 	}
 	return fmt.Errorf("every ID of more than %d digits, such as %s on %s, is a number that a spreadsheet or floating "+
 		"point has rounded, so patients can't be told apart; export %s as text from the original source, "+
-		"or give --exact-ids if the IDs really are so", spreadsheetDigits, example, of.file.Where(r.samples[example]), of.key)
+		"or give --exact-ids if the IDs really are so",
+		spreadsheetDigits, example, of.file.Where(r.samples[example]), of.key)
 }

@@ -33,7 +33,8 @@ func TestACompressedPageOfOnlyNulls(t *testing.T) {
 	page := func(rows, nulls int32, level byte, values, packed []byte) []byte {
 		levels := []byte{byte(rows) << 1, level}
 		header := format.PageHeader{Type: format.DataPageV2}
-		header.UncompressedPageSize, header.CompressedPageSize = int32(len(levels)+len(values)), int32(len(levels)+len(packed))
+		header.UncompressedPageSize = int32(len(levels) + len(values))
+		header.CompressedPageSize = int32(len(levels) + len(packed))
 		header.DataPageHeaderV2.Valid = true
 		header.DataPageHeaderV2.V = format.DataPageHeaderV2{
 			NumValues: rows, NumRows: rows, NumNulls: nulls, DefinitionLevelsByteLength: int32(len(levels)),
@@ -57,7 +58,9 @@ func TestEveryFloat16HasASpellingOfItsOwn(t *testing.T) {
 	spell := func(bits uint16) string {
 		return string(appendFloat16(nil, parquet.FixedLenByteArrayValue(binary.LittleEndian.AppendUint16(nil, bits))))
 	}
-	for bits, want := range map[uint16]string{0: "0", 0x3431: "0.262", 0x5090: "36.5", 0xc000: "-2", 0x7bff: "65504", 0x7e00: "NaN"} {
+	for bits, want := range map[uint16]string{
+		0: "0", 0x3431: "0.262", 0x5090: "36.5", 0xc000: "-2", 0x7bff: "65504", 0x7e00: "NaN",
+	} {
 		if got := spell(bits); got != want {
 			t.Errorf("%#x: got %s, want %s", bits, got, want)
 		}
