@@ -35,3 +35,18 @@ I had assumed that rounded IDs always show an exponent. But a double can be prin
 in number format writes 880000000000123000. One such ID proves nothing, since one sound 18-digit ID in 128 is a double. A file is
 refused if every long ID is one, and chance would explain that less than once in a million. IDs with zeros in their low bits by
 design can trip this, which is what `--exact-ids` is for.
+
+## What the checks cost
+
+`go test ./internal/ingest -run - -bench Read -cpu 2 -rows 1000000`, in million rows/s, medians of five runs on a machine so busy
+that runs differ by 20%. CSV seemed to lose about 5% to the checks (2.12 to 2.01), so a small table of recent short values now stands
+in front of each category's map, which a profile showed at 6%. With it:
+
+| File | Before the checks | After |
+|---|---|---|
+| CSV | 2.12 | 2.14 |
+| Gzipped CSV, with a newer `klauspost/compress` | 1.52 | 1.91 |
+| Parquet | 2.20 | 2.28 |
+| An export with UUIDs and a patient file | 1.80 | 1.76 |
+
+Only the gzip row differs by more than the noise.

@@ -27,6 +27,7 @@ type coder struct {
 	ids      idSpeller
 	usualID  []byte // a buffer
 	rounding roundingCheck
+	recent   []recentCodes // for each field
 
 	// findings has an entry for each field, then each of the schema's columns
 	// (used by the derived ones), and last for whole rows.
@@ -45,6 +46,7 @@ func newCoder(plan *plan, layout *layout) *coder {
 		numbers: numberReader{mark: layout.decimalMark},
 		typed:   numberReader{mark: '.'},
 		ids:     newIDSpeller(plan.schema, plan.options.ExactIDs, layout.encoding != nil),
+		recent:  make([]recentCodes, len(layout.fields)),
 		vectors: make([][]uint32, len(layout.fields)),
 	}
 	for _, field := range layout.fields {
@@ -158,7 +160,7 @@ func (c *coder) codeFields(first int) error {
 			case field.column == nil:
 				vector[i], problem, err = field.date(text)
 			case field.column.Type == schema.Category:
-				vector[i], problem = field.category(text)
+				vector[i], problem = c.recent[f].category(field, text)
 			case field.column.Type == schema.Boolean:
 				vector[i], problem = boolean(text)
 			default:
