@@ -75,6 +75,10 @@ var faults = []fault{
 	}},
 	{"", (*world).harmDisk},
 	{"", (*world).harmDisk},
+	{"", (*world).addNode},
+	{"", (*world).drainNode},
+	{"", (*world).replaceNode},
+	{"", (*world).loseEveryDisk},
 	{"", (*world).plotAmnesia},
 	{"", (*world).rollBackMachine},
 }
@@ -243,12 +247,9 @@ func (w *world) plotLateReservation(*node) {
 
 // movePlacement gives a shard new nodes, which the nodes learn one by one.
 func (w *world) movePlacement(*node) {
-	w.placement = maps.Clone(w.placement)
-	w.placement[groupOf(w.random.IntN(w.shards))] = w.drawPlacement()
-	w.logf("placement %v", w.placement)
-	for _, n := range w.nodes {
-		w.undoAfter(w.between(0, time.Second), func() { n.learnPlacement(w.placement) })
-	}
+	placement := maps.Clone(w.placement)
+	placement[groupOf(w.random.IntN(w.shards))] = w.drawPlacement()
+	w.place(placement)
 }
 
 func (n *node) learnPlacement(placement core.Placement) {

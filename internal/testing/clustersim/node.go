@@ -18,6 +18,9 @@ type node struct {
 	mark    *file
 	process *process // nil while it is down
 
+	spare   bool // it has not been added to the cluster yet
+	drained bool
+
 	// What the catalog has told it.
 	placement      core.Placement
 	catalogVersion uint64
@@ -55,7 +58,7 @@ type process struct {
 type crash struct{}
 
 func (n *node) start() {
-	if n.process != nil || n.keptDown > 0 {
+	if n.process != nil || n.keptDown > 0 || n.spare {
 		return
 	}
 	p := &process{node: n, startedAt: n.now, silence: make([]int, len(n.nodes)), epochs: make([]uint64, n.shards), woken: make([]bool, n.shards)}
@@ -140,6 +143,9 @@ func (p *process) Fail(err error) { p.failure = err }
 
 func (p *process) restartAfterFailure() {
 	p.logf("node %d stops: %v", p.id, p.failure)
+	if errors.Is(p.failure, core.ErrSecondFounding) {
+		failf("the cluster was founded twice: %v", p.failure)
+	}
 	if errors.Is(p.failure, raftlog.ErrUntrusted) {
 		if !p.harmed {
 			failf("node %d gave up a disk that lost nothing: %v", p.id, p.failure)
@@ -184,6 +190,9 @@ func (n *node) resume() {
 func (p *process) tick() {
 	p.later(core.TickInterval+p.between(-time.Millisecond, time.Millisecond), p.tick)
 	p.watchPeers()
+	if len(p.replicas.Kept()) > 0 {
+		failf("node %d has kept entries that it takes its group to have lost", p.id)
+	}
 	p.router.Tick()
 	p.replicas.Tick(p.clock())
 	// Until its peers have had their say, a harmed node may show replicas that it lost.

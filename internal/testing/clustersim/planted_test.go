@@ -68,6 +68,13 @@ var plantedBugs = map[string]patch{
 	"empty disks found a group again": {
 		"cluster/replica/raftlog/open.go", "Original: mark == Mark{}", "Original: true",
 	},
+	"reinstalled machines found their groups again": {
+		"cluster/replica/core/founding.go", " || disks[n.Self-1] != n.Log.Mark().Disk", "",
+	},
+	"a founding that does not ask every first node": {
+		"cluster/replica/core/founding.go", "if disk := f.disks[node]; disk != 0 {",
+		"if disk := f.disks[node]; disk != 0 || f.ticks%canvassTicks == canvassTicks/2 {",
+	},
 	"acknowledgement before the sync": {
 		"cluster/replica/core/replica.go", "r.append(write, sendResponses, func() {", "sendResponses()\nr.append(write, func() {}, func() {",
 	},

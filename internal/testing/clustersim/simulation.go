@@ -2,8 +2,8 @@
 // scheduler on one goroutine, in virtual time, with every choice drawn from a
 // seed. Only the network, the files, Pebble and the clients are stand-ins.
 //
-// A run has a storm of faults, and may then have an outage in which one shard
-// has no majority. A model checks safety at every committed entry and every
+// A run has a storm of faults. It may then have maintenance, and an outage in which
+// one shard has no majority. A model checks safety at every committed entry and every
 // reply. After each phase the cluster must keep its promises of progress.
 package clustersim
 
@@ -53,6 +53,9 @@ func Run(seed uint64, trace io.Writer) (report Report) {
 		return report
 	}
 	w.demandProgress()
+	if w.chance(0.3) {
+		w.maintain()
+	}
 	if w.chance(0.5) {
 		w.outage()
 	}
@@ -100,14 +103,17 @@ func shardOf(group core.GroupID) int { return int(group) - 1 }
 func (w *world) found() {
 	w.shards, w.replicas = pick(w, 1, 2, 3, 3, 4), pick(w, 3, 3, 3, 5)
 	w.segmentBytes, w.reckless = pick[int64](w, 1<<10, 4<<10, 16<<10), w.chance(0.1)
-	for i := range w.replicas + pick(w, 0, 1, 2, 3) {
+	w.firstNodes = w.replicas + pick(w, 0, 1, 2, 3)
+	for i := range w.firstNodes + pick(w, 0, 0, 1, 2) {
 		w.nodes = append(w.nodes, &node{world: w, id: core.NodeID(i + 1), disk: newDisk(), mark: &file{atomic: true}})
+		w.nodes[i].spare = i >= w.firstNodes
 	}
+	w.spared = pick(w, w.nodes[:w.firstNodes]...)
 	w.placement = core.Placement{}
 	for shard := range w.shards {
 		w.placement[groupOf(shard)] = w.drawPlacement()
 	}
-	w.firstNodes, w.founding = len(w.nodes), w.placement
+	w.founding = w.placement
 	w.network = newNetwork(len(w.nodes))
 	w.workload = newWorkload(w)
 	w.model = newModel(w)
@@ -116,15 +122,18 @@ func (w *world) found() {
 		n.placement = w.placement
 		w.after(w.between(0, 300*time.Millisecond), n.start)
 	}
-	if w.chance(0.3) {
-		pick(w, w.nodes...).fuse = 1 + w.random.IntN(30)
+	for range pick(w, 0, 0, 1, 3) {
+		pick(w, w.nodes[0], pick(w, w.nodes...)).fuse = 1 + w.random.IntN(pick(w, 30, 100))
 	}
-	w.await("the founding", time.Minute, w.whole)
+	w.await("the founding", time.Minute, func() bool {
+		return w.whole() && w.spared.process != nil && w.spared.process.router.Lineage() != 0
+	})
 }
 
 func (w *world) drawPlacement() (nodes []core.NodeID) {
-	for _, i := range w.random.Perm(len(w.nodes))[:w.replicas] {
-		nodes = append(nodes, core.NodeID(i+1))
+	candidates := w.inService()
+	for _, i := range w.random.Perm(len(candidates))[:w.replicas] {
+		nodes = append(nodes, candidates[i].id)
 	}
 	return nodes
 }

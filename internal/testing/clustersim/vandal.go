@@ -7,7 +7,7 @@ import (
 // vandal harms disks. Unless the run is reckless it waits until the last harm has
 // been repaired, because a group that loses a majority of its disks must freeze.
 type vandal struct {
-	replacedMachine bool
+	spared *node // the first node that is never reinstalled
 }
 
 type backup struct {
@@ -34,9 +34,8 @@ func (w *world) harmDisk(n *node) {
 	}
 	w.takeDown(n, w.chance(0.5))
 	switch kind := w.random.IntN(6); {
-	case kind == 0 && !w.replacedMachine && !w.reckless:
-		w.harm(n, "new machine, without data or mark")
-		n.disk, n.mark, n.backups, w.replacedMachine = newDisk(), &file{atomic: true}, nil, true
+	case kind == 0:
+		w.reinstall(n)
 	case kind == 1 && len(n.backups) > 0:
 		w.harm(n, "old copy of the data")
 		n.disk = pick(w, n.backups...).disk.clone()
@@ -55,6 +54,18 @@ func (w *world) harmDisk(n *node) {
 	default:
 		w.harm(n, "empty disk")
 		n.disk = newDisk()
+	}
+}
+
+// loseEveryDisk must leave every shard frozen.
+func (w *world) loseEveryDisk(*node) {
+	if !w.reckless {
+		return
+	}
+	w.count("fault: every disk lost")
+	for _, n := range w.nodes {
+		w.takeDown(n, true)
+		w.reinstall(n)
 	}
 }
 
@@ -93,13 +104,8 @@ func (w *world) rollBackMachine(n *node) {
 	w.calmUntil = w.now + 2*calm
 	w.heal()
 	w.after(calm, func() {
-		if !w.whole() {
-			return
+		if w.whole() {
+			w.restore(n, pick(w, n.backups...))
 		}
-		w.harm(n, "whole machine rolled back")
-		n.kill(true)
-		old := pick(w, n.backups...)
-		n.disk, n.mark = old.disk.clone(), old.mark.clone()
-		n.start()
 	})
 }
