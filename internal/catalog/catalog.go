@@ -27,6 +27,7 @@ type Network interface {
 	Call(ctx context.Context, to transport.NodeID, kind transport.Kind, payload []byte) ([]byte, error)
 	Serve(kind transport.Kind, server func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error))
 	Up(node transport.NodeID) bool
+	Acquaintances() []transport.NodeID
 }
 
 // Config is what a node's catalog needs.

@@ -86,8 +86,12 @@ func (c *Catalog) search(ctx context.Context) transport.NodeID {
 	return c.pullFromAll(ctx, c.strangers())
 }
 
+// strangers may include nodes that the copy does not list: a first node that is
+// reinstalled after all the others have left knows only those that call it.
 func (c *Catalog) strangers() []transport.NodeID {
-	peers := c.up(append(c.everyone(), c.config.Seeds...))
+	known := slices.Concat(c.everyone(), c.config.Seeds, c.config.Network.Acquaintances())
+	slices.Sort(known)
+	peers := c.up(slices.Compact(known))
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	return peers[:min(len(peers), strangers)]
 }

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -83,6 +84,40 @@ func TestALostOrDamagedCopyAnswersOnlyAfterCatchingUp(t *testing.T) {
 			awaitCode(t, restarted, cluster.AdminToken, catalog.CodeTokenRevoked)
 		})
 	}
+}
+
+func TestAnOldCopyDoesNotAcceptATokenThatTheNodeHadRefused(t *testing.T) {
+	cluster := catalogtest.New(t, 3, 1, 1)
+	token := addUser(t, cluster.Catalog(1), "ada")
+	awaitCode(t, cluster.Catalog(2), token, "")
+	awaitCode(t, cluster.Catalog(3), token, "")
+	old := t.TempDir()
+	must(t, os.CopyFS(old, os.DirFS(cluster.Dir(3))))
+	cluster.Network.Isolate(2, true)
+	must(t, cluster.Catalog(1).RevokeTokens(t.Context(), "admin", "ada"))
+	restarted := restart(t, cluster, 3, func(dir string) error {
+		return errors.Join(os.RemoveAll(dir), os.Rename(old, dir))
+	})
+
+	// Node 2 has not heard of the revocation either, and must not vouch for the old copy.
+	cluster.Network.Isolate(1, true)
+	cluster.Network.Isolate(2, false)
+	cluster.Network.Isolate(3, false)
+	for range 3 {
+		_, err := restarted.Authenticate(token)
+		wantCode(t, err, catalog.CodeStale)
+	}
+	cluster.Network.Isolate(1, false)
+	awaitCode(t, restarted, token, catalog.CodeTokenRevoked)
+}
+
+// The node's copy was the newest only a moment ago.
+func TestANodeThatHasJustBeenCutOffDoesNotDenyANewToken(t *testing.T) {
+	cluster := catalogtest.New(t, 2, 1, 1)
+	cluster.Catalog(2).Refresh(t.Context())
+	cluster.LoseMajority()
+	_, err := cluster.Catalog(2).Authenticate(apitypes.NewTokenText())
+	wantCode(t, err, catalog.CodeStale)
 }
 
 func TestAnHonestRestartNeedsNoPeer(t *testing.T) {

@@ -23,13 +23,14 @@ import (
 type Cluster struct {
 	Network    *transporttest.Network
 	AdminToken string
-	StaleAfter time.Duration   // for catalogs opened from now on
-	Release    catalog.Release // likewise; 0 is the program's
+	StaleAfter time.Duration // for catalogs opened from now on
 
 	t        testing.TB
 	dir      string
 	founding *catalogpb.Entry
 	catalogs map[transport.NodeID]*catalog.Catalog
+	releases map[transport.NodeID]catalog.Release // of the nodes that were upgraded
+	store    kv.Memory                            // the machine's
 
 	stopped sync.Map // from a node to why its catalog asked it to stop
 
@@ -41,6 +42,7 @@ type Cluster struct {
 func New(t testing.TB, nodes, shards, replicas int) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, dir: t.TempDir(), catalogs: map[transport.NodeID]*catalog.Catalog{}}
+	c.releases, c.store = map[transport.NodeID]catalog.Release{}, kv.Memory{}
 	c.Network = transporttest.New(t, nodes)
 	var founders []catalog.Node
 	for i := range nodes {
@@ -56,7 +58,7 @@ func New(t testing.TB, nodes, shards, replicas int) *Cluster {
 			each.Close()
 		}
 	})
-	c.machine = c.Open(1).Machine(kv.Memory{})
+	c.machine = c.Open(1).Machine(c.store)
 	c.machine.Lead(1)
 	c.propose(0, nil)
 	go func() {
@@ -89,7 +91,7 @@ func (c *Cluster) Open(node transport.NodeID) *catalog.Catalog {
 	c.t.Helper()
 	opened, err := catalog.Open(catalog.Config{
 		Dir: c.Dir(node), MarkFile: c.Dir(node) + ".mark", Self: node, Founding: c.founding, Network: c.Transport(node),
-		Release: cmp.Or(c.Release, catalog.ThisRelease), Stop: func(cause error) { c.stopped.Store(node, cause) },
+		Release: cmp.Or(c.releases[node], catalog.ThisRelease), Stop: func(cause error) { c.stopped.Store(node, cause) },
 		StaleAfter: c.StaleAfter, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
@@ -98,6 +100,22 @@ func (c *Cluster) Open(node transport.NodeID) *catalog.Catalog {
 	opened.Start(func(proposal []byte) { c.propose(node, proposal) })
 	c.catalogs[node] = opened
 	return opened
+}
+
+// Upgrade restarts a node's catalog as a later release would.
+func (c *Cluster) Upgrade(node transport.NodeID, release catalog.Release) {
+	c.t.Helper()
+	if err := c.catalogs[node].Close(); err != nil {
+		c.t.Fatal(err)
+	}
+	c.releases[node] = release
+	opened := c.Open(node)
+	if node == 1 {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.machine = opened.Machine(c.store)
+		c.machine.Lead(1)
+	}
 }
 
 // Stopped returns why a node's catalog has asked it to stop, or nil.

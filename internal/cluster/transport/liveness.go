@@ -36,6 +36,13 @@ func (t *Transport) Up(node NodeID) bool {
 	return p == nil || !p.down.Load()
 }
 
+// Acquaintances lists the nodes that this one has tried to reach, or been reached by.
+func (t *Transport) Acquaintances() []NodeID {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(t.peers)), t.excludes)
+}
+
 // OnChange adds a function to call when Up changes. It must not block.
 func (t *Transport) OnChange(watcher func(node NodeID, up bool)) {
 	t.mutex.Lock()

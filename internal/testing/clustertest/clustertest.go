@@ -245,6 +245,16 @@ func (c *Cluster) Stop(id int) {
 	}
 }
 
+// Reinstall gives a stopped node a new machine, with its configuration as it was first written.
+func (c *Cluster) Reinstall(id int) {
+	c.t.Helper()
+	marks, err := filepath.Glob(filepath.Join(c.folder.ConfigDir(transport.NodeID(id)), "mark*"))
+	Must(c.t, err)
+	for _, path := range append(marks, c.Node(id).Dir) {
+		Must(c.t, os.RemoveAll(path))
+	}
+}
+
 // AwaitServing waits until a node is ready and knows its groups' leaders.
 func (c *Cluster) AwaitServing(id int) {
 	c.t.Helper()

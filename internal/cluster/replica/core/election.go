@@ -78,7 +78,7 @@ func (r *replica) tickElection() {
 	}
 	// Machines that come back from before their group moved must hear of the move
 	// before they elect one of their own.
-	holdingBack := r.lastLeader == 0 && r.silentTicks < holdBackTicks && r.unwanted()
+	holdingBack := r.store != nil && r.lastLeader == 0 && r.silentTicks < holdBackTicks && r.unwanted()
 	if r.silentTicks%askMemberTicks == 0 && r.unwanted() || holdingBack && r.silentTicks%retryTicks == 1 {
 		for _, node := range r.node.wanted(r.group.id) {
 			r.node.send(node, r.introduction(verbAskMember))

@@ -86,20 +86,30 @@ func (l *Log) MayHaveForgotten(mark Mark) bool {
 	if l.Covers(mark) {
 		return false
 	}
-	var latestFork uint64
-	for _, boot := range slices.Backward(l.identity.Boots) {
-		if boot.Id == mark.Boot {
-			break
-		}
+	fork := l.latestFork(mark)
+	return fork == 0 || slices.ContainsFunc(l.Groups(), func(id uint32) bool {
+		origin := l.Group(id).Origin()
+		return origin.Replica != 0 && origin.Created < fork
+	})
+}
+
+// latestFork returns a frame at or before which the disk left the history of a mark that
+// it does not cover, or 0 if it knows of none. It is exact if the mark's boot is the disk's own.
+func (l *Log) latestFork(mark Mark) uint64 {
+	boots := l.identity.Boots
+	own := slices.IndexFunc(boots, func(boot *Boot) bool { return boot.Id == mark.Boot })
+	if own == len(boots)-1 {
+		return 0
+	}
+	if own >= 0 {
+		return boots[own+1].FirstSequence
+	}
+	for _, boot := range slices.Backward(boots) {
 		if boot.FirstSequence <= mark.Sequence {
-			latestFork = boot.FirstSequence
-			break
+			return boot.FirstSequence
 		}
 	}
-	return latestFork == 0 || slices.ContainsFunc(l.Groups(), func(id uint32) bool {
-		origin := l.Group(id).Origin()
-		return origin.Replica != 0 && origin.Created < latestFork
-	})
+	return 0
 }
 
 // PeerMark returns the mark remembered for another disk, or the zero Mark.

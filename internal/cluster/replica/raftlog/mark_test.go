@@ -57,3 +57,19 @@ func TestCondemnedDiskStaysRefusedAndItsSuccessorIsNotOriginal(t *testing.T) {
 		t.Error("a second disk passes for the first")
 	}
 }
+
+func TestLatestFork(t *testing.T) {
+	l := &Log{identity: &Identity{Boots: []*Boot{
+		{Id: 1, FirstSequence: 1}, {Id: 2, FirstSequence: 10}, {Id: 3, FirstSequence: 20},
+	}}}
+	for mark, want := range map[Mark]uint64{
+		{Boot: 1, Sequence: 25}: 10, // boot 1 went on where this disk began boot 2
+		{Boot: 9, Sequence: 15}: 10,
+		{Boot: 9, Sequence: 25}: 20,
+		{Boot: 3, Sequence: 99}: 0, // even the running process has been rolled back
+	} {
+		if got := l.latestFork(mark); got != want {
+			t.Errorf("%+v: got %d, want %d", mark, got, want)
+		}
+	}
+}

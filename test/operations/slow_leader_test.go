@@ -1,0 +1,66 @@
+package operations
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"ration/client"
+	"ration/internal/testing/clustertest"
+)
+
+func TestALeaderThatIsMostlyStoppedIsReplaced(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := loadVisits(t, cluster)
+	slow := int(cluster.AwaitHealthy().Shards[0].Wanted[0])
+	other := cluster.Through(slow%3 + 1)
+	clustertest.Await(t, func() error { return leads(t, other, slow) })
+
+	stop, stopped := make(chan struct{}), make(chan struct{})
+	go func(pid int) {
+		defer close(stopped)
+		for {
+			_ = syscall.Kill(pid, syscall.SIGSTOP)
+			time.Sleep(600 * time.Millisecond)
+			_ = syscall.Kill(pid, syscall.SIGCONT)
+			select {
+			case <-stop:
+				return
+			case <-time.After(50 * time.Millisecond):
+			}
+		}
+	}(cluster.Node(slow).PID)
+	began := time.Now()
+	var status client.Status
+	clustertest.Await(t, func() (err error) {
+		if status, err = other.Status(t.Context()); err != nil {
+			return err
+		}
+		if leader := int(status.Shards[0].Leader); leader == slow || leader == 0 {
+			return fmt.Errorf("node %d leads", leader)
+		}
+		return nil
+	})
+	t.Logf("status showed another leader after %v", time.Since(began))
+	awaitProblem(t, other, fmt.Sprintf("node %d is slow", slow))
+	_, err := count(t.Context(), other, days)
+	close(stop)
+	<-stopped
+	must(t, err)
+
+	// A preferred node that had not been slow would be given its group back in half this time.
+	cluster.AwaitHealthy()
+	time.Sleep(3 * time.Second)
+	if leads(t, other, slow) == nil {
+		t.Error("the slow node took the shard straight back")
+	}
+}
+
+func leads(t *testing.T, through *client.Client, id int) error {
+	status, err := through.Status(t.Context())
+	if err == nil && int(status.Shards[0].Leader) != id {
+		err = fmt.Errorf("node %d leads, and not node %d", status.Shards[0].Leader, id)
+	}
+	return err
+}
