@@ -208,12 +208,6 @@ func (c *Catalog) accept(entries [][]byte) {
 // idAt returns the ID of the proposal that made a version. It needs the mutex.
 func (c *Catalog) idAt(version uint64) []byte { return decodeEntry(c.entries[version-1]).Id }
 
-func (c *Catalog) noteFork() {
-	if !c.forked.Swap(true) {
-		c.config.Logger.Error("this node's copy of the catalog has changes that the cluster has lost; it serves no clients")
-	}
-}
-
 // persist notes the copy's date soon after it changes, and renews it now and then.
 func (c *Catalog) persist() {
 	var savedVersion uint64

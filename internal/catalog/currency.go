@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
-	"ration/internal/catalog/catalogpb"
 )
 
 // Peers leave a node out of announcements while they take it to be down, which
@@ -78,9 +77,8 @@ func (c *Catalog) passBarrier(ctx context.Context) bool {
 		if last.began.Before(asked) {
 			c.sleep(barrierInterval - time.Since(last.began))
 			last.began = time.Now()
-			proposal := &catalogpb.Entry{Change: &catalogpb.Entry_Barrier{Barrier: &catalogpb.Barrier{}}}
-			_, err := c.submit(c.ctx, proposal, barrierTimeout) // not ctx: others rely on it too
-			last.passed = err == nil
+			newest := decodeEntry(c.entriesAfter(c.View().Version - 1)[0])
+			last.passed = c.submitBarrier(c.ctx, newest) == nil // not ctx: others rely on it too
 		}
 		c.lastBarrier <- last
 		return last.passed
@@ -107,7 +105,7 @@ func (c *Catalog) Age() time.Duration { return time.Since(*c.confirmedAt.Load())
 // Current returns why the node must not answer from its copy, or nil.
 func (c *Catalog) Current() error {
 	if c.forked.Load() {
-		return refuse(CodeStale, "this node's copy of the catalog has changes that the cluster has lost: use another node")
+		return refuse(CodeStale, "this node's catalog has changes that the cluster has lost: use another node")
 	}
 	if c.confirmedAt.Load().IsZero() {
 		return refuse(CodeStale, "this node is still catching up on the catalog: retry, or use another node")

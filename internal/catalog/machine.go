@@ -59,6 +59,10 @@ func (m *machine) mustUnderstand(entry *catalogpb.Entry) {
 	}
 }
 
+func entryKey(version uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{entryPrefix}, version)
+}
+
 func outcomeKey(id []byte) []byte { return append([]byte{outcomePrefix}, id...) }
 
 func (m *machine) Apply(_, _ uint64, data []byte) {
@@ -75,7 +79,7 @@ func (m *machine) Apply(_, _ uint64, data []byte) {
 // succeed after its proposer was told that it had failed.
 func (m *machine) outcome(entry *catalogpb.Entry) []byte {
 	if entry.GetBarrier() != nil {
-		return encode(&catalogpb.Outcome{Id: entry.Id, Version: m.view.Version})
+		return encode(m.passBarrier(entry))
 	}
 	outcome := m.store.Get(outcomeKey(entry.Id))
 	if outcome == nil {
@@ -96,7 +100,7 @@ func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
 	m.mustUnderstand(entry) // a release that was refused is no reason to stop
 	m.view, entry.Version = next, next.Version
 	encoded := encode(entry)
-	m.store.Set(binary.BigEndian.AppendUint64([]byte{entryPrefix}, entry.Version), encoded)
+	m.store.Set(entryKey(entry.Version), encoded)
 	m.catalog.accept([][]byte{encoded})
 	return &catalogpb.Outcome{Id: entry.Id, Version: entry.Version}
 }
@@ -120,6 +124,7 @@ func (m *machine) Receive(from transport.NodeID, payload []byte) {
 
 func (m *machine) Turn(time.Time) []byte {
 	m.catalog.confirm(time.Now()) // a leader has applied every committed entry
+	m.queue = append(m.lostChanges(), m.queue...)
 	if len(m.queue) == 0 {
 		return nil
 	}

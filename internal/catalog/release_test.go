@@ -25,8 +25,9 @@ func TestANodeOlderThanTheRecordedReleaseStopsAndChangesNothing(t *testing.T) {
 		t.Error("an upgraded node does not follow the record")
 	}
 	cluster.Catalog(3).Refresh(t.Context())
-	if _, ok := errors.AsType[catalog.OutdatedError](cluster.Stopped(3)); !ok || cluster.Catalog(3).View().Version != 1 {
-		t.Errorf("an older node is at version %d, and stopped for %v", cluster.Catalog(3).View().Version, cluster.Stopped(3))
+	version, cause := cluster.Catalog(3).View().Version, cluster.Stopped(3)
+	if _, ok := errors.AsType[catalog.OutdatedError](cause); !ok || version != 1 {
+		t.Errorf("an older node is at version %d, and stopped for %v", version, cause)
 	}
 
 	mark := filepath.Join(t.TempDir(), "mark")

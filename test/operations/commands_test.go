@@ -32,7 +32,7 @@ func background(t *testing.T, command *exec.Cmd) (stop func() string) {
 	command.Stdout, command.Stderr = &output, &output
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	must(t, command.Start())
-	t.Cleanup(func() { command.Wait() })
+	t.Cleanup(func() { _ = command.Wait() })
 	return func() string {
 		must(t, errors.Join(command.Cancel(), command.Wait()))
 		return output.String()

@@ -958,7 +958,10 @@ func (x *RaiseRelease) GetBaseVersion() uint64 {
 
 // Barrier is a proposal that changes nothing and is not kept. Its outcome has the newest version.
 type Barrier struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An entry that the proposer has. The barrier is refused if the group lacks it.
+	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +994,20 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Barrier) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Barrier) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
 }
 
 type Node struct {
@@ -1382,8 +1399,10 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\tplacement\x18\x03 \x03(\v2\x17.ration.catalog.MembersR\tplacement\"K\n" +
 	"\fRaiseRelease\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\rR\arelease\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\t\n" +
-	"\aBarrier\"u\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"3\n" +
+	"\aBarrier\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"u\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12!\n" +

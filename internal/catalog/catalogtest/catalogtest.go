@@ -91,7 +91,8 @@ func (c *Cluster) Open(node transport.NodeID) *catalog.Catalog {
 	c.t.Helper()
 	opened, err := catalog.Open(catalog.Config{
 		Dir: c.Dir(node), MarkFile: c.Dir(node) + ".mark", Self: node, Founding: c.founding, Network: c.Transport(node),
-		Release: cmp.Or(c.releases[node], catalog.ThisRelease), Stop: func(cause error) { c.stopped.Store(node, cause) },
+		Release:    cmp.Or(c.releases[node], catalog.ThisRelease),
+		Stop:       func(cause error) { c.stopped.Store(node, cause) },
 		StaleAfter: c.StaleAfter, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {

@@ -37,8 +37,7 @@ func (t *Transport) verifyProtocol(state tls.ConnectionState) error {
 	defer t.refusals.mutex.Unlock()
 	if time.Since(t.refusals.loggedAt[node]) > refusalLogInterval {
 		t.refusals.loggedAt[node] = time.Now()
-		t.config.Logger.Warn("refusing a node whose release cannot work with this one; it counts as down until it is upgraded",
-			"peer", node)
+		t.config.Logger.Warn("refusing a node of a release that cannot work with this one: upgrade it", "peer", node)
 	}
 	return errOtherProtocol
 }

@@ -130,8 +130,9 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	first := n.catalog.FirstView()
 	n.host = replica.New(replica.Config{
 		Dir: filepath.Join(n.config.DataDir, replicaFolder), MarkFile: n.config.MarkFile,
-		FirstNodes: len(first.Nodes), Founding: first.Placement, MayFound: func() bool { return mayFound(dir, n.catalog.View()) },
-		Transport: n.transport, Machine: n.machine, Logger: n.logger,
+		FirstNodes: len(first.Nodes), Founding: first.Placement,
+		MayFound:  func() bool { return mayFound(dir, n.catalog.View()) },
+		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Logger: n.logger,
 	})
 	n.shards = shardrpc.New(n.transport, n.catalog, n.host)
 	defer n.shards.Close()
@@ -160,11 +161,11 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	})
 	defer n.jobs.Close()
 	n.host.SetPlacement(n.catalog.View().Placement)
+	n.catalog.Start(func(proposal []byte) { n.host.Send(catalog.Group, proposal) })
 	if err := n.host.Start(); err != nil {
 		return err
 	}
 	defer n.host.Close()
-	n.catalog.Start(func(proposal []byte) { n.host.Send(catalog.Group, proposal) })
 	n.transport.Serve(transport.Status, n.serveReport)
 
 	var loops sync.WaitGroup
@@ -195,4 +196,13 @@ func (n *node) machine(group replica.GroupID, store kv.Store) replica.Machine {
 		return n.catalog.Machine(store)
 	}
 	return n.shards.Machine(group, store)
+}
+
+// salvage deals with a state that has committed entries which its group has lost. A
+// shard's stays on the disk, and in the status, since it may hold a charge.
+func (n *node) salvage(ctx context.Context, group replica.GroupID, kept kv.Store) error {
+	if group == catalog.Group {
+		return n.catalog.Salvage(ctx, kept)
+	}
+	return errors.New("a shard's state may hold charges that the ledger lacks")
 }

@@ -41,7 +41,9 @@ func (w *world) drainNode(n *node) {
 	for shard := range w.shards {
 		members := slices.Clone(placement[groupOf(shard)])
 		if i := slices.Index(members, n.id); i >= 0 {
-			outside := slices.DeleteFunc(w.inService(), func(other *node) bool { return slices.Contains(members, other.id) })
+			outside := slices.DeleteFunc(w.inService(), func(other *node) bool {
+				return slices.Contains(members, other.id)
+			})
 			members[i] = pick(w, outside...).id
 		}
 		placement[groupOf(shard)] = members
@@ -87,7 +89,8 @@ func (w *world) restore(n *node, old backup) {
 // maintain takes some steps that are each safe, since it waits for health in between.
 func (w *world) maintain() {
 	steps := []func(*node){
-		w.addNode, w.drainNode, w.replaceNode, w.reinstallRunning, w.reinstallFormerHosts, w.restoreInTurn, w.restartAll,
+		w.addNode, w.drainNode, w.replaceNode,
+		w.reinstallRunning, w.reinstallFormerHosts, w.restoreInTurn, w.restartAll,
 	}
 	for range 1 + w.random.IntN(3) {
 		w.work(time.Second)

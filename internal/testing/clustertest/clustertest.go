@@ -49,7 +49,8 @@ var build = sync.OnceValues(func() (string, error) {
 	// does not see what a child process reads.
 	_, here, _, _ := runtime.Caller(0)
 	for _, source := range []string{"../..", "../../../cmd", "../../../client"} {
-		filepath.WalkDir(filepath.Join(filepath.Dir(here), source), func(string, fs.DirEntry, error) error { return nil })
+		root := filepath.Join(filepath.Dir(here), source)
+		_ = filepath.WalkDir(root, func(string, fs.DirEntry, error) error { return nil })
 	}
 	path := filepath.Join(binaryDir, "ration")
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "ration/cmd/ration").CombinedOutput(); err != nil {
@@ -223,15 +224,15 @@ func (c *Cluster) Signal(id int, signal syscall.Signal) {
 func (c *Cluster) Wait(id int) int {
 	command := c.processes[id].command
 	c.processes[id].command = nil
-	defer time.AfterFunc(patience, func() { command.Process.Kill() }).Stop()
-	command.Wait()
+	defer time.AfterFunc(patience, func() { _ = command.Process.Kill() }).Stop()
+	_ = command.Wait() // ProcessState says the same
 	return command.ProcessState.ExitCode()
 }
 
 // Kill ends a node at once, if it is running.
 func (c *Cluster) Kill(id int) {
 	if command := c.processes[id].command; command != nil {
-		command.Process.Kill()
+		_ = command.Process.Kill() // it may have ended by itself
 		c.Wait(id)
 	}
 }

@@ -13,7 +13,8 @@ func (r *replica) sendSnapshot(m *pb.Message) {
 	r.machine.Checkpoint()
 	at, to := r.position(), m.GetTo()
 	m.Snapshot = &pb.Snapshot{Metadata: at}
-	r.node.Runner.SendSnapshot(nodeOf(to), r.node.encodeRaft(r.group.id, unfit, m), at, r.store.Export(), func(sent bool) {
+	encoded := r.node.encodeRaft(r.group.id, unfit, m)
+	r.node.Runner.SendSnapshot(nodeOf(to), encoded, at, r.store.Export(), func(sent bool) {
 		r.post(event{action: func() {
 			status := raft.SnapshotFailure
 			if sent {
@@ -45,7 +46,9 @@ func (r *replica) installSnapshot(at *pb.SnapshotMetadata) *raftlog.Origin {
 	if r.origin.Store != 0 || at.GetIndex() > foundingIndex {
 		r.node.Logger.Info("caught up from a snapshot", "group", r.group.id, "index", at.GetIndex())
 	}
-	r.origin = &raftlog.Origin{Replica: r.id, Created: r.origin.Created, Store: r.stagedStore, Index: at.GetIndex(), Term: at.GetTerm()}
+	r.origin = &raftlog.Origin{
+		Replica: r.id, Created: r.origin.Created, Store: r.stagedStore, Index: at.GetIndex(), Term: at.GetTerm(),
+	}
 	r.openStore()
 	return r.origin
 }

@@ -1,0 +1,92 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"ration/client"
+	"ration/internal/testing/clustertest"
+)
+
+// copyMachine copies a node's data and configuration while it is stopped. It returns a
+// function that puts the copies back.
+func copyMachine(t *testing.T, cluster *clustertest.Cluster, id int) (restore func()) {
+	cluster.Kill(id)
+	copies := map[string]string{}
+	for _, dir := range []string{cluster.Node(id).Dir, filepath.Join(cluster.Dir, "config", "node"+strconv.Itoa(id))} {
+		copies[dir] = t.TempDir()
+		must(t, os.CopyFS(copies[dir], os.DirFS(dir)))
+	}
+	cluster.Restart(id)
+	cluster.AwaitServing(id)
+	return func() {
+		cluster.Kill(id)
+		for dir, saved := range copies {
+			must(t, os.RemoveAll(dir))
+			must(t, os.CopyFS(dir, os.DirFS(saved)))
+		}
+		cluster.Restart(id)
+	}
+}
+
+func TestRestoringOldMachinesInTurnLosesNothing(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	restores := []func(){copyMachine(t, cluster, 2), copyMachine(t, cluster, 3)}
+	days := spendOnce(t, cluster)
+	for _, id := range []int{2, 3, 1} {
+		cluster.Kill(id)
+		must(t, os.RemoveAll(cluster.Node(id).Dir))
+		cluster.Restart(id)
+		cluster.AwaitHealthy()
+	}
+	for _, restore := range restores {
+		restore()
+		cluster.AwaitHealthy()
+	}
+	wantSpentOnce(t, cluster, days)
+}
+
+// Nodes 1 and 2 revoke a token and charge a job. Then node 2 is rolled back and meets
+// node 3, which was away, while node 1 is down.
+func TestWhatARollbackLostIsNotForgotten(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := loadVisits(t, cluster)
+	ada, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "ada", Roles: []string{"analyst"}})
+	must(t, err)
+	cluster.AwaitHealthy()
+	cluster.Kill(3)
+	restore := copyMachine(t, cluster, 2)
+	_, err = count(t.Context(), cluster.Admin, days)
+	must(t, err)
+	cluster.Run("user", "revoke", "ada")
+	cluster.Kill(2)
+	cluster.Stop(1)
+	restore()
+	cluster.Restart(3)
+	cluster.AwaitServing(2)
+	cluster.AwaitServing(3)
+	_, err = count(t.Context(), cluster.Through(3), days)
+	must(t, err)
+
+	cluster.Restart(1)
+	awaitProblem(t, cluster.Through(3), "shard 0 lost committed entries")
+	for id := 1; id <= 3; id++ {
+		clustertest.Await(t, func() error {
+			reply, err := cluster.Through(id).WithToken(ada.Token).SubmitRaw(t.Context(), "revoked", client.JobRequest{}, 0)
+			if reply.Status != http.StatusUnauthorized {
+				return fmt.Errorf("node %d gave a revoked token %d, %w", id, reply.Status, err)
+			}
+			return nil
+		})
+	}
+	// The catalog has taken the revocation back, so a further change forks no copy.
+	_, err = cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "grace", Roles: []string{"analyst"}})
+	must(t, err)
+	for id := 1; id <= 3; id++ {
+		cluster.AwaitServing(id)
+	}
+}
