@@ -1,0 +1,85 @@
+# Where answers are stored
+
+## The problem
+
+Every answer's bytes went through Raft and Pebble at the job's home, so through the one leader that is home to 85% of jobs. With the
+charge first, an answer exists only after its entry is committed, and can go anywhere. Promise 5 lets a job depend on no group but its
+own shards, which rules out a Raft group for answers. It needs none: an answer never changes, and the ledger has its hash.
+
+All figures are from one 32-core AMD EPYC virtual machine that other work kept at a load average of 20 to 60, with all nodes in one
+process over TLS sockets and a real disk. Each is one run. Ratios are more reliable than times.
+
+## On one node: segments and an index, or all in Pebble
+
+`BenchmarkEngines` (519f463, removed in 1dd19c4): 500,000 records, 100 to a sync.
+
+| Bytes a record | Engine | Processor µs | Bytes written |
+|---|---|---|---|
+| 300 | Pebble with its own log and blob files | 4.7 | 670 |
+| 300 | **Segments, and an index in Pebble** | 5.9 | 443 |
+| 2,000 | Pebble | 12.9 | 4,084 |
+| 2,000 | **Segments** | 7.1 | 2,163 |
+
+Pebble is quicker for small records, though there it neither looked for duplicates nor kept sums. Segments won on faults more than on
+speed. Pebble ends the process when its log cannot be written. And one damaged block puts a whole database in doubt, where a segment
+loses one record, and the index can be deleted and rebuilt.
+
+A file for each stripe and day would need no compaction. It was not built: a sync would touch up to 256 files, and each would still
+need an index of its own.
+
+## Across nodes: stripes by hash, or by time
+
+The cost of a write is that of its messages and syncs, some 200 µs a call at both ends together. The index is under a tenth of it. So
+what matters is how many answers share a call. `BenchmarkPut`, in processor µs for all nodes together, hashing and compressing included:
+
+| Nodes, replicas | Answers a second | Bytes | No linger | **10 ms** | 50 ms |
+|---|---|---|---|---|---|
+| 3, 3 | 4,000 | 300 | 476 | 118 | 73 |
+| 3, 3 | 4,000 | 5,000 | 638 | 227 | 189 |
+| 3, 3 | 30,000 | 300 | 228 | 50 | 47 |
+| 3, 3 | 30,000 | 5,000 | 249 | 155 | 165 |
+| 40, 5 | 4,000 | 300 | 1,413 | 1,057 | 756 |
+| 40, 5, stripes by time | 4,000 | 300 | 1,152 | 930 | 402 |
+| Median wait on 3 nodes, ms | | | 2 | 16 | 75 |
+
+With many nodes a linger does little, since a node makes 100 answers a second and each goes to five others. That is a tenth of a core
+on each. The last row of costs takes the stripe from the charge's time, `byte(k.Millis >> 7)` in place of the hash's first byte, so
+that a batch shares its keepers. It halves the cost, but only with a 50 ms linger and near the cluster's peak. It also sends all of the
+cluster's answers to five nodes at a time, and a one-core node would hold up its jobs meanwhile. The slowest 1% of jobs matter more
+than the peak, so the hash stayed. Neither was run on separate machines. If the peak there is short, try relays that gather a stripe's
+writes before changing the stripes, since that changes no stored format.
+
+Blocks' placement gives each stripe to the least loaded node, which is a chain of dependent choices. For 256 stripes a node's load
+counts only once it has its mean share. On 200 nodes each then keeps 2 to 7 stripes, and a 201st moves 14 copies of the 1,280.
+
+## Repair
+
+Nobody has a list of the answers, so keepers compare. Each keeps a count and a sum of key hashes for every stripe and period, at five
+levels from half a second to 99 days, in the same batch as the index. Two nodes that agree exchange one short message. No clock is
+read, so an answer with a wrong time is repaired like any other.
+
+Following each peer's segments with a cursor was the other design. It was dropped on paper: every answer would be looked up again for
+each peer, and a cursor must notice that its peer was rolled back.
+
+`BenchmarkHistory`, three nodes, answers spread over a year:
+
+| Answers | Open | Then until compared with both peers | Heap of all three | A random read | Refilling an empty disk |
+|---|---|---|---|---|---|
+| 400,000 | 0.15 s | 0.7 s | 54 MB | 51 µs | 4.5 s |
+| 11 million | 0.12 s | 1.0 s | 54 MB | 108 µs | 135 s |
+
+The second that passes before the comparison is the wait for the first scrub.
+
+## Superseded blocks
+
+They were kept for ten minutes. Now the ledger says which versions a charge can still need. The hard case is a restart: the catalog
+lists every load that there ever was, and a node cannot tell a block that was rightly deleted a year ago from one that it has lost. A
+number stored on each node would be gone with the disk. So a node asks once about all such days, which usually settles them all, and
+counts a block as missing only on the ledger's word.
+
+## Mistakes
+
+- I made a Pebble iterator for each look-up. Under the race detector, where Pebble takes a stack trace for each, writes took over 20 s.
+  One iterator now serves a batch.
+- I sized the sums for a benchmark, with thousands of answers to a period, as arrays of 4 KB. At a real rate nearly every answer has a
+  period to itself. Sparse rows, in files of their own, took 400,000 such answers from 12.5 s to 5.7 s.
