@@ -33,3 +33,11 @@ func (c *Client) AddNode(ctx context.Context, node NewNode) (NodeState, error) {
 func (c *Client) SetNodeState(ctx context.Context, id uint32, state string) (NodeState, error) {
 	return call[NodeState](ctx, c, request{method: http.MethodPatch, path: fmt.Sprint("/v1/nodes/", id), body: apitypes.NodeChange{State: state}})
 }
+
+// Acknowledged lists the reports that AcknowledgeRollbacks has ended.
+type Acknowledged = apitypes.Acknowledged
+
+// AcknowledgeRollbacks ends the status's reports of charges that were recovered after a rollback.
+func (c *Client) AcknowledgeRollbacks(ctx context.Context) (Acknowledged, error) {
+	return call[Acknowledged](ctx, c, request{method: http.MethodDelete, path: "/v1/rollbacks"})
+}

@@ -17,7 +17,7 @@ import (
 func init() {
 	register(groupOperator, func() *cobra.Command {
 		return parent("cluster", "Add, drain, replace and remove nodes",
-			newAddNodeCommand(), newDrainCommand(), newResumeCommand(), newRemoveNodeCommand())
+			newAddNodeCommand(), newDrainCommand(), newResumeCommand(), newRemoveNodeCommand(), newAcknowledgeCommand())
 	})
 }
 
@@ -139,4 +139,21 @@ func setNodeState(command *cobra.Command, cluster *client.Client, idText, state,
 		return err
 	}
 	return printResult(command, node, func(w io.Writer) { fmt.Fprintf(w, done+"\n", id) })
+}
+
+func newAcknowledgeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "acknowledge",
+		Short: "As a steward, end the report of charges that were recovered after a rollback",
+		Args:  cobra.NoArgs,
+	}
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
+		done, err := cluster.AcknowledgeRollbacks(command.Context())
+		if err != nil {
+			return err
+		}
+		return printResult(command, done, func(w io.Writer) {
+			fmt.Fprintf(w, "Acknowledged the recovered charges of shards %v.\n", done.Shards)
+		})
+	})
 }

@@ -77,3 +77,8 @@ type NodeState struct {
 	ID    uint32 `json:"id"`
 	State string `json:"state"`
 }
+
+// Acknowledged lists the reports of recovered charges that a steward has ended.
+type Acknowledged struct {
+	Shards []int `json:"shards" doc:"The shard of each report."`
+}

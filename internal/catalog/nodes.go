@@ -114,6 +114,9 @@ func (v *View) arrangement(nodes []Node) (*catalogpb.Arrange, error) {
 func (c *Catalog) Arrange(ctx context.Context, actor string, edit func([]Node) ([]Node, error)) (*View, error) {
 	return c.retryConflicts(ctx, func(view *View) (*View, error) {
 		nodes, err := edit(slices.Clone(view.Nodes))
+		if err != nil && !c.passBarrier(ctx) { // such as on a node that has just been removed
+			return nil, refuse(CodeStale, "this node cannot reach the catalog, and its list of nodes may be old: use another")
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -133,6 +133,8 @@ func (l *leader) handle(from caller, request *pb.Request) {
 		l.survey(from, request.Survey)
 	case *pb.Request_Unlock:
 		l.propose(&pb.Command{Kind: &pb.Command_Unlock{Unlock: request.Unlock}}, func(result) { l.reply(from, &pb.Reply{}) })
+	case *pb.Request_Recover:
+		l.proposeRecovery(from, request.Recover)
 	case *pb.Request_Grant:
 		l.acceptGrant(request.Grant)
 	}

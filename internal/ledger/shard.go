@@ -161,6 +161,8 @@ func (s *shard) applyCommand(command *pb.Command) (r result) {
 		if command.Configure.CatalogVersion > s.catalogVersion {
 			s.configure(command.Configure)
 		}
+	case *pb.Command_Recover:
+		r = s.recoverCharges(command.Recover)
 	case *pb.Command_Unlock:
 		s.unlock(command.Unlock)
 	default:

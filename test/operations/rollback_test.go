@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
+	"time"
 
 	"ration/client"
+	"ration/internal/privacy"
 	"ration/internal/testing/clustertest"
 )
 
@@ -60,8 +62,11 @@ func TestWhatARollbackLostIsNotForgotten(t *testing.T) {
 	cluster.AwaitHealthy()
 	cluster.Kill(3)
 	restore := copyMachine(t, cluster, 2)
-	_, err = count(t.Context(), cluster.Admin, days)
-	must(t, err)
+	request := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1", Reuse: new(false)}
+	released, err := cluster.Admin.SubmitRaw(t.Context(), "lost", request, time.Minute)
+	if err != nil || released.Status != http.StatusOK {
+		t.Fatalf("the job got %d, %v", released.Status, err)
+	}
 	cluster.Run("user", "revoke", "ada")
 	cluster.Kill(2)
 	cluster.Stop(1)
@@ -73,7 +78,23 @@ func TestWhatARollbackLostIsNotForgotten(t *testing.T) {
 	must(t, err)
 
 	cluster.Restart(1)
-	awaitProblem(t, cluster.Through(3), "shard 0 lost committed entries")
+	awaitProblem(t, cluster.Through(3), "has put their charges back")
+	cluster.Stop(1) // the report outlasts a restart, and nothing is charged twice
+	cluster.Restart(1)
+	awaitProblem(t, cluster.Through(3), "has put their charges back")
+	budget, err := cluster.Admin.Budget(t.Context(), "visits", days)
+	must(t, err)
+	for _, block := range budget.Blocks {
+		if block.Spent != 2*privacy.One {
+			t.Fatalf("%s has spent %s, after two jobs of 1", block.Day, block.Spent)
+		}
+	}
+	retried, err := cluster.Admin.SubmitRaw(t.Context(), "lost", request, time.Minute)
+	if err != nil || string(retried.Body) != string(released.Body) {
+		t.Errorf("the job gave %s\nand its retry %s, %v", released.Body, retried.Body, err)
+	}
+	cluster.Run("cluster", "acknowledge")
+	cluster.AwaitHealthy()
 	for id := 1; id <= 3; id++ {
 		clustertest.Await(t, func() error {
 			reply, err := cluster.Through(id).WithToken(ada.Token).SubmitRaw(t.Context(), "revoked", client.JobRequest{}, 0)

@@ -10,15 +10,13 @@
 package ledgerpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	budget "ration/internal/ledger/budget"
+	scheduler "ration/internal/ledger/scheduler"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	budget "ration/internal/ledger/budget"
-	scheduler "ration/internal/ledger/scheduler"
 )
 
 const (
@@ -284,6 +282,7 @@ type Request struct {
 	//	*Request_Survey
 	//	*Request_Unlock
 	//	*Request_Grant
+	//	*Request_Recover
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -511,6 +510,15 @@ func (x *Request) GetGrant() *Grant {
 	return nil
 }
 
+func (x *Request) GetRecover() *Recover {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Recover); ok {
+			return x.Recover
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -597,6 +605,11 @@ type Request_Grant struct {
 	Grant *Grant `protobuf:"bytes,18,opt,name=grant,proto3,oneof"`
 }
 
+type Request_Recover struct {
+	// After a rollback.
+	Recover *Recover `protobuf:"bytes,22,opt,name=recover,proto3,oneof"`
+}
+
 func (*Request_Submit) isRequest_Kind() {}
 
 func (*Request_Lookup) isRequest_Kind() {}
@@ -634,6 +647,8 @@ func (*Request_Survey) isRequest_Kind() {}
 func (*Request_Unlock) isRequest_Kind() {}
 
 func (*Request_Grant) isRequest_Kind() {}
+
+func (*Request_Recover) isRequest_Kind() {}
 
 // Bearer is the user for whom a node asks.
 type Bearer struct {
@@ -1381,7 +1396,7 @@ const file_internal_ledger_ledgerpb_message_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18\x04 \x03(\fR\n" +
 	"unfinishedB\b\n" +
-	"\x06_shard\"\xd4\a\n" +
+	"\x06_shard\"\x88\b\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12,\n" +
@@ -1404,7 +1419,8 @@ const file_internal_ledger_ledgerpb_message_proto_rawDesc = "" +
 	"\x05nudge\x18\x0f \x01(\rH\x00R\x05nudge\x12/\n" +
 	"\x06survey\x18\x10 \x01(\v2\x15.ration.ledger.SurveyH\x00R\x06survey\x12/\n" +
 	"\x06unlock\x18\x11 \x01(\v2\x15.ration.ledger.UnlockH\x00R\x06unlock\x12,\n" +
-	"\x05grant\x18\x12 \x01(\v2\x14.ration.ledger.GrantH\x00R\x05grantB\x06\n" +
+	"\x05grant\x18\x12 \x01(\v2\x14.ration.ledger.GrantH\x00R\x05grant\x122\n" +
+	"\arecover\x18\x16 \x01(\v2\x16.ration.ledger.RecoverH\x00R\arecoverB\x06\n" +
 	"\x04kind\";\n" +
 	"\x06Bearer\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\rR\x04user\x12\x1d\n" +
@@ -1518,14 +1534,15 @@ var file_internal_ledger_ledgerpb_message_proto_goTypes = []any{
 	(*Resolve)(nil),          // 18: ration.ledger.Resolve
 	(*Attempt)(nil),          // 19: ration.ledger.Attempt
 	(*Unlock)(nil),           // 20: ration.ledger.Unlock
-	(*Claim)(nil),            // 21: ration.ledger.Claim
-	(*Obstacle)(nil),         // 22: ration.ledger.Obstacle
-	(*budget.Verdict)(nil),   // 23: ration.budget.Verdict
-	(*budget.Snapshot)(nil),  // 24: ration.budget.Snapshot
-	(*Hold)(nil),             // 25: ration.ledger.Hold
-	(*Head)(nil),             // 26: ration.ledger.Head
-	(*Waiter)(nil),           // 27: ration.ledger.Waiter
-	(*scheduler.Report)(nil), // 28: ration.scheduler.Report
+	(*Recover)(nil),          // 21: ration.ledger.Recover
+	(*Claim)(nil),            // 22: ration.ledger.Claim
+	(*Obstacle)(nil),         // 23: ration.ledger.Obstacle
+	(*budget.Verdict)(nil),   // 24: ration.budget.Verdict
+	(*budget.Snapshot)(nil),  // 25: ration.budget.Snapshot
+	(*Hold)(nil),             // 26: ration.ledger.Hold
+	(*Head)(nil),             // 27: ration.ledger.Head
+	(*Waiter)(nil),           // 28: ration.ledger.Waiter
+	(*scheduler.Report)(nil), // 29: ration.scheduler.Report
 }
 var file_internal_ledger_ledgerpb_message_proto_depIdxs = []int32{
 	4,  // 0: ration.ledger.Message.requests:type_name -> ration.ledger.Request
@@ -1549,24 +1566,25 @@ var file_internal_ledger_ledgerpb_message_proto_depIdxs = []int32{
 	11, // 18: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
 	20, // 19: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
 	12, // 20: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
-	19, // 21: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
-	21, // 22: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
-	0,  // 23: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
-	1,  // 24: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	22, // 25: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	17, // 26: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
-	23, // 27: ration.ledger.Reply.verdict:type_name -> ration.budget.Verdict
-	2,  // 28: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	24, // 29: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	25, // 30: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	26, // 31: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	27, // 32: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	28, // 33: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	21, // 21: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
+	19, // 22: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
+	22, // 23: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
+	0,  // 24: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
+	1,  // 25: ration.ledger.Reply.status:type_name -> ration.ledger.Status
+	23, // 26: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	17, // 27: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	24, // 28: ration.ledger.Reply.verdict:type_name -> ration.budget.Verdict
+	2,  // 29: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
+	25, // 30: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	26, // 31: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	27, // 32: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	28, // 33: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	29, // 34: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledgerpb_message_proto_init() }
@@ -1596,6 +1614,7 @@ func file_internal_ledger_ledgerpb_message_proto_init() {
 		(*Request_Survey)(nil),
 		(*Request_Unlock)(nil),
 		(*Request_Grant)(nil),
+		(*Request_Recover)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

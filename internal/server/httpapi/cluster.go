@@ -16,6 +16,7 @@ type Cluster interface {
 	Status(ctx context.Context) apitypes.Status
 	AddNode(ctx context.Context, actor string, node apitypes.NewNode) (apitypes.NodeState, error)
 	SetNodeState(ctx context.Context, actor string, id uint32, state string) (apitypes.NodeState, error)
+	AcknowledgeRollbacks(ctx context.Context, actor string) (apitypes.Acknowledged, error)
 	ServeMetrics(w http.ResponseWriter, r *http.Request)
 }
 
@@ -51,6 +52,13 @@ func (s *Server) addClusterRoutes() {
 			return apitypes.NodeState{}, badRequest("bad_node_id", `a node's ID is a number, as "ration status" shows it`)
 		}
 		return s.Cluster.SetNodeState(c.context(), c.user.Name, uint32(id), change.State)
+	})
+
+	handleJSON(s, route{
+		name: "acknowledgeRollbacks", method: http.MethodDelete, path: "/v1/rollbacks", roles: catalog.Steward,
+		summary: "Acknowledge the charges that were recovered after a rollback",
+	}, func(c *call, _ none) (apitypes.Acknowledged, error) {
+		return s.Cluster.AcknowledgeRollbacks(c.context(), c.user.Name)
 	})
 
 	s.handle(route{

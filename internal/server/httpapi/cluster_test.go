@@ -23,6 +23,10 @@ func (idleCluster) SetNodeState(_ context.Context, _ string, id uint32, state st
 	return apitypes.NodeState{ID: id, State: state}, nil
 }
 
+func (idleCluster) AcknowledgeRollbacks(context.Context, string) (apitypes.Acknowledged, error) {
+	return apitypes.Acknowledged{}, nil
+}
+
 func TestOperatorsBadRequests(t *testing.T) {
 	f := newFixture(t)
 	f.refuse("operator", "PATCH /v1/nodes/-1", `{"state": "draining"}`, http.StatusBadRequest, "bad_node_id")

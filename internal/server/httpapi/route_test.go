@@ -46,6 +46,7 @@ var access = map[string]string{
 	"GET /v1/status":             "operator",
 	"POST /v1/nodes":             "operator",
 	"PATCH /v1/nodes/{id}":       "operator",
+	"DELETE /v1/rollbacks":       "steward",
 	"GET /metrics":               "operator",
 	"GET /debug/pprof/{profile}": "operator",
 

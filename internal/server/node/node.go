@@ -53,6 +53,8 @@ type node struct {
 	accounts  *account.Service
 	jobs      *pipeline.Service
 	host      *replica.Host
+
+	recoveries recoveries
 }
 
 // Run runs the node of a configuration folder, and logs to standard error. When
@@ -196,13 +198,4 @@ func (n *node) machine(group replica.GroupID, store kv.Store) replica.Machine {
 		return n.catalog.Machine(store)
 	}
 	return n.shards.Machine(group, store)
-}
-
-// salvage deals with a state that has committed entries which its group has lost. A
-// shard's stays on the disk, and in the status, since it may hold a charge.
-func (n *node) salvage(ctx context.Context, group replica.GroupID, kept kv.Store) error {
-	if group == catalog.Group {
-		return n.catalog.Salvage(ctx, kept)
-	}
-	return errors.New("a shard's state may hold charges that the ledger lacks")
 }

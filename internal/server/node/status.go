@@ -34,6 +34,8 @@ type report struct {
 	Scrubbing     bool // it has just started, and not yet read all of its replicas' state
 	// Rollbacks are the groups that have lost committed entries which this node has kept.
 	Rollbacks []replica.GroupID
+	// Recovered are those of them whose charges are back, and wait for a steward.
+	Recovered []replica.GroupID
 	Answers   *answersReport // nil from a release that has no answer store
 }
 
@@ -42,7 +44,7 @@ func version() string {
 	return info.Main.Version
 }
 
-func (n *node) serveReport(context.Context, transport.NodeID, []byte) ([]byte, error) {
+func (n *node) serveReport(_ context.Context, _ transport.NodeID, request []byte) ([]byte, error) {
 	blocks := n.store.Status()
 	r := report{BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
 		Up: true, URL: n.config.URL, Version: version(), Started: n.started.UTC().Truncate(time.Second),
@@ -53,6 +55,7 @@ func (n *node) serveReport(context.Context, transport.NodeID, []byte) ([]byte, e
 	r.Scrubbing = r.Scrubbing && time.Since(n.started) < scrubWait
 	r.Answers = n.reportAnswers()
 	r.Node.AnswersMissing = r.Answers.Missing
+	r.Recovered = n.recoveries.groups(string(request) == acknowledgement)
 	if _, err := n.Readiness(); err != nil {
 		r.Node.NotReady = err.Error()
 	}
@@ -61,14 +64,16 @@ func (n *node) serveReport(context.Context, transport.NodeID, []byte) ([]byte, e
 
 // gather asks the nodes for their reports, and returns them in order of ID. A
 // node that doesn't answer gets the zero report, which is not Up.
-func (n *node) gather(ctx context.Context, view *catalog.View) []report {
+func (n *node) gather(ctx context.Context, view *catalog.View) []report { return n.ask(ctx, view, nil) }
+
+func (n *node) ask(ctx context.Context, view *catalog.View, request []byte) []report {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	reports := make([]report, len(view.Nodes))
 	var calls sync.WaitGroup
 	for id := range view.Peers() {
 		calls.Go(func() {
-			if reply, err := n.transport.Call(ctx, id, transport.Status, nil); err == nil {
+			if reply, err := n.transport.Call(ctx, id, transport.Status, request); err == nil {
 				_ = json.Unmarshal(reply, &reports[id-1])
 			}
 		})
@@ -121,8 +126,12 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		}
 		status.Nodes = append(status.Nodes, s)
 		for _, group := range reports[node.ID-1].Rollbacks {
-			problem("%s lost committed entries when a machine was rolled back, and node %d has kept them",
-				groupName(group), s.ID)
+			outcome := "has kept them"
+			if slices.Contains(reports[node.ID-1].Recovered, group) {
+				outcome = `has put their charges back: check the audit, then run "ration cluster acknowledge"`
+			}
+			problem("%s lost committed entries when a machine was rolled back, and node %d %s",
+				groupName(group), s.ID, outcome)
 		}
 		switch {
 		case node.State != catalog.Active: // what is still needed of it shows in the groups and the other nodes

@@ -22,6 +22,9 @@ import (
 // GroupOf returns a ledger shard's Raft group. Group 0 is the catalog.
 func GroupOf(shard int) replica.GroupID { return replica.GroupID(shard + 1) }
 
+// ShardOf is the inverse of GroupOf.
+func ShardOf(group replica.GroupID) int { return int(group) - 1 }
+
 // Machine returns the state machine of one of this node's ledger replicas.
 func (c *Client) Machine(group replica.GroupID, store kv.Store) replica.Machine {
 	shard := int(group) - 1

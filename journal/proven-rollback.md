@@ -1,0 +1,45 @@
+# A rollback that is proven afterwards
+
+## The problem
+
+Restore one machine of three while the leader is down, and the other two elect a leader that lacks the last charges. Nothing can
+prevent that, short of refusing to run without every node. But the old leader then returns with those charges, and it used to drop
+them and report health. It had not even recorded them as committed: a commit index was saved only with the next entry, so its last
+charge looked like any unfinished proposal. A leader now saves it within a tick when nothing else is being written.
+
+## Finding it
+
+A follower compares the index and term in each append with its own committed entries. That needs no new message. The alternative,
+asking each new leader to confirm the follower's last commit, would add a round trip to every election for a case that should never
+happen. It was not built.
+
+Two cases escape. One is a log that has been trimmed past the fork, so that the replica is sent a snapshot. The other is two histories
+whose leaders were elected in the same term at the same index, which Raft's names for entries cannot tell apart. Both need a running
+hash of the log in the snapshots and the appends.
+
+## What the replica does
+
+My first plan was to retire it and let the leader invite a new one. That freezes the group: the returning node also exposes the
+machine that was rolled back, which sets its own data aside, and one voter of three is left. So the replica keeps its ID, term and vote,
+leaves its store aside, and starts again from a snapshot. Until that arrives it votes only for a log that reaches the entry which
+contradicted it, and so has all that the histories share.
+
+I also expected the returning node always to be the one that diverges. In the first test it had handed over before it stopped, had the
+longer log, and won the next election, so the node that had stayed up kept its state. The code is the same for both sides.
+
+## Putting the charges back
+
+The kept state's charge log is compared with the leader's, and what is missing is logged again, with the job's record. A charge is
+known by all its fields but its time. The entry says how far the comparison went and `apply` checks the rest, so repeats are harmless.
+
+A block stops at its cap, because every other line of the ledger relies on that, and the charge log keeps the full cost for the audit.
+A block that would be clamped while it has a hold waits, since the hold's refund would open it again.
+
+The report needs no state in the ledger. The kept store is deleted only after a steward's acknowledgement, so it is itself the durable
+record, and a restart finds it again.
+
+## The catalog
+
+Its lost changes survive in the nodes' copies, which spread them again. The group's next change would then have taken the same version
+number, and been ignored by every copy while its command reported success. Now a leader proposes whatever its own copy has beyond the
+group, and copies compare an entry's ID before they exchange anything.
