@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// largestTakeParts makes any one take fit beside what another user holds.
-	largestTakeParts = 4
+	// largestTakeParts lets a user have two of the largest takes, and small ones beside them.
+	largestTakeParts = 5
 	// A user's queue that has lasted LeastQueueing is an overload, which waiting does
 	// not cure. A caller who offered no wait then has shedAfter to reach its front.
 	shedAfter = 50 * time.Millisecond
@@ -68,7 +68,7 @@ func NewPool(capacity int64) *Pool { return &Pool{capacity: capacity, holders: m
 
 // Take waits for an amount on behalf of the context's user. It fails with the
 // context's cause, or with ErrOverloaded once the context may queue no longer.
-// An amount above a quarter of the pool counts as a quarter.
+// An amount above a fifth of the pool counts as a fifth.
 func (p *Pool) Take(ctx context.Context, amount int64) (*Hold, error) {
 	caller := callerOf(ctx)
 	p.mutex.Lock()

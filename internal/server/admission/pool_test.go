@@ -25,6 +25,16 @@ func TestEachGreedyUserLeavesRoomForTheNext(t *testing.T) {
 	}
 }
 
+func TestAUsersLargestTakesLeaveRoomForTheirSmallOnes(t *testing.T) {
+	p, taken := NewPool(1000), 0
+	for p.TryTake(as(t, 1), 1000) != nil {
+		taken++
+	}
+	if small := p.TryTake(as(t, 1), 1); taken != 2 || small == nil {
+		t.Errorf("after %d large takes, a small one got %v", taken, small)
+	}
+}
+
 func TestWhoeverWouldHoldLeastGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := NewPool(100)

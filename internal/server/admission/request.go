@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -13,6 +14,8 @@ const Strangers uint32 = 0
 
 // bodyCopies is how many times its size a body takes while it is decoded.
 const bodyCopies = 4
+
+const refusalDelay = 250 * time.Millisecond
 
 // ErrDeadline ends a request that has outlasted its wait and its Arrival.Timeout.
 var ErrDeadline = &Error{"deadline_passed",
@@ -83,7 +86,8 @@ type Request struct {
 func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Context, *Request, error) {
 	hold := c.open.tryTake(arrival.User, connectionBytes)
 	if hold == nil {
-		return nil, nil, ErrTooManyOpen
+		// Even a refusal waits, or its caller would come straight back.
+		return nil, nil, cmp.Or(sleep(ctx, refusalDelay), error(ErrTooManyOpen))
 	}
 	now, queueing := time.Now(), max(arrival.Wait, LeastQueueing)
 	r := &Request{arrival: arrival, controller: c, account: c.accountOf(arrival.User), holds: []*Hold{hold}}
@@ -105,7 +109,6 @@ func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Contex
 
 	err := r.Revoked(c.view.Load()) // a revocation just before may have found no request to end
 	if err == nil && delay > 0 {
-		// Even a refusal waits, or its caller would come straight back.
 		err = sleep(ctx, min(delay, queueing))
 	}
 	if err == nil && delay > queueing {

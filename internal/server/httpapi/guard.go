@@ -32,7 +32,7 @@ func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
 		arrival := admission.Arrival{User: admission.Strangers, Wait: r.wait, Timeout: r.timeout}
 		arrival.Connection, _ = c.ctx.Value(connectionKey{}).(*admission.Connection)
 		token, refusal := s.authorize(c, r)
-		if refusal == nil {
+		if refusal == nil && c.user != nil {
 			c.wait, refusal = offeredWait(request)
 			arrival.Wait = max(arrival.Wait, c.wait)
 		}
@@ -84,7 +84,7 @@ func (s *Server) authorize(c *call, r route) (token string, err error) {
 	return token, nil
 }
 
-// offeredWait reads the parameter wait, which any request may have.
+// offeredWait reads the parameter wait, which any request with a token may have.
 func offeredWait(request *http.Request) (time.Duration, error) {
 	text := request.URL.Query().Get("wait")
 	if text == "" {
