@@ -50,7 +50,7 @@ func (s *spread[Total]) run(ctx context.Context) ([]Total, error) {
 		}
 		done, spent = done+pieces, spent+took
 		remaining = spent * time.Duration(left) / time.Duration(done)
-		s.recruit(ctx, min(int(remaining/workPerCore), left, s.mostTotals)-1, remaining)
+		s.recruit(ctx, min(int(remaining/workPerCore), left, s.mostTotals)-1)
 		err = turn.Yield(remaining)
 	}
 	turn.End()
@@ -89,23 +89,24 @@ func (s *spread[Total]) runSlice(turn *admission.Turn, total Total, remaining ti
 }
 
 // recruit starts helpers on idle cores, until there are as many as wanted.
-func (s *spread[Total]) recruit(ctx context.Context, wanted int, remaining time.Duration) {
+func (s *spread[Total]) recruit(ctx context.Context, wanted int) {
 	for int(s.helping.Load()) < wanted {
 		turn := s.cores.Borrow(ctx)
 		if turn == nil {
 			return
 		}
 		s.helping.Add(1)
-		s.helpers.Go(func() { s.help(ctx, turn, remaining) })
+		s.helpers.Go(func() { s.help(ctx, turn) })
 	}
 }
 
-// help works on a borrowed core until somebody else wants it.
-func (s *spread[Total]) help(ctx context.Context, turn *admission.Turn, remaining time.Duration) {
+// help works on a borrowed core until somebody else wants it. If it must queue
+// in the middle of a piece, that piece is all the work that it has left.
+func (s *spread[Total]) help(ctx context.Context, turn *admission.Turn) {
 	defer turn.End()
 	total := s.takeSpare()
-	for s.left() > 0 && !s.cores.Contended() && turn.Yield(remaining) == nil {
-		s.runSlice(turn, total, remaining)
+	for s.left() > 0 && !s.cores.Contended() && turn.Yield(admission.Slice) == nil {
+		s.runSlice(turn, total, admission.Slice)
 	}
 	s.mutex.Lock()
 	s.spare = append(s.spare, total)
