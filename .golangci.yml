@@ -3,8 +3,15 @@ linters:
   default: standard
   enable: [bodyclose, copyloopvar, durationcheck, misspell, nilnesserr, unconvert, wastedassign]
   settings:
-    misspell:
-      locale: ""
+    errcheck:
+      exclude-functions:
+        # It fails only if the flag is not declared on the line above.
+        - (*github.com/spf13/cobra.Command).MarkFlagRequired
+        # A failed write means that the client has gone.
+        - (net/http.ResponseWriter).Write
+        # It keeps its first error for Flush.
+        - (*bufio.Writer).Write
+        - (*bufio.Writer).WriteByte
   exclusions:
     presets: [std-error-handling]
 formatters:

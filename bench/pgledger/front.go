@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -47,10 +46,10 @@ func newFront(w *writer, balances *pgx.Conn) http.Handler {
 			http.Error(reply, err.Error(), http.StatusInternalServerError)
 			return
 		}
-		io.WriteString(reply, budget)
+		fmt.Fprint(reply, budget)
 	})
-	mux.HandleFunc("GET /v1/datasets/visits", func(reply http.ResponseWriter, _ *http.Request) { io.WriteString(reply, dataset) })
-	mux.HandleFunc("POST /v1/users", func(reply http.ResponseWriter, _ *http.Request) { io.WriteString(reply, `{"token": "unchecked"}`) })
+	mux.HandleFunc("GET /v1/datasets/visits", func(reply http.ResponseWriter, _ *http.Request) { fmt.Fprint(reply, dataset) })
+	mux.HandleFunc("POST /v1/users", func(reply http.ResponseWriter, _ *http.Request) { fmt.Fprint(reply, `{"token": "unchecked"}`) })
 	return mux
 }
 

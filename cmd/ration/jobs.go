@@ -57,7 +57,7 @@ func printJobList(w io.Writer, list client.JobList) {
 		}
 	}
 	printTable(w, []string{"ID", "SUBMITTED", "STATE", "CHARGED", "DAYS", "QUERY"}, rows)
-	io.WriteString(w, waits)
+	fmt.Fprint(w, waits)
 	if list.Next != "" {
 		fmt.Fprintf(w, "\nOlder jobs: ration jobs --before %s\n", list.Next)
 	}

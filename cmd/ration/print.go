@@ -75,7 +75,7 @@ func printError(command *cobra.Command, err error) {
 		if job, ok := errors.AsType[*client.JobError](err); ok {
 			body.ID = job.ID
 		}
-		printJSON(command.OutOrStdout(), body)
+		_ = printJSON(command.OutOrStdout(), body) // the command fails in any case
 	}
 	fmt.Fprintln(command.ErrOrStderr(), "ration:", err)
 }

@@ -219,7 +219,7 @@ func printQuote(w io.Writer, quote client.Quote) {
 		rows = append(rows, []string{"Note", note})
 	}
 	printTable(w, []string{"Cost", describeCharge(quote.Cost, quote.From, quote.To)}, rows)
-	io.WriteString(w, describeOffer(quote.Offer))
+	fmt.Fprint(w, describeOffer(quote.Offer))
 }
 
 // numberFlag keeps a number's text, so that a cost loses no digit on its way.

@@ -35,8 +35,8 @@ The same flags always give the same rows. No patient has two visits on one day.`
 				return err
 			}
 			bar := newProgressBar(command, "Writing", int64(spec.Rows))
-			err = generator.WriteFile(out, func(rows int) { bar.Add(rows) })
-			bar.Finish()
+			err = generator.WriteFile(out, func(rows int) { _ = bar.Add(rows) })
+			_ = bar.Finish() // a bar that cannot be drawn spoils no file
 			if err != nil {
 				return err
 			}

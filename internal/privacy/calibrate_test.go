@@ -114,7 +114,7 @@ func BenchmarkCalibrate(b *testing.B) {
 	for name, ask := range map[string]Ask{"rho": {Rho: "0.0001"}, "epsilon": {Epsilon: "0.1"}, "error": {Error: "5000"}} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				Calibrate(limit, ask, mean)
+				_, _, _ = Calibrate(limit, ask, mean)
 			}
 		})
 	}

@@ -61,8 +61,8 @@ func startPostgres(t *testing.T) (psql func(script string) string) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
-		server.Process.Signal(os.Interrupt)
-		server.Wait()
+		_ = server.Process.Signal(os.Interrupt)
+		_ = server.Wait()
 	})
 	psql = func(script string) string {
 		c := command("psql", "-Xq", "--csv", "--pset=null=NULL", "-h", "127.0.0.1", "-p", port, "-U", "test", "dbname=postgres client_encoding=UTF8")

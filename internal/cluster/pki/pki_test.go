@@ -37,7 +37,7 @@ func connect(client *tls.Config, expected uint32, server *tls.Config) uint32 {
 	go func() {
 		defer near.Close()
 		connection := tls.Client(near, client)
-		connection.Read(make([]byte, 1))
+		_, _ = connection.Read(make([]byte, 1))
 	}()
 	accepted := tls.Server(far, server)
 	if accepted.Handshake() != nil {

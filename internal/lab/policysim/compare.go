@@ -32,7 +32,7 @@ func (w *Workload) Compare(workers int) []Entry {
 			return nil
 		})
 	}
-	group.Wait()
+	_ = group.Wait() // the group only bounds how many run at once
 
 	best := entries[:1]
 	for _, entry := range entries[1:] {

@@ -87,7 +87,7 @@ func (g *Generator) writeGzip(w io.Writer, progress func(int)) error {
 	return g.writeText(w, func(text []byte) []byte {
 		var packed bytes.Buffer
 		packer := gzip.NewWriter(&packed)
-		packer.Write(text) // writing to memory cannot fail
+		_, _ = packer.Write(text) // writing to memory cannot fail
 		packer.Close()
 		return packed.Bytes()
 	}, progress)

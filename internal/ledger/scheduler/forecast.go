@@ -209,7 +209,8 @@ func (f *Forecast) likeness() float64 {
 	if most == 0 {
 		return 0
 	}
-	return math.Pow(most/total[classes-1], 2)
+	part := most / total[classes-1]
+	return part * part
 }
 
 // chanceModest estimates whether a job was modest, from what its analyst has

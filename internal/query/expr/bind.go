@@ -189,7 +189,7 @@ func (b Binder) in(subject *Node, list []*syntax.Expr) *Node {
 		if e.Kind == syntax.String && subject.Type == Text {
 			b.spend(e, 1+len(e.Text)/bytesPerStep)
 			set = append(set, String(e.Text))
-		} else if item := b.Bind(e); item.Op == Constant && !item.Value.IsNull() && subject.Type != Untyped && !(subject.Type.IsNumber() && item.Type > subject.Type) {
+		} else if item := b.Bind(e); item.Op == Constant && !item.Value.IsNull() && subject.Type != Untyped && (!subject.Type.IsNumber() || item.Type <= subject.Type) {
 			set = append(set, Coerce(item, subject.Type).Value)
 		} else {
 			others = append(others, equal(subject, item))
@@ -212,7 +212,7 @@ func choose(arms ...*Node) *Node {
 	n := Node{Op: Case, Type: unify(results), Args: arms, Offset: arms[0].Offset, places: results[0].places}
 	for i, result := range results {
 		arms[min(2*i+1, len(arms)-1)] = result
-		if result.places != n.places && !(result.Op == Constant && result.Value.IsNull()) {
+		if result.places != n.places && (result.Op != Constant || !result.Value.IsNull()) {
 			n.places = unknownPlaces
 		}
 	}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -83,7 +84,7 @@ func (j *recordingJobs) Holds(context.Context) (apitypes.Holds, error) {
 
 func (j *recordingJobs) Export(_ context.Context, _ *catalog.Dataset, w io.Writer) error {
 	if j.export != "" {
-		io.WriteString(w, j.export)
+		fmt.Fprint(w, j.export)
 	}
 	return j.err
 }

@@ -18,8 +18,8 @@ import (
 )
 
 // leastAnswerWait is how long a request waits for an answer that is paid for,
-// even if it offered to wait less.
-const leastAnswerWait = 10 * time.Second
+// even if it offered to wait less. Clients give a node 10 s.
+const leastAnswerWait = 8 * time.Second
 
 const (
 	// readCopies counts a stored answer as it is fetched, unpacked and put in a reply.

@@ -3,10 +3,12 @@ package pipeline
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
+	"ration/internal/column"
 	"ration/internal/ledger"
 	pb "ration/internal/ledger/ledgerpb"
 	"ration/internal/privacy"
@@ -145,10 +147,24 @@ func (s *Service) release(ctx context.Context, c *computation, record *pb.Record
 	if err != nil {
 		return err
 	}
-	return s.Admission.Cores.Compute(ctx, plan.Work.ReleaseTime, func() {
-		json := plan.Release(exact, privacy.Seed(record.Release.Seed))
-		c.answer = answer{json, sha256.Sum256(json)}
+	var failure error
+	err = s.Admission.Cores.Compute(ctx, plan.Work.ReleaseTime, func() {
+		c.answer, failure = s.evaluate(plan, exact, privacy.Seed(record.Release.Seed))
 	})
+	return errors.Join(err, failure)
+}
+
+// evaluate outlives a bug in an analyst's expressions. The home passes an unfinished
+// job to every node in turn, so a panic would end them all.
+func (s *Service) evaluate(plan *query.Plan, exact *column.Partial, seed privacy.Seed) (_ answer, err error) {
+	defer func() {
+		if recover() != nil { // its value may hold exact numbers, and so may a stack's arguments
+			s.Logger.Error("a charged job's answer cannot be computed: this is a bug in Ration")
+			err = errors.New("evaluating the answer failed")
+		}
+	}()
+	json := plan.Release(exact, seed)
+	return answer{json, sha256.Sum256(json)}, nil
 }
 
 // store makes an answer durable, and lets its home drop the seed.

@@ -33,7 +33,7 @@ func Folder(dir, binary string) (Report, error) {
 			var reply struct {
 				Receipt struct{ Release struct{ Dataset string } }
 			}
-			json.Unmarshal(event.Body, &reply) // an answer that is left out is missed by the audit
+			_ = json.Unmarshal(event.Body, &reply) // an answer that is left out is missed by the audit
 			if to, ok := files[reply.Receipt.Release.Dataset]; ok {
 				saved[key] = true
 				to.Write(event.Body) // Flush reports errors

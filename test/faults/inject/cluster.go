@@ -149,7 +149,7 @@ func (c *Cluster) Restart(nodes ...int) {
 func (c *Cluster) Signal(signal syscall.Signal, nodes ...int) {
 	for _, node := range nodes {
 		if p := c.processes[node]; p != nil {
-			p.command.Process.Signal(signal) // one that has died is in the record
+			_ = p.command.Process.Signal(signal) // one that has died is in the record
 		}
 	}
 }
@@ -170,7 +170,7 @@ func (c *Cluster) end(signal syscall.Signal, nodes []int) {
 				case <-p.ended:
 				case <-time.After(time.Minute):
 					c.log.Fail(fmt.Errorf("node %d ignored %v for a minute", node, signal))
-					p.command.Process.Signal(syscall.SIGQUIT) // which logs its stacks
+					_ = p.command.Process.Signal(syscall.SIGQUIT) // which logs its stacks
 					<-p.ended
 				}
 			})

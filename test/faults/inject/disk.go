@@ -96,7 +96,7 @@ func rewrite(from, to string, change func([]byte) []byte) error {
 
 // files lists those under a part of a node's data folder, which may be missing.
 func (c *Cluster) files(node int, folder string) (paths []string) {
-	filepath.WalkDir(filepath.Join(c.path("data", node), folder), func(path string, entry fs.DirEntry, err error) error {
+	_ = filepath.WalkDir(filepath.Join(c.path("data", node), folder), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			paths = append(paths, path)
 		}

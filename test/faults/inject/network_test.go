@@ -25,14 +25,14 @@ func TestCutHoldsBackOneDirectionUntilItHeals(t *testing.T) {
 	clustertest.Must(t, err)
 	defer second.Close()
 	receive := func(at net.Conn, wait time.Duration) error {
-		at.SetReadDeadline(time.Now().Add(wait))
+		_ = at.SetReadDeadline(time.Now().Add(wait))
 		_, err := io.ReadFull(at, make([]byte, 1))
 		return err
 	}
 
 	heal := cluster.Cut([]int{2}, []int{1})
-	first.Write([]byte{1})
-	second.Write([]byte{2})
+	_, _ = first.Write([]byte{1})
+	_, _ = second.Write([]byte{2})
 	clustertest.Must(t, receive(second, time.Minute))
 	if err := receive(first, 100*time.Millisecond); !os.IsTimeout(err) {
 		t.Fatalf("reading across the cut gave %v", err)

@@ -124,7 +124,7 @@ func (c *Crowd) look() {
 	case n == 10:
 		dataset = c.archive
 	}
-	c.readBudget(record.Balance, dataset.Name, Last(eraDays, c.Days(dataset))) // the record has the outcome
+	_, _ = c.readBudget(record.Balance, dataset.Name, Last(eraDays, c.Days(dataset))) // the record has the outcome
 }
 
 // steward supplies budget as it runs out, by unlocking more or by starting an
@@ -140,7 +140,7 @@ func (c *Crowd) steward(ctx context.Context) {
 			unlocked++
 			err = Persist(ctx, func() error { return c.Admin.UnlockEarly(ctx, era.Name, days, float64(unlocked)/unlockSteps) })
 		case hungry:
-			c.export(ctx, era, record.EarlierExport(c.dir, era.Name)) // it may fail while a shard has no majority
+			_ = c.export(ctx, era, record.EarlierExport(c.dir, era.Name)) // it may fail while a shard has no majority
 			paced, unlocked, reloaded = !paced, 0, false
 			err = c.newEra(ctx, map[bool]string{true: "paced", false: "immediate"}[paced])
 		case chance(3):
