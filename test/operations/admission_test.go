@@ -147,6 +147,9 @@ func TestAUserWhoHasStoredTooMuchCanStillReadAndRetry(t *testing.T) {
 		n.ask(hoarder, "GET /v1/jobs/large", "", http.StatusOK, "") != first {
 		t.Error("the stored answer has changed")
 	}
+	if !json.Valid([]byte(first)) {
+		t.Error("a long answer is not JSON")
+	}
 	n.ask(other, "PUT /v1/jobs/new", n.job(countSQL), http.StatusOK, "answered")
 }
 

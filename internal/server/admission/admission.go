@@ -115,6 +115,7 @@ func New(config Config) *Controller {
 		Memory: NewPool(memory), Patients: NewPool(memory), Serving: NewPool(memory), Cores: NewCores(config.Cores),
 		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections),
 	}
+	c.slots.sheds = true
 	c.resize(1)
 	return c
 }

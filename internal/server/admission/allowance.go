@@ -15,12 +15,13 @@ const (
 	requestsPerProcessor = 1200
 	paceBurst            = 50 * time.Millisecond
 	// These many bytes of a request, a reply or a stream count as one more request.
-	requestBytesPerPace, replyBytesPerPace, streamBytesPerPace = 2 << 10, 32 << 10, 4 << 10
+	requestBytesPerPace, replyBytesPerPace, streamBytesPerPace = 2 << 10, 32 << 10, 16 << 10
 	// A faulty request counts as this many more, as it may have been planned first.
 	faultPace = 7
-	// A job counts as this many more for companyTime after another user's. That keeps
-	// one user's jobs from forming a queue at the ledger, where nobody can pass.
-	companyPace, companyTime = 3, time.Second
+	// For companyTime after another user's job, all of this counts companyFactor
+	// times. That keeps one user from forming a queue at the ledger, where nobody can
+	// pass, or from keeping the collector busy, which slows everybody.
+	companyFactor, companyTime = 4, time.Second
 
 	storagePeriod = 24 * time.Hour
 )
@@ -39,15 +40,19 @@ func (a *allowance) spend(now time.Time, refill time.Duration) time.Duration {
 }
 
 // paceOf returns the time that this many requests use of a user's pace.
-func (c *Controller) paceOf(requests int64) time.Duration {
+func (c *Controller) paceOf(user uint32, requests int64) time.Duration {
+	if c.company.surrounds(user) {
+		requests *= companyFactor
+	}
 	return time.Duration(requests) * time.Second / time.Duration(requestsPerProcessor*c.config.Processors)
 }
 
-// slow counts this many more requests against a user, and returns how long their next one will wait.
-func (c *Controller) slow(a *account, requests int64) time.Duration {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.pace.spend(time.Now(), c.paceOf(requests)) - paceBurst
+// slow counts this many more requests against the user, and returns how long their next one will wait.
+func (r *Request) slow(requests int64) time.Duration {
+	used := r.controller.paceOf(r.caller.user, requests)
+	r.account.mutex.Lock()
+	defer r.account.mutex.Unlock()
+	return r.account.pace.spend(time.Now(), used) - paceBurst
 }
 
 // company knows whether more than one user has sent jobs of late.
@@ -58,8 +63,18 @@ type company struct {
 	otherAt time.Time // of the last job that was not last's
 }
 
-// join notes a user's job, and reports whether they have company.
-func (c *company) join(user uint32) bool {
+// surrounds reports whether a user has company.
+func (c *company) surrounds(user uint32) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if user == c.last {
+		return time.Since(c.otherAt) < companyTime
+	}
+	return time.Since(c.lastAt) < companyTime
+}
+
+// join notes a user's job.
+func (c *company) join(user uint32) {
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -67,7 +82,6 @@ func (c *company) join(user uint32) bool {
 		c.last, c.otherAt = user, c.lastAt
 	}
 	c.lastAt = now
-	return now.Sub(c.otherAt) < companyTime
 }
 
 // MayStore fails with ErrStorageSpent if the context's user may start no new job for now.

@@ -9,7 +9,7 @@ import (
 const (
 	// largestTakeParts lets a user have two of the largest takes, and small ones beside them.
 	largestTakeParts = 5
-	// A user's queue that has lasted LeastQueueing is an overload, which waiting does
+	// A user's queue of jobs that has lasted LeastQueueing is an overload, which waiting does
 	// not cure. A caller who offered no wait then has shedAfter to reach its front.
 	shedAfter = 50 * time.Millisecond
 )
@@ -21,6 +21,8 @@ const (
 // next. Of those who wait, the user who would then hold least goes first, and of
 // one user's takes the smallest.
 type Pool struct {
+	sheds bool // see shedAfter
+
 	mutex          sync.Mutex
 	capacity, used int64
 	holders        map[uint32]*holder
@@ -82,7 +84,7 @@ func (p *Pool) Take(ctx context.Context, amount int64) (*Hold, error) {
 	now := time.Now()
 	if len(hold.holder.takes) == 0 {
 		hold.holder.queuedSince = now
-	} else if caller.hurried && now.Sub(hold.holder.queuedSince) > LeastQueueing {
+	} else if p.sheds && caller.hurried && now.Sub(hold.holder.queuedSince) > LeastQueueing {
 		caller.queueUntil = now.Add(shedAfter)
 	}
 	hold.holder.takes.put(own)

@@ -83,12 +83,12 @@ func TestATakeQueuesForAsLongAsItsCallerOffered(t *testing.T) {
 func TestAStandingQueueShedsOnlyItsUsersHurriedRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newController()
-		c.Memory.Count(as(t, 9), c.Memory.Usage().Capacity)
+		c.slots.Count(as(t, 9), c.slots.Usage().Capacity)
 		queueing := func(user uint32, wait time.Duration) time.Duration {
 			ctx, request, _ := c.Enter(t.Context(), Arrival{User: user, Wait: wait})
 			defer request.Leave()
 			start := time.Now()
-			_ = c.Reserve(ctx, 1) // the pool is full
+			_, _ = c.AdmitJob(ctx, Size{}) // the pool is full
 			return time.Since(start)
 		}
 		go queueing(1, time.Minute)

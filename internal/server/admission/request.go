@@ -99,11 +99,12 @@ func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Contex
 	r.deadline = time.AfterFunc(arrival.Wait+arrival.Timeout, func() { r.cancel(ErrDeadline) })
 	arrival.Connection.begin(arrival.User)
 
+	used := c.paceOf(arrival.User, 1)
 	r.account.mutex.Lock()
 	r.account.open[r] = struct{}{}
 	delay := r.account.pace.spend(now, 0) - paceBurst
 	if delay <= queueing {
-		r.account.pace.spend(now, c.paceOf(1))
+		r.account.pace.spend(now, used)
 	}
 	r.account.mutex.Unlock()
 
@@ -142,20 +143,20 @@ func (r *Request) Revoked(view *catalog.View) error {
 
 // Receiving counts more bytes of the request's body. It fails with ErrTooManyOpen.
 func (r *Request) Receiving(ctx context.Context, bytes int64) error {
-	r.controller.slow(r.account, bytes/requestBytesPerPace)
+	r.slow(bytes / requestBytesPerPace)
 	return r.controller.Grow(ctx, bodyCopies*bytes)
 }
 
 // Streaming waits until the user's pace allows more bytes of a long reply.
 func (r *Request) Streaming(ctx context.Context, bytes int) error {
-	if delay := r.controller.slow(r.account, 1+int64(bytes/streamBytesPerPace)); delay > 0 {
+	if delay := r.slow(1 + int64(bytes/streamBytesPerPace)); delay > 0 {
 		return sleep(ctx, delay)
 	}
 	return context.Cause(ctx)
 }
 
 // Faulty notes that the request is refused for what it says.
-func (r *Request) Faulty() { r.controller.slow(r.account, faultPace) }
+func (r *Request) Faulty() { r.slow(faultPace) }
 
 // Replying counts a reply against the user until Leave, in place of what was
 // reserved to make it. So a client that reads slowly holds up only its own user.
@@ -163,6 +164,7 @@ func (r *Request) Replying(ctx context.Context, bytes int) {
 	var reply *Hold
 	if bytes > connectionBytes/2 {
 		reply = r.controller.Memory.Count(ctx, int64(bytes))
+		r.slow(int64(bytes / replyBytesPerPace))
 	}
 	r.account.mutex.Lock()
 	defer r.account.mutex.Unlock()
@@ -173,7 +175,6 @@ func (r *Request) Replying(ctx context.Context, bytes int) {
 	}
 	if reply != nil {
 		r.holds = append(r.holds, reply)
-		r.account.pace.spend(time.Now(), r.controller.paceOf(int64(bytes/replyBytesPerPace)))
 	}
 }
 

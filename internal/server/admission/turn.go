@@ -44,9 +44,7 @@ type Job struct {
 
 // AdmitJob waits for a job's slots and memory, narrow jobs first. End must follow.
 func (c *Controller) AdmitJob(ctx context.Context, size Size) (*Job, error) {
-	if from := callerOf(ctx); from.request != nil && c.company.join(from.user) {
-		c.slow(from.request.account, companyPace)
-	}
+	c.company.join(UserOf(ctx))
 	width := min(int64(size.Days/daysPerSlot), c.slots.capacityNow()/widestParts)
 	slots, err := c.slots.Take(ctx, 1+width+int64(size.ScanTime/scanTimePerSlot)+int64(size.RequestBytes/requestBytesPerSlot))
 	if err != nil {

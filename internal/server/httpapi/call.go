@@ -38,23 +38,30 @@ var (
 
 // reply sends a JSON reply. It returns nil, so that a handler can end with it:
 // a failed write means that the client has gone, and a retry gets the same reply.
-func (c *call) reply(reply apitypes.Reply) error {
+// The body goes on with rest, which spares a copy of something long.
+func (c *call) reply(reply apitypes.Reply, rest ...[]byte) error {
 	if c.admitted != nil {
 		if revoked := c.admitted.Revoked(c.server.Catalog.View()); revoked != nil {
-			reply = c.server.explain(c, revoked).Reply()
+			reply, rest = c.server.explain(c, revoked).Reply(), nil
 		} else if reply.Status == http.StatusServiceUnavailable && c.ended() == admission.ErrDeadline {
 			reply = c.server.explain(c, admission.ErrDeadline).Reply()
 		}
 		if reply.Status == http.StatusBadRequest {
 			c.admitted.Faulty()
 		}
-		c.admitted.Replying(c.ctx, cap(reply.Body))
+	}
+	size := len(reply.Body)
+	for _, part := range rest {
+		size += len(part)
+	}
+	if c.admitted != nil {
+		c.admitted.Replying(c.ctx, size)
 	}
 	header := c.writer.Header()
 	header["Content-Type"] = jsonType
 	header["X-Content-Type-Options"] = noSniff
 	header["Cache-Control"] = noStore
-	header["Content-Length"] = []string{strconv.Itoa(len(reply.Body))}
+	header["Content-Length"] = []string{strconv.Itoa(size)}
 	switch reply.Status {
 	case http.StatusUnauthorized:
 		header.Set("WWW-Authenticate", "Bearer")
@@ -63,6 +70,9 @@ func (c *call) reply(reply apitypes.Reply) error {
 	}
 	c.writer.WriteHeader(reply.Status)
 	c.writer.Write(reply.Body)
+	for _, part := range rest {
+		_, _ = c.writer.Write(part)
+	}
 	return nil
 }
 

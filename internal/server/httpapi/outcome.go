@@ -5,6 +5,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/canonical"
+	"ration/internal/server/admission"
 	"ration/internal/server/pipeline"
 )
 
@@ -14,20 +15,33 @@ func (c *call) replyOutcome(outcome pipeline.Outcome, err error) error {
 		return err
 	}
 	if outcome.State == apitypes.Answered {
-		return c.reply(apitypes.Reply{Status: http.StatusOK, Body: answeredJSON(outcome)})
+		return c.replyAnswer(outcome)
 	}
 	return c.reply(apitypes.NewReply(outcome.State.Status(), outcome.Job))
 }
 
-// answeredJSON writes an answered apitypes.Job around the answer's own bytes. A
+// replyAnswer sends an answered apitypes.Job around the answer's own bytes. A
 // retry must get the same bytes from every release, so the layout never changes.
-func answeredJSON(outcome pipeline.Outcome) []byte {
+func (c *call) replyAnswer(outcome pipeline.Outcome) error {
 	const otherFieldsBytes = 160
-	body := make([]byte, 0, len(outcome.ID)+len(outcome.Answer)+len(outcome.Receipt)+otherFieldsBytes)
+	fields := outcome.Answer[1 : len(outcome.Answer)-1]
+	size := len(outcome.ID) + len(outcome.Receipt) + otherFieldsBytes
+	if len(fields) > admission.ProgressBytes { // it takes several writes anyway, so it is not copied
+		opening := appendOpening(nil, outcome)
+		return c.reply(apitypes.Reply{Status: http.StatusOK, Body: opening}, fields, appendClosing(nil, outcome))
+	}
+	body := append(appendOpening(make([]byte, 0, size+len(fields)), outcome), fields...)
+	return c.reply(apitypes.Reply{Status: http.StatusOK, Body: appendClosing(body, outcome)})
+}
+
+func appendOpening(body []byte, outcome pipeline.Outcome) []byte {
 	body = canonical.AppendString(append(body, `{"id":`...), outcome.ID)
 	body = outcome.From.Append(append(body, `,"state":"answered","from":"`...))
 	body = outcome.To.Append(append(body, `","to":"`...))
-	body = append(append(body, `",`...), outcome.Answer[1:len(outcome.Answer)-1]...)
+	return append(body, `",`...)
+}
+
+func appendClosing(body []byte, outcome pipeline.Outcome) []byte {
 	body = outcome.Charged.Append(append(body, `,"charged":`...))
 	if outcome.Reused {
 		body = append(body, `,"reused":true`...)

@@ -22,8 +22,8 @@ import (
 const leastAnswerWait = 8 * time.Second
 
 const (
-	// readCopies counts a stored answer as it is fetched, unpacked and put in a reply.
-	readCopies = 3
+	// readCopies counts a stored answer as it is fetched, and unpacked.
+	readCopies = 2
 	// format1Growth is the same for an answer that has been fetched, by its compressed size.
 	format1Growth = 16
 )

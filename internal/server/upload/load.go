@@ -7,6 +7,7 @@
 package upload
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -99,13 +100,15 @@ func (s *Service) Upload(ctx context.Context, dataset *catalog.Dataset, id strin
 		return counts, err
 	}
 	defer memory.Release()
-	data := make([]byte, sizeBytes)
-	if _, err := io.ReadFull(body, data); err != nil {
+	// Announcing a large body allocates little.
+	received := bytes.NewBuffer(make([]byte, 0, min(sizeBytes, uploadFloorBytes)+bytes.MinRead))
+	if _, err := io.CopyN(received, body, sizeBytes); err != nil {
 		return counts, apitypes.Errorf(http.StatusServiceUnavailable, "upload_cut_short", "the upload was cut short; send it again")
 	}
 	if dataset, err = s.base(ctx, t); err != nil {
 		return counts, err
 	}
+	data := received.Bytes()
 	blocks, heldBytes := map[day.Day][]byte{}, 0
 	for of := first; len(data) > 0; of++ {
 		if !t.Days.Contains(of) || of-first >= apitypes.MaxUploadDays {
