@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"ration/internal/server/node"
 )
 
 // The headings under which `ration help` lists commands.
@@ -97,7 +99,7 @@ func run(ctx context.Context, root *cobra.Command) int {
 	command, err := root.ExecuteContextC(ctx)
 	if err != nil {
 		printError(command, err)
-		return 1
+		return node.ExitStatus(err) // 1, unless it is a node that has stopped on purpose
 	}
 	return 0
 }

@@ -24,7 +24,9 @@ func newNodeCommand() *cobra.Command {
 		Short: "Run one node",
 		Long: `Runs one node, from a configuration folder that "ration init" or "ration cluster add" wrote.
 It logs JSON lines to standard error. On SIGTERM or SIGINT it finishes its
-requests and hands over its leaderships, which takes a few seconds at most.`,
+requests and hands over its leaderships, which takes a few seconds.
+It exits with 3 if it was removed from the cluster, and with 4 if its data or its
+cluster is of a later release. After any other failure, start it again.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			// Ctrl-C on "ration up" signals a node twice: by the terminal, and by up.

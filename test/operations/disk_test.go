@@ -161,7 +161,7 @@ func TestDataFromALaterReleaseStopsTheNodeAndIsLeftAlone(t *testing.T) {
 		files, logged := hashFiles(t, cluster), len(cluster.Log(1))
 		cluster.Restart(1)
 		code := cluster.Wait(1)
-		if said := cluster.Log(1)[logged:]; code != 1 || !strings.Contains(said, "a later release") {
+		if said := cluster.Log(1)[logged:]; code != node.ExitOutdated || !strings.Contains(said, "a later release") {
 			t.Fatalf("%s: the node ended with code %d, and said %s", name, code, said)
 		}
 		if !maps.Equal(files, hashFiles(t, cluster)) {

@@ -37,7 +37,7 @@ func TestAddingAndRemovingNodesFailsNoJob(t *testing.T) {
 
 		cluster.Run("cluster", "drain", "1")
 		cluster.Run("cluster", "remove", "1")
-		if cluster.Wait(1); !strings.Contains(cluster.Log(1), node.ErrRemoved.Error()) {
+		if cluster.Wait(1) != node.ExitRemoved || !strings.Contains(cluster.Log(1), node.ErrRemoved.Error()) {
 			t.Error("a removed node did not stop by itself")
 		}
 

@@ -42,6 +42,9 @@ const (
 	closeTimeout                      = 10 * time.Second
 )
 
+// LongestClose is how long Host.Close takes if the disk hangs.
+const LongestClose = handOverTimeout + 2*closeTimeout
+
 var errNotStarted = errors.New("the node is starting")
 
 // Config is what a Host needs.

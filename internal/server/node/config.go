@@ -17,6 +17,7 @@ import (
 
 	"ration/internal/cluster/pki"
 	"ration/internal/cluster/transport"
+	"ration/internal/format"
 )
 
 // The files in a node's configuration folder, which is never its data folder.
@@ -27,6 +28,9 @@ const (
 	// FoundedFile is empty, and keeps a first node from ever founding the cluster.
 	FoundedFile = "founded"
 )
+
+// DataFolder holds the data of nodes on separate machines, unless an operator moves it.
+const DataFolder = "/var/lib/ration"
 
 // catalogMarkSuffix names the catalog's mark, which lies beside Config.MarkFile.
 const catalogMarkSuffix = ".catalog"
@@ -148,8 +152,12 @@ func readIdentity(dir string) (identity Identity, err error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	if json.Unmarshal(text, &identity) != nil || identity.Format != IdentityFormat || len(identity.ReceiptKey) != ed25519.PrivateKeySize {
-		return Identity{}, fmt.Errorf("%s is damaged, or from a newer version of Ration", path)
+	err = json.Unmarshal(text, &identity)
+	if identity.Format > IdentityFormat {
+		return Identity{}, format.Newer(path, uint64(identity.Format), IdentityFormat)
+	}
+	if err != nil || identity.Format != IdentityFormat || len(identity.ReceiptKey) != ed25519.PrivateKeySize {
+		return Identity{}, fmt.Errorf("%s is damaged", path)
 	}
 	return identity, nil
 }
