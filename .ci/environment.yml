@@ -1,6 +1,7 @@
 channels: [conda-forge]
 dependencies:
   - postgresql=18
+  - prometheus=2.34
   - python=3.13
   - python-duckdb=1.5
   - matplotlib-base

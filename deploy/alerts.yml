@@ -1,13 +1,40 @@
-# Example Prometheus rules for nodes that are scraped as the job "ration".
+# Prometheus rules for one cluster, whose nodes are scraped as the job "ration".
+# docs/operator.md says what to do about each.
 groups:
   - name: ration
     rules:
+      # The other alerts read what nodes report, so they cannot see this.
+      - alert: RationClusterDown
+        expr: absent(ration_ready{job="ration"} == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No node is both ready and reachable by Prometheus."
+      # Every node lists every shard, so this fires even if all of a shard's nodes are gone.
       - alert: RationShardWithoutLeader
-        expr: max by (shard) (ration_replica_leading) == 0
+        expr: max by (shard) (ration_shard_info) unless on (shard) (ration_replica_leading == 1)
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "Shard {{ $labels.shard }} has no majority, so jobs on its days get 503."
+      - alert: RationCatalogWithoutLeader
+        expr: max(ration_ready) unless on () (ration_replica_leading{shard="catalog"} == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The catalog has no majority, so nothing can be loaded and no token revoked."
+      - alert: RationShardFrozen
+        expr: max by (shard) (ration_shard_frozen) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has lost most of its disks, and will not recover by itself."
+      - alert: RationRollback
+        expr: max by (shard) (ration_shard_rolled_back) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A machine was rolled back, and shard {{ $labels.shard }} lost committed entries."
       - alert: RationJobsUnavailable
         expr: |
           sum(rate(ration_http_request_seconds_count{route="PUT /v1/jobs/{id}", status=~"429|5.."}[5m]))
@@ -16,12 +43,29 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Over 1% of job requests meet overload or a missing majority."
+      - alert: RationAnswersUnfinished
+        expr: sum(rate(ration_answers_put_off_total[5m])) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "The answers of some charged jobs cannot be computed, or cannot be stored."
       - alert: RationCatalogStale
-        expr: ration_catalog_age_seconds > 300
+        expr: ration_catalog_age_seconds > 5 * 60
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} would not hear of a revoked token."
+      - alert: RationDiskLow
+        expr: ration_disk_low == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "On {{ $labels.instance }}, the disk of {{ $labels.setting }} has less than a tenth free."
+      - alert: RationCertificateEnding
+        expr: ration_certificate_end_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 21 days. Run ration cluster renew."
       - alert: RationNodeDown
         expr: up{job="ration"} == 0 or ration_ready == 0
         for: 5m
@@ -50,3 +94,15 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot rebuild some copies of blocks."
+      - alert: RationAnswerStoreFailing
+        expr: ration_answers_failing == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot store answers. Check its disk."
+      - alert: RationAnswersMissing
+        expr: ration_answers_missing > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot fetch some copies of answers."

@@ -64,6 +64,7 @@ func (s *Server) addClusterRoutes() {
 	s.handle(route{
 		name: "getMetrics", method: http.MethodGet, path: "/metrics", roles: catalog.Operator,
 		summary: "Read this node's Prometheus metrics", response: mediaType("text/plain"),
+		servesStale: true, // it is how an operator hears that the copy is stale
 	}, func(c *call) error {
 		return c.read(func() error {
 			s.Cluster.ServeMetrics(c.writer, c.request)

@@ -74,6 +74,11 @@ func (s *Server) authorize(c *call, r route) (token string, err error) {
 			"send your token in the header Authorization: Bearer TOKEN")
 	}
 	c.user, err = s.Catalog.Authenticate(token)
+	if err != nil && r.servesStale && s.Catalog.Current() != nil {
+		if user, refusal := s.Catalog.View().Authenticate(token, time.Now()); refusal == nil {
+			c.user, err = user, nil
+		}
+	}
 	if err != nil {
 		return "", err
 	}

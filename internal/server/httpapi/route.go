@@ -28,6 +28,8 @@ type route struct {
 	timeout time.Duration
 	// changesTokens lets a request finish although it revokes its own token.
 	changesTokens bool
+	// servesStale accepts a token by the node's copy of the catalog, however old that is.
+	servesStale bool
 
 	// The bodies, for the OpenAPI document: a value of the JSON type, a
 	// mediaType, or nil. handleJSON fills them in.

@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // diskFault says why the disk cannot be used. It names no file, so anyone may see it.
@@ -14,4 +16,13 @@ func diskFault(err error) string {
 		return "its disk fails with " + cause.Error()
 	}
 	return "see its log"
+}
+
+// lowDiskPercent is the free part of a disk below which an operator should act.
+const lowDiskPercent = 10
+
+// diskIsLow gives one bit and no number of bytes, since those would show how many rows a load had.
+func diskIsLow(path string) bool {
+	usage, err := vfs.Default.GetDiskUsage(path)
+	return err != nil || 100*usage.AvailBytes < lowDiskPercent*usage.TotalBytes
 }

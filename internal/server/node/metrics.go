@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
 )
 
 // metrics are about machines, requests and the ledger. None may depend on rows,
@@ -95,6 +97,15 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	answers := g.answers.Status()
 	gauge("answers", "Answers of which this node holds a copy.", float64(answers.Answers), nil)
 	gauge("answers_missing", "Answers that this node should have a copy of, and lacks.", float64(answers.Missing), nil)
+	gauge("answers_failing", "Whether this node's disk keeps it from storing answers.", oneIf(answers.Fault != nil), nil)
+	for setting, path := range map[string]string{"data_dir": g.config.DataDir, "mark_file": g.config.MarkFile} {
+		gauge("disk_low", "Whether less than a tenth of a disk is free.", oneIf(diskIsLow(path)),
+			prometheus.Labels{"setting": setting})
+	}
+	if certificate := g.certificate(); certificate != nil {
+		gauge("certificate_end_timestamp_seconds", "When the certificate that clients see ends.",
+			float64(certificate.Leaf.NotAfter.Unix()), nil)
+	}
 	for name, usage := range g.admission.Usage() {
 		resource := prometheus.Labels{"resource": name}
 		gauge("admission_used", "How much of a resource callers hold.", float64(usage.Used), resource)
@@ -110,11 +121,19 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	for _, state := range []catalog.NodeState{catalog.Active, catalog.Draining, catalog.Lost} {
 		gauge("nodes", "The cluster's nodes.", float64(len(view.NodesIn(state))), prometheus.Labels{"state": state.String()})
 	}
-	for _, replica := range g.host.Status() {
-		shard := prometheus.Labels{"shard": strconv.Itoa(int(replica.Group) - 1)}
-		if replica.Group == catalog.Group {
-			shard["shard"] = "catalog"
+	rollbacks := g.host.Rollbacks()
+	for group := range view.Placement {
+		shard := shardLabel(group)
+		if group != catalog.Group {
+			gauge("shard_info", "A shard of the ledger, wherever its replicas are.", 1, shard)
 		}
+		gauge("shard_frozen", "Whether this node finds that the shard has lost too many disks.",
+			oneIf(g.isFrozen(group)), shard)
+		gauge("shard_rolled_back", "Whether this node has kept committed entries that the shard lost.",
+			oneIf(slices.Contains(rollbacks, group)), shard)
+	}
+	for _, replica := range g.host.Status() {
+		shard := shardLabel(replica.Group)
 		var lag uint64
 		for _, member := range replica.Members {
 			lag = max(lag, member.Lag)
@@ -124,6 +143,13 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		gauge("replica_applied_index", "The newest log entry that this replica has applied.", float64(replica.Applied), shard)
 		gauge("replica_lag_entries", "On a leader, the entries that its slowest member has not confirmed.", float64(lag), shard)
 	}
+}
+
+func shardLabel(group replica.GroupID) prometheus.Labels {
+	if group == catalog.Group {
+		return prometheus.Labels{"shard": "catalog"}
+	}
+	return prometheus.Labels{"shard": strconv.Itoa(int(group) - 1)}
 }
 
 func oneIf(condition bool) float64 {

@@ -4,6 +4,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -54,7 +55,9 @@ type node struct {
 	jobs      *pipeline.Service
 	host      *replica.Host
 
-	recoveries recoveries
+	recoveries           recoveries
+	frozenGroups         atomic.Pointer[[]replica.GroupID]
+	installedCertificate atomic.Pointer[tls.Certificate] // from the files
 }
 
 // Run runs the node of a configuration folder, and logs to standard error. When
@@ -175,6 +178,8 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	defer stop(nil) // ends the loops
 	n.followArrangement(stop)
 	loops.Go(func() { n.replaceSilentNodes(ctx) })
+	loops.Go(func() { n.watchForFrozenGroups(ctx) })
+	loops.Go(func() { n.followCertificateFiles(ctx) })
 	loops.Go(func() { returnMemoryWhenIdle(ctx) })
 	loops.Go(func() { n.limitHeap(ctx, size.MemoryBytes) })
 

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -34,11 +33,13 @@ const (
 func (n *node) listenForClients() (net.Listener, error) {
 	var secured *tls.Config // without it, Config.validate has seen that the address is loopback
 	if n.config.TLSCertificate != "" {
-		certificate, err := tls.LoadX509KeyPair(n.config.TLSCertificate, n.config.TLSKey)
-		if err != nil {
-			return nil, fmt.Errorf("reading tls_certificate and tls_key: %w", err)
+		if err := n.readCertificate(); err != nil {
+			return nil, err
 		}
-		secured = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}}
+		secured = &tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.certificate(), nil },
+			NextProtos:     []string{"http/1.1"},
+		}
 	}
 	sockets, err := net.Listen("tcp", n.config.Listen)
 	if err != nil {

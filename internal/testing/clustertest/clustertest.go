@@ -108,6 +108,8 @@ type Options struct {
 	Configure func(*node.Config)
 	// CopyOf, if set, is the folder of a stopped local cluster to carry on from.
 	CopyOf fs.FS
+	// TLS makes the cluster as "ration init" does, so clients must trust Cluster.Authority.
+	TLS bool
 }
 
 // Cluster is a local cluster. Its methods name nodes by ID, from 1, and must be
@@ -115,6 +117,7 @@ type Options struct {
 type Cluster struct {
 	Dir        string
 	AdminToken string
+	Authority  string         // the path of the clients' authority, with Options.TLS
 	Admin      *client.Client // has every role, and fails over between the first nodes
 
 	t         testing.TB
@@ -137,22 +140,27 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	const spareNodes = 4
 	var err error
-	c.folder, err = deploy.OpenLocal(deploy.Options{
+	local := deploy.Options{
 		Dir: c.Dir, Nodes: options.Nodes, Port: FreePort(t, max(3, options.Nodes)+spareNodes),
 		Shape: deploy.Shape{Shards: options.Shards, Replicas: options.Replicas},
-	})
-	Must(t, err)
+	}
+	if options.TLS {
+		c.initSecure(local)
+	} else {
+		c.folder, err = deploy.OpenLocal(local)
+		Must(t, err)
+	}
+	c.findProcesses()
+	for id := range c.processes {
+		if options.Configure != nil {
+			c.configure(id, options.Configure)
+		}
+	}
+	clear(c.processes) // their folders may have moved
 	t.Cleanup(c.end)
 	c.findProcesses()
 	var urls []string
 	for id, p := range c.processes {
-		if options.Configure != nil {
-			dir := c.folder.ConfigDir(transport.NodeID(id))
-			config, err := node.ReadConfig(dir)
-			Must(t, err)
-			options.Configure(&config)
-			Must(t, deploy.WriteConfig(dir, config))
-		}
 		c.Restart(id)
 		urls = append(urls, p.URL)
 	}
@@ -162,6 +170,16 @@ func Start(t testing.TB, options Options) *Cluster {
 		c.AwaitServing(id)
 	}
 	return c
+}
+
+// ConfigDir returns a node's configuration folder.
+func (c *Cluster) ConfigDir(id int) string { return c.folder.ConfigDir(transport.NodeID(id)) }
+
+func (c *Cluster) configure(id int, alter func(*node.Config)) {
+	config, err := node.ReadConfig(c.ConfigDir(id))
+	Must(c.t, err)
+	alter(&config)
+	Must(c.t, deploy.WriteConfig(c.ConfigDir(id), config))
 }
 
 // findProcesses notes the nodes whose configuration is new.
@@ -186,7 +204,7 @@ func (c *Cluster) end() {
 }
 
 func (c *Cluster) connect(urls []string) *client.Client {
-	connected, err := client.New(client.Config{URLs: urls, Token: c.AdminToken, RetryFor: patience})
+	connected, err := client.New(client.Config{URLs: urls, Token: c.AdminToken, RootCAs: c.Roots(), RetryFor: patience})
 	Must(c.t, err)
 	c.t.Cleanup(connected.Close)
 	return connected
@@ -259,6 +277,11 @@ func (c *Cluster) Reinstall(id int) {
 // AwaitServing waits until a node is ready and knows its groups' leaders.
 func (c *Cluster) AwaitServing(id int) {
 	c.t.Helper()
+	if c.Authority != "" {
+		_, err := c.Through(id).Holds(c.t.Context())
+		Must(c.t, err)
+		return
+	}
 	Await(c.t, func() error { return c.processes[id].CheckServing(c.t.Context()) })
 }
 
@@ -282,6 +305,7 @@ func (c *Cluster) Command(args ...string) *exec.Cmd {
 	}
 	command := exec.CommandContext(c.t.Context(), Binary(c.t), args...)
 	command.Env = append(os.Environ(), "RATION_URL="+strings.Join(urls, ","), "RATION_TOKEN="+c.AdminToken)
+	command.Env = append(command.Env, "RATION_CA="+c.Authority)
 	return command
 }
 
