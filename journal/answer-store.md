@@ -80,6 +80,7 @@ counts a block as missing only on the ledger's word.
 ## Mistakes
 
 - I made a Pebble iterator for each look-up. Under the race detector, where Pebble takes a stack trace for each, writes took over 20 s.
-  One iterator now serves a batch.
+  One iterator for a batch was not enough, since it hopped between the files of answers and of sums. A batch is now sorted, and has
+  an iterator for each kind of row.
 - I sized the sums for a benchmark, with thousands of answers to a period, as arrays of 4 KB. At a real rate nearly every answer has a
   period to itself. Sparse rows, in files of their own, took 400,000 such answers from 12.5 s to 5.7 s.

@@ -4,13 +4,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// A cursor looks up many keys of an index with one Pebble iterator, which costs
-// far more to make than to move. It is for one goroutine.
+// A cursor looks up many keys of an index, best in order. A Pebble iterator costs far
+// more to make, or to take to another file, than to move within one. So a cursor keeps
+// one for each level of tallies, and one for the answers. It is for one goroutine.
 type cursor struct {
-	index    *index
-	iterator *pebble.Iterator // nil until it is needed
-	commits  uint64           // of the index's commits, those that iterator sees
+	index     *index
+	iterators [levels + 1]*pebble.Iterator // each is nil until it is needed
+	commits   uint64                       // of the index's commits, those that all of them see
 }
+
+const answersIterator = levels
 
 // find returns where a key's record is, which may be nowhere.
 func (c *cursor) find(key Key) (location, error) {
@@ -22,7 +25,7 @@ func (c *cursor) find(key Key) (location, error) {
 	if isRecent || isNew {
 		return at, nil
 	}
-	value, err := c.get(answerKey(key), commits)
+	value, err := c.get(answersIterator, answerKey(key), commits)
 	if value == nil {
 		return location{}, err
 	}
@@ -31,26 +34,32 @@ func (c *cursor) find(key Key) (location, error) {
 
 // get returns a value as of some commit or a later one, or nil. The value is valid
 // until the next call.
-func (c *cursor) get(key []byte, commits uint64) ([]byte, error) {
-	if c.iterator == nil || c.commits < commits {
+func (c *cursor) get(which int, key []byte, commits uint64) ([]byte, error) {
+	if c.commits < commits {
 		c.close()
+		c.commits = commits
+	}
+	if c.iterators[which] == nil {
 		iterator, err := c.index.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 		if err != nil {
 			return nil, err
 		}
-		c.iterator, c.commits = iterator, commits
+		c.iterators[which] = iterator
 	}
-	if !c.iterator.SeekPrefixGE(key) {
-		return nil, c.iterator.Error()
+	iterator := c.iterators[which]
+	if !iterator.SeekPrefixGE(key) {
+		return nil, iterator.Error()
 	}
-	return c.iterator.ValueAndErr()
+	return iterator.ValueAndErr()
 }
 
 func (c *cursor) close() {
-	if c.iterator != nil {
-		_ = c.iterator.Close() // get has returned any error
-		c.iterator = nil
+	for _, iterator := range c.iterators {
+		if iterator != nil {
+			_ = iterator.Close() // get has returned any error
+		}
 	}
+	clear(c.iterators[:])
 }
 
 // A visit is one goroutine's use of a shelf. It keeps open what it last read.

@@ -135,7 +135,7 @@ func (x *index) move(c *cursor, key Key, from, to location) error {
 		p := periodOf(level, uint64(key.Millis))
 		tallies, isRecent := x.recentTallies[p]
 		if !isRecent && p.number <= periodOf(level, x.newestMillis).number {
-			value, err := c.get(tallyKey(p), x.commits)
+			value, err := c.get(level, tallyKey(p), x.commits)
 			if err != nil {
 				return err
 			}

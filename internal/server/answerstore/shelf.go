@@ -1,6 +1,7 @@
 package answerstore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -232,15 +233,10 @@ func (s *shelf) write(records []record) error {
 	defer s.writing.Unlock()
 	v := s.visit()
 	defer v.close()
-	seen := make(map[Key]bool, len(records))
-	lacking := make([]record, 0, len(records))
-	for _, r := range records {
-		key := r.key()
-		if !seen[key] && s.read(v, key) == nil {
-			lacking = append(lacking, r)
-		}
-		seen[key] = true
-	}
+	records = slices.Clone(records)
+	slices.SortFunc(records, func(a, b record) int { return bytes.Compare(a[keyAt:encodingAt], b[keyAt:encodingAt]) })
+	records = slices.CompactFunc(records, func(a, b record) bool { return a.key() == b.key() })
+	lacking := slices.DeleteFunc(records, func(r record) bool { return s.read(v, r.key()) != nil })
 	return s.append(v, lacking)
 }
 
