@@ -20,6 +20,7 @@ import (
 
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/cluster/transport"
+	"ration/internal/server/admission"
 )
 
 var historyAnswers = flag.Int("answers", 1_000_000, "how many answers BenchmarkHistory stores")
@@ -33,7 +34,7 @@ func processorTime(b *testing.B) time.Duration {
 // openOnDisk starts a node's store on the real disk.
 func openOnDisk(b *testing.B, c *catalogtest.Cluster, node transport.NodeID, linger time.Duration) *Store {
 	store, err := Open(Config{
-		Dir: filepath.Join(c.Dir(node), "answers"), Transport: c.Transport(node), Catalog: c.Catalog(node),
+		Cores: admission.NewCores(4), Dir: filepath.Join(c.Dir(node), "answers"), Transport: c.Transport(node), Catalog: c.Catalog(node),
 		Logger: slog.New(slog.DiscardHandler), Linger: linger,
 	})
 	must(b, err)

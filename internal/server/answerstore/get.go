@@ -84,6 +84,7 @@ func (s *Store) getFrom(ctx context.Context, node transport.NodeID, key Key) ([]
 	if r == nil {
 		return nil, false
 	}
-	answer, err := r.answer(key)
-	return answer, err == nil
+	var answer []byte
+	ended := s.config.Cores.Compute(ctx, time.Duration(r.answerBytes())*unpackTime, func() { answer, err = r.answer(key) })
+	return answer, ended == nil && err == nil
 }

@@ -13,6 +13,9 @@ import (
 // stragglerTime is how long a write lacks its majority before one more node is asked.
 const stragglerTime = 250 * time.Millisecond
 
+// What compressing an answer takes for each byte, and what expanding and checking it takes.
+const packTime, unpackTime = 4 * time.Nanosecond, 2 * time.Nanosecond
+
 // A write is one answer on its way to its keepers.
 type write struct {
 	record record
@@ -29,7 +32,11 @@ type write struct {
 // stored copy once a majority of View.Replicas nodes have synced theirs. It may be
 // repeated, through any node, and should be after ErrUnavailable.
 func (s *Store) Put(ctx context.Context, key Key, answer []byte) (storedBytes int, err error) {
-	w := &write{record: newRecord(key, answer), result: make(chan error, 1)}
+	w := &write{result: make(chan error, 1)}
+	err = s.config.Cores.Compute(ctx, time.Duration(len(answer))*packTime, func() { w.record = newRecord(key, answer) })
+	if err != nil {
+		return 0, err
+	}
 	if s.ctx.Err() == nil {
 		s.outgoing.add(w)
 	}

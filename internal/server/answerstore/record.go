@@ -115,6 +115,15 @@ func (r record) answer(key Key) ([]byte, error) {
 	return answer, nil
 }
 
+// answerBytes returns the size of the record's answer, without expanding it.
+func (r record) answerBytes() uint64 {
+	var header zstd.Header
+	if r[encodingAt] == encodingZstd && header.Decode(r[answerAt:]) == nil && header.HasFCS {
+		return header.FrameContentSize
+	}
+	return uint64(len(r) - answerAt)
+}
+
 // firstRecord returns the intact record with which data begins, or nil.
 func firstRecord(data []byte) record {
 	if len(data) < answerAt || string(data[:checksumAt]) != recordMarker {

@@ -21,6 +21,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/database"
 	"ration/internal/cluster/transport"
+	"ration/internal/server/admission"
 	"ration/internal/server/layout"
 )
 
@@ -37,6 +38,9 @@ var (
 
 // Config is what a Store needs.
 type Config struct {
+	// Cores lends the time to pack and unpack answers, as the user of a call's context.
+	Cores *admission.Cores
+
 	Dir       string // holds nothing but answers
 	Transport *transport.Transport
 	Catalog   *catalog.Catalog

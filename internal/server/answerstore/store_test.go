@@ -23,6 +23,7 @@ import (
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/cluster/transport"
 	"ration/internal/format"
+	"ration/internal/server/admission"
 )
 
 const testDir = "/data/answers"
@@ -80,7 +81,7 @@ func (c *cluster) open(node transport.NodeID, disk *vfs.MemFS) {
 		return nil
 	}))
 	store, err := open(Config{
-		Dir: testDir, FS: fs, Transport: c.Transport(node), Catalog: c.Catalog(node), Logger: slog.New(slog.DiscardHandler),
+		Cores: admission.NewCores(4), Dir: testDir, FS: fs, Transport: c.Transport(node), Catalog: c.Catalog(node), Logger: slog.New(slog.DiscardHandler),
 	}, c.limits)
 	must(c.t, err)
 	c.t.Cleanup(store.Close)
@@ -291,7 +292,7 @@ func TestNewerFormatIsLeftAlone(t *testing.T) {
 			file, err := disk.Create(testDir+"/"+marker, vfs.WriteCategoryUnspecified)
 			must(t, errors.Join(err, file.Close()))
 			before := disk.String()
-			_, err = Open(Config{Dir: testDir, FS: disk, Transport: c.Transport(1), Catalog: c.Catalog(1)})
+			_, err = Open(Config{Cores: admission.NewCores(4), Dir: testDir, FS: disk, Transport: c.Transport(1), Catalog: c.Catalog(1)})
 			if !errors.Is(err, format.ErrNewer) || disk.String() != before {
 				t.Fatalf("%v\n%s\n%s", err, before, disk)
 			}

@@ -152,7 +152,7 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	}
 	defer n.store.Close()
 	n.answers, err = answerstore.Open(answerstore.Config{
-		Dir: filepath.Join(n.config.DataDir, answersFolder), Transport: n.transport, Catalog: n.catalog,
+		Cores: n.admission.Cores, Dir: filepath.Join(n.config.DataDir, answersFolder), Transport: n.transport, Catalog: n.catalog,
 		Linger: answerstore.DefaultLinger, Logger: n.logger,
 	})
 	if err != nil {
