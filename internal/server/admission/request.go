@@ -76,6 +76,7 @@ type Request struct {
 	caller     caller
 	cancel     context.CancelCauseFunc
 	deadline   *time.Timer
+	prepaid    int64 // the pace that Reserve has counted for the reply
 
 	holds []*Hold // guarded by the account's mutex
 }
@@ -164,7 +165,7 @@ func (r *Request) Replying(ctx context.Context, bytes int) {
 	var reply *Hold
 	if bytes > connectionBytes/2 {
 		reply = r.controller.Memory.Count(ctx, int64(bytes))
-		r.slow(int64(bytes / replyBytesPerPace))
+		r.slow(max(0, int64(bytes/replyBytesPerPace)-r.prepaid))
 	}
 	r.account.mutex.Lock()
 	defer r.account.mutex.Unlock()
@@ -192,9 +193,9 @@ func (r *Request) Leave() {
 	r.holds = nil
 }
 
-// Keep hands a hold to the context's request, which has it until it replies. If
+// keep hands a hold to the context's request, which has it until it replies. If
 // none is open, the hold is released.
-func Keep(ctx context.Context, hold *Hold) {
+func keep(ctx context.Context, hold *Hold) {
 	r := callerOf(ctx).request
 	if r == nil {
 		hold.Release()
@@ -209,13 +210,24 @@ func Keep(ctx context.Context, hold *Hold) {
 	r.holds = append(r.holds, hold)
 }
 
-// Reserve waits for memory, which the context's request has until it replies.
+// Reserve waits for the memory to make a reply, which the context's request has
+// until it replies. Half of it counts against the user's pace beforehand, so that
+// many large replies are not made at once.
 func (c *Controller) Reserve(ctx context.Context, bytes int64) error {
 	hold, err := c.Memory.Take(ctx, bytes)
-	if err == nil {
-		Keep(ctx, hold)
+	if err != nil {
+		return err
 	}
-	return err
+	keep(ctx, hold)
+	r, requests := callerOf(ctx).request, bytes/2/replyBytesPerPace
+	if r == nil || requests == 0 {
+		return nil
+	}
+	r.prepaid += requests
+	if delay := r.slow(requests) - c.paceOf(r.caller.user, requests); delay > 0 {
+		return sleep(ctx, delay)
+	}
+	return nil
 }
 
 // Grow counts memory that the context's request has for as long as it is open,
@@ -228,7 +240,7 @@ func (c *Controller) Grow(ctx context.Context, bytes int64) error {
 	if hold == nil {
 		return ErrTooManyOpen
 	}
-	Keep(ctx, hold)
+	keep(ctx, hold)
 	return nil
 }
 

@@ -87,6 +87,26 @@ func TestJobsArePacedMoreInCompany(t *testing.T) {
 	})
 }
 
+func TestLargeRepliesAreSpacedOutBeforeTheyAreMade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newController()
+		const aSecondsWorth = 3 * requestsPerProcessor * replyBytesPerPace
+		first, one, _ := c.Enter(t.Context(), Arrival{User: 1})
+		defer one.Leave()
+		second, another, _ := c.Enter(t.Context(), Arrival{User: 1})
+		defer another.Leave()
+		start := time.Now()
+		if err := c.Reserve(first, 2*aSecondsWorth); err != nil || time.Since(start) > 0 {
+			t.Errorf("the first got %v after %v", err, time.Since(start))
+		}
+		one.Replying(first, aSecondsWorth)
+		err := c.Reserve(second, 1<<20)
+		if took := time.Since(start); err != nil || took < time.Second-paceBurst || took > time.Second {
+			t.Errorf("the second got %v after %v", err, took)
+		}
+	})
+}
+
 func TestWorkEndsAtItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, start := newController(), time.Now()
