@@ -66,6 +66,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within 21 days. Run ration cluster renew."
+      - alert: RationReceiptKeyExposed
+        expr: min(ration_receipt_key_exposed) == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "A removed node can still sign receipts. Run ration cluster rotate-key."
       - alert: RationNodeDown
         expr: up{job="ration"} == 0 or ration_ready == 0
         for: 5m

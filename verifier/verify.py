@@ -64,7 +64,7 @@ def decode_point(encoded: bytes) -> Point:
 
 @cache
 def multiples(encoded: bytes) -> list[list[Point]]:
-    """Return n·256^i times a point at [i][n]. One key signs everything, so this pays off at once."""
+    """Return n·256^i times a point at [i][n]. A few keys sign everything, so this pays off at once."""
     table, step = [], decode_point(encoded)
     for _ in range(32):
         row = [NEUTRAL]
@@ -333,7 +333,9 @@ class Ledger:
         self.key, self.dataset = bytes.fromhex(header["public_key"]), str(header["dataset"])
         self.shard_count, self.taken = int(header["shards"]), str(header["taken"])
         decode_point(self.key)
-        if header["format"] != 1 or self.shard_count < 1:
+        self.keys = {0: self.key}  # by the catalog version from which each is in force
+        self.newest_key = self.key
+        if header["format"] not in (1, 2) or self.shard_count < 1:
             raise ValueError("its format is unknown: use a newer verifier")
         was = self.earlier
         if was and (was.key, was.dataset, was.shard_count) != (self.key, self.dataset, self.shard_count):
@@ -356,12 +358,20 @@ class Ledger:
                 raise ValueError("it adds a user a second time")
             self.users.append(change["user"])
             self.user_names.add(change["user"])
+        elif kind == "rotate_key":
+            self.rotate(bytes.fromhex(change["public_key"]), base64.b64decode(change["endorsement"]))
         elif ours and kind == "create_dataset":
             self.create(change["schema"]["cap"], change["schema"]["unit"])
         elif ours and kind in ("load", "append"):
             days = self.loads[change["version"]] = to_days(change)
             before = self.loaded or days
             self.loaded = range(min(before.start, days.start), max(before.stop, days.stop))
+
+    def rotate(self, key: bytes, endorsement: bytes) -> None:
+        decode_point(key)
+        if not is_signed(self.newest_key, b"ration next key " + key.hex().encode(), endorsement):
+            self.fail("bad_signature", f"the key {key.hex()} is not endorsed by the key before it")
+        self.keys[self.changes.length] = self.newest_key = key
 
     def create(self, stated: Json, unit: Json) -> None:
         if self.unit:
@@ -446,8 +456,8 @@ class Ledger:
     def end(self, line: Json, digest: bytes) -> None:
         statement = b"ration audit export " + digest.hex().encode()
         signature = base64.b64decode(line["signature"], validate=True)
-        if line["sha256"] != digest.hex() or not is_signed(self.key, statement, signature):
-            self.fail("bad_signature", "the export was changed after it was signed")
+        if line["sha256"] != digest.hex() or not is_signed(self.newest_key, statement, signature):
+            self.fail("bad_signature", "the export was changed, or is not signed with its newest key")
         if self.earlier:
             self.check_extends(self.changes, self.earlier.changes, "the catalog", at_end=True)
         for shard in self.shards:
@@ -492,7 +502,18 @@ class Receipt(NamedTuple):
     charge: tuple[int, Mark] | None  # the home, and its log just after the charge
 
 
-def open_reply(key: bytes, dataset: str, cap: Cap, text: bytes) -> Receipt | Problem | str:
+def check_signer(keys: dict[int, bytes], signed: Json, signature: bytes) -> Problem | None:
+    """Require a key that was not yet retired at the charge. A later one signs when an answer is reused."""
+    charged_at = signed["release"]["catalog_version"] if signed["format"] == 2 else 0
+    in_force, message = max(start for start in keys if start <= charged_at), canonical(signed).encode()
+    if any(is_signed(key, message, signature) for start, key in keys.items() if start >= in_force):
+        return None
+    if any(is_signed(key, message, signature) for start, key in keys.items() if start < in_force):
+        return Problem("retired_key", "its receipt is signed with a key that was retired before its charge")
+    return Problem("bad_receipt", "its receipt was altered, or is signed with a key that the export lacks")
+
+
+def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> Receipt | Problem | str:
     """Check a reply by itself. A string names the reason to skip it."""
     try:
         reply = parse(text) if text.strip() else {}
@@ -502,8 +523,9 @@ def open_reply(key: bytes, dataset: str, cap: Cap, text: bytes) -> Receipt | Pro
         if signed is None or signed["format"] not in (1, 2):
             raise ValueError("it is an answer without a receipt of a known format")
         signature = base64.b64decode(signed.pop("signature"), validate=True)
-        if not is_signed(key, canonical(signed).encode(), signature):
-            return Problem("bad_receipt", "its receipt was altered, or is from another cluster")
+        problem = check_signer(keys, signed, signature)
+        if problem:
+            return problem
 
         release, charge = signed["release"], signed.get("charge")
         days, cost = to_days(release), to_units(release["cost"])
@@ -525,7 +547,7 @@ def open_reply(key: bytes, dataset: str, cap: Cap, text: bytes) -> Receipt | Pro
             charge = int(charge["shard"]), Mark(int(charge["charges"]), bytes.fromhex(charge["chain"]))
         sealed = release
         if signed["format"] == 2:
-            sealed = {name: release[name] for name in ("data_version", "noise", "nonce")}
+            sealed = {name: release[name] for name in ("catalog_version", "data_version", "noise", "nonce")}
         seal, version = sha256(canonical(sealed).encode()), int(release["data_version"])
         analyst, job, shown = str(signed["analyst"]), str(signed["job"]), release["answer_sha256"]
         return Receipt(analyst, job, days, cost, version, seal, bytes.fromhex(shown), signature, charge)
@@ -563,7 +585,7 @@ def find_charge(ledger: Ledger, by_seal: dict[bytes, Job], receipt: Receipt) -> 
 def open_replies(ledger: Ledger, lines: Iterable[bytes]) -> Iterator[Receipt | Problem | str]:
     gc.freeze()  # or else each forked worker would scan, and so copy, the whole ledger
     with multiprocessing.Pool() as pool:
-        yield from pool.imap(partial(open_reply, ledger.key, ledger.dataset, ledger.cap), lines, 64)
+        yield from pool.imap(partial(open_reply, ledger.keys, ledger.dataset, ledger.cap), lines, 64)
 
 
 def check_answers(ledger: Ledger, lines: Iterable[bytes]) -> dict[str, int]:
@@ -611,8 +633,8 @@ def audit(options: argparse.Namespace) -> Json:
         ledger.fail("bad_earlier_export", f"the earlier export fails: {earlier.problems[0]['message']}")
     report: Json = {}
     if ledger.ended:
-        if options.key is not None and options.key != ledger.key:
-            ledger.fail("wrong_key", f"the export is signed with the key {ledger.key.hex()}")
+        if options.key is not None and options.key not in ledger.keys.values():
+            ledger.fail("wrong_key", f"the export is signed with the key {ledger.newest_key.hex()}")
         report = summarise(ledger, options.patient_days)
         if options.answers is not None:
             with open(options.answers, "rb") as lines:
@@ -630,6 +652,7 @@ def summarise(ledger: Ledger, patient_days: list[int]) -> Json:
         "dataset": ledger.dataset,
         "taken": ledger.taken,
         "public_key": ledger.key.hex(),
+        "later_keys": [key.hex() for start, key in ledger.keys.items() if start],
         "unit": ledger.unit,
         "jobs": ledger.job_count,
         "patients": [
@@ -660,7 +683,7 @@ def describe(report: Json) -> Iterator[str]:
         f"Job {name['id']!r} of {name['analyst']} names two requests" for name in report["shared_ids"]
     )
     yield f"Protected unit: {report['unit']}"
-    yield f"Signed by: {report['public_key']}"
+    yield f"Signed by: {[report['public_key'], *report['later_keys']][-1]}"
     counts = ", ".join(f"{n} {kind.replace('_', ' ')}" for kind, n in report.get("answers", {}).items())
     yield f"Answers: {counts or 'none given, so lost jobs would not show: use --answers'}"
     yield f"VERIFIED: {report['jobs']} jobs on {report['dataset']}, as of {report['taken']}"
@@ -677,7 +700,7 @@ def main() -> int:
     parser.add_argument("export", help="the file from `ration audit export`")
     parser.add_argument("--answers", help="JSON Lines of job replies, received before the export began")
     parser.add_argument("--earlier", help="an older export, which this one must extend")
-    parser.add_argument("--key", type=bytes.fromhex, help="the cluster's public key, in hex")
+    parser.add_argument("--key", type=bytes.fromhex, help="the newest of the cluster's keys that you know")
     parser.add_argument("--patient-days", type=day_counts, default=[1, 2, 5, 10, 30], metavar="K,...")
     parser.add_argument("--json", action="store_true", help="print JSON, for programs")
     options = parser.parse_args()

@@ -79,7 +79,7 @@ func newAuditVerify() *cobra.Command {
 	flags := command.Flags()
 	answers := flags.String("answers", "", "JSON Lines `file` of job replies, received before the export began")
 	earlier := flags.String("earlier", "", "an older export, whose `file` this one must extend")
-	key := flags.String("key", "", "the cluster's public key, in `hex`, as an earlier report gave it")
+	key := flags.String("key", "", "the newest of the cluster's public keys that you know, in `hex`")
 	patientDays := flags.IntSlice("patient-days", []int{1, 2, 5, 10, 30}, "bound the loss of a patient seen on this many `days`")
 	everyBlock := flags.Bool("blocks", false, "list every block, however many there are")
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
@@ -145,9 +145,16 @@ func printAudit(w io.Writer, r *audit.Report, options audit.Options, everyBlock 
 	if r.Cap.Order != 0 {
 		limit += fmt.Sprintf(", which keeps ε = %g at δ = %g", r.Cap.Epsilon, r.Cap.Delta)
 	}
-	key, answers := r.PublicKey+" (pin it with --key)", "none given, so lost jobs would not show: use --answers"
+	signer := r.PublicKey
+	if len(r.LaterKeys) > 0 {
+		signer = r.LaterKeys[len(r.LaterKeys)-1]
+	}
+	key, answers := signer+" (pin it with --key)", "none given, so lost jobs would not show: use --answers"
 	if options.PublicKey != nil || options.Earlier != nil {
-		key = r.PublicKey + " (as expected)"
+		key = signer + " (as expected)"
+	}
+	if len(r.LaterKeys) > 0 {
+		key = signer + " (it follows from " + r.PublicKey + "; pin the newest with --key)"
 	}
 	if a := r.Answers; a != nil {
 		answers = fmt.Sprintf("%d charged once on each of their days, %d reused; %d jobs' answers not shown", a.Charged, a.Reused, a.JobsWithout)

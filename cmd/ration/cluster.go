@@ -17,7 +17,8 @@ import (
 func init() {
 	register(groupOperator, func() *cobra.Command {
 		return parent("cluster", "Add, drain, replace and remove nodes",
-			newAddNodeCommand(), newDrainCommand(), newResumeCommand(), newRemoveNodeCommand(), newAcknowledgeCommand())
+			newAddNodeCommand(), newDrainCommand(), newResumeCommand(), newRemoveNodeCommand(),
+			newRotateKeyCommand(), newAcknowledgeCommand())
 	})
 }
 
@@ -105,6 +106,11 @@ func newResumeCommand() *cobra.Command {
 	})
 }
 
+const removedMessage = `Node %d is removed, and stops by itself. Erase its data and its configuration.
+It has the key that signs receipts, so replace that now:
+
+  ration cluster rotate-key`
+
 func newRemoveNodeCommand() *cobra.Command {
 	var wait time.Duration
 	command := &cobra.Command{
@@ -116,7 +122,7 @@ func newRemoveNodeCommand() *cobra.Command {
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		var last string
 		for deadline := time.Now().Add(wait); ; time.Sleep(statusPollInterval) {
-			err := setNodeState(command, cluster, args[0], "removed", "Node %d is removed, and stops by itself. Erase its data and its configuration.")
+			err := setNodeState(command, cluster, args[0], "removed", removedMessage)
 			if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "not_drained" || time.Now().After(deadline) {
 				return err
 			}

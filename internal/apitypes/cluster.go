@@ -4,7 +4,7 @@ import "time"
 
 // Status is the cluster as one node sees it, after asking all the others.
 type Status struct {
-	Cluster  string        `json:"cluster" doc:"Names the cluster: the public key that signs its receipts, in hexadecimal."`
+	Cluster  string        `json:"cluster" doc:"Names the cluster: the first public key that signed its receipts, in hexadecimal."`
 	Healthy  bool          `json:"healthy" doc:"There are no problems, so any one node may be restarted."`
 	Problems []string      `json:"problems" doc:"What is wrong or under way, for people."`
 	Replicas int           `json:"replicas" doc:"Replicas wanted for each shard."`

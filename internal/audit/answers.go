@@ -103,10 +103,12 @@ func (v *verifier) judge(reader *canonical.Reader, text []byte, bySeal func() ma
 	if len(bytes.TrimSpace(text)) == 0 {
 		return verdict{}
 	}
-	opened, err := receipt.Open(reader, text, v.key)
+	opened, err := receipt.Open(reader, text, v.keys)
 	switch {
 	case errors.Is(err, receipt.ErrSignature):
 		return verdict{problem: Problem{CodeBadReceipt, err.Error()}}
+	case errors.Is(err, receipt.ErrRetiredKey):
+		return verdict{problem: Problem{CodeRetiredKey, err.Error()}}
 	case errors.Is(err, receipt.ErrAltered):
 		return verdict{problem: Problem{CodeAlteredAnswer, err.Error()}}
 	case err != nil:

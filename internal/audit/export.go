@@ -35,13 +35,20 @@ import (
 	"ration/internal/ledger/budget"
 )
 
-// FormatV1 numbers the lines of an export.
-const FormatV1 = 1
+// The formats of an export.
+const (
+	// FormatV1 is signed with the key in its header.
+	FormatV1 = 1
+	// FormatV2 has rotations among its changes, and is signed with the key of the last.
+	FormatV2 = 2
+)
 
 // Export is one dataset's ledger, as read from a live cluster.
 type Export struct {
 	Dataset string
 	Taken   time.Time
+	// FirstKey names the cluster.
+	FirstKey ed25519.PublicKey
 	// Changes is the whole catalog, read after the shards.
 	Changes []catalog.Record
 	Shards  []Shard
@@ -60,13 +67,18 @@ type Shard struct {
 }
 
 // Write streams the export as JSON Lines. Only a complete one ends with a
-// signature, so what was written before an error never verifies.
+// signature, so what was written before an error never verifies. The key must
+// be the one in force after the last of the changes.
 func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
+	format := FormatV1
+	if !e.FirstKey.Equal(key.Public()) {
+		format = FormatV2
+	}
 	digest := sha256.New()
 	// The buffer keeps its first error, which the check of each charge and Flush report.
 	out := bufio.NewWriterSize(io.MultiWriter(digest, w), 256<<10)
 	fmt.Fprintf(out, `{"type":"header","format":%d,"dataset":%s,"shards":%d,"public_key":"%x","taken":"%s"}`+"\n",
-		FormatV1, canonical.AppendString(nil, e.Dataset), len(e.Shards), key.Public(), e.Taken.UTC().Format(time.RFC3339))
+		format, canonical.AppendString(nil, e.Dataset), len(e.Shards), e.FirstKey, e.Taken.UTC().Format(time.RFC3339))
 	for _, change := range e.Changes {
 		text, err := json.Marshal(change)
 		if err != nil {

@@ -52,6 +52,7 @@ func weekOn(shard day.Run) day.Range {
 type books struct {
 	t        testing.TB
 	key      ed25519.PrivateKey
+	firstKey ed25519.PublicKey // nil until a rotation
 	dataset  string
 	limit    privacy.Cap
 	changes  []catalog.Record
@@ -115,7 +116,8 @@ func (b *books) release(days day.Range, ask privacy.Ask) receipt.Release {
 	must(b.t, err)
 	return receipt.Release{
 		AnswerSHA256: sha256.Sum256([]byte("{" + answerText + "}")), Cost: cost, DataVersion: loadVersion,
-		Dataset: b.dataset, Days: days, Noise: receipt.AppendNoise(nil, noises), Nonce: []byte(rand.Text()[:ledger.NonceBytes]),
+		CatalogVersion: uint64(len(b.changes)),
+		Dataset:        b.dataset, Days: days, Noise: receipt.AppendNoise(nil, noises), Nonce: []byte(rand.Text()[:ledger.NonceBytes]),
 	}
 }
 
@@ -153,7 +155,10 @@ func (b *books) reply(id string, release receipt.Release, charge *receipt.Charge
 }
 
 func (b *books) build() *Export {
-	export := &Export{Dataset: b.dataset, Changes: b.changes}
+	export := &Export{Dataset: b.dataset, Changes: b.changes, FirstKey: b.firstKey}
+	if b.firstKey == nil {
+		export.FirstKey = publicOf(b.key)
+	}
 	for index, log := range b.logs {
 		var chain [sha256.Size]byte
 		for _, charge := range log {
@@ -253,7 +258,7 @@ func compareReports(t *testing.T, first, second *Report) {
 		return a.Delta == b.Delta && math.Abs(a.Epsilon-b.Epsilon) <= 1e-9*a.Epsilon
 	}
 	same := first.Unit == second.Unit && first.Jobs == second.Jobs && slices.Equal(first.SharedIDs, second.SharedIDs) &&
-		reflect.DeepEqual(first.Answers, second.Answers) &&
+		reflect.DeepEqual(first.Answers, second.Answers) && slices.Equal(first.LaterKeys, second.LaterKeys) &&
 		slices.EqualFunc(first.Blocks, second.Blocks, func(a, b Block) bool { return a.Day == b.Day && a.Spent == b.Spent && near(a.Guarantee, b.Guarantee) }) &&
 		slices.EqualFunc(first.Patients, second.Patients, func(a, b Patient) bool { return near(a.Guarantee, b.Guarantee) })
 	if !same {

@@ -43,6 +43,8 @@ func (v *verifier) change(text []byte) error {
 		}
 		v.names = append(v.names, change.User)
 		v.ids[change.User] = uint32(len(v.names))
+	case change.Kind == catalog.KindRotateKey:
+		return v.rotate(change)
 	case ours && change.Kind == "create_dataset":
 		if v.schema != nil {
 			return fmt.Errorf("it creates %s a second time", v.dataset)

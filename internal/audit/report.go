@@ -27,6 +27,7 @@ const (
 	CodeUnequalCharges = "unequal_charges"
 	CodeRolledBack     = "rolled_back"
 	CodeBadReceipt     = "bad_receipt"
+	CodeRetiredKey     = "retired_key"
 	CodeAlteredAnswer  = "altered_answer"
 	CodeUnderpriced    = "underpriced"
 	CodeTwoAnswers     = "two_answers"
@@ -44,7 +45,8 @@ type Report struct {
 
 	Dataset   string      `json:"dataset"`
 	Taken     string      `json:"taken"`
-	PublicKey string      `json:"public_key"`
+	PublicKey string      `json:"public_key"`           // the first, which names the cluster
+	LaterKeys []string    `json:"later_keys,omitempty"` // the last of them is in force
 	Unit      string      `json:"unit"`
 	Cap       privacy.Cap `json:"cap"`
 	Shards    int         `json:"shards"`

@@ -10,6 +10,7 @@ import (
 	"hash"
 	"io"
 
+	"ration/internal/audit/receipt"
 	"ration/internal/canonical"
 	"ration/internal/day"
 	"ration/internal/ledger"
@@ -23,7 +24,7 @@ type Options struct {
 	Answers io.Reader
 	// Earlier is an older export, which this one must extend.
 	Earlier io.Reader
-	// PublicKey is the key that must have signed everything.
+	// PublicKey must have signed the export, or be an earlier key of the same cluster.
 	PublicKey ed25519.PublicKey
 	// PatientDays lists the k for which to bound a patient seen on k days.
 	PatientDays []int
@@ -50,8 +51,8 @@ func Verify(export io.Reader, options Options) (*Report, error) {
 	if !v.ended {
 		return v.report, nil
 	}
-	if options.PublicKey != nil && !options.PublicKey.Equal(v.key) {
-		v.fail(CodeWrongKey, "the export is signed with the key %x, not with %x", v.key, options.PublicKey)
+	if options.PublicKey != nil && !v.keys.Has(options.PublicKey) {
+		v.fail(CodeWrongKey, "the export is signed with the key %x, not with %x or a successor", v.keys.Newest(), options.PublicKey)
 	}
 	if options.Answers != nil {
 		if err := v.readAnswers(options.Answers); err != nil {
@@ -70,7 +71,7 @@ type mark struct {
 
 // marks are all that a later export must agree with.
 type marks struct {
-	key     ed25519.PublicKey
+	key     ed25519.PublicKey // the first
 	dataset string
 	changes mark
 	heads   []mark // one for each shard read so far
@@ -80,6 +81,7 @@ type verifier struct {
 	marks
 	history
 	jobs
+	keys    receipt.Keys
 	report  *Report
 	earlier *marks
 	digest  hash.Hash // of the lines so far
@@ -180,13 +182,14 @@ func (v *verifier) take(number int, text []byte, l *line) error {
 }
 
 func (v *verifier) begin(header *otherLine) error {
-	if header.format != FormatV1 {
+	if header.format != FormatV1 && header.format != FormatV2 {
 		return fmt.Errorf("it has format %d: use a newer version of Ration", header.format)
 	}
 	if header.shards == 0 {
 		return fmt.Errorf("it names no shards")
 	}
 	v.key, v.dataset, v.shards = header.hash[:], header.dataset, int(header.shards)
+	v.keys = receipt.Keys{{Public: v.key}}
 	v.report.Dataset, v.report.Taken, v.report.PublicKey, v.report.Shards = v.dataset, header.taken, hex.EncodeToString(v.key), v.shards
 	if e := v.earlier; e != nil && (!e.key.Equal(v.key) || e.dataset != v.dataset || len(e.heads) != v.shards) {
 		v.fail(CodeBadEarlier, "the earlier export is of another cluster or dataset")
@@ -198,8 +201,8 @@ func (v *verifier) begin(header *otherLine) error {
 func (v *verifier) end(end *otherLine) {
 	v.ended = true
 	signature, err := base64.StdEncoding.DecodeString(end.signature)
-	if digest := v.digest.Sum(nil); err != nil || !bytes.Equal(digest, end.hash[:]) || !ed25519.Verify(v.key, statement(digest), signature) {
-		v.fail(CodeBadSignature, "the export was changed after it was signed")
+	if digest := v.digest.Sum(nil); err != nil || !bytes.Equal(digest, end.hash[:]) || !ed25519.Verify(v.keys.Newest(), statement(digest), signature) {
+		v.fail(CodeBadSignature, "the export was changed after it was signed, or is not signed with its newest key")
 	}
 	if v.earlier != nil && v.changes.length < v.earlier.changes.length {
 		v.fail(CodeRolledBack, "the catalog has %d changes, and had %d in the earlier export", v.changes.length, v.earlier.changes.length)

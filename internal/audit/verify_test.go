@@ -166,7 +166,7 @@ func TestPlainEditsAreRejected(t *testing.T) {
 		"cut within line":  {end, end[:40], []string{CodeMalformed}},
 		"line after end":   {end, end + charge, []string{CodeMalformed}},
 		"key given twice":  {`"cost":"0.2"`, `"cost":"0.2","cost":"0.1"`, []string{CodeMalformed}},
-		"a newer format":   {`"format":1`, `"format":2`, []string{CodeMalformed}},
+		"a newer format":   {`"format":1`, `"format":3`, []string{CodeMalformed}},
 		"everything gone":  {export, "", []string{CodeIncomplete}},
 		"signed by others": {end, endLine(digestOf(export[:len(export)-len(end)]), strangers), []string{CodeBadSignature}},
 	} {

@@ -9,6 +9,7 @@ package catalog
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -40,6 +41,8 @@ type Config struct {
 	Founding *catalogpb.Entry   // from Found; the same on every node
 	Seeds    []transport.NodeID // more peers to ask, for when the founders are gone
 	Network  Network
+	// FirstReceiptKey is in force until the first rotation.
+	FirstReceiptKey ed25519.PrivateKey
 	// StaleAfter is how long the node goes on accepting tokens without word,
 	// even at second hand, that its copy is the newest. Zero is for ever.
 	StaleAfter time.Duration

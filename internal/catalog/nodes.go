@@ -62,6 +62,7 @@ func (v *View) arrange(change *catalogpb.Arrange) error {
 	v.Arranged, v.Nodes = v.Version, slices.Clone(v.Nodes)
 	for _, n := range change.Nodes {
 		node := Node{transport.NodeID(n.Id), n.Url, n.PeerAddress, n.Zone, NodeState(n.State)}
+		v.RemovedNodeHasKey = v.RemovedNodeHasKey || node.State == Removed
 		if int(n.Id) > len(v.Nodes) {
 			v.Nodes = append(v.Nodes, node)
 		} else {

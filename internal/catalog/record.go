@@ -11,14 +11,15 @@ import (
 	"ration/internal/ledger/budget"
 )
 
-// Record is a change as an auditor sees it: without token hashes or hash keys.
+// Record is a change as an auditor sees it: without token hashes or secret keys.
 // It is the same on every node.
 type Record struct {
 	Version uint64    `json:"version"`
 	Time    time.Time `json:"time"` // by the proposer's clock
 	Actor   string    `json:"actor"`
 	// Kind is found, add_user, add_token, replace_tokens, revoke_tokens,
-	// create_dataset, configure, load, append, unlock_early, arrange or raise_release.
+	// create_dataset, configure, load, append, unlock_early, arrange, raise_release,
+	// rotate_key or renew_certificate.
 	Kind string `json:"kind"`
 
 	User            string          `json:"user,omitempty"`
@@ -30,7 +31,13 @@ type Record struct {
 	To              *day.Day        `json:"to,omitempty"`
 	PartsPerMillion uint32          `json:"parts_per_million,omitempty"`
 	Nodes           []NodeRecord    `json:"nodes,omitempty"`
+	Node            uint32          `json:"node,omitempty"`
+	PublicKey       string          `json:"public_key,omitempty"`
+	Endorsement     []byte          `json:"endorsement,omitempty"`
 }
+
+// KindRotateKey is the kind of a Record with a PublicKey, and its Endorsement by the key before.
+const KindRotateKey = "rotate_key"
 
 // NodeRecord is a node's state after a change.
 type NodeRecord struct {
@@ -43,12 +50,12 @@ type NodeRecord struct {
 func (c *Catalog) Changes(after uint64) []Record {
 	var records []Record
 	for _, entry := range c.entriesAfter(after) {
-		records = append(records, newRecord(decodeEntry(entry)))
+		records = append(records, c.newRecord(decodeEntry(entry)))
 	}
 	return records
 }
 
-func newRecord(entry *catalogpb.Entry) Record {
+func (c *Catalog) newRecord(entry *catalogpb.Entry) Record {
 	r := Record{Version: entry.Version, Time: time.UnixMilli(entry.UnixMillis).UTC(), Actor: entry.Actor}
 	switch change := entry.Change.(type) {
 	case *catalogpb.Entry_Found:
@@ -84,6 +91,11 @@ func newRecord(entry *catalogpb.Entry) Record {
 		r.Kind, r.Nodes = "arrange", nodeRecords(change.Arrange)
 	case *catalogpb.Entry_RaiseRelease:
 		r.Kind = "raise_release"
+	case *catalogpb.Entry_RotateKey:
+		r.Kind = KindRotateKey
+		c.describeRotation(&r)
+	case *catalogpb.Entry_RenewCertificate:
+		r.Kind, r.Node = "renew_certificate", change.RenewCertificate.Node
 	}
 	return r
 }

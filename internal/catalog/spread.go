@@ -190,6 +190,10 @@ func (c *Catalog) serve(ctx context.Context, from transport.NodeID, payload []by
 	}
 	reply.Version = c.View().Version
 	entries := c.entriesAfter(request.Version)
+	// The transport hears of a removal a moment after the View does, and the next entry may be a new key.
+	if node := c.View().Node(from); node != nil && node.State == Removed {
+		return nil, transport.ErrExcluded
+	}
 	reply.Entries = entries[:min(len(entries), entriesPerReply)]
 	c.anchor(reply, min(request.Version, reply.Version))
 	return encode(reply), nil

@@ -36,10 +36,14 @@ type View struct {
 	Arranged uint64
 	// Release is the oldest among the nodes.
 	Release Release
+	// RemovedNodeHasKey is true from a node's removal until the receipt key is rotated.
+	RemovedNodeHasKey bool
 
 	users     []*User
 	userIndex *sync.Map // from a name or a tokenHash to a user's ID
 	datasets  []*Dataset
+	rotations []rotation
+	renewals  map[transport.NodeID]*catalogpb.RenewCertificate
 }
 
 const maxUserNameBytes = 128
@@ -73,6 +77,10 @@ func (v *View) apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.arrange(change.Arrange)
 	case *catalogpb.Entry_RaiseRelease:
 		err = next.raiseRelease(change.RaiseRelease)
+	case *catalogpb.Entry_RotateKey:
+		next.rotateKey(change.RotateKey)
+	case *catalogpb.Entry_RenewCertificate:
+		err = next.renewCertificate(change.RenewCertificate)
 	default:
 		panic("catalog: an entry was applied without asking Release.understands")
 	}

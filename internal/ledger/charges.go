@@ -80,10 +80,12 @@ func Chain(before [sha256.Size]byte, encoded []byte) [sha256.Size]byte {
 const NonceBytes = 16
 
 // Seal returns the hash that ties a charge to the terms of its release, which
-// receipts show: it is of their canonical JSON. noise is JSON already.
-func Seal(dataVersion uint64, noise, nonce []byte) []byte {
+// receipts show: it is of their canonical JSON. noise is JSON already. The
+// catalog's version says which key may sign for the charge.
+func Seal(catalogVersion, dataVersion uint64, noise, nonce []byte) []byte {
 	var buffer [256]byte
-	json := strconv.AppendUint(append(buffer[:0], `{"data_version":`...), dataVersion, 10)
+	json := strconv.AppendUint(append(buffer[:0], `{"catalog_version":`...), catalogVersion, 10)
+	json = strconv.AppendUint(append(json, `,"data_version":`...), dataVersion, 10)
 	json = append(append(json, `,"noise":`...), noise...)
 	json = hex.AppendEncode(append(json, `,"nonce":"`...), nonce)
 	seal := sha256.Sum256(append(json, `"}`...))

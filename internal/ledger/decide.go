@@ -86,7 +86,8 @@ func (s *shard) pin(record *pb.Record, decide *pb.Decide) *unfinishedJob {
 	record.Release = &pb.Release{
 		DataVersion: s.dataVersion(job.Claim), Nonce: decide.Nonce, Seed: decide.Seed, ChargedMillis: s.nowMillis,
 	}
-	d.charges.append(s.chargeOf(job.Claim, decide.Attempt, job.Id, Seal(record.Release.DataVersion, job.Noise, decide.Nonce)))
+	seal := Seal(s.catalogVersion, record.Release.DataVersion, job.Noise, decide.Nonce)
+	d.charges.append(s.chargeOf(job.Claim, decide.Attempt, job.Id, seal))
 	record.Head = d.charges.head()
 	s.offerForReuse(job)
 	s.leaveQueue(record, pb.State_STATE_ANSWERED)

@@ -84,6 +84,7 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 		}
 	}
 	if read.ListHolds {
+		reply.CatalogVersion = l.catalogVersion
 		reply.Holds = slices.DeleteFunc(l.openHolds(), func(hold *pb.Hold) bool { return hold.Claim.Dataset != read.Dataset })
 	}
 }

@@ -1,7 +1,6 @@
 package receipt
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
@@ -14,8 +13,9 @@ import (
 
 // The ways in which a well-formed reply can be false.
 var (
-	ErrSignature = errors.New("its receipt was altered, or is from another cluster")
-	ErrAltered   = errors.New("it is not the answer that its receipt was signed for")
+	ErrSignature  = errors.New("its receipt was altered, or is signed with a key that the export does not have")
+	ErrRetiredKey = errors.New("its receipt is signed with a key that was retired before its charge")
+	ErrAltered    = errors.New("it is not the answer that its receipt was signed for")
 )
 
 // Opened is a receipt that is genuine and belongs to the answer it came with.
@@ -29,7 +29,7 @@ type Opened struct {
 // Open checks an answered job's reply against its receipt. The reply may have
 // been through any JSON library that keeps the values. It returns nil for a
 // reply that releases nothing.
-func Open(reader *canonical.Reader, json []byte, key ed25519.PublicKey) (*Opened, error) {
+func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 	reply := reader.Read(json)
 	signed, state := reply.Get("receipt"), reply.Get("state")
 	if !signed.Present() && !reply.Get("rows").Present() && (!state.Present() || state.Text() != "answered") {
@@ -45,11 +45,12 @@ func Open(reader *canonical.Reader, json []byte, key ed25519.PublicKey) (*Opened
 	opened := read(signed)
 	signed.Remove("signature")
 	text := signed.Append(make([]byte, 0, len(json)))
-	genuine := ed25519.Verify(key, text, opened.Signature)
 	if format == FormatV2 {
+		opened.Release.CatalogVersion = signed.Get("release").Get("catalog_version").Whole(64)
 		// A nonce that is not hexadecimal gives a seal that no charge has.
 		opened.Release.Nonce, _ = hex.AppendDecode([]byte{}, []byte(signed.Get("release").Get("nonce").Text()))
 	}
+	forged := keys.check(text, opened.Signature, opened.Release.CatalogVersion)
 	opened.Seal = [sha256.Size]byte(opened.Release.Seal())
 
 	// A library that reads numbers as floats may have rounded the charge.
@@ -65,8 +66,8 @@ func Open(reader *canonical.Reader, json []byte, key ed25519.PublicKey) (*Opened
 	switch {
 	case reader.Err() != nil:
 		return nil, reader.Err()
-	case !genuine:
-		return nil, ErrSignature
+	case forged != nil:
+		return nil, forged
 	case !intact:
 		return nil, ErrAltered
 	}

@@ -14,7 +14,7 @@ import (
 var reply = `{"id":"a\"b","state":"answered",` + answer + `,"charged":0.0001,"receipt":` + string(example.AppendSigned(nil, key)) + "}"
 
 func open(text string) (*Opened, error) {
-	return Open(new(canonical.Reader), []byte(text), key.Public().(ed25519.PublicKey))
+	return Open(new(canonical.Reader), []byte(text), Keys{{Public: key.Public().(ed25519.PublicKey)}})
 }
 
 func TestOpenReturnsWhatWasSigned(t *testing.T) {

@@ -30,7 +30,9 @@ const (
 // Release describes one noisy answer, without saying who asked for it.
 type Release struct {
 	AnswerSHA256 [sha256.Size]byte
-	Cost         privacy.Rho // what each block paid when the answer was first released
+	// CatalogVersion is how much of the catalog the home had at the charge; 0 in format 1.
+	CatalogVersion uint64
+	Cost           privacy.Rho // what each block paid when the answer was first released
 	// DataVersion names every block's version: for each day, the last load of
 	// it whose version is not above this.
 	DataVersion uint64
@@ -43,7 +45,7 @@ type Release struct {
 // Seal returns the hash that the ledger logs with the release's charge.
 func (r Release) Seal() []byte {
 	if r.Nonce != nil {
-		return ledger.Seal(r.DataVersion, r.Noise, r.Nonce)
+		return ledger.Seal(r.CatalogVersion, r.DataVersion, r.Noise, r.Nonce)
 	}
 	var buffer [512]byte
 	seal := sha256.Sum256(r.append(buffer[:0]))
@@ -59,7 +61,11 @@ func (r Release) format() int64 {
 
 func (r Release) append(json []byte) []byte {
 	json = hex.AppendEncode(append(json, `{"answer_sha256":"`...), r.AnswerSHA256[:])
-	json = r.Cost.Append(append(json, `","cost":"`...))
+	json = append(json, '"')
+	if r.Nonce != nil {
+		json = strconv.AppendUint(append(json, `,"catalog_version":`...), r.CatalogVersion, 10)
+	}
+	json = r.Cost.Append(append(json, `,"cost":"`...))
 	json = strconv.AppendUint(append(json, `","data_version":`...), r.DataVersion, 10)
 	json = canonical.AppendString(append(json, `,"dataset":`...), r.Dataset)
 	json = r.Days.First.Append(append(json, `,"from":"`...))

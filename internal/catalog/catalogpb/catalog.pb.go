@@ -44,6 +44,8 @@ type Entry struct {
 	//	*Entry_Arrange
 	//	*Entry_RaiseRelease
 	//	*Entry_Barrier
+	//	*Entry_RotateKey
+	//	*Entry_RenewCertificate
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -213,6 +215,24 @@ func (x *Entry) GetBarrier() *Barrier {
 	return nil
 }
 
+func (x *Entry) GetRotateKey() *RotateKey {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_RotateKey); ok {
+			return x.RotateKey
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetRenewCertificate() *RenewCertificate {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_RenewCertificate); ok {
+			return x.RenewCertificate
+		}
+	}
+	return nil
+}
+
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -261,6 +281,14 @@ type Entry_Barrier struct {
 	Barrier *Barrier `protobuf:"bytes,15,opt,name=barrier,proto3,oneof"`
 }
 
+type Entry_RotateKey struct {
+	RotateKey *RotateKey `protobuf:"bytes,16,opt,name=rotate_key,json=rotateKey,proto3,oneof"`
+}
+
+type Entry_RenewCertificate struct {
+	RenewCertificate *RenewCertificate `protobuf:"bytes,17,opt,name=renew_certificate,json=renewCertificate,proto3,oneof"`
+}
+
 func (*Entry_Found) isEntry_Change() {}
 
 func (*Entry_AddUser) isEntry_Change() {}
@@ -282,6 +310,10 @@ func (*Entry_Arrange) isEntry_Change() {}
 func (*Entry_RaiseRelease) isEntry_Change() {}
 
 func (*Entry_Barrier) isEntry_Change() {}
+
+func (*Entry_RotateKey) isEntry_Change() {}
+
+func (*Entry_RenewCertificate) isEntry_Change() {}
 
 // Found is the first entry, and only the first.
 type Found struct {
@@ -1010,6 +1042,114 @@ func (x *Barrier) GetId() []byte {
 	return nil
 }
 
+// RotateKey retires the key that signs receipts and exports.
+type RotateKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the new Ed25519 key. It is secret.
+	Seed          []byte `protobuf:"bytes,1,opt,name=seed,proto3" json:"seed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateKey) Reset() {
+	*x = RotateKey{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateKey) ProtoMessage() {}
+
+func (x *RotateKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
+func (*RotateKey) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RotateKey) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+// RenewCertificate gives a node a new certificate for its clients.
+type RenewCertificate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Both are DER.
+	Certificate   []byte `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Authority     []byte `protobuf:"bytes,3,opt,name=authority,proto3" json:"authority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewCertificate) Reset() {
+	*x = RenewCertificate{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewCertificate) ProtoMessage() {}
+
+func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
+func (*RenewCertificate) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RenewCertificate) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *RenewCertificate) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *RenewCertificate) GetAuthority() []byte {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
 type Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1023,7 +1163,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1175,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1188,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1096,7 +1236,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1248,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1261,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -1141,7 +1281,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1293,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1306,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -1190,7 +1330,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1342,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1355,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -1265,7 +1405,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1417,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1430,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -1332,7 +1472,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x88\x06\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x95\a\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1351,7 +1491,10 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\funlock_early\x18\f \x01(\v2\x1b.ration.catalog.UnlockEarlyH\x00R\vunlockEarly\x123\n" +
 	"\aarrange\x18\r \x01(\v2\x17.ration.catalog.ArrangeH\x00R\aarrange\x12C\n" +
 	"\rraise_release\x18\x0e \x01(\v2\x1c.ration.catalog.RaiseReleaseH\x00R\fraiseRelease\x123\n" +
-	"\abarrier\x18\x0f \x01(\v2\x17.ration.catalog.BarrierH\x00R\abarrierB\b\n" +
+	"\abarrier\x18\x0f \x01(\v2\x17.ration.catalog.BarrierH\x00R\abarrier\x12:\n" +
+	"\n" +
+	"rotate_key\x18\x10 \x01(\v2\x19.ration.catalog.RotateKeyH\x00R\trotateKey\x12O\n" +
+	"\x11renew_certificate\x18\x11 \x01(\v2 .ration.catalog.RenewCertificateH\x00R\x10renewCertificateB\b\n" +
 	"\x06change\"\x9d\x01\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x1a\n" +
@@ -1402,7 +1545,13 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"3\n" +
 	"\aBarrier\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"u\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\x1f\n" +
+	"\tRotateKey\x12\x12\n" +
+	"\x04seed\x18\x01 \x01(\fR\x04seed\"f\n" +
+	"\x10RenewCertificate\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1c\n" +
+	"\tauthority\x18\x03 \x01(\fR\tauthority\"u\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12!\n" +
@@ -1439,26 +1588,28 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
-	(*Entry)(nil),         // 0: ration.catalog.Entry
-	(*Found)(nil),         // 1: ration.catalog.Found
-	(*Token)(nil),         // 2: ration.catalog.Token
-	(*AddUser)(nil),       // 3: ration.catalog.AddUser
-	(*AddToken)(nil),      // 4: ration.catalog.AddToken
-	(*RevokeTokens)(nil),  // 5: ration.catalog.RevokeTokens
-	(*CreateDataset)(nil), // 6: ration.catalog.CreateDataset
-	(*Configure)(nil),     // 7: ration.catalog.Configure
-	(*CommitLoad)(nil),    // 8: ration.catalog.CommitLoad
-	(*UnlockEarly)(nil),   // 9: ration.catalog.UnlockEarly
-	(*Arrange)(nil),       // 10: ration.catalog.Arrange
-	(*RaiseRelease)(nil),  // 11: ration.catalog.RaiseRelease
-	(*Barrier)(nil),       // 12: ration.catalog.Barrier
-	(*Node)(nil),          // 13: ration.catalog.Node
-	(*Members)(nil),       // 14: ration.catalog.Members
-	(*Batch)(nil),         // 15: ration.catalog.Batch
-	(*Outcome)(nil),       // 16: ration.catalog.Outcome
-	(*Exchange)(nil),      // 17: ration.catalog.Exchange
+	(*Entry)(nil),            // 0: ration.catalog.Entry
+	(*Found)(nil),            // 1: ration.catalog.Found
+	(*Token)(nil),            // 2: ration.catalog.Token
+	(*AddUser)(nil),          // 3: ration.catalog.AddUser
+	(*AddToken)(nil),         // 4: ration.catalog.AddToken
+	(*RevokeTokens)(nil),     // 5: ration.catalog.RevokeTokens
+	(*CreateDataset)(nil),    // 6: ration.catalog.CreateDataset
+	(*Configure)(nil),        // 7: ration.catalog.Configure
+	(*CommitLoad)(nil),       // 8: ration.catalog.CommitLoad
+	(*UnlockEarly)(nil),      // 9: ration.catalog.UnlockEarly
+	(*Arrange)(nil),          // 10: ration.catalog.Arrange
+	(*RaiseRelease)(nil),     // 11: ration.catalog.RaiseRelease
+	(*Barrier)(nil),          // 12: ration.catalog.Barrier
+	(*RotateKey)(nil),        // 13: ration.catalog.RotateKey
+	(*RenewCertificate)(nil), // 14: ration.catalog.RenewCertificate
+	(*Node)(nil),             // 15: ration.catalog.Node
+	(*Members)(nil),          // 16: ration.catalog.Members
+	(*Batch)(nil),            // 17: ration.catalog.Batch
+	(*Outcome)(nil),          // 18: ration.catalog.Outcome
+	(*Exchange)(nil),         // 19: ration.catalog.Exchange
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	1,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -1472,18 +1623,20 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	10, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
 	11, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
 	12, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	10, // 11: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	3,  // 12: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	2,  // 13: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	2,  // 14: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	13, // 15: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	14, // 16: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	0,  // 17: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	14, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	10, // 13: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	3,  // 14: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	2,  // 15: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	2,  // 16: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	15, // 17: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	16, // 18: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	0,  // 19: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -1503,16 +1656,18 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_Arrange)(nil),
 		(*Entry_RaiseRelease)(nil),
 		(*Entry_Barrier)(nil),
+		(*Entry_RotateKey)(nil),
+		(*Entry_RenewCertificate)(nil),
 	}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

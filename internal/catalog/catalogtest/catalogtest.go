@@ -4,6 +4,7 @@ package catalogtest
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -91,9 +92,10 @@ func (c *Cluster) Open(node transport.NodeID) *catalog.Catalog {
 	c.t.Helper()
 	opened, err := catalog.Open(catalog.Config{
 		Dir: c.Dir(node), MarkFile: c.Dir(node) + ".mark", Self: node, Founding: c.founding, Network: c.Transport(node),
-		Release:    cmp.Or(c.releases[node], catalog.ThisRelease),
-		Stop:       func(cause error) { c.stopped.Store(node, cause) },
-		StaleAfter: c.StaleAfter, Logger: slog.New(slog.DiscardHandler),
+		Release:         cmp.Or(c.releases[node], catalog.ThisRelease),
+		Stop:            func(cause error) { c.stopped.Store(node, cause) },
+		FirstReceiptKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)),
+		StaleAfter:      c.StaleAfter, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		c.t.Fatal(err)

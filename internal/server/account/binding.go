@@ -24,6 +24,11 @@ func (s *Service) AwaitRevocation(ctx context.Context, user *catalog.User) error
 	return s.await(ctx, "The revocation", s.shards.All(), user.RevokedAt)
 }
 
+// AwaitRotation waits for the receipt key that is in force from this version.
+func (s *Service) AwaitRotation(ctx context.Context, version uint64) error {
+	return s.await(ctx, "The new key", s.shards.All(), version)
+}
+
 // AwaitSettings waits for a dataset's settings.
 func (s *Service) AwaitSettings(ctx context.Context, dataset *catalog.Dataset) error {
 	// A shard that has none of the days yet will log the settings before its first load.

@@ -2,6 +2,7 @@ package account
 
 import (
 	"context"
+	"crypto/ed25519"
 	"io"
 	"iter"
 	"net/http"
@@ -40,6 +41,14 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, w io.Wri
 	}
 
 	s.catalog.Refresh(ctx)
+	// The export must have every key that signs for its charges.
+	catchingUp, cancel := context.WithTimeout(ctx, shardrpc.Required.Total)
+	defer cancel()
+	for _, state := range states {
+		if s.catalog.Await(catchingUp, state.CatalogVersion) != nil {
+			return errCatalogBehind
+		}
+	}
 	view := s.catalog.View()
 	export.Changes = s.catalog.Changes(0)
 	for index, state := range states {
@@ -64,7 +73,8 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, w io.Wri
 		}
 		export.Shards = append(export.Shards, shard)
 	}
-	return export.Write(w, s.signingKey)
+	export.FirstKey = s.catalog.ReceiptKey(0).Public().(ed25519.PublicKey)
+	return export.Write(w, s.catalog.ReceiptKey(uint64(len(export.Changes))))
 }
 
 // chargeLog yields the first length charges of a shard, a few pages at a time.

@@ -3,20 +3,17 @@
 package account
 
 import (
-	"crypto/ed25519"
-
 	"ration/internal/catalog"
 	"ration/internal/server/shardrpc"
 )
 
 // Service is safe for concurrent use.
 type Service struct {
-	catalog    *catalog.Catalog
-	shards     *shardrpc.Client
-	signingKey ed25519.PrivateKey
+	catalog *catalog.Catalog
+	shards  *shardrpc.Client
 }
 
-// New returns a service that signs exports with signingKey.
-func New(cat *catalog.Catalog, shards *shardrpc.Client, signingKey ed25519.PrivateKey) *Service {
-	return &Service{cat, shards, signingKey}
+// New returns a service on a node's catalog.
+func New(cat *catalog.Catalog, shards *shardrpc.Client) *Service {
+	return &Service{cat, shards}
 }

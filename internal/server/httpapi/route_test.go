@@ -50,6 +50,9 @@ var access = map[string]string{
 	"GET /metrics":               "operator",
 	"GET /debug/pprof/{profile}": "operator",
 
+	"POST /v1/receipt-keys":          "operator",
+	"PUT /v1/nodes/{id}/certificate": "operator",
+
 	"GET /v1/holds":        "steward auditor operator",
 	"GET /v1/openapi.json": everyone,
 

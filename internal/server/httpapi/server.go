@@ -38,6 +38,7 @@ type Accounts interface {
 	Holds(ctx context.Context) (apitypes.Holds, error)
 	Export(ctx context.Context, dataset *catalog.Dataset, w io.Writer) error
 	AwaitRevocation(ctx context.Context, user *catalog.User) error
+	AwaitRotation(ctx context.Context, version uint64) error
 	AwaitSettings(ctx context.Context, dataset *catalog.Dataset) error
 	AwaitUnlock(ctx context.Context, days day.Range, version uint64) error
 	AwaitLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, version uint64) error
@@ -74,6 +75,7 @@ func New(config Config) *Server {
 	s.addLoadRoutes()
 	s.addAuditRoutes()
 	s.addClusterRoutes()
+	s.addKeyRoutes()
 	s.addOpenAPIRoute()
 	if s.Console != nil {
 		console := s.guard(route{roles: public}, func(c *call) error {

@@ -78,11 +78,11 @@ const IdentityFormat = 1
 type Identity struct {
 	Format      int
 	Credentials pki.Credentials    // for the links between nodes; they name the node
-	ReceiptKey  ed25519.PrivateKey // the cluster's; signs receipts
+	ReceiptKey  ed25519.PrivateKey // the cluster's first; the catalog has the later ones
 	Founding    []byte             // the catalog's first entry
 }
 
-// ClusterID names the cluster whose receipts this key signs.
+// ClusterID names a cluster by the first key that signed its receipts.
 func ClusterID(receiptKey ed25519.PrivateKey) string {
 	return hex.EncodeToString(receiptKey.Public().(ed25519.PublicKey))
 }

@@ -89,6 +89,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("ready", "Whether this node serves clients.", oneIf(notReady == nil), nil)
 	gauge("catalog_version", "The newest change to the catalog that this node has.", float64(view.Version), nil)
 	gauge("catalog_age_seconds", "How long ago this node's catalog was known to be the newest.", g.catalog.Age().Seconds(), nil)
+	gauge("receipt_key_exposed", "Whether a removed node has the key that signs receipts.",
+		oneIf(view.RemovedNodeHasKey), nil)
 	blocks := g.store.Status()
 	gauge("blocks", "Days of which this node holds a copy, whatever their rows.", float64(blocks.Blocks), nil)
 	gauge("blocks_missing", "Blocks that this node should have a copy of, and lacks.", float64(blocks.Missing), nil)

@@ -118,7 +118,8 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 		Dir: filepath.Join(n.config.DataDir, catalogFolder), MarkFile: n.config.MarkFile + catalogMarkSuffix,
 		Release: catalog.ThisRelease, Stop: stop, Self: n.transport.Self(), Founding: founding,
 		Seeds: slices.Collect(maps.Keys(n.config.Peers)), Network: removalWatch{n.transport, n, stop},
-		StaleAfter: n.config.CatalogStaleAfter, Logger: n.logger,
+		FirstReceiptKey: identity.ReceiptKey,
+		StaleAfter:      n.config.CatalogStaleAfter, Logger: n.logger,
 	})
 	if err != nil {
 		return err
@@ -141,7 +142,7 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	})
 	n.shards = shardrpc.New(n.transport, n.catalog, n.host)
 	defer n.shards.Close()
-	n.accounts = account.New(n.catalog, n.shards, identity.ReceiptKey)
+	n.accounts = account.New(n.catalog, n.shards)
 	n.store, err = blockstore.Open(blockstore.Config{
 		Dir: filepath.Join(n.config.DataDir, blocksFolder), Transport: n.transport, Catalog: n.catalog,
 		OldestPin:   n.accounts.OldestPin,
@@ -162,7 +163,7 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	n.jobs = pipeline.New(pipeline.Config{
 		Admission: n.admission,
 		Catalog:   n.catalog, Blocks: n.store, Answers: n.answers, Shards: n.shards, Accounts: n.accounts,
-		SigningKey: identity.ReceiptKey, Registry: n.metrics.registry, Logger: n.logger,
+		Registry: n.metrics.registry, Logger: n.logger,
 	})
 	defer n.jobs.Close()
 	n.host.SetPlacement(n.catalog.View().Placement)

@@ -88,12 +88,23 @@ func (s *Service) awaitComputation(ctx context.Context, stored *storedJob, until
 }
 
 // receiptFor signs for an answer. Every byte follows from the committed records,
-// so retries through any node are identical.
-func (s *Service) receiptFor(user *catalog.User, dataset *catalog.Dataset, stored *storedJob, given answer) []byte {
+// so retries through any node are identical. That includes the key, which is the one
+// that was in force at the home when the job ended.
+func (s *Service) receiptFor(
+	ctx context.Context, user *catalog.User, dataset *catalog.Dataset, stored *storedJob, given answer,
+) ([]byte, error) {
+	if s.Catalog.View().Version < stored.CatalogVersion {
+		catchingUp, cancel := context.WithTimeout(ctx, catalogPatience)
+		defer cancel()
+		if s.Catalog.Await(catchingUp, stored.CatalogVersion) != nil {
+			return nil, errFinishing
+		}
+	}
 	paid := stored.paid
 	release := receipt.Release{
 		AnswerSHA256: given.sha256, Dataset: dataset.Schema.Name, Days: ledger.ClaimOf(paid.Job.Claim).Days,
 		Cost: privacy.Rho(paid.Job.Claim.Cost), DataVersion: paid.Release.DataVersion, Noise: paid.Job.Noise, Nonce: paid.Release.Nonce,
+		CatalogVersion: paid.CatalogVersion,
 	}
 	if release.Nonce == nil { // format 1
 		release.Cost, release.DataVersion, release.Noise = privacy.Rho(paid.Release.Cost), paid.Job.DataVersion, paid.Release.Noise
@@ -103,5 +114,6 @@ func (s *Service) receiptFor(user *catalog.User, dataset *catalog.Dataset, store
 		signed.Charge = &receipt.Charge{Chain: stored.Head.Chain, Charges: stored.Head.Charges, Shard: s.homeOf(stored.Job)}
 	}
 	const otherFieldsBytes = 768
-	return signed.AppendSigned(make([]byte, 0, len(signed.Request)+len(release.Noise)+otherFieldsBytes), s.SigningKey)
+	buffer := make([]byte, 0, len(signed.Request)+len(release.Noise)+otherFieldsBytes)
+	return signed.AppendSigned(buffer, s.Catalog.ReceiptKey(stored.CatalogVersion)), nil
 }

@@ -72,7 +72,11 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored *sto
 		if err != nil {
 			return Outcome{}, known(err)
 		}
-		outcome.Answer, outcome.Receipt = given.json, s.receiptFor(user, dataset, stored, given)
+		outcome.Answer = given.json
+		outcome.Receipt, err = s.receiptFor(ctx, user, dataset, stored, given)
+		if err != nil {
+			return Outcome{}, err
+		}
 	}
 	return outcome, nil
 }

@@ -9,7 +9,6 @@ package pipeline
 
 import (
 	"context"
-	"crypto/ed25519"
 	"log/slog"
 	"sync"
 
@@ -34,15 +33,14 @@ type Blocks interface {
 
 // Config holds the parts of a node that jobs use.
 type Config struct {
-	Admission  *admission.Controller
-	Catalog    *catalog.Catalog
-	Blocks     Blocks
-	Answers    *answerstore.Store
-	Shards     *shardrpc.Client
-	Accounts   *account.Service
-	SigningKey ed25519.PrivateKey
-	Registry   prometheus.Registerer // may be nil
-	Logger     *slog.Logger
+	Admission *admission.Controller
+	Catalog   *catalog.Catalog
+	Blocks    Blocks
+	Answers   *answerstore.Store
+	Shards    *shardrpc.Client
+	Accounts  *account.Service
+	Registry  prometheus.Registerer // may be nil
+	Logger    *slog.Logger
 }
 
 // Service is safe for concurrent use. Its errors are *apitypes.Error, *admission.Error or *catalog.Error.

@@ -1,0 +1,24 @@
+package audit
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+
+	"ration/internal/audit/receipt"
+	"ration/internal/catalog"
+)
+
+// rotate follows the cluster from one key to the next.
+func (v *verifier) rotate(change catalog.Record) error {
+	successor, err := hex.DecodeString(change.PublicKey)
+	if err != nil || len(successor) != ed25519.PublicKeySize {
+		return errors.New("its public key is not 64 hexadecimal digits")
+	}
+	if !ed25519.Verify(v.keys.Newest(), catalog.Endorsed(successor), change.Endorsement) {
+		v.fail(CodeBadSignature, "the key of change %d is not endorsed by the key before it", change.Version)
+	}
+	v.keys = append(v.keys, receipt.Key{From: change.Version, Public: successor})
+	v.report.LaterKeys = append(v.report.LaterKeys, hex.EncodeToString(successor))
+	return nil
+}

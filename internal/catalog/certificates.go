@@ -1,0 +1,30 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/transport"
+)
+
+// RenewCertificate records a node's new certificate for clients, and the authority that signed
+// it. Both are DER, and public. The node decides for itself whether to use it.
+func (c *Catalog) RenewCertificate(ctx context.Context, actor string, renewal *catalogpb.RenewCertificate) error {
+	return c.issue(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_RenewCertificate{RenewCertificate: renewal}})
+}
+
+// Renewal returns a node's newest renewal, or nil.
+func (v *View) Renewal(node transport.NodeID) *catalogpb.RenewCertificate { return v.renewals[node] }
+
+func (v *View) renewCertificate(change *catalogpb.RenewCertificate) error {
+	id := transport.NodeID(change.Node)
+	if node := v.Node(id); node == nil || node.State == Removed {
+		return refuse(CodeUnknownNode, `there is no node %d; "ration status" lists the nodes`, id)
+	}
+	renewals := map[transport.NodeID]*catalogpb.RenewCertificate{}
+	maps.Copy(renewals, v.renewals)
+	renewals[id] = change
+	v.renewals = renewals
+	return nil
+}

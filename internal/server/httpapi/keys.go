@@ -1,0 +1,53 @@
+package httpapi
+
+import (
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
+)
+
+const maxRotationIDBytes = 128
+
+func (s *Server) addKeyRoutes() {
+	handleJSON(s, route{
+		name: "rotateReceiptKey", method: http.MethodPost, path: "/v1/receipt-keys", roles: catalog.Operator,
+		summary: "Retire the key that signs receipts and exports, and put a new one in force",
+	}, s.rotateReceiptKey)
+
+	handleJSON(s, route{
+		name: "renewCertificate", method: http.MethodPut, path: "/v1/nodes/{id}/certificate", roles: catalog.Operator,
+		summary: "Give a node a new certificate for its present key",
+	}, s.renewCertificate)
+}
+
+func (s *Server) rotateReceiptKey(c *call, rotation apitypes.Rotation) (apitypes.ReceiptKey, error) {
+	if rotation.ID == "" || len(rotation.ID) > maxRotationIDBytes {
+		return apitypes.ReceiptKey{}, badRequest("bad_id", "give the rotation an id of 1 to %d bytes", maxRotationIDBytes)
+	}
+	version, err := s.Catalog.RotateReceiptKey(c.context(), c.user.Name, rotation.ID)
+	if err != nil {
+		return apitypes.ReceiptKey{}, err
+	}
+	key := apitypes.ReceiptKey{PublicKey: fmt.Sprintf("%x", s.Catalog.ReceiptKey(version).Public()), Version: version}
+	return key, s.Accounts.AwaitRotation(c.context(), version)
+}
+
+func (s *Server) renewCertificate(c *call, renewal apitypes.Renewal) (struct{}, error) {
+	id, err := strconv.ParseUint(c.request.PathValue("id"), 10, 32)
+	if err != nil {
+		return struct{}{}, badRequest("bad_node_id", `a node's ID is a number, as "ration status" shows it`)
+	}
+	certificate, certificateErr := x509.ParseCertificate(renewal.Certificate)
+	authority, authorityErr := x509.ParseCertificate(renewal.Authority)
+	if certificateErr != nil || authorityErr != nil || certificate.CheckSignatureFrom(authority) != nil {
+		return struct{}{}, badRequest("bad_certificate", "give a certificate and the authority that signed it, as DER in base64")
+	}
+	return struct{}{}, s.Catalog.RenewCertificate(c.context(), c.user.Name, &catalogpb.RenewCertificate{
+		Node: uint32(id), Certificate: renewal.Certificate, Authority: renewal.Authority,
+	})
+}
