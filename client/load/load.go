@@ -19,6 +19,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ingest"
 	"ration/internal/ingest/table"
+	"ration/internal/schema"
 )
 
 // The parts of a Report.
@@ -167,6 +168,7 @@ type loader struct {
 func (l *loader) begin(ctx context.Context) (apitypes.LoadTicket, error) {
 	return l.cluster.BeginLoad(ctx, l.dataset, apitypes.LoadRequest{
 		From: &l.days.First, To: &l.days.Last, Append: l.options.Append, KeepRepeats: l.options.Repeats == KeepRepeats,
+		IDRules: schema.WideIDRules,
 	})
 }
 

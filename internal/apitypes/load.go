@@ -20,10 +20,11 @@ const (
 
 // LoadRequest begins a load.
 type LoadRequest struct {
-	From        *day.Day `json:"from" doc:"First day, included."`
-	To          *day.Day `json:"to" doc:"Last day, included."`
-	Append      bool     `json:"append,omitempty" doc:"Keep the rows that the days already have, in place of replacing them."`
-	KeepRepeats bool     `json:"keep_repeats,omitempty" doc:"Append a row even if it equals a stored one in every column."`
+	From        *day.Day       `json:"from" doc:"First day, included."`
+	To          *day.Day       `json:"to" doc:"Last day, included."`
+	Append      bool           `json:"append,omitempty" doc:"Keep the rows that the days already have, in place of replacing them."`
+	KeepRepeats bool           `json:"keep_repeats,omitempty" doc:"Append a row even if it equals a stored one in every column."`
+	IDRules     schema.IDRules `json:"id_rules,omitempty" doc:"The newest rules for spelling patients' IDs that the loader knows."`
 }
 
 // LoadTicket holds what a steward needs to code a file and upload it.

@@ -68,6 +68,10 @@ func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request a
 	if request.From == nil || request.To == nil {
 		return apitypes.LoadTicket{}, apitypes.Errorf(http.StatusBadRequest, "no_range", "give from and to: which days exist is public, so it can't come from the rows")
 	}
+	if request.IDRules < dataset.Schema.Unit.IDRules {
+		return apitypes.LoadTicket{}, apitypes.Errorf(http.StatusBadRequest, "old_loader",
+			"this loader would store some patients' IDs differently from the dataset's other loads: use the ration command of this cluster's version")
+	}
 	days := day.Range{First: *request.From, Last: *request.To}
 	if err := checkDays(days); err != nil {
 		return apitypes.LoadTicket{}, err

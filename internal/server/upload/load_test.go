@@ -260,7 +260,12 @@ func TestAFailedOrInterruptedLoadChangesNothing(t *testing.T) {
 func TestANodeTrustsNoUpload(t *testing.T) {
 	c := newCluster(t)
 	service := upload.NewService(c.catalogs.Catalog(1), c.stores[0], openLedger{}, admissiontest.New(2))
-	ticket, err := service.Begin(t.Context(), c.dataset(), apitypes.LoadRequest{From: &first, To: new(first + 1)})
+	request := apitypes.LoadRequest{From: &first, To: new(first + 1)}
+	if _, err := service.Begin(t.Context(), c.dataset(), request); !apitypes.HasCode(err, "old_loader") {
+		t.Errorf("a loader that would split patients got %v", err)
+	}
+	request.IDRules = schema.WideIDRules
+	ticket, err := service.Begin(t.Context(), c.dataset(), request)
 	c.check(err)
 	upload := func(of day.Day, patients []uint64, codes ...uint32) error {
 		body, err := ingest.AppendDay(nil, column.Rows{Patients: patients, Codes: [][]uint32{codes}})
