@@ -31,6 +31,8 @@ type Config struct {
 	Token string
 	// RootCAs verifies the nodes' certificates. Nil means the system's.
 	RootCAs *x509.CertPool
+	// TLS, if set, is used in place of RootCAs.
+	TLS *tls.Config
 	// RetryFor is how long one call keeps retrying while the cluster is
 	// unreachable or unavailable. Zero means 30 seconds; negative, no retries.
 	RetryFor time.Duration
@@ -68,7 +70,7 @@ func New(config Config) (*Client, error) {
 		retryFor: config.RetryFor,
 		transport: &http.Transport{
 			DialContext:         dialer.DialContext,
-			TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs},
+			TLSClientConfig:     cmp.Or(config.TLS, &tls.Config{RootCAs: config.RootCAs}),
 			TLSHandshakeTimeout: defaultTimeout,
 			MaxIdleConnsPerHost: 1 << 14,
 			IdleConnTimeout:     idleTimeout,

@@ -16,9 +16,9 @@ import (
 
 func init() {
 	register(groupOperator, func() *cobra.Command {
-		return parent("cluster", "Add, drain, replace and remove nodes",
+		return parent("cluster", "Add, drain, replace and remove nodes, and renew their keys",
 			newAddNodeCommand(), newDrainCommand(), newResumeCommand(), newRemoveNodeCommand(),
-			newRotateKeyCommand(), newAcknowledgeCommand())
+			newRotateKeyCommand(), newRenewCommand(), newAcknowledgeCommand())
 	})
 }
 

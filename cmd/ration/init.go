@@ -58,6 +58,7 @@ Each shard's replicas are spread over the zones.`,
 				fmt.Fprintf(w, "\nThe cluster serves once all of them have started. Then:\n\n  export RATION_URL=%s\n  export RATION_CA=%s\n  export RATION_TOKEN=%s\n  ration status\n",
 					strings.Join(urls[:min(3, len(urls))], ","), shellWord(authority), folder.AdminToken())
 				fmt.Fprintf(w, "\nKeep %s safe and away from the nodes: it is needed to add one, and it can sign receipts.\n", dir)
+				fmt.Fprintf(w, "Renew the certificates once a year: ration cluster renew --dir %s\n", shellWord(dir))
 			})
 		},
 	}

@@ -35,6 +35,8 @@ type NodeStatus struct {
 	CatalogVersion uint64    `json:"catalog_version"`
 	BlocksMissing  int       `json:"blocks_missing" doc:"Blocks that it should have a copy of, and is still fetching."`
 	AnswersMissing int       `json:"answers_missing" doc:"The same for answers; an estimate while there are many."`
+
+	CertificateEnds time.Time `json:"certificate_ends,omitzero" doc:"When the certificate that its clients see ends."`
 }
 
 // GroupStatus describes one Raft group.

@@ -10,6 +10,8 @@ import (
 	"encoding/pem"
 	"net"
 	"time"
+
+	"ration/internal/cluster/pki"
 )
 
 // keyPair is a certificate that clients see, with its key. These come from an
@@ -19,7 +21,21 @@ type keyPair struct {
 	CertificatePEM, KeyPEM []byte
 }
 
-const certificateYears = 10
+// The files of a node's keyPair, in its configuration folder.
+const (
+	certificateFile = "tls.pem"
+	keyFile         = "tls-key.pem"
+)
+
+// certificateDays leaves a month to spare on a yearly renewal. Apple refuses a server's
+// certificate of over 825 days from a private authority.
+const certificateDays = 397
+
+// validity returns the dates of a node's certificate. It starts a day early, for clocks that are behind.
+func validity() (from, until time.Time) {
+	from = time.Now().UTC().AddDate(0, 0, -1)
+	return from, from.AddDate(0, 0, certificateDays)
+}
 
 func newClientAuthority() (keyPair, error) {
 	return sign(&x509.Certificate{
@@ -52,10 +68,11 @@ func sign(template *x509.Certificate, signer *tls.Certificate) (keyPair, error) 
 	if err != nil {
 		return keyPair{}, err
 	}
+	template.NotBefore, template.NotAfter = validity()
 	if signer == nil {
+		template.NotAfter = pki.NoEnd // replacing an authority would take every client
 		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore, template.NotAfter = time.Now().AddDate(0, 0, -1), time.Now().AddDate(certificateYears, 0, 0)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
 	if err != nil {
 		return keyPair{}, err

@@ -2,12 +2,7 @@ package operations
 
 import (
 	"bytes"
-	"crypto/ecdsa"
-	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"net/http"
@@ -160,27 +155,6 @@ func onDisksOfTheirOwn(t *testing.T) func(*node.Config) {
 	}
 }
 
-// installCertificate replaces a node's certificate with a copy that has other dates.
-func installCertificate(t *testing.T, cluster *clustertest.Cluster, id int, from, until time.Time) {
-	var secrets struct {
-		ClientAuthority struct{ CertificatePEM, KeyPEM []byte }
-	}
-	text, err := os.ReadFile(filepath.Join(cluster.Dir, "secrets.json"))
-	must(t, errors.Join(err, json.Unmarshal(text, &secrets)))
-	authority, err := tls.X509KeyPair(secrets.ClientAuthority.CertificatePEM, secrets.ClientAuthority.KeyPEM)
-	must(t, err)
-	config, err := node.ReadConfig(cluster.ConfigDir(id))
-	must(t, err)
-	config = config.Resolved(cluster.ConfigDir(id))
-	own, err := tls.LoadX509KeyPair(config.TLSCertificate, config.TLSKey)
-	must(t, err)
-	own.Leaf.NotBefore, own.Leaf.NotAfter = from, until
-	key := own.PrivateKey.(*ecdsa.PrivateKey).Public()
-	encoded, err := x509.CreateCertificate(rand.Reader, own.Leaf, authority.Leaf, key, authority.PrivateKey)
-	must(t, err)
-	must(t, os.WriteFile(config.TLSCertificate, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
-}
-
 func TestEachFaultFiresItsAlert(t *testing.T) {
 	needPrometheus(t)
 	t.Parallel()
@@ -204,7 +178,7 @@ func TestEachFaultFiresItsAlert(t *testing.T) {
 
 	installCertificate(t, cluster, 1, time.Now().AddDate(-1, 0, 0), time.Now().AddDate(0, 0, 20))
 	p.awaitExactly("CertificateEnding")
-	installCertificate(t, cluster, 1, time.Now().AddDate(-1, 0, 0), time.Now().AddDate(0, 0, 200))
+	cluster.Run("cluster", "renew", "--dir", operatorsCopy(t, cluster))
 	free := fillDiskBut(t, filepath.Dir(cluster.Node(2).Dir), 5<<20)
 	p.awaitExactly("DiskLow")
 	free()

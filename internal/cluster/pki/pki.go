@@ -20,12 +20,8 @@ const MaxNode = 1<<24 - 2
 
 const nodeNameFormat = "node-%d.ration.internal"
 
-// Certificates are valid at any date, so that a wrong clock cannot cut a node
-// off. The end is RFC 5280's value for "no expiry".
-var (
-	validFrom  = time.Unix(0, 0)
-	validUntil = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
-)
+// NoEnd is RFC 5280's date for a certificate that never expires.
+var NoEnd = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
 
 // Authority signs node certificates. Whoever has KeyPEM can add a node.
 type Authority struct {
@@ -76,7 +72,8 @@ func create(template *x509.Certificate, signer *tls.Certificate) (certificatePEM
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: private}
 	}
-	template.NotBefore, template.NotAfter = validFrom, validUntil
+	// It is valid at any date, so that a wrong clock cannot cut a node off.
+	template.NotBefore, template.NotAfter = time.Unix(0, 0), NoEnd
 	certificate, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, public, signer.PrivateKey)
 	if err != nil {
 		return nil, nil, err

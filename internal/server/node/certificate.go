@@ -1,10 +1,16 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
+	"net"
+	"slices"
 	"time"
+
+	"ration/internal/catalog/catalogpb"
 )
 
 const certificateReadInterval = time.Second
@@ -38,4 +44,42 @@ func (n *node) followCertificateFiles(ctx context.Context) {
 }
 
 // certificate returns what clients see, or nil if the node serves plain HTTP.
-func (n *node) certificate() *tls.Certificate { return n.installedCertificate.Load() }
+func (n *node) certificate() *tls.Certificate {
+	installed, renewal := n.installedCertificate.Load(), n.catalog.View().Renewal(n.transport.Self())
+	if installed == nil || renewal == nil {
+		return installed
+	}
+	choice := n.chosenCertificate.Load()
+	if choice == nil || choice.installed != installed || choice.renewal != renewal {
+		choice = &certificateChoice{installed, renewal, choose(installed, renewal)}
+		n.chosenCertificate.Store(choice)
+	}
+	return choice.chosen
+}
+
+// certificateChoice spares each handshake the checks of choose.
+type certificateChoice struct {
+	installed *tls.Certificate
+	renewal   *catalogpb.RenewCertificate
+	chosen    *tls.Certificate
+}
+
+// choose takes a renewal only if every client that accepts the installed certificate would
+// accept it too. Otherwise a wrong one would shut out even the command that could mend it.
+func choose(installed *tls.Certificate, renewal *catalogpb.RenewCertificate) *tls.Certificate {
+	renewed, renewedErr := x509.ParseCertificate(renewal.Certificate)
+	authority, authorityErr := x509.ParseCertificate(renewal.Authority)
+	if renewedErr != nil || authorityErr != nil {
+		return installed
+	}
+	old := installed.Leaf
+	sameAuthority := old.CheckSignatureFrom(authority) == nil && renewed.CheckSignatureFrom(authority) == nil
+	sameKey := bytes.Equal(renewed.RawSubjectPublicKeyInfo, old.RawSubjectPublicKeyInfo)
+	sameHost := slices.Equal(renewed.DNSNames, old.DNSNames) &&
+		slices.EqualFunc(renewed.IPAddresses, old.IPAddresses, net.IP.Equal)
+	if !sameAuthority || !sameKey || !sameHost || renewed.NotBefore.Before(old.NotBefore) {
+		return installed
+	}
+	chain := slices.Concat([][]byte{renewed.Raw}, installed.Certificate[1:])
+	return &tls.Certificate{Certificate: chain, Leaf: renewed, PrivateKey: installed.PrivateKey}
+}

@@ -58,6 +58,7 @@ type node struct {
 	recoveries           recoveries
 	frozenGroups         atomic.Pointer[[]replica.GroupID]
 	installedCertificate atomic.Pointer[tls.Certificate] // from the files
+	chosenCertificate    atomic.Pointer[certificateChoice]
 }
 
 // Run runs the node of a configuration folder, and logs to standard error. When

@@ -53,6 +53,9 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, request []byte
 	r.Rollbacks, r.Node.Slow, r.Node.Release = n.host.Rollbacks(), n.host.Slow(), uint32(catalog.ThisRelease)
 	r.Node.Checking = r.Scrubbing || !n.answers.Scrubbed()
 	r.Scrubbing = r.Scrubbing && time.Since(n.started) < scrubWait
+	if certificate := n.certificate(); certificate != nil {
+		r.Node.CertificateEnds = certificate.Leaf.NotAfter
+	}
 	r.Answers = n.reportAnswers()
 	r.Node.AnswersMissing = r.Answers.Missing
 	r.Recovered = n.recoveries.groups(string(request) == acknowledgement)

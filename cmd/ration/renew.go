@@ -1,0 +1,168 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ration/client"
+	"ration/internal/cluster/transport"
+	"ration/internal/deploy"
+)
+
+// renewedNode says what became of one node's certificate.
+type renewedNode struct {
+	ID      uint32    `json:"id"`
+	Ends    time.Time `json:"ends,omitzero"`
+	Outcome string    `json:"outcome"`
+}
+
+const (
+	outcomeRenewed = "renewed"
+	outcomePending = "down; renewed when it returns"
+	outcomeForeign = "not renewed: its certificate is not the one from this folder"
+)
+
+func newRenewCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "renew --dir DIR",
+		Short: "Renew the certificates that clients see",
+		Long: `Renews every node's certificate under load, with no restart and no change for clients.
+It also works after they have ended. DIR is the folder of "ration init".`,
+		Args: cobra.NoArgs,
+	}
+	dir := command.Flags().String("dir", "", "the cluster's `folder`")
+	command.MarkFlagRequired("dir")
+	addClientFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		folder, err := deploy.Open(*dir)
+		if err != nil {
+			return err
+		}
+		renewer, err := folder.Renewer()
+		if err != nil {
+			return err
+		}
+		config, err := clientConfig(command)
+		if err != nil {
+			return err
+		}
+		config.TLS = acceptingEnded(config, renewer.Authority)
+		cluster, err := client.New(config)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		nodes, err := renewAll(command.Context(), cluster, folder, renewer)
+		if err != nil {
+			return err
+		}
+		if !renewer.OldAuthorityEnd.IsZero() {
+			fmt.Fprintf(command.ErrOrStderr(), "The authority that clients were first given ends on %s. By then they need %s.\n",
+				renewer.OldAuthorityEnd.Format(time.DateOnly), filepath.Join(*dir, deploy.ClientAuthorityFile))
+		}
+		return reportRenewal(command, nodes)
+	}
+	return command
+}
+
+// renewAll renews each node's certificate, and then asks the nodes what they serve.
+func renewAll(
+	ctx context.Context, cluster *client.Client, folder *deploy.Folder, renewer *deploy.Renewer,
+) ([]renewedNode, error) {
+	before, err := cluster.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if before.Cluster != folder.ClusterID() {
+		return nil, fmt.Errorf("%s is the folder of another cluster than the one at RATION_URL", folder.Dir)
+	}
+	results := make([]renewedNode, len(before.Nodes))
+	for i, node := range before.Nodes {
+		certificate, err := renewer.Renew(transport.NodeID(node.ID))
+		if err != nil {
+			results[i] = renewedNode{node.ID, node.CertificateEnds, "not renewed: " + err.Error()}
+			continue
+		}
+		renewal := client.Renewal{Certificate: certificate.Raw, Authority: renewer.Authority.Raw}
+		if err := cluster.RenewCertificate(ctx, node.ID, renewal); err != nil {
+			return nil, err
+		}
+		results[i] = renewedNode{node.ID, certificate.NotAfter, outcomePending}
+	}
+
+	after, err := cluster.Status(ctx)
+	for _, node := range after.Nodes {
+		i := slices.IndexFunc(results, func(result renewedNode) bool { return result.ID == node.ID })
+		switch {
+		case i < 0 || results[i].Outcome != outcomePending || !node.Up:
+		case node.CertificateEnds.Equal(results[i].Ends):
+			results[i].Outcome = outcomeRenewed
+		case node.NotReady == "":
+			results[i] = renewedNode{node.ID, node.CertificateEnds, outcomeForeign}
+		}
+	}
+	return results, err
+}
+
+func reportRenewal(command *cobra.Command, nodes []renewedNode) error {
+	var rows [][]string
+	var failure error
+	for _, node := range nodes {
+		ends := "-"
+		if !node.Ends.IsZero() {
+			ends = node.Ends.Format(time.DateOnly)
+		}
+		rows = append(rows, []string{fmt.Sprint(node.ID), ends, node.Outcome})
+		if node.Outcome != outcomeRenewed && node.Outcome != outcomePending {
+			failure = errors.New("some certificates were not renewed: replace their files on the nodes, which need no restart")
+		}
+	}
+	return errors.Join(failure, printResult(command, nodes, func(w io.Writer) {
+		printTable(w, []string{"NODE", "ENDS", "CERTIFICATE"}, rows)
+	}))
+}
+
+// acceptingEnded makes the usual checks of a node's certificate, and also trusts the folder's
+// authority. One that has ended is checked as of its last second, or it could not be renewed.
+func acceptingEnded(config client.Config, authority *x509.Certificate) *tls.Config {
+	roots := config.RootCAs
+	if roots == nil {
+		roots = x509.NewCertPool()
+	}
+	roots.AddCert(authority)
+	verify := func(state tls.ConnectionState) error {
+		leaf := state.PeerCertificates[0]
+		options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
+		for _, intermediate := range state.PeerCertificates[1:] {
+			options.Intermediates.AddCert(intermediate)
+		}
+		if time.Now().After(leaf.NotAfter) {
+			options.CurrentTime = leaf.NotAfter
+		}
+		_, err := leaf.Verify(options)
+		// The state has no name for an IP address, so any of the hosts that were asked for will do.
+		named := slices.ContainsFunc(config.URLs, func(text string) bool {
+			parsed, err := url.Parse(strings.TrimSpace(text))
+			return err == nil && leaf.VerifyHostname(parsed.Hostname()) == nil
+		})
+		if err == nil && !named {
+			err = errors.New("the certificate is for none of the hosts in RATION_URL")
+		}
+		if err != nil {
+			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+		}
+		return nil
+	}
+	return &tls.Config{InsecureSkipVerify: true, VerifyConnection: verify}
+}

@@ -1,0 +1,172 @@
+package operations
+
+import (
+	"crypto/ecdsa"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"ration/internal/testing/clustertest"
+)
+
+// browserLimit is well within the 825 days that Apple accepts from a private authority.
+const browserLimit = 398 * 24 * time.Hour
+
+// served makes a new connection to a node, and returns its certificate if that verifies.
+func served(cluster *clustertest.Cluster, id int, roots *x509.CertPool) (*x509.Certificate, error) {
+	address := strings.TrimPrefix(cluster.Node(id).URL, "https://")
+	connection, err := tls.Dial("tcp", address, &tls.Config{RootCAs: roots})
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	return connection.ConnectionState().PeerCertificates[0], nil
+}
+
+func wantFresh(t *testing.T, cluster *clustertest.Cluster, id int, roots *x509.CertPool) {
+	t.Helper()
+	certificate, err := served(cluster, id, roots)
+	must(t, err)
+	from, until := certificate.NotBefore, certificate.NotAfter
+	if until.Sub(from) >= browserLimit || until.Before(time.Now().AddDate(1, 0, 0)) {
+		t.Errorf("node %d has a certificate from %s to %s", id, from, until)
+	}
+}
+
+func awaitEnd(t *testing.T, cluster *clustertest.Cluster, id int, until time.Time) {
+	t.Helper()
+	clustertest.Await(t, func() error {
+		certificate, err := served(cluster, id, cluster.Roots())
+		if refused, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+			certificate, err = refused.UnverifiedCertificates[0], nil
+		}
+		if err == nil && certificate.NotAfter.Unix() != until.Unix() {
+			err = fmt.Errorf("node %d's certificate ends at %s", id, certificate.NotAfter)
+		}
+		return err
+	})
+}
+
+// operatorsCopy returns a folder as an operator has it, whose files are not those of the nodes.
+func operatorsCopy(t *testing.T, cluster *clustertest.Cluster) string {
+	dir := t.TempDir()
+	must(t, os.CopyFS(filepath.Join(dir, "config"), os.DirFS(filepath.Join(cluster.Dir, "config"))))
+	secrets, err := os.ReadFile(filepath.Join(cluster.Dir, "secrets.json"))
+	must(t, errors.Join(err, os.WriteFile(filepath.Join(dir, "secrets.json"), secrets, 0o600)))
+	return dir
+}
+
+// readAuthority returns the clients' authority, and all else that is in a folder's secrets.
+func readAuthority(t *testing.T, dir string) (authority tls.Certificate, secrets map[string]any) {
+	var known struct {
+		ClientAuthority struct{ CertificatePEM, KeyPEM []byte }
+	}
+	text, err := os.ReadFile(filepath.Join(dir, "secrets.json"))
+	must(t, errors.Join(err, json.Unmarshal(text, &known), json.Unmarshal(text, &secrets)))
+	authority, err = tls.X509KeyPair(known.ClientAuthority.CertificatePEM, known.ClientAuthority.KeyPEM)
+	must(t, err)
+	return authority, secrets
+}
+
+// redate returns, as PEM, a copy of a certificate with other dates.
+func redate(t *testing.T, pair, authority tls.Certificate, from, until time.Time) []byte {
+	pair.Leaf.NotBefore, pair.Leaf.NotAfter = from, until
+	key := pair.PrivateKey.(*ecdsa.PrivateKey).Public()
+	encoded, err := x509.CreateCertificate(rand.Reader, pair.Leaf, authority.Leaf, key, authority.PrivateKey)
+	must(t, err)
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})
+}
+
+// installCertificate changes the dates in a node's file, and waits until it serves that.
+func installCertificate(t *testing.T, cluster *clustertest.Cluster, id int, from, until time.Time) {
+	authority, _ := readAuthority(t, cluster.Dir)
+	path := filepath.Join(cluster.ConfigDir(id), "tls.pem")
+	own, err := tls.LoadX509KeyPair(path, filepath.Join(cluster.ConfigDir(id), "tls-key.pem"))
+	must(t, err)
+	must(t, os.WriteFile(path, redate(t, own, authority, from, until), 0o600))
+	awaitEnd(t, cluster, id, until)
+}
+
+func TestOneCommandRenewsCertificatesUnderLoad(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{TLS: true})
+	for id := 1; id <= 3; id++ {
+		wantFresh(t, cluster, id, cluster.Roots())
+	}
+
+	// Release 0.1.0 gave ten years to the authority and to each node.
+	made := time.Now().AddDate(-9, 0, 0)
+	ends := made.AddDate(10, 0, 0)
+	for id := 1; id <= 3; id++ {
+		installCertificate(t, cluster, id, made, ends)
+	}
+	dir := operatorsCopy(t, cluster)
+	authority, secrets := readAuthority(t, dir)
+	oldAuthority, oldRoots := redate(t, authority, authority, made, ends), x509.NewCertPool()
+	oldRoots.AppendCertsFromPEM(oldAuthority)
+	secrets["ClientAuthority"].(map[string]any)["CertificatePEM"] = oldAuthority
+	text, err := json.Marshal(secrets)
+	must(t, errors.Join(err, os.WriteFile(filepath.Join(dir, "secrets.json"), text, 0o600)))
+
+	underLoad(t, cluster, func() {
+		cluster.Kill(3)
+		said, err := cluster.Command("cluster", "renew", "--dir", dir).CombinedOutput()
+		if err != nil || !strings.Contains(string(said), "when it returns") || !strings.Contains(string(said), "By then") {
+			t.Fatalf("%v: %s", err, said)
+		}
+		wantFresh(t, cluster, 1, oldRoots)
+		wantFresh(t, cluster, 2, oldRoots)
+		cluster.Restart(3)
+		cluster.AwaitHealthy()
+		wantFresh(t, cluster, 3, oldRoots)
+	})
+
+	newRoots := x509.NewCertPool()
+	text, err = os.ReadFile(filepath.Join(dir, "client-ca.pem"))
+	must(t, err)
+	newRoots.AppendCertsFromPEM(text)
+	certificate, err := served(cluster, 1, newRoots)
+	must(t, err)
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: newRoots, CurrentTime: ends.AddDate(0, 0, 1)}); err != nil {
+		t.Error("after the old authority's end:", err)
+	}
+}
+
+func TestCertificatesThatHaveEndedAreRenewed(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{TLS: true, Nodes: 1})
+	installCertificate(t, cluster, 1, time.Now().AddDate(-1, 0, 0), time.Now().Add(-time.Hour))
+	if output, err := cluster.Command("status").CombinedOutput(); err == nil {
+		t.Fatalf("an ended certificate was accepted: %s", output)
+	}
+	cluster.Run("cluster", "renew", "--dir", operatorsCopy(t, cluster))
+	wantFresh(t, cluster, 1, cluster.Roots())
+}
+
+func TestARenewalThatDoesNotFitANodeIsNotServed(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{TLS: true, Nodes: 2})
+	dir := operatorsCopy(t, cluster)
+	path := func(node string) string { return filepath.Join(dir, "config", node, "tls.pem") }
+	must(t, os.Rename(path("node1"), path("node2")))
+	said, err := cluster.Command("cluster", "renew", "--dir", dir).CombinedOutput()
+	if err == nil || strings.Count(string(said), "not renewed: ") != 3 { // each node, and the error
+		t.Errorf("%v: %s", err, said)
+	}
+	wantFresh(t, cluster, 2, cluster.Roots())
+
+	other := clustertest.Start(t, clustertest.Options{TLS: true, Nodes: 1})
+	said, err = cluster.Command("cluster", "renew", "--dir", dir, "--url", other.Node(1).URL).CombinedOutput()
+	if err == nil || !strings.Contains(string(said), "authority") {
+		t.Errorf("at a node of another authority: %v: %s", err, said)
+	}
+}
