@@ -93,7 +93,7 @@ func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
 	if entry.Change == nil {
 		m.mustUnderstand(entry)
 	}
-	next, err := m.view.apply(entry)
+	next, err := m.view.Apply(entry)
 	if err != nil {
 		return &catalogpb.Outcome{Id: entry.Id, Code: err.(*Error).Code, Message: err.Error()}
 	}
@@ -135,7 +135,7 @@ func (m *machine) Turn(time.Time) []byte {
 
 // replay applies an entry that the group has accepted before.
 func (v *View) replay(entry *catalogpb.Entry) *View {
-	next, err := v.apply(entry)
+	next, err := v.Apply(entry)
 	if err != nil {
 		panic("catalog: a committed entry does not apply: " + err.Error())
 	}

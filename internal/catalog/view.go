@@ -50,9 +50,9 @@ const maxUserNameBytes = 128
 
 var userName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@+-]*$`)
 
-// apply returns the View that follows v by one change, or the refusal. It is a
+// Apply returns the View that follows v by one change, or the refusal. It is a
 // pure function of the entries so far, since every replica must agree on it.
-func (v *View) apply(entry *catalogpb.Entry) (*View, error) {
+func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	next := *v
 	next.Version++
 	var err error

@@ -17,6 +17,7 @@ import (
 	pb "ration/internal/ledger/ledgerpb"
 	"ration/internal/privacy"
 	"ration/internal/server/shardrpc"
+	"ration/internal/server/shardrpc/shardcore"
 )
 
 // everyDay also covers the days that are loaded while an export is read.
@@ -119,5 +120,5 @@ func (s *Service) chargesAfter(ctx context.Context, dataset *catalog.Dataset, sh
 			return charges[had:], nil
 		}
 	}
-	return nil, shardrpc.ErrNoMajority(shard)
+	return nil, shardcore.ErrNoMajority(shard)
 }

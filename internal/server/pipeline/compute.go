@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,6 +14,7 @@ import (
 	"ration/internal/query"
 	"ration/internal/server/admission"
 	"ration/internal/server/answerstore"
+	"ration/internal/server/shardrpc/shardcore"
 )
 
 // An answer is released as soon as it is computed, and stored behind. Until it is
@@ -137,10 +137,9 @@ func (s *Service) release(ctx context.Context, c *computation, record *pb.Record
 	if err := s.Catalog.Await(catchingUp, pinned); err != nil {
 		return err
 	}
-	dataset := s.Catalog.View().DatasetByID(record.Job.Claim.Dataset).AsOf(pinned)
-	// One draw on two versions of the data would reveal their exact difference.
-	if version, missing := dataset.Version(plan.Days); version != pinned || missing != nil {
-		return fmt.Errorf("the charge pins version %d of the data, and the catalog gives %d", pinned, version)
+	dataset, err := shardcore.PinnedData(s.Catalog.View(), record)
+	if err != nil {
+		return err
 	}
 	exact, err := s.Blocks.Scan(ctx, dataset, plan.Scan)
 	turn.Scanned()

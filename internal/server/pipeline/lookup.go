@@ -91,7 +91,7 @@ func (s *Service) listStep(ctx context.Context, user *catalog.User, before strin
 	}
 	var calls []*shardrpc.Call
 	for _, listing := range index.Listings {
-		calls = append(calls, s.Shards.Begin(int(listing.Home), shardrpc.Required, lookupRequest(user, listing.Id, true), nil))
+		calls = append(calls, s.Shards.Begin(int(listing.Home), shardrpc.Required, lookupRequest(user, listing.Id, true)))
 	}
 	for i, pending := range calls {
 		stored, err := storedIn(pending.Wait(ctx))

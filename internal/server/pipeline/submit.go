@@ -96,7 +96,7 @@ func (s *Service) decide(ctx context.Context, user *catalog.User, job *pb.Job, o
 	// admission, but not while a shard is between leaders, which would hold up the others.
 	call := func(shard int, patience shardrpc.Patience, request *pb.Request) (*pb.Reply, error) {
 		request.Bearer = shardrpc.BearerOf(user)
-		return s.Shards.Begin(shard, patience, request, nil).WaitOrStall(ctx, func() { turn.Stall(ctx) })
+		return s.Shards.Begin(shard, patience, request).WaitOrStall(ctx, func() { turn.Stall(ctx) })
 	}
 	home := s.homeOf(job)
 	earlierOr := func(refusal error) (*storedJob, error) {

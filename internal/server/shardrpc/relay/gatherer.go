@@ -1,9 +1,10 @@
 package relay
 
 import (
-	"hash/maphash"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -18,22 +19,22 @@ const (
 
 // gatherer is a relay's queue for one shard's leader.
 type gatherer struct {
-	send func([]*Parcel)
+	clock Clock
+	send  func([]*Message)
 
 	mutex sync.Mutex
-	queue []*Parcel
+	queue []*Message
 	bytes int
 	// queued has the hashes of the payloads in queue, to drop their resends.
 	queued   map[uint64]bool
 	inFlight int
-	sentAt   time.Time
-	timer    *time.Timer
+	sentAt   time.Duration
+	// dueAt is when the next bundle leaves, or zero. A timer for another time is stale.
+	dueAt time.Duration
 }
 
-var hashSeed = maphash.MakeSeed()
-
-func (g *gatherer) add(parcel *Parcel) {
-	hash := maphash.Bytes(hashSeed, parcel.Payload)
+func (g *gatherer) add(message *Message) {
+	hash := xxhash.Sum64(message.Payload)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.queued[hash] || g.bytes > queueBytes {
@@ -42,10 +43,9 @@ func (g *gatherer) add(parcel *Parcel) {
 	if g.queued == nil {
 		g.queued = map[uint64]bool{}
 	}
-	g.queued[hash], g.bytes = true, g.bytes+len(parcel.Payload)
-	if g.queue = append(g.queue, parcel); len(g.queue) == 1 {
-		g.schedule()
-	}
+	g.queued[hash], g.bytes = true, g.bytes+len(message.Payload)
+	g.queue = append(g.queue, message)
+	g.schedule()
 }
 
 func (g *gatherer) taken() {
@@ -57,38 +57,40 @@ func (g *gatherer) taken() {
 
 // schedule sets the timer for the next bundle. The mutex must be held.
 func (g *gatherer) schedule() {
-	if len(g.queue) == 0 {
+	dueAt := g.sentAt + beat
+	if g.inFlight == bundlesInFlight {
+		dueAt = g.sentAt + takeTimeout
+	}
+	if len(g.queue) == 0 || dueAt == g.dueAt {
 		return
 	}
-	gap := beat
-	if g.inFlight == bundlesInFlight {
-		gap = takeTimeout
-	}
-	if g.timer == nil {
-		g.timer = time.AfterFunc(gap-time.Since(g.sentAt), g.flush)
-	} else {
-		g.timer.Reset(gap - time.Since(g.sentAt))
-	}
+	g.dueAt = dueAt
+	g.clock.After(max(0, dueAt-g.clock.Elapsed()), func() {
+		if messages := g.nextBundle(dueAt); messages != nil {
+			g.send(messages)
+		}
+	})
 }
 
-func (g *gatherer) flush() {
+// nextBundle takes from the queue what a timer for dueAt should send.
+func (g *gatherer) nextBundle(dueAt time.Duration) []*Message {
 	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if dueAt != g.dueAt {
+		return nil
+	}
 	count, bytes := 0, 0
 	for ; count < len(g.queue) && bytes < bundleBytes; count++ {
 		bytes += len(g.queue[count].Payload)
-		delete(g.queued, maphash.Bytes(hashSeed, g.queue[count].Payload))
+		delete(g.queued, xxhash.Sum64(g.queue[count].Payload))
 	}
-	parcels := g.queue[:count:count]
+	messages := g.queue[:count:count]
 	g.queue, g.bytes = g.queue[count:], g.bytes-bytes
-	if count > 0 {
-		if time.Since(g.sentAt) >= takeTimeout {
-			g.inFlight = 0
-		}
-		g.inFlight, g.sentAt = min(g.inFlight+1, bundlesInFlight), time.Now()
+	now := g.clock.Elapsed()
+	if now-g.sentAt >= takeTimeout {
+		g.inFlight = 0
 	}
+	g.inFlight, g.sentAt, g.dueAt = min(g.inFlight+1, bundlesInFlight), now, 0
 	g.schedule()
-	g.mutex.Unlock()
-	if count > 0 {
-		g.send(parcels)
-	}
+	return messages
 }

@@ -7,12 +7,11 @@
 package relay
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -24,9 +23,9 @@ const (
 
 // Bundle is every message to or from a ledger shard's leader.
 type Bundle struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Parcels []*Parcel              `protobuf:"bytes,1,rep,name=parcels,proto3" json:"parcels,omitempty"`
-	// The relay that gathered the parcels, which waits to hear that they were taken.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Messages []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The relay that gathered the messages, which waits to hear that they were taken.
 	GatheredBy    uint32 `protobuf:"varint,2,opt,name=gathered_by,json=gatheredBy,proto3" json:"gathered_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -62,9 +61,9 @@ func (*Bundle) Descriptor() ([]byte, []int) {
 	return file_internal_server_shardrpc_relay_relay_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Bundle) GetParcels() []*Parcel {
+func (x *Bundle) GetMessages() []*Message {
 	if x != nil {
-		return x.Parcels
+		return x.Messages
 	}
 	return nil
 }
@@ -76,7 +75,7 @@ func (x *Bundle) GetGatheredBy() uint32 {
 	return 0
 }
 
-type Parcel struct {
+type Message struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Payload  []byte                 `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
 	FromNode uint32                 `protobuf:"varint,2,opt,name=from_node,json=fromNode,proto3" json:"from_node,omitempty"`
@@ -94,20 +93,20 @@ type Parcel struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Parcel) Reset() {
-	*x = Parcel{}
+func (x *Message) Reset() {
+	*x = Message{}
 	mi := &file_internal_server_shardrpc_relay_relay_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Parcel) String() string {
+func (x *Message) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Parcel) ProtoMessage() {}
+func (*Message) ProtoMessage() {}
 
-func (x *Parcel) ProtoReflect() protoreflect.Message {
+func (x *Message) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_server_shardrpc_relay_relay_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -119,54 +118,54 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
-func (*Parcel) Descriptor() ([]byte, []int) {
+// Deprecated: Use Message.ProtoReflect.Descriptor instead.
+func (*Message) Descriptor() ([]byte, []int) {
 	return file_internal_server_shardrpc_relay_relay_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Parcel) GetPayload() []byte {
+func (x *Message) GetPayload() []byte {
 	if x != nil {
 		return x.Payload
 	}
 	return nil
 }
 
-func (x *Parcel) GetFromNode() uint32 {
+func (x *Message) GetFromNode() uint32 {
 	if x != nil {
 		return x.FromNode
 	}
 	return 0
 }
 
-func (x *Parcel) GetToShard() uint32 {
+func (x *Message) GetToShard() uint32 {
 	if x != nil && x.ToShard != nil {
 		return *x.ToShard
 	}
 	return 0
 }
 
-func (x *Parcel) GetToNode() uint32 {
+func (x *Message) GetToNode() uint32 {
 	if x != nil {
 		return x.ToNode
 	}
 	return 0
 }
 
-func (x *Parcel) GetBusyShard() uint32 {
+func (x *Message) GetBusyShard() uint32 {
 	if x != nil && x.BusyShard != nil {
 		return *x.BusyShard
 	}
 	return 0
 }
 
-func (x *Parcel) GetResignedShard() uint32 {
+func (x *Message) GetResignedShard() uint32 {
 	if x != nil && x.ResignedShard != nil {
 		return *x.ResignedShard
 	}
 	return 0
 }
 
-func (x *Parcel) GetTakenShard() uint32 {
+func (x *Message) GetTakenShard() uint32 {
 	if x != nil && x.TakenShard != nil {
 		return *x.TakenShard
 	}
@@ -177,12 +176,12 @@ var File_internal_server_shardrpc_relay_relay_proto protoreflect.FileDescriptor
 
 const file_internal_server_shardrpc_relay_relay_proto_rawDesc = "" +
 	"\n" +
-	"*internal/server/shardrpc/relay/relay.proto\x12\fration.relay\"Y\n" +
-	"\x06Bundle\x12.\n" +
-	"\aparcels\x18\x01 \x03(\v2\x14.ration.relay.ParcelR\aparcels\x12\x1f\n" +
+	"*internal/server/shardrpc/relay/relay.proto\x12\fration.relay\"\\\n" +
+	"\x06Bundle\x121\n" +
+	"\bmessages\x18\x01 \x03(\v2\x15.ration.relay.MessageR\bmessages\x12\x1f\n" +
 	"\vgathered_by\x18\x02 \x01(\rR\n" +
-	"gatheredBy\"\xad\x02\n" +
-	"\x06Parcel\x12\x18\n" +
+	"gatheredBy\"\xae\x02\n" +
+	"\aMessage\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1b\n" +
 	"\tfrom_node\x18\x02 \x01(\rR\bfromNode\x12\x1e\n" +
 	"\bto_shard\x18\x03 \x01(\rH\x00R\atoShard\x88\x01\x01\x12\x17\n" +
@@ -211,11 +210,11 @@ func file_internal_server_shardrpc_relay_relay_proto_rawDescGZIP() []byte {
 
 var file_internal_server_shardrpc_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_server_shardrpc_relay_relay_proto_goTypes = []any{
-	(*Bundle)(nil), // 0: ration.relay.Bundle
-	(*Parcel)(nil), // 1: ration.relay.Parcel
+	(*Bundle)(nil),  // 0: ration.relay.Bundle
+	(*Message)(nil), // 1: ration.relay.Message
 }
 var file_internal_server_shardrpc_relay_relay_proto_depIdxs = []int32{
-	1, // 0: ration.relay.Bundle.parcels:type_name -> ration.relay.Parcel
+	1, // 0: ration.relay.Bundle.messages:type_name -> ration.relay.Message
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name

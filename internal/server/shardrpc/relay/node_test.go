@@ -16,14 +16,20 @@ const testNodes, leaderNode = 40, transport.NodeID(40)
 // world is a cluster whose shard 0 has a leader that echoes every request.
 type world struct {
 	mutex    sync.Mutex
-	posts    map[transport.NodeID]*Post
+	nodes    map[transport.NodeID]*Node
 	silent   map[transport.NodeID]bool // they seem up, and lose everything
 	inbox    [][]byte
 	messages int // to and from the leader
 	replies  map[string]transport.NodeID
 	resends  map[transport.NodeID]int
-	desk     *Desk
+	leader   *Leader
 }
+
+// bubbleClock follows the virtual time of synctest.
+type bubbleClock struct{ started time.Time }
+
+func (c bubbleClock) Elapsed() time.Duration                 { return time.Since(c.started) }
+func (bubbleClock) After(delay time.Duration, action func()) { time.AfterFunc(delay, action) }
 
 type end struct {
 	*world
@@ -46,7 +52,7 @@ func (e end) SendNode(node transport.NodeID, bundle []byte) {
 	}
 	e.mutex.Unlock()
 	if !lost {
-		e.posts[node].Receive(bundle)
+		e.nodes[node].Receive(bundle)
 	}
 }
 
@@ -55,7 +61,7 @@ func (e end) Resend(int)             { e.resends[e.self]++ }
 
 func newWorld() *world {
 	w := &world{
-		posts: map[transport.NodeID]*Post{}, silent: map[transport.NodeID]bool{},
+		nodes: map[transport.NodeID]*Node{}, silent: map[transport.NodeID]bool{},
 		replies: map[string]transport.NodeID{}, resends: map[transport.NodeID]int{},
 	}
 	var nodes []transport.NodeID
@@ -63,11 +69,13 @@ func newWorld() *world {
 		nodes = append(nodes, node+1)
 	}
 	for _, node := range nodes {
-		w.posts[node] = NewPost(node, 1, end{w, node}, end{w, node})
-		w.posts[node].Arrange(nodes, func(int) []transport.NodeID { return []transport.NodeID{leaderNode} })
+		w.nodes[node] = NewNode(Config{
+			Self: node, Shards: 1, Network: end{w, node}, Client: end{w, node},
+			Clock: bubbleClock{time.Now()}, Thresholds: ThresholdsFor(2),
+		})
+		w.nodes[node].Arrange(nodes, func(int) []transport.NodeID { return []transport.NodeID{leaderNode} })
 	}
-	w.desk = w.posts[leaderNode].NewDesk(0)
-	w.desk.limit = busyParcels
+	w.leader = w.nodes[leaderNode].NewLeader(0)
 	return w
 }
 
@@ -76,15 +84,15 @@ func newWorld() *world {
 func (w *world) run(name string, millis, requests int) {
 	for milli := range millis {
 		for i := milli * requests; i < (milli+1)*requests; i++ {
-			w.posts[sender(i)].Send(0, fmt.Append(nil, name, i))
+			w.nodes[sender(i)].Send(0, fmt.Append(nil, name, i))
 		}
 		time.Sleep(time.Millisecond)
 		synctest.Wait()
-		if w.desk.Rest(time.Now()) == 0 {
+		if w.leader.Rest() == 0 {
 			for _, bundle := range w.take() {
-				w.desk.Receive(bundle, func(from uint32, payload []byte) { w.desk.SendNode(transport.NodeID(from), payload) })
+				w.leader.Receive(bundle, func(from uint32, payload []byte) { w.leader.SendNode(transport.NodeID(from), payload) })
 			}
-			w.desk.Flush()
+			w.leader.Flush()
 		}
 	}
 }
@@ -116,7 +124,7 @@ func TestOnlyABusyLeaderUsesRelaysAndEveryReplyArrives(t *testing.T) {
 		if most := 2 * relaysPerShard * int(1050*time.Millisecond/beat); w.messages > most {
 			t.Errorf("10,000 requests took %d messages", w.messages)
 		}
-		if w.desk.Resign(); len(w.resends) != testNodes-1 {
+		if w.leader.Resign(); len(w.resends) != testNodes-1 {
 			t.Errorf("%d nodes were told to resend", len(w.resends))
 		}
 	})
@@ -127,11 +135,11 @@ func TestADirectRequestIsAnsweredThoughEveryRelayIsSilent(t *testing.T) {
 		w := newWorld()
 		w.run("rising", 200, 10)
 		w.run("", 30, 0)
-		for _, relay := range *w.posts[leaderNode].shards[0].relays.Load() {
+		for _, relay := range *w.nodes[leaderNode].shards[0].relays.Load() {
 			w.silent[relay] = true
 		}
-		w.posts[20].Send(0, []byte("relayed"))
-		w.posts[20].SendDirectly(0, []byte("direct"))
+		w.nodes[20].Send(0, []byte("relayed"))
+		w.nodes[20].SendDirectly(0, []byte("direct"))
 		if w.run("", 30, 0); w.replies["direct"] != 20 || w.replies["relayed"] != 0 {
 			t.Fatalf("the replies went to %d and %d", w.replies["direct"], w.replies["relayed"])
 		}
@@ -140,10 +148,10 @@ func TestADirectRequestIsAnsweredThoughEveryRelayIsSilent(t *testing.T) {
 
 func TestARelayHoldsBackWhatALeaderHasNotTakenAndDropsResends(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		sent := make(chan []*Parcel, 100)
-		g := &gatherer{send: func(parcels []*Parcel) { sent <- parcels }}
+		sent := make(chan []*Message, 100)
+		g := &gatherer{clock: bubbleClock{time.Now()}, send: func(messages []*Message) { sent <- messages }}
 		for i := range 20 {
-			g.add(&Parcel{Payload: slices.Repeat([]byte{byte(min(i, 9))}, bundleBytes)})
+			g.add(&Message{Payload: slices.Repeat([]byte{byte(min(i, 9))}, bundleBytes)})
 		}
 		time.Sleep(takeTimeout / 2)
 		if len(sent) != bundlesInFlight {
@@ -151,7 +159,7 @@ func TestARelayHoldsBackWhatALeaderHasNotTakenAndDropsResends(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		if len(sent) != 10 {
-			t.Fatalf("10 different parcels went out in %d bundles", len(sent))
+			t.Fatalf("10 different messages went out in %d bundles", len(sent))
 		}
 	})
 }
