@@ -1,13 +1,9 @@
 package clustersim
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
-	"strconv"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"ration/internal/cluster/replica/core"
 	"ration/internal/day"
@@ -23,6 +19,11 @@ type model struct {
 	blocks  []block // by day
 	holds   []*hold // open ones, oldest first
 	leaders int     // terms that had one, on any shard
+
+	settings      []settingsChange
+	boundSettings uint64 // the newest version of them that has been confirmed
+	seeds         map[string]*draw
+	answerStore   map[string]bool
 }
 
 type shardLog struct {
@@ -33,8 +34,15 @@ type shardLog struct {
 }
 
 type block struct {
-	answered              int64 // the model's sum
+	answered   int64 // the model's sum
+	answeredBy [lastUser + 1]int64
+
 	unlocked, held, spent int64 // the ledger's word
+
+	// Versions of the day's loads: all of them, the newest that has been confirmed,
+	// and the oldest whose block is not dropped.
+	loads                 []uint64
+	boundLoad, oldestKept uint64
 }
 
 type hold struct {
@@ -44,7 +52,7 @@ type hold struct {
 }
 
 func newModel(w *world) *model {
-	m := &model{world: w, blocks: make([]block, w.days)}
+	m := &model{world: w, blocks: make([]block, w.days), seeds: map[string]*draw{}, answerStore: map[string]bool{}}
 	for shard := range w.shards {
 		m.logs = append(m.logs, &shardLog{observer: newObserver(shard, w.shards), histories: map[uint64]uint64{}, leaders: map[uint64]core.NodeID{}})
 	}
@@ -101,28 +109,28 @@ func (m *model) observe(shard int, batch *pb.Batch) {
 	}
 	var records []*pb.Record
 	for _, command := range batch.Commands {
-		id := cmp.Or(command.GetDecide().GetJob().GetId(), command.GetEnd().GetId(), command.GetStored().GetJob().GetId())
-		if id == "" {
-			continue
-		}
-		j := m.job(id)
-		record := observer.machine.Record(j.Claim.Analyst, id)
-		j.logged = record != nil
-		j.stored = record.GetRelease().GetAnswerSha256() != nil
-		if record.GetState() != pb.State_STATE_WAITING {
-			records = append(records, record)
+		if key := keyIn(command); key != nil {
+			records = append(records, observer.machine.Record(key.Analyst, key.Id))
 		}
 	}
+	records = slices.DeleteFunc(records, func(record *pb.Record) bool { return record == nil })
 	// An entry's answers come first, since they may be why it reuses or refuses.
 	slices.SortStableFunc(records, func(a, b *pb.Record) int { return cmp.Compare(a.State, b.State) })
 	for _, record := range records {
-		m.noteFinal(record)
+		m.noteRecord(record)
 	}
 }
 
-func (w *world) job(id string) *job {
-	number, _ := strconv.Atoi(id)
-	return w.jobs[number]
+// keyIn returns the job whose record a command may change, or nil.
+func keyIn(command *pb.Command) *pb.JobKey {
+	switch kind := command.Kind.(type) {
+	case *pb.Command_Decide:
+		return &pb.JobKey{Analyst: kind.Decide.Job.Claim.Analyst, Id: kind.Decide.Job.Id}
+	case *pb.Command_End:
+		return &pb.JobKey{Analyst: kind.End.Analyst, Id: kind.End.Id}
+	default:
+		return command.GetStored().GetJob()
+	}
 }
 
 func (m *model) noteBalance(shard int, balance *pb.Reply) {
@@ -167,56 +175,6 @@ func (m *model) holding(shard int, attempt *pb.Hold) bool {
 
 func (m *model) blocksOf(claim *pb.Claim) []block { return m.blocks[claim.First : claim.Last+1] }
 
-func (m *model) noteFinal(record *pb.Record) {
-	j := m.job(record.Job.Id)
-	if j.final != nil {
-		if !sameEnd(j.final, record) {
-			failf("job %s ended as %v, and then as %v", j.Id, j.final, record)
-		}
-		return
-	}
-	var justified bool
-	switch record.State {
-	case pb.State_STATE_ANSWERED:
-		justified = record.Release.GetDataVersion() >= record.Job.DataVersion
-		for i := range m.blocksOf(j.Claim) {
-			m.blocksOf(j.Claim)[i].answered += j.Claim.Cost
-		}
-	case pb.State_STATE_REUSED:
-		justified = j.Reuse && slices.ContainsFunc(m.jobs, func(paid *job) bool {
-			return paid.final.GetState() == pb.State_STATE_ANSWERED && paid.Id == record.Source.GetId() &&
-				bytes.Equal(paid.Fingerprint, j.Fingerprint) && paid.Claim.Cost >= j.Claim.Cost
-		})
-	case pb.State_STATE_REFUSED:
-		justified = record.Release == nil && slices.ContainsFunc(m.blocksOf(j.Claim), func(b block) bool { return b.answered+j.Claim.Cost > blockCap })
-	case pb.State_STATE_CANCELLED:
-		justified = record.Release == nil && j.cancelled
-	case pb.State_STATE_EXPIRED:
-		justified = record.Release == nil
-	}
-	if !justified {
-		failf("job %s has no reason to end as %v", j.Id, record)
-	}
-	j.final = record
-	m.count("job: " + record.State.String())
-}
-
-// sameEnd reports whether a record shows the end that was first committed. It may
-// leave out the job, and may have traded its seed for its answer's key.
-func sameEnd(first, shown *pb.Record) bool {
-	if first == nil {
-		return false
-	}
-	first, shown = proto.CloneOf(first), proto.CloneOf(shown)
-	if shown.Job == nil {
-		first.Job, first.SubmittedMillis = nil, 0
-	}
-	if first.Release != nil && shown.Release != nil && (first.Release.Seed == nil || shown.Release.Seed == nil) {
-		first.Release.Seed, first.Release.AnswerSha256 = shown.Release.Seed, shown.Release.AnswerSha256
-	}
-	return proto.Equal(first, shown)
-}
-
 // checkBlocks is promises 1 and 2: every answer is held or spent on all of its
 // blocks, nothing else is spent, and no block passes its cap.
 func (m *model) checkBlocks() {
@@ -231,35 +189,6 @@ func (m *model) checkBlocks() {
 	for d, b := range m.blocks {
 		if b.spent > b.answered || b.answered > b.spent+b.held || b.spent+b.held > blockCap || b.unlocked > blockCap || b.held != held[d] {
 			failf("day %d, with a cap of %d and holds for %d, is %+v", d, blockCap, held[d], b)
-		}
-	}
-}
-
-// replied is promise 3. It sees each reply to a client as it leaves a leader.
-func (m *model) replied(message []byte) {
-	sent := decode(message, &pb.Message{})
-	for _, encoded := range sent.Unfinished {
-		if record := decode(encoded, &pb.Record{}); !sameEnd(m.job(record.Job.Id).final, record) {
-			failf("a node is asked to finish %v, and its committed end is %v", record, m.job(record.Job.Id).final)
-		}
-	}
-	for _, reply := range sent.Replies {
-		c := m.calls[reply.Call-1]
-		if c.job == nil || reply.Status != pb.Status_STATUS_OK {
-			continue
-		}
-		switch record := decode(reply.Record, &pb.Record{}); {
-		case reply.Record == nil:
-			if c.loggedBefore {
-				failf("job %s is called unknown after it was committed", c.job.Id)
-			}
-		case record.State == pb.State_STATE_WAITING:
-			if !c.job.logged || record.Release != nil {
-				failf("job %s is called waiting before it is committed, or shows a seed: %v", c.job.Id, record)
-			}
-			m.count("job: told to wait")
-		case !sameEnd(c.job.final, record):
-			failf("job %s is given as %v, and its committed end is %v", c.job.Id, record, c.job.final)
 		}
 	}
 }

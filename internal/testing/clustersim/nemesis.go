@@ -16,6 +16,8 @@ type nemesis struct {
 	undos []*func() // each is set to nil once it has run
 	// trap, if set, springs on the home of the next job that takes a hold.
 	trap func(home int)
+	// chargeTrap, if set, springs on the next node that starts on a charged job.
+	chargeTrap func(*node)
 	// calmUntil keeps new faults away.
 	calmUntil time.Duration
 	vandal
@@ -68,11 +70,10 @@ var faults = []fault{
 		w.undoLater(func() { n.slowDisk-- })
 	}},
 	{"fault: placement changed", (*world).movePlacement},
-	{"fault: days loaded again", func(w *world, _ *node) {
-		for _, n := range w.nodes {
-			w.after(w.between(0, 2*time.Second), func() { n.catalogVersion = 2 })
-		}
-	}},
+	{"fault: cut off from the catalog", (*world).cutCatalog},
+	{"fault: aimed at a command that some nodes miss", (*world).plotUnheardCommand},
+	{"fault: aimed at a limit lowered behind a hold", (*world).plotLimitBehindHold},
+	{"fault: aimed at a reload behind a charge", (*world).plotReloadBehindCharge},
 	{"", (*world).harmDisk},
 	{"", (*world).harmDisk},
 	{"", (*world).addNode},
@@ -94,11 +95,16 @@ func (w *world) storm() {
 		if len(enabled) == 0 || w.now < w.calmUntil {
 			continue
 		}
-		switch chosen := pick(w, enabled...); w.random.IntN(3) {
+		switch chosen := pick(w, enabled...); w.random.IntN(4) {
 		case 0:
 			w.inject(chosen, pick(w, w.nodes...))
 		case 1:
 			w.inject(chosen, w.leader(w.random.IntN(w.shards)))
+		case 2:
+			w.chargeTrap = func(n *node) {
+				w.count("fault: aimed at a node between a charge and its answer")
+				w.inject(chosen, n)
+			}
 		default:
 			w.trap = func(home int) {
 				w.count("fault: aimed at a home between holds and decision")
@@ -135,6 +141,26 @@ func (w *world) spring(hold *pb.Hold) {
 	}
 }
 
+func (w *world) springOnCharge(n *node) {
+	if w.chargeTrap != nil {
+		w.after(w.between(0, pick(w, time.Millisecond, 200*time.Millisecond)), func() {
+			if trap := w.chargeTrap; trap != nil {
+				w.chargeTrap = nil
+				trap(n)
+			}
+		})
+	}
+}
+
+// plotReloadBehindCharge kills a node that is making an answer, and replaces every day
+// before another node can finish the job.
+func (w *world) plotReloadBehindCharge(*node) {
+	w.chargeTrap = func(n *node) {
+		w.takeDown(n, w.chance(0.5))
+		w.load(0, w.newestDay())
+	}
+}
+
 // leader returns the node that led the shard's latest term, or any node.
 func (w *world) leader(shard int) *node {
 	if leaders := w.model.logs[shard].leaders; len(leaders) > 0 {
@@ -162,7 +188,7 @@ func runOnce(undo *func()) {
 // heal ends every fault. Clocks stay wrong, and delayed messages still come.
 func (w *world) heal() {
 	w.logf("healing")
-	w.trap = nil
+	w.trap, w.chargeTrap = nil, nil
 	for _, n := range w.nodes {
 		n.fuse = 0
 	}
@@ -236,7 +262,7 @@ func (w *world) stall(from, to *node, duration time.Duration) {
 // plotLateReservation has one shard of a wide job lose touch with the home, and
 // ask another that is still to get its reservation.
 func (w *world) plotLateReservation(*node) {
-	j := w.newJob(0, w.days-1)
+	j := w.newJob(w.newID(), 0, w.newestDay())
 	home := w.leader(j.home)
 	w.stall(home, w.leader(pick(w, j.shards...)), w.between(time.Second, 3*time.Second))
 	w.submit(j)

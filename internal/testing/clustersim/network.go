@@ -70,7 +70,7 @@ func (p *process) Send(to core.NodeID, kind transport.Kind, payload []byte) {
 		case kind == transport.Route:
 			receiver.router.Receive(p.id, payload)
 		case kind == transport.JobReply:
-			receiver.receiveReplies(payload)
+			receiver.client.Receive(payload)
 		case receiver.replicas != nil:
 			receiver.replicas.Receive(p.id, payload)
 		}

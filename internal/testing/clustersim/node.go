@@ -6,8 +6,10 @@ import (
 	"maps"
 	"time"
 
+	"ration/internal/catalog"
 	"ration/internal/cluster/replica/core"
 	"ration/internal/cluster/replica/raftlog"
+	"ration/internal/server/shardrpc/shardcore"
 )
 
 // A node is a machine, which outlives its processes.
@@ -22,8 +24,8 @@ type node struct {
 	drained bool
 
 	// What the catalog has told it.
-	placement      core.Placement
-	catalogVersion uint64
+	placement core.Placement
+	view      *catalog.View
 
 	// statuses are the last that its replicas gave. Harm to its disk clears them.
 	statuses []core.Status
@@ -33,6 +35,7 @@ type node struct {
 	// The faults in force. Those that may overlap are counted.
 	fuse                                    int // writes and sends until it crashes; 0 is never
 	keptDown, pauses, failingDisk, slowDisk int
+	catalogCuts                             int
 	clockOffset                             time.Duration
 }
 
@@ -46,10 +49,12 @@ type process struct {
 	replicas *core.Node // nil if the disk could not be opened
 	failure  error
 
+	client       *shardcore.Node
+	computations map[string]*computation // by nonce
+
 	startedAt time.Duration
 	postponed []func() // while it is paused
 	silence   []int    // ticks, by peer
-	epochs    []uint64 // by shard
 	woken     []bool   // by shard
 	syncDue   bool
 }
@@ -61,13 +66,12 @@ func (n *node) start() {
 	if n.process != nil || n.keptDown > 0 || n.spare {
 		return
 	}
-	p := &process{node: n, startedAt: n.now, silence: make([]int, len(n.nodes)), epochs: make([]uint64, n.shards), woken: make([]bool, n.shards)}
+	p := &process{node: n, startedAt: n.now, silence: make([]int, len(n.nodes)), woken: make([]bool, n.shards)}
 	n.process = p
 	n.logf("node %d starts", n.id)
-	p.router = core.NewRouter(n.id, p, n.placement, func(group core.GroupID) {
-		p.epochs[shardOf(group)]++
-		p.later(0, func() { p.resendCalls(shardOf(group)) })
-	})
+	p.client, p.computations = shardcore.NewNode(n.id, host{p}, n.relays), map[string]*computation{}
+	p.client.ArrangeRelays(n.view)
+	p.router = core.NewRouter(n.id, p, n.placement, func(group core.GroupID) { p.client.Resend(shardOf(group)) })
 	p.step(func() {
 		if p.failure = p.openDisk(); p.failure == nil {
 			p.tick()
@@ -126,7 +130,8 @@ func (p *process) step(action func()) {
 			panic(cause)
 		}
 	}()
-	if action(); p.failure != nil {
+	action()
+	if p.failure != nil {
 		p.restartAfterFailure()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica/core"
 )
 
@@ -59,7 +60,7 @@ func (w *world) replaceNode(n *node) {
 // place tells the nodes, one by one, where the groups should be.
 func (w *world) place(placement core.Placement) {
 	w.placement = placement
-	w.logf("placement %v", placement)
+	w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: w.arrangement(w.latest().Arranged)}})
 	for _, n := range w.nodes {
 		w.undoAfter(w.between(0, catalogDelay), func() { n.learnPlacement(w.placement) })
 	}

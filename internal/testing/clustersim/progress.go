@@ -9,6 +9,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ledger"
 	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/server/shardrpc/shardcore"
 )
 
 const (
@@ -33,8 +34,13 @@ func (w *world) demandProgress() {
 		if job := w.owedJob(fittingSince, healthy); job != "" {
 			owed = job
 		}
-		if i := slices.IndexFunc(w.open, func(c *call) bool { return healthy[c.shard] && c.reply == nil }); i >= 0 {
-			owed = fmt.Sprintf("a reply to %v", w.open[i].request)
+		for _, e := range w.errands {
+			if allUp || e.shard != everyShard && healthy[e.shard] {
+				owed = "a reply to the " + e.name
+			}
+		}
+		if allUp && len(w.model.superseded(w.latest().Version)) > 0 {
+			owed = fmt.Sprint("leave to drop the replaced blocks of ", w.model.superseded(w.latest().Version))
 		}
 		if allUp && !w.whole() {
 			owed = "groups with all their wanted members"
@@ -69,26 +75,32 @@ func (w *world) owedHold(began time.Duration, healthy []bool) (owed string) {
 // owedJob is promise 5.
 func (w *world) owedJob(fittingSince map[*job]time.Duration, healthy []bool) (owed string) {
 	for _, j := range w.jobs {
-		if j.final.GetState() == pb.State_STATE_ANSWERED && !j.stored && healthy[j.home] {
-			owed = fmt.Sprintf("the stored answer of %v, which is charged", j.Job)
+		if j.final.GetRelease() != nil && !j.stored && healthy[j.home] && !w.model.mayRest(j) {
+			owed = "the stored answer of the charged " + j.String()
 		}
-		fits := j.logged && j.final == nil &&
-			!slices.ContainsFunc(j.shards, func(shard int) bool { return !healthy[shard] }) &&
-			!slices.ContainsFunc(w.model.blocksOf(j.Claim), func(b block) bool { return b.spent+b.held+j.Claim.Cost > b.unlocked })
-		if !fits {
+		stopped := func(shard int) bool { return !healthy[shard] }
+		if j.logged == nil || j.final != nil || slices.ContainsFunc(j.shards, stopped) || !w.model.fits(j.claim) {
 			delete(fittingSince, j)
 			continue
 		}
 		if _, known := fittingSince[j]; !known {
 			fittingSince[j] = w.now
 		}
-		owed = fmt.Sprintf("an answer to %v, which fits", j.Job)
+		owed = fmt.Sprintf("an answer to %v, which fits", j)
 		waited := w.now - fittingSince[j]
 		if w.report.LongestFitting = max(w.report.LongestFitting, waited); waited > jobPromise {
 			failf("after %v the cluster still owes %s\n%s", jobPromise, owed, w.describe())
 		}
 	}
 	return owed
+}
+
+// fits reports whether a claim is within the unlocked budget and its analyst's newest limit.
+func (m *model) fits(claim *pb.Claim) bool {
+	limit, _ := m.limitsSince(m.dataset().SettingsVersion, claim.Analyst)
+	return !slices.ContainsFunc(m.blocksOf(claim), func(b block) bool {
+		return b.spent+b.held+claim.Cost > b.unlocked || b.answeredBy[claim.Analyst]+b.held+claim.Cost > limit
+	})
 }
 
 // whole reports whether each wanted node has a replica, and all of those know
@@ -141,30 +153,32 @@ func (w *world) outage() {
 
 // audit asks the leaders for every job and balance. The model sees the replies.
 func (w *world) audit() {
-	for _, j := range w.jobs {
-		w.ask(j, func(*node) *pb.Request { return j.lookup() })
+	for _, id := range w.ids {
+		w.lookUp(id)
 	}
 	w.demandProgress()
-	for shard := range w.shards {
-		var c *call
-		w.await("a read of the balances", time.Minute, func() bool {
-			if c != nil && c.reply != nil && w.agrees(c.reply) {
-				return true
-			}
-			c = w.call(pick(w, w.nodes...), nil, shard, w.readAll(pb.Freshness_FRESHNESS_SETTLED))
-			return false
-		})
-	}
+	w.awaitBalances("balances that are exactly the answers' cost", func(d int, used int64) bool {
+		return used == w.model.blocks[d].answered
+	})
 }
 
-// agrees reports whether a shard's balances are exactly the cost of the answers.
-func (w *world) agrees(balance *pb.Reply) bool {
-	for _, run := range balance.GetSnapshot().GetRuns() {
-		for i, used := range run.Used {
-			if run.Held[i] != 0 || used != w.model.blocks[int(run.Run)*day.RunDays+i].answered {
-				return false
+// awaitBalances reads each shard until it holds nothing, and each day's spend is right.
+func (w *world) awaitBalances(name string, right func(day int, used int64) bool) {
+	for shard := range w.shards {
+		w.ask(&errand{name: name, shard: shard}, func(t *task) error {
+			balance, err := t.call(shard, shardcore.Required, w.readAll(pb.Freshness_FRESHNESS_SETTLED))
+			for _, run := range balance.GetSnapshot().GetRuns() {
+				for i, used := range run.Used {
+					d := int(run.Run)*day.RunDays + i
+					if run.Held[i] != 0 || !right(d, used) {
+						err = fmt.Errorf("day %d has %d in use and %d held", d, used, run.Held[i])
+						w.logf("%v", err)
+						return err
+					}
+				}
 			}
-		}
+			return err
+		})
 	}
-	return balance.Status == pb.Status_STATUS_OK
+	w.await("the wait for "+name, time.Minute, func() bool { return len(w.errands) == 0 })
 }

@@ -1,6 +1,6 @@
-// Package clustersim runs the production Raft log, replicas, router, ledger and
-// scheduler on one goroutine, in virtual time, with every choice drawn from a
-// seed. Only the network, the files, Pebble and the clients are stand-ins.
+// Package clustersim runs the production Raft log, replicas, router, ledger, scheduler,
+// shard client and relays one step at a time, in virtual time, with every choice drawn
+// from a seed. The network, the files, Pebble, the catalog's group and the scans are stand-ins.
 //
 // A run has a storm of faults. It may then have maintenance, and an outage in which
 // one shard has no majority. A model checks safety at every committed entry and every
@@ -16,6 +16,9 @@ import (
 	"time"
 
 	"ration/internal/cluster/replica/core"
+	"ration/internal/day"
+	"ration/internal/server/shardrpc/relay"
+	"ration/internal/server/shardrpc/shardcore"
 )
 
 // Report is what a run did. The same seed always gives the same one.
@@ -37,6 +40,7 @@ func Run(seed uint64, trace io.Writer) (report Report) {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, report: &report}
 	report.Counts = map[string]int{}
 	defer func() {
+		defer w.endTasks()
 		report.Elapsed = w.now
 		switch cause := recover().(type) {
 		case nil:
@@ -63,6 +67,12 @@ func Run(seed uint64, trace io.Writer) (report Report) {
 	return report
 }
 
+func (w *world) endTasks() {
+	for _, stop := range w.stopTasks {
+		stop()
+	}
+}
+
 // violation is the panic that ends a run.
 type violation string
 
@@ -73,12 +83,14 @@ type world struct {
 	trace  io.Writer
 	report *Report
 
-	now    time.Duration
-	agenda agenda
+	now       time.Duration
+	agenda    agenda
+	stopTasks []func()
 
 	shape
 	nodes     []*node // nodes[i] has the ID i+1
 	placement core.Placement
+	catalogLog
 	network
 	nemesis
 	workload
@@ -91,13 +103,14 @@ type shape struct {
 	firstNodes       int
 	founding         core.Placement
 	segmentBytes     int64
+	relays           relay.Thresholds
 	// reckless runs destroy disks even if that ends a majority for good. They
 	// are checked for safety alone.
 	reckless bool
 }
 
-func groupOf(shard int) core.GroupID { return core.GroupID(shard + 1) }
-func shardOf(group core.GroupID) int { return int(group) - 1 }
+func groupOf(shard int) core.GroupID { return shardcore.GroupOf(shard) }
+func shardOf(group core.GroupID) int { return shardcore.ShardOf(group) }
 
 // found draws a cluster and starts it. A node may crash meanwhile.
 func (w *world) found() {
@@ -115,9 +128,17 @@ func (w *world) found() {
 	}
 	w.founding = w.placement
 	w.network = newNetwork(len(w.nodes))
-	w.workload = newWorkload(w)
+	w.relays = relay.ThresholdsFor(1)
+	if w.chance(0.4) {
+		w.relays = relay.Thresholds{BusyMessages: pick(w, 0, 2, 6)}
+	}
+	w.days = int32(day.RunDays * (w.shards + pick(w, 0, 1)))
+	w.meanCost = pick[int64](w, blockCap/100, blockCap/30, blockCap/10)
+	w.commandChance = pick(w, 0, 0.05, 0.1, 0.25)
 	w.model = newModel(w)
-	w.logf("%d nodes, placement %v, settings %v, reckless %v", len(w.nodes), w.placement, w.settings, w.reckless)
+	w.logf("%d nodes, %+v", len(w.nodes), w.shape)
+	w.foundCatalog()
+	w.followPins()
 	for _, n := range w.nodes {
 		n.placement = w.placement
 		w.after(w.between(0, 300*time.Millisecond), n.start)
@@ -170,7 +191,8 @@ func (w *world) run(duration time.Duration) {
 	end := w.now + duration
 	for len(w.agenda) > 0 && w.agenda[0].at <= end {
 		next := heap.Pop(&w.agenda).(*event)
-		if w.now = next.at; next.owner == nil {
+		w.now = next.at
+		if next.owner == nil {
 			next.action()
 		} else {
 			next.owner.step(next.action)

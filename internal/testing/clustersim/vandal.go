@@ -24,6 +24,7 @@ func (w *world) mayHarm() bool { return w.reckless || w.whole() }
 func (w *world) harm(n *node, name string) {
 	w.note("fault: "+name, n)
 	n.harmed, n.statuses = true, nil
+	n.forgetCatalog()
 }
 
 // harmDisk changes a stopped node's data and leaves its mark, as a failing disk or

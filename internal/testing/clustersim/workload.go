@@ -1,87 +1,94 @@
 package clustersim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	pb "ration/internal/ledger/ledgerpb"
 )
 
-const (
-	datasetID   = 1
-	blockCap    = 1_000_000
-	analysts    = 4
-	stepSeconds = 3 // between steps of unlocking
-	// Catalog version 1 loads every day, and version 2 loads the last few again.
-	reloadedDays = 5
-)
-
-// workload is the analysts. They are outside the cluster, and try one node after
-// another until they get a reply.
+// workload is the analysts and the steward. They are outside the cluster, and try one
+// node after another until they get a reply.
 type workload struct {
-	days     int32 // numbered from 0
-	settings *budget.Settings
 	meanCost int64
+	// commandChance is the steward's share of all actions.
+	commandChance float64
 
-	jobs      []*job
-	calls     []*call // every one ever made; a call's number is its index plus 1
-	open      []*call
-	busyUntil time.Duration
+	ids         []*jobID
+	jobs        []*job
+	submissions []*submission
+	errands     []*errand // those still open
+	busyUntil   time.Duration
 }
 
+// A jobID is an analyst's name for a job. One that is misused has several.
+type jobID struct {
+	analyst   *analyst
+	text      string
+	jobs      []*job
+	cancelled bool // somebody has asked for that
+}
+
+// A job is one request. Its digest is its index in workload.jobs.
 type job struct {
-	*pb.Job
-	home   int
-	shards []int
+	id       *jobID
+	digest   []byte
+	claim    *pb.Claim
+	reuse    bool
+	patience time.Duration
+	home     int
+	shards   []int
 
 	// The model's knowledge.
-	logged    bool       // its home has committed something about it
-	final     *pb.Record // once its home has committed one
-	stored    bool       // its home has committed its answer's key
-	cancelled bool       // somebody has asked for that
+	logged *pb.Job    // as its home has committed it
+	final  *pb.Record // once its home has committed one
+	stored bool       // its home has committed its answer's key
+	answer []byte     // once one has been released
 }
 
-type call struct {
-	job     *job
-	request *pb.Request
-	shard   int
-	via     *process
-	// loggedBefore is whether the job was in the log before the call was made.
-	loggedBefore bool
-	reply        *pb.Reply
+// A submission is one try at a job, through one node. The ledger keeps its index in
+// workload.submissions as the request, so the model knows which try was logged.
+type submission struct {
+	token *token
+	at    time.Duration
+	// As they were at that time.
+	clockJumps    int
+	boundSettings uint64
 }
 
-func newWorkload(w *world) workload {
-	return workload{
-		days: int32(day.RunDays * (w.shards + pick(w, 0, 1))),
-		settings: &budget.Settings{
-			Policy:    pick(w, budget.PolicyFair, budget.PolicyFair, budget.PolicyFair, budget.PolicyDPFT),
-			Parameter: 3, Immediate: w.chance(0.4), HorizonDays: pick[uint32](w, 3, 30, 200),
-			DaySeconds: stepSeconds * budget.StepsPerDay, Analysts: analysts,
-		},
-		meanCost: pick[int64](w, blockCap/100, blockCap/30, blockCap/10),
+// An errand is something that a person wants of the cluster.
+type errand struct {
+	name  string
+	shard int // the only one that it may depend on, or everyShard
+	// once means that the person never comes back.
+	once, ended bool
+}
+
+const everyShard = -1
+
+func (w *world) jobOf(logged *pb.Job) *job { return w.jobs[numberIn(logged.Digest)] }
+
+func (w *world) submissionOf(logged *pb.Job) *submission {
+	return w.submissions[numberIn(logged.Request)]
+}
+
+func numberIn(text []byte) int {
+	number, err := strconv.Atoi(string(text))
+	if err != nil {
+		failf("the ledger has changed a request: %v", err)
 	}
+	return number
 }
 
-// catalog is what the node's copy has after a version.
-func (n *node) catalog(after uint64) *pb.Configure {
-	version := max(1, n.catalogVersion)
-	if after >= version {
-		return nil
-	}
-	loads := []*pb.DayChange{{Last: n.days - 1, Version: 1}, {First: n.days - reloadedDays, Last: n.days - 1, Version: 2}}
-	return &pb.Configure{CatalogVersion: version, Datasets: []*pb.DatasetChange{{
-		Id: datasetID, Cap: blockCap, Settings: proto.CloneOf(n.settings), Newest: n.days - 1, Changes: loads[after:version],
-	}}}
-}
-
-// work has the analysts come in bursts for a while.
+// work has people come in bursts for a while.
 func (w *world) work(duration time.Duration) {
 	w.busyUntil = w.now + duration
 	var burst func()
@@ -98,118 +105,117 @@ func (w *world) work(duration time.Duration) {
 }
 
 func (w *world) act() {
-	if len(w.jobs) == 0 || w.chance(0.65) {
-		last := w.days - 1 - pick(w, 0, 0, w.random.Int32N(w.days))
-		j := w.newJob(max(0, last-pick(w, 6, day.RunDays, w.random.Int32N(w.days), w.days)), last)
+	if w.chance(w.commandChance) {
+		w.command()
+	}
+	if len(w.jobs) == 0 || w.chance(0.6) {
+		j := w.drawJob(w.newID())
 		for range pick(w, 1, 1, 1, 2) {
 			w.submit(j)
 		}
 		return
 	}
 	j := w.jobs[len(w.jobs)-1-w.random.IntN(min(len(w.jobs), pick(w, 3, 1000)))]
-	switch w.random.IntN(4) {
+	switch w.random.IntN(5) {
 	case 0:
-		j.cancelled = true
-		w.ask(j, func(*node) *pb.Request {
-			return &pb.Request{Kind: &pb.Request_Cancel{Cancel: &pb.JobKey{Analyst: j.Claim.Analyst, Id: j.Id}}}
-		})
+		j.id.cancelled = true
+		w.askAs(j.id, &errand{name: "cancellation", shard: everyShard}, (*request).cancel)
 	case 1:
-		w.ask(j, func(*node) *pb.Request { return j.lookup() })
+		w.lookUp(j.id)
+	case 2:
+		w.count("job: ID misused")
+		w.submit(w.drawJob(j.id))
 	default:
 		w.submit(j)
 	}
 }
 
-func (w *world) newJob(first, last int32) *job {
-	claim := &pb.Claim{
-		Dataset: datasetID, Analyst: 1 + w.random.Uint32N(analysts), Cost: 1 + w.random.Int64N(2*w.meanCost),
-		First: first, Last: last,
-	}
-	id, days := fmt.Sprint(len(w.jobs)), ledger.Days(claim.First, claim.Last)
+func (w *world) newID() *jobID { return w.newIDOf(pick(w, w.users...)) }
+
+func (w *world) newIDOf(user *analyst) *jobID {
+	id := &jobID{analyst: user, text: strconv.Itoa(len(w.ids))}
+	w.ids = append(w.ids, id)
+	return id
+}
+
+func (id *jobID) key() *pb.JobKey { return &pb.JobKey{Analyst: id.analyst.id, Id: id.text} }
+
+func (w *world) drawJob(id *jobID) *job {
+	days := w.newestDay() + 1
+	last := days - 1 - pick(w, 0, 0, w.random.Int32N(days))
+	return w.newJob(id, max(0, last-pick(w, 6, day.RunDays, w.random.Int32N(days), days)), last)
+}
+
+func (w *world) newJob(id *jobID, first, last int32) *job {
+	days := ledger.Days(first, last)
 	j := &job{
-		Job: &pb.Job{
-			Id: id, Claim: claim, Digest: []byte(id), Fingerprint: fmt.Append(nil, claim.First, claim.Last), Reuse: w.chance(0.15),
-			PatienceMillis: pick[int64](w, 0, 3000, 3_600_000, 3_600_000), Indexing: pb.Indexing_INDEXING_LATER,
+		id: id, digest: fmt.Append(nil, len(w.jobs)), reuse: w.chance(0.2),
+		claim: &pb.Claim{
+			Dataset: datasetID, Analyst: id.analyst.id, Cost: 1 + w.random.Int64N(2*w.meanCost), First: first, Last: last,
 		},
-		home: ledger.Home(days, w.shards), shards: ledger.ShardsOf(days, w.shards),
+		patience: pick(w, 0, 3*time.Second, time.Hour, time.Hour),
+		home:     ledger.Home(days, w.shards), shards: ledger.ShardsOf(days, w.shards),
 	}
-	if ledger.IndexShard(claim.Analyst, w.shards) == j.home {
-		j.Indexing = pb.Indexing_INDEXING_HERE
-	}
-	w.jobs = append(w.jobs, j)
+	w.jobs, id.jobs = append(w.jobs, j), append(id.jobs, j)
 	return j
 }
 
-func (j *job) lookup() *pb.Request {
-	return &pb.Request{Kind: &pb.Request_Lookup{Lookup: &pb.Lookup{Analyst: j.Claim.Analyst, Id: j.Id}}}
-}
-
 func (w *world) submit(j *job) {
-	w.ask(j, func(via *node) *pb.Request {
-		planned := proto.CloneOf(j.Job)
-		if planned.DataVersion = 1; j.Claim.Last >= w.days-reloadedDays {
-			planned.DataVersion = max(1, via.catalogVersion)
+	e := &errand{name: "submission of " + j.String(), shard: j.home, once: w.chance(0.2)}
+	w.askAs(j.id, e, func(r *request) (*storedJob, error) { return r.submit(j) })
+}
+
+func (w *world) lookUp(id *jobID) {
+	w.askAs(id, &errand{name: "look-up of " + id.text, shard: everyShard}, (*request).locate)
+}
+
+func (j *job) String() string {
+	return fmt.Sprintf("job %s (request %s, %v)", j.id.text, j.digest, j.claim)
+}
+
+// askAs asks about a job with its analyst's newest token, or sometimes with an older one.
+func (w *world) askAs(id *jobID, e *errand, handle func(*request) (*storedJob, error)) {
+	tokens := id.analyst.tokens
+	sent := tokens[max(0, len(tokens)-pick(w, 1, 1, 1, 2))]
+	wait := pick(w, 0, 0, 2*time.Second, 6*time.Second)
+	w.ask(e, func(t *task) error {
+		err := t.serve(sent, id, wait, handle)
+		switch {
+		case errors.Is(err, catalog.ErrRevokedToken) && sent.revokedAt == 0:
+			failf("the token %s is called revoked, and is not", sent.text)
+		case errors.Is(err, errConflict) && len(id.jobs) == 1:
+			failf("the ID of %v is said to name another request", id.jobs[0])
+		case errors.Is(err, catalog.ErrRevokedToken), errors.Is(err, errConflict), errors.Is(err, errUnknownJob):
+			w.count("reply: " + err.Error())
+			return nil
 		}
-		return &pb.Request{Kind: &pb.Request_Submit{Submit: planned}}
+		return err
 	})
 }
 
-// finish stands for a node's work on a charged job, which a crash can interrupt.
-func (p *process) finish(j *job, release *pb.Release) {
-	stored := &pb.Stored{Job: &pb.JobKey{Analyst: j.Claim.Analyst, Id: j.Id}, Nonce: release.Nonce, AnswerSha256: []byte(j.Id)}
-	p.later(p.between(0, 300*time.Millisecond), func() {
-		p.router.Send(groupOf(j.home), ledger.Encode(&pb.Message{Requests: []*pb.Request{{Kind: &pb.Request_Stored{Stored: stored}}}}))
-	})
-}
-
-// ask calls a job's home through any node, and again until there is an answer.
-func (w *world) ask(j *job, request func(via *node) *pb.Request) {
-	via := pick(w, w.nodes...)
-	c := w.call(via, j, j.home, request(via))
-	w.after(w.between(time.Second, 3*time.Second), func() {
-		w.open = slices.DeleteFunc(w.open, func(other *call) bool { return other == c })
-		if c.reply == nil || c.reply.Status != pb.Status_STATUS_OK {
-			w.ask(j, request)
-		}
-	})
-}
-
-func (w *world) call(via *node, j *job, shard int, request *pb.Request) *call {
-	c := &call{job: j, request: request, shard: shard, via: via.process, loggedBefore: j != nil && j.logged}
-	w.calls, w.open = append(w.calls, c), append(w.open, c)
-	request.Call = uint64(len(w.calls))
-	if c.via != nil {
-		c.via.step(c.send)
+// ask tries an errand through any node, and through others until one try succeeds.
+func (w *world) ask(e *errand, try func(*task) error) {
+	if !e.once {
+		w.errands = append(w.errands, e)
 	}
-	return c
-}
-
-func (c *call) send() {
-	c.via.router.Send(groupOf(c.shard), ledger.Encode(&pb.Message{Requests: []*pb.Request{c.request}}))
-}
-
-func (p *process) resendCalls(shard int) {
-	for _, c := range p.open {
-		if c.via == p && c.shard == shard && c.reply == nil {
-			c.send()
+	var again func()
+	again = func() {
+		if e.ended {
+			return
+		}
+		if p := pick(w, w.nodes...).process; p != nil {
+			p.spawn(func(t *task) {
+				if try(t) == nil {
+					e.ended = true
+					w.errands = slices.DeleteFunc(w.errands, func(other *errand) bool { return other == e })
+				}
+			})
+		}
+		if !e.once {
+			w.after(w.between(time.Second, 3*time.Second), again)
 		}
 	}
-}
-
-func (p *process) receiveReplies(payload []byte) {
-	message := decode(payload, &pb.Message{})
-	for _, reply := range message.Replies {
-		c := p.calls[reply.Call-1]
-		c.reply = reply
-		if release := decode(reply.Record, &pb.Record{}).Release; release.GetSeed() != nil {
-			p.finish(c.job, release)
-		}
-	}
-	for _, encoded := range message.Unfinished {
-		record := decode(encoded, &pb.Record{})
-		p.count("recovery: charged job passed on")
-		p.finish(p.job(record.Job.Id), record.Release)
-	}
+	again()
 }
 
 func decode[M proto.Message](data []byte, message M) M {
