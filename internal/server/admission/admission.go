@@ -24,7 +24,7 @@ import (
 // Limits that are the same on every node.
 const (
 	// LeastQueueing is how long a request may queue if its caller offers no longer.
-	LeastQueueing = 2 * time.Second
+	LeastQueueing = time.Second
 	// WorkTimeout is how long a request may last beyond the wait that its caller offers.
 	WorkTimeout = 2 * time.Minute
 	// DefaultStoredBytesPerDay is Config.StoredBytesPerDay unless an operator sets it.
