@@ -1,6 +1,60 @@
-# Overload
+# Admission and overload
 
 ## The problem
+
+Release 0.1.0 had seven controls, each added for one overload of honest jobs (see [below](#before-honest-overload)). Only one knew whose
+work it was queueing, and none counted bytes. Checks from outside stopped the service with one token in six ways: 30 jobs of distinct
+counts took every slot for minutes, unread answers took a node to 9.8 GB, lists decoded answers on the leader, repeats filled the disk,
+silent connections used up the descriptors, and quotes were not admitted at all.
+
+## The design
+
+[The architecture](../docs/architecture.md#admission) states it. These were the choices. Those marked "on paper" were not built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Memory that a slow reader holds cannot be taken back | A fair queue in front of one pool | On paper: whoever comes first holds all of it |
+| | A fixed quota for each user | On paper: among 10,000 users it is either too small for one answer or no bound |
+| | Hold no more than you leave free, as a switch shares its buffers | Kept. It needs no count of users, and always leaves room. One user alone gets only half. |
+| Cores | Shortest scan first, whoever owns it (0.1.0) | A user gets as many shares as they have jobs |
+| | Least time had, plus the next job's length up to 10 ms | Kept. Time is measured, so a wrong estimate cheats nobody. |
+| Planning, whose length is unknown beforehand | Always take a core | On paper: a hand-over for 10 µs of work |
+| | Take one after 2,500 steps, and offer it again as often | Kept |
+| HTTP/2 | Bound its streams, windows and stalls one by one | On paper. It was switched off instead, so that a socket's deadline covers everything. |
+| A charged job past its deadline | Drop it | Never: it pins old blocks and a seed. It starts again in the background, two heavy ones at a time. |
+
+A scan's work is judged for 100,000 rows a day, because the real number is private. With ten times the rows, a job that is allowed can
+pass its deadline, and is then finished in the background.
+
+## What the benchmark showed
+
+`bench/hostile` times 50 one-week jobs a second beside each misbehaviour. Every figure here is from a 32-core machine that other work
+kept at a load average of 14 to 130, with 5 to 12 s for each case. The quiet p99 itself moved between 5 and 12 ms, so only large
+differences mean anything.
+
+| Seen | p99, ms | Cause as we read it | Change | p99 after |
+|---|---|---|---|---|
+| 600 clients sending tiny jobs | 51 | Half the slots is still a queue at the leader, where nobody can pass | A user's pace is a quarter while others have jobs (67cb5be) | 15 to 20 |
+| 600 clients whose quotes are refused | 46 | Each is planned for under a slice, so none ever queued | A 400 counts as eight requests (67cb5be) | 10 to 16 |
+| Exports | 44 | They are encoded outside the cores | Paced by the byte (67cb5be) | 11 |
+| Reading or reusing answers of 10 to 40 MB | 91, 164 | Gigabytes of garbage a second, and unpacking outside the cores | Bytes count fourfold in company, and unpacking takes a core (5bf1def, 156d14e) | 10, 11 |
+| Four users who leave answers unread | 96, 59, 54 | Replies were paced after they were made, so 40 were made at once | Paced before (40f4762) | 5.5 |
+
+Our wrong guess was that fair queues would be enough. Work that is over before it could queue, and the garbage that it leaves, needed a
+rate. A rate that always applied would have capped a lone benchmark, so it tightens only while somebody else has jobs.
+
+Two other things were tried and undone. Shedding a standing queue after 50 ms, in every pool, turned 600 patient clients into 6,000
+refusals a second, so it now applies only to jobs. Letting a request without `wait` queue for 2 s made recovery from an overload take 3 s.
+
+The last whole run (40f4762) answered every steady job in all 27 cases, and no node passed 3,061 MiB. Against a quiet p99 of 5.0 ms,
+14 cases were within three times and 13 were not, at 15 to 56 ms. Most of those 13 had been within three times in an earlier run,
+so a quiet machine must decide them. A burst of 5,000 jobs a second from one user missed in every
+run (26 to 141 ms), although all its own narrow jobs were answered within a second and none was refused.
+
+On the standard mix at 3,000 jobs a second, the nodes' CPU for a job was within 6% before and after, which is that machine's noise: scans
+are 63% of a profile, and admission's own functions did not show in it.
+
+## Before: honest overload
 
 At three times its capacity the cluster should keep its throughput, refuse the excess quickly, and protect light users. The first
 design (a fixed number of slots, a fair queue by analyst, and 429 after a second in it) passed its unit test and failed on a cluster:
@@ -16,7 +70,7 @@ offered 20,000 ledger-only jobs a second it answered 3,327, with a median wait o
 
 The same failure at 200 nodes is in [relays.md](relays.md).
 
-## The ledger alone
+### The ledger alone
 
 The goal was twice PostgreSQL behind a batching writer. It is missed; [the figures](../docs/performance.md) say by how much. The
 profile is flat. Of a node's CPU, about a fifth is `net/http` and its system calls, a sixth the three replicas' apply and checkpoints,
