@@ -99,5 +99,5 @@ func (l *leader) remind() {
 // canRest reports whether a job can be left until somebody reads it: its token is
 // revoked, and it keeps no replaced block alive.
 func (l *leader) canRest(job *unfinishedJob) bool {
-	return l.isRevoked(job.Claim.Analyst, job.RevokedAt) && l.dataVersion(job.Claim) <= job.CatalogVersion
+	return l.isRevoked(job.Claim.Analyst, job.RevokedAt) && !l.pinsReplacedData(job)
 }

@@ -78,3 +78,15 @@ func TestARevokedUsersJobRestsUntilItKeepsOldRowsAlive(t *testing.T) {
 		t.Fatal("no node was asked to finish it")
 	}
 }
+
+func TestARestingJobKeepsNoOtherDaysRowsAlive(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	c.submit(newJob("job", 2, 4, 10))
+	c.revoke(1)
+	c.reload(0, 0)
+	c.reload(6, 6)
+	c.run(time.Second)
+	if pin, newest := c.oldestPin(), c.members[0].machine.shard.catalogVersion; pin != newest {
+		t.Fatalf("the oldest pin is %d, though the job needs nothing that version %d replaces", pin, newest)
+	}
+}

@@ -67,7 +67,7 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 	reply := &pb.Reply{Holds: l.holdsInDoubt()}
 	defer l.reply(to, reply)
 	if read.OldestPin {
-		reply.CatalogVersion = min(l.catalogVersion, l.unfinished.oldestPin(read.Dataset, Days(read.First, read.Last)))
+		reply.CatalogVersion = l.oldestPin(read.Dataset, Days(read.First, read.Last))
 	}
 	if read.OldestPin || read.Dataset == 0 {
 		return

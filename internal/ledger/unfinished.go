@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"math"
 
 	"ration/internal/day"
 	"ration/internal/kv"
@@ -79,13 +78,20 @@ func (u *unfinishedJobs) checkpoint() {
 	}
 }
 
-// oldestPin returns the lowest catalog version that a job on any of days was charged under.
-func (u *unfinishedJobs) oldestPin(dataset uint32, days day.Range) uint64 {
-	oldest := uint64(math.MaxUint64)
-	for _, job := range u.byKey {
-		if job.Claim.Dataset == dataset && days.Intersect(Days(job.Claim.First, job.Claim.Last)).Len() > 0 {
-			oldest = min(oldest, job.CatalogVersion)
+// oldestPin returns a catalog version such that no job on any of days, charged now or
+// later, needs a block that was replaced by then. A job whose own blocks are all current
+// does not count: it may rest for good, and would keep other days' old rows alive.
+func (s *shard) oldestPin(dataset uint32, days day.Range) uint64 {
+	oldest := s.catalogVersion
+	for _, job := range s.unfinished.byKey {
+		overlaps := job.Claim.Dataset == dataset && days.Intersect(Days(job.Claim.First, job.Claim.Last)).Len() > 0
+		if overlaps && job.CatalogVersion < oldest && s.pinsReplacedData(job) {
+			oldest = job.CatalogVersion
 		}
 	}
 	return oldest
+}
+
+func (s *shard) pinsReplacedData(job *unfinishedJob) bool {
+	return s.dataVersion(job.Claim) > job.CatalogVersion
 }
