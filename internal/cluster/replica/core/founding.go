@@ -113,7 +113,7 @@ func (n *Node) sameLineage(from NodeID, m message) bool {
 		n.halt(fmt.Errorf("%w (node %d)", ErrSecondFounding, from))
 		return false
 	default:
-		n.send(from, message{verb: verbHello})
+		n.hello(from)
 		return false
 	}
 	return true

@@ -23,12 +23,13 @@ type verb uint8
 const (
 	// verbRaft has a Raft message as its body. number: the sender's fitness.
 	verbRaft verb = iota + 1
-	// verbHello shows the sender's mark, and asks for a challenge.
+	// verbHello shows the sender's mark and earlier boots, and asks for a challenge.
 	verbHello
 	// verbChallenge has the mark that the sender remembers of the receiver's disk,
-	// and then its sightings of the receiver's voters.
+	// the boots that led to it, and then its sightings of the receiver's voters.
 	verbChallenge
-	// verbVouch has a challenge's mark, of which the sender has forgotten nothing.
+	// verbVouch has a challenge's mark, of which the sender has forgotten nothing, and
+	// then the sender's earlier boots.
 	verbVouch
 	// verbInvite asks a node for a replica of the group.
 	verbInvite

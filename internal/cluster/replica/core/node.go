@@ -140,7 +140,7 @@ func (n *Node) tickGroups() {
 }
 
 // NodeUp greets a node that was down, which may have come back without its data.
-func (n *Node) NodeUp(node NodeID) { n.send(node, message{verb: verbHello}) }
+func (n *Node) NodeUp(node NodeID) { n.hello(node) }
 
 // NodeDown lets the groups that a node led elect another without waiting.
 func (n *Node) NodeDown(node NodeID) {

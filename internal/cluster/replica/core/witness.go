@@ -14,7 +14,8 @@ import (
 // can, by a challenge, which has two kinds of evidence:
 //
 //   - Every message carries the sender's mark, and peers remember the highest. They
-//     ignore a node that has restarted until it has vouched for that mark.
+//     ignore a node that has restarted until it has vouched for that mark. They also
+//     remember the boots that led to it, which a hello or a vouch lists.
 //   - A peer's groups may have a voter on the node that is newer than the node's own
 //     replica. Then the node has had another disk since this one.
 //
@@ -49,13 +50,20 @@ func (n *Node) admit(from NodeID, m message) bool {
 	}
 	switch {
 	case m.verb == verbChallenge && len(m.body) >= raftlog.MarkBytes:
-		n.answerChallenge(from, raftlog.DecodeMark(m.body), m.body[raftlog.MarkBytes:])
+		earlierBoots, sightings := decodeBoots(m.body[raftlog.MarkBytes:])
+		n.answerChallenge(from, raftlog.DecodeMark(m.body), earlierBoots, sightings)
 		return false
-	case m.verb == verbVouch && len(m.body) == raftlog.MarkBytes:
+	case m.verb == verbVouch && len(m.body) >= raftlog.MarkBytes:
 		n.Log.Remember(m.mark, raftlog.DecodeMark(m.body))
+		earlierBoots, _ := decodeBoots(m.body[raftlog.MarkBytes:])
+		n.Log.RememberBoots(m.mark, earlierBoots)
 		return false
 	}
 	trusted := n.Log.Remember(m.mark, raftlog.Mark{})
+	if m.verb == verbHello {
+		earlierBoots, _ := decodeBoots(m.body)
+		n.Log.RememberBoots(m.mark, earlierBoots)
+	}
 	if !trusted || m.verb == verbHello {
 		n.challenge(from, m.mark.Disk)
 		return false
@@ -63,10 +71,36 @@ func (n *Node) admit(from NodeID, m message) bool {
 	return n.receiveFounding(from, m)
 }
 
+// appendBoots writes a byte with their number, and then the boots.
+func appendBoots(body []byte, boots []uint64) []byte {
+	body = append(body, byte(len(boots)))
+	for _, boot := range boots {
+		body = binary.LittleEndian.AppendUint64(body, boot)
+	}
+	return body
+}
+
+// decodeBoots returns nothing from a body that is cut short.
+func decodeBoots(body []byte) (boots []uint64, rest []byte) {
+	if len(body) == 0 {
+		return nil, nil
+	}
+	boots = make([]uint64, body[0])
+	size, err := binary.Decode(body[1:], binary.LittleEndian, boots)
+	if err != nil {
+		return nil, nil
+	}
+	return boots, body[1+size:]
+}
+
+func (n *Node) hello(peer NodeID) {
+	n.send(peer, message{verb: verbHello, body: appendBoots(nil, n.Log.EarlierBoots())})
+}
+
 func (n *Node) challenge(peer NodeID, disk uint64) {
 	remembered := n.Log.PeerMark(disk)
 	remembered.Disk = disk
-	body := remembered.Append(nil)
+	body := appendBoots(remembered.Append(nil), n.Log.BootsBefore(remembered))
 	for _, status := range n.Status() {
 		for _, member := range status.Members {
 			if member.Node == peer && !member.Learner {
@@ -78,20 +112,20 @@ func (n *Node) challenge(peer NodeID, disk uint64) {
 	n.send(peer, message{verb: verbChallenge, body: body})
 }
 
-func (n *Node) answerChallenge(from NodeID, remembered raftlog.Mark, sightings []byte) {
+func (n *Node) answerChallenge(from NodeID, remembered raftlog.Mark, earlierBoots []uint64, sightings []byte) {
 	own := n.Log.Mark()
 	known := remembered.Boot != 0
 	switch {
 	case remembered.Disk != own.Disk:
 		return // it was meant for this node's previous disk
-	case known && n.Log.MayHaveForgotten(remembered):
+	case known && n.Log.MayHaveForgotten(remembered, earlierBoots):
 		n.halt(fmt.Errorf("%w: node %d has seen writes that the log lacks", raftlog.ErrUntrusted, from))
 		return
 	case n.superseded(sightings):
 		n.halt(fmt.Errorf("%w: node %d has seen a later disk of this node", raftlog.ErrUntrusted, from))
 		return
 	case known && remembered.Boot != own.Boot:
-		n.send(from, message{verb: verbVouch, body: remembered.Append(nil)})
+		n.send(from, message{verb: verbVouch, body: appendBoots(remembered.Append(nil), n.Log.EarlierBoots())})
 	}
 	n.excuse(from)
 }
@@ -152,7 +186,7 @@ func (n *Node) tickWitnesses() {
 	}
 	w.mutex.Unlock()
 	for _, node := range greet {
-		n.send(node, message{verb: verbHello})
+		n.hello(node)
 	}
 	if due {
 		n.Log.SavePeers()

@@ -59,7 +59,8 @@ type Log struct {
 	mutex        sync.Mutex
 	groups       map[uint32]*Group
 	queue        []Write
-	peers        map[uint64]Mark // by disk
+	peers        map[uint64]Mark      // by disk
+	ancestries   map[uint64]*ancestry // by disk
 	unsavedPeers []uint64
 
 	writing  sync.Mutex // held to write to the files, and guards the rest
@@ -119,7 +120,7 @@ func (l *Log) Sync() (rotated bool, err error) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	l.mutex.Lock()
-	writes, peers := l.takeWrites(), l.peerMarks(l.unsavedPeers)
+	writes, peers := l.takeWrites(), l.peerMarks(l.unsavedPeers, false)
 	l.unsavedPeers = l.unsavedPeers[:0]
 	more := len(l.queue) > 0
 	l.mutex.Unlock()
@@ -254,7 +255,8 @@ func (l *Log) beginSegment() error {
 	}
 	l.segments = append(l.segments, s)
 	l.mutex.Lock()
-	frame := &Frame{Identity: l.identity, Standing: l.Standing(), Peers: l.peerMarks(slices.Sorted(maps.Keys(l.peers)))}
+	peers := l.peerMarks(slices.Sorted(maps.Keys(l.peers)), true)
+	frame := &Frame{Identity: l.identity, Standing: l.Standing(), Peers: peers}
 	l.mutex.Unlock()
 	for _, id := range l.Groups() {
 		g := l.Group(id)

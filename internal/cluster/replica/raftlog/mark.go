@@ -82,27 +82,30 @@ func (l *Log) Covers(mark Mark) bool {
 // MayHaveForgotten reports whether a replica on this disk may lack something that it
 // had at a mark. A disk that does not cover the mark left that mark's history at the
 // start of one of its own boots, and a replica created since was never in that history.
-func (l *Log) MayHaveForgotten(mark Mark) bool {
+// earlierBoots are those that led to the mark's boot, newest first, as far as they are known.
+func (l *Log) MayHaveForgotten(mark Mark, earlierBoots []uint64) bool {
 	if l.Covers(mark) {
 		return false
 	}
-	fork := l.latestFork(mark)
+	fork := l.latestFork(mark, earlierBoots)
 	return fork == 0 || slices.ContainsFunc(l.Groups(), func(id uint32) bool {
 		origin := l.Group(id).Origin()
 		return origin.Replica != 0 && origin.Created < fork
 	})
 }
 
-// latestFork returns a frame at or before which the disk left the history of a mark that
-// it does not cover, or 0 if it knows of none. It is exact if the mark's boot is the disk's own.
-func (l *Log) latestFork(mark Mark) uint64 {
+// latestFork returns a frame at or before which the disk left the history of a mark that it
+// does not cover, or 0 if it knows of none. It is exact if one of the given boots is the disk's own.
+func (l *Log) latestFork(mark Mark, earlierBoots []uint64) uint64 {
 	boots := l.identity.Boots
-	own := slices.IndexFunc(boots, func(boot *Boot) bool { return boot.Id == mark.Boot })
-	if own == len(boots)-1 {
-		return 0
-	}
-	if own >= 0 {
-		return boots[own+1].FirstSequence
+	for _, id := range slices.Concat([]uint64{mark.Boot}, earlierBoots) {
+		shared := slices.IndexFunc(boots, func(boot *Boot) bool { return boot.Id == id })
+		if shared == len(boots)-1 {
+			return 0
+		}
+		if shared >= 0 {
+			return boots[shared+1].FirstSequence
+		}
 	}
 	for _, boot := range slices.Backward(boots) {
 		if boot.FirstSequence <= mark.Sequence {
@@ -131,11 +134,16 @@ func (l *Log) Remember(mark, covered Mark) bool {
 	}
 	if mark.Sequence > known.Sequence || mark.Boot != known.Boot {
 		l.peers[mark.Disk] = mark
-		if !slices.Contains(l.unsavedPeers, mark.Disk) {
-			l.unsavedPeers = append(l.unsavedPeers, mark.Disk)
-		}
+		l.markUnsaved(mark.Disk)
 	}
 	return true
+}
+
+// markUnsaved needs the mutex.
+func (l *Log) markUnsaved(disk uint64) {
+	if !slices.Contains(l.unsavedPeers, disk) {
+		l.unsavedPeers = append(l.unsavedPeers, disk)
+	}
 }
 
 // SavePeers asks for a write if there are peers' marks that none has carried.
@@ -148,11 +156,14 @@ func (l *Log) SavePeers() {
 	}
 }
 
-// peerMarks needs the mutex.
-func (l *Log) peerMarks(disks []uint64) []*PeerMark {
+// peerMarks needs the mutex. Unless they must be whole, they leave out the ancestries that are saved.
+func (l *Log) peerMarks(disks []uint64, whole bool) []*PeerMark {
 	marks := make([]*PeerMark, len(disks))
 	for i, disk := range disks {
 		marks[i] = &PeerMark{Disk: disk, Boot: l.peers[disk].Boot, Sequence: l.peers[disk].Sequence}
+		if known := l.ancestryOf(l.peers[disk]); known != nil && (whole || !known.saved) {
+			marks[i].EarlierBoots, known.saved = known.earlier, true
+		}
 	}
 	return marks
 }

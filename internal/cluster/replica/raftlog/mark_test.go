@@ -68,7 +68,7 @@ func TestLatestFork(t *testing.T) {
 		{Boot: 9, Sequence: 25}: 20,
 		{Boot: 3, Sequence: 99}: 0, // even the running process has been rolled back
 	} {
-		if got := l.latestFork(mark); got != want {
+		if got := l.latestFork(mark, nil); got != want {
 			t.Errorf("%+v: got %d, want %d", mark, got, want)
 		}
 	}
