@@ -91,7 +91,7 @@ func (w *world) restore(n *node, old backup) {
 func (w *world) maintain() {
 	steps := []func(*node){
 		w.addNode, w.drainNode, w.replaceNode,
-		w.reinstallRunning, w.reinstallFormerHosts, w.restoreInTurn, w.restartAll,
+		w.reinstallRunning, w.reinstallFormerHosts, w.restoreInTurn, w.restoreBehindRestarts, w.restartAll,
 	}
 	for range 1 + w.random.IntN(3) {
 		w.work(time.Second)
@@ -161,4 +161,54 @@ func (w *world) restoreInTurn(*node) {
 		w.restore(n, n.backups[len(n.backups)-1])
 		w.awaitHealth()
 	}
+}
+
+// restoreBehindRestarts copies a drained machine, and later another that has seen it restart and
+// work. The first is restored, rejoins with sound replicas and restarts. Then the second is restored,
+// and remembers a boot of which the first knows nothing.
+func (w *world) restoreBehindRestarts(*node) {
+	group := groupOf(w.random.IntN(w.shards))
+	serving := w.placement
+	accused, witness := w.node(serving[group][1]), w.node(serving[group][2])
+	drain := func() {
+		w.drainNode(accused)
+		w.awaitHealth()
+		w.await("the end of a drain", time.Minute, func() bool { return !accused.drained || len(accused.statuses) == 0 })
+		w.run(checkInterval)
+	}
+	resumeAndRestart := func(restarts int) {
+		accused.drained = false
+		w.place(serving)
+		w.awaitHealth()
+		for range restarts {
+			accused.kill(false)
+			accused.start()
+			w.awaitHealth()
+		}
+	}
+	drain()
+	if !accused.drained {
+		return
+	}
+	w.count("fault: aimed at a witness of an unknown boot")
+	w.takeBackup(accused)
+	resumeAndRestart(pick(w, 1, 2))
+	w.work(3 * time.Second)
+	w.run(3 * time.Second)
+	w.takeBackup(witness)
+	drain()
+	w.restore(accused, accused.backups[len(accused.backups)-1])
+	w.awaitHealth()
+	resumeAndRestart(1)
+	// The witness hears from the accused before anybody has exposed its own old disk.
+	const greetingTime = 700 * time.Millisecond
+	for _, n := range w.nodes {
+		if n != accused {
+			w.stall(n, witness, 2*greetingTime)
+		}
+	}
+	w.stall(accused, witness, greetingTime+checkInterval)
+	w.work(greetingTime)
+	w.run(greetingTime)
+	w.restore(witness, witness.backups[len(witness.backups)-1])
 }
