@@ -49,7 +49,8 @@ type endedJob struct {
 type waitingJob struct {
 	ID      string
 	Request client.JobRequest
-	Expires time.Time
+	// Expires is set only by release 0.1, whose jobs lost patience while the cluster was stopped.
+	Expires time.Time `json:",omitzero"`
 }
 
 func encode(t *testing.T, value any) []byte {

@@ -47,6 +47,8 @@ func checkArchive(t *testing.T, path string) {
 	analyst := cluster.Admin.WithToken(old.AnalystToken)
 	checkCatalog(t, cluster.Admin, old)
 	checkJobs(t, analyst, old)
+	cluster.Run("cluster", "rotate-key")
+	checkJobs(t, analyst, old)
 	checkBalances(t, analyst, old)
 	checkNewJobs(t, analyst, old)
 
@@ -79,7 +81,7 @@ func checkJobs(t *testing.T, analyst *client.Client, old record) {
 	for _, waiting := range old.Waiting {
 		clustertest.Await(t, func() error {
 			want := apitypes.Waiting
-			if time.Now().After(waiting.Expires) {
+			if !waiting.Expires.IsZero() && time.Now().After(waiting.Expires) {
 				want = apitypes.Expired
 			}
 			if job, err := analyst.Job(t.Context(), waiting.ID, 0); err != nil || job.State != want {

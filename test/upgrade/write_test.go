@@ -117,7 +117,7 @@ func (w *writer) submitJobs(prefix string, age int, patience time.Duration) {
 	clustertest.Must(w.t, err)
 	w.end(prefix+"-cancelled", large, http.StatusGone)
 	w.submit(prefix+"-waiting", large, http.StatusAccepted)
-	w.Waiting = append(w.Waiting, waitingJob{prefix + "-waiting", large, time.Now().Add(patience)})
+	w.Waiting = append(w.Waiting, waitingJob{ID: prefix + "-waiting", Request: large})
 }
 
 func (w *writer) submit(id string, request client.JobRequest, status int) client.Reply {
