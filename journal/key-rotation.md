@@ -61,3 +61,6 @@ Whoever wants a new key replaces the files, which a node rereads.
 Two traps shaped it. A wrong certificate in the catalog would shut out the very command that could mend it, so a node takes one only for
 the key, host and authority of its own file. And once a certificate has ended no client connects, so `renew` checks an ended one as of
 its last second.
+
+The command first judged a node renewed if its certificate ended when the new one did. A test that renewed within a second of `init`
+showed "renewed" for a node that had rightly refused the certificate. It now compares fingerprints.

@@ -23,7 +23,8 @@ Run it after removing a node, which still has the old key. Old receipts and expo
 			return err
 		}
 		return printResult(command, key, func(w io.Writer) {
-			fmt.Fprint(w, "A new key is in force. Give it to your auditors, so that they reject exports signed with the old one:\n\n")
+			fmt.Fprint(w, "A new key is in force. Give it to your auditors, ")
+			fmt.Fprint(w, "so that they reject exports signed with the old one:\n\n")
 			fmt.Fprintf(w, "  ration audit verify FILE --key %s\n", key.PublicKey)
 		})
 	})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -68,7 +69,8 @@ It also works after they have ended. DIR is the folder of "ration init".`,
 			return err
 		}
 		if !renewer.OldAuthorityEnd.IsZero() {
-			fmt.Fprintf(command.ErrOrStderr(), "The authority that clients were first given ends on %s. By then they need %s.\n",
+			fmt.Fprintf(command.ErrOrStderr(),
+				"The authority that clients were first given ends on %s. By then they need %s.\n",
 				renewer.OldAuthorityEnd.Format(time.DateOnly), filepath.Join(*dir, deploy.ClientAuthorityFile))
 		}
 		return reportRenewal(command, nodes)
@@ -88,6 +90,7 @@ func renewAll(
 		return nil, fmt.Errorf("%s is the folder of another cluster than the one at RATION_URL", folder.Dir)
 	}
 	results := make([]renewedNode, len(before.Nodes))
+	fingerprints := map[uint32]string{}
 	for i, node := range before.Nodes {
 		certificate, err := renewer.Renew(transport.NodeID(node.ID))
 		if err != nil {
@@ -99,6 +102,7 @@ func renewAll(
 			return nil, err
 		}
 		results[i] = renewedNode{node.ID, certificate.NotAfter, outcomePending}
+		fingerprints[node.ID] = fmt.Sprintf("%x", sha256.Sum256(certificate.Raw))
 	}
 
 	after, err := cluster.Status(ctx)
@@ -106,7 +110,7 @@ func renewAll(
 		i := slices.IndexFunc(results, func(result renewedNode) bool { return result.ID == node.ID })
 		switch {
 		case i < 0 || results[i].Outcome != outcomePending || !node.Up:
-		case node.CertificateEnds.Equal(results[i].Ends):
+		case node.CertificateSHA256 == fingerprints[node.ID]:
 			results[i].Outcome = outcomeRenewed
 		case node.NotReady == "":
 			results[i] = renewedNode{node.ID, node.CertificateEnds, outcomeForeign}
@@ -125,7 +129,7 @@ func reportRenewal(command *cobra.Command, nodes []renewedNode) error {
 		}
 		rows = append(rows, []string{fmt.Sprint(node.ID), ends, node.Outcome})
 		if node.Outcome != outcomeRenewed && node.Outcome != outcomePending {
-			failure = errors.New("some certificates were not renewed: replace their files on the nodes, which need no restart")
+			failure = errors.New("some certificates were not renewed: replace their files on the nodes")
 		}
 	}
 	return errors.Join(failure, printResult(command, nodes, func(w io.Writer) {

@@ -4,7 +4,7 @@ import "time"
 
 // Status is the cluster as one node sees it, after asking all the others.
 type Status struct {
-	Cluster  string        `json:"cluster" doc:"Names the cluster: the first public key that signed its receipts, in hexadecimal."`
+	Cluster  string        `json:"cluster" doc:"Names the cluster: its first public key, in hexadecimal."`
 	Healthy  bool          `json:"healthy" doc:"There are no problems, so any one node may be restarted."`
 	Problems []string      `json:"problems" doc:"What is wrong or under way, for people."`
 	Replicas int           `json:"replicas" doc:"Replicas wanted for each shard."`
@@ -36,7 +36,8 @@ type NodeStatus struct {
 	BlocksMissing  int       `json:"blocks_missing" doc:"Blocks that it should have a copy of, and is still fetching."`
 	AnswersMissing int       `json:"answers_missing" doc:"The same for answers; an estimate while there are many."`
 
-	CertificateEnds time.Time `json:"certificate_ends,omitzero" doc:"When the certificate that its clients see ends."`
+	CertificateEnds   time.Time `json:"certificate_ends,omitzero" doc:"When the certificate that its clients see ends."`
+	CertificateSHA256 string    `json:"certificate_sha256,omitempty" doc:"Its fingerprint, in hexadecimal."`
 }
 
 // GroupStatus describes one Raft group.

@@ -18,7 +18,8 @@ func (b *books) rotate(seed byte) {
 	next := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
 	b.changes = append(b.changes, catalog.Record{
 		Version: uint64(len(b.changes) + 1), Kind: catalog.KindRotateKey,
-		PublicKey: hex.EncodeToString(publicOf(next)), Endorsement: ed25519.Sign(b.key, catalog.Endorsed(publicOf(next))),
+		PublicKey:   hex.EncodeToString(publicOf(next)),
+		Endorsement: ed25519.Sign(b.key, catalog.Endorsed(publicOf(next))),
 	})
 	if b.firstKey == nil {
 		b.firstKey = publicOf(b.key)

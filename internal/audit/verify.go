@@ -52,7 +52,8 @@ func Verify(export io.Reader, options Options) (*Report, error) {
 		return v.report, nil
 	}
 	if options.PublicKey != nil && !v.keys.Has(options.PublicKey) {
-		v.fail(CodeWrongKey, "the export is signed with the key %x, not with %x or a successor", v.keys.Newest(), options.PublicKey)
+		v.fail(CodeWrongKey, "the export is signed with the key %x, not with %x or a successor",
+			v.keys.Newest(), options.PublicKey)
 	}
 	if options.Answers != nil {
 		if err := v.readAnswers(options.Answers); err != nil {
@@ -201,7 +202,9 @@ func (v *verifier) begin(header *otherLine) error {
 func (v *verifier) end(end *otherLine) {
 	v.ended = true
 	signature, err := base64.StdEncoding.DecodeString(end.signature)
-	if digest := v.digest.Sum(nil); err != nil || !bytes.Equal(digest, end.hash[:]) || !ed25519.Verify(v.keys.Newest(), statement(digest), signature) {
+	digest := v.digest.Sum(nil)
+	signed := err == nil && ed25519.Verify(v.keys.Newest(), statement(digest), signature)
+	if !signed || !bytes.Equal(digest, end.hash[:]) {
 		v.fail(CodeBadSignature, "the export was changed after it was signed, or is not signed with its newest key")
 	}
 	if v.earlier != nil && v.changes.length < v.earlier.changes.length {

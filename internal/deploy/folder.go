@@ -230,7 +230,8 @@ func (f *Folder) writeNode(id transport.NodeID, site Site, peers map[transport.N
 	if !net.ParseIP(site.Host).IsLoopback() {
 		config.Listen, config.PeerListen = fmt.Sprint(":", site.Port), fmt.Sprint(":", site.PeerPort)
 	}
-	config.DataDir, config.TLSCertificate, config.TLSKey = filepath.Join(node.DataFolder, nodeName(id)), certificateFile, keyFile
+	config.DataDir = filepath.Join(node.DataFolder, nodeName(id))
+	config.TLSCertificate, config.TLSKey = certificateFile, keyFile
 	server, err := f.secrets.ClientAuthority.issue(site.Host)
 	if err != nil {
 		return err

@@ -61,7 +61,8 @@ func startPrometheus(t *testing.T, cluster *clustertest.Cluster, nodes int) *pro
 		targets = append(targets, fmt.Sprintf("%q", address))
 	}
 	dir := t.TempDir()
-	config := fmt.Appendf(nil, prometheusConfig, scheme, cluster.Authority, cluster.AdminToken, strings.Join(targets, ","))
+	config := fmt.Appendf(nil, prometheusConfig, scheme, cluster.Authority, cluster.AdminToken,
+		strings.Join(targets, ","))
 	must(t, os.WriteFile(filepath.Join(dir, "alerts.yml"), rules, 0o600))
 	must(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), config, 0o600))
 	address = fmt.Sprint("127.0.0.1:", clustertest.FreePort(t, 1))

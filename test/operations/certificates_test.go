@@ -120,7 +120,8 @@ func TestOneCommandRenewsCertificatesUnderLoad(t *testing.T) {
 	underLoad(t, cluster, func() {
 		cluster.Kill(3)
 		said, err := cluster.Command("cluster", "renew", "--dir", dir).CombinedOutput()
-		if err != nil || !strings.Contains(string(said), "when it returns") || !strings.Contains(string(said), "By then") {
+		if err != nil || !strings.Contains(string(said), "when it returns") ||
+			!strings.Contains(string(said), "By then") {
 			t.Fatalf("%v: %s", err, said)
 		}
 		wantFresh(t, cluster, 1, oldRoots)
@@ -136,7 +137,8 @@ func TestOneCommandRenewsCertificatesUnderLoad(t *testing.T) {
 	newRoots.AppendCertsFromPEM(text)
 	certificate, err := served(cluster, 1, newRoots)
 	must(t, err)
-	if _, err := certificate.Verify(x509.VerifyOptions{Roots: newRoots, CurrentTime: ends.AddDate(0, 0, 1)}); err != nil {
+	later := x509.VerifyOptions{Roots: newRoots, CurrentTime: ends.AddDate(0, 0, 1)}
+	if _, err := certificate.Verify(later); err != nil {
 		t.Error("after the old authority's end:", err)
 	}
 }

@@ -149,7 +149,8 @@ func TestARotationFailsUntilEveryShardHasIt(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{Nodes: 6, Replicas: 3})
 	cluster.Kill(5)
 	cluster.Kill(6)
-	output, err := cluster.Command("cluster", "rotate-key", "--url", cluster.Node(1).URL, "--retry-for", "0").CombinedOutput()
+	command := cluster.Command("cluster", "rotate-key", "--url", cluster.Node(1).URL, "--retry-for", "0")
+	output, err := command.CombinedOutput()
 	if err == nil || !strings.Contains(string(output), "not yet in force on ledger shards [0]") {
 		t.Errorf("%v: %s", err, output)
 	}

@@ -27,7 +27,7 @@ func (s *Server) addKeyRoutes() {
 
 func (s *Server) rotateReceiptKey(c *call, rotation apitypes.Rotation) (apitypes.ReceiptKey, error) {
 	if rotation.ID == "" || len(rotation.ID) > maxRotationIDBytes {
-		return apitypes.ReceiptKey{}, badRequest("bad_id", "give the rotation an id of 1 to %d bytes", maxRotationIDBytes)
+		return apitypes.ReceiptKey{}, badRequest("bad_id", "give an id of 1 to %d bytes", maxRotationIDBytes)
 	}
 	version, err := s.Catalog.RotateReceiptKey(c.context(), c.user.Name, rotation.ID)
 	if err != nil {
@@ -45,7 +45,7 @@ func (s *Server) renewCertificate(c *call, renewal apitypes.Renewal) (struct{}, 
 	certificate, certificateErr := x509.ParseCertificate(renewal.Certificate)
 	authority, authorityErr := x509.ParseCertificate(renewal.Authority)
 	if certificateErr != nil || authorityErr != nil || certificate.CheckSignatureFrom(authority) != nil {
-		return struct{}{}, badRequest("bad_certificate", "give a certificate and the authority that signed it, as DER in base64")
+		return struct{}{}, badRequest("bad_certificate", "give a certificate and its authority, as DER in base64")
 	}
 	return struct{}{}, s.Catalog.RenewCertificate(c.context(), c.user.Name, &catalogpb.RenewCertificate{
 		Node: uint32(id), Certificate: renewal.Certificate, Authority: renewal.Authority,

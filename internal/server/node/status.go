@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"runtime/debug"
@@ -55,6 +56,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, request []byte
 	r.Scrubbing = r.Scrubbing && time.Since(n.started) < scrubWait
 	if certificate := n.certificate(); certificate != nil {
 		r.Node.CertificateEnds = certificate.Leaf.NotAfter
+		r.Node.CertificateSHA256 = fmt.Sprintf("%x", sha256.Sum256(certificate.Leaf.Raw))
 	}
 	r.Answers = n.reportAnswers()
 	r.Node.AnswersMissing = r.Answers.Missing

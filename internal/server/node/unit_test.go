@@ -58,8 +58,8 @@ func TestTheUnitLetsANodeWriteWhereItIsToldTo(t *testing.T) {
 	_, unit := readUnit(t)
 	_, dir, _ := strings.Cut(unit["[Service]ExecStart"], " --config ")
 	// These are the folders that systemd.exec(5) says each setting closes.
-	closed := map[string][]string{"full": {"/usr", "/boot", "/efi", "/etc"}, "strict": {"/"}}[unit["[Service]ProtectSystem"]]
-	closed = append(closed, "/home", "/root", "/run/user")
+	closedBy := map[string][]string{"full": {"/usr", "/boot", "/efi", "/etc"}, "strict": {"/"}}
+	closed := append(closedBy[unit["[Service]ProtectSystem"]], "/home", "/root", "/run/user")
 	state := filepath.Join("/var/lib", unit["[Service]StateDirectory"])
 	opened := append(strings.Fields(unit["[Service]ReadWritePaths"]), state)
 	if state != DataFolder {

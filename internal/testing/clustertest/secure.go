@@ -23,7 +23,9 @@ func (c *Cluster) initSecure(options deploy.Options) {
 	Must(c.t, err)
 	c.Authority = filepath.Join(c.Dir, deploy.ClientAuthorityFile)
 	for id := 1; id <= len(sites); id++ {
-		c.configure(id, func(config *node.Config) { config.DataDir = filepath.Join(c.Dir, "data", fmt.Sprint("node", id)) })
+		c.configure(id, func(config *node.Config) {
+			config.DataDir = filepath.Join(c.Dir, "data", fmt.Sprint("node", id))
+		})
 	}
 }
 
