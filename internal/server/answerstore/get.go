@@ -15,6 +15,8 @@ const (
 	hedgeDelay = 25 * time.Millisecond
 	// searchWidth is how many nodes are asked at once after the keepers.
 	searchWidth = 8
+	// readWarningGap keeps a client that retries from flooding the log.
+	readWarningGap = time.Second
 )
 
 // Get returns an answer, checked against the key's hash. It fails with the
@@ -35,7 +37,21 @@ func (s *Store) Get(ctx context.Context, key Key) ([]byte, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
+	s.noteFailedRead(key, ranking)
 	return nil, fmt.Errorf("%w: none has a copy of this answer; retry, or use another node", ErrUnavailable)
+}
+
+// FailedReads counts the calls of Get that found no copy on any reachable node.
+func (s *Store) FailedReads() uint64 { return s.failedReads.Load() }
+
+// noteFailedRead is the only sign that an answer has lost every copy, since no list of all answers exists.
+func (s *Store) noteFailedRead(key Key, asked []transport.NodeID) {
+	s.failedReads.Add(1)
+	s.readWarning.Do(func() {
+		s.config.Logger.Error("no reachable node has a copy of a stored answer",
+			"charged", time.UnixMilli(key.Millis).UTC(),
+			"nodes_down", slices.DeleteFunc(slices.Clone(asked), s.config.Transport.Up))
+	})
 }
 
 // search asks the nodes in order, the first few of them one at a time. It ends

@@ -1,6 +1,7 @@
 package answerstore
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -35,8 +36,8 @@ func (s *Store) maintain(shelf *shelf) {
 	case <-time.After(firstScrubWait):
 	}
 	for shelf.ctx.Err() == nil {
-		status := s.runRound(shelf)
-		s.report.Store(&status)
+		s.report.Store(s.runRound(shelf))
+		status := s.Status()
 		pause := s.limits.round
 		if status.Version == 0 || status.Missing+status.Surplus > 0 || status.Fault != nil {
 			pause = s.limits.retry
@@ -66,7 +67,7 @@ type round struct {
 	status Status
 }
 
-func (s *Store) runRound(shelf *shelf) Status {
+func (s *Store) runRound(shelf *shelf) *report {
 	view := s.config.Catalog.View()
 	s.steering.Store(view)
 	r := &round{store: s, shelf: shelf, layout: s.layoutOf(view), began: time.Now()}
@@ -87,6 +88,7 @@ func (s *Store) runRound(shelf *shelf) Status {
 	}
 	delete(shared, s.self)
 
+	r.retryRefused()
 	r.repairDamage()
 	complete := true
 	// A map's order differs between nodes, which spreads the work.
@@ -95,9 +97,11 @@ func (s *Store) runRound(shelf *shelf) Status {
 			complete = false
 		}
 	}
+	standIns := s.standIns.Load()
 	r.status.Surplus = r.count(others)
 	if r.status.Surplus > 0 && r.layout.MayHandOver(s.self) {
 		r.handOver(allTime(others), topLevel)
+		standIns = s.standIns.Load()
 		r.status.Surplus = r.count(others)
 	}
 	r.noteFault(shelf.reclaim())
@@ -105,16 +109,30 @@ func (s *Store) runRound(shelf *shelf) Status {
 	if complete && shelf.ctx.Err() == nil {
 		r.status.Version = view.Version
 	}
-	return r.status
+	return &report{r.status, standIns}
+}
+
+// retryRefused writes what the disk last refused. Only that shows whether it
+// works again, on a node that has nothing to fetch and gets no new answers.
+func (r *round) retryRefused() {
+	refused := r.shelf.refused.Load()
+	if refused == nil {
+		return
+	}
+	err := r.shelf.write(*refused)
+	r.noteFault(err)
+	if err == nil {
+		r.shelf.refused.CompareAndSwap(refused, nil)
+	}
 }
 
 // interrupted says why the round should be given up, if it should. A long round
 // also publishes how many answers it has yet to fetch.
 func (r *round) interrupted(missing int) error {
 	if time.Since(r.began) > quietTime {
-		status := r.store.Status()
-		status.Missing, status.Surplus = r.status.Missing+missing, r.status.Surplus
-		r.store.report.Store(&status)
+		progress := *r.store.report.Load()
+		progress.Missing, progress.Surplus = r.status.Missing+missing, cmp.Or(r.status.Surplus, progress.Surplus)
+		r.store.report.Store(&progress)
 	}
 	if r.store.config.Catalog.View().Arranged != r.layout.Arranged {
 		return context.Canceled

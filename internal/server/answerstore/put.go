@@ -55,7 +55,11 @@ func (s *Store) send(writes []*write) {
 		store: s, layout: s.layoutOf(s.config.Catalog.View()), writes: writes,
 		unsent: map[transport.NodeID][]*write{}, outcomes: make(chan outcome), cause: transport.ErrUnreachable,
 	}
-	s.tasks.Go(b.run)
+	s.sending.Add(1)
+	s.tasks.Go(func() {
+		defer s.sending.Add(-1)
+		b.run()
+	})
 }
 
 // A batch replicates some writes, with one call for each node that any goes to.

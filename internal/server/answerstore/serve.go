@@ -1,6 +1,7 @@
 package answerstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -112,10 +113,8 @@ type arrival struct {
 
 // accept returns once the records are durable here.
 func (s *Store) accept(ctx context.Context, data []byte) error {
-	// A node that has been found empty may be removed at any moment.
-	self := s.config.Catalog.View().Node(s.self)
-	if self != nil && self.State == catalog.Draining {
-		return fmt.Errorf("node %d is draining", s.self)
+	if err := s.checkStaying(); err != nil {
+		return err
 	}
 	records, err := splitRecords(data)
 	if err != nil {
@@ -131,12 +130,22 @@ func (s *Store) accept(ctx context.Context, data []byte) error {
 	}
 	select {
 	case err := <-a.result:
-		return err
+		return cmp.Or(err, s.checkStaying())
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-s.ctx.Done():
 		return errClosed
 	}
+}
+
+// checkStaying refuses writes on a draining node, which may be removed as soon as it is
+// found empty. It is asked after a write too, since the node may be found so meanwhile.
+func (s *Store) checkStaying() error {
+	self := s.config.Catalog.View().Node(s.self)
+	if self != nil && self.State == catalog.Draining {
+		return fmt.Errorf("node %d is draining", s.self)
+	}
+	return nil
 }
 
 // sync writes what has arrived.
@@ -145,10 +154,35 @@ func (s *Store) sync(arrivals []*arrival) {
 	for _, a := range arrivals {
 		records = append(records, a.records...)
 	}
-	err := s.withShelf(func(shelf *shelf) error { return shelf.write(records) })
+	err := s.withShelf(func(shelf *shelf) error {
+		err := shelf.write(records)
+		if err != nil && shelf.refused.Swap(&records) == nil {
+			s.nudge()
+		}
+		return err
+	})
+	if err == nil {
+		s.countStandIns(records)
+	}
 	for _, a := range arrivals {
 		s.unsyncedBytes.Add(-int64(a.bytes))
 		a.result <- err
+	}
+}
+
+// countStandIns shows in Status the records that were written in the place of a keeper.
+func (s *Store) countStandIns(records []record) {
+	l := s.layoutOf(s.config.Catalog.View())
+	var count int64
+	for _, r := range records {
+		if !slices.Contains(l.Keepers(r.key().stripe()), s.self) {
+			count++
+		}
+	}
+	hadSurplus := s.Status().Surplus > 0 // and so the next round is near
+	s.standIns.Add(count)
+	if count > 0 && !hadSurplus {
+		s.nudge()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -43,6 +44,8 @@ type shelf struct {
 
 	writing sync.Mutex // held to change the segments or the index
 	buffer  []byte     // for the writer
+
+	refused atomic.Pointer[[]record] // the last arrivals that the disk did not take, until it does
 
 	mutex   sync.Mutex
 	damaged map[Key]bool // could not be read. They stay in the index, since the fault may pass.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"ration/internal/catalog"
 	"ration/internal/cluster/database"
@@ -75,13 +76,17 @@ type Store struct {
 
 	unsyncedBytes atomic.Int64 // of the arrivals
 	scrubbed      atomic.Bool  // every record has been read since the node started
+	sending       atomic.Int64 // batches of Puts with a call that has not returned
+	standIns      atomic.Int64 // copies ever written here of stripes that the node does not keep
+	failedReads   atomic.Uint64
+	readWarning   rate.Sometimes
 
 	using  sync.RWMutex // read-locked by users of the shelf
 	shelf  *shelf       // nil while it is closed
 	closed error        // why it is
 
 	steering atomic.Pointer[catalog.View] // of the latest round of maintenance to begin
-	report   atomic.Pointer[Status]
+	report   atomic.Pointer[report]
 	wake     chan struct{}
 	ctx      context.Context // ends at Close
 	stop     context.CancelCauseFunc
@@ -100,10 +105,11 @@ func open(config Config, limits limits) (*Store, error) {
 	s := &Store{
 		config: config, self: config.Transport.Self(), limits: limits, closed: errOpening,
 		outgoing: newBatcher[*write](), incoming: newBatcher[*arrival](), wake: make(chan struct{}, 1),
+		readWarning: rate.Sometimes{Interval: readWarningGap},
 	}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.steering.Store(config.Catalog.View())
-	s.report.Store(new(Status))
+	s.report.Store(new(report))
 	config.Transport.Serve(transport.Answer, s.serve)
 	config.Transport.OnChange(func(transport.NodeID, bool) { s.nudge() })
 	config.Catalog.Watch(func(view *catalog.View) {
@@ -153,7 +159,7 @@ func (s *Store) supervise(tried func()) {
 			s.config.Logger.Error("this node stores no answers until the disk works again", "error", err)
 		}
 		s.setShelf(nil, cmp.Or(err, errOpening))
-		s.report.Store(&Status{Fault: err})
+		s.report.Store(&report{Status{Fault: err}, s.standIns.Load()})
 		tried()
 		sleep(s.ctx, s.limits.retry)
 	}
@@ -186,8 +192,20 @@ type Status struct {
 	Fault   error // why the disk took no writes, if it didn't
 }
 
-// Status returns what maintenance last found.
-func (s *Store) Status() Status { return *s.report.Load() }
+// A report is what a round of maintenance found.
+type report struct {
+	Status
+	standIns int64 // Store.standIns, from before the surplus was counted
+}
+
+// Status returns what maintenance last found. Its surplus also has the copies that
+// the node has confirmed since, in the place of a keeper.
+func (s *Store) Status() Status {
+	last := s.report.Load()
+	status := last.Status
+	status.Surplus += int(s.standIns.Load() - last.standIns)
+	return status
+}
 
 // Scrubbed reports whether every copy has been read since the node started.
 func (s *Store) Scrubbed() bool { return s.scrubbed.Load() }

@@ -164,9 +164,18 @@ func (c *cluster) eventually(what string, done func() bool) {
 	}
 }
 
+// awaitStragglers waits for the writes that Put did not need. Until they land, a node can gain a copy at any moment.
+func (c *cluster) awaitStragglers() {
+	c.t.Helper()
+	for _, store := range c.stores {
+		c.eventually("no write is on its way", func() bool { return store.sending.Load() == 0 })
+	}
+}
+
 // settle waits until each node but the excepted ones has just the answers that it keeps, and says so.
 func (c *cluster) settle(except ...transport.NodeID) {
 	c.t.Helper()
+	c.awaitStragglers()
 	l := newLayout(c.Catalog(1).View())
 	for node, store := range c.stores {
 		if slices.Contains(except, node) {
@@ -280,6 +289,62 @@ func TestOthersStandInForKeepersThatAreSilentOrFull(t *testing.T) {
 	c.eventually("node 4 says so after a restart", func() bool { return errors.Is(c.stores[4].Status().Fault, syscall.ENOSPC) })
 	c.full[4].Store(false)
 	c.settle()
+}
+
+func TestALoneNodeSaysThatItsDiskIsFullUntilItIsNot(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.put(1, 1)
+	c.settle()
+	c.full[1].Store(true)
+	key, answer := testAnswer(rand.New(rand.NewPCG(7, 7)), 100)
+	if _, err := c.stores[1].Put(t.Context(), key, answer); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("on a full disk, Put gave %v", err)
+	}
+	c.eventually("the node says why", func() bool { return errors.Is(c.stores[1].Status().Fault, syscall.ENOSPC) })
+	for range 3 {
+		last := c.stores[1].report.Load()
+		c.eventually("another round ends", func() bool { return c.stores[1].report.Load() != last })
+		if c.stores[1].Status().Fault == nil {
+			t.Fatal("the fault was forgotten while the disk was full")
+		}
+	}
+	c.full[1].Store(false)
+	c.eventually("the fault ends with no further Put", func() bool { return c.stores[1].Status().Fault == nil })
+}
+
+func TestAStandInReportsItsCopyOnceItHasConfirmedIt(t *testing.T) {
+	c := newCluster(t, 4, 3)
+	c.settle()
+	l, random := newLayout(c.Catalog(1).View()), rand.New(rand.NewPCG(1, 1))
+	key, answer := testAnswer(random, 100)
+	for slices.Contains(l.Keepers(key.stripe()), 4) {
+		key, answer = testAnswer(random, 100)
+	}
+	c.Network.Isolate(4, true) // so that it can hand nothing over
+	must(t, c.stores[4].accept(t.Context(), newRecord(key, answer)))
+	if status := c.stores[4].Status(); status.Surplus == 0 {
+		t.Errorf("the node with the only copy reports %+v", status)
+	}
+}
+
+func TestAReadThatFindsNoCopyIsCountedAndLogged(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.put(1, 1)
+	c.getAll(1)
+	var log bytes.Buffer
+	config := c.stores[1].config
+	config.FS, config.Logger = emptyDisk(t), slog.New(slog.NewTextHandler(&log, nil))
+	c.stores[1].Close()
+	emptied, err := Open(config)
+	must(t, err)
+	for key := range c.answers {
+		_, err = emptied.Get(t.Context(), key)
+	}
+	emptied.Close()
+	if !errors.Is(err, ErrUnavailable) || emptied.FailedReads() != 1 || c.stores[1].FailedReads() != 0 ||
+		!bytes.Contains(log.Bytes(), []byte("no reachable node has a copy")) {
+		t.Errorf("got %v, a count of %d and the log %q", err, emptied.FailedReads(), &log)
+	}
 }
 
 func TestNewerFormatIsLeftAlone(t *testing.T) {

@@ -118,6 +118,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ration_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
 	}
 	counter("blocks_fetched_total", "Copies of blocks fetched or rebuilt.", blocks.Fetched)
+	counter("answer_reads_failed_total", "Reads of a stored answer that found no copy on any reachable node.",
+		g.answers.FailedReads())
 	counter("scan_calls_total", "Calls to other nodes to scan their blocks.", blocks.Calls)
 	counter("scan_hedges_total", "Slow scan calls that were repeated elsewhere.", blocks.Hedges)
 	for _, state := range []catalog.NodeState{catalog.Active, catalog.Draining, catalog.Lost} {
