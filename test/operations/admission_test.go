@@ -18,6 +18,7 @@ import (
 	"ration/client"
 	"ration/internal/apitypes"
 	"ration/internal/day"
+	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
 
@@ -164,7 +165,7 @@ func TestSilentConnectionsMakeWayAndAreClosed(t *testing.T) {
 	n.expect(stranger, http.StatusUnauthorized, "no_token")
 
 	var ticket apitypes.LoadTicket
-	days := fmt.Sprintf(`{"from": "%s", "to": "%[1]s"}`, n.days.Last)
+	days := fmt.Sprintf(`{"from": "%s", "to": "%[1]s", "id_rules": %d}`, n.days.Last, schema.WideIDRules)
 	must(t, json.Unmarshal([]byte(n.ask(steward, "POST /v1/datasets/visits/loads", days, http.StatusOK, "")), &ticket))
 	path := fmt.Sprintf("PUT /v1/datasets/visits/loads/%s/days/%s", ticket.ID, n.days.Last)
 	upload := n.open(steward, path, apitypes.MaxUploadBytes, "")

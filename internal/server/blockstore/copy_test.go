@@ -14,6 +14,7 @@ func TestDamageNeverReachesAnAnswer(t *testing.T) {
 			c := newCluster(t, 3, 3, func(c *cluster) { c.memoryBytes = memoryBytes })
 			days := day.Range{First: 1, Last: 9}
 			c.load(1, days)
+			c.settle(0) // a load does not wait for a slow third copy
 			for _, restart := range []bool{false, true} {
 				c.must(c.scan(2, c.dataset(), days))
 				if restart {

@@ -35,6 +35,7 @@ func TestEmptyDiskAndLostNodeAreRebuilt(t *testing.T) {
 func TestSilentDamageIsFoundByTheScrub(t *testing.T) {
 	c := newCluster(t, 3, 3, func(c *cluster) { c.limits.scrubAge = time.Second })
 	c.load(1, day.Range{First: 1, Last: 5})
+	c.settle(0) // a load does not wait for a slow third copy
 	k := c.key(1, 3)
 	before, err := os.Stat(c.path(2, k))
 	c.must(err)
