@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -115,18 +116,27 @@ func (v *View) arrangement(nodes []Node) (*catalogpb.Arrange, error) {
 func (c *Catalog) Arrange(ctx context.Context, actor string, edit func([]Node) ([]Node, error)) (*View, error) {
 	return c.retryConflicts(ctx, func(view *View) (*View, error) {
 		nodes, err := edit(slices.Clone(view.Nodes))
-		if err != nil && !c.passBarrier(ctx) { // such as on a node that has just been removed
-			return nil, refuse(CodeStale, "this node cannot reach the catalog, and its list of nodes may be old: use another")
-		}
 		if err != nil {
-			return nil, err
+			return nil, cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
 		}
 		change, err := view.arrangement(nodes)
 		if err != nil || len(change.Nodes) == 0 {
-			return view, err
+			return view, cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
 		}
 		return c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: change}})
 	})
+}
+
+// checkNodesAreCurrent is for an outcome that commits nothing, which the group
+// therefore cannot refuse for resting on an old list of nodes.
+func (c *Catalog) checkNodesAreCurrent(ctx context.Context, view *View) error {
+	if !c.passBarrier(ctx) { // such as on a node that has just been removed
+		return refuse(CodeStale, "this node cannot reach the catalog, and its list of nodes may be old: use another")
+	}
+	if c.View().Arranged != view.Arranged {
+		return refuse(CodeConflict, "the cluster's nodes changed meanwhile: try again")
+	}
+	return nil
 }
 
 // retryConflicts runs a read-alter-write on newer Views until it meets no rival.
