@@ -29,8 +29,8 @@ import (
 	"strconv"
 	"time"
 
+	"ration/internal/apitypes"
 	"ration/internal/canonical"
-	"ration/internal/catalog"
 	"ration/internal/ledger"
 	"ration/internal/ledger/budget"
 )
@@ -50,7 +50,7 @@ type Export struct {
 	// FirstKey names the cluster.
 	FirstKey ed25519.PublicKey
 	// Changes is the whole catalog, read after the shards.
-	Changes []catalog.Record
+	Changes []apitypes.Change
 	Shards  []Shard
 }
 

@@ -20,8 +20,8 @@ import (
 	"strings"
 	"testing"
 
+	"ration/internal/apitypes"
 	"ration/internal/audit/receipt"
-	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/budget"
@@ -55,7 +55,7 @@ type books struct {
 	firstKey ed25519.PublicKey // nil until a rotation
 	dataset  string
 	limit    privacy.Cap
-	changes  []catalog.Record
+	changes  []apitypes.Change
 	logs     [shardCount][]ledger.Charge
 	chains   [shardCount][sha256.Size]byte // as receipts quoted them
 	holds    [shardCount][]ledger.Charge
@@ -65,7 +65,7 @@ type books struct {
 }
 
 func newBooks(t testing.TB, limit privacy.Cap) *books {
-	b := &books{t: t, key: key, dataset: "visits", changes: []catalog.Record{
+	b := &books{t: t, key: key, dataset: "visits", changes: []apitypes.Change{
 		{Version: 1, Kind: "found", User: "admin"},
 		{Version: 2, Kind: "add_user", User: "ada"},
 		{Version: 3, Kind: "create_dataset", Dataset: "visits"},

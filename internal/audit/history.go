@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"ration/internal/catalog"
+	"ration/internal/apitypes"
 	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/privacy"
@@ -25,7 +25,7 @@ func newHistory() history {
 }
 
 func (v *verifier) change(text []byte) error {
-	var change catalog.Record
+	var change apitypes.Change
 	if err := json.Unmarshal(text, &change); err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (v *verifier) change(text []byte) error {
 		}
 		v.names = append(v.names, change.User)
 		v.ids[change.User] = uint32(len(v.names))
-	case change.Kind == catalog.KindRotateKey:
+	case change.Kind == apitypes.KindRotateKey:
 		return v.rotate(change)
 	case ours && change.Kind == "create_dataset":
 		if v.schema != nil {

@@ -5,17 +5,17 @@ import (
 	"encoding/hex"
 	"errors"
 
+	"ration/internal/apitypes"
 	"ration/internal/audit/receipt"
-	"ration/internal/catalog"
 )
 
 // rotate follows the cluster from one key to the next.
-func (v *verifier) rotate(change catalog.Record) error {
+func (v *verifier) rotate(change apitypes.Change) error {
 	successor, err := hex.DecodeString(change.PublicKey)
 	if err != nil || len(successor) != ed25519.PublicKeySize {
 		return errors.New("its public key is not 64 hexadecimal digits")
 	}
-	if !ed25519.Verify(v.keys.Newest(), catalog.Endorsed(successor), change.Endorsement) {
+	if !ed25519.Verify(v.keys.Newest(), apitypes.Endorsed(successor), change.Endorsement) {
 		v.fail(CodeBadSignature, "the key of change %d is not endorsed by the key before it", change.Version)
 	}
 	v.keys = append(v.keys, receipt.Key{From: change.Version, Public: successor})

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"ration/internal/catalog"
+	"ration/internal/apitypes"
 	"ration/internal/privacy"
 )
 
@@ -16,10 +16,10 @@ func publicOf(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(e
 // rotate has the books sign with a new key from their next change on.
 func (b *books) rotate(seed byte) {
 	next := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
-	b.changes = append(b.changes, catalog.Record{
-		Version: uint64(len(b.changes) + 1), Kind: catalog.KindRotateKey,
+	b.changes = append(b.changes, apitypes.Change{
+		Version: uint64(len(b.changes) + 1), Kind: apitypes.KindRotateKey,
 		PublicKey:   hex.EncodeToString(publicOf(next)),
-		Endorsement: ed25519.Sign(b.key, catalog.Endorsed(publicOf(next))),
+		Endorsement: ed25519.Sign(b.key, apitypes.Endorsed(publicOf(next))),
 	})
 	if b.firstKey == nil {
 		b.firstKey = publicOf(b.key)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog/catalogpb"
 )
 
@@ -45,14 +46,9 @@ func (c *Catalog) ReceiptKey(version uint64) ed25519.PrivateKey {
 	return c.config.FirstReceiptKey
 }
 
-// Endorsed returns what a retired key signs to name its successor. No receipt or export starts like it.
-func Endorsed(successor ed25519.PublicKey) []byte {
-	return fmt.Appendf(nil, "ration next key %x", []byte(successor))
-}
-
 // describeRotation gives the record of a rotation its public key, endorsed by the one before.
-func (c *Catalog) describeRotation(r *Record) {
+func (c *Catalog) describeRotation(r *apitypes.Change) {
 	successor := c.ReceiptKey(r.Version).Public().(ed25519.PublicKey)
 	r.PublicKey = fmt.Sprintf("%x", []byte(successor))
-	r.Endorsement = ed25519.Sign(c.ReceiptKey(r.Version-1), Endorsed(successor))
+	r.Endorsement = ed25519.Sign(c.ReceiptKey(r.Version-1), apitypes.Endorsed(successor))
 }

@@ -6,57 +6,23 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 	"ration/internal/ledger/budget"
 )
 
-// Record is a change as an auditor sees it: without token hashes or secret keys.
-// It is the same on every node.
-type Record struct {
-	Version uint64    `json:"version"`
-	Time    time.Time `json:"time"` // by the proposer's clock
-	Actor   string    `json:"actor"`
-	// Kind is found, add_user, add_token, replace_tokens, revoke_tokens,
-	// create_dataset, configure, load, append, unlock_early, arrange, raise_release,
-	// rotate_key or renew_certificate.
-	Kind string `json:"kind"`
-
-	User            string          `json:"user,omitempty"`
-	Roles           []string        `json:"roles,omitempty"`
-	Dataset         string          `json:"dataset,omitempty"`
-	Schema          json.RawMessage `json:"schema,omitempty"`
-	Settings        json.RawMessage `json:"settings,omitempty"`
-	From            *day.Day        `json:"from,omitempty"`
-	To              *day.Day        `json:"to,omitempty"`
-	PartsPerMillion uint32          `json:"parts_per_million,omitempty"`
-	Nodes           []NodeRecord    `json:"nodes,omitempty"`
-	Node            uint32          `json:"node,omitempty"`
-	PublicKey       string          `json:"public_key,omitempty"`
-	Endorsement     []byte          `json:"endorsement,omitempty"`
-}
-
-// KindRotateKey is the kind of a Record with a PublicKey, and its Endorsement by the key before.
-const KindRotateKey = "rotate_key"
-
-// NodeRecord is a node's state after a change.
-type NodeRecord struct {
-	ID          uint32 `json:"id"`
-	PeerAddress string `json:"peer_address"`
-	State       string `json:"state"`
-}
-
 // Changes returns the records of this node's versions after the given one.
-func (c *Catalog) Changes(after uint64) []Record {
-	var records []Record
+func (c *Catalog) Changes(after uint64) []apitypes.Change {
+	var records []apitypes.Change
 	for _, entry := range c.entriesAfter(after) {
 		records = append(records, c.newRecord(decodeEntry(entry)))
 	}
 	return records
 }
 
-func (c *Catalog) newRecord(entry *catalogpb.Entry) Record {
-	r := Record{Version: entry.Version, Time: time.UnixMilli(entry.UnixMillis).UTC(), Actor: entry.Actor}
+func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
+	r := apitypes.Change{Version: entry.Version, Time: time.UnixMilli(entry.UnixMillis).UTC(), Actor: entry.Actor}
 	switch change := entry.Change.(type) {
 	case *catalogpb.Entry_Found:
 		r.Kind, r.Nodes = "found", nodeRecords(change.Found.Arrange)
@@ -92,7 +58,7 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) Record {
 	case *catalogpb.Entry_RaiseRelease:
 		r.Kind = "raise_release"
 	case *catalogpb.Entry_RotateKey:
-		r.Kind = KindRotateKey
+		r.Kind = apitypes.KindRotateKey
 		c.describeRotation(&r)
 	case *catalogpb.Entry_RenewCertificate:
 		r.Kind, r.Node = "renew_certificate", change.RenewCertificate.Node
@@ -100,14 +66,16 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) Record {
 	return r
 }
 
-// settingsJSON has unstable spacing, which encoding/json removes when it writes a Record.
+// settingsJSON has unstable spacing, which encoding/json removes when it writes a change.
 func settingsJSON(settings []byte) json.RawMessage {
 	return json.RawMessage(protojson.MarshalOptions{UseProtoNames: true}.Format(decode(settings, new(budget.Settings))))
 }
 
-func nodeRecords(change *catalogpb.Arrange) (nodes []NodeRecord) {
+func nodeRecords(change *catalogpb.Arrange) (nodes []apitypes.ChangedNode) {
 	for _, node := range change.Nodes {
-		nodes = append(nodes, NodeRecord{node.Id, node.PeerAddress, NodeState(node.State).String()})
+		nodes = append(nodes, apitypes.ChangedNode{
+			ID: node.Id, PeerAddress: node.PeerAddress, State: NodeState(node.State).String(),
+		})
 	}
 	return nodes
 }

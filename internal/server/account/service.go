@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/ed25519"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	pb "ration/internal/ledger/ledgerpb"
 	"ration/internal/server/shardrpc"
@@ -14,7 +15,7 @@ import (
 // Catalog is a node's copy of the catalog.
 type Catalog interface {
 	View() *catalog.View
-	Changes(after uint64) []catalog.Record
+	Changes(after uint64) []apitypes.Change
 	Refresh(ctx context.Context)
 	Await(ctx context.Context, version uint64) error
 	ReceiptKey(version uint64) ed25519.PrivateKey

@@ -30,7 +30,7 @@ func (s *Server) getForecast(c *call, _ none) (apitypes.Forecast, error) {
 
 // firstLoaded returns when each day first existed. A reload doesn't reset spend,
 // so it doesn't reset this.
-func firstLoaded(log []catalog.Record, dataset *catalog.Dataset) map[day.Day]time.Time {
+func firstLoaded(log []apitypes.Change, dataset *catalog.Dataset) map[day.Day]time.Time {
 	times := map[day.Day]time.Time{}
 	for _, load := range slices.Backward(dataset.Loads) {
 		for d := load.Days.First; d <= load.Days.Last; d++ {

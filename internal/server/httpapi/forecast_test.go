@@ -13,7 +13,7 @@ import (
 
 func TestForecast(t *testing.T) {
 	now := time.Now()
-	log := []catalog.Record{{Time: now.Add(-10 * 24 * time.Hour)}, {Time: now}}
+	log := []apitypes.Change{{Time: now.Add(-10 * 24 * time.Hour)}, {Time: now}}
 	// The second load brings day 6, and day 0 again.
 	dataset := &catalog.Dataset{Loads: []catalog.Load{{Version: 1, Days: day.Range{Last: 5}}, {Version: 2, Days: day.Range{Last: 6}}}}
 	var blocks []apitypes.Block

@@ -1,0 +1,50 @@
+package apitypes
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"ration/internal/day"
+)
+
+// Change is a change to the catalog as an auditor sees it: without token hashes
+// or secret keys. It is the same on every node.
+type Change struct {
+	Version uint64    `json:"version"`
+	Time    time.Time `json:"time"` // by the proposer's clock
+	Actor   string    `json:"actor"`
+	// Kind is found, add_user, add_token, replace_tokens, revoke_tokens,
+	// create_dataset, configure, load, append, unlock_early, arrange, raise_release,
+	// rotate_key or renew_certificate.
+	Kind string `json:"kind"`
+
+	User            string          `json:"user,omitempty"`
+	Roles           []string        `json:"roles,omitempty"`
+	Dataset         string          `json:"dataset,omitempty"`
+	Schema          json.RawMessage `json:"schema,omitempty"`
+	Settings        json.RawMessage `json:"settings,omitempty"`
+	From            *day.Day        `json:"from,omitempty"`
+	To              *day.Day        `json:"to,omitempty"`
+	PartsPerMillion uint32          `json:"parts_per_million,omitempty"`
+	Nodes           []ChangedNode   `json:"nodes,omitempty"`
+	Node            uint32          `json:"node,omitempty"`
+	PublicKey       string          `json:"public_key,omitempty"`
+	Endorsement     []byte          `json:"endorsement,omitempty"`
+}
+
+// KindRotateKey is the kind of a Change with a PublicKey, and its Endorsement by the key before.
+const KindRotateKey = "rotate_key"
+
+// ChangedNode is a node's state after a change.
+type ChangedNode struct {
+	ID          uint32 `json:"id"`
+	PeerAddress string `json:"peer_address"`
+	State       string `json:"state"`
+}
+
+// Endorsed returns what a retired key signs to name its successor. No receipt or export starts like it.
+func Endorsed(successor ed25519.PublicKey) []byte {
+	return fmt.Appendf(nil, "ration next key %x", []byte(successor))
+}
