@@ -35,6 +35,7 @@ const (
 	prefixLoad       = 'd' // dataset, version → DayChange
 	prefixRevocation = 'v' // user → Revocation
 	prefixUnlisted   = 'u' // index shard, analyst, ID → Listing
+	prefixForward    = 'f' // shard, term, sequence → Forward
 )
 
 // jobKey names a job. IDs belong to the analyst.

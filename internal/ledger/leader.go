@@ -29,8 +29,9 @@ type leader struct {
 	finished    chan func()
 	configuring bool
 	// clock is the shard's own, moved on by the time that this leader has seen pass.
-	clock   time.Duration
-	listing map[int]int // by index shard, listings that it is being told of
+	clock      time.Duration
+	listing    map[int]int // by index shard, listings that it is being told of
+	forwarding int         // recovered charges on their way to other shards
 
 	proposals
 	mail
@@ -82,6 +83,7 @@ func (l *leader) turn(now time.Time) []byte {
 		l.expireJobs()
 		l.remind()
 		l.catchUpIndexes()
+		l.forwardCharges()
 		l.tickPlans()
 	}
 	l.flushMail()
@@ -134,7 +136,7 @@ func (l *leader) handle(from caller, request *pb.Request) {
 	case *pb.Request_Unlock:
 		l.propose(&pb.Command{Kind: &pb.Command_Unlock{Unlock: request.Unlock}}, func(result) { l.reply(from, &pb.Reply{}) })
 	case *pb.Request_Recover:
-		l.proposeRecovery(from, request.Recover)
+		l.recoverFor(from, request.Recover)
 	case *pb.Request_Grant:
 		l.acceptGrant(request.Grant)
 	}

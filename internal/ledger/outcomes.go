@@ -7,7 +7,10 @@ import (
 	pb "ration/internal/ledger/ledgerpb"
 )
 
-const outcomesPerPage = 1024
+const (
+	outcomesPerPage = 1024
+	outcomeMask     = 0b11
+)
 
 // outcomes remembers how attempts ended. A home numbers its attempts densely
 // within a term, so two bits each are enough: 3 MB for 11 million jobs.
@@ -42,16 +45,23 @@ func (o *outcomes) locate(id attemptID) (page *outcomePage, at, shift uint64) {
 
 func (o *outcomes) get(id attemptID) pb.Outcome {
 	page, at, shift := o.locate(id)
-	return pb.Outcome(page.bits[at] >> shift & 3)
+	return pb.Outcome(page.bits[at] >> shift & outcomeMask)
 }
 
 func (o *outcomes) set(id attemptID, outcome pb.Outcome) {
 	page, at, shift := o.locate(id)
-	if page.bits[at]>>shift&3 != 0 {
+	if page.bits[at]>>shift&outcomeMask != 0 {
 		panic("ledger: an attempt has ended twice")
 	}
 	page.bits[at] |= byte(outcome) << shift
 	page.changed = true
+}
+
+// overrule makes an attempt committed, whatever it was. Only a rollback calls for that.
+func (o *outcomes) overrule(id attemptID) {
+	page, at, shift := o.locate(id)
+	page.bits[at] &^= outcomeMask << shift
+	o.set(id, pb.Outcome_OUTCOME_COMMITTED)
 }
 
 func (o *outcomes) checkpoint() {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -17,17 +18,22 @@ import (
 // Kept is the state of a replica that had committed entries which its shard has lost.
 type Kept struct{ Store kv.Store }
 
-// Datasets lists the datasets that have charges.
+func (k Kept) header() *pb.Header { return decode[pb.Header](k.Store.Get([]byte{prefixHeader})) }
+
+// Datasets lists the datasets that have charges or holds.
 func (k Kept) Datasets() (ids []uint32) {
-	for _, dataset := range decode[pb.Header](k.Store.Get([]byte{prefixHeader})).GetDatasets() {
-		if dataset.Head.GetCharges() > 0 {
+	header := k.header()
+	for _, dataset := range header.GetDatasets() {
+		onDataset := func(hold *pb.Hold) bool { return hold.Claim.Dataset == dataset.Id }
+		if dataset.Head.GetCharges() > 0 || slices.ContainsFunc(header.Holds, onDataset) {
 			ids = append(ids, dataset.Id)
 		}
 	}
 	return ids
 }
 
-// Charges yields a dataset's charge log.
+// Charges yields a dataset's charge log, and then what each open hold would add to it:
+// its answer may have been released before this shard heard of the outcome.
 func (k Kept) Charges(dataset uint32) iter.Seq[Charge] {
 	return func(yield func(Charge) bool) {
 		for _, page := range k.Store.Range(numberedKey(prefixCharges, dataset), numberedKey(prefixCharges, dataset+1)) {
@@ -37,7 +43,24 @@ func (k Kept) Charges(dataset uint32) iter.Seq[Charge] {
 				}
 			}
 		}
+		for _, hold := range k.header().GetHolds() {
+			if hold.Claim.Dataset == dataset && !yield(chargeOfHold(hold)) {
+				return
+			}
+		}
 	}
+}
+
+func chargeOfHold(hold *pb.Hold) Charge {
+	claim, attempt := ClaimOf(hold.Claim), hold.Attempt
+	return Charge{
+		Millis: hold.SinceMillis, Analyst: hold.Claim.Analyst, Days: claim.Days, Cost: claim.Cost,
+		Home: attempt.Home, Term: attempt.Term, Sequence: attempt.Sequence,
+	}
+}
+
+func (c Charge) attempt() *pb.Attempt {
+	return &pb.Attempt{Home: c.Home, Term: c.Term, Sequence: c.Sequence}
 }
 
 // Lost returns a charge as a Recover carries it.
@@ -46,6 +69,9 @@ func (k Kept) Lost(charge Charge) *pb.LostCharge {
 	if charge.ID != "" {
 		lost.Record = decode[pb.Record](k.Store.Get(jobKey{charge.Analyst, charge.ID}.under(prefixRecord)))
 	}
+	lost.Held = slices.ContainsFunc(k.header().GetHolds(), func(hold *pb.Hold) bool {
+		return idOf(hold.Attempt) == idOf(charge.attempt())
+	})
 	return lost
 }
 
@@ -71,14 +97,18 @@ func (s *shard) recoverCharges(recovery *pb.Recover) (r result) {
 		return result{status: pb.Status_STATUS_BEHIND}
 	}
 	logged := map[string]bool{}
-	for _, page := range d.charges.pages(recovery.Compared/ChargesPerPage, int(d.charges.tailPage())+1) {
-		for _, charge := range mustDecodeCharges(page) {
-			logged[charge.Identity()] = true
+	if !recovery.FromHome {
+		for _, page := range d.charges.pages(recovery.Compared/ChargesPerPage, int(d.charges.tailPage())+1) {
+			for _, charge := range mustDecodeCharges(page) {
+				logged[charge.Identity()] = true
+			}
 		}
 	}
 	for _, lost := range recovery.Charges {
 		for _, charge := range mustDecodeCharges(lost.Charge) {
-			if !logged[charge.Identity()] && !s.recoverCharge(recovery.Dataset, charge, lost.Record) {
+			known := logged[charge.Identity()] ||
+				recovery.FromHome && s.outcomes.get(idOf(charge.attempt())) == pb.Outcome_OUTCOME_COMMITTED
+			if !known && !s.recoverCharge(recovery.Dataset, charge, lost.Record) {
 				r.status = pb.Status_STATUS_BEHIND
 			}
 		}
@@ -92,8 +122,11 @@ func (s *shard) recoverCharge(dataset uint32, charge Charge, record *pb.Record) 
 		Dataset: dataset, Analyst: charge.Analyst, Cost: int64(charge.Cost),
 		First: int32(charge.Days.First), Last: int32(charge.Days.Last),
 	}
-	attempt := attemptID{charge.Home, charge.Term, charge.Sequence}
-	if record == nil && proto.Equal(s.holds[attempt].GetClaim(), claim) {
+	attempt, atHome := idOf(charge.attempt()), int(charge.Home) == s.index
+	if hold := s.holds[attempt]; hold != nil && !atHome {
+		if !proto.Equal(hold.Claim, claim) {
+			return false // the other history has used the attempt's name, and must end it first
+		}
 		s.resolve(attempt, true) // only the outcome was lost
 		return true
 	}
@@ -102,6 +135,11 @@ func (s *shard) recoverCharge(dataset uint32, charge Charge, record *pb.Record) 
 		return false
 	}
 	d.charges.append(charge)
+	if atHome {
+		s.oweCharge(dataset, charge)
+	} else {
+		s.outcomes.overrule(attempt)
+	}
 	if record != nil {
 		s.recoverRecord(record)
 	}
@@ -129,7 +167,33 @@ func (s *shard) recoverRecord(record *pb.Record) {
 	}
 }
 
-func (l *leader) proposeRecovery(from caller, recovery *pb.Recover) {
+// recoverFor first asks the homes about the charges that were only held. One that is
+// called aborted because its home has lost it too comes from that home later.
+func (l *leader) recoverFor(from caller, recovery *pb.Recover) {
+	asked, status := recovery.Charges, pb.Status_STATUS_OK
+	recovery.Charges = nil
+	settleOne := countdown(len(asked), func() { l.proposeRecovery(from, recovery, status) })
+	for _, lost := range asked {
+		if !lost.Held {
+			recovery.Charges = append(recovery.Charges, lost)
+			settleOne()
+			continue
+		}
+		attempt := mustDecodeCharges(lost.Charge)[0].attempt()
+		l.call(int(attempt.Home), &pb.Request{Kind: &pb.Request_Inquire{Inquire: attempt}}, func(reply *pb.Reply) {
+			switch reply.GetOutcome() {
+			case pb.Outcome_OUTCOME_COMMITTED:
+				recovery.Charges = append(recovery.Charges, lost)
+			case pb.Outcome_OUTCOME_UNKNOWN:
+				status = pb.Status_STATUS_BEHIND
+			}
+			settleOne()
+		})
+	}
+}
+
+// proposeRecovery replies with status, unless the entry's own is worse.
+func (l *leader) proposeRecovery(from caller, recovery *pb.Recover, status pb.Status) {
 	l.propose(&pb.Command{Kind: &pb.Command_Recover{Recover: recovery}}, func(r result) {
 		for _, lost := range recovery.Charges {
 			if lost.Record == nil {
@@ -143,6 +207,6 @@ func (l *leader) proposeRecovery(from caller, recovery *pb.Recover) {
 				l.expectAnswer(job, 0)
 			}
 		}
-		l.reply(from, &pb.Reply{Status: r.status})
+		l.reply(from, &pb.Reply{Status: cmp.Or(r.status, status)})
 	})
 }

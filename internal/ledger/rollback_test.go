@@ -76,3 +76,19 @@ func TestARecoveredChargeStopsAtTheCap(t *testing.T) {
 	c.wantBalance(1, 1, 0, testCap)
 	c.wantState(c.submit(newJob("more", 1, 1, 1)), pb.State_STATE_REFUSED)
 }
+
+func TestAHomeGivesARecoveredChargeToItsOtherShardsOnce(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	job := newJob("lost", 20, 40, 10)
+	_, kept := c.loseToRollback(job)
+	onlyHome := []Kept{{kv.Memory{}}, {kv.Memory{}}}
+	onlyHome[c.homeOf(job)] = kept[c.homeOf(job)]
+	for _, states := range [][]Kept{onlyHome, kept} {
+		c.recover(states)
+		c.run(time.Second)
+		c.wantBalance(20, 40, 0, 10)
+	}
+	if owed := c.members[c.homeOf(job)].machine.shard.forwards; len(owed) > 0 {
+		t.Errorf("the home still owes %v", owed)
+	}
+}

@@ -26,8 +26,9 @@ type shard struct {
 	outcomes       outcomes
 	waiting        waitingJobs
 	unfinished     unfinishedJobs
-	listings       uint64      // how many jobs this shard's index has listed
-	unlisted       map[int]int // by index shard, the jobs here that it has not heard of
+	listings       uint64                 // how many jobs this shard's index has listed
+	unlisted       map[int]int            // by index shard, the jobs here that it has not heard of
+	forwards       map[string]*pb.Forward // by key
 	// knownSources has, by key, accuracies that the stored Source has at least.
 	knownSources map[string]accuracy
 
@@ -63,6 +64,7 @@ func openShard(index, shards int, store kv.Store) *shard {
 		index: index, shards: shards, store: store, format: formatV1, revocations: openRevocations(store),
 		datasets: map[uint32]*dataset{}, holds: map[attemptID]*pb.Hold{}, unlisted: map[int]int{}, knownSources: map[string]accuracy{},
 		outcomes: newOutcomes(store), waiting: openWaitingJobs(store), unfinished: openUnfinishedJobs(store),
+		forwards: openForwards(store),
 	}
 	header := decode[pb.Header](store.Get([]byte{prefixHeader}))
 	if header == nil {
@@ -163,6 +165,8 @@ func (s *shard) applyCommand(command *pb.Command) (r result) {
 		}
 	case *pb.Command_Recover:
 		r = s.recoverCharges(command.Recover)
+	case *pb.Command_Forwarded:
+		s.markForwarded(command.Forwarded)
 	case *pb.Command_Unlock:
 		s.unlock(command.Unlock)
 	default:

@@ -1456,6 +1456,7 @@ type Command struct {
 	//	*Command_Unlock
 	//	*Command_Stored
 	//	*Command_Recover
+	//	*Command_Forwarded
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1597,6 +1598,15 @@ func (x *Command) GetRecover() *Recover {
 	return nil
 }
 
+func (x *Command) GetForwarded() *Forward {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Forwarded); ok {
+			return x.Forwarded
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1645,6 +1655,10 @@ type Command_Recover struct {
 	Recover *Recover `protobuf:"bytes,11,opt,name=recover,proto3,oneof"`
 }
 
+type Command_Forwarded struct {
+	Forwarded *Forward `protobuf:"bytes,12,opt,name=forwarded,proto3,oneof"`
+}
+
 func (*Command_Decide) isCommand_Kind() {}
 
 func (*Command_End) isCommand_Kind() {}
@@ -1666,6 +1680,8 @@ func (*Command_Unlock) isCommand_Kind() {}
 func (*Command_Stored) isCommand_Kind() {}
 
 func (*Command_Recover) isCommand_Kind() {}
+
+func (*Command_Forwarded) isCommand_Kind() {}
 
 // Decide reuses a release for a job, or charges it, or queues or refuses it.
 type Decide struct {
@@ -1908,8 +1924,10 @@ type Recover struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Dataset uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	// None of them is among this many first charges of the shard's log.
-	Compared      uint64        `protobuf:"varint,2,opt,name=compared,proto3" json:"compared,omitempty"`
-	Charges       []*LostCharge `protobuf:"bytes,3,rep,name=charges,proto3" json:"charges,omitempty"`
+	Compared uint64        `protobuf:"varint,2,opt,name=compared,proto3" json:"compared,omitempty"`
+	Charges  []*LostCharge `protobuf:"bytes,3,rep,name=charges,proto3" json:"charges,omitempty"`
+	// Their home sends them, and has compared no logs. Their attempts' outcomes tell which the shard has.
+	FromHome      bool `protobuf:"varint,4,opt,name=from_home,json=fromHome,proto3" json:"from_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1965,19 +1983,89 @@ func (x *Recover) GetCharges() []*LostCharge {
 	return nil
 }
 
+func (x *Recover) GetFromHome() bool {
+	if x != nil {
+		return x.FromHome
+	}
+	return false
+}
+
+// Forward is a recovered charge that its home owes to another shard of its job.
+type Forward struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Attempt       *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Recover       *Recover               `protobuf:"bytes,3,opt,name=recover,proto3" json:"recover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forward) Reset() {
+	*x = Forward{}
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forward) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forward) ProtoMessage() {}
+
+func (x *Forward) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forward.ProtoReflect.Descriptor instead.
+func (*Forward) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Forward) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Forward) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *Forward) GetRecover() *Recover {
+	if x != nil {
+		return x.Recover
+	}
+	return nil
+}
+
 type LostCharge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As the charge log encodes it.
 	Charge []byte `protobuf:"bytes,1,opt,name=charge,proto3" json:"charge,omitempty"`
 	// Only on the job's home.
-	Record        *Record `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	Record *Record `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	// The kept state had only its hold, so it counts if its home says that it was committed.
+	Held          bool `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostCharge) Reset() {
 	*x = LostCharge{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2077,7 @@ func (x *LostCharge) String() string {
 func (*LostCharge) ProtoMessage() {}
 
 func (x *LostCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2090,7 @@ func (x *LostCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostCharge.ProtoReflect.Descriptor instead.
 func (*LostCharge) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LostCharge) GetCharge() []byte {
@@ -2019,6 +2107,13 @@ func (x *LostCharge) GetRecord() *Record {
 	return nil
 }
 
+func (x *LostCharge) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
 type Resolve struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -2029,7 +2124,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2136,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2149,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Resolve) GetAttempt() *Attempt {
@@ -2083,7 +2178,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2190,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2203,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Configure) GetCatalogVersion() uint64 {
@@ -2145,7 +2240,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2252,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2265,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Revocation) GetUser() uint32 {
@@ -2210,7 +2305,7 @@ type DatasetChange struct {
 
 func (x *DatasetChange) Reset() {
 	*x = DatasetChange{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2317,7 @@ func (x *DatasetChange) String() string {
 func (*DatasetChange) ProtoMessage() {}
 
 func (x *DatasetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2330,7 @@ func (x *DatasetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetChange.ProtoReflect.Descriptor instead.
 func (*DatasetChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DatasetChange) GetId() uint32 {
@@ -2293,7 +2388,7 @@ type DayChange struct {
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2400,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2413,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -2360,7 +2455,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2467,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_ledgerpb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2480,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_ledger_ledgerpb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -2526,7 +2621,7 @@ const file_internal_ledger_ledgerpb_state_proto_rawDesc = "" +
 	"\n" +
 	"now_millis\x18\x02 \x01(\x03R\tnowMillis\x122\n" +
 	"\bcommands\x18\x03 \x03(\v2\x16.ration.ledger.CommandR\bcommands\x12!\n" +
-	"\fclock_millis\x18\x04 \x01(\x03R\vclockMillis\"\xa9\x04\n" +
+	"\fclock_millis\x18\x04 \x01(\x03R\vclockMillis\"\xe1\x04\n" +
 	"\aCommand\x12/\n" +
 	"\x06decide\x18\x01 \x01(\v2\x15.ration.ledger.DecideH\x00R\x06decide\x12&\n" +
 	"\x03end\x18\x02 \x01(\v2\x12.ration.ledger.EndH\x00R\x03end\x12)\n" +
@@ -2539,7 +2634,8 @@ const file_internal_ledger_ledgerpb_state_proto_rawDesc = "" +
 	"\x06unlock\x18\t \x01(\v2\x15.ration.ledger.UnlockH\x00R\x06unlock\x12/\n" +
 	"\x06stored\x18\n" +
 	" \x01(\v2\x15.ration.ledger.StoredH\x00R\x06stored\x122\n" +
-	"\arecover\x18\v \x01(\v2\x16.ration.ledger.RecoverH\x00R\arecoverB\x06\n" +
+	"\arecover\x18\v \x01(\v2\x16.ration.ledger.RecoverH\x00R\arecover\x126\n" +
+	"\tforwarded\x18\f \x01(\v2\x16.ration.ledger.ForwardH\x00R\tforwardedB\x06\n" +
 	"\x04kind\"\xa0\x02\n" +
 	"\x06Decide\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x124\n" +
@@ -2558,15 +2654,21 @@ const file_internal_ledger_ledgerpb_state_proto_rawDesc = "" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12*\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x14.ration.ledger.StateR\x05state\x123\n" +
-	"\bobstacle\x18\x04 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\"t\n" +
+	"\bobstacle\x18\x04 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\"\x91\x01\n" +
 	"\aRecover\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x1a\n" +
 	"\bcompared\x18\x02 \x01(\x04R\bcompared\x123\n" +
-	"\acharges\x18\x03 \x03(\v2\x19.ration.ledger.LostChargeR\acharges\"S\n" +
+	"\acharges\x18\x03 \x03(\v2\x19.ration.ledger.LostChargeR\acharges\x12\x1b\n" +
+	"\tfrom_home\x18\x04 \x01(\bR\bfromHome\"\x83\x01\n" +
+	"\aForward\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
+	"\aattempt\x18\x02 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x120\n" +
+	"\arecover\x18\x03 \x01(\v2\x16.ration.ledger.RecoverR\arecover\"g\n" +
 	"\n" +
 	"LostCharge\x12\x16\n" +
 	"\x06charge\x18\x01 \x01(\fR\x06charge\x12-\n" +
-	"\x06record\x18\x02 \x01(\v2\x15.ration.ledger.RecordR\x06record\"Y\n" +
+	"\x06record\x18\x02 \x01(\v2\x15.ration.ledger.RecordR\x06record\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\bR\x04held\"Y\n" +
 	"\aResolve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\xab\x01\n" +
@@ -2620,7 +2722,7 @@ func file_internal_ledger_ledgerpb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledgerpb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_ledgerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_ledger_ledgerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_ledger_ledgerpb_state_proto_goTypes = []any{
 	(Indexing)(0),           // 0: ration.ledger.Indexing
 	(State)(0),              // 1: ration.ledger.State
@@ -2645,21 +2747,22 @@ var file_internal_ledger_ledgerpb_state_proto_goTypes = []any{
 	(*Stored)(nil),          // 20: ration.ledger.Stored
 	(*End)(nil),             // 21: ration.ledger.End
 	(*Recover)(nil),         // 22: ration.ledger.Recover
-	(*LostCharge)(nil),      // 23: ration.ledger.LostCharge
-	(*Resolve)(nil),         // 24: ration.ledger.Resolve
-	(*Configure)(nil),       // 25: ration.ledger.Configure
-	(*Revocation)(nil),      // 26: ration.ledger.Revocation
-	(*DatasetChange)(nil),   // 27: ration.ledger.DatasetChange
-	(*DayChange)(nil),       // 28: ration.ledger.DayChange
-	(*Unlock)(nil),          // 29: ration.ledger.Unlock
-	(*budget.Verdict)(nil),  // 30: ration.budget.Verdict
-	(*budget.Settings)(nil), // 31: ration.budget.Settings
-	(*budget.Step)(nil),     // 32: ration.budget.Step
+	(*Forward)(nil),         // 23: ration.ledger.Forward
+	(*LostCharge)(nil),      // 24: ration.ledger.LostCharge
+	(*Resolve)(nil),         // 25: ration.ledger.Resolve
+	(*Configure)(nil),       // 26: ration.ledger.Configure
+	(*Revocation)(nil),      // 27: ration.ledger.Revocation
+	(*DatasetChange)(nil),   // 28: ration.ledger.DatasetChange
+	(*DayChange)(nil),       // 29: ration.ledger.DayChange
+	(*Unlock)(nil),          // 30: ration.ledger.Unlock
+	(*budget.Verdict)(nil),  // 31: ration.budget.Verdict
+	(*budget.Settings)(nil), // 32: ration.budget.Settings
+	(*budget.Step)(nil),     // 33: ration.budget.Step
 }
 var file_internal_ledger_ledgerpb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
-	30, // 2: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	31, // 2: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
 	5,  // 3: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 4: ration.ledger.Record.state:type_name -> ration.ledger.State
 	6,  // 5: ration.ledger.Record.release:type_name -> ration.ledger.Release
@@ -2677,34 +2780,37 @@ var file_internal_ledger_ledgerpb_state_proto_depIdxs = []int32{
 	19, // 17: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
 	21, // 18: ration.ledger.Command.end:type_name -> ration.ledger.End
 	12, // 19: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	24, // 20: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	25, // 20: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
 	3,  // 21: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
 	13, // 22: ration.ledger.Command.list:type_name -> ration.ledger.Listing
 	13, // 23: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	25, // 24: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	29, // 25: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	26, // 24: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	30, // 25: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
 	20, // 26: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
 	22, // 27: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	5,  // 28: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	6,  // 29: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
-	3,  // 30: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	7,  // 31: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	4,  // 32: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 33: ration.ledger.End.state:type_name -> ration.ledger.State
-	7,  // 34: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	23, // 35: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	8,  // 36: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 37: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	27, // 38: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	26, // 39: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	31, // 40: ration.ledger.DatasetChange.settings:type_name -> ration.budget.Settings
-	28, // 41: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	32, // 42: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	23, // 28: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	5,  // 29: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	6,  // 30: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
+	3,  // 31: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	7,  // 32: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	4,  // 33: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 34: ration.ledger.End.state:type_name -> ration.ledger.State
+	7,  // 35: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	24, // 36: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 37: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	22, // 38: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	8,  // 39: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 40: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	28, // 41: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	27, // 42: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	32, // 43: ration.ledger.DatasetChange.settings:type_name -> ration.budget.Settings
+	29, // 44: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	33, // 45: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledgerpb_state_proto_init() }
@@ -2724,6 +2830,7 @@ func file_internal_ledger_ledgerpb_state_proto_init() {
 		(*Command_Unlock)(nil),
 		(*Command_Stored)(nil),
 		(*Command_Recover)(nil),
+		(*Command_Forwarded)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2731,7 +2838,7 @@ func file_internal_ledger_ledgerpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledgerpb_state_proto_rawDesc), len(file_internal_ledger_ledgerpb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
