@@ -23,13 +23,13 @@ type verb uint8
 const (
 	// verbRaft has a Raft message as its body. number: the sender's fitness.
 	verbRaft verb = iota + 1
-	// verbHello shows the sender's mark and earlier boots, and asks for a challenge.
+	// verbHello shows the sender's mark and ancestry, and asks for a challenge.
 	verbHello
 	// verbChallenge has the mark that the sender remembers of the receiver's disk,
-	// the boots that led to it, and then its sightings of the receiver's voters.
+	// that mark's ancestry, and then its sightings of the receiver's voters.
 	verbChallenge
 	// verbVouch has a challenge's mark, of which the sender has forgotten nothing, and
-	// then the sender's earlier boots.
+	// then the sender's ancestry.
 	verbVouch
 	// verbInvite asks a node for a replica of the group.
 	verbInvite

@@ -96,7 +96,7 @@ func (r *replica) receive(m *pb.Message, fit fitness) {
 		r.leadership.hear(m, fit)
 	}
 	r.checkHistory(m)
-	if !r.ignores(m) {
+	if !r.ignores(m) && !r.answerUnproven(m) {
 		r.step(m)
 	}
 }

@@ -50,6 +50,25 @@ func (r *replica) checkHistory(m *pb.Message) {
 	r.diverge(&raftlog.EntryName{Index: index, Term: term})
 }
 
+// answerUnproven reports whether it has dealt with an append in Raft's place. Raft answers
+// one that starts below its commit index with that index, and compares nothing. If the
+// histories differ up to there, the leader would count on entries that this replica is about
+// to give up. So a leader of a later term is told only as much as checkHistory has compared.
+func (r *replica) answerUnproven(m *pb.Message) bool {
+	if m.GetType() != pb.MsgApp || m.GetIndex() >= r.commit || m.GetTerm() < r.term || m.GetTerm() == r.appliedTerm {
+		return false
+	}
+	end := m.GetIndex() + uint64(len(m.Entries))
+	if end >= r.commit && r.loggedCommit() == r.commit {
+		return false
+	}
+	if r.writes == 0 && m.GetTerm() == r.term { // otherwise the leader asks again after a heartbeat
+		answer := &pb.Message{Type: new(pb.MsgAppResp), From: new(r.id), To: m.From, Term: new(r.term), Index: new(end)}
+		r.sendRaft(answer, unfit)
+	}
+	return true
+}
+
 func (r *replica) diverge(rival *raftlog.EntryName) {
 	if r.divergence == nil {
 		r.node.Logger.Error("the group has lost committed entries, so another machine was rolled back; keeping them",

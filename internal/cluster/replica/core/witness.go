@@ -50,23 +50,26 @@ func (n *Node) admit(from NodeID, m message) bool {
 	}
 	switch {
 	case m.verb == verbChallenge && len(m.body) >= raftlog.MarkBytes:
-		earlierBoots, sightings := decodeBoots(m.body[raftlog.MarkBytes:])
-		n.answerChallenge(from, raftlog.DecodeMark(m.body), earlierBoots, sightings)
+		ancestry, sightings := decodeBoots(m.body[raftlog.MarkBytes:])
+		n.answerChallenge(from, raftlog.DecodeMark(m.body), ancestry, sightings)
 		return false
 	case m.verb == verbVouch && len(m.body) >= raftlog.MarkBytes:
 		n.Log.Remember(m.mark, raftlog.DecodeMark(m.body))
-		earlierBoots, _ := decodeBoots(m.body[raftlog.MarkBytes:])
-		n.Log.RememberBoots(m.mark, earlierBoots)
+		ancestry, _ := decodeBoots(m.body[raftlog.MarkBytes:])
+		n.Log.RememberAncestry(m.mark.Disk, ancestry)
 		return false
 	}
 	trusted := n.Log.Remember(m.mark, raftlog.Mark{})
 	if m.verb == verbHello {
-		earlierBoots, _ := decodeBoots(m.body)
-		n.Log.RememberBoots(m.mark, earlierBoots)
+		ancestry, _ := decodeBoots(m.body)
+		n.Log.RememberAncestry(m.mark.Disk, ancestry)
 	}
 	if !trusted || m.verb == verbHello {
 		n.challenge(from, m.mark.Disk)
 		return false
+	}
+	if n.Log.PeerAncestry(m.mark) == nil {
+		n.challenge(from, m.mark.Disk) // the vouch will bring it
 	}
 	return n.receiveFounding(from, m)
 }
@@ -94,13 +97,13 @@ func decodeBoots(body []byte) (boots []uint64, rest []byte) {
 }
 
 func (n *Node) hello(peer NodeID) {
-	n.send(peer, message{verb: verbHello, body: appendBoots(nil, n.Log.EarlierBoots())})
+	n.send(peer, message{verb: verbHello, body: appendBoots(nil, n.Log.Ancestry())})
 }
 
 func (n *Node) challenge(peer NodeID, disk uint64) {
 	remembered := n.Log.PeerMark(disk)
 	remembered.Disk = disk
-	body := appendBoots(remembered.Append(nil), n.Log.BootsBefore(remembered))
+	body := appendBoots(remembered.Append(nil), n.Log.PeerAncestry(remembered))
 	for _, status := range n.Status() {
 		for _, member := range status.Members {
 			if member.Node == peer && !member.Learner {
@@ -112,20 +115,20 @@ func (n *Node) challenge(peer NodeID, disk uint64) {
 	n.send(peer, message{verb: verbChallenge, body: body})
 }
 
-func (n *Node) answerChallenge(from NodeID, remembered raftlog.Mark, earlierBoots []uint64, sightings []byte) {
+func (n *Node) answerChallenge(from NodeID, remembered raftlog.Mark, ancestry []uint64, sightings []byte) {
 	own := n.Log.Mark()
 	known := remembered.Boot != 0
 	switch {
 	case remembered.Disk != own.Disk:
 		return // it was meant for this node's previous disk
-	case known && n.Log.MayHaveForgotten(remembered, earlierBoots):
+	case known && n.Log.MayHaveForgotten(remembered, ancestry):
 		n.halt(fmt.Errorf("%w: node %d has seen writes that the log lacks", raftlog.ErrUntrusted, from))
 		return
 	case n.superseded(sightings):
 		n.halt(fmt.Errorf("%w: node %d has seen a later disk of this node", raftlog.ErrUntrusted, from))
 		return
-	case known && remembered.Boot != own.Boot:
-		n.send(from, message{verb: verbVouch, body: appendBoots(remembered.Append(nil), n.Log.EarlierBoots())})
+	case known && (remembered.Boot != own.Boot || len(ancestry) == 0):
+		n.send(from, message{verb: verbVouch, body: appendBoots(remembered.Append(nil), n.Log.Ancestry())})
 	}
 	n.excuse(from)
 }

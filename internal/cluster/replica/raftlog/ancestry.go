@@ -6,47 +6,46 @@ import "slices"
 // them, it could not tell where its own history left that one, and would have to give up
 // replicas that it made since. So peers also remember the boots that led to a mark.
 
-// MaxEarlierBoots bounds an ancestry. A rollback over more boots is judged on the safe side.
-const MaxEarlierBoots = 64
+// maxAncestry bounds an ancestry. A rollback over more boots is judged on the safe side.
+const maxAncestry = 64
 
-type ancestry struct {
-	boot    uint64
-	earlier []uint64 // newest first
-	saved   bool
+type peerAncestry struct {
+	boots []uint64
+	saved bool
 }
 
-// EarlierBoots lists this disk's boots before the present one, newest first.
-func (l *Log) EarlierBoots() (ids []uint64) {
-	earlier := l.identity.Boots[:len(l.identity.Boots)-1]
-	for _, boot := range slices.Backward(earlier[max(0, len(earlier)-MaxEarlierBoots):]) {
+// Ancestry lists this disk's present boot and those that led to it, newest first.
+func (l *Log) Ancestry() (ids []uint64) {
+	boots := l.identity.Boots
+	for _, boot := range slices.Backward(boots[max(0, len(boots)-maxAncestry):]) {
 		ids = append(ids, boot.Id)
 	}
 	return ids
 }
 
-// RememberBoots records a peer's EarlierBoots with the next write, if its mark is of the remembered boot.
-func (l *Log) RememberBoots(mark Mark, earlier []uint64) {
+// RememberAncestry records a peer's Ancestry with the next write, if it is of the remembered boot.
+func (l *Log) RememberAncestry(disk uint64, boots []uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(earlier) > 0 && l.peers[mark.Disk].Boot == mark.Boot && l.ancestryOf(mark) == nil {
-		l.ancestries[mark.Disk] = &ancestry{boot: mark.Boot, earlier: earlier}
-		l.markUnsaved(mark.Disk)
+	if mark := l.peers[disk]; len(boots) > 0 && boots[0] == mark.Boot && l.ancestryOf(mark) == nil {
+		l.ancestries[disk] = &peerAncestry{boots: boots}
+		l.markUnsaved(disk)
 	}
 }
 
-// BootsBefore returns the boots that are remembered to have led to a peer's mark, newest first.
-func (l *Log) BootsBefore(mark Mark) []uint64 {
+// PeerAncestry returns the Ancestry that is remembered for a peer's mark, or nil.
+func (l *Log) PeerAncestry(mark Mark) []uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if known := l.ancestryOf(mark); known != nil {
-		return known.earlier
+		return known.boots
 	}
 	return nil
 }
 
 // ancestryOf needs the mutex.
-func (l *Log) ancestryOf(mark Mark) *ancestry {
-	if known := l.ancestries[mark.Disk]; known != nil && known.boot == mark.Boot {
+func (l *Log) ancestryOf(mark Mark) *peerAncestry {
+	if known := l.ancestries[mark.Disk]; known != nil && known.boots[0] == mark.Boot {
 		return known
 	}
 	return nil

@@ -393,9 +393,9 @@ type PeerMark struct {
 	Disk     uint64                 `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
 	Boot     uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
 	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The boots that led to this one, newest first. They are written when they are
+	// This boot and those that led to it, newest first. They are written when they are
 	// learned and in a segment's first frame, and stand until the boot changes.
-	EarlierBoots  []uint64 `protobuf:"fixed64,4,rep,packed,name=earlier_boots,json=earlierBoots,proto3" json:"earlier_boots,omitempty"`
+	Ancestry      []uint64 `protobuf:"fixed64,4,rep,packed,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,9 +451,9 @@ func (x *PeerMark) GetSequence() uint64 {
 	return 0
 }
 
-func (x *PeerMark) GetEarlierBoots() []uint64 {
+func (x *PeerMark) GetAncestry() []uint64 {
 	if x != nil {
-		return x.EarlierBoots
+		return x.Ancestry
 	}
 	return nil
 }
@@ -791,12 +791,12 @@ const file_internal_cluster_replica_raftlog_frame_proto_rawDesc = "" +
 	"\x05boots\x18\x04 \x03(\v2\x14.ration.raftlog.BootR\x05boots\"=\n" +
 	"\x04Boot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
-	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\"s\n" +
+	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\"j\n" +
 	"\bPeerMark\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rearlier_boots\x18\x04 \x03(\x06R\fearlierBoots\"\xd9\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1a\n" +
+	"\bancestry\x18\x04 \x03(\x06R\bancestry\"\xd9\x01\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12.\n" +
 	"\x06origin\x18\x02 \x01(\v2\x16.ration.raftlog.OriginR\x06origin\x12\x12\n" +

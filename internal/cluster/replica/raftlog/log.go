@@ -59,8 +59,8 @@ type Log struct {
 	mutex        sync.Mutex
 	groups       map[uint32]*Group
 	queue        []Write
-	peers        map[uint64]Mark      // by disk
-	ancestries   map[uint64]*ancestry // by disk
+	peers        map[uint64]Mark          // by disk
+	ancestries   map[uint64]*peerAncestry // by disk
 	unsavedPeers []uint64
 
 	writing  sync.Mutex // held to write to the files, and guards the rest

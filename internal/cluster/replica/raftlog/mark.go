@@ -82,12 +82,12 @@ func (l *Log) Covers(mark Mark) bool {
 // MayHaveForgotten reports whether a replica on this disk may lack something that it
 // had at a mark. A disk that does not cover the mark left that mark's history at the
 // start of one of its own boots, and a replica created since was never in that history.
-// earlierBoots are those that led to the mark's boot, newest first, as far as they are known.
-func (l *Log) MayHaveForgotten(mark Mark, earlierBoots []uint64) bool {
+// ancestry is that of the mark, or nil if it is not known.
+func (l *Log) MayHaveForgotten(mark Mark, ancestry []uint64) bool {
 	if l.Covers(mark) {
 		return false
 	}
-	fork := l.latestFork(mark, earlierBoots)
+	fork := l.latestFork(mark, ancestry)
 	return fork == 0 || slices.ContainsFunc(l.Groups(), func(id uint32) bool {
 		origin := l.Group(id).Origin()
 		return origin.Replica != 0 && origin.Created < fork
@@ -96,9 +96,9 @@ func (l *Log) MayHaveForgotten(mark Mark, earlierBoots []uint64) bool {
 
 // latestFork returns a frame at or before which the disk left the history of a mark that it
 // does not cover, or 0 if it knows of none. It is exact if one of the given boots is the disk's own.
-func (l *Log) latestFork(mark Mark, earlierBoots []uint64) uint64 {
+func (l *Log) latestFork(mark Mark, ancestry []uint64) uint64 {
 	boots := l.identity.Boots
-	for _, id := range slices.Concat([]uint64{mark.Boot}, earlierBoots) {
+	for _, id := range slices.Concat([]uint64{mark.Boot}, ancestry) {
 		shared := slices.IndexFunc(boots, func(boot *Boot) bool { return boot.Id == id })
 		if shared == len(boots)-1 {
 			return 0
@@ -162,7 +162,7 @@ func (l *Log) peerMarks(disks []uint64, whole bool) []*PeerMark {
 	for i, disk := range disks {
 		marks[i] = &PeerMark{Disk: disk, Boot: l.peers[disk].Boot, Sequence: l.peers[disk].Sequence}
 		if known := l.ancestryOf(l.peers[disk]); known != nil && (whole || !known.saved) {
-			marks[i].EarlierBoots, known.saved = known.earlier, true
+			marks[i].Ancestry, known.saved = known.boots, true
 		}
 	}
 	return marks

@@ -9,7 +9,7 @@ import (
 // Open reads the log, or starts one with a new identity in an empty folder. It
 // fails with ErrUntrusted if the log is damaged or behind the mark file.
 func Open(config Config) (*Log, error) {
-	l := &Log{config: config, groups: map[uint32]*Group{}, peers: map[uint64]Mark{}, ancestries: map[uint64]*ancestry{}}
+	l := &Log{config: config, groups: map[uint32]*Group{}, peers: map[uint64]Mark{}, ancestries: map[uint64]*peerAncestry{}}
 	l.standing.Store(new(Standing))
 	if err := l.open(); err != nil {
 		return nil, errors.Join(err, l.Close())
@@ -94,8 +94,8 @@ func (l *Log) readFrames(s *segment, data []byte) error {
 			l.identity = frame.Identity
 		}
 		for _, peer := range frame.Peers {
-			if peer.EarlierBoots != nil {
-				l.ancestries[peer.Disk] = &ancestry{boot: peer.Boot, earlier: peer.EarlierBoots, saved: true}
+			if peer.Ancestry != nil {
+				l.ancestries[peer.Disk] = &peerAncestry{boots: peer.Ancestry, saved: true}
 			}
 			l.peers[peer.Disk] = Mark{peer.Disk, peer.Boot, peer.Sequence}
 		}
