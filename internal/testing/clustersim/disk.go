@@ -78,7 +78,8 @@ func (f *file) losePower(w *world) {
 		if f.atomic {
 			cut = pick(w, 0, len(whole.data))
 		}
-		f.synced = pick(w, write{whole.offset, whole.data[:cut]}, write{whole.offset + cut, whole.data[cut:]}).onto(f.synced)
+		start, end := write{whole.offset, whole.data[:cut]}, write{whole.offset + cut, whole.data[cut:]}
+		f.synced = pick(w, start, end).onto(f.synced)
 	}
 	*f = *f.clone()
 }

@@ -24,6 +24,8 @@ type model struct {
 	boundSettings uint64 // the newest version of them that has been confirmed
 	seeds         map[string]*draw
 	answerStore   map[string]bool
+
+	fork *fork // nil while there is one history
 }
 
 type shardLog struct {
@@ -54,13 +56,15 @@ type hold struct {
 func newModel(w *world) *model {
 	m := &model{world: w, blocks: make([]block, w.days), seeds: map[string]*draw{}, answerStore: map[string]bool{}}
 	for shard := range w.shards {
-		m.logs = append(m.logs, &shardLog{observer: newObserver(shard, w.shards), histories: map[uint64]uint64{}, leaders: map[uint64]core.NodeID{}})
+		m.logs = append(m.logs, &shardLog{
+			observer: newObserver(shard, w.shards), histories: map[uint64]uint64{}, leaders: map[uint64]core.NodeID{},
+		})
 	}
 	return m
 }
 
 func (m *model) led(node core.NodeID, shard int, term uint64) {
-	if other := m.logs[shard].leaders[term]; other != 0 {
+	if other := m.logs[shard].leaders[term]; other != 0 && m.fork == nil {
 		failf("term %d of shard %d was led twice, by nodes %d and %d", term, shard, other, node)
 	}
 	m.logs[shard].leaders[term] = node
@@ -72,6 +76,12 @@ func (m *model) led(node core.NodeID, shard int, term uint64) {
 // entries before and after it.
 func (m *model) applied(node core.NodeID, shard int, term, index uint64, data []byte, before, after uint64) {
 	log := m.logs[shard]
+	if m.fork != nil && index > log.lastIndex {
+		batch := decode(data, &pb.Batch{})
+		m.logf("node %d applies entry %d of term %d of shard %d: %v", node, index, term, shard, batch.Commands)
+		m.fork.noteEntry(node, entryName{shard, term, index}, batch)
+		return
+	}
 	if index <= log.lastIndex {
 		if log.histories[index] != after {
 			failf("node %d has another history of shard %d up to entry %d than was committed", node, shard, index)
@@ -99,12 +109,14 @@ func (m *model) applied(node core.NodeID, shard int, term, index uint64, data []
 }
 
 func (w *world) readAll(freshness pb.Freshness) *pb.Request {
-	return &pb.Request{Kind: &pb.Request_Read{Read: &pb.Read{Dataset: datasetID, Last: w.days - 1, ListHolds: true, Freshness: freshness}}}
+	read := &pb.Read{Dataset: datasetID, Last: w.days - 1, ListHolds: true, Freshness: freshness}
+	return &pb.Request{Kind: &pb.Request_Read{Read: read}}
 }
 
 func (m *model) observe(shard int, batch *pb.Batch) {
 	observer := m.logs[shard].observer
-	if balance := observer.ask([]*pb.Request{m.readAll(pb.Freshness_FRESHNESS_LOOSE)})[0]; balance.Status == pb.Status_STATUS_OK {
+	balance := observer.ask([]*pb.Request{m.readAll(pb.Freshness_FRESHNESS_LOOSE)})[0]
+	if balance.Status == pb.Status_STATUS_OK {
 		m.noteBalance(shard, balance)
 	}
 	var records []*pb.Record
@@ -135,7 +147,8 @@ func keyIn(command *pb.Command) *pb.JobKey {
 
 func (m *model) noteBalance(shard int, balance *pb.Reply) {
 	// However clocks jump, a step takes half its time, a jump or a new leader.
-	if most := uint64(2*m.now/time.Second/stepSeconds) + uint64(m.report.Counts[clockJump]+m.leaders+1); balance.Snapshot.Step > most {
+	most := uint64(2*m.now/time.Second/stepSeconds) + uint64(m.report.Counts[clockJump]+m.leaders+1)
+	if balance.Snapshot.Step > most {
 		failf("shard %d has made %d steps of unlocking, and at most %d are due", shard, balance.Snapshot.Step, most)
 	}
 	for _, run := range balance.Snapshot.Runs {
@@ -148,7 +161,8 @@ func (m *model) noteBalance(shard int, balance *pb.Reply) {
 		}
 	}
 	m.holds = slices.DeleteFunc(m.holds, func(h *hold) bool {
-		ended := h.shard == shard && !slices.ContainsFunc(balance.Holds, func(open *pb.Hold) bool { return sameAttempt(open, h.Hold) })
+		same := func(open *pb.Hold) bool { return sameAttempt(open, h.Hold) }
+		ended := h.shard == shard && !slices.ContainsFunc(balance.Holds, same)
 		if ended {
 			m.report.LongestHold = max(m.report.LongestHold, m.now-h.since)
 			if m.now-h.since > time.Second {
@@ -166,7 +180,8 @@ func (m *model) noteBalance(shard int, balance *pb.Reply) {
 }
 
 func sameAttempt(a, b *pb.Hold) bool {
-	return a.Attempt.Home == b.Attempt.Home && a.Attempt.Term == b.Attempt.Term && a.Attempt.Sequence == b.Attempt.Sequence
+	return a.Attempt.Home == b.Attempt.Home && a.Attempt.Term == b.Attempt.Term &&
+		a.Attempt.Sequence == b.Attempt.Sequence
 }
 
 func (m *model) holding(shard int, attempt *pb.Hold) bool {
@@ -187,7 +202,8 @@ func (m *model) checkBlocks() {
 		}
 	}
 	for d, b := range m.blocks {
-		if b.spent > b.answered || b.answered > b.spent+b.held || b.spent+b.held > blockCap || b.unlocked > blockCap || b.held != held[d] {
+		if b.spent > b.answered || b.answered > b.spent+b.held ||
+			b.spent+b.held > blockCap || b.unlocked > blockCap || b.held != held[d] {
 			failf("day %d, with a cap of %d and holds for %d, is %+v", d, blockCap, held[d], b)
 		}
 	}

@@ -82,6 +82,9 @@ func (m *model) dropped(claim *pb.Claim, version uint64) bool {
 func (m *model) drew(record *pb.Record, version uint64) {
 	j, use := m.jobOf(record.Job), m.seeds[string(record.Release.Seed)]
 	switch {
+	case use == nil && m.fork != nil:
+		use = &draw{}
+		m.seeds[string(record.Release.Seed)] = use
 	case use == nil:
 		failf("noise is drawn for %v from a seed that was never charged", j)
 	case use.version != 0 && use.version != version:
@@ -94,9 +97,12 @@ func (m *model) drew(record *pb.Record, version uint64) {
 
 // released sees an analyst get a charge's answer.
 func (m *model) released(paid *pb.Record, answer []byte) {
-	j := m.jobOf(paid.Job)
-	m.sameAnswer(j, answer)
 	m.count("reply: an answer")
+	if m.fork != nil {
+		m.fork.noteRelease(paid)
+		return
+	}
+	m.sameAnswer(m.jobOf(paid.Job), answer)
 }
 
 // sameAnswer requires all of a charge's answers to be the same, and from the data that it pins.

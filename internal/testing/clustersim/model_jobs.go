@@ -80,14 +80,17 @@ func (m *model) noteRecord(record *pb.Record) {
 }
 
 // checkID lets two requests share an ID only if they have different homes, and one of
-// them went ahead when neither its node nor its home could reach the index.
+// them went ahead when its home could reach neither the index nor the other.
 func (m *model) checkID(j *job, logged *pb.Job) {
 	for _, other := range j.id.jobs {
 		if other.logged == nil {
 			continue
 		}
-		unindexed := logged.Indexing == pb.Indexing_INDEXING_LATER || other.logged.Indexing == pb.Indexing_INDEXING_LATER
-		if other.home == j.home || !unindexed {
+		excused := other.logged.Indexing == pb.Indexing_INDEXING_LATER
+		if logged.Indexing == pb.Indexing_INDEXING_LATER {
+			excused = !j.reachesFirst
+		}
+		if other.home == j.home || !excused {
 			failf("one ID names both %v and %v", other, j)
 		}
 		m.count("job: ID shared while its index was away")
@@ -115,8 +118,8 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 	case pb.State_STATE_CANCELLED:
 		justified = justified && (j.id.cancelled || sent.token.revokedAt != 0)
 	case pb.State_STATE_EXPIRED:
-		jumps := time.Duration(m.report.Counts[clockJump] - sent.clockJumps)
-		if waited := m.now - sent.at; waited+jumps*jumpAllowance+time.Millisecond < j.patience {
+		allowance := time.Duration(m.report.Counts[clockJump]-sent.clockJumps) * jumpAllowance
+		if waited := m.now - sent.at; waited+allowance+time.Millisecond < j.patience {
 			failf("%v expires after %v of its patience of %v", j, waited, j.patience)
 		}
 	}
@@ -158,7 +161,7 @@ func (m *model) checkBinding(j *job, record *pb.Record, release *pb.Release) {
 		least = max(least, b.boundLoad)
 	}
 	if release.DataVersion < least {
-		failf("%v is answered from version %d, after load %d was confirmed or planned on", j, release.DataVersion, least)
+		failf("%v is answered from version %d, after load %d was in force", j, release.DataVersion, least)
 	}
 }
 
@@ -176,6 +179,7 @@ func (m *model) sourceOf(j *job, record *pb.Record) *job {
 func (m *model) replied(q *question, stored *storedJob) {
 	j := q.about.loggedAt(q.shard)
 	switch {
+	case m.fork != nil:
 	case q.tokenVoid:
 		failf("job %s is shown to a token whose revocation was confirmed", q.about.text)
 	case stored == nil:
@@ -202,6 +206,9 @@ func (m *model) replied(q *question, stored *storedJob) {
 // shown requires a record to show the end that was first committed. It may leave out
 // the job, and may have traded its seed for its answer's key.
 func (m *model) shown(j *job, record *pb.Record) {
+	if m.fork != nil {
+		return
+	}
 	if j.final == nil {
 		failf("%v is given as %v before that is committed", j, record)
 	}
@@ -210,7 +217,8 @@ func (m *model) shown(j *job, record *pb.Record) {
 		first.Job, first.SubmittedMillis = nil, 0
 	}
 	if now := record.Release; first.Release != nil && now.GetAnswerSha256() != nil {
-		first.Release.Seed, first.Release.AnswerSha256, first.Release.AnswerBytes = nil, now.AnswerSha256, now.AnswerBytes
+		first.Release.Seed = nil
+		first.Release.AnswerSha256, first.Release.AnswerBytes = now.AnswerSha256, now.AnswerBytes
 	}
 	if !proto.Equal(first, record) {
 		failf("%v is given as %v, and its committed end is %v", j, record, j.final)

@@ -87,7 +87,8 @@ var faults = []fault{
 // storm injects a random subset of the faults, at a random pace, while the
 // analysts work, and then heals everything.
 func (w *world) storm() {
-	duration, meanGap := w.between(6*time.Second, 18*time.Second), pick(w, 300*time.Millisecond, 700*time.Millisecond, 1500*time.Millisecond)
+	duration := w.between(6*time.Second, 18*time.Second)
+	meanGap := pick(w, 300*time.Millisecond, 700*time.Millisecond, 1500*time.Millisecond)
 	enabled := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return w.chance(0.4) })
 	w.work(duration)
 	for end := w.now + duration; w.now < end || w.now < w.calmUntil; w.run(w.between(0, 2*meanGap)) {
@@ -267,7 +268,8 @@ func (w *world) plotLateReservation(*node) {
 	w.stall(home, w.leader(pick(w, j.shards...)), w.between(time.Second, 3*time.Second))
 	w.submit(j)
 	w.undoAfter(w.between(0, 50*time.Millisecond), func() {
-		w.undoAfter(w.between(2*time.Second, 5*time.Second), w.cut([]*node{home}, []*node{w.leader(pick(w, j.shards...))}, true))
+		mend := w.cut([]*node{home}, []*node{w.leader(pick(w, j.shards...))}, true)
+		w.undoAfter(w.between(2*time.Second, 5*time.Second), mend)
 	})
 }
 

@@ -51,6 +51,7 @@ type process struct {
 
 	client       *shardcore.Node
 	computations map[string]*computation // by nonce
+	salvaging    []uint64                // kept stores
 
 	startedAt time.Duration
 	postponed []func() // while it is paused
@@ -81,7 +82,8 @@ func (n *node) start() {
 
 func (p *process) openDisk() (err error) {
 	p.log, err = raftlog.Open(raftlog.Config{
-		Folder: folder{p}, MarkFile: handle{p.mark, p}, SegmentBytes: p.segmentBytes, KeptSegments: 2, Random: p.drawID, Wake: p.syncSoon,
+		Folder: folder{p}, MarkFile: handle{p.mark, p}, SegmentBytes: p.segmentBytes, KeptSegments: 2,
+		Random: p.drawID, Wake: p.syncSoon,
 	})
 	if err != nil {
 		return err
@@ -89,7 +91,8 @@ func (p *process) openDisk() (err error) {
 	p.stores = &stores{process: p, committed: maps.Clone(p.disk.stores), dropped: map[uint64]bool{}}
 	logger := slog.New(slog.DiscardHandler)
 	if p.trace != nil {
-		logger = slog.New(slog.NewTextHandler(p.trace, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: p.virtualTime})).With("node", p.id)
+		options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: p.virtualTime}
+		logger = slog.New(slog.NewTextHandler(p.trace, options)).With("node", p.id)
 	}
 	p.replicas, err = core.NewNode(core.Config{
 		Self: p.id, Log: p.log, Stores: p.stores, Network: p, Runner: p, Router: p.router, Machine: p.newMachine,
@@ -195,8 +198,8 @@ func (n *node) resume() {
 func (p *process) tick() {
 	p.later(core.TickInterval+p.between(-time.Millisecond, time.Millisecond), p.tick)
 	p.watchPeers()
-	if len(p.replicas.Kept()) > 0 {
-		failf("node %d has kept entries that it takes its group to have lost", p.id)
+	for _, kept := range p.replicas.Kept() {
+		p.salvage(kept)
 	}
 	p.router.Tick()
 	p.replicas.Tick(p.clock())

@@ -173,7 +173,8 @@ func (w *world) restoreBehindRestarts(*node) {
 	drain := func() {
 		w.drainNode(accused)
 		w.awaitHealth()
-		w.await("the end of a drain", time.Minute, func() bool { return !accused.drained || len(accused.statuses) == 0 })
+		emptied := func() bool { return !accused.drained || len(accused.statuses) == 0 }
+		w.await("the end of a drain", time.Minute, emptied)
 		w.run(checkInterval)
 	}
 	resumeAndRestart := func(restarts int) {

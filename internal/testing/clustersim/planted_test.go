@@ -25,7 +25,8 @@ var plantedBugs = map[string][]patch{
 		"ledger/attempt.go", "func (l *leader) proposeDecision(a *attempt) {",
 		`func (l *leader) proposeDecision(a *attempt) {
 		if a.submitter != nil && a.name != nil {
-			l.reply(*a.submitter, &pb.Reply{Record: Encode(&pb.Record{Job: a.job, State: pb.State_STATE_ANSWERED, Release: &pb.Release{}})})
+			early := &pb.Record{Job: a.job, State: pb.State_STATE_ANSWERED, Release: &pb.Release{}}
+			l.reply(*a.submitter, &pb.Reply{Record: Encode(early)})
 		}`,
 	}},
 	"hold freed by a timer": {{
@@ -41,7 +42,9 @@ var plantedBugs = map[string][]patch{
 		"delete(l.undecided, a.name.Sequence)\nif !committed { l.sequence = a.name.Sequence - 1 }",
 	}},
 	"a shard's no is not logged": {{
-		"ledger/recovery.go", "l.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, func(r result) { l.reply(from, &pb.Reply{Outcome: r.outcome}) })",
+		"ledger/recovery.go",
+		"l.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, " +
+			"func(r result) { l.reply(from, &pb.Reply{Outcome: r.outcome}) })",
 		"l.reply(from, &pb.Reply{Outcome: pb.Outcome_OUTCOME_ABORTED})",
 	}},
 	"a deposed leader answers look-ups": {{
@@ -62,7 +65,8 @@ var plantedBugs = map[string][]patch{
 		if g.replica == nil || g.replica.id != body.GetTo() {`,
 	}},
 	"old disk trusted": {{
-		"cluster/replica/raftlog/mark.go", "func (l *Log) Covers(mark Mark) bool {", "func (l *Log) Covers(mark Mark) bool {\nif mark.Disk == l.identity.Disk { return true }",
+		"cluster/replica/raftlog/mark.go", "func (l *Log) Covers(mark Mark) bool {",
+		"func (l *Log) Covers(mark Mark) bool {\nif mark.Disk == l.identity.Disk { return true }",
 	}},
 	"high-water mark not synced": {{
 		"cluster/replica/raftlog/mark.go", "err = file.SyncData()", "",
@@ -78,7 +82,8 @@ var plantedBugs = map[string][]patch{
 		"if disk := f.disks[node]; disk != 0 || f.ticks%canvassTicks == canvassTicks/2 {",
 	}},
 	"acknowledgement before the sync": {{
-		"cluster/replica/core/replica.go", "r.append(write, sendResponses, func() {", "sendResponses()\nr.append(write, func() {}, func() {",
+		"cluster/replica/core/replica.go", "r.append(write, sendResponses, func() {",
+		"sendResponses()\nr.append(write, func() {}, func() {",
 	}},
 	"leader serves before it has applied its own term": {{
 		"cluster/replica/core/apply.go", "if ownTerm && !r.serving {", "if r.leadership != nil && !r.serving {",
@@ -115,14 +120,24 @@ var plantedBugs = map[string][]patch{
 	"a resting job keeps other days' blocks": {{
 		"ledger/unfinished.go", " && s.pinsReplacedData(job)", "",
 	}},
+	"a home without the index asks no other shard": {{
+		"ledger/index.go", "others = append(others, shard)", "",
+	}},
+	"a recovered charge stays at its home": {{
+		"ledger/rollback.go", "s.oweCharge(dataset, charge)", "",
+	}},
+	"a kept hold is not recovered": {{
+		"ledger/rollback.go", "if hold.Claim.Dataset == dataset && !yield(", "if false && !yield(",
+	}},
 	"a witness forgets what led to a mark": {{
-		"cluster/replica/core/witness.go", "n.Log.BootsBefore(remembered)", "nil",
+		"cluster/replica/core/witness.go", "n.Log.PeerAncestry(remembered)", "nil",
 	}},
 	"patience follows the time of day": {{
 		"ledger/expiry.go", "min(max(now.Sub(l.now), 0), longestTurnGap)", "max(now.Sub(l.now), 0)",
 	}},
 	"an index forgets that an ID is taken": {{
-		"ledger/index.go", "return earlier == nil || bytes.Equal(earlier.Digest, job.Digest)", "return earlier == earlier",
+		"ledger/index.go", "return earlier == nil || bytes.Equal(earlier.Digest, job.Digest)",
+		"return earlier == earlier",
 	}},
 	"a new leader forgets the unfinished jobs": {{
 		"ledger/finisher.go", "return finisher{expected: expected}", "return finisher{}",
@@ -170,7 +185,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				return
 			}
 			t.Parallel()
-			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0", "-run=^TestSeeds$", ".", "-seeds=10000"}
+			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
+				"-run=^TestSeeds$", ".", "-seeds=10000"}
 			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 			found := violationLine.Find(output)
 			if found == nil {

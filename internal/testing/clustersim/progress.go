@@ -22,11 +22,7 @@ const (
 // every node up, the groups must also be whole again.
 func (w *world) demandProgress() {
 	began := w.now
-	healthy := make([]bool, w.shards)
-	for shard := range healthy {
-		up := slices.DeleteFunc(slices.Clone(w.placement[groupOf(shard)]), func(id core.NodeID) bool { return w.node(id).keptDown > 0 })
-		healthy[shard] = 2*len(up) > w.replicas
-	}
+	healthy := w.healthyShards()
 	allUp := !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.keptDown > 0 })
 	fittingSince := map[*job]time.Duration{}
 	for ; ; w.run(checkInterval) {
@@ -54,18 +50,31 @@ func (w *world) demandProgress() {
 	}
 }
 
+// healthyShards says of each shard whether most of its nodes may run.
+func (w *world) healthyShards() []bool {
+	healthy := make([]bool, w.shards)
+	for shard := range healthy {
+		keptDown := func(id core.NodeID) bool { return w.node(id).keptDown > 0 }
+		up := slices.DeleteFunc(slices.Clone(w.placement[groupOf(shard)]), keptDown)
+		healthy[shard] = 2*len(up) > w.replicas
+	}
+	return healthy
+}
+
 // owedHold is promise 2. Its one exception is a hold whose home has no majority,
 // and which every other shard of the job that has one holds too.
 func (w *world) owedHold(began time.Duration, healthy []bool) (owed string) {
 	for _, h := range w.model.holds {
 		shards := ledger.ShardsOf(ledger.Days(h.Claim.First, h.Claim.Last), w.shards)
-		inDoubt := !healthy[h.Attempt.Home] && !slices.ContainsFunc(shards, func(shard int) bool { return healthy[shard] && !w.model.holding(shard, h.Hold) })
+		canTell := func(shard int) bool { return healthy[shard] && !w.model.holding(shard, h.Hold) }
+		inDoubt := !healthy[h.Attempt.Home] && !slices.ContainsFunc(shards, canTell)
 		if !healthy[h.shard] || inDoubt {
 			continue
 		}
 		owed = fmt.Sprintf("the end of %v on shard %d", h.Hold, h.shard)
 		overdue := w.now - max(began, h.since)
-		if w.report.LongestOverdue = max(w.report.LongestOverdue, overdue); overdue > holdPromise {
+		w.report.LongestOverdue = max(w.report.LongestOverdue, overdue)
+		if overdue > holdPromise {
 			failf("after %v the cluster still owes %s\n%s", holdPromise, owed, w.describe())
 		}
 	}
@@ -88,7 +97,8 @@ func (w *world) owedJob(fittingSince map[*job]time.Duration, healthy []bool) (ow
 		}
 		owed = fmt.Sprintf("an answer to %v, which fits", j)
 		waited := w.now - fittingSince[j]
-		if w.report.LongestFitting = max(w.report.LongestFitting, waited); waited > jobPromise {
+		w.report.LongestFitting = max(w.report.LongestFitting, waited)
+		if waited > jobPromise {
 			failf("after %v the cluster still owes %s\n%s", jobPromise, owed, w.describe())
 		}
 	}
@@ -144,11 +154,31 @@ func (w *world) outage() {
 	strike(w.random.IntN(w.shards))
 	w.trap, w.weather = nil, weather{}
 	w.demandProgress()
+	w.misuseUnindexedID()
+	w.demandProgress()
 	for _, n := range victims {
 		n.keptDown--
 		n.start()
 	}
 	w.demandProgress()
+}
+
+// misuseUnindexedID sends a used ID to another home while its index has no majority and
+// both homes have. The second home must find the first.
+func (w *world) misuseUnindexedID() {
+	healthy := w.healthyShards()
+	for _, first := range w.jobs {
+		d := w.random.Int32N(w.newestDay() + 1)
+		index, home := ledger.IndexShard(first.claim.Analyst, w.shards), ledger.Home(ledger.Days(d, d), w.shards)
+		if first.logged != nil && len(first.id.jobs) == 1 &&
+			!healthy[index] && healthy[first.home] && healthy[home] && home != first.home {
+			w.count("job: ID misused while only its index was away")
+			second := w.newJob(first.id, d, d)
+			second.reachesFirst = true
+			w.submit(second)
+			return
+		}
+	}
 }
 
 // audit asks the leaders for every job and balance. The model sees the replies.
@@ -171,9 +201,7 @@ func (w *world) awaitBalances(name string, right func(day int, used int64) bool)
 				for i, used := range run.Used {
 					d := int(run.Run)*day.RunDays + i
 					if run.Held[i] != 0 || !right(d, used) {
-						err = fmt.Errorf("day %d has %d in use and %d held", d, used, run.Held[i])
-						w.logf("%v", err)
-						return err
+						return fmt.Errorf("day %d has %d in use and %d held", d, used, run.Held[i])
 					}
 				}
 			}

@@ -48,6 +48,9 @@ func (t *task) serve(sent *token, id *jobID, wait time.Duration, handle func(*re
 	}
 	r := &request{t, sent, user, id}
 	stored, err := handle(r)
+	if err == nil && stored == nil {
+		return errUnknownJob // a rollback took it between two calls
+	}
 	if err == nil && stored.State == pb.State_STATE_WAITING && wait > 0 {
 		stored, err = r.watch(stored, wait)
 	}

@@ -2,9 +2,9 @@
 // shard client and relays one step at a time, in virtual time, with every choice drawn
 // from a seed. The network, the files, Pebble, the catalog's group and the scans are stand-ins.
 //
-// A run has a storm of faults. It may then have maintenance, and an outage in which
-// one shard has no majority. A model checks safety at every committed entry and every
-// reply. After each phase the cluster must keep its promises of progress.
+// A run has a storm of faults. It may then have maintenance, an outage in which one shard
+// has no majority, and a rollback that loses charges. A model checks safety at every committed
+// entry and every reply. After each phase the cluster must keep its promises of progress.
 package clustersim
 
 import (
@@ -64,6 +64,9 @@ func Run(seed uint64, trace io.Writer) (report Report) {
 		w.outage()
 	}
 	w.audit()
+	if w.chance(0.15) {
+		w.forkHistory()
+	}
 	return report
 }
 

@@ -72,8 +72,10 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds, %d failed, %d events in %v of virtual time", sum.seeds, sum.failed, sum.Events, sum.Elapsed.Round(time.Second))
-	t.Logf("longest hold %v; once it was owed %v; longest wait of a job that fitted %v", sum.LongestHold, sum.LongestOverdue, sum.LongestFitting)
+	t.Logf("%d seeds, %d failed, %d events in %v of virtual time",
+		sum.seeds, sum.failed, sum.Events, sum.Elapsed.Round(time.Second))
+	t.Logf("longest hold %v; once it was owed %v; longest wait of a job that fitted %v",
+		sum.LongestHold, sum.LongestOverdue, sum.LongestFitting)
 	for _, name := range slices.Sorted(maps.Keys(sum.Counts)) {
 		t.Logf("%10d %s", sum.Counts[name], name)
 	}
@@ -82,7 +84,8 @@ func TestSeeds(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(8) {
 		var first, second strings.Builder
-		if a, b := Run(seed, &first), Run(seed, &second); !reflect.DeepEqual(a, b) || first.String() != second.String() {
+		a, b := Run(seed, &first), Run(seed, &second)
+		if !reflect.DeepEqual(a, b) || first.String() != second.String() {
 			t.Errorf("seed %d gave %+v and then %+v", seed, a, b)
 		}
 	}

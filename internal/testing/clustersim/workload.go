@@ -46,6 +46,8 @@ type job struct {
 	patience time.Duration
 	home     int
 	shards   []int
+	// reachesFirst means that it misuses an ID, and its home can reach that of the ID's first request.
+	reachesFirst bool
 
 	// The model's knowledge.
 	logged *pb.Job    // as its home has committed it
@@ -151,7 +153,8 @@ func (w *world) newJob(id *jobID, first, last int32) *job {
 	j := &job{
 		id: id, digest: fmt.Append(nil, len(w.jobs)), reuse: w.chance(0.2),
 		claim: &pb.Claim{
-			Dataset: datasetID, Analyst: id.analyst.id, Cost: 1 + w.random.Int64N(2*w.meanCost), First: first, Last: last,
+			Dataset: datasetID, Analyst: id.analyst.id, First: first, Last: last,
+			Cost: 1 + w.random.Int64N(2*w.meanCost),
 		},
 		patience: pick(w, 0, 3*time.Second, time.Hour, time.Hour),
 		home:     ledger.Home(days, w.shards), shards: ledger.ShardsOf(days, w.shards),
@@ -205,10 +208,12 @@ func (w *world) ask(e *errand, try func(*task) error) {
 		}
 		if p := pick(w, w.nodes...).process; p != nil {
 			p.spawn(func(t *task) {
-				if try(t) == nil {
-					e.ended = true
-					w.errands = slices.DeleteFunc(w.errands, func(other *errand) bool { return other == e })
+				if err := try(t); err != nil {
+					w.logf("the %s fails on node %d: %v", e.name, t.id, err)
+					return
 				}
+				e.ended = true
+				w.errands = slices.DeleteFunc(w.errands, func(other *errand) bool { return other == e })
 			})
 		}
 		if !e.once {

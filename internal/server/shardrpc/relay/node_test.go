@@ -90,7 +90,9 @@ func (w *world) run(name string, millis, requests int) {
 		synctest.Wait()
 		if w.leader.Rest() == 0 {
 			for _, bundle := range w.take() {
-				w.leader.Receive(bundle, func(from uint32, payload []byte) { w.leader.SendNode(transport.NodeID(from), payload) })
+				w.leader.Receive(bundle, func(from uint32, payload []byte) {
+					w.leader.SendNode(transport.NodeID(from), payload)
+				})
 			}
 			w.leader.Flush()
 		}
