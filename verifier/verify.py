@@ -3,27 +3,35 @@
 
 This is a second opinion on `ration audit verify`. It shares no code with Ration, needs only Python 3.11,
 and follows the format in docs/auditor.md. It exits with 0 only if it finds no problem.
+
+Whatever it must know of each job goes to a temporary SQLite database, and comes back sorted.
+So its memory does not grow with the number of jobs or answers.
 """
 
 from __future__ import annotations
 
 import argparse
 import base64
-import gc
 import hashlib
 import json
 import math
 import multiprocessing
+import os
+import sqlite3
 import struct
 import sys
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable, Iterator
+from contextlib import closing
 from dataclasses import dataclass, field
 from datetime import date, timedelta
 from decimal import Decimal, getcontext
 from fractions import Fraction
-from functools import cache, lru_cache, partial
-from typing import Any, NamedTuple
+from functools import cache, lru_cache
+from itertools import groupby
+from multiprocessing.pool import AsyncResult
+from operator import index, itemgetter
+from typing import IO, Any, NamedTuple
 
 Json = dict[str, Any]
 UNITS = 10**12  # in one rho
@@ -41,6 +49,7 @@ D = -121665 * pow(121666, -1, P) % P
 Point = tuple[int, int, int, int]  # (X, Y, Z, T) stands for x = X/Z and y = Y/Z, with x·y = T/Z
 NEUTRAL = (0, 1, 1, 0)
 BASE = (4 * pow(5, -1, P) % P).to_bytes(32, "little")
+CACHED_TABLES = 16
 
 
 def add_points(p: Point, q: Point) -> Point:
@@ -62,7 +71,7 @@ def decode_point(encoded: bytes) -> Point:
     return x, y, 1, x * y % P
 
 
-@cache
+@lru_cache(CACHED_TABLES)
 def multiples(encoded: bytes) -> list[list[Point]]:
     """Return n·256^i times a point at [i][n]. A few keys sign everything, so this pays off at once."""
     table, step = [], decode_point(encoded)
@@ -225,6 +234,40 @@ class Totals:
         return +sums
 
 
+# Sorting on disk.
+
+Row = tuple[Any, ...]
+SORT_KIBIBYTES = 16_000
+ROWS_PER_INSERT = 1000
+
+
+class Table:
+    """Rows in a temporary file that has no name, so that it goes with the process however that ends."""
+
+    def __init__(self, width: int) -> None:
+        self.database = sqlite3.connect("")
+        self.database.execute("PRAGMA temp_store = FILE")
+        self.database.execute(f"PRAGMA cache_size = -{SORT_KIBIBYTES}")
+        self.database.execute(f"CREATE TABLE rows ({','.join(f'c{i}' for i in range(width))})")
+        self.insert = f"INSERT INTO rows VALUES ({','.join('?' * width)})"
+        self.pending: list[Row] = []
+
+    def add(self, *row: Any) -> None:
+        self.pending.append(row)
+        if len(self.pending) == ROWS_PER_INSERT:
+            self.flush()
+
+    def flush(self) -> None:
+        self.database.executemany(self.insert, self.pending)
+        self.pending.clear()
+
+    def groups(self) -> Iterator[tuple[Any, Iterator[Row]]]:
+        """Yield the rows for each value of the first column, in the order in which they were added."""
+        self.flush()
+        with closing(self.database):
+            yield from groupby(self.database.execute("SELECT * FROM rows ORDER BY c0, rowid"), itemgetter(0))
+
+
 # The export.
 
 
@@ -238,26 +281,42 @@ class Mark(NamedTuple):
         return Mark(self.length + 1, sha256(self.chain + entry))
 
 
-@dataclass(slots=True)
-class Job:
-    analyst: str
-    days: range
-    cost: int
-    lacking: int  # how many of its shards have shown neither a charge nor a hold
-    last_shard: int = -1
-    charged: bool = False
-    settled: bool = False
-    # These come from its home's charge.
-    id: str | None = None
-    seal: bytes = b""
-    chain: bytes = b""
+class Terms(NamedTuple):
+    """What every shard of a job, and its receipt, must agree on."""
 
-    def is_paid(self) -> bool:
-        return self.id is not None and self.lacking <= 0
+    first: int
+    last: int
+    cost: int
 
     def __str__(self) -> str:
-        days = f"{to_date(self.days[0])} to {to_date(self.days[-1])}"
-        return f"a job of {self.analyst} at {to_rho(self.cost)} on {days}"
+        return f"{to_rho(self.cost)} on {to_date(self.first)} to {to_date(self.last)}"
+
+
+# These travel through the tables as bytes, which is faster than a column for each field.
+TERMS = struct.Struct(">iiq")
+ATTEMPT = struct.Struct(">IQQ")  # home, term and sequence
+NO_PAYMENT = b"", b"", 0, b""
+PAYMENT = 0  # in the column where a receipt has the number of its line
+
+
+def read_terms(packed: bytes) -> Terms:
+    return Terms(*TERMS.unpack(packed))
+
+
+def job_key(analyst: int, job_id: str, home: int) -> bytes:
+    """Name a job for certain. The keys of one analyst's ID differ only at the end, so they sort together."""
+    text = job_id.encode()
+    return struct.pack(f">II{len(text)}sI", analyst, len(text), text, home)
+
+
+class Payment(NamedTuple):
+    """The charge that a job's home logged."""
+
+    terms: bytes
+    seal: bytes
+    place: int
+    chain: bytes
+    is_whole: bool  # each of its other shards has a charge or a hold
 
 
 @dataclass
@@ -269,7 +328,6 @@ class Shard:
     spent: Totals = field(default_factory=Totals)
     held: Totals = field(default_factory=Totals)
     blocks: dict[int, tuple[int, int]] = field(default_factory=dict)  # spent and held
-    jobs: dict[int, Job] = field(default_factory=dict)  # those at home here, by place in the log
 
 
 class Ledger:
@@ -277,20 +335,22 @@ class Ledger:
 
     cap: Cap
 
-    def __init__(self, earlier: Ledger | None = None) -> None:
-        self.earlier = earlier
+    def __init__(self, earlier: Ledger | None, has_answers: bool) -> None:
+        self.earlier, self.has_answers = earlier, has_answers
         self.problems: list[Json] = []
         self.problem_counts: Counter[str] = Counter()
         self.ended = False
         self.changes = Mark()
         self.unit = ""
         self.users: list[str] = []
-        self.user_names: set[str] = set()
+        self.user_numbers: dict[str, int] = {}
         self.loads: dict[int, range] = {}
         self.loaded = range(0)
         self.shards: list[Shard] = []
-        self.attempts: dict[tuple[int, int, int], Job] = {}
-        self.homes: dict[tuple[str, str], tuple[int, ...]] = {}  # where each analyst's job ID was used
+        # Each shard's charge or hold for a job that spans shards, by attempt.
+        self.parts = Table(width=10)
+        # These two get every payment, and then every receipt.
+        self.by_job, self.by_seal = Table(width=7), Table(width=5)
         self.committed = Totals()
         self.job_count = 0
 
@@ -354,10 +414,10 @@ class Ledger:
             self.check_extends(self.changes, self.earlier.changes, "the catalog")
         kind, ours = change["kind"], change.get("dataset") == self.dataset
         if kind in ("found", "add_user"):
-            if change["user"] in self.user_names:
+            if change["user"] in self.user_numbers:
                 raise ValueError("it adds a user a second time")
             self.users.append(change["user"])
-            self.user_names.add(change["user"])
+            self.user_numbers[change["user"]] = len(self.users)
         elif kind == "rotate_key":
             self.rotate(bytes.fromhex(change["public_key"]), base64.b64decode(change["endorsement"]))
         elif ours and kind == "create_dataset":
@@ -391,7 +451,8 @@ class Ledger:
 
     def part(self, shard: Shard, line: Json, charged: bool) -> None:
         """Take one shard's charge or hold for a job."""
-        days, cost, analyst, home = to_days(line), to_units(line["cost"]), line["analyst"], line["home"]
+        days, cost = to_days(line), to_units(line["cost"])
+        analyst, home = index(line["analyst"]), index(line["home"])
         attempt, seal = (home, line["term"], line["sequence"]), bytes.fromhex(line.get("seal", ""))
         job_id = line["job"] if seal else ""
         if charged:
@@ -402,7 +463,7 @@ class Ledger:
             if self.earlier:
                 self.check_extends(shard.at, self.earlier.shards[shard.number].head, f"shard {shard.number}")
 
-        width = min(self.shard_count, days[-1] // RUN_DAYS - days[0] // RUN_DAYS + 1)
+        width = self.width_of(days)
         if not (
             cost > 0
             and 1 <= analyst <= len(self.users)
@@ -417,30 +478,57 @@ class Ledger:
             return
         (shard.spent if charged else shard.held).add(days, cost)
 
-        seen = Job(self.users[analyst - 1], days, cost, width)
-        job = self.attempts.setdefault(attempt, seen) if width > 1 else seen
-        if (job.analyst, job.days, job.cost) != (seen.analyst, days, cost):
-            self.fail("unequal_charges", f"shard {job.last_shard} has {job}, and shard {shard.number} {seen}")
-        if job.last_shard == shard.number:
-            self.fail("double_charge", f"shard {shard.number} charges twice for {job}")
-        job.last_shard, job.lacking = shard.number, job.lacking - 1
-        if charged and not job.charged:
-            self.committed.add(days, cost)
-            self.job_count += 1
-        job.charged |= charged
-        job.settled |= charged and shard.at.length <= shard.settled
+        terms = TERMS.pack(days[0], days[-1], cost)
+        payment = NO_PAYMENT
         if seal:
-            job.id, job.seal, job.chain = job_id, seal, shard.at.chain
-            shard.jobs[shard.at.length] = job
-            if not self.claim_id(job.analyst, job_id, home):
-                self.fail("double_charge", f"job {job_id!r} of {job.analyst} is charged twice")
+            payment = job_key(analyst, job_id, home), seal, shard.at.length, shard.at.chain
+        if width > 1:
+            settled = charged and shard.at.length <= shard.settled
+            self.parts.add(ATTEMPT.pack(*attempt), shard.number, analyst, terms, charged, settled, *payment)
+        else:
+            self.commit(days, cost)
+            self.pay(terms, True, *payment)
 
-    def claim_id(self, analyst: str, job_id: str, home: int) -> bool:
-        """Note that a home has a job, and tell whether that is news."""
-        homes = self.homes.get((analyst, job_id), ())
-        if home not in homes:
-            self.homes[analyst, job_id] = (*homes, home)
-        return home not in homes
+    def width_of(self, days: range) -> int:
+        return min(self.shard_count, days[-1] // RUN_DAYS - days[0] // RUN_DAYS + 1)
+
+    def commit(self, days: range, cost: int) -> None:
+        self.committed.add(days, cost)
+        self.job_count += 1
+
+    def pay(self, terms: bytes, is_whole: bool, job: bytes, seal: bytes, place: int, chain: bytes) -> None:
+        self.by_job.add(job, PAYMENT, terms, seal, place, chain, is_whole)
+        if is_whole and self.has_answers:
+            self.by_seal.add(seal, PAYMENT, terms, None, None)
+
+    def join_parts(self, parts: Iterator[Row]) -> None:
+        """Check the parts of one attempt against each other."""
+        job, payment, last_shard = None, None, -1
+        count, any_charged, any_settled = 0, False, False
+        for _, shard, analyst, terms, charged, settled, *at_home in parts:
+            job = job or (analyst, terms)
+            if job != (analyst, terms):
+                both = f"{self.name_of(*job)}, and shard {shard} {self.name_of(analyst, terms)}"
+                self.fail("unequal_charges", f"shard {last_shard} has {both}")
+            if shard == last_shard:
+                self.fail("double_charge", f"shard {shard} charges twice for {self.name_of(*job)}")
+            if at_home[0]:
+                payment = at_home
+            last_shard, count = shard, count + 1
+            any_charged, any_settled = any_charged or charged, any_settled or settled
+        if job is None or not any_charged:
+            return
+        first, last, cost = TERMS.unpack(job[1])
+        days = range(first, last + 1)
+        self.commit(days, cost)
+        is_whole = payment is not None and count >= self.width_of(days)
+        if payment:
+            self.pay(job[1], is_whole, *payment)
+        if any_settled and not is_whole:
+            self.fail("missing_charge", f"{self.name_of(*job)} is not charged by all of its shards")
+
+    def name_of(self, analyst: int, terms: bytes) -> str:
+        return f"a job of {self.users[analyst - 1]} at {read_terms(terms)}"
 
     def block(self, shard: Shard, line: Json) -> None:
         day = to_day(line["day"])
@@ -462,9 +550,8 @@ class Ledger:
             self.check_extends(self.changes, self.earlier.changes, "the catalog", at_end=True)
         for shard in self.shards:
             self.check_shard(shard)
-        for job in self.attempts.values():
-            if job.settled and not job.is_paid():
-                self.fail("missing_charge", f"{job} is not charged by all of its shards")
+        for _, parts in self.parts.groups():
+            self.join_parts(parts)
         for day, spent in self.committed.by_day().items():
             if spent > self.cap.units:
                 self.fail("over_cap", f"the jobs on {to_date(day)} cost {to_rho(spent)}, over its cap")
@@ -545,6 +632,8 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> R
             return Problem("underpriced", f"it paid {to_rho(cost)} for noise of {to_rho(math.ceil(price))}")
         if charge is not None:
             charge = int(charge["shard"]), Mark(int(charge["charges"]), bytes.fromhex(charge["chain"]))
+            if charge[1].length < 0:
+                raise ValueError("its place in the log is negative")
         sealed = release
         if signed["format"] == 2:
             sealed = {name: release[name] for name in ("catalog_version", "data_version", "noise", "nonce")}
@@ -555,72 +644,143 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> R
         return Problem("malformed", f"it is unusable: {error!r}")
 
 
-def find_charge(ledger: Ledger, by_seal: dict[bytes, Job], receipt: Receipt) -> Problem | None:
-    """Require the one charge that a receipt stands for, on each of its days."""
-    if receipt.charge is None:
-        job = by_seal.get(receipt.seal)
-    else:
-        home, mark = receipt.charge
-        if not 0 <= home < ledger.shard_count:
-            return Problem("missing_charge", f"was charged by shard {home}, which is not in the export")
-        if mark.length > ledger.shards[home].at.length:
-            return Problem(
-                "rolled_back", f"is charge {mark.length} of shard {home}, past its end. {OR_LATER}"
-            )
-        job = ledger.shards[home].jobs.get(mark.length)
-        if job is None or (job.analyst, job.id, job.seal) != (receipt.analyst, receipt.job, receipt.seal):
-            return Problem("missing_charge", f"is not charge {mark.length} of shard {home}, as it should be")
-        if job.cost == receipt.cost and job.chain != mark.chain:
-            return Problem("rolled_back", f"shows that the log of shard {home} was once different")
-    if job is None or not job.is_paid():
-        return Problem("missing_charge", f"is not paid for on all its days. {OR_LATER}")
-    if (job.days, job.cost) != (receipt.days, receipt.cost):
-        return Problem("unequal_charges", f"has a receipt for {to_rho(receipt.cost)}, but is {job}")
-    load, days = ledger.loads.get(receipt.data_version), receipt.days
-    if receipt.analyst not in ledger.user_names or not load or load[0] > days[-1] or load[-1] < days[0]:
-        return Problem("rolled_back", f"is by a user or on a load that is not in the catalog. {OR_LATER}")
-    return None
+Opened = Receipt | Problem | str
+# A worker process takes about this much, and more for the table of each key.
+WORKER_MEGABYTES, TABLE_MEGABYTES, ALL_WORKERS_MEGABYTES = 28, 3, 310
+BATCH_BYTES = 64_000
 
 
-def open_replies(ledger: Ledger, lines: Iterable[bytes]) -> Iterator[Receipt | Problem | str]:
-    gc.freeze()  # or else each forked worker would scan, and so copy, the whole ledger
-    with multiprocessing.Pool() as pool:
-        yield from pool.imap(partial(open_reply, ledger.keys, ledger.dataset, ledger.cap), lines, 64)
+def open_batch(keys: dict[int, bytes], dataset: str, cap: Cap, lines: list[bytes]) -> list[Opened]:
+    return [open_reply(keys, dataset, cap, text) for text in lines]
 
 
-def check_answers(ledger: Ledger, lines: Iterable[bytes]) -> dict[str, int]:
-    counts = dict.fromkeys(("charged", "reused", "repeated", "other_datasets", "not_answers"), 0)
-    by_seal = {job.seal: job for shard in ledger.shards for job in shard.jobs.values() if job.is_paid()}
-    signatures: dict[tuple[str, str, int], bytes] = {}
-    answer_of: dict[bytes, bytes] = {}  # by seal
-    for number, reply in enumerate(open_replies(ledger, lines), 1):
+def open_replies(ledger: Ledger, file: IO[bytes]) -> Iterator[Opened]:
+    """Check the replies in several processes, reading only a little ahead."""
+    tables = min(len(ledger.keys) + 1, CACHED_TABLES)
+    workers = min(os.cpu_count() or 1, ALL_WORKERS_MEGABYTES // (WORKER_MEGABYTES + tables * TABLE_MEGABYTES))
+    queue: deque[tuple[int, AsyncResult[list[Opened]]]] = deque()
+    # A forked worker would begin with a copy of this process's memory.
+    with multiprocessing.get_context("spawn").Pool(workers) as pool:
+        for lines in iter(lambda: file.readlines(BATCH_BYTES), []):
+            result = pool.apply_async(open_batch, (ledger.keys, ledger.dataset, ledger.cap, lines))
+            queue.append((sum(map(len, lines)), result))
+            while sum(size for size, _ in queue) > 4 * workers * BATCH_BYTES:
+                yield from queue.popleft()[1].get()
+        for _, result in queue:
+            yield from result.get()
+
+
+def read_answers(ledger: Ledger, file: IO[bytes], counts: Counter[str]) -> None:
+    for number, reply in enumerate(open_replies(ledger, file), 1):
         if isinstance(reply, str):
             counts[reply] += 1
             continue
-        if isinstance(reply, Problem):
-            ledger.fail(reply.code, f"line {number} of the answers: {reply.message}")
+        problem = reply if isinstance(reply, Problem) else file_receipt(ledger, number, reply)
+        if problem:
+            fail_answer(ledger, number, problem)
+
+
+def fail_answer(ledger: Ledger, number: int, problem: Problem) -> None:
+    ledger.fail(problem.code, f"line {number} of the answers: {problem.message}")
+
+
+def file_receipt(ledger: Ledger, number: int, receipt: Receipt) -> Problem | None:
+    """Put a receipt where it will sort next to its charge."""
+    name, days = f"job {receipt.job!r} of {receipt.analyst}", receipt.days
+    home, mark = receipt.charge or (ledger.shard_of(days[-1]), None)
+    if not 0 <= home < ledger.shard_count:
+        return Problem("missing_charge", f"{name} was charged by shard {home}, which is not in the export")
+    if mark and mark.length > ledger.shards[home].at.length:
+        past = f"charge {mark.length} of shard {home}, past its end"
+        return Problem("rolled_back", f"{name} is {past}. {OR_LATER}")
+    analyst, terms = ledger.user_numbers.get(receipt.analyst), TERMS.pack(days[0], days[-1], receipt.cost)
+    ledger.by_seal.add(receipt.seal, number, terms, receipt.answer, mark is None)
+    if analyst:
+        place, chain = mark or (None, None)
+        job = job_key(analyst, receipt.job, home)
+        ledger.by_job.add(job, number, terms, receipt.seal, place, chain, receipt.signature)
+    load = ledger.loads.get(receipt.data_version)
+    if not analyst or not load or load[0] > days[-1] or load[-1] < days[0]:
+        lacking = "by a user or on a load that is not in the catalog"
+        return Problem("rolled_back", f"{name} is {lacking}. {OR_LATER}")
+    return None
+
+
+def compare_terms(name: str, signed: bytes, paid: bytes) -> Problem | None:
+    if signed == paid:
+        return None
+    both = f"a receipt for {read_terms(signed)}, and a charge of {read_terms(paid)}"
+    return Problem("unequal_charges", f"{name} has {both}")
+
+
+def check_seal(ledger: Ledger, rows: Iterator[Row]) -> None:
+    """Require that a seal has one answer, and that it was paid for if it is reused."""
+    paid = first_answer = None
+    for _, number, terms, answer, is_reuse in rows:
+        if number == PAYMENT:
+            paid = terms
             continue
-        name = f"line {number} of the answers: job {reply.job!r} of {reply.analyst}"
-        key = reply.analyst, reply.job, ledger.shard_of(reply.days[-1])
-        if problem := find_charge(ledger, by_seal, reply):
-            ledger.fail(problem.code, f"{name} {problem.message}")
-        elif answer_of.setdefault(reply.seal, reply.answer) != reply.answer:
-            ledger.fail("two_answers", f"{name} is a second answer for one charge")
-        elif signatures.get(key) == reply.signature:
+        first_answer, problem = first_answer or answer, None
+        if is_reuse and not paid:
+            problem = Problem("missing_charge", f"it reuses an answer that is not paid for. {OR_LATER}")
+        elif is_reuse and paid:
+            problem = compare_terms("it", terms, paid)
+        if not problem and answer != first_answer:
+            problem = Problem("two_answers", "it is a second answer for one charge")
+        if problem:
+            fail_answer(ledger, number, problem)
+
+
+def check_charge(name: str, claimed: Payment, paid: Payment | None) -> Problem | None:
+    """Require the one charge that a receipt stands for, on each of its days."""
+    if paid is None or (paid.place, paid.seal) != (claimed.place, claimed.seal):
+        return Problem("missing_charge", f"{name} is not charge {claimed.place} of its home, as it should be")
+    if paid.chain != claimed.chain and read_terms(paid.terms).cost == read_terms(claimed.terms).cost:
+        return Problem("rolled_back", f"{name} shows that the log of its home was once different")
+    if not paid.is_whole:
+        return Problem("missing_charge", f"{name} is not paid for on all its days. {OR_LATER}")
+    return compare_terms(name, claimed.terms, paid.terms)
+
+
+def check_job(ledger: Ledger, name: str, rows: Iterator[Row], counts: Counter[str]) -> None:
+    """Require that a job has at most one charge and one receipt, and that they agree."""
+    paid = first_signature = None
+    for _, number, terms, seal, place, chain, last in rows:
+        if number == PAYMENT:
+            if paid:
+                ledger.fail("double_charge", f"{name} is charged twice")
+            paid = paid or Payment(terms, seal, place, chain, is_whole=last)
+            continue
+        signature, is_reuse = last, chain is None
+        problem = None if is_reuse else check_charge(name, Payment(terms, seal, place, chain, True), paid)
+        if problem:
+            fail_answer(ledger, number, problem)
+        elif signature == first_signature:
             counts["repeated"] += 1
-        elif key in signatures or (reply.charge is None and not ledger.claim_id(*key)):
-            ledger.fail("two_answers", f"{name} was given two different answers")
+        elif first_signature or (is_reuse and paid):
+            fail_answer(ledger, number, Problem("two_answers", f"{name} was given two different answers"))
         else:
-            signatures[key] = reply.signature
-            counts["charged" if reply.charge else "reused"] += 1
-    return counts | {"jobs_without": ledger.job_count - counts["charged"]}
+            first_signature = signature
+            counts["reused" if is_reuse else "charged"] += 1
+
+
+def check_jobs(ledger: Ledger, counts: Counter[str]) -> list[tuple[str, str]]:
+    """Check every job, and return the IDs that have more than one home."""
+    shared, previous = set(), None
+    for key, rows in ledger.by_job.groups():
+        analyst, job_id = ledger.users[int.from_bytes(key[:4]) - 1], key[8:-4].decode()
+        if (analyst, job_id) == previous:
+            shared.add((analyst, job_id))
+        previous = analyst, job_id
+        check_job(ledger, f"job {job_id!r} of {analyst}", rows, counts)
+    return sorted(shared)
 
 
 # The report.
 
 
-def read_export(path: str, earlier: Ledger | None = None) -> Ledger:
-    ledger = Ledger(earlier)
+def read_export(path: str, earlier: Ledger | None = None, has_answers: bool = False) -> Ledger:
+    ledger = Ledger(earlier, has_answers)
     with open(path, "rb") as lines:
         ledger.read(lines)
     return ledger
@@ -628,7 +788,10 @@ def read_export(path: str, earlier: Ledger | None = None) -> Ledger:
 
 def audit(options: argparse.Namespace) -> Json:
     earlier = None if options.earlier is None else read_export(options.earlier)
-    ledger = read_export(options.export, None if earlier is None or earlier.problems else earlier)
+    if earlier and earlier.ended:
+        check_jobs(earlier, Counter())
+    sound_earlier = None if earlier is None or earlier.problems else earlier
+    ledger = read_export(options.export, sound_earlier, has_answers=options.answers is not None)
     if earlier and earlier.problems:
         ledger.fail("bad_earlier_export", f"the earlier export fails: {earlier.problems[0]['message']}")
     report: Json = {}
@@ -636,10 +799,15 @@ def audit(options: argparse.Namespace) -> Json:
         if options.key is not None and options.key not in ledger.keys.values():
             ledger.fail("wrong_key", f"the export is signed with the key {ledger.newest_key.hex()}")
         report = summarise(ledger, options.patient_days)
-        if options.answers is not None:
-            with open(options.answers, "rb") as lines:
-                report["answers"] = check_answers(ledger, lines)
-        shared = sorted(name for name, homes in ledger.homes.items() if len(homes) > 1)
+        counts = Counter(charged=0, reused=0, repeated=0, other_datasets=0, not_answers=0)
+        if ledger.has_answers:
+            with open(options.answers, "rb") as file:
+                read_answers(ledger, file, counts)
+            for _, rows in ledger.by_seal.groups():
+                check_seal(ledger, rows)
+        shared = check_jobs(ledger, counts)
+        if ledger.has_answers:
+            report["answers"] = {**counts, "jobs_without": ledger.job_count - counts["charged"]}
         report["shared_ids"] = [{"analyst": analyst, "id": job_id} for analyst, job_id in shared]
     verdict = {"problems": ledger.problems, "problem_counts": ledger.problem_counts}
     return {"valid": not ledger.problems} | verdict | report
@@ -708,6 +876,8 @@ def main() -> int:
         report = audit(options)
     except OSError as error:
         parser.error(str(error))
+    except sqlite3.OperationalError as error:
+        parser.error(f"cannot write temporary files ({error}): set TMPDIR to a folder with more room")
     # A forged file must not be able to steer the terminal.
     for line in [json.dumps(report)] if options.json else describe(report):
         print(line if line.isprintable() else ascii(line))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"ration/internal/audit/receipt"
 	"ration/internal/canonical"
@@ -13,93 +12,116 @@ import (
 	"ration/internal/privacy"
 )
 
-// verdict is what one line of the answers comes to by itself.
+const orLater = "Either the ledger lost it, or the answer came after the export began: export again to tell"
+
+// verdict is what one line of the answers comes to without the charges.
 type verdict struct {
 	opened  *receipt.Opened // nil if the line releases nothing or is not genuine
 	problem Problem
-	job     shortHash
 }
 
-// jobAtHome names a job for certain: an ID names one job at each home.
-type jobAtHome struct {
-	job  shortHash
-	home uint16
-}
-
+// readAnswers checks each reply by itself, and sorts its receipt in with the charges.
 func (v *verifier) readAnswers(answers io.Reader) error {
 	counts := new(AnswerCounts)
 	v.report.Answers = counts
-	bySeal := sync.OnceValue(v.indexSeals)
-	receipts := map[jobAtHome]shortHash{}
-	answerOf := map[shortHash]shortHash{} // by seal
-	reusedAt := map[shortHash]uint16{}
-	judge := func(reader *canonical.Reader, text []byte) verdict { return v.judge(reader, text, bySeal) }
-	err := eachLine(answers, judge, func(number int, _ []byte, judged *verdict) bool {
-		opened := judged.opened
+	return eachLine(answers, v.judge, func(number int, _ []byte, judged *verdict) bool {
 		switch {
 		case judged.problem.Code != "":
-			v.fail(judged.problem.Code, "line %d of the answers: %s", number, judged.problem.Message)
-			return true
-		case opened == nil:
+			v.failAnswer(uint64(number), judged.problem.Code, "%s", judged.problem.Message)
+		case judged.opened == nil:
 			counts.NotAnswers++
-			return true
-		case opened.Release.Dataset != v.dataset:
+		case judged.opened.Release.Dataset != v.dataset:
 			counts.OtherDatasets++
-			return true
-		}
-		name, home := JobName{opened.Analyst, opened.Job}, ledger.Home(opened.Release.Days, v.shards)
-		key, signature := jobAtHome{judged.job, uint16(home)}, shorten(opened.Signature)
-		earlier, seen := receipts[key]
-		charged, chargedHere := v.chargedAt(judged.job, home)
-		seal, answer := shorten(opened.Seal[:]), shorten(opened.Release.AnswerSHA256[:])
-		if first, shown := answerOf[seal]; shown && first != answer {
-			v.fail(CodeTwoAnswers, "line %d of the answers: the charge behind %s has paid for two different answers", number, name)
-			return true
-		}
-		answerOf[seal] = answer
-		switch {
-		case seen && earlier == signature:
-			counts.Repeated++
-			return true
-		case seen || opened.Charge == nil && chargedHere:
-			v.fail(CodeTwoAnswers, "line %d of the answers: %s was given two different answers", number, name)
-			return true
-		case opened.Charge != nil:
-			counts.Charged++
 		default:
-			counts.Reused++
-			if other, reused := reusedAt[judged.job]; charged || reused && other != key.home {
-				v.shared[name] = true
-			}
-			reusedAt[judged.job] = key.home
+			v.addReceipt(uint64(number), judged.opened)
 		}
-		receipts[key] = signature
-		return true
+		return v.sortError() == nil
 	})
-	counts.JobsWithout = v.report.Jobs - counts.Charged
-	return err
 }
 
-// indexSeals finds the payments for each release. Equal releases can be paid
-// for more than once, and any that is whole will do.
-func (v *verifier) indexSeals() map[shortHash]*payment {
-	bySeal := map[shortHash]*payment{}
-	for _, log := range v.paid {
-		for i := range log {
-			if p := &log[i]; v.isPaid(p) {
-				bySeal[p.seal] = p
-			}
+func (v *verifier) failAnswer(line uint64, code, format string, args ...any) {
+	v.fail(code, "line %d of the answers: %s", line, fmt.Sprintf(format, args...))
+}
+
+func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
+	release, place := opened.Release, opened.Charge
+	m := mention{
+		job:  jobAtHome{v.ids[opened.Analyst], opened.Job, uint32(ledger.Home(release.Days, v.shards))},
+		line: line, terms: terms{release.Days, release.Cost}, seal: shorten(opened.Seal[:]),
+		reuse: place == nil, signature: shorten(opened.Signature),
+	}
+	if place != nil {
+		m.job.home, m.position, m.chain = uint32(place.Shard), place.Charges, shorten(place.Chain)
+	}
+	v.addSealUse(sealUse{m.seal, line, m.terms, m.reuse, shorten(release.AnswerSHA256[:])})
+	if m.job.analyst != 0 {
+		v.addMention(m)
+	}
+	days, loaded := v.loads[release.DataVersion]
+	if m.job.analyst == 0 || !loaded || days.Intersect(release.Days).Len() == 0 {
+		v.failAnswer(line, CodeRolledBack, "%s is by a user or on a load that is not in the catalog. %s",
+			JobName{opened.Analyst, opened.Job}, orLater)
+	}
+}
+
+// checkSealUses requires each seal to have one answer, and a whole charge if it is
+// reused. Equal releases can be paid for more than once, and any such charge will do.
+func (v *verifier) checkSealUses() {
+	var seal shortHash
+	var paid, shown bool
+	var payment terms
+	var answer shortHash
+	for record := range v.sealUses.drain {
+		use := readSealUse(record)
+		if use.seal != seal {
+			seal, paid, shown = use.seal, false, false
+		}
+		switch {
+		case use.line == fromLedger:
+			payment, paid = use.terms, true
+		case use.reuse && !paid:
+			v.failAnswer(use.line, CodeMissingCharge, "it reuses an answer whose charge is not in the export. %s", orLater)
+		case use.reuse && use.terms != payment:
+			v.failAnswer(use.line, CodeUnequalCharges, "it has a receipt for %s, and a charge of %s", use.terms, payment)
+		case shown && use.answer != answer:
+			v.failAnswer(use.line, CodeTwoAnswers, "the charge behind it has paid for two different answers")
+		default:
+			answer, shown = use.answer, true
 		}
 	}
-	return bySeal
 }
 
-// isPaid reports whether every block of a job has its charge. A hold whose
-// home has charged is one: it can only turn into spend.
-func (v *verifier) isPaid(p *payment) bool { return p.attempt < 0 || v.isWhole(&v.attempts[p.attempt]) }
+// checkReceipt compares a receipt with its job's charge, and with the job's receipts on earlier lines.
+func (v *verifier) checkReceipt(seen *jobSoFar, m mention) {
+	fail := func(code, format string, args ...any) {
+		v.failAnswer(m.line, code, "%s %s", v.nameOf(m.job), fmt.Sprintf(format, args...))
+	}
+	paid, counts := seen.payment, v.report.Answers
+	switch own := !m.reuse; {
+	case own && (!seen.charged || paid.position != m.position || paid.seal != m.seal):
+		fail(CodeMissingCharge, "should be charge %d of shard %d, but that is for something else", m.position, m.job.home)
+	case own && paid.cost == m.cost && paid.chain != m.chain:
+		fail(CodeRolledBack, "shows that the first %d charges of shard %d were different when it was answered",
+			m.position, m.job.home)
+	case own && !paid.whole:
+		fail(CodeMissingCharge, "lacks its charge on some of %s. %s", m.days, orLater)
+	case own && paid.terms != m.terms:
+		fail(CodeUnequalCharges, "has a receipt for %s, and a charge of %s", m.terms, paid.terms)
+	case seen.answered && seen.signature == m.signature:
+		counts.Repeated++
+	case seen.answered || m.reuse && seen.charged:
+		fail(CodeTwoAnswers, "was given two different answers")
+	case own:
+		seen.signature, seen.answered = m.signature, true
+		counts.Charged++
+	default:
+		seen.signature, seen.answered = m.signature, true
+		counts.Reused++
+	}
+}
 
 // judge runs on many goroutines, and changes nothing.
-func (v *verifier) judge(reader *canonical.Reader, text []byte, bySeal func() map[shortHash]*payment) verdict {
+func (v *verifier) judge(reader *canonical.Reader, text []byte) verdict {
 	if len(bytes.TrimSpace(text)) == 0 {
 		return verdict{}
 	}
@@ -116,40 +138,21 @@ func (v *verifier) judge(reader *canonical.Reader, text []byte, bySeal func() ma
 	case opened == nil || opened.Release.Dataset != v.dataset:
 		return verdict{opened: opened}
 	}
-	const orLater = "Either the ledger lost it, or the answer came after the export began: export again to tell"
 	fail := func(code, format string, args ...any) verdict {
-		return verdict{problem: Problem{code, JobName{opened.Analyst, opened.Job}.String() + " " + fmt.Sprintf(format, args...)}}
+		name := JobName{opened.Analyst, opened.Job}
+		return verdict{problem: Problem{code, name.String() + " " + fmt.Sprintf(format, args...)}}
 	}
 	release, place := opened.Release, opened.Charge
 	if price := privacy.Price(v.schema.Cap, opened.Noises); price > release.Cost {
 		return fail(CodeUnderpriced, "paid %s for noise that costs %s", release.Cost, price)
 	}
-	job, seal := jobKey(v.ids[opened.Analyst], opened.Job), shorten(opened.Seal[:])
-	var p *payment
 	switch {
 	case place == nil:
-		if p = bySeal()[seal]; p == nil {
-			return fail(CodeMissingCharge, "reuses an answer whose charge is not in the export. %s", orLater)
-		}
 	case place.Shard >= v.shards:
 		return fail(CodeMissingCharge, "was charged by shard %d, which is not in the export", place.Shard)
 	case place.Charges > v.heads[place.Shard].length:
-		return fail(CodeRolledBack, "is charge %d of shard %d, whose log ends at %d. %s", place.Charges, place.Shard, v.heads[place.Shard].length, orLater)
-	default:
-		switch p = v.paymentAt(place.Shard, place.Charges); {
-		case p == nil || p.job != job || p.seal != seal:
-			return fail(CodeMissingCharge, "should be charge %d of shard %d, but that is for something else", place.Charges, place.Shard)
-		case p.cost == release.Cost && p.chain != shorten(place.Chain):
-			return fail(CodeRolledBack, "shows that the first %d charges of shard %d were different when it was answered", place.Charges, place.Shard)
-		case !v.isPaid(p):
-			return fail(CodeMissingCharge, "lacks its charge on some of %s. %s", release.Days, orLater)
-		}
+		return fail(CodeRolledBack, "is charge %d of shard %d, whose log ends at %d. %s",
+			place.Charges, place.Shard, v.heads[place.Shard].length, orLater)
 	}
-	if p.cost != release.Cost || p.days != release.Days {
-		return fail(CodeUnequalCharges, "has a receipt for %s on %s, and a charge of %s on %s", release.Cost, release.Days, p.cost, p.days)
-	}
-	if days, loaded := v.loads[release.DataVersion]; v.ids[opened.Analyst] == 0 || !loaded || days.Intersect(release.Days).Len() == 0 {
-		return fail(CodeRolledBack, "is by a user or on a load that is not in the catalog. %s", orLater)
-	}
-	return verdict{opened: opened, job: job}
+	return verdict{opened: opened}
 }

@@ -232,6 +232,19 @@ func verifyBoth(t *testing.T, e evidence, codes ...string) *Report {
 	}
 	expect(t, report)
 
+	// A history that is too long for memory takes another path, and must get the same report.
+	options.sortLimits = tinySortLimits
+	if e.answers != nil {
+		options.Answers = strings.NewReader(strings.Join(e.answers, "\n"))
+	}
+	if e.earlier != "" {
+		options.Earlier = strings.NewReader(e.earlier)
+	}
+	spilled, err := Verify(strings.NewReader(e.export), options)
+	if err != nil || !reflect.DeepEqual(spilled, report) {
+		t.Errorf("with temporary files, got %+v, %v", spilled, err)
+	}
+
 	t.Run("python", func(t *testing.T) {
 		if _, err := exec.LookPath("python3"); err != nil {
 			t.Skip(err)

@@ -15,6 +15,8 @@ import (
 const (
 	batchBytes   = 128 << 10
 	maxLineBytes = 256 << 20
+	// aheadBytes bounds the text that is being parsed, however many cores there are.
+	aheadBytes = 8 << 20
 )
 
 var readers = sync.Pool{New: func() any { return new(canonical.Reader) }}
@@ -31,11 +33,12 @@ func eachLine[T any](file io.Reader, parse func(*canonical.Reader, []byte) T, us
 	scanner.Buffer(make([]byte, batchBytes), maxLineBytes)
 	scanner.Split(wholeLines)
 	var queue []batch
+	queuedBytes := 0
 	for number, more := 0, true; ; queue = queue[1:] {
-		for more && len(queue) < 4*runtime.GOMAXPROCS(0) {
+		for more && len(queue) < 4*runtime.GOMAXPROCS(0) && queuedBytes < aheadBytes {
 			if more = scanner.Scan(); more {
 				b := batch{bytes.Clone(scanner.Bytes()), make(chan []T, 1)}
-				queue = append(queue, b)
+				queue, queuedBytes = append(queue, b), queuedBytes+len(b.text)
 				go func() { b.parsed <- parseLines(b.text, parse) }()
 			}
 		}
@@ -46,6 +49,7 @@ func eachLine[T any](file io.Reader, parse func(*canonical.Reader, []byte) T, us
 			return scanner.Err()
 		}
 		parsed := <-queue[0].parsed
+		queuedBytes -= len(queue[0].text)
 		for line := range bytes.Lines(queue[0].text) {
 			if number++; !use(number, line, &parsed[0]) {
 				return nil

@@ -125,6 +125,9 @@ func (v *verifier) fail(code, format string, args ...any) {
 func (v *verifier) conclude(patientDays []int) {
 	r, limit, unit := v.report, v.schema.Cap, v.schema.Unit
 	r.Valid, r.Cap, r.Changes = len(r.Problems) == 0, limit, v.changes.length
+	if r.Answers != nil {
+		r.Answers.JobsWithout = r.Jobs - r.Answers.Charged
+	}
 	r.Unit = fmt.Sprintf("patient-day: the rows of one %s on one day, of which at most %d are kept", unit.Column, unit.RowsPerDay)
 	r.SharedIDs = slices.SortedFunc(maps.Keys(v.shared), func(a, b JobName) int {
 		return cmp.Or(cmp.Compare(a.Analyst, b.Analyst), cmp.Compare(a.ID, b.ID))

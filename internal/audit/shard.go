@@ -21,10 +21,10 @@ type shardLog struct {
 
 func (v *verifier) openShard(head mark, settled uint64) {
 	v.shard = &shardLog{index: len(v.heads), settled: settled, spent: totals{}, held: totals{}, blocks: map[day.Day]budget.Block{}}
-	v.heads, v.paid = append(v.heads, head), append(v.paid, nil)
+	v.heads = append(v.heads, head)
 }
 
-func (v *verifier) charge(charge ledger.Charge, job shortHash) {
+func (v *verifier) charge(charge ledger.Charge) {
 	s := v.shard
 	s.encoded = charge.Append(s.encoded[:0])
 	s.at = mark{s.at.length + 1, ledger.Chain(s.at.chain, s.encoded)}
@@ -39,7 +39,7 @@ func (v *verifier) charge(charge ledger.Charge, job shortHash) {
 		return
 	}
 	s.spent.add(charge.Days, charge.Cost)
-	v.addCharge(charge, job)
+	v.addCharge(charge)
 }
 
 func (v *verifier) hold(hold ledger.Charge) {
@@ -53,8 +53,7 @@ func (v *verifier) hold(hold ledger.Charge) {
 		return
 	}
 	v.shard.held.add(hold.Days, hold.Cost)
-	index := v.attemptOf(hold)
-	v.attempts[index].held++
+	v.addPart(v.partOf(hold))
 }
 
 // faultOf says why a charge or a hold cannot be in this shard, if it cannot.

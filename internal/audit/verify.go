@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
@@ -28,16 +29,22 @@ type Options struct {
 	PublicKey ed25519.PublicKey
 	// PatientDays lists the k for which to bound a patient seen on k days.
 	PatientDays []int
+
+	sortLimits sortLimits // only tests set them
 }
 
 // Verify checks an export. Whatever is wrong with the evidence is in the
-// report's Problems; an error means that a file could not be read.
+// report's Problems; an error means that a file could not be read or written.
+// What it must know of each job goes to temporary files, and not to memory.
 func Verify(export io.Reader, options Options) (*Report, error) {
-	v := newVerifier()
+	limits := cmp.Or(options.sortLimits, standardSortLimits)
+	v := newVerifier(limits)
+	defer v.close()
 	if options.Earlier != nil {
-		earlier := newVerifier()
-		if err := earlier.read(options.Earlier); err != nil {
-			return nil, fmt.Errorf("read the earlier export: %w", err)
+		earlier := newVerifier(limits)
+		defer earlier.close()
+		if err := earlier.check(options.Earlier, Options{}); err != nil {
+			return nil, fmt.Errorf("the earlier export: %w", err)
 		}
 		if problems := earlier.report.Problems; len(problems) > 0 {
 			v.fail(CodeBadEarlier, "the earlier export fails by itself: %s", problems[0].Message)
@@ -45,23 +52,34 @@ func Verify(export io.Reader, options Options) (*Report, error) {
 			v.earlier = new(earlier.marks)
 		}
 	}
-	if err := v.read(export); err != nil {
-		return nil, fmt.Errorf("read the export: %w", err)
+	if err := v.check(export, options); err != nil {
+		return nil, err
 	}
-	if !v.ended {
-		return v.report, nil
+	return v.report, nil
+}
+
+// check fills in the report.
+func (v *verifier) check(export io.Reader, options Options) error {
+	v.hasAnswers = options.Answers != nil
+	if err := v.read(export); err != nil {
+		return fmt.Errorf("read the export: %w", err)
+	}
+	if !v.ended || v.sortError() != nil {
+		return v.sortError()
 	}
 	if options.PublicKey != nil && !v.keys.Has(options.PublicKey) {
 		v.fail(CodeWrongKey, "the export is signed with the key %x, not with %x or a successor",
 			v.keys.Newest(), options.PublicKey)
 	}
-	if options.Answers != nil {
+	if v.hasAnswers {
 		if err := v.readAnswers(options.Answers); err != nil {
-			return nil, fmt.Errorf("read the answers: %w", err)
+			return fmt.Errorf("read the answers: %w", err)
 		}
+		v.checkSealUses()
 	}
+	v.checkMentions()
 	v.conclude(options.PatientDays)
-	return v.report, nil
+	return v.sortError()
 }
 
 // mark is a point in a hash-chained log.
@@ -93,8 +111,10 @@ type verifier struct {
 	broken, ended bool
 }
 
-func newVerifier() *verifier {
-	return &verifier{report: &Report{Problems: []Problem{}}, digest: sha256.New(), history: newHistory(), jobs: newJobs()}
+func newVerifier(limits sortLimits) *verifier {
+	return &verifier{
+		report: &Report{Problems: []Problem{}}, digest: sha256.New(), history: newHistory(), jobs: newJobs(limits),
+	}
 }
 
 // line is any line of an export, with the fields of its type.
@@ -102,7 +122,6 @@ type line struct {
 	kind   string
 	err    error
 	charge ledger.Charge
-	job    shortHash
 	other  *otherLine
 }
 
@@ -120,9 +139,7 @@ func parseLine(reader *canonical.Reader, text []byte) line {
 	l := line{kind: object.Get("type").Text()}
 	switch get := object.Get; l.kind {
 	case "charge", "hold":
-		if l.charge = readCharge(object); l.charge.Seal != nil {
-			l.job = jobKey(l.charge.Analyst, l.charge.ID)
-		}
+		l.charge = readCharge(object)
 	case "header":
 		l.other = &otherLine{format: get("format").Whole(32), dataset: get("dataset").Text(), shards: get("shards").Whole(16), hash: get("public_key").Hash(), taken: get("taken").Text()}
 	case "shard":
@@ -145,7 +162,7 @@ func (v *verifier) read(export io.Reader) error {
 			v.fail(CodeMalformed, "line %d of the export is unusable: %v", number, l.err)
 		}
 		v.digest.Write(text)
-		return !v.broken
+		return !v.broken && v.sortError() == nil
 	})
 	if !v.broken && !v.ended {
 		v.fail(CodeIncomplete, "the export has no end line, so it was cut short: export again")
@@ -168,7 +185,7 @@ func (v *verifier) take(number int, text []byte, l *line) error {
 		v.closeShard()
 		v.openShard(l.other.head, l.other.settled)
 	case l.kind == "charge" && v.shard != nil:
-		v.charge(l.charge, l.job)
+		v.charge(l.charge)
 	case l.kind == "hold" && v.shard != nil:
 		v.hold(l.charge)
 	case l.kind == "block" && v.shard != nil:
