@@ -145,22 +145,12 @@ func printAudit(w io.Writer, r *audit.Report, options audit.Options, everyBlock 
 	if r.Cap.Order != 0 {
 		limit += fmt.Sprintf(", which keeps ε = %g at δ = %g", r.Cap.Epsilon, r.Cap.Delta)
 	}
-	signer := r.PublicKey
-	if len(r.LaterKeys) > 0 {
-		signer = r.LaterKeys[len(r.LaterKeys)-1]
-	}
-	key, answers := signer+" (pin it with --key)", "none given, so lost jobs would not show: use --answers"
-	if options.PublicKey != nil || options.Earlier != nil {
-		key = signer + " (as expected)"
-	}
-	if len(r.LaterKeys) > 0 {
-		key = signer + " (it follows from " + r.PublicKey + "; pin the newest with --key)"
-	}
+	answers := "none given, so lost jobs would not show: use --answers"
 	if a := r.Answers; a != nil {
 		answers = fmt.Sprintf("%d charged once on each of their days, %d reused; %d jobs' answers not shown", a.Charged, a.Reused, a.JobsWithout)
 	}
 	rows := [][]string{
-		{"Protected unit", r.Unit}, {"Cap", limit}, {"Signed by", key},
+		{"Protected unit", r.Unit}, {"Cap", limit}, {"Signed by", describeSigner(r, options)},
 		{"Ledger", fmt.Sprintf("%d jobs in %d charges on %d shards; %d catalog changes", r.Jobs, r.Charges, r.Shards, r.Changes)},
 		{"Answers", answers},
 	}
@@ -185,6 +175,21 @@ func printAudit(w io.Writer, r *audit.Report, options audit.Options, everyBlock 
 		rows = append(rows, []string{strconv.Itoa(p.Days), roundedUp(p.Epsilon), roundedUp(p.EpsilonAtCap), fmt.Sprint(p.Delta)})
 	}
 	printTable(w, []string{"A PATIENT'S DAYS", "ε SO FAR", "ε AT THE CAP", "δ"}, rows)
+}
+
+// describeSigner names the newest key, and says whether the auditor knew it already.
+func describeSigner(r *audit.Report, options audit.Options) string {
+	if len(r.LaterKeys) == 0 {
+		if options.PublicKey == nil && options.Earlier == nil {
+			return r.PublicKey + " (pin it with --key)"
+		}
+		return r.PublicKey + " (as expected)"
+	}
+	newest := r.LaterKeys[len(r.LaterKeys)-1]
+	if newest == hex.EncodeToString(options.PublicKey) {
+		return newest + " (as expected)"
+	}
+	return newest + " (it follows from " + r.PublicKey + "; pin the newest with --key)"
 }
 
 // printSpend gives one line to each run of days with the same spend, or to the

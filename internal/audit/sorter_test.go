@@ -2,12 +2,16 @@ package audit
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"ration/internal/privacy"
 )
 
 // tinySortLimits make a few records take several batches, and several rounds of merging.
@@ -64,5 +68,37 @@ func TestAnUnusableTemporaryFolderIsNoVerdict(t *testing.T) {
 	report, err := Verify(strings.NewReader(export), Options{sortLimits: tinySortLimits})
 	if report != nil || err == nil || !strings.Contains(err.Error(), "set TMPDIR") {
 		t.Errorf("got %+v, %v", report, err)
+	}
+}
+
+// pythonWithLittleRoom runs the second verifier with almost no memory for sorting, and a limit on a file's bytes.
+const pythonWithLittleRoom = `
+import resource, sys
+sys.path.insert(0, "../../verifier")
+import verify
+verify.SORT_KIBIBYTES = 1
+resource.setrlimit(resource.RLIMIT_FSIZE, (int(sys.argv.pop()),) * 2)
+sys.exit(verify.main())`
+
+func TestPythonSortsOnDiskOrSaysThatItCannot(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip(err)
+	}
+	b, path := newBooks(t, epsilonCap(t)), filepath.Join(t.TempDir(), "export")
+	for job := range 2000 {
+		b.charge(fmt.Sprint(job), b.release(loaded, privacy.Ask{Rho: "0.000001"}))
+	}
+	must(t, os.WriteFile(path, []byte(b.export()), 0o600))
+	for fileBytes, want := range map[string]string{"0": "set TMPDIR", "100000000": "VERIFIED: 2000 jobs"} {
+		folder := t.TempDir()
+		command := exec.Command("python3", "-B", "-c", pythonWithLittleRoom, path, fileBytes)
+		command.Env = append(os.Environ(), "TMPDIR="+folder)
+		output, err := command.CombinedOutput()
+		if !strings.Contains(string(output), want) || (err == nil) != (fileBytes != "0") {
+			t.Errorf("with files of %s bytes, got %v: %s", fileBytes, err, output)
+		}
+		if left, err := os.ReadDir(folder); err != nil || len(left) > 0 {
+			t.Errorf("it left %v, %v", left, err)
+		}
 	}
 }
