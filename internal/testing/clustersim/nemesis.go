@@ -74,6 +74,7 @@ var faults = []fault{
 	{"fault: aimed at a command that some nodes miss", (*world).plotUnheardCommand},
 	{"fault: aimed at a limit lowered behind a hold", (*world).plotLimitBehindHold},
 	{"fault: aimed at a reload behind a charge", (*world).plotReloadBehindCharge},
+	{"fault: aimed at a revocation behind a charge", (*world).plotRevocationBehindCharge},
 	{"", (*world).harmDisk},
 	{"", (*world).harmDisk},
 	{"", (*world).addNode},
@@ -159,6 +160,19 @@ func (w *world) plotReloadBehindCharge(*node) {
 	w.chargeTrap = func(n *node) {
 		w.takeDown(n, w.chance(0.5))
 		w.load(0, w.newestDay())
+	}
+}
+
+// plotRevocationBehindCharge leaves a charged job with no node and no token, and replaces
+// the days on both sides of it.
+func (w *world) plotRevocationBehindCharge(*node) {
+	j := w.newJob(w.newID(), 1, 1)
+	w.submit(j)
+	w.chargeTrap = func(n *node) {
+		w.takeDown(n, false)
+		w.revoke(j.id.analyst)
+		w.load(0, 0)
+		w.load(2, 2)
 	}
 }
 

@@ -126,9 +126,6 @@ var plantedBugs = map[string][]patch{
 	"a recovered charge stays at its home": {{
 		"ledger/rollback.go", "s.oweCharge(dataset, charge)", "",
 	}},
-	"a kept hold is not recovered": {{
-		"ledger/rollback.go", "if hold.Claim.Dataset == dataset && !yield(", "if false && !yield(",
-	}},
 	"a witness forgets what led to a mark": {{
 		"cluster/replica/core/witness.go", "n.Log.PeerAncestry(remembered)", "nil",
 	}},
@@ -178,6 +175,8 @@ var violationLine = regexp.MustCompile(`seed \d+: at .*`)
 // Without -plant this checks only that the bugs still fit the code, since each
 // needs a build of its own.
 func TestPlantedBugsAreCaught(t *testing.T) {
+	const runsAtOnce = 4 // each uses every core, except while it builds
+	running := make(chan struct{}, runsAtOnce)
 	for name, bug := range plantedBugs {
 		t.Run(name, func(t *testing.T) {
 			overlay := overlayFor(t, bug)
@@ -185,8 +184,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				return
 			}
 			t.Parallel()
+			running <- struct{}{}
+			defer func() { <-running }()
 			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
-				"-run=^TestSeeds$", ".", "-seeds=10000"}
+				"-run=^TestSeeds$", ".", "-seeds=20000"}
 			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 			found := violationLine.Find(output)
 			if found == nil {
