@@ -92,3 +92,33 @@ func TestAHomeGivesARecoveredChargeToItsOtherShardsOnce(t *testing.T) {
 		t.Errorf("the home still owes %v", owed)
 	}
 }
+
+func TestAKeptHoldIsSpentOnlyIfItsHomeCommittedIt(t *testing.T) {
+	c := newCluster(t, 3, immediate())
+	voter := c.members[0]
+	voter.machine.Checkpoint()
+	before := maps.Clone(voter.store)
+	c.lose = func(to int, request *pb.Request) bool {
+		return request.GetResolve() != nil || request.GetInquire() != nil || to == 1 && request.GetReserve() != nil
+	}
+	c.wantState(c.submit(newJob("committed", 20, 40, 10)), pb.State_STATE_ANSWERED)
+	aborted := newJob("aborted", 20, 60, 100)
+	aborted.PatienceMillis = 0
+	c.begin(aborted)
+	c.run(100 * time.Millisecond)
+	c.wantBalance(20, 27, 110, 0)
+	voter.machine.Checkpoint()
+	kept := Kept{maps.Clone(voter.store)}
+
+	voter.store, voter.machine = before, nil
+	voter.down = true
+	c.run(10 * time.Second)
+	voter.restart()
+	c.lose = nil
+	c.run(time.Second)
+	c.wantBalance(20, 27, 0, 0)
+	for range 2 {
+		c.recover([]Kept{kept})
+		c.wantBalance(20, 27, 0, 10)
+	}
+}
