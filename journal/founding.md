@@ -47,7 +47,7 @@ replicas were gone. Three changes:
 My first estimate of the point of the fork was the last boot before the mark. That is safe, and the simulator's seed 16466, the only
 failure in 44,000, showed it to be too late: a machine that was rolled back, rejoined and restarted gave up a sound replica while
 another was damaged. It is now exact when the disk knows the mark's boot. When it doesn't, and has restarted since the rollback, it
-can still be too late. Making that exact needs every peer to store every disk's list of boots.
+can still be too late. Making that exact needs every peer to store every disk's list of boots, which they now do: see `simulation.md`.
 
 ## What the simulator catches
 

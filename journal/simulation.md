@@ -38,7 +38,57 @@ A heartbeat's answer would have cleared the flag, but I had just made heartbeats
 Two runs of 100,000 seeds then passed, at 79ce532 and, with the scheduler's new policy, at 4119633. Their longest holds were 44.0 and 32.1 s
 with outages counted, and 4.6 s in both without. No seed has found a fault in the ledger or the scheduler.
 
+## Charge first, and the production client
+
+The job path was rebuilt, and the simulator still sent its own bare submit straight to the home. It had no ID claim, token, limit or
+second load, so none of the new promises could fail in it.
+
+**The client and relays became steps, like the replicas.** They take a clock and a timer from their host. The sweeper's goroutine became
+a timer that sets itself again. Three maps were walked in Go's random order, which would have broken replay, and now are not.
+
+**A node's goroutines are coroutines** (`iter.Pull`). I first meant to write each request as a chain of callbacks. With coroutines the
+simulator calls `account`'s blocking code as it is, so "a load is confirmed too early" can be planted where it would really be. They are
+6% of a run's time. The pipeline is still mirrored by hand, since it is woven through with admission and planning; only its choice of a
+charge's data moved to shared code. That copy is the weak point.
+
+**The catalog's views are real and its group is not.** What matters to the ledger is that nodes hold different views, and that costs one
+pointer for each node.
+
+**The ledger stores the number of the submission as the request,** so the model knows which token and which moment a logged job came
+from without trusting `revoked_at`.
+
+### What it found
+
+The binding of revocations, limits and loads, the seeds and the IDs held from the first run. These did not:
+
+| Found | Cause | Fix |
+|---|---|---|
+| 1 seed in 6,000: replaced blocks never dropped | A revoked user's job may rest for good, and its pin held back any range of days around it. Erased rows stayed on disk. | A job whose own blocks are current is no pin |
+| 3 of 11 runs of a new plot: a shard froze | A restored node that had rejoined and restarted could not place a mark from a boot that it had lost | Peers store the boots that led to a mark |
+| 1 in 8,000 rollbacks: the same again | A peer first met through a Raft message had no such list | Any message without one draws a challenge |
+| 4 in 300 rollbacks: a released answer unspent on one shard | The new history called the attempt aborted, and recovery put the charge back only where a kept log had it | The home owes it to the other shards, and a kept hold is asked about |
+| 1 in 5,000 rollbacks: the only proof set aside | Raft acknowledges its commit index unchecked, so the leader counted on entries that the diverged replica then dropped | It acknowledges only what it has compared |
+
+My first plot for the frozen shard never failed: the restored witness was exposed and stopped before it could accuse anybody. It needs
+the accused's greeting to arrive first.
+
+For the witness I tried on paper to fit the ancestry into the mark itself, as a boot's ordinal or first frame. Both only narrow the guess,
+because the lost history may restart any number of times.
+
+For the lost charge, the home could have told the other shards before logging it, with no stored state. But then one shard that is down
+would leave the home's own days open to be spent again, and nodes being away is how a rollback goes unnoticed.
+
+### What I had wrong
+
+A third of the first rollbacks failed, and most were the model's errors or known limits. It counted replayed entries twice. It demanded a
+loss be found after the log was trimmed past it, so that phase now uses long segments. And in 3 of 1,000 the restored machine was the
+leader, and had committed a charge within 100 ms of the rollback. No survivor knew that it was committed, so nothing proves it lost.
+
+"A kept hold is not recovered" survived 10,000 seeds as a planted bug: it needs a voter to be rolled back within 40 ms of a hold while the
+home is not. It has a scripted test in the ledger.
+
 ## What it cannot see
 
-Goroutines and locks, since it has one thread; the race detector runs over the in-process cluster tests for those. Pebble, gRPC, the catalog, the
-HTTP layer and the scans. And size: a run has about 50 jobs, so limits on queues and entries are never reached.
+Goroutines and locks, since one thing runs at a time; the race detector runs over the in-process cluster tests for those. Pebble, gRPC,
+the catalog's group, the HTTP layer, admission and the scans. And size: a run has about 50 jobs, so limits on queues and entries are
+never reached.
