@@ -31,7 +31,8 @@ func Local(ctx context.Context, options inject.Options, load Load) error {
 	options.Dir = filepath.Join(dir, "cluster")
 	cluster, err := inject.Start(options, log)
 	if err == nil {
-		err = drive(ctx, traffic.Target{URLs: cluster.URLs, Token: cluster.Token}, dir, log, load, cluster.Storm)
+		target := traffic.Target{URLs: cluster.URLs, Spares: options.Spares, Token: cluster.Token}
+		err = drive(ctx, target, dir, log, load, cluster.Storm)
 		cluster.Close()
 	}
 	return errors.Join(err, log.Close())

@@ -19,7 +19,11 @@ type answer struct {
 	values  table
 	charged client.Rho
 	reused  bool
+	place   place
 }
+
+// place is where a receipt puts its charge in its home's log, counting from 1.
+type place struct{ Shard, Charges int }
 
 func (c *checker) parseAnswer(j *job, event record.Event) *answer {
 	var reply struct {
@@ -27,9 +31,11 @@ func (c *checker) parseAnswer(j *job, event record.Event) *answer {
 		Rows     [][3]any
 		Charged  client.Rho
 		Reused   bool
+		Receipt  struct{ Charge place }
 	}
 	err := json.Unmarshal(event.Body, &reply)
 	a := &answer{days: client.Range{First: reply.From, Last: reply.To}, charged: reply.Charged, reused: reply.Reused}
+	a.place = reply.Receipt.Charge
 	valid := err == nil && len(reply.Rows) == len(a.values)
 	for group := 0; valid && group < len(a.values); group++ {
 		count, _ := reply.Rows[group][1].(float64)
@@ -69,21 +75,30 @@ func (c *checker) checkAnswers(d *dataset) {
 		case a.reused:
 			c.report.Counts["answered by reuse"]++
 		}
+		if d.abandonedAndReplaced(j) {
+			c.report.Counts["first read after their rows were replaced"]++
+		}
 		if !d.couldGive(j) {
 			c.violate("wrong_value", "%s asked at %v for %+v, and got %v; the newest rows give %v", j.name, j.sent, *request, a.values, truth(*request, d.loads))
 		}
 	}
 }
 
-// couldGive reports whether a job's answer is right for the data as it stood at
-// some moment of the job's life. A load changes all of its days at once.
+// abandonedAndReplaced reports whether nobody had a job's answer until other rows were loaded over its own.
+func (d *dataset) abandonedAndReplaced(j *job) bool {
+	last := d.loads[len(d.loads)-1]
+	return last.End < j.final.start && !near(j.answer.values, truth(*j.request, d.loads))
+}
+
+// couldGive reports whether a job's answer is right for the data as it stood at some
+// moment when the job can have been decided. A load changes all of its days at once.
 func (d *dataset) couldGive(j *job) bool {
 	for n := len(d.loads); n > 0; n-- {
 		load := d.loads[n-1]
-		if load.Start < j.final.end && near(j.answer.values, truth(*j.request, d.loads[:n])) {
+		if load.Start < j.decidedBy && near(j.answer.values, truth(*j.request, d.loads[:n])) {
 			return true
 		}
-		if load.Ready && load.End < j.sent && load.Days.Intersect(j.request.Days).Len() > 0 {
+		if load.Ready && load.End < j.openAt && load.Days.Intersect(j.request.Days).Len() > 0 {
 			break
 		}
 	}

@@ -26,7 +26,7 @@ const (
 
 type checker struct {
 	report   Report
-	members  [][]int
+	layouts  []record.Event // in order
 	datasets map[string]*dataset
 	jobs     map[[2]string]*job
 	faults   []record.Event
@@ -34,12 +34,16 @@ type checker struct {
 	holds    []record.Event
 	calm     time.Duration
 	began    time.Time
+
+	revocations map[string][]record.Event // by analyst
+	denials     []record.Event            // of a token
 }
 
 type dataset struct {
 	limit    client.Rho
 	loads    []record.Event // in order; they never overlap in time
 	baits    []record.Event
+	limits   map[string]record.Event // by analyst
 	readings []reading
 	closing  *reading
 	jobs     []*job
@@ -47,7 +51,10 @@ type dataset struct {
 
 // Events checks a whole record.
 func Events(events iter.Seq2[record.Event, error]) (Report, error) {
-	c := &checker{report: newReport(), datasets: map[string]*dataset{}, jobs: map[[2]string]*job{}, calm: never}
+	c := &checker{
+		report: newReport(), datasets: map[string]*dataset{}, jobs: map[[2]string]*job{}, calm: never,
+		revocations: map[string][]record.Event{},
+	}
 	for event, err := range events {
 		if err == nil {
 			err = c.take(event)
@@ -68,13 +75,17 @@ func Events(events iter.Seq2[record.Event, error]) (Report, error) {
 	}
 	for name, d := range c.datasets {
 		slices.SortFunc(d.readings, func(a, b reading) int { return cmp.Compare(a.start, b.start) })
+		c.orderCharges(name, d)
 		c.checkAnswers(d)
+		c.checkRevokedJobs(d)
+		c.checkLimits(name, d)
 		c.checkBalances(name, d)
 		c.checkClosing(name, d)
 		c.checkBaits(name, d)
 		c.checkProgress(name, d)
 	}
 	c.checkDoubts()
+	c.checkDenials()
 	return c.report, nil
 }
 
@@ -92,9 +103,13 @@ func (c *checker) take(event record.Event) error {
 	}
 	switch event.Kind {
 	case record.Layout:
-		c.members, c.began = event.Members, event.Began
+		c.layouts, c.began = append(c.layouts, event), event.Began
 	case record.Dataset:
-		c.datasets[name] = &dataset{limit: event.Cap}
+		c.datasets[name] = &dataset{limit: event.Cap, limits: map[string]record.Event{}}
+	case record.Revocation:
+		c.takeRevocation(event)
+	case record.Limit:
+		d.limits[event.Analyst] = event
 	case record.Load:
 		d.loads = append(d.loads, event)
 		c.report.Counts["loads"]++

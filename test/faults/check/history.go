@@ -13,30 +13,35 @@ import (
 	"ration/test/faults/record"
 )
 
-// The states that a reply can show a job in. The last two are not the API's names.
+// The states that a reply can show a job in. The last three are not the API's names.
 const (
 	answered  = "answered"
 	waiting   = "waiting"
 	cancelled = "cancelled"
 	expired   = "expired"
 	refused   = "refused"
+	limited   = "limited"  // refused for the analyst's limit
 	absent    = "absent"   // there is no such job
 	unloaded  = "unloaded" // the node does not know of the job's data
 )
 
 type job struct {
 	name    string
+	analyst string
 	request *record.Request // the first that was sent under the ID
 	sent    time.Duration   // when that first began
 	// cancelledAt is when the first DELETE began, and calmReply whether a definite reply came after the calm.
 	cancelledAt time.Duration
 	calmReply   bool
 	sightings   []sighting
+	tokens      map[int]time.Duration // when each was first sent with the request
 
 	answer *answer
 	digest [sha256.Size]byte // of the whole reply that gave answer
 	// final is the first sighting to end that showed a final state.
 	final sighting
+	// The job's home decided it after openAt, and before decidedBy.
+	openAt, decidedBy time.Duration
 }
 
 type sighting struct {
@@ -50,24 +55,28 @@ func (s sighting) String() string {
 }
 
 func (s sighting) isFinal() bool {
-	return s.state == answered || s.state == cancelled || s.state == expired || s.state == refused
+	return s.state == answered || s.state == cancelled || s.state == expired || s.state == refused || s.state == limited
 }
 
 func (c *checker) takeExchange(event record.Event) {
 	key := [2]string{event.Analyst, event.ID}
 	j := c.jobs[key]
 	if j == nil {
-		j = &job{name: event.Analyst + "/" + event.ID, sent: never, cancelledAt: never}
+		j = &job{name: event.Analyst + "/" + event.ID, analyst: event.Analyst, sent: never, cancelledAt: never}
+		j.tokens = map[int]time.Duration{}
 		c.jobs[key] = j
 	}
 	c.report.Counts["requests"]++
 	open := event.Status == 0 || event.Status == http.StatusTooManyRequests || event.Status == http.StatusServiceUnavailable
+	c.takeToken(event, open)
+	open = open || event.Status == http.StatusUnauthorized // an earlier try may have been charged
 	switch {
 	case event.Method == http.MethodDelete:
 		j.cancelledAt = min(j.cancelledAt, event.Start)
 	case event.Request == nil:
 	case j.request == nil || *j.request == *event.Request:
 		j.request, j.sent = event.Request, min(j.sent, event.Start)
+		j.tokens[event.Token] = min(cmp.Or(j.tokens[event.Token], never), event.Start)
 	case event.Status == http.StatusConflict:
 		c.report.Counts["conflicts refused"]++
 		return
@@ -116,6 +125,8 @@ func stateOf(event record.Event) string {
 		status == http.StatusGone && (reply.State == cancelled || reply.State == expired),
 		status == http.StatusUnprocessableEntity && reply.State == refused && code == "budget_exhausted":
 		return reply.State
+	case status == http.StatusUnprocessableEntity && reply.State == refused && code == "over_limit":
+		return limited
 	}
 	return ""
 }
@@ -125,8 +136,11 @@ func (c *checker) checkHistory(j *job, d *dataset) {
 	c.report.Counts["jobs"]++
 	slices.SortFunc(j.sightings, func(a, b sighting) int { return cmp.Compare(a.end, b.end) })
 	stored, waited := sighting{end: never}, false
-	j.final.end = never
+	j.final.end, j.openAt = never, j.sent
 	for _, s := range j.sightings {
+		if s.state == waiting || s.state == absent {
+			j.openAt = max(j.openAt, s.start)
+		}
 		switch {
 		case s.isFinal() && j.final.end == never:
 			j.final = s
@@ -145,6 +159,7 @@ func (c *checker) checkHistory(j *job, d *dataset) {
 			c.checkMajority(j, s)
 		}
 	}
+	j.openAt, j.decidedBy = min(j.openAt, j.final.end), j.final.end
 	c.report.Counts[cmp.Or(j.final.state, "never stored")]++
 	if waited && j.final.state == answered {
 		c.report.Counts["answered after waiting"]++
@@ -153,6 +168,8 @@ func (c *checker) checkHistory(j *job, d *dataset) {
 	switch {
 	case !j.calmReply || waited && j.final.end == never:
 		c.violate("unresolved", "%s has no outcome after the faults ended: %v", j.name, j.sightings)
+	case j.final.state == cancelled && j.cancelledAt > j.final.end && c.mayHaveLostToken(j):
+		c.report.Counts["cancelled by a revocation"]++
 	case j.final.state == cancelled && j.cancelledAt > j.final.end:
 		c.violate("ended_early", "%s was %v, and nobody had cancelled it", j.name, j.final)
 	case j.final.state == expired && j.final.end < j.sent+patience-clockSlack:
@@ -175,20 +192,33 @@ func (c *checker) checkMajority(j *job, s sighting) {
 			continue
 		}
 		c.report.Counts["replies within a split"]++
-		side := slices.Contains(split.Nodes, s.node)
+		side, layouts := slices.Contains(split.Nodes, s.node), c.layoutsDuring(j.sent, s.end)
 		for day := days.First; day <= days.Last; day++ {
-			shard, beside := record.Shard(day, len(c.members)), 0
-			for _, member := range c.members[shard] {
-				if slices.Contains(split.Nodes, member) == side {
-					beside++
+			shard, beside := record.Shard(day, len(layouts[0].Members)), map[int]bool{}
+			// A shard that is moving may have any mix of its old and new members.
+			for _, layout := range layouts {
+				for _, member := range layout.Members[shard] {
+					if slices.Contains(split.Nodes, member) == side {
+						beside[member] = true
+					}
 				}
 			}
-			if 2*beside <= len(c.members[shard]) {
+			if 2*len(beside) <= len(layouts[0].Members[shard]) {
 				c.violate("minority_granted", "%s was %v while %v were cut off, without a majority of shard %d", j.name, s, split.Nodes, shard)
 				break
 			}
 		}
 	}
+}
+
+// layoutsDuring returns the layouts that the shards had, or were moving to, between two moments.
+func (c *checker) layoutsDuring(from, to time.Duration) (layouts []record.Event) {
+	for i, layout := range c.layouts {
+		if layout.Start <= to && (i+1 == len(c.layouts) || from <= c.layouts[i+1].End) {
+			layouts = append(layouts, layout)
+		}
+	}
+	return layouts
 }
 
 // checkProgress is promise 5: five minutes into the calm, no job that fits still waits.

@@ -81,7 +81,11 @@ func (c *checker) lacksMajority(moment time.Duration) bool {
 			disturbed[node] = disturbed[node] || fault.Start <= moment && moment <= fault.End
 		}
 	}
-	return slices.ContainsFunc(c.members, func(members []int) bool {
+	var groups [][]int
+	for _, layout := range c.layoutsDuring(moment, moment) {
+		groups = append(groups, layout.Members...)
+	}
+	return slices.ContainsFunc(groups, func(members []int) bool {
 		return 2*len(slices.DeleteFunc(slices.Clone(members), func(node int) bool { return disturbed[node] })) <= len(members)
 	})
 }

@@ -25,10 +25,11 @@ import (
 
 const loopback = "127.0.0.1"
 
-// Options describe a cluster. It uses two ports for each node, from Port up.
+// Options describe a cluster. It uses two ports for each node and spare, from Port up.
 type Options struct {
 	Binary, Dir                   string
 	Nodes, Shards, Replicas, Port int
+	Spares                        int // how many nodes can be added
 }
 
 // Cluster is nodes that reach each other only through proxies. They are named by
@@ -43,6 +44,12 @@ type Cluster struct {
 	network   network
 	processes []*process // by ID; nil while stopped
 	stop      context.CancelFunc
+
+	present   []int            // the nodes that run, or will again
+	used      int              // the highest ID so far
+	installed []folder         // each configuration as it was first written, by ID
+	proxies   []map[int]string // the addresses that each node dials, by ID
+	vacancies []func()         // each frees the ports of a node that is not present, by ID
 }
 
 type process struct {
@@ -54,24 +61,34 @@ type process struct {
 // Start configures a cluster as an operator would, and starts its nodes.
 func Start(options Options, log *record.Writer) (*Cluster, error) {
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Cluster{Options: options, log: log, network: newNetwork(options.Nodes), processes: make([]*process, options.Nodes+1), stop: stop}
+	most := options.Nodes + options.Spares
+	c := &Cluster{
+		Options: options, log: log, network: newNetwork(most), processes: make([]*process, most+1), stop: stop,
+		used: options.Nodes, installed: make([]folder, most+1), proxies: make([]map[int]string, most+1),
+		vacancies: make([]func(), most+1),
+	}
 	command := exec.Command(c.Binary, "init", "--json", "--dir", c.Dir, "--shards", strconv.Itoa(c.Shards), "--replicas", strconv.Itoa(c.Replicas))
-	for _, node := range c.Others() {
-		command.Args, c.URLs = append(command.Args, c.address(node, 0)), append(c.URLs, "http://"+c.address(node, 0))
+	for node := 1; node <= most; node++ {
+		c.URLs = append(c.URLs, "http://"+c.address(node, 0))
+		if node <= c.Nodes {
+			command.Args, c.present = append(command.Args, c.address(node, 0)), append(c.present, node)
+		} else {
+			c.vacate(node)
+		}
 	}
 	command.Stderr = os.Stderr
 	output, err := command.Output()
 	var made struct {
 		Token string `json:"admin_token"`
 	}
-	err = errors.Join(err, json.Unmarshal(output, &made))
+	err = errors.Join(err, json.Unmarshal(output, &made), c.openProxies(ctx))
 	for _, node := range c.Others() {
 		if err == nil {
-			err = c.configure(ctx, node)
+			err = c.configure(node)
 		}
 	}
 	if err != nil {
-		stop()
+		c.Close()
 		return nil, err
 	}
 	c.Token = made.Token
@@ -89,17 +106,30 @@ func (c *Cluster) path(folder string, node int) string {
 	return filepath.Join(c.Dir, folder, fmt.Sprint("node", node))
 }
 
-func (c *Cluster) configure(ctx context.Context, node int) error {
+// openProxies covers the spares too, since a node reads its peers' addresses only when it starts.
+func (c *Cluster) openProxies(ctx context.Context) error {
+	for node := 1; node <= len(c.URLs); node++ {
+		c.proxies[node] = map[int]string{}
+		for peer := 1; peer <= len(c.URLs); peer++ {
+			if peer == node {
+				continue
+			}
+			address, err := c.network.proxy(ctx, node, peer, c.address(peer, 1))
+			if err != nil {
+				return err
+			}
+			c.proxies[node][peer] = address
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) configure(node int) error {
 	path := filepath.Join(c.path("config", node), "node.yaml")
 	text, err := os.ReadFile(path)
-	settings, peers := map[string]any{}, map[int]string{}
+	settings, peers := map[string]any{}, c.proxies[node]
 	if err := errors.Join(err, yaml.Unmarshal(text, &settings)); err != nil {
 		return err
-	}
-	for _, peer := range c.Others(node) {
-		if peers[peer], err = c.network.proxy(ctx, node, peer, c.address(peer, 1)); err != nil {
-			return err
-		}
 	}
 	settings["peers"], settings["url"], settings["data_dir"] = peers, c.URLs[node-1], filepath.Join("..", "..", "data", fmt.Sprint("node", node))
 	delete(settings, "tls_certificate")
@@ -107,12 +137,14 @@ func (c *Cluster) configure(ctx context.Context, node int) error {
 	if text, err = yaml.Marshal(settings); err != nil {
 		return err
 	}
-	return os.WriteFile(path, text, 0o600)
+	err = os.WriteFile(path, text, 0o600)
+	c.installed[node] = c.readConfiguration(node)
+	return err
 }
 
 // Others returns every node but these.
 func (c *Cluster) Others(nodes ...int) (others []int) {
-	for node := 1; node <= c.Nodes; node++ {
+	for _, node := range c.present {
 		if !slices.Contains(nodes, node) {
 			others = append(others, node)
 		}
@@ -124,6 +156,11 @@ func (c *Cluster) Others(nodes ...int) (others []int) {
 func (c *Cluster) Close() {
 	c.Kill(c.Others()...)
 	c.stop()
+	for _, free := range c.vacancies {
+		if free != nil {
+			free()
+		}
+	}
 }
 
 // Restart starts stopped nodes, and does not wait for them to serve.

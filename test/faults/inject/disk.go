@@ -16,12 +16,39 @@ const blockSuffix = ".block"
 // Empty deletes a stopped node's data.
 func (c *Cluster) Empty(node int) { c.log.Fail(os.RemoveAll(c.path("data", node))) }
 
-// Copy copies a stopped node's data. Calling restore, while it is stopped, puts
-// the copy in place of its data, and with wholeMachine its high-water mark too.
+// folder is the content of files, by name.
+type folder map[string][]byte
+
+func (c *Cluster) readConfiguration(node int) folder {
+	files := folder{}
+	entries, err := os.ReadDir(c.path("config", node))
+	c.log.Fail(err)
+	for _, entry := range entries {
+		files[entry.Name()], err = os.ReadFile(filepath.Join(c.path("config", node), entry.Name()))
+		c.log.Fail(err)
+	}
+	return files
+}
+
+func (c *Cluster) replaceConfiguration(node int, files folder) {
+	c.log.Fail(errors.Join(os.RemoveAll(c.path("config", node)), os.Mkdir(c.path("config", node), 0o700)))
+	for name, content := range files {
+		c.log.Fail(os.WriteFile(filepath.Join(c.path("config", node), name), content, 0o600))
+	}
+}
+
+// Reinstall leaves a stopped node with no data and no marks, and its configuration as it was first written.
+func (c *Cluster) Reinstall(node int) {
+	c.Empty(node)
+	c.replaceConfiguration(node, c.installed[node])
+}
+
+// Copy copies a stopped node's machine. Calling restore, while it is stopped, puts the
+// copy in place of its data, and with wholeMachine of its configuration and marks too.
 func (c *Cluster) Copy(node int) (restore func(wholeMachine bool)) {
-	data, saved, markFile := c.path("data", node), c.path("copy", node), filepath.Join(c.path("config", node), "mark")
-	mark, err := os.ReadFile(markFile)
-	c.log.Fail(errors.Join(err, os.MkdirAll(saved, 0o700)))
+	data, configuration := c.path("data", node), c.readConfiguration(node)
+	saved, err := os.MkdirTemp(c.Dir, "copy")
+	c.log.Fail(err)
 	for _, path := range c.files(node, "") {
 		target := filepath.Join(saved, path[len(data):])
 		if err = os.MkdirAll(filepath.Dir(target), 0o700); err == nil && filepath.Ext(path) == blockSuffix {
@@ -35,7 +62,7 @@ func (c *Cluster) Copy(node int) (restore func(wholeMachine bool)) {
 		c.Empty(node)
 		c.log.Fail(os.Rename(saved, data))
 		if wholeMachine {
-			c.log.Fail(os.WriteFile(markFile, mark, 0o600))
+			c.replaceConfiguration(node, configuration)
 		}
 	}
 }
@@ -44,7 +71,27 @@ func (c *Cluster) Copy(node int) (restore func(wholeMachine bool)) {
 // or catalog files, and says which.
 func (c *Cluster) Damage(node int) string {
 	folders := []string{"catalog", "replica/current/log", "replica/current/log", "replica/current/state", "replica/current/state"}
-	files := slices.DeleteFunc(c.files(node, folders[rand.N(len(folders))]), func(path string) bool {
+	return c.damageOneOf(c.files(node, pick(folders)))
+}
+
+// DamageAnswers does the same to a file of its answers or of their index, or deletes many of those.
+func (c *Cluster) DamageAnswers(node int) string {
+	all := filepath.Join(c.path("data", node), "answers")
+	records, err := filepath.Glob(filepath.Join(all, "*.answers"))
+	c.log.Fail(err)
+	switch rand.N(6) {
+	case 0:
+		lost := pick([]string{all, filepath.Join(all, "index")})
+		c.log.Fail(os.RemoveAll(lost))
+		return "deleted " + lost
+	case 1, 2:
+		return c.damageOneOf(c.files(node, "answers/index"))
+	}
+	return c.damageOneOf(records)
+}
+
+func (c *Cluster) damageOneOf(paths []string) string {
+	files := slices.DeleteFunc(paths, func(path string) bool {
 		info, err := os.Stat(path)
 		return err != nil || info.Size() == 0
 	})

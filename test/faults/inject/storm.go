@@ -65,6 +65,17 @@ var faults = []fault{
 	{name: "old disk", losesData: true, inject: func(s *storm, node int, _ *record.Event) { s.rollBack(node, false) }},
 	// Only its peers can notice this one, so they must be there.
 	{name: "old machine", losesData: true, alone: true, inject: func(s *storm, node int, _ *record.Event) { s.rollBack(node, true) }},
+	{name: "machine of long ago", losesData: true, alone: true, inject: (*storm).restoreSnapshot},
+	{name: "reinstall", losesData: true, inject: func(s *storm, node int, _ *record.Event) {
+		s.Kill(node)
+		s.Reinstall(node)
+		s.Restart(node)
+	}},
+	{name: "damaged answers", losesData: true, inject: func(s *storm, node int, event *record.Event) {
+		s.Kill(node)
+		event.Error = s.DamageAnswers(node)
+		s.Restart(node)
+	}},
 	{name: "damaged disk", losesData: true, inject: func(s *storm, node int, event *record.Event) {
 		s.Kill(node)
 		event.Error = s.Damage(node)
@@ -86,39 +97,52 @@ type storm struct {
 	crowd *traffic.Crowd
 	// excused is how often each node may have given its replicas up, by ID.
 	excused []int
+	// restore takes the machine of snapshotOf back to before some episodes.
+	restore    func(wholeMachine bool)
+	snapshotOf int
+	replaced   []string // the blocks that abandoned jobs pinned
 }
 
 // Storm injects overlapping faults until ctx ends, and undoes them all. Most are
 // aimed at the newest shard's leader, which is also the scheduler.
 func (c *Cluster) Storm(ctx context.Context, crowd *traffic.Crowd) {
-	s := &storm{c, crowd, make([]int, c.Nodes+1)}
+	s := &storm{Cluster: c, crowd: crowd, excused: make([]int, len(c.processes))}
 	defer s.checkHonestRestarts()
 	for traffic.Sleep(ctx, rand.N(time.Second)) {
 		status, err := crowd.Admin.Status(ctx)
 		if err != nil {
 			continue
 		}
-		if rand.N(5) == 0 {
+		if !slices.Contains(s.present, s.snapshotOf) {
+			s.takeSnapshot()
+		}
+		switch {
+		case rand.N(5) == 0:
 			s.ambush(status.Shards[crowd.BaitShard()])
-		} else if err := s.episode(status); err != nil {
+		case rand.N(3) == 0:
+			err = s.undertake()
+		default:
+			err = s.episode(status, undertaking{})
+		}
+		if err != nil {
 			s.log.Fail(err)
 			return
 		}
 	}
+	s.log.Fail(s.awaitDeletion())
 }
 
-// episode injects up to three faults, each into its own node.
-func (s *storm) episode(status client.Status) (err error) {
+// episode injects up to three faults, each into its own node, beside what is under way.
+func (s *storm) episode(status client.Status, beside undertaking) (err error) {
 	var running, recovering sync.WaitGroup
-	var struck []int
-	calm, lost := make(chan struct{}), false
-	for i := range 1 + rand.N(min(3, s.Nodes)) {
+	calm, struck, lost := make(chan struct{}), slices.Clone(beside.struck), beside.losesData
+	for i := range 1 + rand.N(min(3, len(s.Others(struck...)))) {
 		f := pick(faults)
-		if f.alone && i > 0 || f.losesData && lost {
+		if f.alone && (i > 0 || len(struck) > 0) || f.losesData && (lost || f.alone && beside.name != "") {
 			continue
 		}
 		node := pick([]int{leaderOf(status.Shards[s.crowd.NewestShard()]), leaderOf(status.Shards[s.crowd.NewestShard()]), leaderOf(status.Catalog), pick(s.Others())})
-		if slices.Contains(struck, node) {
+		if !slices.Contains(s.Others(struck...), node) {
 			node = pick(s.Others(struck...))
 		}
 		if f.alone && f.losesData {
@@ -137,7 +161,7 @@ func (s *storm) episode(status client.Status) (err error) {
 			if running.Done(); f.losesData {
 				<-calm
 				_, err = s.crowd.AwaitHealthy(context.Background())
-				s.excused[node] = s.timesSetAside(node)
+				s.excused[event.Nodes[0]] = s.timesSetAside(event.Nodes[0])
 			}
 			s.log.Add(event)
 		})
@@ -213,6 +237,23 @@ func (s *storm) rollBack(node int, wholeMachine bool) {
 	s.endure(func() { s.Kill(node) })
 	restore(wholeMachine)
 	s.Restart(node)
+}
+
+func (s *storm) takeSnapshot() {
+	s.snapshotOf = pick(s.Others())
+	event := record.Event{Kind: record.Fault, Start: s.log.Now(), Name: "kill", Nodes: []int{s.snapshotOf}}
+	s.Kill(s.snapshotOf)
+	s.restore = s.Copy(s.snapshotOf)
+	s.Restart(s.snapshotOf)
+	s.log.Add(event)
+}
+
+func (s *storm) restoreSnapshot(_ int, event *record.Event) {
+	event.Nodes = []int{s.snapshotOf}
+	s.Kill(s.snapshotOf)
+	s.restore(true)
+	s.Restart(s.snapshotOf)
+	s.snapshotOf = 0
 }
 
 // endure lets a fault last: mostly around an election's time, and now and then past every timeout.

@@ -30,10 +30,10 @@ type Kind string
 
 // The kinds of event.
 const (
-	Layout  Kind = "layout"  // Members and Began
+	Layout  Kind = "layout"  // Began, and the Members that the shards moved to from Start to End
 	Dataset Kind = "dataset" // Dataset and Cap
 	Load    Kind = "load"    // Dataset, Days, Generation, and Ready or Error
-	Job     Kind = "job"     // a request about Analyst's job ID; a PUT has Request
+	Job     Kind = "job"     // a request about Analyst's job ID, with Token; a PUT has Request
 	Balance Kind = "balance" // a read of Dataset's budget
 	Closing Kind = "closing" // the same, once every job is resolved
 	Holds   Kind = "holds"   // a read of the holds in doubt
@@ -42,6 +42,12 @@ const (
 	Split   Kind = "split"   // no byte passed between Nodes and the rest
 	Calm    Kind = "calm"    // faults and traffic have stopped
 	Problem Kind = "problem" // Error is a failure that leaves no other trace
+
+	// Revocation is one try at revoking Analyst's tokens up to Token. A DELETE names no
+	// token, so one that is held up on its way may revoke later ones too.
+	Revocation Kind = "revocation"
+	// Limit gave Analyst their only limit on Dataset, which is Cap. Without Error it was confirmed.
+	Limit Kind = "limit"
 )
 
 // Event is something that lasted from Start to End, counted from the start of the run.
@@ -57,6 +63,7 @@ type Event struct {
 	Error  string          `json:"error,omitempty"`
 
 	Analyst string   `json:"analyst,omitempty"`
+	Token   int      `json:"token,omitempty"` // counts the analyst's tokens from 0
 	ID      string   `json:"id,omitempty"`
 	Request *Request `json:"request,omitempty"`
 

@@ -63,6 +63,11 @@ func (c *Crowd) Run(ctx context.Context, jobsPerSecond float64) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { c.steward(ctx) })
+	running.Go(func() { c.revise(ctx) })
+	for visitor := Analysts; visitor < Analysts+visitors; visitor++ {
+		running.Go(func() { c.revoke(ctx, visitor) })
+		running.Go(func() { c.limit(ctx, visitor) })
+	}
 	running.Go(func() {
 		for Sleep(ctx, 150*time.Millisecond) {
 			running.Go(c.look)
@@ -79,6 +84,9 @@ func (c *Crowd) Run(ctx context.Context, jobsPerSecond float64) {
 			select {
 			case places <- struct{}{}:
 				running.Go(func() { c.runJob(); <-places })
+				if chance(visitPercent) {
+					running.Go(c.visit)
+				}
 			default: // these clients never come
 			}
 		}
@@ -87,13 +95,21 @@ func (c *Crowd) Run(ctx context.Context, jobsPerSecond float64) {
 
 func (c *Crowd) runJob() {
 	era := c.era.Load()
+	request, analyst := c.anyRequest(era), rand.N(1+rand.N(1+rand.N(Analysts)))
+	status := c.NewJob(analyst, request).live()
+	if request.Dataset == era.Name && era == c.era.Load() && status != http.StatusOK && !Unknown(status) {
+		c.turnedAway.Add(1)
+	}
+}
+
+func (c *Crowd) anyRequest(era *Dataset) record.Request {
 	dataset, width := era, [...]int{1, 7, 7, 7, 7, 7, 30, 30, 90, eraDays}[rand.N(10)]
 	switch n := rand.N(100); {
 	case n < 5:
 		dataset, width = c.archive, [...]int{365, threeYears}[n%2]
 	case n < 8:
 		all := c.allDatasets()
-		if old := all[rand.N(len(all))]; old != c.bait {
+		if old := all[rand.N(len(all))]; old != c.bait && !old.abandoned {
 			dataset = old
 		}
 	}
@@ -108,10 +124,7 @@ func (c *Crowd) runJob() {
 	if chance(1) {
 		request.Cost *= 20
 	}
-	analyst := rand.N(1 + rand.N(1+rand.N(Analysts)))
-	if status := c.NewJob(analyst, request).live(); dataset == era && era == c.era.Load() && status != http.StatusOK && !Unknown(status) {
-		c.turnedAway.Add(1)
-	}
+	return request
 }
 
 // look reads a balance or the holds in doubt.

@@ -30,6 +30,8 @@ const LargestCap = 1e6 * record.Unit
 // Dataset holds the rows that record.Cell gives.
 type Dataset struct {
 	Name string
+	// abandoned is set if it is only for clients that never return.
+	abandoned bool
 
 	// Guarded by the session's mutex.
 	days client.Range // that are known to be loaded
@@ -40,7 +42,11 @@ type Dataset struct {
 
 // NewDataset creates a dataset and loads its first days. Unlock is "paced" or "immediate".
 func (s *Session) NewDataset(ctx context.Context, limit client.Rho, unlock string, days client.Range) (*Dataset, error) {
-	d := &Dataset{Name: fmt.Sprint(s.prefix, "_", s.log.Now().Microseconds()), days: days}
+	return s.create(ctx, &Dataset{days: days}, limit, unlock)
+}
+
+func (s *Session) create(ctx context.Context, d *Dataset, limit client.Rho, unlock string) (*Dataset, error) {
+	d.Name = fmt.Sprint(s.prefix, "_", s.log.Now().Nanoseconds())
 	path := filepath.Join(s.dir, d.Name+".yaml")
 	defer os.Remove(path)
 	if err := os.WriteFile(path, fmt.Appendf(nil, schemaText, d.Name, limit, unlock, record.MaxAmount), 0o600); err != nil {
@@ -53,7 +59,7 @@ func (s *Session) NewDataset(ctx context.Context, limit client.Rho, unlock strin
 	if err := Persist(ctx, func() error { _, err := s.Admin.CreateDataset(ctx, schema); return err }); err != nil {
 		return nil, err
 	}
-	if err := s.load(ctx, d, days, 0, &record.Event{Kind: record.Dataset, Dataset: d.Name, Cap: limit}); err != nil {
+	if err := s.load(ctx, d, d.days, 0, &record.Event{Kind: record.Dataset, Dataset: d.Name, Cap: limit}); err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ration/test/faults/record"
@@ -13,19 +14,23 @@ import (
 // Job is a request under one analyst's ID.
 type Job struct {
 	session *Session
-	analyst int
+	analyst *analyst
 	id      string
 	request record.Request
+	token   atomic.Int32 // which of the analyst's its clients send
 }
 
 // NewJob names a job of one of the Analysts, and sends nothing yet.
 func (s *Session) NewJob(analyst int, request record.Request) *Job {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	job := &Job{s, analyst, fmt.Sprint("j", len(s.jobs)), request}
+	job := &Job{session: s, analyst: s.analysts[analyst], id: fmt.Sprint("j", len(s.jobs)), request: request}
+	job.useNewestToken()
 	s.jobs = append(s.jobs, job)
 	return job
 }
+
+func (j *Job) useNewestToken() { j.token.Store(int32(j.analyst.newestToken())) }
 
 // Put submits or retries the job through a node, once.
 func (j *Job) Put(node int, wait time.Duration) record.Event {
@@ -43,7 +48,7 @@ func (j *Job) Cancel(node int) record.Event {
 }
 
 func (j *Job) ask(method string, node int, request *record.Request, wait, timeout time.Duration) record.Event {
-	analyst, path := j.session.analysts[j.analyst], "/v1/jobs/"+j.id
+	token, path := int(j.token.Load()), "/v1/jobs/"+j.id
 	if wait > 0 {
 		path += fmt.Sprint("?wait=", wait.Seconds())
 	}
@@ -51,8 +56,10 @@ func (j *Job) ask(method string, node int, request *record.Request, wait, timeou
 	if request != nil {
 		body = request.Body()
 	}
-	event := record.Event{Kind: record.Job, Node: node, Method: method, Analyst: analyst.Name, ID: j.id, Request: request}
-	return j.session.exchange(event, analyst.Token, path, body, timeout)
+	event := record.Event{
+		Kind: record.Job, Node: node, Method: method, Analyst: j.analyst.name, Token: token, ID: j.id, Request: request,
+	}
+	return j.session.exchange(event, j.analyst.token(token), path, body, timeout)
 }
 
 // Unknown reports whether a status leaves the outcome open.
@@ -85,6 +92,14 @@ func (j *Job) live() (status int) {
 	for pause := 10 * time.Millisecond; Unknown(status) && pause < 3*time.Second && chance(90); pause *= 3 {
 		time.Sleep(rand.N(pause))
 		status = j.Put(node(), 0).Status
+	}
+
+	if status == http.StatusUnauthorized && chance(50) {
+		j.useNewestToken()
+		status = j.Put(node(), 0).Status
+	}
+	if status == http.StatusOK && chance(3) { // which is mostly before the answer is stored
+		j.session.throughEach(func(node int) { j.Put(node, 0) })
 	}
 
 	if status == http.StatusAccepted && chance(50) {

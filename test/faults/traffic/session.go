@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ration/client"
@@ -23,8 +24,10 @@ import (
 )
 
 const (
-	// Analysts is how many users send jobs.
+	// Analysts is how many users send jobs with one token throughout.
 	Analysts = 12
+	// visitors is how many more have their tokens revoked and their spend limited.
+	visitors = 4
 	// replyTimeout outlasts a node's own patience with a shard that has no majority.
 	replyTimeout = 6 * time.Second
 	// progressTimeout is what promise 5 allows.
@@ -34,6 +37,7 @@ const (
 // Target is a running cluster. Node i+1 is at URLs[i].
 type Target struct {
 	URLs    []string
+	Spares  int // how many of the last URLs are for nodes that are yet to be added
 	RootCAs *x509.CertPool
 	Token   string // with every role
 }
@@ -46,9 +50,10 @@ type Session struct {
 	dir      string
 	log      *record.Writer
 	http     *http.Client
-	prefix   string // of the names that it makes, so that runs can share a cluster
-	analysts []client.Credential
+	prefix   string     // of the names that it makes, so that runs can share a cluster
+	analysts []*analyst // the visitors are last
 	shards   int
+	nodes    atomic.Pointer[[]int] // that clients know of
 
 	mutex    sync.Mutex
 	datasets []*Dataset
@@ -68,20 +73,33 @@ func Open(ctx context.Context, target Target, dir string, log *record.Writer) (*
 	if err != nil {
 		return nil, err
 	}
-	layout := record.Event{Kind: record.Layout, Began: log.Began}
-	for _, shard := range status.Shards {
-		layout.Members = append(layout.Members, Members(shard))
+	var nodes []int
+	for i := range len(target.URLs) - target.Spares {
+		nodes = append(nodes, i+1)
 	}
-	log.Add(layout)
+	s.UseNodes(nodes)
+	s.RecordLayout(0, status)
 	s.shards = len(status.Shards)
-	for i := range Analysts {
+	for i := range Analysts + visitors {
 		credential, err := admin.AddUser(ctx, client.NewUser{Name: fmt.Sprint(s.prefix, "-", i), Roles: []string{"analyst"}})
 		if err != nil {
 			return nil, err
 		}
-		s.analysts = append(s.analysts, credential)
+		s.analysts = append(s.analysts, &analyst{name: credential.Name, tokens: []string{credential.Token}})
 	}
 	return s, nil
+}
+
+// UseNodes tells the clients which nodes there are.
+func (s *Session) UseNodes(nodes []int) { s.nodes.Store(new(slices.Clone(nodes))) }
+
+// RecordLayout records where a healthy cluster has its shards, which began to move there at start.
+func (s *Session) RecordLayout(start time.Duration, status client.Status) {
+	layout := record.Event{Kind: record.Layout, Start: start, Began: s.log.Began}
+	for _, shard := range status.Shards {
+		layout.Members = append(layout.Members, Members(shard))
+	}
+	s.log.Add(layout)
 }
 
 // Members returns the nodes that a group belongs on, its preferred leader first.
@@ -131,7 +149,19 @@ func Sleep(ctx context.Context, pause time.Duration) bool {
 	}
 }
 
-func (s *Session) anyNode() int { return 1 + rand.N(len(s.target.URLs)) }
+func (s *Session) anyNode() int {
+	nodes := *s.nodes.Load()
+	return nodes[rand.N(len(nodes))]
+}
+
+// throughEach uses every node at once, and waits for them all.
+func (s *Session) throughEach(use func(node int)) {
+	var running sync.WaitGroup
+	for _, node := range *s.nodes.Load() {
+		running.Go(func() { use(node) })
+	}
+	running.Wait()
+}
 
 // exchange sends event.Method to event.Node once, and records what comes of it.
 func (s *Session) exchange(event record.Event, token, path string, body []byte, timeout time.Duration) record.Event {

@@ -23,7 +23,15 @@ func (s *Session) Settle(ctx context.Context) error {
 	if _, err := s.AwaitHealthy(ctx); err != nil {
 		return err
 	}
-	read := func(job *Job) record.Event { return job.Get(s.anyNode(), 0) }
+	for _, visitor := range s.analysts[Analysts:] {
+		if err := s.issue(ctx, visitor); err != nil {
+			return err
+		}
+	}
+	read := func(job *Job) record.Event {
+		job.useNewestToken()
+		return job.Get(s.anyNode(), 0)
+	}
 	byStatus, err := askEach(ctx, s.jobs, read)
 	if err != nil {
 		return err

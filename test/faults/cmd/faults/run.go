@@ -23,11 +23,14 @@ var shapes = []inject.Options{
 	{Nodes: 7, Shards: 6, Replicas: 3},
 }
 
+// spares is how many nodes can be added to a cluster in its round.
+const spares = 3
+
 func newRun(s *settings) *cobra.Command {
 	command := &cobra.Command{Use: "faults", Short: "Run local clusters under traffic and random faults, and check the promises", Args: cobra.NoArgs}
 	rounds := command.Flags().Int("rounds", 1, "how many clusters to run in all")
 	parallel := command.Flags().Int("parallel", 1, "how many to run side by side")
-	port := command.Flags().Int("port", 10800, "the first port; each node that runs takes two")
+	port := command.Flags().Int("port", 10800, "the first port; a cluster takes two for each node, and six more")
 	shape := command.Flags().IntSlice("shape", nil, "`nodes,shards,replicas` of every cluster (default: four small shapes in turn)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if len(*shape) == 3 {
@@ -38,13 +41,14 @@ func newRun(s *settings) *cobra.Command {
 		}
 		ports := make(chan int, max(1, *parallel))
 		for lane := range cap(ports) {
-			ports <- *port + lane*2*shapes[len(shapes)-1].Nodes
+			ports <- *port + lane*2*(shapes[len(shapes)-1].Nodes+spares)
 		}
 		var mutex sync.Mutex
 		var running errgroup.Group
 		total := check.Sum()
 		for round := 0; round < *rounds && command.Context().Err() == nil; round++ {
 			options := shapes[round%len(shapes)]
+			options.Spares = spares
 			options.Binary, options.Dir, options.Port = s.binary, filepath.Join(s.dir, fmt.Sprint("round", round+1)), <-ports
 			running.Go(func() error {
 				err := faults.Local(command.Context(), options, s.load)
