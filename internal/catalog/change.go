@@ -134,7 +134,7 @@ func (c *Catalog) change(ctx context.Context, actor string, entry *catalogpb.Ent
 
 // commit returns once the entry is committed and every reachable node would act on it.
 func (c *Catalog) commit(ctx context.Context, actor string, entry *catalogpb.Entry) (version uint64, err error) {
-	entry.Actor, entry.UnixMillis = actor, time.Now().UnixMilli()
+	entry.Actor, entry.UnixMillis, entry.ActorRevokedAt = actor, time.Now().UnixMilli(), revokedAtOf(ctx)
 	if version, err = c.submit(ctx, entry, decideTimeout); err == nil {
 		c.publish(ctx, entry, version)
 	}

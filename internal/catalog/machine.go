@@ -82,6 +82,10 @@ func (m *machine) outcome(entry *catalogpb.Entry) []byte {
 		return encode(m.passBarrier(entry))
 	}
 	outcome := m.store.Get(outcomeKey(entry.Id))
+	if outcome == nil && m.view.hasRevokedActor(entry) {
+		// It is not kept: no late copy can succeed, and the same change with a valid token should.
+		return encode(&catalogpb.Outcome{Id: entry.Id, Code: ErrRevokedToken.Code, Message: ErrRevokedToken.Message})
+	}
 	if outcome == nil {
 		outcome = encode(m.decide(entry))
 		m.store.Set(outcomeKey(entry.Id), outcome)

@@ -113,6 +113,54 @@ func TestARevokedTokenSpendsNothingThroughANodeThatMissedIt(t *testing.T) {
 	w.wantSpent("0")
 }
 
+// A node that missed a revocation still proposes what the token asks for, when it is back.
+func TestARevokedTokenChangesNothingThroughANodeThatMissedIt(t *testing.T) {
+	w := newWard(t, 3, 1, 3, "paced")
+	eve, err := w.Admin.AddUser(t.Context(), client.NewUser{Name: "eve", Roles: []string{"operator", "steward"}})
+	clustertest.Must(t, err)
+	follower := w.Others(int(w.newestShard().Leader), int(w.status.Catalog.Leader))[0]
+	heal := w.Split(follower)
+	_, err = w.through(w.Others(follower)[0], w.Token).RevokeTokens(t.Context(), "eve")
+	clustertest.Must(t, err)
+
+	revoked := w.through(follower, eve.Token)
+	var requests sync.WaitGroup
+	for _, change := range []func() error{
+		func() error { _, err := revoked.AddToken(t.Context(), "eve", client.NewToken{}); return err },
+		func() error {
+			_, err := revoked.AddUser(t.Context(), client.NewUser{Name: "friend", Roles: []string{"operator"}})
+			return err
+		},
+		func() error { return revoked.UnlockEarly(t.Context(), "ward", w.today(), 1) },
+	} {
+		requests.Go(func() {
+			if change() == nil {
+				t.Error("a revoked token's change was confirmed")
+			}
+		})
+	}
+	time.Sleep(300 * time.Millisecond) // for the proposals to be on their way
+	heal()
+	requests.Wait()
+
+	// This change is proposed by the same node, after those.
+	clustertest.Await(t, func() error {
+		return w.through(follower, w.Token).UnlockEarly(t.Context(), "ward", w.today(), 0.5)
+	})
+	users, err := w.Admin.Users(t.Context())
+	clustertest.Must(t, err)
+	for _, user := range users {
+		if user.Name == "friend" || user.Name == "eve" && len(user.Tokens) > 0 {
+			t.Errorf("a revoked token made %+v", user)
+		}
+	}
+	budget, err := w.Admin.Budget(t.Context(), "ward", w.today())
+	clustertest.Must(t, err)
+	if block := budget.Blocks[0]; block.Unlocked == block.Cap {
+		t.Errorf("a revoked token unlocked %+v", block)
+	}
+}
+
 func TestAChangeThatAShardHasNotLoggedIsNotConfirmed(t *testing.T) {
 	w := newWard(t, 6, 1, 3, "immediate")
 	shard := traffic.Members(w.newestShard())

@@ -31,6 +31,9 @@ type Entry struct {
 	Actor string `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
 	// The proposer's clock. It is for the record and decides nothing.
 	UnixMillis int64 `protobuf:"varint,4,opt,name=unix_millis,json=unixMillis,proto3" json:"unix_millis,omitempty"`
+	// The actor's last revocation when their token was accepted. The change is refused
+	// if there has been another since. It is absent from the cluster's own changes.
+	ActorRevokedAt *uint64 `protobuf:"varint,30,opt,name=actor_revoked_at,json=actorRevokedAt,proto3,oneof" json:"actor_revoked_at,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*Entry_Found
@@ -105,6 +108,13 @@ func (x *Entry) GetActor() string {
 func (x *Entry) GetUnixMillis() int64 {
 	if x != nil {
 		return x.UnixMillis
+	}
+	return 0
+}
+
+func (x *Entry) GetActorRevokedAt() uint64 {
+	if x != nil && x.ActorRevokedAt != nil {
+		return *x.ActorRevokedAt
 	}
 	return 0
 }
@@ -1472,13 +1482,14 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x95\a\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xd9\a\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x1f\n" +
 	"\vunix_millis\x18\x04 \x01(\x03R\n" +
 	"unixMillis\x12-\n" +
+	"\x10actor_revoked_at\x18\x1e \x01(\x04H\x01R\x0eactorRevokedAt\x88\x01\x01\x12-\n" +
 	"\x05found\x18\x05 \x01(\v2\x15.ration.catalog.FoundH\x00R\x05found\x124\n" +
 	"\badd_user\x18\x06 \x01(\v2\x17.ration.catalog.AddUserH\x00R\aaddUser\x127\n" +
 	"\tadd_token\x18\a \x01(\v2\x18.ration.catalog.AddTokenH\x00R\baddToken\x12C\n" +
@@ -1495,7 +1506,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"rotate_key\x18\x10 \x01(\v2\x19.ration.catalog.RotateKeyH\x00R\trotateKey\x12O\n" +
 	"\x11renew_certificate\x18\x11 \x01(\v2 .ration.catalog.RenewCertificateH\x00R\x10renewCertificateB\b\n" +
-	"\x06change\"\x9d\x01\n" +
+	"\x06changeB\x13\n" +
+	"\x11_actor_revoked_at\"\x9d\x01\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x121\n" +

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
 	"ration/internal/server/admission"
 )
 
@@ -37,7 +38,7 @@ func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
 			arrival.Wait = max(arrival.Wait, c.wait)
 		}
 		if c.user != nil {
-			arrival.User = c.user.ID
+			arrival.User, c.ctx = c.user.ID, catalog.WithActor(c.ctx, c.user)
 		} else if request.ContentLength != 0 {
 			w.Header().Set("Connection", "close") // or the server would wait for the body before it replied
 		}

@@ -1,0 +1,35 @@
+package catalog
+
+import (
+	"context"
+
+	"ration/internal/catalog/catalogpb"
+)
+
+// The node that accepts a token may have missed its revocation, and a proposal may be
+// long on its way. So the group checks again when it decides, or a revoked operator
+// could still issue themselves a new token.
+
+type actorKey struct{}
+
+// WithActor returns a context whose changes are refused once the tokens that the user
+// has now are revoked.
+func WithActor(ctx context.Context, user *User) context.Context {
+	return context.WithValue(ctx, actorKey{}, user)
+}
+
+func revokedAtOf(ctx context.Context) *uint64 {
+	user, ok := ctx.Value(actorKey{}).(*User)
+	if !ok {
+		return nil
+	}
+	return new(user.RevokedAt)
+}
+
+func (v *View) hasRevokedActor(entry *catalogpb.Entry) bool {
+	if entry.ActorRevokedAt == nil {
+		return false
+	}
+	actor := v.UserNamed(entry.Actor)
+	return actor != nil && actor.RevokedAt > *entry.ActorRevokedAt
+}
