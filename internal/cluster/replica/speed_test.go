@@ -54,10 +54,10 @@ func commit(b *testing.B, c *counters, nodes, groups, clientCount int) {
 	clients.Wait()
 	b.StopTimer()
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "commits/s")
-	const foundingTerm = 2
+	const foundingElections = 1
 	var elections uint64
 	for group := range replica.GroupID(groups) {
-		elections += c.Leader(group).Term - foundingTerm
+		elections += c.Leader(group).Elections - foundingElections
 	}
 	b.ReportMetric(float64(elections), "elections")
 	reportWaits(b, waits)

@@ -31,6 +31,7 @@ type group struct {
 	requestBytes int
 
 	// Only run uses the rest.
+	now         time.Time
 	replica     *replica
 	recreating  bool // a write that creates or removes the replica is not done
 	spareEvents []event
@@ -78,6 +79,7 @@ func (g *group) takeRequests() []request {
 // run takes the messages before the tick, so that a leader's heartbeat that has
 // waited in the mailbox still counts.
 func (g *group) run(now time.Time) {
+	g.now = now
 	g.foundIfDue()
 	g.mutex.Lock()
 	events := g.events

@@ -50,6 +50,7 @@ type Status struct {
 	Leader    NodeID // 0 if this replica knows of none
 	Leading   bool   // this replica leads and its machine serves
 	Term      uint64
+	Elections uint64 // new terms that this replica has seen since it started
 	Committed uint64
 	Applied   uint64
 	Members   []Member // as this replica knows them; none until it has the group's state

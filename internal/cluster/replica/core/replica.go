@@ -36,6 +36,7 @@ type replica struct {
 	term, vote, commit uint64
 	role               raft.StateType
 	leader             uint64
+	elections          uint64
 
 	writes       int // handed to the log and not yet done
 	stalledTicks int // since a write was last done, while there are some
@@ -85,7 +86,17 @@ func newReplica(g *group, origin *raftlog.Origin) *replica {
 
 // step ignores Raft's errors, which only say that a message came from a replica
 // that is no longer a member.
-func (r *replica) step(m *pb.Message) { _ = r.raft.Step(m) }
+func (r *replica) step(m *pb.Message) {
+	if m.GetType() != pb.MsgPreVoteResp && m.GetType() != pb.MsgTimeoutNow {
+		_ = r.raft.Step(m)
+		return
+	}
+	before := r.raft.BasicStatus().GetTerm()
+	_ = r.raft.Step(m)
+	if status := r.raft.BasicStatus(); status.RaftState == raft.StateCandidate && status.GetTerm() > before {
+		r.standInLaterTerm(status.GetTerm())
+	}
+}
 
 func (r *replica) receive(m *pb.Message, fit fitness) {
 	if last, _ := r.log.LastIndex(); m.GetType() == pb.MsgHeartbeat && m.GetCommit() > last {
@@ -180,6 +191,7 @@ func (r *replica) handleReady() {
 				r.unapplied = append(r.unapplied, m)
 			case m.GetType() == pb.MsgSnap:
 				r.sendSnapshot(m)
+			case m.GetType() == pb.MsgVote && m.GetTerm() < r.term: // see standInLaterTerm
 			case m.GetType() == pb.MsgHeartbeatResp:
 				r.sendRaft(m, r.fitness())
 			case !r.onlyAnnouncesCommit(m):
@@ -202,6 +214,9 @@ func (r *replica) observe(ready raft.Ready) {
 	}
 	if state := ready.SoftState; state != nil {
 		r.role, r.leader = state.RaftState, state.Lead
+	}
+	if r.term != term {
+		r.elections++
 	}
 	if r.term == term && r.leader == leader {
 		return
@@ -300,6 +315,7 @@ func (r *replica) stop(orderly bool) {
 
 func (r *replica) publish() {
 	status := &Status{Group: r.group.id, Replica: r.id, Leader: nodeOf(r.leader), Leading: r.serving, Term: r.term, Committed: r.commit, Applied: r.applied}
+	status.Elections = r.elections
 	for _, s := range r.seats() {
 		status.Members = append(status.Members, Member{Node: nodeOf(s.id), Replica: s.id, Learner: s.learner, Gone: s.gone, Lag: s.lag})
 	}
