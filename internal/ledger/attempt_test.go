@@ -22,7 +22,8 @@ func TestAJobIsChargedOnceOnEveryShard(t *testing.T) {
 			m.restart()
 		}
 		for _, again := range []*pb.Record{decode[pb.Record](c.await(twin).Record), c.submit(job)} {
-			if !bytes.Equal(Encode(again.Release), Encode(first.Release)) {
+			if again.State != first.State || !bytes.Equal(Encode(again.Release), Encode(first.Release)) ||
+				!bytes.Equal(Encode(again.Head), Encode(first.Head)) {
 				t.Fatalf("a retry got %v after %v", again, first)
 			}
 		}

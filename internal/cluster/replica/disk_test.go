@@ -99,6 +99,23 @@ func TestNodeThatLostWritesDoesNotVote(t *testing.T) {
 	}
 }
 
+// A first replica still has every write in its log, so it may vote, but only with all of them.
+func TestFirstReplicaWithoutItsStateForgetsNothing(t *testing.T) {
+	t.Parallel()
+	c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
+	c.add(1, 0, 5, 0)
+	c.settle(0, 1, 2, 3)
+	c.Kill(3)
+	c.add(1, 0, 20, 0)
+	c.Kill(1)
+	c.Kill(2)
+	must(t, c.Disks[2].RemoveAll(stateDir))
+	c.Start(2)
+	c.Start(3)
+	c.add(3, 0, 1, 0)
+	c.verify(3)
+}
+
 func TestPeersExposeAMachineThatWasRolledBack(t *testing.T) {
 	t.Parallel()
 	c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
