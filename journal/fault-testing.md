@@ -56,9 +56,33 @@ After a change to the size of Pebble's cache, six more rounds at 29dfec9 had no 
 Power cuts, slow disks and full disks on separate machines found nothing new. One node exited when Pebble could not write its manifest,
 and came back whole.
 
+## Changes, moves and abandoned jobs
+
+The first version changed no token, limit or node, and an outside check found the worst faults exactly there. Adding them raised three questions.
+
+**When was a job charged?** A rule that a change binds needs that, and a job that waits, or whose client has gone, shows nothing for a minute.
+The export has each charge's time, but from a node's clock. A receipt has the charge's place in its home's log. So a charge came after every
+earlier one was sent, and before any later one was answered. Under load that bounds it closely with no clock, and it tightened `wrong_value` too.
+
+**Which of two changes stands?** A try that timed out can arrive after the next change. So a visitor gets one limit for each dataset, and a `DELETE`
+of tokens whose outcome is unknown excuses that user's later 401s. A replacement names its token and applies once, so it excuses nothing.
+
+**Was an answer stored without its client?** Reading the job would compute it. But a replaced block is deleted only when no unfinished job pins it.
+The test replaces the rows straight after the crash, and requires the old files to go before anybody reads those jobs.
+
+The storm found nothing in the new code. Both faults of that day came from trying near relatives of known ones by hand:
+
+| Tried | Fault | Fix |
+|---|---|---|
+| "A revoked token spends through a cut-off node", with an operator's token | At the heal, in 4 tries of 4, the revoked operator was given a new token. A new user and an early unlock were committed too, though those replies said 401. | The catalog checks the actor when it decides. |
+| "A proven rollback is forgotten", with three shards | Two histories were spliced, because their leaders had the same term. | [Terms are taken from the time.](proven-rollback.md#the-same-term-twice) |
+
+The storm can find neither. Its operator is never revoked, and it rolls a machine back only while the peers are there, since otherwise the
+promises do not hold.
+
 ## Does it have teeth?
 
-The checker's tests doctor an honest record in 29 ways that must each break exactly the expected rules, and in four that must break none. Three bugs were also planted in the product:
+The checker's tests doctor an honest record in 47 ways that must each break exactly the expected rules, and in 16 that must break none. Three bugs were also planted in the product:
 
 | Bug | Result |
 |---|---|
@@ -68,6 +92,6 @@ The checker's tests doctor an honest record in 29 ways that must each break exac
 
 ## Not covered
 
-Clock jumps and the loss of single messages are left to the simulation. Nodes are not added or drained during the random faults. Blocks have
+Clock jumps and the loss of single messages are left to the simulation. Blocks have
 a few rows, so a scan is short, and a node dies during one mostly because it was paused first. No job waits five minutes, so promise 5 is shown
 by the named tests and by the waiting jobs that remain when the faults end.

@@ -14,8 +14,25 @@ asking each new leader to confirm the follower's last commit, would add a round 
 happen. It was not built.
 
 Two cases escape. One is a log that has been trimmed past the fork, so that the replica is sent a snapshot. The other is two histories
-whose leaders were elected in the same term at the same index, which Raft's names for entries cannot tell apart. Both need a running
-hash of the log in the snapshots and the appends.
+whose leaders were elected in the same term at the same index, which Raft's names for entries cannot tell apart. The first needs a running
+hash of the log in the snapshots and the appends. The second is closed below.
+
+## The same term twice
+
+The second case was taken for rare, and is the usual one. A machine is stopped to be copied, so each group that it led holds an election
+in both histories, from the same term and at the same entry. With three nodes and three shards, one shard or more was hit in each of five
+tries on real processes. Raft spliced the two logs. A shard forgot a charge and reported nothing, another forgot the *later* history's charge,
+and once the returning node panicked on half of a change of members, which left two shards and the catalog without a majority.
+
+A running hash would only have detected that. It is simpler to keep terms from meeting: a candidate that has won its pre-vote stands in a
+later term of its own choosing. Two choices were tried on the same scenario.
+
+| The term is | Result |
+|---|---|
+| A count of elections, and 20 random bits | No splice. But the returning node had the higher term in about half of the groups, and displaced the live history. When that group was the catalog, both of the other nodes stopped serving. It was never committed. |
+| **The time in microseconds, plus up to 65,536** | Every charge that the returning node could prove came back, and no node stopped serving but the one with a forked catalog. A wrong clock loses only that order. |
+
+The price is a 16-digit term in the status, and a metric that counts elections by itself.
 
 ## What the replica does
 

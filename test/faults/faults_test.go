@@ -12,7 +12,8 @@ import (
 )
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
-	options := inject.Options{Binary: clustertest.Binary(t), Dir: t.TempDir(), Nodes: 5, Shards: 4, Replicas: 3, Spares: 1}
+	options := inject.Options{Binary: clustertest.Binary(t), Dir: t.TempDir(), Nodes: 5, Shards: 4, Replicas: 3}
+	options.Spares = 1
 	options.Port = clustertest.FreePort(t, options.Nodes+options.Spares)
 	defer showLogs(t, filepath.Join(options.Dir, "cluster"))
 	clustertest.Must(t, Local(t.Context(), options, Load{Duration: 30 * time.Second, JobsPerSecond: 200}))

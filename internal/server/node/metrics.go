@@ -143,7 +143,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 			lag = max(lag, member.Lag)
 		}
 		gauge("replica_leading", "Whether this node leads the shard.", oneIf(replica.Leading), shard)
-		gauge("replica_term", "New Raft terms since this replica started: one for each election.", float64(replica.Elections), shard)
+		gauge("replica_term", "Elections since this replica started.", float64(replica.Elections), shard)
 		gauge("replica_applied_index", "The newest log entry that this replica has applied.", float64(replica.Applied), shard)
 		gauge("replica_lag_entries", "On a leader, the entries that its slowest member has not confirmed.", float64(lag), shard)
 	}

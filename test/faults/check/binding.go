@@ -46,7 +46,8 @@ func (c *checker) takeRevocation(event record.Event) {
 		c.report.Counts["revocations"]++
 	case 0, http.StatusTooManyRequests, http.StatusServiceUnavailable:
 	default:
-		c.violate("bad_reply", "at %v node %d replied %d to a revocation: %s", event.End, event.Node, event.Status, event.Body)
+		c.violate("bad_reply", "at %v node %d replied %d to a revocation: %s",
+			event.End, event.Node, event.Status, event.Body)
 	}
 }
 
@@ -140,13 +141,14 @@ func (c *checker) checkLimits(name string, d *dataset) {
 		c.report.Counts["limits"]++
 		for day, j := range bound {
 			if spent[day] > limit.Cap {
-				c.violate("over_limit", "%s was charged on %s of %s after a limit of %s at %v, and its analyst has spent %s",
+				c.violate("over_limit", "%s was charged on %s of %s after a limit of %s at %v, for a total of %s",
 					j.name, day, name, limit.Cap, limit.End, spent[day])
 			}
 		}
 		for _, j := range d.jobs {
 			if j.analyst == analyst && j.final.state == limited && !passes(j.request, spent, limit.Cap) {
-				c.violate("wrong_refusal", "%s was %v, and fits a limit of %s even at the end", j.name, j.final, limit.Cap)
+				c.violate("wrong_refusal", "%s was %v, and fits a limit of %s even at the end",
+					j.name, j.final, limit.Cap)
 			}
 		}
 	}

@@ -94,7 +94,10 @@ func TestDoctoredChangesBreakExactlyTheirRule(t *testing.T) {
 
 		{"a limit that is kept", "", func(s story) { s["limit"] = limitOf(3, cost) }},
 		{"one that is passed by the last digit", "over_limit", func(s story) { s["limit"] = limitOf(3, cost-1) }},
-		{"one that was not confirmed", "", func(s story) { s["limit"] = limitOf(3, 0); s["limit"].Error = "not in force" }},
+		{"one that was not confirmed", "", func(s story) {
+			s["limit"] = limitOf(3, 0)
+			s["limit"].Error = "not in force"
+		}},
 		{"a waiting job charged before a limit", "", func(s story) { s.abandon(true); s["limit"] = limitOf(20, cost) }},
 		{"one charged past it", "over_limit", func(s story) { s.abandon(false); s["limit"] = limitOf(20, cost) }},
 		{"a refusal for a limit", "", func(s story) {

@@ -160,7 +160,7 @@ func (s *storm) awaitDeletion() error {
 		for _, node := range s.Others() {
 			for _, name := range s.replaced {
 				if _, err := os.Stat(filepath.Join(s.path("data", node), "blocks", name)); err == nil {
-					return fmt.Errorf("node %d keeps the replaced block %s, so some charge has no stored answer", node, name)
+					return fmt.Errorf("node %d keeps the replaced block %s for an unstored answer", node, name)
 				}
 			}
 		}

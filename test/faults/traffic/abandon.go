@@ -27,7 +27,8 @@ func (s *Session) Abandon(d *Dataset, node int, strike func()) {
 	defer running.Wait()
 	for range jobs {
 		days := Last(1+rand.N(AbandonedDays.Len()), AbandonedDays)
-		job := s.NewJob(rand.N(Analysts), record.Request{Dataset: d.Name, Days: days, Cost: record.LeastCost, Reuse: chance(30)})
+		request := record.Request{Dataset: d.Name, Days: days, Cost: record.LeastCost, Reuse: chance(30)}
+		job := s.NewJob(rand.N(Analysts), request)
 		stay := replyTimeout
 		if chance(50) {
 			stay = rand.N(longestStay)

@@ -49,7 +49,8 @@ func (c *Crowd) revoke(ctx context.Context, visitor int) {
 	defer probes.Wait()
 	user := c.analysts[visitor]
 	for Sleep(ctx, rand.N(2*changeInterval)) {
-		event := record.Event{Kind: record.Revocation, Method: http.MethodDelete, Analyst: user.name, Token: user.newestToken()}
+		event := record.Event{Kind: record.Revocation, Method: http.MethodDelete, Analyst: user.name}
+		event.Token = user.newestToken()
 		var body []byte
 		replacement := apitypes.NewToken{Replace: chance(60), Token: apitypes.NewTokenText()}
 		if replacement.Replace {
@@ -66,7 +67,8 @@ func (c *Crowd) revoke(ctx context.Context, visitor int) {
 			return nil
 		})
 		c.log.Fail(err)
-		request := record.Request{Dataset: c.archive.Name, Days: Last(1+rand.N(eraDays), c.Days(c.archive)), Cost: record.LeastCost}
+		days := Last(1+rand.N(eraDays), c.Days(c.archive))
+		request := record.Request{Dataset: c.archive.Name, Days: days, Cost: record.LeastCost}
 		probes.Go(func() { c.probe(visitor, event.Token, request) })
 		if replacement.Replace {
 			user.addToken(replacement.Token)
