@@ -128,10 +128,21 @@ func (v *View) UserNamed(name string) *User { return v.indexed(name) }
 // Users returns every user, in order of ID.
 func (v *View) Users() []*User { return slices.Clip(v.users) }
 
+// indexEntry has the version that added it, since Views share their index. One that
+// saw a later View's token, and not among its user's, would take it for revoked.
+type indexEntry struct {
+	user  uint32
+	since uint64
+}
+
+func (v *View) index(nameOrHash any, user *User) {
+	v.userIndex.Store(nameOrHash, indexEntry{user.ID, v.Version})
+}
+
 func (v *View) indexed(nameOrHash any) *User {
-	id, found := v.userIndex.Load(nameOrHash)
-	if !found {
+	entry, found := v.userIndex.Load(nameOrHash)
+	if !found || entry.(indexEntry).since > v.Version {
 		return nil
 	}
-	return v.User(id.(uint32))
+	return v.User(entry.(indexEntry).user)
 }

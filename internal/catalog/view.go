@@ -22,7 +22,7 @@ import (
 // Copying the whole View for each change would make 10,000 additions
 // quadratic. Instead, successive Views share what only grows: slices are
 // appended to in place, past the length that older Views see, and userIndex
-// gains keys that lead past the end of an older View's users. That is sound
+// gains keys with versions that older Views ignore. That is sound
 // because only the newest View of a line is ever extended, and only after the
 // change has passed every check.
 type View struct {
@@ -40,7 +40,7 @@ type View struct {
 	RemovedNodeHasKey bool
 
 	users     []*User
-	userIndex *sync.Map // from a name or a tokenHash to a user's ID
+	userIndex *sync.Map // from a name or a tokenHash to an indexEntry
 	datasets  []*Dataset
 	rotations []rotation
 	renewals  map[transport.NodeID]*catalogpb.RenewCertificate
@@ -116,8 +116,8 @@ func (v *View) addUser(change *catalogpb.AddUser) error {
 	}
 	user := &User{ID: uint32(len(v.users) + 1), Name: change.Name, Roles: roles, Tokens: []Token{decodeToken(change.Token)}}
 	v.users = append(v.users, user)
-	v.userIndex.Store(user.Name, user.ID)
-	v.userIndex.Store(user.Tokens[0].hash, user.ID)
+	v.index(user.Name, user)
+	v.index(user.Tokens[0].hash, user)
 	v.Analysts += user.activeAnalysts()
 	return nil
 }
@@ -131,7 +131,7 @@ func (v *View) addToken(change *catalogpb.AddToken) error {
 	if v.indexed(tokens[0].hash) != nil {
 		return errTokenTaken
 	}
-	v.userIndex.Store(tokens[0].hash, user.ID)
+	v.index(tokens[0].hash, user)
 	if change.Replace {
 		v.setTokens(user, tokens, v.Version)
 	} else {
