@@ -11,14 +11,14 @@ const tones = { answered: "good", waiting: "warn" };
 export const stateBadge = (state) => badge(tones[state] ?? "", state);
 export const describeCharge = (cost, days) => `ρ = ${rho(cost)} on ${days.from === days.to ? "" : "each of "}${count(dayCount(days), "day")}`;
 
-// follow shows a job in place until it ends. With a body it submits the job, and
-// keeps submitting it under the same ID, which can't charge twice.
+// follow shows a job in place until it ends, and returns it. With a body it submits the
+// job, and keeps submitting it under the same ID, which can't charge twice.
 export async function follow(place, id, body, signal) {
   for (let wait = 0; ; wait = 10) {
     try {
       const job = await call(body ? "PUT" : "GET", `${jobPath(id)}?wait=${wait}`, { body, signal });
       fill(place, job.state === "answered" ? answerCard(job) : unansweredCard(job));
-      if (job.state !== "waiting") return;
+      if (job.state !== "waiting") return job;
     } catch (error) {
       if (!error.retryable) throw error;
       fill(place, notice("warn", `${error.message} Trying again. Job ${id} is charged once at most, and its answer is kept under Jobs.`));

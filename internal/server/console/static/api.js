@@ -6,6 +6,10 @@ export const signedIn = () => sessionStorage.getItem(tokenKey) !== null;
 export const signIn = (token) => sessionStorage.setItem(tokenKey, token);
 export const signOut = () => sessionStorage.removeItem(tokenKey);
 
+// onRefusedToken names the function to call when any request finds the token revoked, expired or unknown.
+let refusalWatcher;
+export const onRefusedToken = (watcher) => (refusalWatcher = watcher);
+
 // Failure is a refusal, or a cluster that is unavailable. Its status is 0 if the node didn't answer.
 export class Failure extends Error {
   constructor(status, { reason, offer }) {
@@ -21,10 +25,13 @@ export class Failure extends Error {
 // send returns the body, as a Blob, of a success or of a job that is gone.
 export async function send(method, path, { body, signal } = {}) {
   try {
-    const headers = { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}`, "Content-Type": "application/json" };
+    const token = sessionStorage.getItem(tokenKey);
+    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
     const response = await fetch(path, { method, headers, signal, body: body && JSON.stringify(body) });
     if (response.ok || response.status === 410) return await response.blob();
-    throw new Failure(response.status, await response.json());
+    const failure = new Failure(response.status, await response.json());
+    if (failure.status === 401 && token === sessionStorage.getItem(tokenKey)) refusalWatcher(failure);
+    throw failure;
   } catch (error) {
     if (error instanceof Failure || signal?.aborted) throw error;
     throw new Failure(0, { reason: { message: "This node does not answer. Every other node serves the console too." } });

@@ -1,7 +1,7 @@
 // Signing in, and the choice of page. A page is an async function of
 // { user, argument, signal } that returns its content; signal aborts when the user leaves it.
 
-import { get, signedIn, signIn, signOut } from "./api.js";
+import { get, onRefusedToken, signedIn, signIn, signOut } from "./api.js";
 import { budgetPage } from "./budget.js";
 import { clusterPage } from "./cluster.js";
 import { button, el, fill, notice, showFailure } from "./dom.js";
@@ -17,6 +17,8 @@ const pages = [
 
 const [nav, account, main] = ["pages", "account", "page"].map((id) => document.getElementById(id));
 let visit = new AbortController();
+// owner is the user whose work the pages remember, also while their token is refused.
+let owner;
 
 async function show() {
   visit.abort();
@@ -24,6 +26,8 @@ async function show() {
   if (!signedIn()) return showSignIn();
   try {
     const user = await get("/v1/me", signal);
+    owner ??= user.name;
+    if (owner !== user.name) return forget();
     user.is = (...roles) => roles.some((role) => user.roles.includes(role));
     const allowed = pages.filter((page) => user.is(...page.roles));
     const [, name, argument] = location.hash.split("/").map(decodeURIComponent);
@@ -35,16 +39,16 @@ async function show() {
     fill(main, el("p.muted", "Loading…"));
     fill(main, el("div.stack", { id: page.name }, await page.render({ user, argument, signal })));
   } catch (error) {
-    if (error.status !== 401) return showFailure(main)(error);
-    signOut();
-    showSignIn(error.message);
+    if (!signal.aborted) showFailure(main)(error);
   }
 }
 
-// leave reloads the page, so that nothing of one user's stays for the next.
+// forget reloads the page, so that nothing of one user's stays for the next.
+const forget = () => location.replace("/");
+
 function leave() {
   signOut();
-  location.replace("/");
+  forget();
 }
 
 function showSignIn(problem) {
@@ -65,5 +69,10 @@ function showSignIn(problem) {
   token.focus();
 }
 
+onRefusedToken((failure) => {
+  visit.abort();
+  signOut();
+  showSignIn(failure.message);
+});
 addEventListener("hashchange", show);
 show();

@@ -1,7 +1,7 @@
 // Write a query, see its price, and run it.
 
 import { answerCard, describeCharge, follow } from "./answer.js";
-import { call, get, newJobID, sleep } from "./api.js";
+import { call, get, jobPath, newJobID, sleep } from "./api.js";
 import { badge, button, card, el, facts, fill, notice, showFailure, table } from "./dom.js";
 import { count, dateOf, daySeconds, number, range, rho, secondsOf } from "./format.js";
 
@@ -11,6 +11,8 @@ const typingPauseMillis = 250;
 
 // draft keeps the form while the user looks at other pages.
 let draft;
+// latest is the last job that the form sent, as { id, body, answered }, unless it ended uncharged.
+let latest;
 
 export async function queryPage({ signal }) {
   const { datasets } = await get("/v1/datasets", signal);
@@ -35,7 +37,8 @@ export async function queryPage({ signal }) {
     requote();
   }
 
-  // Run works only while the price on show is that of the form as it stands.
+  // Run works only while the price on show is that of the form as it stands, and the
+  // form has not been sent as it stands. So a second click buys nothing.
   async function requote() {
     pricing.abort();
     const current = AbortSignal.any([signal, (pricing = new AbortController()).signal]);
@@ -43,8 +46,9 @@ export async function queryPage({ signal }) {
     try {
       await sleep(typingPauseMillis, current);
       const quote = await call("POST", "/v1/quote", { body: request(), signal: current });
-      fill(price, describeQuote(quote, edit));
-      runButton.disabled = false;
+      const sent = JSON.stringify(latest?.body) === JSON.stringify(request());
+      fill(price, describeQuote(quote, edit), sent && latest.answered && el("div", button("Ask again", askAgain, { id: "again" })));
+      runButton.disabled = sent;
     } catch (error) {
       if (current.aborted) return;
       fill(price, notice("bad", error.message, showPlace(inputs.sql, error.reason?.position), offerButtons(error.offer, edit)));
@@ -58,11 +62,37 @@ export async function queryPage({ signal }) {
     return AbortSignal.any([signal, (running = new AbortController()).signal]);
   }
 
+  function askAgain() {
+    latest = undefined;
+    requote();
+  }
+
   async function run() {
+    pricing.abort();
     runButton.disabled = true;
-    const current = takeResult();
-    await follow(result, newJobID(), request(), current).catch(showFailure(result));
-    if (!current.aborted) requote();
+    const [current, body] = [takeResult(), request()];
+    try {
+      // The same query at another cost, or on other days, takes the place of one that waits.
+      const replaces = latest && !latest.answered && latest.body.sql === body.sql;
+      if (!replaces || (await withdraw(latest, current))) latest = { id: newJobID(), body };
+    } catch (error) {
+      showFailure(result)(error);
+      if (!current.aborted) requote();
+      return;
+    }
+    showLatest(current);
+  }
+
+  async function showLatest(current) {
+    const job = latest;
+    try {
+      job.answered = (await follow(result, job.id, job.body, current)).state === "answered";
+    } catch (error) {
+      showFailure(result)(error);
+    }
+    if (current.aborted) return;
+    if (!job.answered) latest = undefined;
+    requote();
   }
 
   function dryRun() {
@@ -80,6 +110,7 @@ export async function queryPage({ signal }) {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) runButton.click();
   };
   edit(draft);
+  if (latest) showLatest(takeResult());
 
   return [
     el("div.split",
@@ -93,6 +124,17 @@ export async function queryPage({ signal }) {
       card("Before you pay", price)),
     result,
   ];
+}
+
+// withdraw cancels a job, and reports false if it was charged first. It submits the
+// job once more, since a request that is still on its way could not be cancelled.
+async function withdraw({ id, body }, signal) {
+  const unlessRefused = (error) => {
+    if (error.status !== 422) throw error;
+  };
+  await call("PUT", jobPath(id), { body, signal }).catch(unlessRefused);
+  const ended = await call("DELETE", jobPath(id), { signal }).catch(unlessRefused);
+  return ended?.state !== "answered";
 }
 
 function choice(id, titles) {
