@@ -77,6 +77,19 @@ lists every load that there ever was, and a node cannot tell a block that was ri
 number stored on each node would be gone with the disk. So a node asks once about all such days, which usually settles them all, and
 counts a block as missing only on the ledger's word.
 
+## What a node's status may leave out
+
+The status was what the last round of maintenance found, which left out three things.
+
+- **A stand-in's copy.** On a slow machine a write also goes to a node that doesn't keep it, and may land after Put has returned. That
+  node said that all was well until its next round. A test caught it so, rarely. The status now counts such a copy before it is
+  confirmed. Reading that code showed a worse case: a write that began before a drain could be confirmed after the node had been
+  found empty. The node now checks its state again after the sync.
+- **A refused write.** Only a failed fetch counted as a fault, and a lone node fetches nothing. Clearing the fault at the next good
+  write would leave it set for ever on an idle node, and a small probe can fit where answers don't. So each round writes the refused
+  records again.
+- **An answer with no copy.** Finding those ahead of a read would mean walking the ledger. The read is counted and logged.
+
 ## Mistakes
 
 - I made a Pebble iterator for each look-up. Under the race detector, where Pebble takes a stack trace for each, writes took over 20 s.

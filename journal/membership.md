@@ -36,3 +36,7 @@ each block's spend checked. The slowest job during the changes took 64 ms. The s
 **A removed node** first kept a working certificate, with a line in the manual telling operators to erase it. A note is no fix, since that certificate can ask
 for exact results, so the transport now shuts removed nodes out. The refusal is also how such a node learns to stop. Calls *to* a removed node fail with the
 same error, and my first wiring would have retired any healthy node that happened to poll one. It now checks which end its own catalog calls removed.
+
+**A refusal from an old list.** `remove` sometimes said that a draining node was in service. A node that refuses a change passes a barrier first, to
+show that it isn't cut off. But it then returned the refusal that it had made *before* the barrier brought it up to date. It now judges again if the list
+has changed. So does a command that finds nothing to change, which had not been checked at all.
