@@ -112,10 +112,10 @@ func TestAnswersFollowTheNodes(t *testing.T) {
 	c.getAll(1)
 	c.settle()
 
-	c.Network.Isolate(6, true)
+	c.isolate(6, true)
 	c.setState(catalog.Lost, 6)
 	c.settle(6)
-	c.Network.Isolate(6, false)
+	c.isolate(6, false)
 	c.setState(catalog.Active, 6)
 	c.setState(catalog.Draining, 1, 2, 3)
 	c.getAll(1)
@@ -155,7 +155,7 @@ func TestNodesNeverVouchForEachOther(t *testing.T) {
 	c.put(1, 50)
 	c.settle()
 	store, view := c.stores[1], c.Catalog(1).View()
-	c.Network.Isolate(2, true) // so that node 1 can hand nothing over
+	c.isolate(2, true) // so that node 1 can hand nothing over
 	for key, answer := range c.answers {
 		keepers := newLayout(view).Keepers(key.stripe())
 		must(t, store.withShelf(func(s *shelf) error {

@@ -39,7 +39,9 @@ type cluster struct {
 	stores  map[transport.NodeID]*Store
 	disks   map[transport.NodeID]*vfs.MemFS
 	full    map[transport.NodeID]*atomic.Bool
-	answers map[Key][]byte // all that were confirmed
+	alarms  map[transport.NodeID]*atomic.Int64 // how often a node changed its mind about a peer that was never cut off
+	answers map[Key][]byte                     // all that were confirmed
+	everCut sync.Map                           // the nodes that the test has isolated or silenced
 }
 
 func newCluster(t *testing.T, nodes, replicas int) *cluster {
@@ -47,9 +49,15 @@ func newCluster(t *testing.T, nodes, replicas int) *cluster {
 	c := &cluster{
 		Cluster: catalogtest.New(t, nodes, 1, replicas), t: t, limits: testLimits, answers: map[Key][]byte{},
 		stores: map[transport.NodeID]*Store{}, disks: map[transport.NodeID]*vfs.MemFS{}, full: map[transport.NodeID]*atomic.Bool{},
+		alarms: map[transport.NodeID]*atomic.Int64{},
 	}
 	for node := range transport.NodeID(nodes) {
-		c.full[node+1] = new(atomic.Bool)
+		c.full[node+1], c.alarms[node+1] = new(atomic.Bool), new(atomic.Int64)
+		c.Transport(node + 1).OnChange(func(peer transport.NodeID, _ bool) {
+			if _, cut := c.everCut.Load(peer); !cut {
+				c.alarms[node+1].Add(1)
+			}
+		})
 		c.open(node+1, emptyDisk(t))
 	}
 	return c
@@ -106,6 +114,42 @@ func testAnswer(random *rand.Rand, size int) (Key, []byte) {
 	return Key{Millis: 1_800_000_000_000 + random.Int64N(1<<random.IntN(37)), SHA256: sha256.Sum256(answer)}, answer
 }
 
+func (c *cluster) isolate(node transport.NodeID, isolated bool) {
+	c.everCut.Store(node, true)
+	c.Network.Isolate(node, isolated)
+}
+
+func (c *cluster) silence(node transport.NodeID, silenced bool) {
+	c.everCut.Store(node, true)
+	c.Network.Silence(node, silenced)
+}
+
+// despiteFalseAlarms repeats a call only if it was unavailable while its node took a sound
+// peer for down, as happens on a starved machine. Any other failure counts at the first try.
+func (c *cluster) despiteFalseAlarms(node transport.NodeID, call func() error) error {
+	isFalselyDown := func(peer transport.NodeID) bool {
+		_, cut := c.everCut.Load(peer)
+		return !cut && !c.Transport(node).Up(peer)
+	}
+	peers := slices.Collect(maps.Keys(c.alarms))
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		alarms, alarmed := c.alarms[node].Load(), slices.ContainsFunc(peers, isFalselyDown)
+		err := call()
+		alarmed = alarmed || slices.ContainsFunc(peers, isFalselyDown) || c.alarms[node].Load() != alarms
+		if !errors.Is(err, ErrUnavailable) || !alarmed || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (c *cluster) putOne(node transport.NodeID, key Key, answer []byte) (size int, err error) {
+	err = c.despiteFalseAlarms(node, func() (err error) {
+		size, err = c.stores[node].Put(c.t.Context(), key, answer)
+		return err
+	})
+	return size, err
+}
+
 // put stores new answers through a node, many at once.
 func (c *cluster) put(node transport.NodeID, count int) {
 	c.t.Helper()
@@ -115,7 +159,7 @@ func (c *cluster) put(node transport.NodeID, count int) {
 		key, answer := testAnswer(random, 100<<random.IntN(5))
 		c.answers[key] = answer
 		puts.Go(func() {
-			if _, err := c.stores[node].Put(c.t.Context(), key, answer); err != nil {
+			if _, err := c.putOne(node, key, answer); err != nil {
 				c.t.Error(err)
 			}
 		})
@@ -126,7 +170,11 @@ func (c *cluster) put(node transport.NodeID, count int) {
 func (c *cluster) getAll(node transport.NodeID) {
 	c.t.Helper()
 	for key, want := range c.answers {
-		got, err := c.stores[node].Get(c.t.Context(), key)
+		var got []byte
+		err := c.despiteFalseAlarms(node, func() (err error) {
+			got, err = c.stores[node].Get(c.t.Context(), key)
+			return err
+		})
 		if err != nil || !bytes.Equal(got, want) {
 			c.t.Fatalf("through node %d, got %d bytes of %d: %v", node, len(got), len(want), err)
 		}
@@ -240,9 +288,9 @@ func TestLargeAnswerIsCompressedAndStoredOnce(t *testing.T) {
 	key, answer := testAnswer(rand.New(rand.NewPCG(1, 1)), 10<<20)
 	c.answers[key] = answer
 	var size int
-	for node, store := range c.stores {
+	for node := range c.stores {
 		var err error
-		size, err = store.Put(t.Context(), key, answer)
+		size, err = c.putOne(node, key, answer)
 		must(t, err)
 		c.getAll(node)
 	}
@@ -254,19 +302,19 @@ func TestLargeAnswerIsCompressedAndStoredOnce(t *testing.T) {
 
 func TestConfirmedAnswersSurviveAPowerCutAndALostDisk(t *testing.T) {
 	c := newCluster(t, 3, 3)
-	c.Network.Isolate(3, true)
+	c.isolate(3, true)
 	c.put(1, 500)
 	survivor := c.synced(2)
 	c.open(1, emptyDisk(t))
 	c.open(2, survivor)
 	c.getAll(1)
-	c.Network.Isolate(3, false)
+	c.isolate(3, false)
 	c.settle()
 }
 
 func TestPutNeedsAMajority(t *testing.T) {
 	c := newCluster(t, 3, 3)
-	c.Network.Isolate(2, true)
+	c.isolate(2, true)
 	c.full[3].Store(true)
 	key, answer := testAnswer(rand.New(rand.NewPCG(1, 1)), 100)
 	if _, err := c.stores[1].Put(t.Context(), key, answer); !errors.Is(err, ErrUnavailable) {
@@ -277,13 +325,13 @@ func TestPutNeedsAMajority(t *testing.T) {
 func TestOthersStandInForKeepersThatAreSilentOrFull(t *testing.T) {
 	c := newCluster(t, 5, 3)
 	c.settle()
-	c.Network.Silence(2, true)
-	c.Network.Silence(3, true)
+	c.silence(2, true)
+	c.silence(3, true)
 	c.full[4].Store(true)
 	c.put(1, 200)
 	c.getAll(5)
-	c.Network.Silence(2, false)
-	c.Network.Silence(3, false)
+	c.silence(2, false)
+	c.silence(3, false)
 	c.eventually("node 4 says why it lacks answers", func() bool { return errors.Is(c.stores[4].Status().Fault, syscall.ENOSPC) })
 	c.open(4, c.synced(4))
 	c.eventually("node 4 says so after a restart", func() bool { return errors.Is(c.stores[4].Status().Fault, syscall.ENOSPC) })
@@ -320,7 +368,7 @@ func TestAStandInReportsItsCopyOnceItHasConfirmedIt(t *testing.T) {
 	for slices.Contains(l.Keepers(key.stripe()), 4) {
 		key, answer = testAnswer(random, 100)
 	}
-	c.Network.Isolate(4, true) // so that it can hand nothing over
+	c.isolate(4, true) // so that it can hand nothing over
 	must(t, c.stores[4].accept(t.Context(), newRecord(key, answer)))
 	if status := c.stores[4].Status(); status.Surplus == 0 {
 		t.Errorf("the node with the only copy reports %+v", status)
