@@ -12,6 +12,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 
@@ -71,6 +72,10 @@ func saveExport(ctx context.Context, cluster *client.Client, dataset, path strin
 	return os.Rename(file.Name(), path)
 }
 
+// verifyMemoryBytes is where garbage is collected early. The verifier needs less, but
+// on many cores it makes garbage faster than the usual pace clears it.
+const verifyMemoryBytes = 300 << 20
+
 func newAuditVerify() *cobra.Command {
 	command := &cobra.Command{
 		Use: "verify FILE [--answers FILE]", Short: "Check an export offline, and against released answers", Args: cobra.ExactArgs(1),
@@ -108,6 +113,7 @@ func newAuditVerify() *cobra.Command {
 				*input.reader = file
 			}
 		}
+		debug.SetMemoryLimit(verifyMemoryBytes)
 		report, err := audit.Verify(export, options)
 		if err != nil {
 			return err
