@@ -185,7 +185,14 @@ func (w *world) count(name string) { w.report.Counts[name]++ }
 // after schedules something that happens whatever the nodes do.
 func (w *world) after(delay time.Duration, action func()) { w.schedule(delay, nil, action) }
 
+// mostPending ends a run in which two nodes answer each other for ever, while the network
+// repeats their messages. It would otherwise use all of the machine's memory.
+const mostPending = 50_000
+
 func (w *world) schedule(delay time.Duration, owner *process, action func()) {
+	if len(w.agenda) == mostPending {
+		failf("messages multiply without end")
+	}
 	w.report.Events++
 	heap.Push(&w.agenda, &event{w.now + delay, w.report.Events, owner, action})
 }
