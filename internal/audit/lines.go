@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"sync"
 
 	"ration/internal/canonical"
 )
@@ -17,9 +16,9 @@ const (
 	maxLineBytes = 256 << 20
 	// aheadBytes bounds the text that is being parsed, however many cores there are.
 	aheadBytes = 8 << 20
+	// maxReaders bounds the parsers, each of which keeps room for the longest line that it has met.
+	maxReaders = 32
 )
-
-var readers = sync.Pool{New: func() any { return new(canonical.Reader) }}
 
 // eachLine parses a file's lines on every core, and hands the results to use in
 // order, on the caller's goroutine, until that returns false. Lines count from
@@ -32,14 +31,22 @@ func eachLine[T any](file io.Reader, parse func(*canonical.Reader, []byte) T, us
 	scanner := bufio.NewScanner(file)
 	scanner.Buffer(make([]byte, batchBytes), maxLineBytes)
 	scanner.Split(wholeLines)
+	readers := make(chan *canonical.Reader, min(runtime.GOMAXPROCS(0), maxReaders))
+	for range cap(readers) {
+		readers <- new(canonical.Reader)
+	}
 	var queue []batch
 	queuedBytes := 0
 	for number, more := 0, true; ; queue = queue[1:] {
-		for more && len(queue) < 4*runtime.GOMAXPROCS(0) && queuedBytes < aheadBytes {
+		for more && len(queue) < 4*cap(readers) && queuedBytes < aheadBytes {
 			if more = scanner.Scan(); more {
 				b := batch{bytes.Clone(scanner.Bytes()), make(chan []T, 1)}
 				queue, queuedBytes = append(queue, b), queuedBytes+len(b.text)
-				go func() { b.parsed <- parseLines(b.text, parse) }()
+				go func() {
+					reader := <-readers
+					b.parsed <- parseLines(reader, b.text, parse)
+					readers <- reader
+				}()
 			}
 		}
 		if len(queue) == 0 {
@@ -59,9 +66,7 @@ func eachLine[T any](file io.Reader, parse func(*canonical.Reader, []byte) T, us
 	}
 }
 
-func parseLines[T any](text []byte, parse func(*canonical.Reader, []byte) T) []T {
-	reader := readers.Get().(*canonical.Reader)
-	defer readers.Put(reader)
+func parseLines[T any](reader *canonical.Reader, text []byte, parse func(*canonical.Reader, []byte) T) []T {
 	parsed := make([]T, 0, bytes.Count(text, []byte("\n"))+1)
 	for line := range bytes.Lines(text) {
 		parsed = append(parsed, parse(reader, line))

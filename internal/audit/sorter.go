@@ -20,7 +20,7 @@ type sortLimits struct {
 	mergeWidth int // how many sorted batches are read at once
 }
 
-var standardSortLimits = sortLimits{batchBytes: 12 << 20, mergeWidth: 512}
+var standardSortLimits = sortLimits{batchBytes: 6 << 20, mergeWidth: 512}
 
 const mergeBufferBytes = 32 << 10
 
