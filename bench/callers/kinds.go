@@ -70,7 +70,7 @@ func head(line, token string, bodyBytes int) string {
 
 // beginLoad returns the ID of a new load of the last day.
 func (c *crowd) beginLoad() string {
-	body := strings.NewReader(fmt.Sprintf(`{"from": %q, "to": %[1]q}`, lastDay))
+	body := strings.NewReader(fmt.Sprintf(`{"from": %q, "to": %[1]q, "id_rules": 1}`, lastDay))
 	outgoing, err := http.NewRequestWithContext(c.ctx, http.MethodPost, c.urls[0]+"/v1/datasets/visits/loads", body)
 	if err != nil {
 		log.Fatal(err)
@@ -145,6 +145,7 @@ var kinds = map[string]func(c *crowd){
 		c.urls = c.urls[:1] // to pass its limit on connections
 		c.stall(18_000, func(string) string { return head("PUT /v1/jobs/a", "", 1000) }, true)
 	},
+	"no-body-in-turn": func(c *crowd) { c.clients.Go(func() { c.hoard(18_000, head("PUT /v1/jobs/a", "", 1000)) }) },
 	"slow-bodies": func(c *crowd) {
 		c.urls = c.urls[:1]
 		c.stall(18_000, func(token string) string { return head("PUT /v1/jobs/a", token, 200_000) + "{" }, true)

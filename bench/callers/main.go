@@ -195,3 +195,22 @@ func (c *crowd) stallOnce(address, text string, patient bool) {
 	_, _ = io.Copy(io.Discard, connection) // any end will do
 	c.note("closed by the node")
 }
+
+// hoard opens one connection after another to the first node, as fast as it can, and writes
+// some text on each. It keeps the newest ones open, and reads none.
+func (c *crowd) hoard(kept int, text string) {
+	open := make([]net.Conn, kept)
+	for i := 0; c.ctx.Err() == nil; i = (i + 1) % kept {
+		connection, err := new(net.Dialer).DialContext(c.ctx, "tcp", strings.TrimPrefix(c.urls[0], "http://"))
+		if err != nil {
+			c.note("not connected")
+			continue
+		}
+		c.note("opened")
+		_, _ = io.WriteString(connection, text) // the node may have closed it already
+		if open[i] != nil {
+			_ = open[i].Close()
+		}
+		open[i] = connection
+	}
+}
