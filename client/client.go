@@ -189,6 +189,9 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 			return Reply{}, err
 		case err == nil:
 			last = reply
+			if r.isJob && reply.Status == http.StatusTooManyRequests {
+				r = r.offeringToQueue()
+			}
 		}
 		if err == nil && isFinishing(reply) && time.Now().Before(r.finishBy) {
 			giveUp = time.Time{} // the cluster is well, and the answer is paid for

@@ -16,6 +16,8 @@ import (
 const (
 	// pollWait is how long one request waits on the server for a queued job.
 	pollWait = 10 * time.Second
+	// queueWait is how long a job that was refused for overload then offers to queue.
+	queueWait = 3 * time.Second
 	// jobTimeout allows for the widest scan on a busy cluster. Hedging, not
 	// this, is what gets past a node that hangs.
 	jobTimeout = time.Minute
@@ -112,12 +114,26 @@ func (c *Client) sendJob(ctx context.Context, id string, r request, wait time.Du
 		return Reply{}, err
 	}
 	r.path, r.isJob = "/v1/jobs/"+id, true
+	reply, err := c.send(ctx, r.offering(wait))
+	return reply, r.delivery.explain(err)
+}
+
+// offering returns a request for a job with this wait.
+func (r request) offering(wait time.Duration) request {
 	r.timeout, r.hedgeAfter = wait+jobTimeout, wait+hedgeAfter
 	if wait > 0 {
 		r.query = url.Values{"wait": {strconv.FormatFloat(wait.Seconds(), 'f', -1, 64)}}
 	}
-	reply, err := c.send(ctx, r)
-	return reply, r.delivery.explain(err)
+	return r
+}
+
+// offeringToQueue gives a request that has no wait a short one, if its caller has
+// the time. A busy node refuses those without one first.
+func (r request) offeringToQueue() request {
+	if r.query != nil || time.Until(r.finishBy) < queueWait {
+		return r
+	}
+	return r.offering(queueWait)
 }
 
 // jobBody leaves out the ends of the range that are FromWhere.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -33,6 +34,21 @@ func TestQuerySendsOneRequestUntilItIsAnswered(t *testing.T) {
 	if len(asked) != 6 || len(slices.Compact(slices.Clone(asked))) != 1 ||
 		!strings.HasPrefix(asked[0], "Bearer secret PUT /v1/jobs/") || !strings.HasSuffix(asked[0], `{"sql":"SELECT 1","rho":0.10,"from":"1970-01-01"}`) {
 		t.Errorf("got %q", asked)
+	}
+}
+
+func TestAJobThatIsRefusedForOverloadOffersToQueue(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		reply := answered
+		if !r.URL.Query().Has("wait") {
+			reply = apitypes.Errorf(http.StatusTooManyRequests, "overloaded", "slow down").Reply()
+		}
+		w.WriteHeader(reply.Status)
+		_, _ = w.Write(reply.Body)
+	}))
+	defer node.Close()
+	if _, err := connect(t, Config{URLs: []string{node.URL}}).Query(t.Context(), countJob); err != nil {
+		t.Error(err)
 	}
 }
 
