@@ -61,7 +61,8 @@ var (
 		"Your open requests take your whole share of this node. Retry when some have ended, or use another node."}
 	ErrStorageSpent = &Error{"storage_allowance_spent",
 		"Your jobs have stored as many bytes as this node allows one user for now. Stored jobs can still be " +
-			"read and retried. Retry later, ask for smaller answers, or ask an operator to raise user_storage_mib_per_day."}
+			"read and retried. Retry later, ask for smaller answers, or ask an operator " +
+			"for more free disk or a higher user_storage_mib_per_day."}
 )
 
 // Config is the size of a node.
@@ -95,11 +96,11 @@ type Controller struct {
 	Serving *Pool
 	Cores   *Cores
 
-	config      Config
-	connections *connections
-	company     company
-	view        atomic.Pointer[catalog.View] // the last one followed
-	users       sync.Map                     // from a user's ID to its *account
+	config            Config
+	connections       *connections
+	storedBytesPerDay atomic.Int64                 // see FollowDisk
+	view              atomic.Pointer[catalog.View] // the last one followed
+	users             sync.Map                     // from a user's ID to its *account
 }
 
 // New returns a controller for a cluster of one node, until Follow says otherwise.
@@ -116,6 +117,7 @@ func New(config Config) *Controller {
 		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections),
 	}
 	c.slots.sheds = true
+	c.storedBytesPerDay.Store(config.StoredBytesPerDay)
 	c.resize(1)
 	return c
 }

@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"cmp"
 	"context"
+	"math/bits"
 	"sync"
 	"time"
 
@@ -21,9 +23,20 @@ const (
 	// For companyTime after another user's job, all of this counts companyFactor
 	// times. That keeps one user from forming a queue at the ledger, where nobody can
 	// pass, or from keeping the collector busy, which slows everybody.
-	companyFactor, companyTime = 4, time.Second
+	companyFactor, companyTime = 4, time.Minute
+
+	// In company a user's reads of the ledger are spaced out to readsPerSecond. Each
+	// commits an entry, so a stream of them would put a sync ahead of every charge.
+	readsPerSecond = 200
+	// In company what a user stores is spaced out to writtenBytesPerSecond, beyond
+	// smallWriteBytes for each write. The log's syncs queue behind it on the disk.
+	writtenBytesPerSecond, smallWriteBytes = 2 << 20, 16 << 10
+	// The allowances for reads and writes have ledgerBurst's worth at once.
+	ledgerBurst = 250 * time.Millisecond
 
 	storagePeriod = 24 * time.Hour
+	// A user may store one of freeDiskParts of the free disk in a period, and at least leastStoredBytes.
+	freeDiskParts, leastStoredBytes = 16, 16 << 20
 )
 
 // allowance is a token bucket that counts in the time which refilling takes. It
@@ -39,9 +52,30 @@ func (a *allowance) spend(now time.Time, refill time.Duration) time.Duration {
 	return a.fullAt.Sub(now)
 }
 
+// await spends from one of the account's allowances, and waits until what was spent
+// before is within the burst. If the context may not queue for so long it spends
+// nothing, and fails with ErrOverloaded when its time is up.
+func (a *account) await(ctx context.Context, from *allowance, used, burst time.Duration) error {
+	now, until := time.Now(), callerOf(ctx).queueUntil
+	a.mutex.Lock()
+	delay := from.spend(now, 0) - burst
+	late := delay > 0 && !until.IsZero() && delay > until.Sub(now)
+	if !late {
+		from.spend(now, used)
+	}
+	a.mutex.Unlock()
+	if late {
+		return cmp.Or(sleep(ctx, until.Sub(now)), error(ErrOverloaded))
+	}
+	if delay > 0 {
+		return sleep(ctx, delay)
+	}
+	return nil
+}
+
 // paceOf returns the time that this many requests use of a user's pace.
 func (c *Controller) paceOf(user uint32, requests int64) time.Duration {
-	if c.company.surrounds(user) {
+	if c.Cores.company.surrounds(user) {
 		requests *= companyFactor
 	}
 	return time.Duration(requests) * time.Second / time.Duration(requestsPerProcessor*c.config.Processors)
@@ -84,6 +118,14 @@ func (c *company) join(user uint32) {
 	c.lastAt = now
 }
 
+// FollowDisk shrinks each user's allowance with the room that is left, so that a heavy
+// user is stopped long before a light one. It rounds down to a power of two, because
+// exact bytes would show how many rows a load had.
+func (c *Controller) FollowDisk(freeBytes uint64) {
+	share := max(freeBytes/freeDiskParts, leastStoredBytes)
+	c.storedBytesPerDay.Store(min(c.config.StoredBytesPerDay, 1<<(bits.Len64(share)-1)))
+}
+
 // MayStore fails with ErrStorageSpent if the context's user may start no new job for now.
 func (c *Controller) MayStore(ctx context.Context) error {
 	a := c.accountOf(UserOf(ctx))
@@ -97,17 +139,21 @@ func (c *Controller) MayStore(ctx context.Context) error {
 
 // Stored counts bytes that the cluster keeps for the context's user.
 func (c *Controller) Stored(ctx context.Context, bytes int) {
-	refill := float64(storagePeriod) * float64(bytes) / float64(c.config.StoredBytesPerDay)
-	a := c.accountOf(UserOf(ctx))
+	refill := float64(storagePeriod) * float64(bytes) / float64(c.storedBytesPerDay.Load())
+	user, now := UserOf(ctx), time.Now()
+	a := c.accountOf(user)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.storage.spend(time.Now(), time.Duration(refill))
+	a.storage.spend(now, time.Duration(refill))
+	if bytes > smallWriteBytes && c.Cores.company.surrounds(user) {
+		a.writes.spend(now, time.Duration(bytes-smallWriteBytes)*time.Second/writtenBytesPerSecond)
+	}
 }
 
 func (c *Controller) accountOf(user uint32) *account {
 	found, known := c.users.Load(user)
 	if !known {
-		found, _ = c.users.LoadOrStore(user, &account{open: map[*Request]struct{}{}})
+		found, _ = c.users.LoadOrStore(user, &account{writing: NewPool(writingBytes), open: map[*Request]struct{}{}})
 	}
 	return found.(*account)
 }

@@ -15,6 +15,10 @@ const (
 	ProgressTimeout = 10 * time.Second
 )
 
+// mostDismissed bounds the connections that stay open only so that a client can
+// finish sending, and then read its refusal.
+const mostDismissed = 128
+
 // connections bounds the clients' sockets. When they are too many, whoever has
 // the most idle ones loses the one that has been idle longest. A connection
 // belongs to the user of its last request, and is idle unless a request with a
@@ -23,6 +27,7 @@ type connections struct {
 	mutex       sync.Mutex
 	limit, open int
 	idle        map[uint32]*list.List // of *Connection, oldest first
+	dismissed   list.List             // likewise
 }
 
 func newConnections(limit int) *connections {
@@ -35,9 +40,10 @@ type Connection struct {
 	all *connections
 
 	// Guarded by the mutex of all.
-	user   uint32
-	idle   *list.Element // nil while it is busy, and once it is closed
-	closed bool
+	user      uint32
+	idle      *list.Element // nil while it is busy, and once it is closed
+	dismissed *list.Element
+	closed    bool
 }
 
 type listener struct {
@@ -126,11 +132,40 @@ func (c *Connection) Close() error {
 	c.all.mutex.Lock()
 	if !c.closed {
 		c.markBusy()
+		c.forgetDismissal()
 		c.closed = true
 		c.all.open--
 	}
 	c.all.mutex.Unlock()
 	return c.Conn.Close()
+}
+
+// Dismiss notes that the connection has had its last reply. It is closed once
+// mostDismissed others have followed, whatever its client has yet to send. c may be nil.
+func (c *Connection) Dismiss() {
+	if c == nil {
+		return
+	}
+	var oldest *Connection
+	c.all.mutex.Lock()
+	if !c.closed && c.dismissed == nil {
+		c.dismissed = c.all.dismissed.PushBack(c)
+	}
+	if c.all.dismissed.Len() > mostDismissed {
+		oldest = c.all.dismissed.Front().Value.(*Connection)
+		oldest.forgetDismissal()
+	}
+	c.all.mutex.Unlock()
+	if oldest != nil {
+		_ = oldest.Close() // its client may have closed it already
+	}
+}
+
+func (c *Connection) forgetDismissal() {
+	if c.dismissed != nil {
+		c.all.dismissed.Remove(c.dismissed)
+		c.dismissed = nil
+	}
 }
 
 func (c *Connection) begin(user uint32) {

@@ -58,3 +58,19 @@ func TestAClientMustKeepReading(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheNewestDismissedConnectionsStayOpen(t *testing.T) {
+	all := newConnections(10 * mostDismissed)
+	accept := func() *Connection {
+		accepted, _ := listener{pipes{}, all}.Accept()
+		return accepted.(*Connection)
+	}
+	silent, last := accept(), (*Connection)(nil)
+	for range 5 * mostDismissed {
+		last = accept()
+		last.Dismiss()
+	}
+	if open := all.usage().Used; silent.closed || last.closed || open != 1+mostDismissed {
+		t.Errorf("closed: silent %v, last %v; %d are open", silent.closed, last.closed, open)
+	}
+}

@@ -19,6 +19,8 @@ const (
 	trivialWork = 150 * time.Microsecond
 	// Work above longWork that cannot pause would be felt by whoever waits for its core.
 	longWork = time.Millisecond
+	// In company a user has one of coreParts of the cores' time, after a burst of coreBurst's worth.
+	coreParts, coreBurst = 2, 100 * time.Millisecond
 )
 
 // Cores lends a fixed number of turns on the processor to work that runs on its
@@ -28,11 +30,15 @@ const (
 // had and the time that their next piece of work needs, up to a horizon. So users
 // share the cores equally however many jobs each has, and a narrow job waits for
 // a slice or two whatever else is queued.
+//
+// Much of a job runs outside these turns, in Raft, the collector and the kernel, and
+// is slow on a full machine. So in company one user cannot keep every core busy.
 type Cores struct {
 	count     int
 	contended atomic.Bool // whether any turn waits
 	// long admits the work that cannot pause, to all of the cores but one.
-	long *Cores
+	long    *Cores
+	company company
 
 	mutex   sync.Mutex
 	idle    int // 0 if any turn waits
@@ -46,8 +52,24 @@ type Cores struct {
 
 type coreUser struct {
 	place
+	id    uint32
 	had   time.Duration // while others were waiting
 	turns queue[*Turn]
+
+	mutex sync.Mutex // guards only time
+	time  allowance
+}
+
+// spend counts a user's time on one core, and returns how long they must then rest.
+func (c *Cores) spend(u *coreUser, now time.Time, used time.Duration) time.Duration {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	rest := u.time.spend(now, used*coreParts/time.Duration(c.count)) - coreBurst
+	if rest > 0 && !c.company.surrounds(u.id) {
+		u.time.fullAt = now.Add(coreBurst) // time that nobody else wanted is not owed
+		return 0
+	}
+	return rest
 }
 
 func (u *coreUser) rank() time.Duration         { return u.had + min(u.turns[0].left, horizon) }
@@ -88,14 +110,25 @@ func (t *Turn) Yield(left time.Duration) error {
 		return context.Cause(t.ctx)
 	}
 	c, now := t.cores, time.Now()
+	if t.user == nil {
+		t.user, t.arrived = c.userOf(t.ctx), now
+	}
+	var used time.Duration
+	if !t.since.IsZero() {
+		used = now.Sub(t.since)
+	}
+	if rest := c.spend(t.user, now, used); rest > 0 {
+		t.release(now)
+		if err := sleep(t.ctx, rest); err != nil {
+			return err
+		}
+		now = time.Now()
+	}
 	if !t.since.IsZero() && !c.contended.Load() {
 		t.since = now
 		return nil
 	}
 	c.mutex.Lock()
-	if t.user == nil {
-		t.user, t.arrived = c.userOf(t.ctx), now
-	}
 	t.giveBack(now)
 	if c.idle > 0 && c.turns == 0 {
 		c.idle--
@@ -145,10 +178,19 @@ func (t *Turn) End() {
 	if t.since.IsZero() {
 		return
 	}
+	now := time.Now()
+	t.cores.spend(t.user, now, now.Sub(t.since))
+	t.release(now)
+}
+
+func (t *Turn) release(now time.Time) {
+	if t.since.IsZero() {
+		return
+	}
 	c := t.cores
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	t.giveBack(time.Now())
+	t.giveBack(now)
 	c.grant()
 	if c.idle == c.count {
 		c.floor = c.ceiling // nobody is owed anything
@@ -158,14 +200,17 @@ func (t *Turn) End() {
 // Borrow returns a turn that has a core which nobody wanted, or nil. It should
 // end as soon as the cores are Contended.
 func (c *Cores) Borrow(ctx context.Context) *Turn {
+	user, now := c.userOf(ctx), time.Now()
+	if c.spend(user, now, 0) > 0 {
+		return nil
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.idle == 0 {
 		return nil
 	}
 	c.idle--
-	now := time.Now()
-	return &Turn{cores: c, ctx: ctx, user: c.userOf(ctx), arrived: now, since: now}
+	return &Turn{cores: c, ctx: ctx, user: user, arrived: now, since: now}
 }
 
 // Contended reports whether any work waits for a core.
@@ -203,15 +248,17 @@ func (c *Cores) Usage() Usage {
 	return Usage{Used: int64(c.count - c.idle), Capacity: int64(c.count), Waiting: c.turns}
 }
 
-// The methods below need the mutex.
-
 func (c *Cores) userOf(ctx context.Context) *coreUser {
 	id := UserOf(ctx)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.users[id] == nil {
-		c.users[id] = new(coreUser)
+		c.users[id] = &coreUser{id: id}
 	}
 	return c.users[id]
 }
+
+// The methods below need the mutex.
 
 func (t *Turn) giveBack(now time.Time) {
 	if t.since.IsZero() {

@@ -48,9 +48,11 @@ func callerOf(ctx context.Context) caller {
 
 // account is what a node remembers of one user.
 type account struct {
-	mutex         sync.Mutex
-	pace, storage allowance
-	open          map[*Request]struct{}
+	writing *Pool // what the user's jobs in company may yet store
+
+	mutex                        sync.Mutex
+	pace, reads, writes, storage allowance
+	open                         map[*Request]struct{}
 }
 
 // Arrival describes a request, before its body is read.
@@ -100,21 +102,13 @@ func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Contex
 	r.deadline = time.AfterFunc(arrival.Wait+arrival.Timeout, func() { r.cancel(ErrDeadline) })
 	arrival.Connection.begin(arrival.User)
 
-	used := c.paceOf(arrival.User, 1)
 	r.account.mutex.Lock()
 	r.account.open[r] = struct{}{}
-	delay := r.account.pace.spend(now, 0) - paceBurst
-	if delay <= queueing {
-		r.account.pace.spend(now, used)
-	}
 	r.account.mutex.Unlock()
 
 	err := r.Revoked(c.view.Load()) // a revocation just before may have found no request to end
-	if err == nil && delay > 0 {
-		err = sleep(ctx, min(delay, queueing))
-	}
-	if err == nil && delay > queueing {
-		err = ErrOverloaded
+	if err == nil {
+		err = r.account.await(ctx, &r.account.pace, c.paceOf(arrival.User, 1), paceBurst)
 	}
 	if err != nil {
 		r.Leave()

@@ -6,17 +6,22 @@ import (
 )
 
 const (
-	// While it scans, a job takes a slot more for each daysPerSlot, up to a part of
+	// Until it has scanned, a job takes a slot more for each daysPerSlot, up to a part of
 	// all, and for each scanTimePerSlot. Otherwise wide jobs, which are the last to
 	// finish, would come to hold every slot.
 	daysPerSlot, widestParts = 32, 8
-	scanTimePerSlot          = 500 * time.Millisecond
+	// While no work waits for a core, wide jobs do not pile up, and count for less.
+	idleDaysPerSlot = 256
+	scanTimePerSlot = 500 * time.Millisecond
 	// A long request takes a slot more for each requestBytesPerSlot, as the ledger logs it.
 	requestBytesPerSlot = 256
 
 	// A job that no request was admitted for counts once more for each
 	// backgroundWork of days times bytes of its request, which is all that is known before it is planned.
 	backgroundWork = 20_000
+
+	// writingBytes lets a user in company have two jobs with the largest answers at once.
+	writingBytes = 16 << 20
 
 	// readBytes is the memory that a read is expected to need.
 	readBytes = 1 << 20
@@ -33,29 +38,53 @@ type Size struct {
 	Days         int
 	ScanTime     time.Duration
 	RequestBytes int
+	AnswerBytes  int64
 	MemoryBytes  int64
 }
 
 // Job is what one job holds while it is worked on. It is not safe for concurrent use.
 type Job struct {
-	controller             *Controller
-	slots, memory, stalled *Hold
+	controller                      *Controller
+	writing, slots, memory, stalled *Hold
 }
 
 // AdmitJob waits for a job's slots and memory, narrow jobs first. End must follow.
 func (c *Controller) AdmitJob(ctx context.Context, size Size) (*Job, error) {
-	c.company.join(UserOf(ctx))
-	width := min(int64(size.Days/daysPerSlot), c.slots.capacityNow()/widestParts)
-	slots, err := c.slots.Take(ctx, 1+width+int64(size.ScanTime/scanTimePerSlot)+int64(size.RequestBytes/requestBytesPerSlot))
+	c.Cores.company.join(UserOf(ctx))
+	job := &Job{controller: c}
+	err := job.awaitWriting(ctx, int64(size.RequestBytes)+size.AnswerBytes)
+	if err == nil {
+		width := int64(size.Days / idleDaysPerSlot)
+		if c.Cores.Contended() {
+			width = int64(size.Days / daysPerSlot)
+		}
+		width = min(width, c.slots.capacityNow()/widestParts)
+		length := int64(size.ScanTime/scanTimePerSlot) + int64(size.RequestBytes/requestBytesPerSlot)
+		job.slots, err = c.slots.Take(ctx, 1+width+length)
+	}
+	if err == nil {
+		job.memory, err = c.Memory.Take(ctx, size.MemoryBytes)
+	}
 	if err != nil {
+		job.End()
 		return nil, err
 	}
-	memory, err := c.Memory.Take(ctx, size.MemoryBytes)
-	if err != nil {
-		slots.Release()
-		return nil, err
+	return job, nil
+}
+
+// awaitWriting holds back a job that may store much, until its user's earlier writes
+// are paid off. Those are counted only once they are made, so few may be under way.
+func (j *Job) awaitWriting(ctx context.Context, mostBytes int64) (err error) {
+	user := UserOf(ctx)
+	if mostBytes <= smallWriteBytes || !j.controller.Cores.company.surrounds(user) {
+		return nil
 	}
-	return &Job{controller: c, slots: slots, memory: memory}, nil
+	a := j.controller.accountOf(user)
+	j.writing, err = a.writing.Take(ctx, mostBytes)
+	if err != nil {
+		return err
+	}
+	return a.await(ctx, &a.writes, 0, ledgerBurst)
 }
 
 // Stall gives up the slots and memory of a job whose shard is between leaders, so
@@ -67,6 +96,7 @@ func (j *Job) Stall(ctx context.Context) {
 	}
 	j.stalled = j.controller.stalled.TryTake(ctx, 1)
 	if j.stalled != nil {
+		j.writing.Release()
 		j.slots.Release()
 		j.memory.Release()
 	}
@@ -81,6 +111,7 @@ func (j *Job) Scanned() { j.slots.Shrink(1) }
 // End may be called again, and on nil.
 func (j *Job) End() {
 	if j != nil {
+		j.writing.Release()
 		j.slots.Release()
 		j.memory.Release()
 		j.stalled.Release()
@@ -104,6 +135,12 @@ func (c *Controller) Lookup(ctx context.Context) (end func(), err error) {
 
 // Read waits for the turn of any other short request. Call end when its work is done.
 func (c *Controller) Read(ctx context.Context) (end func(), err error) {
+	if user := UserOf(ctx); c.Cores.company.surrounds(user) {
+		a := c.accountOf(user)
+		if err := a.await(ctx, &a.reads, time.Second/readsPerSecond, ledgerBurst); err != nil {
+			return nil, err
+		}
+	}
 	turn, err := c.reads.Take(ctx, 1)
 	if err != nil {
 		return nil, err

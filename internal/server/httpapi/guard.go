@@ -41,12 +41,18 @@ func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
 			arrival.User, c.ctx = c.user.ID, catalog.WithActor(c.ctx, c.user)
 		} else if request.ContentLength != 0 {
 			w.Header().Set("Connection", "close") // or the server would wait for the body before it replied
+			if refusal != nil {
+				// Delaying this refusal would slow nobody, who can always connect again, and would hold memory.
+				_ = c.reply(s.explain(c, refusal).Reply()) // it never fails
+				arrival.Connection.Dismiss()
+				return
+			}
 		}
 		if !r.changesTokens {
 			arrival.Token, arrival.CatalogVersion = token, s.Catalog.View().Version
 		}
 
-		// A request that is to be refused enters too, so that refusals are paced.
+		// Any other request that is to be refused enters too, so that refusals are paced.
 		ctx, admitted, err := s.Admission.Enter(c.ctx, arrival)
 		if err == nil {
 			defer admitted.Leave()

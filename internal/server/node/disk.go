@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -25,4 +27,18 @@ const lowDiskPercent = 10
 func diskIsLow(path string) bool {
 	usage, err := vfs.Default.GetDiskUsage(path)
 	return err != nil || 100*usage.AvailBytes < lowDiskPercent*usage.TotalBytes
+}
+
+// followFreeDisk tells admission how much room the data folder has.
+func (n *node) followFreeDisk(ctx context.Context) {
+	for {
+		if usage, err := vfs.Default.GetDiskUsage(n.config.DataDir); err == nil {
+			n.admission.FollowDisk(usage.AvailBytes)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(limitInterval):
+		}
+	}
 }

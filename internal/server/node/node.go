@@ -182,6 +182,7 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	loops.Go(func() { n.replaceSilentNodes(ctx) })
 	loops.Go(func() { n.watchForFrozenGroups(ctx) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
+	loops.Go(func() { n.followFreeDisk(ctx) })
 	loops.Go(func() { returnMemoryWhenIdle(ctx) })
 	loops.Go(func() { n.limitHeap(ctx, size.MemoryBytes) })
 

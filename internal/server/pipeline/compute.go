@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"runtime"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,6 +24,9 @@ import (
 //   - the charge pins the seed, the noise's scales, the sampler and the data version;
 //   - the block store keeps that version until the home says that no charge needs it;
 //   - query.Sampler gives the same bytes on every processor.
+
+// stackBytes is a frame that makes the runtime choose a stack of 16 KiB.
+const stackBytes = 10 << 10
 
 // nonce names a charge.
 type nonce [ledger.NonceBytes]byte
@@ -111,6 +115,7 @@ func (s *Service) compute(record *pb.Record, work func(*computation) (*admission
 	c := &computation{done: make(chan struct{})}
 	s.computations[name] = c
 	go func() {
+		growStack()
 		turn, err := work(c)
 		c.err = err
 		close(c.done)
@@ -127,6 +132,15 @@ func (s *Service) compute(record *pb.Record, work func(*computation) (*admission
 		s.mutex.Unlock()
 	}()
 	return c, true
+}
+
+// growStack gives a new goroutine the stack that a job needs. Growing it later, in
+// steps and with many frames to move, takes a twentieth of a small job's time.
+//
+//go:noinline
+func growStack() {
+	var frame [stackBytes]byte
+	runtime.KeepAlive(&frame)
 }
 
 // release is the only place where noise meets real rows, and it takes a committed charge.

@@ -85,7 +85,7 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id string, req
 func (s *Service) sizeOf(plan *query.Plan, job *pb.Job) admission.Size {
 	return admission.Size{
 		Days: plan.Days.Len(), ScanTime: plan.Work.ScanTime, RequestBytes: len(job.Request),
-		MemoryBytes: s.Blocks.ScanBytes(plan.Work.Scan) + plan.Work.ReleaseBytes,
+		AnswerBytes: plan.Work.AnswerBytes, MemoryBytes: s.Blocks.ScanBytes(plan.Work.Scan) + plan.Work.ReleaseBytes,
 	}
 }
 
