@@ -62,7 +62,34 @@ code, and a few seconds in a million receipts aren't worth our own cryptography 
 Python with 100,000 answers first took 293 s of CPU, of which the export is 63 s. Each forked worker's garbage collector walked the
 whole ledger, and so copied it. With `gc.freeze()` before the fork it took 140 s.
 
-## Left as it is
+## Memory that does not follow history
 
-The Go verifier peaks at about 550 bytes a job, so 11 million jobs would need some 6 GB; we did not run that. Sorting the parts on disk
-would bound it.
+Both verifiers kept every job in memory, for three joins: the parts of a job by attempt, charges and receipts by job ID, and both by seal. A year's
+11 million jobs took 3 to 8 GB. Each join is now a sort on disk and one pass. A receipt names a place in a log, which looked like a fourth join, but the
+charge at that place must have the receipt's job ID, so the join by ID finds it.
+
+Only sorting was built. Partitions by hash need no merge, but one seal that a dashboard reuses a million times fills one partition, and their number
+must follow the file's size. A pass over sorted records holds one job at a time, whatever the skew. Go has its own sorter, and Python uses SQLite's, so
+the two still share nothing.
+
+The machine was at a load average of 35 to 260, which says little of wall time, so these are processor seconds. They too rose with the load.
+
+| History | Go before | Go after | Python before | Python after |
+|---|---|---|---|---|
+| 11 million jobs, 1 shard | 60 s, 3,513 MB | 60 s, 138 MB | 154 s, 7,009 MB | 160 s, 73 MB |
+| with an earlier export and 6 million answers | 611 s, 5,453 MB | 724 s, 273 MB | | |
+| 11 million jobs, 40 shards | 89 s, 3,342 MB | 103 s, 181 MB | 265 s, 7,639 MB | 318 s, 91 MB |
+| with an earlier export and 6 million answers | 670 s, 5,798 MB | 695 s, 334 MB, with the first batch size below | | |
+| with an earlier export and 1.5 million answers | | 361 s, 256 MB | | 1,586 s, 438 MB |
+| 2.3 million jobs from a real cluster of 40 shards | 27 s, 924 MB | 36 s, 173 MB | 86 s, 1,706 MB | 117 s, 93 MB |
+| 200,000 jobs with 110,000 answers | | | 65 s, 6,248 MB | 65 s, 428 MB |
+
+Memory is the sum of the processes' resident sizes, which counts a forked worker's shared pages again: that is most of the 6,248 MB.
+
+- Python's workers are now started afresh, and there are at most 9. I had guessed 26 MB for each, and 12 of them came to 533 MB in all. On a machine with
+  many more cores than that, answers take longer than they did.
+- Go first sorted in batches of 12 MiB and let any number of parsers run. Invented answers then took 334 MB, but the real ones, of up to 15 KB and more,
+  took 414 MB. A soft limit on the heap alone gave 348 MB, and in one run nearly doubled the processor time. With batches of 6 MiB and 32 parsers, about
+  100 MB is live, so the limit seldom binds.
+- The tests' ledgers fit in one batch, so every forgery would have passed without touching a file. Each now runs again with batches of 150 bytes, and must
+  get the same report.
