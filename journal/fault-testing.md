@@ -50,7 +50,7 @@ One alarm was mine. Two rounds lost their paused nodes to SIGHUP at the same ins
 background exited: the kernel hangs up an orphaned process group that has a stopped member.
 
 After the first four fixes, a run at fbcfae6 had no violation in 1,075,310 jobs under 1,123 faults. Its longest hold was 11.7 s, and 4.3 s
-with every majority there. The figures in the docs are from a second run, at 4d1447a, and those of separate machines from edafcbe.
+with every majority there. A second, at 4d1447a, had none in 1,083,900 jobs under 1,333 faults. The figures of separate machines are from edafcbe.
 After a change to the size of Pebble's cache, six more rounds at 29dfec9 had no violation in 202,411 jobs under 250 faults (holds: 6.4 s and 3.9 s).
 
 Power cuts, slow disks and full disks on separate machines found nothing new. One node exited when Pebble could not write its manifest,
@@ -70,7 +70,9 @@ of tokens whose outcome is unknown excuses that user's later 401s. A replacement
 **Was an answer stored without its client?** Reading the job would compute it. But a replaced block is deleted only when no unfinished job pins it.
 The test replaces the rows straight after the crash, and requires the old files to go before anybody reads those jobs.
 
-The storm found nothing in the new code. Both faults of that day came from trying near relatives of known ones by hand:
+The storm found one fault, once in 687,930 jobs under 974 faults: a node refused a new token as revoked, 160 ms after it was confirmed. Views of the
+catalog share one index of tokens, so the view in service saw a token that was still being synced, and not among its user's. The index now has
+versions. The figures in the docs are from the runs after that fix, at 0a23e62. Two worse faults came from trying near relatives of known ones by hand:
 
 | Tried | Fault | Fix |
 |---|---|---|
@@ -82,13 +84,17 @@ promises do not hold.
 
 ## Does it have teeth?
 
-The checker's tests doctor an honest record in 47 ways that must each break exactly the expected rules, and in 16 that must break none. Three bugs were also planted in the product:
+The checker's tests doctor an honest record in 47 ways that must each break exactly the expected rules, and in 16 that must break none. Bugs were also planted in the product:
 
 | Bug | Result |
 |---|---|
 | A hold is freed when its home does not answer | One minute of faults: 690 `released_uncharged`, 2 failed audits |
 | A look-up says 404 when a shard cannot be asked | One minute: 1 `job_lost`. That is a thin margin; a named test checks it directly. |
 | A node believes that its disk covers any mark | **Not caught,** and rightly: its peer still ignored the older boot, so it could not vote. With that defence removed too, the old-disk test failed at once. |
+| Shards ignore revocations | Missed in 5,111 jobs. In 14,828, 7 `revoked_spent`. |
+| Reuse ignores the data's version | One minute: 319 `wrong_value` |
+| The home reminds no node of an unfinished job | The first crash after charges left a replaced block for good. |
+| A change is confirmed without waiting for the shards | **Not caught** in 40 s under 14 faults, since shards follow within moments unless they are cut off. A named test cuts them off. |
 
 ## Not covered
 
