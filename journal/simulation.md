@@ -87,6 +87,9 @@ leader, and had committed a charge within 100 ms of the rollback. No survivor kn
 "A kept hold is not recovered" survived 10,000 seeds as a planted bug: it needs a voter to be rolled back within 40 ms of a hold while the
 home is not. It has a scripted test in the ledger.
 
+A planted bug once used 90 GB. A replica and its leader refused and resent an append for ever, and a network that repeats four messages
+in ten made that grow without bound. A run now fails at 50,000 pending events; 1,000 sound seeds all stayed under 5,000.
+
 ## What it cannot see
 
 Goroutines and locks, since one thing runs at a time; the race detector runs over the in-process cluster tests for those. Pebble, gRPC,
