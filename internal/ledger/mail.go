@@ -16,8 +16,9 @@ const (
 	// shards and not with the number of wide jobs.
 	busyAttempts = 8
 	busyGap      = 6 * time.Millisecond
-	// callBits is how many bits of a call's number count within a term.
-	callBits = 40
+	// callSpread is 2^64 over the golden ratio. Multiplying by it spreads terms as
+	// far apart among the call numbers as they can be.
+	callSpread = 0x9e3779b97f4a7c15
 )
 
 // caller is where a reply goes: to a shard's leader, or else to a node.
@@ -42,7 +43,7 @@ type mail struct {
 	nodes    []uint32 // the keys of toNodes, in the order first written to
 
 	// calls[i] is call number firstCall+i, or nil once it has ended. Numbers
-	// start with the term, so a reply to an earlier leader matches nothing.
+	// follow from the term, so a reply to an earlier leader matches nothing.
 	calls     []*call
 	firstCall uint64
 }
@@ -63,7 +64,7 @@ type call struct {
 }
 
 func newMail(term uint64, shards int) mail {
-	return mail{toShards: make([]outbox, shards), toNodes: map[uint32]*pb.Message{}, firstCall: term<<callBits | 1}
+	return mail{toShards: make([]outbox, shards), toNodes: map[uint32]*pb.Message{}, firstCall: term*callSpread + 1}
 }
 
 func (l *leader) reachable(shard int) bool {
