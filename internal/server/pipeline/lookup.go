@@ -45,7 +45,11 @@ func (s *Service) cancel(ctx context.Context, user *catalog.User, job *pb.Job) (
 	}
 	defer end()
 	cancel := &pb.Request{Bearer: shardrpc.BearerOf(user), Kind: &pb.Request_Cancel{Cancel: keyOf(job)}}
-	return storedIn(s.Shards.Call(ctx, s.homeOf(job), shardrpc.Required, cancel))
+	stored, err := storedIn(s.Shards.Call(ctx, s.homeOf(job), shardrpc.Required, cancel))
+	if stored == nil && err == nil {
+		return nil, errUnknownJob // only a rollback can have lost it since it was found
+	}
+	return stored, err
 }
 
 const (
