@@ -1,10 +1,12 @@
 package operations
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"testing"
-	"time"
 
 	"ration/client"
 	"ration/internal/apitypes"
@@ -18,16 +20,28 @@ func TestAStoppingNodeTellsAWaitingClientWhereItsJobStands(t *testing.T) {
 	days := cluster.LoadVisits(synth.Schema(), synth.Spec{From: day.Date(2026, 1, 1), Days: 2, Rows: 100})
 	_, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "ada", Roles: []string{"analyst"}})
 	must(t, err)
-	once, err := client.New(client.Config{URLs: []string{cluster.Node(1).URL}, Token: cluster.AdminToken, RetryFor: -1})
-	must(t, err)
-	defer once.Close()
 
 	// Most of the cap, of which little is unlocked yet.
-	request := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1.3"}
-	replies := make(chan client.Reply, 1)
+	body, err := json.Marshal(client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1.3"})
+	must(t, err)
+	// One request both submits and waits, so it is open once the job exists. The client would send two.
+	url := cluster.Node(1).URL + "/v1/jobs/large?wait=50"
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url, bytes.NewReader(body))
+	must(t, err)
+	request.Header.Set("Authorization", "Bearer "+cluster.AdminToken)
+	request.Header.Set("Content-Type", "application/json")
+	statuses := make(chan string, 1)
 	go func() {
-		reply, _ := once.SubmitRaw(t.Context(), "large", request, 50*time.Second) // a broken connection leaves status 0
-		replies <- reply
+		response, err := http.DefaultClient.Do(request)
+		if err == nil {
+			defer response.Body.Close()
+			_, err = io.Copy(io.Discard, response.Body)
+		}
+		if err != nil {
+			statuses <- err.Error()
+			return
+		}
+		statuses <- response.Status
 	}()
 	isWaiting := func() error {
 		job, err := cluster.Through(2).Job(t.Context(), "large", 0)
@@ -38,8 +52,8 @@ func TestAStoppingNodeTellsAWaitingClientWhereItsJobStands(t *testing.T) {
 	}
 	clustertest.Await(t, isWaiting)
 	cluster.Stop(1)
-	if reply := <-replies; reply.Status != http.StatusAccepted {
-		t.Errorf("the client got %d %s", reply.Status, reply.Body)
+	if status := <-statuses; status != "202 Accepted" {
+		t.Errorf("the client got %s", status)
 	}
 	must(t, isWaiting())
 }
