@@ -34,6 +34,26 @@ later term of its own choosing. Two choices were tried on the same scenario.
 
 The price is a 16-digit term in the status, and a metric that counts elections by itself.
 
+## The last 50 ms
+
+A leader that died within a tick of a release still had the entry without its commit index, and dropped it on its return, although
+its memory of marks exposed the rolled-back node in the same second. A follower's last entry was always in that state.
+
+| Option | Verdict |
+|---|---|
+| Sync the commit index before the reply | A second sync on every job's path. Not built. |
+| Keep every overwritten entry | Each ordinary crash of a leader would charge unanswered jobs and call a steward. Not built. |
+| Keep them after any exposed rollback | A restored machine that is caught at its start has harmed nothing, and must heal by itself. Not built. |
+| **Keep them if the exposed node had run, and reached a later term than the entries'** | Chosen. |
+
+Only the exposed node knows whether it ran, so it confesses its groups' terms to its neighbours before it sets its data aside. A replica
+whose log ends in an earlier term saves that end as a *doubt*, since the confession is not repeated, and compares appends with it as it
+does with committed entries. On any divergence it now applies its whole log before it keeps the state. The new leader's append can beat
+the confession, so an append that would overwrite entries waits until every other voter has shown a trusted mark, or for a second.
+
+Still open: the rolled-back node is down, or was exposed earlier by another witness, when the holder of the entry meets the new leader.
+Closing that needs the confession to be replicated, or the witnesses to compare the marks that they remember.
+
 ## What the replica does
 
 My first plan was to retire it and let the leader invite a new one. That freezes the group: the returning node also exposes the

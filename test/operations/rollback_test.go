@@ -52,6 +52,45 @@ func TestRestoringOldMachinesInTurnLosesNothing(t *testing.T) {
 	wantSpentOnce(t, cluster, days)
 }
 
+// The leader and the follower that have a charge are killed as soon as it is answered, so
+// neither disk need show it as committed. Then the follower is rolled back.
+func TestAChargeReleasedJustBeforeACrashSurvivesARollback(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := loadVisits(t, cluster)
+	cluster.AwaitHealthy()
+	cluster.Kill(3)
+	restore := copyMachine(t, cluster, 2)
+	request := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1", Reuse: new(false)}
+	released, err := cluster.Through(1).SubmitRaw(t.Context(), "lost", request, time.Minute)
+	cluster.Kill(1)
+	cluster.Kill(2)
+	if err != nil || released.Status != http.StatusOK {
+		t.Fatalf("the job got %d, %v", released.Status, err)
+	}
+	restore()
+	cluster.Restart(3)
+	cluster.AwaitServing(2)
+	cluster.AwaitServing(3)
+	_, err = count(t.Context(), cluster.Through(3), days)
+	must(t, err)
+
+	cluster.Restart(1)
+	awaitProblem(t, cluster.Through(3), "has put their charges back")
+	budget, err := cluster.Admin.Budget(t.Context(), "visits", days)
+	must(t, err)
+	for _, block := range budget.Blocks {
+		if block.Spent != 2*privacy.One {
+			t.Fatalf("%s has spent %s, after two jobs of 1", block.Day, block.Spent)
+		}
+	}
+	retried, err := cluster.Admin.SubmitRaw(t.Context(), "lost", request, time.Minute)
+	if err != nil || string(retried.Body) != string(released.Body) {
+		t.Errorf("the job gave %s\nand its retry %s, %v", released.Body, retried.Body, err)
+	}
+	cluster.Run("cluster", "acknowledge")
+	cluster.AwaitHealthy()
+}
+
 // Nodes 1 and 2 revoke a token and charge a job. Then node 2 is rolled back and meets
 // node 3, which was away, while node 1 is down.
 func TestWhatARollbackLostIsNotForgotten(t *testing.T) {

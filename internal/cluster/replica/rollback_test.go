@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -119,6 +121,54 @@ func TestEntriesLostToARollbackAreKeptUntilTheyAreSalvaged(t *testing.T) {
 	if offered.Load() != lost {
 		t.Error("the state was discarded without being salvaged")
 	}
+}
+
+// doubtWatcher takes a log, and notes that a replica has saved a doubt.
+type doubtWatcher struct{ atomic.Bool }
+
+func (w *doubtWatcher) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "last entries may be committed") {
+		w.Store(true)
+	}
+	return len(line), nil
+}
+
+// Node 2 follows, so its disk does not show the last entry as committed. It exposes the
+// leader's rollback, and restarts before it meets the history that lacks that entry.
+func TestADoubtedEntryIsKeptAcrossARestart(t *testing.T) {
+	t.Parallel()
+	const lost = 20
+	var offered atomic.Uint64
+	var doubts doubtWatcher
+	c := startCounters(t, replicatest.Options{
+		Nodes: 3, Placement: replicatest.Spread(1, 3, 3),
+		Configure: func(_ *replicatest.Node, config *replica.Config) {
+			config.Logger = slog.New(slog.NewTextHandler(&doubts, nil))
+			config.Salvage = func(_ context.Context, _ replica.GroupID, store kv.Store) error {
+				offered.Store(binary.BigEndian.Uint64(store.Get(countKey)))
+				return nil
+			}
+		},
+	})
+	c.settle(0, 1, 2, 3)
+	old := c.copyMachine(1)
+	c.Kill(3)
+	c.add(1, 0, lost, 0)
+	c.Kill(2)
+	c.restore(1, old)
+	c.Start(3)
+	clear(c.numbers) // nobody who is up can know of them
+	c.add(1, 0, 3, 0)
+
+	c.Kill(3)
+	c.Start(2)
+	replicatest.Eventually(t, "node 2 to doubt its last entry", doubts.Load)
+	c.Kill(2)
+	c.Start(2)
+	c.Start(3)
+	replicatest.Eventually(t, "every lost entry to be offered", func() bool { return offered.Load() == lost })
+	c.settle(0, 1, 2, 3)
+	c.verify(1)
 }
 
 func TestASecondFoundingStopsWhenItMeetsTheFirst(t *testing.T) {

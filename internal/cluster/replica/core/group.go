@@ -111,7 +111,7 @@ func (g *group) receive(from NodeID, m message) {
 		g.answerInvitation(from)
 	case r == nil:
 	case m.verb == verbRemoved:
-		r.receiveRemoval(m)
+		r.receiveRemoval(from, m)
 	case m.verb == verbAskMember:
 		r.dismiss(from, m)
 	case r.serving:

@@ -23,12 +23,12 @@ func (g *group) answerInvitation(from NodeID) {
 	}
 }
 
-// introduction names the replica and its last committed entry.
+// introduction names the replica and its last defended entry.
 func (r *replica) introduction(v verb) message {
-	commit := r.loggedCommit()
-	term, _ := r.log.Term(commit) // 0 if a snapshot has just replaced it
+	last := r.defended()
+	term, _ := r.log.Term(last) // 0 if a snapshot has just replaced it
 	body := binary.LittleEndian.AppendUint64(nil, term)
-	return message{verb: v, flag: r.store != nil, group: r.group.id, replica: r.id, number: commit, body: body}
+	return message{verb: v, flag: r.store != nil, group: r.group.id, replica: r.id, number: last, body: body}
 }
 
 // dismiss answers an introduction from a replica that is no member, and reports
@@ -44,11 +44,11 @@ func (r *replica) dismiss(from NodeID, m message) bool {
 	return true
 }
 
-func (r *replica) receiveRemoval(m message) {
+func (r *replica) receiveRemoval(from NodeID, m message) {
 	switch {
 	case m.replica != r.id || r.divergence != nil:
 	case m.flag && r.store != nil:
-		r.diverge(nil)
+		r.diverge(nil, newReplicaID(from, 0), r.term+1)
 	case m.number >= max(r.commit, r.origin.GetFloor().GetIndex()) && (r.store != nil || r.unwanted()):
 		r.node.Logger.Info("deleting a replica that its group no longer has", "group", r.group.id)
 		store := r.origin.Store

@@ -34,14 +34,14 @@ const (
 	// verbInvite asks a node for a replica of the group.
 	verbInvite
 	// verbOffer answers with the replica. flag: it has state. number and body: the
-	// index and term of its last committed entry.
+	// index and term of its last defended entry.
 	verbOffer
 	// verbGone says that the node does not have the replica.
 	verbGone
 	// verbAskMember asks whether the replica is a member, with the fields of verbOffer.
 	verbAskMember
 	// verbRemoved says that the replica is no member as of entry number. flag: the
-	// group lacks the replica's last committed entry.
+	// group lacks the replica's last defended entry.
 	verbRemoved
 	// verbCanvass asks whether a first node is blank. number: the round.
 	verbCanvass
@@ -51,6 +51,8 @@ const (
 	verbAskCharter
 	// verbCharter has a raftlog.Charter as its body.
 	verbCharter
+	// verbConfess says that the sender has run since it was rolled back. It lists confessions.
+	verbConfess
 )
 
 // Messages between routers.

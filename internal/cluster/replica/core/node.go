@@ -44,6 +44,7 @@ type Node struct {
 	placement atomic.Pointer[Placement] // never nil, though its map may be
 	retiring  atomic.Bool
 	witnesses witnesses
+	testimony testimony
 	founding  founding
 	slowness  slowness
 
@@ -57,6 +58,7 @@ type Node struct {
 func NewNode(config Config) (n *Node, err error) {
 	defer CatchFailure(func(cause error) { n, err = nil, cause })
 	n = &Node{Config: config, groups: map[GroupID]*group{}}
+	n.testimony.trusted, n.testimony.confessed = map[NodeID]bool{}, map[GroupID]uint64{}
 	n.SetPlacement(config.Placement)
 	n.Router.setLineage(n.Log.Lineage())
 	var stores []uint64
@@ -144,6 +146,7 @@ func (n *Node) NodeUp(node NodeID) { n.hello(node) }
 
 // NodeDown lets the groups that a node led elect another without waiting.
 func (n *Node) NodeDown(node NodeID) {
+	n.testimony.hear(node, false)
 	n.excuse(node)
 	for _, g := range n.all() {
 		g.post(event{action: func() {

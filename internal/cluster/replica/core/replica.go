@@ -44,6 +44,7 @@ type replica struct {
 
 	application
 	election
+	doubt
 	leadership *leadership // while the role is leader
 	serving    bool        // between the machine's Lead and Follow
 	proposals  int         // of this term, not yet applied
@@ -80,6 +81,7 @@ func newReplica(g *group, origin *raftlog.Origin) *replica {
 	if err != nil {
 		panic(Failure{err})
 	}
+	r.loadDoubt()
 	r.countdown = 1 + staggerTicks*r.rank()
 	return r
 }
@@ -107,7 +109,7 @@ func (r *replica) receive(m *pb.Message, fit fitness) {
 		r.leadership.hear(m, fit)
 	}
 	r.checkHistory(m)
-	if !r.ignores(m) && !r.answerUnproven(m) {
+	if !r.ignores(m) && !r.answerUnproven(m) && !r.withholds(m) {
 		r.step(m)
 	}
 }
@@ -139,6 +141,7 @@ func (r *replica) tick() {
 	if r.writes > 0 {
 		r.stalledTicks++
 	}
+	r.tickDoubt()
 	if r.leadership == nil {
 		r.tickElection()
 		return

@@ -11,14 +11,16 @@ import (
 // Every leader has every committed entry, unless a machine was rolled back while
 // those who could expose it were away. A replica that finds one of its committed
 // entries missing from the group's present history has proof of that, and may have the
-// only copy of what was lost. It applies all that it has committed, keeps that state
-// beside the replicas, and starts again from the leader's snapshot.
+// only copy of what was lost. It applies its whole log, since it cannot tell how much was
+// committed, keeps that state beside the replicas, and starts again from the leader's snapshot.
 
 // A divergence is the proof, from when it is found until the state has been kept.
 type divergence struct {
 	// rival is an entry of the present history. It is nil if the replica is no member.
-	rival    *raftlog.EntryName
-	flushing bool
+	rival *raftlog.EntryName
+	// heartbeat commits the whole log, once its Commit is set. It is nil after that.
+	heartbeat *pb.Message
+	flushing  bool
 }
 
 // contradicts reports whether a log that has this entry must lack one that this
@@ -35,19 +37,20 @@ func (r *replica) loggedCommit() uint64 {
 	return r.commit
 }
 
-// checkHistory compares the start of a leader's append with the committed entries.
+// checkHistory compares the start of a leader's append with the defended entries.
 func (r *replica) checkHistory(m *pb.Message) {
 	if r.divergence != nil || m.GetType() != pb.MsgApp || m.GetTerm() < r.term {
 		return
 	}
 	index, term := m.GetIndex(), m.GetLogTerm()
-	for next := 0; !r.contradicts(index, term); next++ {
-		if next == len(m.Entries) || index >= r.commit {
+	defended := r.defended()
+	for next := 0; !r.log.Contradicts(defended, index, term); next++ {
+		if next == len(m.Entries) || index >= max(r.commit, defended) {
 			return
 		}
 		index, term = m.Entries[next].GetIndex(), m.Entries[next].GetTerm()
 	}
-	r.diverge(&raftlog.EntryName{Index: index, Term: term})
+	r.diverge(&raftlog.EntryName{Index: index, Term: term}, m.GetFrom(), m.GetTerm())
 }
 
 // answerUnproven reports whether it has dealt with an append in Raft's place. Raft answers
@@ -69,11 +72,13 @@ func (r *replica) answerUnproven(m *pb.Message) bool {
 	return true
 }
 
-func (r *replica) diverge(rival *raftlog.EntryName) {
+// diverge is given another replica for Raft to follow meanwhile, in a term that this one does not lead.
+func (r *replica) diverge(rival *raftlog.EntryName, leader, term uint64) {
 	if r.divergence == nil {
 		r.node.Logger.Error("the group has lost committed entries, so another machine was rolled back; keeping them",
 			"group", r.group.id, "committed", r.commit)
-		r.divergence = &divergence{rival: rival}
+		heartbeat := &pb.Message{Type: new(pb.MsgHeartbeat), From: new(leader), To: new(r.id), Term: new(term)}
+		r.divergence = &divergence{rival: rival, heartbeat: heartbeat}
 	}
 }
 
@@ -92,9 +97,11 @@ func (r *replica) ignores(m *pb.Message) bool {
 	}
 }
 
-// keepState takes the next step towards a durable state with every committed entry.
+// keepState takes the next step towards a durable state with every entry.
 func (r *replica) keepState() {
 	switch {
+	case r.divergence.heartbeat != nil:
+		r.commitWholeLog()
 	case r.divergence.flushing || r.applied < r.commit || r.store.Busy():
 	case r.uncheckpointedBytes > 0:
 		r.checkpoint()
@@ -108,6 +115,19 @@ func (r *replica) keepState() {
 			}})
 		})
 	}
+}
+
+// commitWholeLog goes through Raft, so that a leader steps down before it applies anything.
+func (r *replica) commitWholeLog() {
+	if r.writes > 0 {
+		return
+	}
+	last, _ := r.log.LastIndex()
+	heartbeat := r.divergence.heartbeat
+	heartbeat.Commit, heartbeat.Term = new(last), new(max(r.term, heartbeat.GetTerm()))
+	r.divergence.heartbeat = nil
+	r.step(heartbeat)
+	r.handleReady()
 }
 
 // startAfresh leaves the store to Kept. A member keeps its ID, term and vote, since

@@ -28,6 +28,7 @@ const (
 
 type witnesses struct {
 	pending atomic.Bool // the replicas must wait
+	ran     atomic.Bool // they have been let run since the node started
 
 	mutex   sync.Mutex
 	unheard []NodeID
@@ -54,12 +55,16 @@ func (n *Node) admit(from NodeID, m message) bool {
 		n.answerChallenge(from, raftlog.DecodeMark(m.body), ancestry, sightings)
 		return false
 	case m.verb == verbVouch && len(m.body) >= raftlog.MarkBytes:
-		n.Log.Remember(m.mark, raftlog.DecodeMark(m.body))
+		n.testimony.hear(from, n.Log.Remember(m.mark, raftlog.DecodeMark(m.body)))
 		ancestry, _ := decodeBoots(m.body[raftlog.MarkBytes:])
 		n.Log.RememberAncestry(m.mark.Disk, ancestry)
 		return false
+	case m.verb == verbConfess:
+		n.testimony.hearConfessions(m.body)
+		return false
 	}
 	trusted := n.Log.Remember(m.mark, raftlog.Mark{})
+	n.testimony.hear(from, trusted)
 	if m.verb == verbHello {
 		ancestry, _ := decodeBoots(m.body)
 		n.Log.RememberAncestry(m.mark.Disk, ancestry)
@@ -122,6 +127,9 @@ func (n *Node) answerChallenge(from NodeID, remembered raftlog.Mark, ancestry []
 	case remembered.Disk != own.Disk:
 		return // it was meant for this node's previous disk
 	case known && n.Log.MayHaveForgotten(remembered, ancestry):
+		if n.witnesses.ran.Load() || !n.Log.ForkedAtThisBoot(remembered, ancestry) {
+			n.confess()
+		}
 		n.halt(fmt.Errorf("%w: node %d has seen writes that the log lacks", raftlog.ErrUntrusted, from))
 		return
 	case n.superseded(sightings):
@@ -174,6 +182,7 @@ func (n *Node) excuse(peer NodeID) {
 	released := len(w.unheard) == 0 && !w.failed && w.pending.Swap(false)
 	w.mutex.Unlock()
 	if released {
+		w.ran.Store(true)
 		n.wakeAll()
 	}
 }

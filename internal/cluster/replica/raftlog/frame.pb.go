@@ -99,6 +99,7 @@ type Standing struct {
 	// Unset until the node has heard of the cluster's founding.
 	Charter       *Charter     `protobuf:"bytes,1,opt,name=charter,proto3" json:"charter,omitempty"`
 	Kept          []*KeptState `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`
+	Doubts        []*Doubt     `protobuf:"bytes,3,rep,name=doubts,proto3" json:"doubts,omitempty"` // one for a group at most
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +148,74 @@ func (x *Standing) GetKept() []*KeptState {
 	return nil
 }
 
+func (x *Standing) GetDoubts() []*Doubt {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
+// A Doubt names the last entry that a group may have committed before a voter was rolled back.
+type Doubt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Doubt) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Doubt) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Doubt) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Charter is the record of a cluster's founding. It is the same on every node.
 type Charter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -160,7 +229,7 @@ type Charter struct {
 
 func (x *Charter) Reset() {
 	*x = Charter{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +241,7 @@ func (x *Charter) String() string {
 func (*Charter) ProtoMessage() {}
 
 func (x *Charter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +254,7 @@ func (x *Charter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charter.ProtoReflect.Descriptor instead.
 func (*Charter) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Charter) GetLineage() uint64 {
@@ -214,7 +283,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +295,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +308,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeptState) GetGroup() uint32 {
@@ -277,7 +346,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +358,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +371,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Identity) GetFormat() uint32 {
@@ -345,7 +414,7 @@ type Boot struct {
 
 func (x *Boot) Reset() {
 	*x = Boot{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +426,7 @@ func (x *Boot) String() string {
 func (*Boot) ProtoMessage() {}
 
 func (x *Boot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +439,7 @@ func (x *Boot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boot.ProtoReflect.Descriptor instead.
 func (*Boot) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Boot) GetId() uint64 {
@@ -402,7 +471,7 @@ type PeerMark struct {
 
 func (x *PeerMark) Reset() {
 	*x = PeerMark{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +483,7 @@ func (x *PeerMark) String() string {
 func (*PeerMark) ProtoMessage() {}
 
 func (x *PeerMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +496,7 @@ func (x *PeerMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMark.ProtoReflect.Descriptor instead.
 func (*PeerMark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerMark) GetDisk() uint64 {
@@ -476,7 +545,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +557,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +570,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Record) GetGroup() uint32 {
@@ -575,7 +644,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +656,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +669,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Origin) GetReplica() uint64 {
@@ -662,7 +731,7 @@ type EntryName struct {
 
 func (x *EntryName) Reset() {
 	*x = EntryName{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +743,7 @@ func (x *EntryName) String() string {
 func (*EntryName) ProtoMessage() {}
 
 func (x *EntryName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +756,7 @@ func (x *EntryName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryName.ProtoReflect.Descriptor instead.
 func (*EntryName) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EntryName) GetIndex() uint64 {
@@ -715,7 +784,7 @@ type EntryHead struct {
 
 func (x *EntryHead) Reset() {
 	*x = EntryHead{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +796,7 @@ func (x *EntryHead) String() string {
 func (*EntryHead) ProtoMessage() {}
 
 func (x *EntryHead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +809,7 @@ func (x *EntryHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHead.ProtoReflect.Descriptor instead.
 func (*EntryHead) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EntryHead) GetTerm() uint64 {
@@ -773,10 +842,15 @@ const file_internal_cluster_replica_raftlog_frame_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\v2\x18.ration.raftlog.IdentityR\bidentity\x12.\n" +
 	"\x05peers\x18\x02 \x03(\v2\x18.ration.raftlog.PeerMarkR\x05peers\x120\n" +
 	"\arecords\x18\x03 \x03(\v2\x16.ration.raftlog.RecordR\arecords\x124\n" +
-	"\bstanding\x18\x04 \x01(\v2\x18.ration.raftlog.StandingR\bstanding\"l\n" +
+	"\bstanding\x18\x04 \x01(\v2\x18.ration.raftlog.StandingR\bstanding\"\x9b\x01\n" +
 	"\bStanding\x121\n" +
 	"\acharter\x18\x01 \x01(\v2\x17.ration.raftlog.CharterR\acharter\x12-\n" +
-	"\x04kept\x18\x02 \x03(\v2\x19.ration.raftlog.KeptStateR\x04kept\"9\n" +
+	"\x04kept\x18\x02 \x03(\v2\x19.ration.raftlog.KeptStateR\x04kept\x12-\n" +
+	"\x06doubts\x18\x03 \x03(\v2\x15.ration.raftlog.DoubtR\x06doubts\"G\n" +
+	"\x05Doubt\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"9\n" +
 	"\aCharter\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x14\n" +
 	"\x05disks\x18\x02 \x03(\x06R\x05disks\"Q\n" +
@@ -833,36 +907,38 @@ func file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_replica_raftlog_frame_proto_rawDescData
 }
 
-var file_internal_cluster_replica_raftlog_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_cluster_replica_raftlog_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_cluster_replica_raftlog_frame_proto_goTypes = []any{
 	(*Frame)(nil),     // 0: ration.raftlog.Frame
 	(*Standing)(nil),  // 1: ration.raftlog.Standing
-	(*Charter)(nil),   // 2: ration.raftlog.Charter
-	(*KeptState)(nil), // 3: ration.raftlog.KeptState
-	(*Identity)(nil),  // 4: ration.raftlog.Identity
-	(*Boot)(nil),      // 5: ration.raftlog.Boot
-	(*PeerMark)(nil),  // 6: ration.raftlog.PeerMark
-	(*Record)(nil),    // 7: ration.raftlog.Record
-	(*Origin)(nil),    // 8: ration.raftlog.Origin
-	(*EntryName)(nil), // 9: ration.raftlog.EntryName
-	(*EntryHead)(nil), // 10: ration.raftlog.EntryHead
+	(*Doubt)(nil),     // 2: ration.raftlog.Doubt
+	(*Charter)(nil),   // 3: ration.raftlog.Charter
+	(*KeptState)(nil), // 4: ration.raftlog.KeptState
+	(*Identity)(nil),  // 5: ration.raftlog.Identity
+	(*Boot)(nil),      // 6: ration.raftlog.Boot
+	(*PeerMark)(nil),  // 7: ration.raftlog.PeerMark
+	(*Record)(nil),    // 8: ration.raftlog.Record
+	(*Origin)(nil),    // 9: ration.raftlog.Origin
+	(*EntryName)(nil), // 10: ration.raftlog.EntryName
+	(*EntryHead)(nil), // 11: ration.raftlog.EntryHead
 }
 var file_internal_cluster_replica_raftlog_frame_proto_depIdxs = []int32{
-	4,  // 0: ration.raftlog.Frame.identity:type_name -> ration.raftlog.Identity
-	6,  // 1: ration.raftlog.Frame.peers:type_name -> ration.raftlog.PeerMark
-	7,  // 2: ration.raftlog.Frame.records:type_name -> ration.raftlog.Record
+	5,  // 0: ration.raftlog.Frame.identity:type_name -> ration.raftlog.Identity
+	7,  // 1: ration.raftlog.Frame.peers:type_name -> ration.raftlog.PeerMark
+	8,  // 2: ration.raftlog.Frame.records:type_name -> ration.raftlog.Record
 	1,  // 3: ration.raftlog.Frame.standing:type_name -> ration.raftlog.Standing
-	2,  // 4: ration.raftlog.Standing.charter:type_name -> ration.raftlog.Charter
-	3,  // 5: ration.raftlog.Standing.kept:type_name -> ration.raftlog.KeptState
-	5,  // 6: ration.raftlog.Identity.boots:type_name -> ration.raftlog.Boot
-	8,  // 7: ration.raftlog.Record.origin:type_name -> ration.raftlog.Origin
-	10, // 8: ration.raftlog.Record.entries:type_name -> ration.raftlog.EntryHead
-	9,  // 9: ration.raftlog.Origin.floor:type_name -> ration.raftlog.EntryName
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 4: ration.raftlog.Standing.charter:type_name -> ration.raftlog.Charter
+	4,  // 5: ration.raftlog.Standing.kept:type_name -> ration.raftlog.KeptState
+	2,  // 6: ration.raftlog.Standing.doubts:type_name -> ration.raftlog.Doubt
+	6,  // 7: ration.raftlog.Identity.boots:type_name -> ration.raftlog.Boot
+	9,  // 8: ration.raftlog.Record.origin:type_name -> ration.raftlog.Origin
+	11, // 9: ration.raftlog.Record.entries:type_name -> ration.raftlog.EntryHead
+	10, // 10: ration.raftlog.Origin.floor:type_name -> ration.raftlog.EntryName
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_replica_raftlog_frame_proto_init() }
@@ -876,7 +952,7 @@ func file_internal_cluster_replica_raftlog_frame_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_replica_raftlog_frame_proto_rawDesc), len(file_internal_cluster_replica_raftlog_frame_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -94,6 +94,12 @@ func (l *Log) MayHaveForgotten(mark Mark, ancestry []uint64) bool {
 	})
 }
 
+// ForkedAtThisBoot reports whether the disk was in the history of a mark that it does not
+// cover until its present boot.
+func (l *Log) ForkedAtThisBoot(mark Mark, ancestry []uint64) bool {
+	return l.latestFork(mark, ancestry) == l.identity.Boots[len(l.identity.Boots)-1].FirstSequence
+}
+
 // latestFork returns a frame at or before which the disk left the history of a mark that it
 // does not cover, or 0 if it knows of none. It is exact if one of the given boots is the disk's own.
 func (l *Log) latestFork(mark Mark, ancestry []uint64) uint64 {
