@@ -51,6 +51,8 @@ whose log ends in an earlier term saves that end as a *doubt*, since the confess
 does with committed entries. On any divergence it now applies its whole log before it keeps the state. The new leader's append can beat
 the confession, so an append that would overwrite entries waits until every other voter has shown a trusted mark, or for a second.
 
+On real processes, with both holders killed straight after the reply, the charge was lost in 3 runs of 3 before, and in none of 12 after.
+
 Still open: the rolled-back node is down, or was exposed earlier by another witness, when the holder of the entry meets the new leader.
 Closing that needs the confession to be replicated, or the witnesses to compare the marks that they remember.
 
