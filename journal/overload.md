@@ -54,6 +54,44 @@ run (26 to 141 ms), although all its own narrow jobs were answered within a seco
 On the standard mix at 3,000 jobs a second, the nodes' CPU for a job was within 6% before and after, which is that machine's noise: scans
 are 63% of a profile, and admission's own functions did not show in it.
 
+## On a quiet machine
+
+At 8beecaa four cases missed, against a quiet p99 of 5.1 ms. We logged each slow sync, late timer and collection, and matched them with the
+slow jobs. The trials are single runs and were not committed. The results are of d09089d, in three runs of 6 s.
+
+| Case | p99 before, ms | What the slow jobs met | Change | After |
+|---|---|---|---|---|
+| `distinct-20` | 20 | Late timers, with 15 of 16 cores busy. Turns were fair, but Raft and the collector take none. | In company, half of the cores' time | 10 to 11 |
+| `fresh-answers` | 21 | Syncs of up to 23 ms, and pauses of the collector | In company, 2 MiB stored a second and two large answers at a time | 9 to 10 |
+| `waiting-jobs` | 22 | Slower commits behind 60 kB entries | The same | 8 to 11 |
+| `quotes` | 15 | 3,500 reads a second, each an entry: nearly every charge was slow | In company, 200 reads a second | 6 to 8 |
+| `no-body` | 69 | In a trace, most processors stuck for 20 ms at once while memory grew by 750 MB | Refuse at once, and keep 128 such connections | 46 to 53 |
+
+Counting writes only afterwards gave 14 ms for `fresh-answers`: a batch of jobs passed before the first was counted. Company also lasted
+only a second, so an analyst who asks now and then never had its protection. It now lasts a minute, which in the benchmark means that it
+holds from a case's start. The price is that a heavy user gets half a node even if the others want little.
+
+**`no-body` still misses.** Holding the connections gave 45 to 69 ms. Closing them turns the 18,000 clients into 17,000 new connections
+a second, at 2.5 cores, and the slow jobs come in the first two seconds. Four accepting goroutines were worse than one, at 57 ms against 24
+over 12 s. One client that opens such connections in turn (`no-body-in-turn`) costs the analyst under 1 ms. In one run of 5 s, `slow-bodies`
+(34 ms) and `fresh-answers:4` (19 ms) missed too.
+
+**Storage.** 16 GiB a day through each of three nodes fills 100 GB in a day or two. The allowance is now at most a sixteenth of the free
+disk, which also bounds what a restart refills.
+
+| Three rounds, in turn | 6258616 | d09089d |
+|---|---|---|
+| Mix at 2,500 a second: p50; p99, ms | 5.8 to 7.0; 35 to 43 | 4.8 to 8.3; 30 to 44 |
+| Mix at 5,400: answered a second | 3,390 to 3,810 | 3,860 to 4,590 |
+| Ledger alone at 18,000: p50; p99, ms | 11 to 13; 77 to 87 | 20 to 22; 155 to 322 |
+| Ledger alone at 35,000: answered a second | 20,400 to 24,600 | 11,100 to 11,900 |
+
+**The ledger alone is still slower, and we have not found why it falls so far under overload.** At 15,000 a second its nodes use only 7%
+more processor time. The busiest analyst is far below their pace. A wide job now holds its extra slots while it waits for the ledger, since
+it scans afterwards. A slot for each 128 days in place of 32 gave a p99 of 109 ms at 18,000, but cut the mix's peak from 4,200 to 3,300, so
+width counts in full only while work waits for a core. These did not help at 35,000: next to no slots for width (13,900), shedding once the
+whole pool's queue has stood for a second (6,500 to 13,900), and not yielding after a first turn on a core (12,300 and 13,600).
+
 ## Before: honest overload
 
 At three times its capacity the cluster should keep its throughput, refuse the excess quickly, and protect light users. The first
