@@ -12,7 +12,7 @@ import (
 // A node serves from the older View while it syncs the newer. A token that it calls unknown
 // makes it look further, but one that it calls revoked is refused for good.
 func TestAnOlderViewDoesNotCallANewTokenRevoked(t *testing.T) {
-	founding, _, err := Found([]Node{{ID: 1, URL: "http://node1", PeerAddress: "node1:1"}}, 1, 1)
+	founding, _, err := Found([]Node{{ID: 1, URL: "http://a.example.org", PeerAddress: "a.example.org:1"}}, 1, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
