@@ -107,6 +107,10 @@ func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error)
 				return err
 			}
 		}
+		if p.isOtherHeader(fields) {
+			return fmt.Errorf("line %d is a second header, with other columns or another order than the first; "+
+				"put the files that were joined in a folder, and load that", line)
+		}
 		switch {
 		case !slices.ContainsFunc(fields, hasValue):
 			continue
@@ -130,6 +134,30 @@ func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error)
 		}
 	}
 	return batch.flush(consume)
+}
+
+// isOtherHeader reports whether a row is the header of a file that was appended
+// to this one, and whose rows the first header would misread.
+func (p *part) isOtherHeader(fields [][]byte) bool {
+	// Looking for one name first keeps this cheap for ordinary rows.
+	at := slices.IndexFunc(p.positions, func(position int) bool { return position != inPath })
+	if at < 0 {
+		return false
+	}
+	name := []byte(p.header[p.positions[at]])
+	isName := func(field []byte) bool {
+		// A byte-order mark may come before the name.
+		return len(field) >= len(name) && bytes.EqualFold(field[len(field)-len(name):], name)
+	}
+	if !slices.ContainsFunc(fields, isName) {
+		return false
+	}
+	names := make([]string, len(fields))
+	for i, field := range fields {
+		names[i] = string(trim(field))
+	}
+	positions, err := locate(names, p.options.Wanted, p.fromPath)
+	return err == nil && (!slices.Equal(positions, p.positions) || len(names) > len(p.header))
 }
 
 func hasValue(field []byte) bool {

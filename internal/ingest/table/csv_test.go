@@ -79,6 +79,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"titles and blanks": {"sep=;\n\"Visits\" by id, 2024\n;;\nid;visit_date;\n\n1;a;\n;;\n2;b\n", "6:1|a 8:2|b"},
 		"newline in field":  {"id,note,visit_date\n1,\"x\n\"\"y\"\"\",a\n2,,b\n", "2:1|a 4:2|b"},
 		"ragged":            {"id,visit_date\n1\n2,b,c\n3,d,,\n", "2:1| (short) 3:(long) 4:3|d"},
+		"a name as a value": {"id,visit_date\n1,id\nid,visit_date\n", "2:1|id 3:id|visit_date"},
 		"header alone":      {"id,visit_date", ""},
 	} {
 		if rows, err := readAll(t, c.content, "id", "visit_date"); err != nil || strings.Join(rows, " ") != c.want {
@@ -97,6 +98,8 @@ func TestFilesThatAreRefused(t *testing.T) {
 		"line 3 opens a quotation":            "id,visit_date\n1,a\n2,\"b\n3,c\n",
 		"line 2 has a quoted field with text": "id,visit_date\n1,\"a\n2,\"b\"\n",
 		"line 2 starts a row of more":         strings.Replace(many, "1,a", `1,"a`, 1),
+		"line 3 is a second header":           "id,visit_date\n1,a\nvisit_date,ID\nb,2\n",
+		"line 4 is a second header":           "id,visit_date\n1,a\n2,b\n\ufeffid,visit_date,note\n3,c,x\n",
 		"cut short":                           gzipped(many)[:3000],
 		"save it as CSV":                      "PK\x03\x04",
 		"Parquet file is damaged":             "PAR1 and then nothing",
