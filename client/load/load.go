@@ -199,6 +199,9 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 	}
 	// Once the commit is sent, an interruption could only leave its outcome unknown.
 	report.LoadCommit, err = l.cluster.CommitLoad(context.WithoutCancel(ctx), l.dataset, ticket.ID)
+	if apitypes.HasCode(err, apitypes.CodeNotInForce) {
+		return nil, err // the outcome is known, and the message gives it
+	}
 	if refusal, ok := errors.AsType[*client.Error](err); err != nil && (!ok || refusal.Retryable()) {
 		return nil, fmt.Errorf("either all of the days were loaded or none was, and loading again is safe: %w", err)
 	}

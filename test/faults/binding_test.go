@@ -179,6 +179,9 @@ func TestAChangeThatAShardHasNotLoggedIsNotConfirmed(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	}
+	if err := w.load(steward, 3); !strings.HasPrefix(fmt.Sprint(err), "The load is recorded") {
+		t.Errorf("a load got %v", err)
+	}
 	heal()
 
 	clustertest.Await(t, limit)
