@@ -70,6 +70,12 @@ would close that, at about 180 MB more for a verifier of 11 million jobs, and wo
 **A record is written once.** An unfinished job stays in memory until its hash arrives or a checkpoint comes, so most records reach Pebble
 a single time, and without their seed.
 
+## Whether it closed the leak
+
+`bench/timing` now times seven kinds of unpaid reply with an expression that costs about 4 ms more when one row is present. Release 0.1.0
+fails six of them within 300 rounds, at z from 10.1 to 12.8; only cancelling was clean. The new path passes all seven at 2,000 rounds, with |z|
+at most 1.5. The test is blunter than we hoped, at 0.5 to 1 ms, because the slow query is also slow to plan.
+
 ## What it cost
 
 Beside `6258616`, in turn, on the same machine, with the new admission:
@@ -79,3 +85,10 @@ Beside `6258616`, in turn, on the same machine, with the new admission:
 | Jobs/s answered of 5,400 offered | 3,658, 3,544, 3,431 | 4,137, 3,519, 3,703 |
 | 2,500 jobs/s: p99, ms | 34.9, 45.6, 34.7 | 39.6, 33.6, 31.6 |
 | 2,500 jobs/s: the nodes' processor time, s | 63.8, 61.8, 63.2 | 64.5, 69.2, 66.5 |
+
+The ledger alone, with no rows to scan, did lose. Each job now has a second command, a second goroutine and a write to the answer store, and an
+overload queues where it used to be refused. Offered 35,000 jobs a second it answers 11,100 to 11,900, against 20,400 to 24,600 before. Four
+tries at that are in the entry on admission, and none found the cause. Next we would keep answers smaller than their key in the record itself.
+
+`bench/upgrade` took four clusters of 3 to 7 nodes from 0.1.0 to this path under load, a node at a time. Every retry was identical and every charge
+was counted once. The slowest job took 4 to 16 s, as its client kept meeting the side without a majority.
