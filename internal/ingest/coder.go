@@ -98,12 +98,17 @@ func (c *coder) hashPatients() error {
 		if len(id) > spreadsheetDigits && len(id) != uuidBytes {
 			c.rounding.note(id, line)
 		}
-		if c.ids.wide && !keepsCase {
+		usual := id
+		if bare := undecorated(id); bare != nil {
+			speller := idSpeller{wide: c.ids.wide, exact: true} // c.ids has id in its buffer
+			if spelled, cased, err := speller.spell(bare, kind); err == nil {
+				usual, keepsCase = spelled, cased
+			}
+		} else if c.ids.wide && !keepsCase {
 			continue // it has no other spelling
 		}
-		usual := id
-		if !c.ids.wide && charsetOf(id)&(numberMarks|unusualBytes) != 0 {
-			usual = plainSpelling(plainText(id))
+		if !c.ids.wide && charsetOf(usual)&(numberMarks|unusualBytes) != 0 {
+			usual = plainSpelling(plainText(usual))
 		}
 		if keepsCase {
 			usual = c.plan.twins.usual(usual, &c.usualID)

@@ -94,7 +94,6 @@ func TestTheRuleForBadValues(t *testing.T) {
 6,2026-11-30,999,x,x
 7,2026-12-32,1,02155,1
 NULL,2026-12-07,1,02155,1
-8,2026-12-08,1,02155,1,1
 9,2026-12-09,1
 `), Options{Days: december})
 	if err != nil {
@@ -103,10 +102,14 @@ NULL,2026-12-07,1,02155,1
 	if got, want := spell(s, days), "1:41,02155,true 2:0,,false 3:110,NA, 4:,, 5:,02155,true 9:1,,"; got != want {
 		t.Errorf("got rows %s, want %s", got, want)
 	}
-	want := "date/no_day@8 age/empty@5 age/unreadable@6 age/below_min@3 age/above_max@4 zip/empty@5@11 zip/undeclared@3 ok/empty@5@11 ok/unreadable@4 /no_patient@9 /long_row@10 /short_row@11"
-	if got := spellFindings(report); got != want || report.Rows != 10 || report.Kept != 6 || report.OtherDays != 1 || report.Dropped != 3 {
+	want := "date/no_day@8 age/empty@5 age/unreadable@6 age/below_min@3 age/above_max@4 zip/empty@5@10 zip/undeclared@3 ok/empty@5@10 ok/unreadable@4 /no_patient@9 /short_row@10"
+	if got := spellFindings(report); got != want || report.Rows != 9 || report.Kept != 6 || report.OtherDays != 1 || report.Dropped != 2 {
 		t.Errorf("got %s in %+v, want %s", got, report, want)
 	}
+
+	const unquotedComma = "id,date,age,zip,ok\n1,2026-12-01,40,02155,Y\n2,2026-12-01,40,5,02155,Y\n3,2026-12-01,40,02155,Y\n"
+	_, _, err = readDays(s, write(t, unquotedComma), Options{Days: december})
+	expectError(t, err, "such as line 3, have more fields than the header")
 }
 
 func TestRespelledCategories(t *testing.T) {

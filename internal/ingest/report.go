@@ -67,7 +67,7 @@ var problems = [problemCount]struct{ code, outcome string }{
 	AboveMax:       {"above_max", "above max: clamped"},
 	NoDay:          {"no_day", "no readable date: dropped"},
 	NoPatient:      {"no_patient", "no patient ID: dropped"},
-	LongRow:        {"long_row", "more fields than the header: dropped"},
+	LongRow:        {"long_row", "more fields than the header"},
 	ShortRow:       {"short_row", "fewer fields than the header: the rest taken as empty"},
 	UnknownPatient: {"unknown_patient", "not in the patient file: its columns stored as NULL"},
 	OverLimit:      {"over_limit", "beyond rows_per_day: dropped"},
@@ -154,8 +154,15 @@ func (r *Report) gather(coders []*coder) error {
 
 // checkMostlyReadable refuses a file in which most rows had to be dropped. That
 // is a mistake about the file and not dirt in it, and loading it would replace
-// good days with empty ones.
+// good days with empty ones. It also refuses any row with too many fields, whose
+// values are good, and cannot be matched to their columns.
 func (r *Report) checkMostlyReadable() error {
+	for _, finding := range r.Findings {
+		if finding.Problem == LongRow {
+			return fmt.Errorf("%d rows, such as %s, have more fields than the header; "+
+				"put quotation marks around values that hold the delimiter", finding.Count, finding.firstPlace())
+		}
+	}
 	dropped := r.Rows - r.OtherDays - r.Kept
 	if dropped <= r.Rows/2 {
 		return nil
@@ -163,7 +170,6 @@ func (r *Report) checkMostlyReadable() error {
 	advice := map[Problem]string{
 		NoDay:     "have no readable date; check the day's column in the schema, or give --date-format",
 		NoPatient: "have no patient ID; check the unit's column in the schema",
-		LongRow:   "have more fields than the header; put quotation marks around values that hold the delimiter",
 	}
 	var worst Finding
 	for _, finding := range r.Findings {
@@ -171,12 +177,20 @@ func (r *Report) checkMostlyReadable() error {
 			worst = finding
 		}
 	}
-	place := fmt.Sprintf("line %d", worst.Examples[0].Line)
-	if file := worst.Examples[0].File; file != "" {
-		place += " of " + file
-	}
+	place := worst.firstPlace()
 	if value := worst.Examples[0].Value; value != "" {
 		place += fmt.Sprintf(" with %q", value)
 	}
 	return fmt.Errorf("%d of %d rows, such as %s, %s", worst.Count, r.Rows, place, advice[worst.Problem])
+}
+
+func (f Finding) firstPlace() string {
+	place := fmt.Sprintf("line %d", f.Examples[0].Line)
+	if file := f.Examples[0].File; file != "" {
+		place += " of " + file
+	}
+	if f.InPatientFile {
+		place += " of the patient file"
+	}
+	return place
 }

@@ -43,6 +43,21 @@ type oddID struct {
 	in   *layout
 }
 
+// undecorated returns an ID without what a spreadsheet may have added to it, as in
+// +17, '17, ="17" or a no-break space, or nil if it has none of that.
+func undecorated(id []byte) []byte {
+	const noBreakSpace, itsFirstByte = "\u00a0", 0xc2
+	switch {
+	case len(id) > 1 && (id[0] == '+' || id[0] == '\''):
+		return id[1:]
+	case len(id) > len(`=""`) && id[0] == '=' && id[1] == '"' && id[len(id)-1] == '"':
+		return id[2 : len(id)-1]
+	case bytes.IndexByte(id, itsFirstByte) >= 0 && bytes.Contains(id, []byte(noBreakSpace)):
+		return bytes.ReplaceAll(id, []byte(noBreakSpace), []byte(" "))
+	}
+	return nil
+}
+
 // usual returns the usual spelling of a stored one, in buffer if it differs.
 func (t *twins) usual(id []byte, buffer *[]byte) []byte {
 	upper := t.upper.Load()
