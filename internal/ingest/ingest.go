@@ -115,6 +115,9 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 	if err := plan.twins.check(plan, d.spill, patients); err != nil {
 		return err
 	}
+	if err := d.report.checkFieldCounts(); err != nil {
+		return err
+	}
 	return d.report.checkMostlyReadable()
 }
 

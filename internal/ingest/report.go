@@ -152,17 +152,22 @@ func (r *Report) gather(coders []*coder) error {
 	return rounding.settle(layout)
 }
 
-// checkMostlyReadable refuses a file in which most rows had to be dropped. That
-// is a mistake about the file and not dirt in it, and loading it would replace
-// good days with empty ones. It also refuses any row with too many fields, whose
-// values are good, and cannot be matched to their columns.
-func (r *Report) checkMostlyReadable() error {
+// checkFieldCounts refuses any row with too many fields, since its values cannot
+// be matched to their columns.
+func (r *Report) checkFieldCounts() error {
 	for _, finding := range r.Findings {
 		if finding.Problem == LongRow {
 			return fmt.Errorf("%d rows, such as %s, have more fields than the header; "+
 				"put quotation marks around values that hold the delimiter", finding.Count, finding.firstPlace())
 		}
 	}
+	return nil
+}
+
+// checkMostlyReadable refuses a file in which most rows had to be dropped. That
+// is a mistake about the file and not dirt in it, and loading it would replace
+// good days with empty ones.
+func (r *Report) checkMostlyReadable() error {
 	dropped := r.Rows - r.OtherDays - r.Kept
 	if dropped <= r.Rows/2 {
 		return nil
