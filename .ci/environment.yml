@@ -4,7 +4,6 @@ dependencies:
   - prometheus=2.34
   - python=3.13
   - python-duckdb=1.5
-  - matplotlib-base
   - pandas=3.0
   - pandas-stubs=3.0
   - mypy=1.20

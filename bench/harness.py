@@ -1,12 +1,16 @@
 """What the benchmarks share: a local cluster, synthetic visits and replays.
 
 Settings come from the environment:
-  NODES=3 SHARDS=1 REPLICAS=3 PORT=7400 ROWS=60000000 ANALYSTS=900
+  NODES=3 SHARDS=1 REPLICAS=3 PORT=7400 ROWS=60000000
+  ANALYSTS     in the traces; by default the workload's own number
   CORES=0-15   the cores that the servers and the load share
   SEED         of the traces; a new one each time by default
   VISITS       a file that `ration synth` wrote with these ROWS and seed 1
   EXACT=1      0 skips comparing each value with the exact one, which takes longer than the replay;
                shapes, charges, retries and the blocks' spend are always checked
+  WAIT=0s      that each job offers; with a wait, a job is sent once and never retried
+  BATCH=1      jobs to a request, at most; it takes few ANALYSTS to fill large ones
+  CLIENTS=0    if set, this many requests are kept open, and a workload's rate need only be above the peak
   SERVER       another build of ration to measure, on this checkout's data and traces
 """
 
@@ -41,7 +45,8 @@ def setting(name, default):
 
 PORT, ROWS, CORES = setting("PORT", 7400), setting("ROWS", 60_000_000), setting("CORES", "0-15")
 WORK = Path(tempfile.mkdtemp())
-seeds = itertools.count(setting("SEED", random.randrange(10**6)))
+SEED = setting("SEED", random.randrange(10**6))
+seeds = itertools.count(SEED + 1)
 
 atexit.register(shutil.rmtree, WORK)
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
@@ -96,7 +101,7 @@ def visits():
     return os.environ.get("VISITS") or synth(WORK / "visits.csv", ROWS)
 
 
-def write_trace(spec):
+def write_trace(spec, seed=None):
     """Writes the trace for WORKLOAD:JOBS_PER_SECOND[:SECONDS], or for several joined by +, in turn."""
     path, elapsed = WORK / "trace.jsonl", 0
     with open(path, "w") as trace:
@@ -105,7 +110,7 @@ def write_trace(spec):
             warmup = 0 if elapsed else WARMUP_SECONDS
             text = run(
                 *[ration(), "trace", workload, "--rate", rate, "--seconds", seconds, "--warmup", warmup],
-                *["--analysts", setting("ANALYSTS", 900), "--seed", next(seeds)],
+                *["--analysts", setting("ANALYSTS", 0), "--seed", seed or next(seeds)],
             )
             if elapsed:
                 for job in map(json.loads, text.splitlines()[1:]):
@@ -116,11 +121,12 @@ def write_trace(spec):
     return path
 
 
-def replay(trace, environment, rows=0):
+def replay(trace, environment, rows=0, clients=None, batch=None):
     """Returns the report of `ration bench`, also when one of its checks failed."""
-    command = pinned(
-        server(), "bench", trace, "--rows", rows * setting("EXACT", 1), "--timeout", "30s", "--json"
-    )
+    options = ["--rows", rows * setting("EXACT", 1), "--timeout", "30s", "--wait", setting("WAIT", "0s")]
+    options += ["--clients", setting("CLIENTS", 0) if clients is None else clients]
+    options += ["--batch", batch or setting("BATCH", 1)]
+    command = pinned(ration(), "bench", trace, *options, "--json")
     return json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE).stdout)
 
 
@@ -204,29 +210,39 @@ class Cluster:
     def command(self, *arguments):
         return run(*pinned(self.server, *arguments), env=self.environment)
 
-    def create(self, name="visits"):
+    def create(self, name="visits", unit="protect: day"):
         """Creates a dataset whose cap is so large that no job waits for budget. Pacing stays on."""
         path = self.folder / "schema.yaml"
-        run(ration(), "synth", "--schema", path)
+        run(self.server, "synth", "--schema", path)
         schema = re.sub(r"(?m)^cap:.*", "cap: {rho: 1000000}", path.read_text())
+        schema = re.sub(r"days_per_year: \d+", unit, schema)
         path.write_text(schema.replace("name: visits", f"name: {name}"))
         self.command("dataset", "create", path)
         self.datasets.add(name)
 
-    def load(self, path, name="visits", last_day=LAST_DAY):
-        """Loads a dataset, new or not, and returns the load's seconds and its command's peak megabytes."""
+    def load(self, path, name="visits", last_day=LAST_DAY, first_day=FIRST_DAY, flags=()):
+        """Loads a dataset, new or not, and returns the load's seconds and its command's peak megabytes.
+
+        load_cpu then has the processor seconds of the command, and of all nodes together.
+        """
         if name not in self.datasets:
             self.create(name)
-        started = time.monotonic()
-        command = pinned(self.server, "load", name, path, "--from", FIRST_DAY, "--to", last_day)
+        started, nodes_before = time.monotonic(), self.processor_seconds()
+        command = pinned(self.server, "load", name, path, "--from", first_day, "--to", last_day, *flags)
         _, status, usage = os.wait4(
             subprocess.Popen(command, env=self.environment, stdout=subprocess.DEVNULL).pid, 0
         )
         seconds = time.monotonic() - started
+        self.load_cpu = usage.ru_utime + usage.ru_stime, self.processor_seconds() - nodes_before
         if status:
             sys.exit(f"loading {path} failed")
         os.sync()
         return seconds, usage.ru_maxrss * 1024 / 1e6
+
+    def processor_seconds(self):
+        """Returns the user and system time of all nodes so far."""
+        stats = (Path(f"/proc/{node['pid']}/stat").read_text().split() for node in self.nodes)
+        return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
     def megabytes(self, field="VmRSS"):
         """Returns the memory of the largest node. VmHWM is its peak."""
@@ -282,3 +298,17 @@ class Cluster:
             else:
                 os.kill(node["pid"], signal.SIGCONT)
         self.await_serving()
+
+
+def add_user(cluster, name, *roles):
+    flags = [f"--role={role}" for role in roles]
+    return json.loads(cluster.command("user", "add", name, *flags, "--json"))["token"]
+
+
+def callers(cores, kind, seconds, nodes, tokens):
+    urls = ",".join(node["url"] for node in nodes)
+    return ["taskset", "-c", cores, str(build("bench/callers")), kind, str(seconds), urls, ",".join(tokens)]
+
+
+def steady(nodes, token, seconds, kind="steady"):
+    return json.loads(run(*callers(setting("STEADY_CORES", "16-17"), kind, seconds, nodes, [token])))

@@ -10,11 +10,23 @@ import (
 	"time"
 )
 
+const wholeExport = `{"type":"header"}` + "\n" + `{"type":"end","sha256":"00"}` + "\n"
+
+func TestAnExportWithoutItsEndIsCutShort(t *testing.T) {
+	for length := range len(wholeExport) {
+		node := newScript(t, Reply{Status: http.StatusOK, Body: []byte(wholeExport[:length])})
+		cluster, _ := New(Config{URLs: []string{node.URL}})
+		if err := cluster.ExportAudit(t.Context(), "visits", io.Discard); !errors.Is(err, ErrCutShort) {
+			t.Errorf("%d bytes: got %v", length, err)
+		}
+	}
+}
+
 func TestAnExportWaitsOutA503(t *testing.T) {
-	node := newScript(t, Reply{Status: http.StatusServiceUnavailable, Body: []byte("{}")}, Reply{Status: http.StatusOK, Body: []byte("whole")})
+	node := newScript(t, Reply{Status: http.StatusServiceUnavailable, Body: []byte("{}")}, Reply{Status: http.StatusOK, Body: []byte(wholeExport)})
 	cluster, _ := New(Config{URLs: []string{node.URL}})
 	var export strings.Builder
-	if err := cluster.ExportAudit(t.Context(), "visits", &export); err != nil || export.String() != "whole" {
+	if err := cluster.ExportAudit(t.Context(), "visits", &export); err != nil || export.String() != wholeExport {
 		t.Errorf("got %q, %v", &export, err)
 	}
 }

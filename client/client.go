@@ -105,10 +105,10 @@ type request struct {
 	query  url.Values
 	// body is sent as JSON, or as it is if it is a []byte.
 	body any
-	// timeout bounds one attempt at one node. Zero means defaultTimeout.
+	// timeout bounds the wait for a reply from one node, and then each silence within it. Zero means defaultTimeout.
 	timeout time.Duration
 	// sink, if set, receives a successful reply's body as it arrives. Once it
-	// has, a broken connection is not retried. With it, timeout bounds a silence.
+	// has, a broken connection is not retried.
 	sink io.Writer
 	// hedgeAfter, if set, is when an unanswered attempt may also go to a second
 	// node. call sets it for every GET.
@@ -245,7 +245,9 @@ func (c *Client) attempt(ctx context.Context, node *node, r request) (Reply, err
 	if r.isJob && len(r.encoded) <= maxDirectBytes {
 		exchange = c.exchangeDirect
 	}
+	node.open.Add(1)
 	reply, err := exchange(ctx, node, r)
+	node.open.Add(-1)
 	if err != nil {
 		if ctx.Err() == nil {
 			node.failed()
@@ -285,9 +287,11 @@ func (c *Client) exchange(ctx context.Context, node *node, r request) (Reply, er
 		return Reply{}, err
 	}
 	defer response.Body.Close()
+	node.heed(response.Header)
+	response.Body = io.NopCloser(timedBody{response.Body, timer, r.timeout})
 
 	if r.sink != nil && response.StatusCode == http.StatusOK {
-		if _, err := io.Copy(r.sink, timedBody{response.Body, timer, r.timeout}); err != nil {
+		if _, err := io.Copy(r.sink, response.Body); err != nil {
 			return Reply{}, fmt.Errorf("%w: %w", ErrCutShort, err)
 		}
 		return Reply{Status: response.StatusCode}, nil
@@ -305,8 +309,11 @@ type timedBody struct {
 func (b timedBody) Read(data []byte) (int, error) {
 	b.timer.Reset(b.timeout)
 	defer b.timer.Stop()
-	return b.body.Read(data)
+	return b.body.Read(data[:min(len(data), stepBytes)])
 }
+
+// stepBytes bounds one read of a body, since a read from a chunked one waits to fill its buffer.
+const stepBytes = 64 << 10
 
 func readReply(response *http.Response) (Reply, error) {
 	const largestPresize = 1 << 20

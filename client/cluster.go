@@ -14,6 +14,7 @@ type (
 	NodeStatus   = apitypes.NodeStatus
 	GroupStatus  = apitypes.GroupStatus
 	MemberStatus = apitypes.MemberStatus
+	Survives     = apitypes.Survives
 	NewNode      = apitypes.NewNode
 	NodeState    = apitypes.NodeState
 )
@@ -31,13 +32,36 @@ func (c *Client) AddNode(ctx context.Context, node NewNode) (NodeState, error) {
 // SetNodeState makes a node "active", "draining" or "removed". Removal is
 // refused with the code not_drained while the cluster still needs the node.
 func (c *Client) SetNodeState(ctx context.Context, id uint32, state string) (NodeState, error) {
-	return call[NodeState](ctx, c, request{method: http.MethodPatch, path: fmt.Sprint("/v1/nodes/", id), body: apitypes.NodeChange{State: state}})
+	return c.changeNode(ctx, id, apitypes.NodeChange{State: state})
+}
+
+// RemoveNode removes a draining or lost node. lose names what the cluster may lose with it,
+// of "answers", "blocks" and "replicas". Any other risk is refused with the code not_drained.
+func (c *Client) RemoveNode(ctx context.Context, id uint32, lose ...string) (NodeState, error) {
+	return c.changeNode(ctx, id, apitypes.NodeChange{State: "removed", Lose: lose})
+}
+
+func (c *Client) changeNode(ctx context.Context, id uint32, change apitypes.NodeChange) (NodeState, error) {
+	return call[NodeState](ctx, c, request{method: http.MethodPatch, path: fmt.Sprint("/v1/nodes/", id), body: change})
+}
+
+// RaiseReplicas gives each shard, block and answer more copies. The cluster is healthy again once they are made.
+func (c *Client) RaiseReplicas(ctx context.Context, replicas int) error {
+	_, err := call[apitypes.Replicas](ctx, c, request{method: http.MethodPut, path: "/v1/replicas", body: apitypes.Replicas{Replicas: replicas}})
+	return err
+}
+
+// RestartShard gives a frozen shard a new ledger, in which all of its loaded days are spent.
+// Any other shard is refused with the code not_frozen.
+func (c *Client) RestartShard(ctx context.Context, shard int) error {
+	_, err := call[apitypes.Restart](ctx, c, request{method: http.MethodPost, path: "/v1/restarts", body: apitypes.Restart{Shard: shard, Forfeit: true}})
+	return err
 }
 
 // Acknowledged lists the reports that AcknowledgeRollbacks has ended.
 type Acknowledged = apitypes.Acknowledged
 
-// AcknowledgeRollbacks ends the status's reports of charges that were recovered after a rollback.
+// AcknowledgeRollbacks ends the status's reports of losses, and of charges that were recovered after a rollback.
 func (c *Client) AcknowledgeRollbacks(ctx context.Context) (Acknowledged, error) {
 	return call[Acknowledged](ctx, c, request{method: http.MethodDelete, path: "/v1/rollbacks"})
 }

@@ -18,6 +18,10 @@ type (
 	Dataset = apitypes.Dataset
 	// Span is a range of days, both ends included.
 	Span = apitypes.Span
+	// Erasure names patients by their hashes.
+	Erasure = apitypes.Erasure
+	// Retirement names the days to retire.
+	Retirement = apitypes.Retirement
 	// Policy holds a steward's choices for a dataset.
 	Policy = apitypes.Policy
 	// PolicyChange alters the fields of a Policy that it names.
@@ -51,6 +55,16 @@ func (c *Client) Policy(ctx context.Context, dataset string) (Policy, error) {
 // ChangePolicy alters a dataset's policy and returns the new one.
 func (c *Client) ChangePolicy(ctx context.Context, dataset string, change PolicyChange) (Policy, error) {
 	return call[Policy](ctx, c, request{method: http.MethodPatch, path: "/v1/datasets/" + dataset + "/policy", body: change})
+}
+
+// Tables returns a dataset's shared tables.
+func (c *Client) Tables(ctx context.Context, dataset string) (Tables, error) {
+	return call[Tables](ctx, c, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/tables"})
+}
+
+// ChangeTables declares, forbids or bounds a dataset's shared tables. They are bought after it returns.
+func (c *Client) ChangeTables(ctx context.Context, dataset string, change TablesChange) (Tables, error) {
+	return call[Tables](ctx, c, request{method: http.MethodPatch, path: "/v1/datasets/" + dataset + "/tables", body: change})
 }
 
 // UnlockEarly unlocks each block of days to at least a fraction of its cap.

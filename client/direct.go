@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -88,10 +89,21 @@ func (c *Client) exchangeDirect(ctx context.Context, node *node, r request) (Rep
 
 func (c *Client) dial(ctx context.Context, node *node) (net.Conn, error) {
 	address := net.JoinHostPort(node.url.Hostname(), cmp.Or(node.url.Port(), node.url.Scheme))
-	if node.url.Scheme == "https" {
-		return (&tls.Dialer{NetDialer: dialer, Config: c.transport.TLSClientConfig}).DialContext(ctx, "tcp", address)
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil || node.url.Scheme != "https" {
+		return socket, err
 	}
-	return dialer.DialContext(ctx, "tcp", address)
+	config := c.transport.TLSClientConfig.Clone()
+	config.ServerName = cmp.Or(config.ServerName, node.url.Hostname())
+	// A busy node queues handshakes, so one gets longer than the dial, as it does in the Transport.
+	ctx, cancel := context.WithTimeout(ctx, c.transport.TLSHandshakeTimeout)
+	defer cancel()
+	secured := tls.Client(socket, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return secured, nil
 }
 
 // exchangeOn returns conn to the pool only if the whole reply was read from it,
@@ -130,7 +142,25 @@ func (c *Client) exchangeOn(ctx context.Context, conn *connection, deadline time
 	if err != nil {
 		return Reply{}, err
 	}
+	node.heed(response.Header)
+	if response.ContentLength < 0 || response.ContentLength > int64(conn.reader.Buffered()) {
+		response.Body = io.NopCloser(steadyBody{response.Body, conn, r.timeout})
+	}
 	reply, err := readReply(response)
 	reusable = err == nil && !response.Close && response.StatusCode >= http.StatusOK && conn.reader.Buffered() == 0
 	return reply, err
+}
+
+// steadyBody lets a body take any time, as long as it keeps coming.
+type steadyBody struct {
+	body    io.Reader
+	conn    net.Conn
+	silence time.Duration
+}
+
+func (b steadyBody) Read(data []byte) (int, error) {
+	if err := b.conn.SetDeadline(time.Now().Add(b.silence)); err != nil {
+		return 0, err
+	}
+	return b.body.Read(data[:min(len(data), stepBytes)])
 }

@@ -24,7 +24,7 @@ func TestASilentNodeIsHedgedAndShunned(t *testing.T) {
 			t.Fatalf("got %+v, %v", job, err)
 		}
 	}
-	if len(asked) != 1 || len(slices.Compact(slices.Clone(well.asked()))) != 2 || c.nodes.all[0].shunnedUntil.Load() == 0 {
+	if len(asked) != 1 || len(slices.Compact(slices.Clone(well.asked()))) != 2 || c.nodes.all[0].shunned.until.Load() == 0 {
 		t.Errorf("the paused node got %d requests, and the other %q", len(asked), well.asked())
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ration/internal/apitypes"
 )
@@ -78,5 +79,18 @@ func TestAnIDCannotNameAnotherPath(t *testing.T) {
 		if _, err := connect(t, Config{URLs: []string{node.URL}}).Job(t.Context(), id, 0); !apitypes.HasCode(err, "bad_id") {
 			t.Errorf("%q: got %v", id, err)
 		}
+	}
+}
+
+func TestSubmitQueueingOffersItsWaitAtOnce(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("wait") != "30" {
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+	}))
+	defer node.Close()
+	reply, err := connect(t, Config{URLs: []string{node.URL}, RetryFor: -1}).SubmitQueueing(t.Context(), "job", JobRequest{}, 30*time.Second)
+	if err != nil || reply.Status != http.StatusOK {
+		t.Errorf("got %d, %v", reply.Status, err)
 	}
 }

@@ -18,13 +18,28 @@ type (
 	LoadTicket = apitypes.LoadTicket
 	// Upload counts what became of appended rows.
 	Upload = apitypes.Upload
+	// KeptRequest asks who was ever kept on some days.
+	KeptRequest = apitypes.KeptRequest
+	// Kept lists those patients.
+	Kept = apitypes.Kept
+	// CommitRequest holds what a load changes besides its days.
+	CommitRequest = apitypes.CommitRequest
 	// LoadCommit is the outcome of a load.
 	LoadCommit = apitypes.LoadCommit
 )
 
+// historyTimeout is for a call in which a node may read the patients of every loaded day.
+const historyTimeout = 5 * time.Minute
+
 // BeginLoad starts a load. Nothing changes until CommitLoad.
 func (c *Client) BeginLoad(ctx context.Context, dataset string, load LoadRequest) (LoadTicket, error) {
 	return call[LoadTicket](ctx, c, request{method: http.MethodPost, path: loadsPath(dataset), body: load})
+}
+
+// KeptPatients returns what a load needs to limit patients' days.
+func (c *Client) KeptPatients(ctx context.Context, dataset, loadID string, days KeptRequest) (Kept, error) {
+	path := loadsPath(dataset) + "/" + loadID + "/kept"
+	return call[Kept](ctx, c, request{method: http.MethodPost, path: path, body: days, timeout: historyTimeout})
 }
 
 // UploadDays sends the coded rows of consecutive days, from first on.
@@ -39,9 +54,30 @@ func (c *Client) UploadDays(ctx context.Context, dataset, loadID string, first D
 }
 
 // CommitLoad makes all of a load's days change at once.
-func (c *Client) CommitLoad(ctx context.Context, dataset, loadID string) (LoadCommit, error) {
+func (c *Client) CommitLoad(ctx context.Context, dataset, loadID string, commit CommitRequest) (LoadCommit, error) {
 	path := loadsPath(dataset) + "/" + loadID + "/commit"
-	return call[LoadCommit](ctx, c, request{method: http.MethodPost, path: path, timeout: time.Minute})
+	return call[LoadCommit](ctx, c, request{method: http.MethodPost, path: path, body: commit, timeout: historyTimeout})
+}
+
+// UpdateSchema is the first step of load.Update.
+func (c *Client) UpdateSchema(ctx context.Context, newer *Schema) (Dataset, error) {
+	return call[Dataset](ctx, c, request{method: http.MethodPut, path: "/v1/datasets/" + newer.Name + "/schema", body: newer})
+}
+
+// ErasePatients is the first step of load.Erase.
+func (c *Client) ErasePatients(ctx context.Context, dataset string, erasure Erasure) (Dataset, error) {
+	return call[Dataset](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/erasures", body: erasure})
+}
+
+// RetireDays is the first step of load.Retire.
+func (c *Client) RetireDays(ctx context.Context, dataset string, retirement Retirement) (Dataset, error) {
+	return call[Dataset](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/retirements", body: retirement})
+}
+
+// DeleteDataset is the last step of load.Delete.
+func (c *Client) DeleteDataset(ctx context.Context, dataset string) error {
+	_, err := call[Dataset](ctx, c, request{method: http.MethodDelete, path: "/v1/datasets/" + dataset})
+	return err
 }
 
 func loadsPath(dataset string) string { return "/v1/datasets/" + dataset + "/loads" }

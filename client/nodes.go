@@ -5,16 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"ration/internal/apitypes"
 )
 
-// shunFor is how long a node that didn't answer is passed over.
-const shunFor = 2 * time.Second
+// A node that didn't answer is passed over for shunFor, and one that says it is busy for spareFor.
+const shunFor, spareFor = 2 * time.Second, 3 * time.Second
 
 // nodes hands out the cluster's nodes in turn.
 type nodes struct {
@@ -25,9 +28,27 @@ type nodes struct {
 type node struct {
 	url  *url.URL
 	pool pool
-	// shunnedUntil is in Unix nanoseconds, and 0 while the node is well.
-	shunnedUntil atomic.Int64
-	servedAt     atomic.Int64 // in Unix nanoseconds
+	// shunned is set while the node is not well, and spared while it is busy.
+	shunned, spared avoidance
+	servedAt        atomic.Int64 // in Unix nanoseconds
+	open            atomic.Int64 // requests under way
+}
+
+// avoidance is until when a node is passed over, in Unix nanoseconds, or 0.
+type avoidance struct{ until atomic.Int64 }
+
+func (a *avoidance) begin(period time.Duration) { a.until.Store(time.Now().Add(period).UnixNano()) }
+func (a *avoidance) isOn() bool                 { return a.until.Load() != 0 }
+func (a *avoidance) end()                       { a.until.Store(0) }
+
+// allows lets one request through in each period, to find out whether the cause has gone.
+func (a *avoidance) allows(period time.Duration) bool {
+	until := a.until.Load()
+	if until == 0 {
+		return true
+	}
+	now := time.Now().UnixNano()
+	return now >= until && a.until.CompareAndSwap(until, now+int64(period))
 }
 
 func newNodes(urls []string) (*nodes, error) {
@@ -59,19 +80,34 @@ func isLoopback(host string) bool {
 
 func (n *nodes) count() int { return len(n.all) }
 
-// pick returns the next node that is well, or if none is, simply the next.
-// A shunned node is given to one request every shunFor, so that a node that
-// hangs delays few.
+// pick returns the next node that is well and not busy, or else one that is well, or else simply the next.
+// If that has requests open it takes the better of two, since machines differ twofold in speed.
 func (n *nodes) pick() *node {
+	first := n.nextFit()
+	if first.open.Load() == 0 {
+		return first
+	}
+	other := n.all[rand.N(len(n.all))]
+	if other.open.Load() < first.open.Load() && !other.shunned.isOn() && !other.spared.isOn() {
+		return other
+	}
+	return first
+}
+
+func (n *nodes) nextFit() *node {
+	var busy []*node
 	for range n.all {
 		candidate := n.next()
-		until := candidate.shunnedUntil.Load()
-		if until == 0 {
+		if !candidate.shunned.allows(shunFor) {
+			continue
+		}
+		if candidate.spared.allows(spareFor) {
 			return candidate
 		}
-		if now := time.Now().UnixNano(); now >= until && candidate.shunnedUntil.CompareAndSwap(until, now+int64(shunFor)) {
-			return candidate
-		}
+		busy = append(busy, candidate)
+	}
+	if len(busy) > 0 {
+		return busy[rand.N(len(busy))]
 	}
 	return n.next()
 }
@@ -85,11 +121,20 @@ func (n *nodes) pickOther(one *node) *node {
 
 func (n *nodes) next() *node { return n.all[n.turn.Add(1)%uint32(len(n.all))] }
 
-func (n *node) failed() { n.shunnedUntil.Store(time.Now().Add(shunFor).UnixNano()) }
+func (n *node) failed() { n.shunned.begin(shunFor) }
 
 func (n *node) served() {
-	n.shunnedUntil.Store(0)
+	n.shunned.end()
 	n.servedAt.Store(time.Now().UnixNano())
+}
+
+// heed notes whether a reply says that the node is busy.
+func (n *node) heed(reply http.Header) {
+	if reply[apitypes.BusyHeader] == nil {
+		n.spared.end()
+	} else {
+		n.spared.begin(spareFor)
+	}
 }
 
 func (n *node) silentFor() time.Duration { return time.Since(time.Unix(0, n.servedAt.Load())) }

@@ -1,6 +1,39 @@
 package client
 
-import "testing"
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"ration/internal/apitypes"
+)
+
+func TestABusyNodeIsSparedUnlessNoOtherIsWell(t *testing.T) {
+	busy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(apitypes.BusyHeader, "1") }))
+	defer busy.Close()
+	c := connect(t, Config{URLs: []string{busy.URL, newScript(t, me).URL}})
+	for range 2 {
+		if _, err := c.SubmitRaw(t.Context(), "job", JobRequest{}, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// Each node may be tried once whenever its period has passed.
+	picks := func() (ofBusy int) {
+		for range 100 {
+			if c.nodes.pick() == c.nodes.all[0] {
+				ofBusy++
+			}
+		}
+		return ofBusy
+	}
+	if got := picks(); got > 10 {
+		t.Errorf("the busy node was picked %d times", got)
+	}
+	c.nodes.all[1].failed()
+	if got := picks(); got < 90 {
+		t.Errorf("with the other down, the busy node was picked %d times", got)
+	}
+}
 
 func TestRequestsAreSpreadAndAFailedNodeIsPassedOver(t *testing.T) {
 	broken, first, second := newScript(t, hangUp), newScript(t, me), newScript(t, me)

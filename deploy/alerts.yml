@@ -10,15 +10,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No node is both ready and reachable by Prometheus."
-      # Every node lists every shard, so this fires even if all of a shard's nodes are gone.
+      # Every node lists every shard, so this fires even if all of a shard's nodes are gone. A follower's
+      # word counts, since the leader may be a new node that Prometheus does not scrape yet.
       - alert: RationShardWithoutLeader
-        expr: max by (shard) (ration_shard_info) unless on (shard) (ration_replica_leading == 1)
+        expr: max by (shard) (ration_shard_info) unless on (shard) (ration_replica_has_leader == 1)
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "Shard {{ $labels.shard }} has no majority, so jobs on its days get 503."
       - alert: RationCatalogWithoutLeader
-        expr: max(ration_ready) unless on () (ration_replica_leading{shard="catalog"} == 1)
+        expr: max(ration_ready) unless on () (ration_replica_has_leader{shard="catalog"} == 1)
         for: 1m
         labels: {severity: page}
         annotations:
@@ -35,6 +36,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A machine was rolled back, and shard {{ $labels.shard }} lost committed entries."
+      - alert: RationDataLost
+        expr: max(ration_blocks_lost) + max(ration_losses) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Some days, answers or changes to the catalog are lost. Run ration status."
       - alert: RationJobsUnavailable
         expr: |
           sum(rate(ration_http_request_seconds_count{route="PUT /v1/jobs/{id}", status=~"429|5.."}[5m]))
@@ -49,12 +56,44 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The answers of some charged jobs cannot be computed, or cannot be stored."
+      - alert: RationAnswersDiffer
+        expr: sum(increase(ration_answer_mismatches_total[1h])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Two nodes computed different answers for one charge."
       - alert: RationCatalogStale
         expr: ration_catalog_age_seconds > 5 * 60
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} would not hear of a revoked token."
+      - alert: RationHoldOverdue
+        expr: ration_oldest_hold_seconds > 30
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "On {{ $labels.instance }}, a hold has outlived 30 seconds although its home answers."
+      # The missing majority pages by itself.
+      - alert: RationHoldsInDoubt
+        expr: sum(ration_holds_in_doubt) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Budget is held for jobs whose home shard has no majority."
+      - alert: RationJobsNotScheduled
+        expr: ration_unscheduled_seconds > 60 or ration_jobs_granted > 0
+        for: 4m
+        labels: {severity: page}
+        annotations:
+          summary: "On {{ $labels.instance }}, jobs that fit may be waiting for longer than 5 minutes."
+      # A dataset counts as nightly if its newest day has moved on three times in a week.
+      - alert: RationLoadMissed
+        expr: |
+          max by (dataset) (changes(ration_newest_day_timestamp_seconds[7d])) >= 3
+            unless max by (dataset) (changes(ration_newest_day_timestamp_seconds[28h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "No new day of {{ $labels.dataset }} has been loaded for 28 hours."
       - alert: RationDiskLow
         expr: ration_disk_low == 1
         for: 5m

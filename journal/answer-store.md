@@ -97,3 +97,32 @@ The status was what the last round of maintenance found, which left out three th
   an iterator for each kind of row.
 - I sized the sums for a benchmark, with thousands of answers to a period, as arrays of 4 KB. At a real rate nearly every answer has a
   period to itself. Sparse rows, in files of their own, took 400,000 such answers from 12.5 s to 5.7 s.
+
+## Stripes by writer
+
+On 200 machines a job cost about 170 packets, and ten of them stored its answer: five calls and five replies, each with its own sync.
+The table above says why a linger did not help. A node's answers had 256 different sets of keepers, so a batch shared nothing.
+
+Now the writer picks the stripe, and keeps it for 1,024 answers. The ledger stores the number beside the hash. That has the gain of stripes
+by time without its fault, since different writers use different keepers. The runs take all stripes in turn, so disks still fill evenly.
+The stripe stands in the place of the hash's first byte in a record's key, so records of release 0.2.0 need no migration: their stripe
+*is* that byte. A repeated write may now choose another stripe and leave a spare copy, which costs only room.
+
+`BenchmarkPut` on 40 nodes with 5 replicas, at 100 answers of 300 bytes a second on each. One run each, at a load average of about 55:
+
+| Stripes by | Linger | Processor µs for an answer, all nodes together | Median wait, ms |
+|---|---|---|---|
+| Hash | 10 ms | 1,112 | 18 |
+| Writer | 10 ms | 765 | 15 |
+| **Writer** | **100 ms** | **204** | 117 |
+
+Neither change does much alone: by hash, 50 ms had given 756. No client waits for the write. A node now makes at most ten batches a second,
+so 100 messages in all whatever its rate, which at 55 µs a message at each end is about 1% of a core (calculated).
+
+The other cost was comparing. Each keeper compared with every other keeper of its stripes every 5 seconds, which is about 26 peers on 200
+nodes and all of them on 30. It now takes three in that time, and at once any that went down or came back. On 30 idle nodes the packets
+fell from 1,723 a second to 839 (`bench/traffic`, one run each). The price is that a copy which was missed with no fault to show for it
+waits up to 45 seconds for repair, and not 5.
+
+At 10 answers a second on a node, 100 ms gathers next to nothing: a job still cost 9.5 frames. With 400 ms between batches it cost 2.4. But a retry or a reuse through another
+node waits for the write, so the gap is 200 ms, and an idle node adds none. Syncs still gather for 100 ms.

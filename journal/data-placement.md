@@ -15,7 +15,7 @@ All figures are from one 32-core AMD EPYC virtual machine that was heavily share
 **A set of nodes for each run** (7b2ad95, removed in 9f26fe7). Each run of 28 days goes to R nodes by
 rendezvous hashing. It stores the least.
 
-**Stripes, and the newest days everywhere** (kept). Runs are dealt in turn to 10 stripes. A stripe lives on
+**Stripes, and the newest days everywhere** (kept). Runs are dealt in turn to 10 stripes, [now four at a time](running-totals.md#longer-stretches-for-a-stripe). A stripe lives on
 max(R, nodes/10) nodes, so every node holds one and no job needs more than 10 calls. Every node also holds
 the newest 35 days, so a week or a month up to today needs none.
 
@@ -64,7 +64,7 @@ The entry node calls the holders directly: with at most 10 calls, a tree of rela
 and save little, so none was built. Each node keeps to one favourite holder in a stripe unless it is loaded or
 was just slow, so it needs about 10 connections for scans and not 200.
 
-A hedge may split one slow call among several nodes, so replies can overlap, and a sum cannot be taken
+Hedges have since been [removed](scan-routing.md). A hedge may split one slow call among several nodes, so replies can overlap, and a sum cannot be taken
 apart. A reply is therefore merged whole or not at all. Hedges are limited to a tenth of calls.
 
 On 8 processes with 60 million rows and 100 jobs/s, a third of them three years wide, 30 of one node's files

@@ -29,7 +29,7 @@ Otherwise a restarted node would take over while it still replays, and a half-co
 
 ## The transport
 
-A lone call took 81 µs there and back, and a message in a busy stream 2.1 µs. So a pair of nodes shares one gRPC stream for everything
+A lone call took 81 µs there and back, and a message in a busy stream 2.1 µs. So a pair of nodes shared one gRPC stream ([now plain frames](frames.md)) for everything
 urgent, and whatever queues during a write is the next batch. There is no timer. Large calls have a second TCP connection, since HTTP/2
 interleaves streams only above the socket's buffer.
 
@@ -54,6 +54,20 @@ Moving the leader to the well-connected node would help only members, and only w
 messages to and from leaders also go through any third node that is up. Raft's own messages don't, since a leader with bad links should
 still lose its place. A node that follows a leader by a detour gets no reset when that leader dies, so it keeps asking, and searches
 again after a second without a reply.
+
+At first each message took a third node at random. That is enough for one broken link, but not where few nodes reach the leader: every message
+is then lost with the same high chance, for as long as the cut lasts. Now a node keeps to the third node through which it last heard the
+other end, for a second. These are single runs of 30 nodes with 8 shards of 5, on one busy machine, at 1,800 jobs a second. From 6 s after the cut, each
+node was sent two jobs, with no retry.
+
+| The hot leader's links | At random: answered, and the slowest | Keeping to a way |
+|---|---|---|
+| Cut from half of the nodes that are not its followers | 57 of 60, 13.7 s | 60, 56 ms |
+| Cut from all but its four followers | 7 of 60, over 20 s | 60, 56 ms |
+| Whole, but the other nodes are in two halves that don't reach each other | 53 of 60, 17.3 s | 60, 59 ms |
+
+It was not the load: at 100 jobs a second the second case answered 20 of 60. A second copy of each message through every follower would also
+reach the leader, at four times the traffic, and would not help a relay that has lost a node. It was not built.
 
 ## Idle cost
 

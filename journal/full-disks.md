@@ -44,3 +44,11 @@ headers through a database opened for reading. The test hashes every file before
 Damage must not pass for a later release, or a flipped bit would stop a node that could have repaired it. I first trusted a right
 checksum beside a higher number. A test that cut a block at every length found the flaw: a file that ends in its CRC-32C and loses its
 last byte still ends in a right one, once in 256 times, and the shifted number read as 16,777,216. The block's key must match too.
+
+## Four faults that no test met
+
+- **Blob files.** Pebble rewrites one an hour after it was made, and panics if it has a bad bit, at every start. They were there for answers, which have
+  left the ledger. Checking each file before Pebble does was the other way, and would have been a third guard for a feature with no use. No more are written.
+- **Scrubs read the page cache.** They now drop a file's pages first. Direct I/O would need aligned buffers, and Pebble's readers have none.
+- **A failed sync** leaves pages readable and clean. The Raft log already wrote its last frame again at each start, and the answer store now does the same.
+- **The catalog's file** advanced its offset after a failed write. It now keeps the records until they are synced.

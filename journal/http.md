@@ -50,3 +50,18 @@ overloaded node still replies to somebody. So a request is hedged only if its no
 With one node of three stopped by SIGSTOP, five of eight runs of `ration query` took 46 to 60 ms, and three 744 to
 766 ms (each run starts at a random node). One `ration whoami` of three still took 10 s, so reads are now hedged
 too. Changes to users and datasets are not, since a second copy would be refused as a duplicate.
+
+## A page of panels from Python
+
+Python opened a connection for each request, and built a frame from one series for each column. It now keeps its connections and builds a frame in one call.
+These are medians of 60 pages of 12 panels, each a count or a mean by one key over 30 days of 54,000 visits, with reuse off, on loopback on a shared 32-core machine.
+
+| | Before | After |
+|---|---|---|
+| One by one, 3 nodes, plain HTTP | 33.8 ms | 28.4 ms |
+| One by one, 1 node, TLS | 39.0 ms | 24.6 ms |
+| From 12 threads, 3 nodes, plain HTTP | 22.5 ms | 16.0 ms, and 16.8 with `query_all` |
+| From 12 threads, 1 node, TLS | 23.4 ms | 20.0 ms, and 20.8 with `query_all` |
+| Of that, building the frames | 2.9 to 3.2 ms | 1.3 to 1.9 ms |
+
+A kept connection is tied to the process that opened it. After a fork, two processes on one socket could read each other's answers.

@@ -35,7 +35,8 @@ count), and Ctrl-C during the upload left the old count.
 | Smallest hash of (row, its occurrence number) | Exactly uniform among duplicates, but a stored row's number changes once its twin is dropped, so merging twice isn't merging once. |
 | **Smallest hash of (patient, day, codes)** | Chosen. Duplicates share a rank, so a repeated row is a little under-sampled. |
 
-The chosen rule is a bottom-m sketch, so appending is the same as loading the union at once. A property test checks that.
+At first appending was the same as loading the union at once, so a late row could displace a stored one. Now stored rows win, and
+the rule only picks among the late ones. Then an append only ever adds rows, which is what lets its rows be measured by themselves.
 
 Remembering a hash of each file would also make a second load add nothing, but not a re-export of the same rows in another
 order, nor a file that overlaps yesterday's. Treating equal rows as one (the larger count on either side wins) handles both. It
@@ -48,7 +49,8 @@ a file that has both those and new rows is refused until the steward says which 
 
 Ages count from the newest day, so `--to 2062-12-31` would put every real block past its horizon, for good. Refusing all future days
 would break synthetic data and replays, which run ahead of the calendar on purpose. Taking the newest day from the rows would leak.
-So the command refuses only a last day that is over 300 days past today, the newest loaded day and the file's last row alike.
+The command first refused only a last day over 300 days ahead, and a mistyped `--to` then made 273 empty days. Now the node refuses any new
+day after today that has no rows. That needs no threshold, and only the steward sees the refusal.
 
 ## Sorting by day
 

@@ -33,6 +33,11 @@ half the nodes are silent: in a partition, copying everything onto one side woul
 in turn (160 to 240 ms to stop), a fifth was added (healthy in 4 s), and one was drained and removed (1 s). All 9,078 jobs were answered, and the answers and
 each block's spend checked. The slowest job during the changes took 64 ms. The slowest of the run, 119 ms, came 20 s after them.
 
+**More replicas** needed almost no new code: a placement with longer lists moves like any other, and the stores derive their keepers from the
+number. One thing does not follow by itself. The [count that guards removals](last-copies.md) takes each answer to be on a majority of the replica
+count, and an answer from before the change is on a majority of the old count. With the new number, two silent nodes of a cluster just raised from 3 to 5
+could be removed with the only copies. So the count keeps the old number until the answers have settled. Lowering is refused: it would drop copies, and nobody has needed it.
+
 **A removed node** first kept a working certificate, with a line in the manual telling operators to erase it. A note is no fix, since that certificate can ask
 for exact results, so the transport now shuts removed nodes out. The refusal is also how such a node learns to stop. Calls *to* a removed node fail with the
 same error, and my first wiring would have retired any healthy node that happened to poll one. It now checks which end its own catalog calls removed.

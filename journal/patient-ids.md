@@ -4,6 +4,8 @@ The cluster keeps only a keyed hash of each ID. Two spellings of one ID double t
 privacy bound no longer holds. Rounded IDs do the reverse: 200 patients with 18-digit IDs became 3. Both were silent. R writes
 100000 as `1e+05`, databases differ in the case of hexadecimal, and a data frame turns IDs into doubles once one is missing.
 
+The second half of this story, which replaced the search for twins, is in [declaring in place of guessing](declaring-files.md).
+
 ## Joining spellings without splitting stored patients
 
 My first plan was simply to spell more IDs canonically. But release 0.1 hashed `1e+05` and `00013D2EFD8E45D1` as written, and a hash

@@ -82,3 +82,24 @@ record, and a restart finds it again.
 Its lost changes survive in the nodes' copies, which spread them again. The group's next change would then have taken the same version
 number, and been ignored by every copy while its command reported success. Now a leader proposes whatever its own copy has beyond the
 group, and copies compare an entry's ID before they exchange anything.
+
+## A forked copy of the catalog
+
+That comparison had a hole. A leader vouched for its node's copy without checking that the copy was of its own history. When the node with the
+forked copy was the preferred leader, the sound nodes saw a recent peer that disagreed with them, and each condemned itself.
+
+Not vouching would have left the others without word for as long as that node led. So the forked node heals: it sets its copy aside and starts
+again within the same process, since every part has acted on the old copy. Only a leader's word, at first or second hand, shows a fork. A follower's
+replica may itself be the stale side, and copy and replica would then replace each other in turn. An age read from the disk no longer counts as recent,
+because a clock that had gone back made it zero.
+
+Lost revocations are made again. Other changes are only reported: a load made again could bury a newer one, and a user or a dataset would get another number.
+
+## Wrong clocks
+
+Terms follow the clock, so a machine resumed with a clock 60 s behind, or a term that a clock had once put in the future, let the lost history displace the live one.
+
+| Option | Result |
+|---|---|
+| Votes name the candidate's last committed entry, and of two histories the longer wins | It needs no clock, and passed a test of its own. But it let a returning node with 20 entries displace a live history of 3 with every clock right, and two tests failed. The two cases look the same to a voter. It was never committed. |
+| **Take the latest clock among the voters, and count eras in a term's top bits** | A resumed machine is not a majority, and a term from the future starts a new era at the right time. Checked as functions, and not with wrong clocks on real machines. |

@@ -54,10 +54,28 @@ a look-up still averaged 4.7 µs. One bit in each of eight words has a fifth of 
 **Values are kept out of the tree.** Stored answers never change, so Pebble's value separation lets compactions move only keys.
 It is marked experimental, and a test that damages every file in turn found out why: with a blob file missing, or its footer
 damaged, version 2.1.7 panics while reporting the damage, which a compaction would repeat on every start. Both are now checked
-before Pebble can see them (`store/blobcheck.go`). I did not measure the tree without separation.
+before Pebble can see them (`store/blobcheck.go`). I did not measure the tree without separation, [which it has since dropped](full-disks.md#four-faults-that-no-test-met).
 
 ## Messages
 
 Raft sends every follower an empty append after each commit, and gets an answer, which doubles the messages of a lightly loaded
 group. No follower is in a hurry, so those are dropped, and the next entry or heartbeat carries the index. The empty appends that
 answer a heartbeat or a rejection have to stay: they are how a lost last entry is noticed.
+
+## Compactions on a busy leader
+
+Pebble took 15% of a one-core leader at over 12,000 jobs a second. Jobs' keys are random, so every compaction out of level 0 rewrites the whole level below.
+`BenchmarkHistory` with 4 million records of 450 bytes, all seven side by side on a crowded machine, one run each. About 2 µs of each figure is the benchmark's own.
+
+| | Processor µs a record | µs for a random read |
+|---|---|---|
+| As it was, without blob files | 13.6 | 23 |
+| No compression | 18.2 | 21 |
+| Blocks of 16 KiB | 10.0 | 94 |
+| **Level 0 compacted at 24, not 4** | 10.2 | 52 |
+| That, with blocks of 16 KiB | 10.4 | 62 |
+| That, and a base level of 512 MiB | 9.7 | 50 |
+| Blob files | 9.7 | 44 |
+
+I had expected that no compression would be cheaper, but writing twice the bytes costs more. The gains did not add up, so I took one setting, which needs no
+experimental feature. It helps more in a burst: at 1.5 million records the cost fell from 11.3 to 5.8 µs.

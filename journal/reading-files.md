@@ -73,9 +73,9 @@ finding. I had thought that refusing an unclosed mark, and text after a closing 
 | Refuse if a line inside has as many delimiters as the header | A file of four columns and a note `head, neck, arm, leg` trips it. |
 | Repair: take the marks as text | A guess. A note may really quote a row, and then a row is invented. |
 
-Chosen: split the row again as if the marks were text, and count the lines with a date where the day's column is (in a patient file,
-a one-word ID and a readable value). A true row gives at most itself. The count matters: in `1,"fell⏎head, neck",2026-12-01` the
-second line alone looks like a row. Only rows of several lines pay. These options were judged by counterexamples, not built.
+The first choice was to split the row again as if the marks were text, and count the lines that looked like records. It missed stray marks
+wherever the day came from a folder's name or IDs held spaces, and refused a valid address. A quoted line break now stops the load
+until the steward gives `--multiline`: see [declaring in place of guessing](declaring-files.md).
 
 ## Parquet that bends the format
 

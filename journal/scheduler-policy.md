@@ -167,3 +167,65 @@ are percentages answered, on seed 201.
 
 That is a clear gain on the second trace. On the first it is a tie for the average analyst (99.0 on
 seed 101) and a gain in all jobs.
+
+## A pass over a long queue
+
+With 100,000 three-year jobs that all fit, a pass took 78 s. Each grant raised the keys of all of its analyst's jobs, and each of those was computed again over 1,100 days. Now an analyst's
+jobs are put in order once, and only the first is keyed again. With a short cut in `Fits` for unlocked budget, `BenchmarkPassGranting100000ThreeYearJobs` takes 2.9 s on a busy machine.
+A cluster's pass stops after 16,384 grants, which also bounds what a home's loop accepts at once, and looks for doomed jobs by the cap alone, with no estimate of their waits.
+Those 16,384 take 0.8 s. With 150,000 jobs waiting that do not fit, passes took 1.4 s of 20 in the leader's test harness, the ranking included, in pages of 1,000 jobs.
+
+## Latecomers
+
+In the trace `returns`, analysts come and go, and go back to the days of a surge months later. One block was exhausted, and with it every range across it.
+The table gives the percent of modest jobs of a year or more that ran within 5 minutes, and then of the average analyst's jobs that were answered.
+
+| Change | Seed 2 | Seeds 5 to 7 |
+|---|---|---|
+| None | 92.8; 50.2 | 89.0 to 93.1; 48.7 to 50.0 |
+| No half share from a block's last 5% | 93.5; 50.1 | |
+| Insurance for modest jobs of 5% of the cap in place of 2% | 97.3; 50.0 | |
+| The same, at 10% | 100; 49.3 | |
+| Keep 30% of silent analysts' shares in place of 15% | 100; 50.3 | 97.4 to 98.6; 48.6 to 50.2 |
+| The same, at 40% (kept) | 100; 49.8 | 100; 48.3 to 50.0 |
+| The same, at 50% | 100; 49.4 | 100; 47.8 to 49.5 |
+
+On seeds 8 to 10, which nothing was chosen on, 40% gives 99.7, 100 and 100. A run of 400 days loses 1.5 points for the average analyst. None of 19 older traces lost over 0.02 points.
+This does not help where analysts are replaced after the earlier ones have had their whole shares, which no trace models.
+
+## Fewer parts, and newcomers
+
+The policy had about 40 constants. Each part was taken out in turn, on 14 traces at seed 7 (the long ones for 700 days at 300 jobs a day). The table gives the largest loss for the average analyst,
+and the lowest percent of modest jobs, or modest wide ones, where that fell.
+
+| Without | Largest loss | Modest | Kept |
+|---|---|---|---|
+| The three-day mean | 1.7 (`archive`) | 95 (`returns`) | Yes |
+| Lingering | 2.8 (`archive`) | 97 (`returns`) | Yes, now at every age, which is one constant less |
+| The stretch among alike appetites | 7.9 (`alike`, 120 days) | | Yes, as one constant |
+| The insurance for a dataset's first days | 2.4 (`famine`, 30 days) | | Yes |
+| The bound of four levels | 0.6 | 95 (`returns`) | Yes |
+| Insurance for classes | 0.1 | 99 (`returns`) | One constant of it: without any, small jobs starve a rare large one on a dataset that does not grow |
+| Insurance for a young dataset | 0.7, and a gain of 3.3 | | No: lingering at every age covers it |
+| An eighth of the level for everybody | 0.6 | | No |
+| Discounting an analyst's first two jobs | 0.1 | | No |
+| A sharpness that follows likeness | 0.6 | 99 (`returns`) | No |
+| The fixed insurance, and its scaling by spare shares | 0.0 | 98 (`returns`) | No: see below |
+
+The policy now has 17 constants that were chosen by measuring, and the shards have five bounds. The two that estimated a wait by chance went too. That estimate was within twofold
+for 22% to 31% of jobs, so a job is now told only what unlocking will do.
+
+**Newcomers.** In the new trace `replaced`, 150 of 900 analysts hand their accounts to newcomers, who first ask for up to a share of the last year. 87% of modest wide jobs ran.
+
+| Tried | `replaced` | Cost elsewhere |
+|---|---|---|
+| Insurance of 10% or 20% | 85% to 86% | 2 to 4 points. I had forgotten that it was capped by the shares that analysts leave spare, and they leave none. |
+| A shard refuses all but modest jobs in a block's last 10% or 12% | 99% to 100% | 7 to 9 on `peers`. Modest jobs eat into that part, and then the cheapest other job is refused too. |
+| 10% kept by the level, whatever is spare | 100% | 4.6 on `alike`, 2.0 on `peers` |
+| The same, at 7% | 97% | 3.1 on `alike`, 1.0 on `peers` |
+| 9%, less as appetites are alike (kept) | 100% | See below |
+
+Newcomers who ask for half a share each need 8.3% of a block, and nothing shows beforehand that they will come. So the two aims conflict: all modest jobs, and no trace more than a point worse.
+Modest jobs rank first. At seed 201 and full size, `replaced` went from 94.0% to 100%, and seven of the 21 other traces lost more than a point: `large` and `dashboards` 1.6, `peers` and `young` 1.5,
+`surge` 1.3, `sprint` 1.2 and `famine-30` 1.1. `young-120` gained 2.1. Taking the larger of the insurances for newcomers and for silent analysts gave 98.6% on `returns` at that seed, so they are added.
+Both traces then gave 100% on seeds 7, 8 and 201. The published policies' figures were not computed again, since neither their code nor the seed changed.

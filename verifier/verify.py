@@ -17,6 +17,7 @@ import json
 import math
 import multiprocessing
 import os
+import re
 import sqlite3
 import struct
 import sys
@@ -36,6 +37,9 @@ from typing import IO, Any, NamedTuple
 Json = dict[str, Any]
 UNITS = 10**12  # in one rho
 RUN_DAYS = 28
+TABLES_USER, TABLES_NAME = 2**31 - 1, "(tables)"  # the user whose jobs buy shared tables
+MARK_BYTES = 16
+YEAR_DAYS = 365
 EPOCH = date(1970, 1, 1)
 UNUSABLE = (ValueError, KeyError, TypeError, AttributeError, ArithmeticError, RecursionError, struct.error)
 OR_LATER = "Either the ledger lost it, or the answer came after the export began: export again to tell"
@@ -181,31 +185,57 @@ class Cap(NamedTuple):
     order: float
     epsilon: float
     delta: float
+    days_per_year: int  # 0 if the cap is for one patient-day, and not for a year of a patient's history
+
+    @property
+    def day_units(self) -> int:
+        return self.units // max(1, self.days_per_year)
 
     def price(self, noises: list[Json]) -> Fraction:
         """Return, in units, what a release with these noises costs each of its blocks."""
         rho = pure = Fraction(0)
         for noise in noises:
             sensitivity, scale = Fraction(float(noise["sensitivity"])), Fraction(float(noise["scale"]))
-            if sensitivity < 1 or scale <= 0:
+            days = int(noise.get("days", 0))  # the most of a patient's days that can add to one cell
+            if sensitivity < 1 or scale <= 0 or days < 0:
                 raise ValueError("its noise is out of range")
+            if self.days_per_year and not days:
+                return Fraction(10**19)  # it was priced for a patient-day, which no charge makes up for
             if noise["mechanism"] == "discrete_gaussian":
-                rho += (sensitivity / scale) ** 2 / 2
-            elif noise["mechanism"] == "discrete_laplace":
-                pure += sensitivity / scale
-            else:
+                rho += max(1, days) * (sensitivity / scale) ** 2 / 2
+            elif noise["mechanism"] != "discrete_laplace":
                 raise ValueError("its noise is of an unknown kind")
-        if pure and self.order:
-            # Randomised response, the worst pure mechanism, has e^((order - 1)·divergence) equal to
-            # (e^(order·ε) + e^((1 - order)·ε)) / (1 + e^ε). Taking e^((order - 1)·ε) out avoids overflow.
-            epsilon, order = Decimal(pure.numerator) / pure.denominator, Decimal(self.order)
-            rest = (1 + ((1 - 2 * order) * epsilon).exp()) / (1 + (-epsilon).exp())
-            return (rho + Fraction((epsilon + rest.ln() / (order - 1)) / order)) * UNITS
-        return (rho + pure**2 / 2) * UNITS
+            elif days:
+                rho += self.pure_cost(days * sensitivity / scale) / days
+            else:
+                pure += sensitivity / scale
+        return (rho + self.pure_cost(pure)) * UNITS
 
-    def guarantee(self, spent: int, days: int = 1) -> Json:
-        """Return (ε, δ) for a patient seen on so many days (Canonne, Kamath and Steinke 2020)."""
-        rho, delta = spent / UNITS * days**2, self.delta or 1e-7
+    def pure_cost(self, pure: Fraction) -> Fraction:
+        """Return the most that a mechanism of this pure ε can cost, in rho."""
+        if not (pure and self.order):
+            return pure**2 / 2
+        # Randomised response, the worst pure mechanism, has e^((order - 1)·divergence) equal to
+        # (e^(order·ε) + e^((1 - order)·ε)) / (1 + e^ε). Taking e^((order - 1)·ε) out avoids overflow.
+        epsilon, order = Decimal(pure.numerator) / pure.denominator, Decimal(self.order)
+        rest = (1 + ((1 - 2 * order) * epsilon).exp()) / (1 + (-epsilon).exp())
+        return Fraction((epsilon + rest.ln() / (order - 1)) / order)
+
+    def patient(self, spent: int, days: int) -> Json:
+        """Bound the loss of a patient seen on so many days, none of which has spent more."""
+        times = days if self.days_per_year else days**2
+        return {
+            "days": days,
+            **self.guarantee(spent * times),
+            "epsilon_at_cap": self.guarantee(self.day_units * times)["epsilon"],
+            # A changed value moves a cell up to twice as far as a removal.
+            "epsilon_changed": self.guarantee(4 * spent * times)["epsilon"],
+            "epsilon_changed_at_cap": self.guarantee(4 * self.day_units * times)["epsilon"],
+        }
+
+    def guarantee(self, spent: int) -> Json:
+        """Return a loss as (ε, δ) (Canonne, Kamath and Steinke 2020)."""
+        rho, delta = spent / UNITS, self.delta or 1e-7
 
         def at(order: float) -> float:
             return order * rho + math.log1p(-1 / order) - math.log(delta * order) / (order - 1)
@@ -295,8 +325,9 @@ class Terms(NamedTuple):
 # These travel through the tables as bytes, which is faster than a column for each field.
 TERMS = struct.Struct(">iiq")
 ATTEMPT = struct.Struct(">IQQ")  # home, term and sequence
-NO_PAYMENT = b"", b"", 0, b""
-PAYMENT = 0  # in the column where a receipt has the number of its line
+NO_PAYMENT = b"", b"", 0, b"", b""
+# In the column where a receipt has the number of its line, counted through all the files:
+PAYMENT, EARLIER_PAYMENT = 0, -1
 
 
 def read_terms(packed: bytes) -> Terms:
@@ -335,24 +366,35 @@ class Ledger:
 
     cap: Cap
 
-    def __init__(self, earlier: Ledger | None, has_answers: bool) -> None:
-        self.earlier, self.has_answers = earlier, has_answers
+    def __init__(self, earlier: Ledger | None, by_seal: Table | None, payment_mark: int) -> None:
+        self.earlier, self.by_seal, self.payment_mark = earlier, by_seal, payment_mark
+        self.answer_files: list[tuple[int, str]] = []  # the lines before each, and its name
+        self.answer_lines = 0
         self.problems: list[Json] = []
         self.problem_counts: Counter[str] = Counter()
         self.ended = False
         self.changes = Mark()
         self.unit = ""
         self.users: list[str] = []
-        self.user_numbers: dict[str, int] = {}
+        self.user_numbers: dict[str, int] = {TABLES_NAME: TABLES_USER}
+        self.table_marks: dict[tuple[str, int], bytes] = {}  # by job ID and day
+        self.table_costs: dict[tuple[str, int], int] = {}
+        self.appends: set[int] = set()  # the versions of the loads that kept their days' rows
         self.loads: dict[int, range] = {}
         self.loaded = range(0)
         self.shards: list[Shard] = []
         # Each shard's charge or hold for a job that spans shards, by attempt.
-        self.parts = Table(width=10)
-        # These two get every payment, and then every receipt.
-        self.by_job, self.by_seal = Table(width=7), Table(width=5)
+        self.parts = Table(width=11)
+        # This and by_seal get every payment, and then every receipt.
+        self.by_job = Table(width=7)
         self.committed = Totals()
-        self.job_count = 0
+        self.lost = Totals()  # the part of committed that only other evidence shows
+        self.job_count = self.lost_count = self.unseen_home_count = 0
+        # Days whose charges the export admits that it lacks. They count as spent to the cap.
+        self.unseen: set[int] = set()
+        self.forfeited: set[int] = set()  # those of them from before a restart
+        self.absent: list[int] = []
+        self.restarts: list[Json] = []
 
     def fail(self, code: str, message: str) -> None:
         self.problem_counts[code] += 1
@@ -371,12 +413,16 @@ class Ledger:
                     self.begin(line)
                 elif kind == "change" and not self.shards:
                     self.change(line, text)
+                elif kind == "absent" and self.unit and line["shard"] == len(self.shards) < self.shard_count:
+                    self.absent.append(len(self.shards))
+                    self.hide_days(len(self.shards))
+                    self.shards.append(Shard(len(self.shards), Mark(), 0))
                 elif kind == "shard" and self.unit and line["shard"] == len(self.shards) < self.shard_count:
                     head = Mark(int(line["charges"]), bytes.fromhex(line["chain"]))
                     self.shards.append(Shard(len(self.shards), head, int(line["settled"])))
-                elif kind in ("charge", "hold") and self.shards:
+                elif kind in ("charge", "hold") and self.is_within_shard():
                     self.part(self.shards[-1], line, kind == "charge")
-                elif kind == "block" and self.shards:
+                elif kind == "block" and self.is_within_shard():
                     self.block(self.shards[-1], line)
                 elif kind == "end" and len(self.shards) == self.shard_count:
                     self.end(line, digest.digest())
@@ -389,13 +435,22 @@ class Ledger:
         if not self.ended:
             self.fail("incomplete", "the export has no end line, so it was cut short: export again")
 
+    def is_within_shard(self) -> bool:
+        return bool(self.shards) and self.shards[-1].number not in self.absent
+
+    def hide_days(self, shard: int) -> None:
+        self.unseen.update(day for days in self.loads.values() for day in days if self.shard_of(day) == shard)
+
+    def unseen_shards(self, days: range) -> set[int]:
+        return {self.shard_of(day) for day in self.unseen.intersection(days)} if self.unseen else set()
+
     def begin(self, header: Json) -> None:
         self.key, self.dataset = bytes.fromhex(header["public_key"]), str(header["dataset"])
         self.shard_count, self.taken = int(header["shards"]), str(header["taken"])
         decode_point(self.key)
         self.keys = {0: self.key}  # by the catalog version from which each is in force
         self.newest_key = self.key
-        if header["format"] not in (1, 2) or self.shard_count < 1:
+        if header["format"] not in (1, 2, 3) or self.shard_count < 1:
             raise ValueError("its format is unknown: use a newer verifier")
         was = self.earlier
         if was and (was.key, was.dataset, was.shard_count) != (self.key, self.dataset, self.shard_count):
@@ -420,12 +475,30 @@ class Ledger:
             self.user_numbers[change["user"]] = len(self.users)
         elif kind == "rotate_key":
             self.rotate(bytes.fromhex(change["public_key"]), base64.b64decode(change["endorsement"]))
+        elif kind == "restart_shard":
+            self.restart(index(change["shard"]))
         elif ours and kind == "create_dataset":
             self.create(change["schema"]["cap"], change["schema"]["unit"])
+        elif ours and kind == "delete_dataset":  # the export is of a later dataset with its name
+            if self.forfeited:
+                raise ValueError("it deletes a dataset that has forfeited days")
+            self.unit, self.loads, self.loaded = "", {}, range(0)
         elif ours and kind in ("load", "append"):
             days = self.loads[change["version"]] = to_days(change)
+            if kind == "append":
+                self.appends.add(change["version"])
             before = self.loaded or days
             self.loaded = range(min(before.start, days.start), max(before.stop, days.stop))
+
+    def restart(self, shard: int) -> None:
+        """Take the change by which a shard began a new log, and forfeited its days."""
+        if not 0 <= shard < self.shard_count:
+            raise ValueError("it restarts no shard")
+        self.hide_days(shard)
+        self.forfeited |= self.unseen  # changes come before any absent shard
+        self.restarts.append({"shard": shard, "version": self.changes.length})
+        if self.earlier and self.changes.length > self.earlier.changes.length:
+            self.earlier.shards[shard].head = Mark()
 
     def rotate(self, key: bytes, endorsement: bytes) -> None:
         decode_point(key)
@@ -436,15 +509,27 @@ class Ledger:
     def create(self, stated: Json, unit: Json) -> None:
         if self.unit:
             raise ValueError("it creates the dataset a second time")
-        self.unit = f"patient-day: the rows of one {unit['column']} on one day"
-        self.unit += f", of which at most {unit['rows_per_day']} are kept"
+        per_year, self.burst = index(unit.get("days_per_year", 0)), index(unit.get("burst", 0))
+        if not 0 <= self.burst <= per_year <= YEAR_DAYS:
+            raise ValueError("its limit on a patient's days is out of range")
         order, epsilon, delta = (float(stated.get(name, 0)) for name in ("order", "epsilon", "delta"))
-        cap = self.cap = Cap(to_units(stated["rho"]), order, epsilon, delta)
+        cap = self.cap = Cap(to_units(stated["rho"]), order, epsilon, delta, per_year)
+        column, rows = unit["column"], unit["rows_per_day"]
+        self.unit = f"patient-day: the rows of one {column} on one day. Kept of each: at most {rows}"
+        if per_year:
+            self.unit = f"patient: all rows of one {column}. Kept of each: at most {rows} a day, "
+            self.unit += f"on at most {per_year} days in any 365 and {self.most_days(28)} in any 28"
         if order or epsilon or delta:
             if not (1 < order < 1e100 and 0 < delta < 1):
                 raise ValueError("its cap's order or delta is out of range")
             if not cap.guarantee(cap.units)["epsilon"] <= epsilon:
                 self.fail("wrong_cap", f"a cap of {to_rho(cap.units)} allows more than epsilon {epsilon}")
+
+    def most_days(self, days: int) -> int:
+        """Return the most days that one patient can have kept among so many in a row."""
+        if not self.cap.days_per_year:
+            return days
+        return min(days, self.burst + (days - 1) * (self.cap.days_per_year - self.burst) // (YEAR_DAYS - 1))
 
     def shard_of(self, day: int) -> int:
         return day // RUN_DAYS % self.shard_count
@@ -454,7 +539,9 @@ class Ledger:
         days, cost = to_days(line), to_units(line["cost"])
         analyst, home = index(line["analyst"]), index(line["home"])
         attempt, seal = (home, line["term"], line["sequence"]), bytes.fromhex(line.get("seal", ""))
-        job_id = line["job"] if seal else ""
+        job_id, answer = line["job"] if seal else "", bytes.fromhex(line.get("mark", ""))
+        if "mark" in line and len(answer) != MARK_BYTES:
+            raise ValueError("its mark has the wrong length")
         if charged:
             entry = struct.pack(">QIiiqIQQ", line["millis"], analyst, days[0], days[-1], cost, *attempt)
             for text in seal, job_id.encode():
@@ -466,7 +553,7 @@ class Ledger:
         width = self.width_of(days)
         if not (
             cost > 0
-            and 1 <= analyst <= len(self.users)
+            and (1 <= analyst <= len(self.users) or analyst == TABLES_USER)
             and days[0] in self.loaded
             and days[-1] in self.loaded
             and home == self.shard_of(days[-1])
@@ -477,11 +564,14 @@ class Ledger:
             self.fail("bad_charge", f"shard {shard.number} cannot have {line}")
             return
         (shard.spent if charged else shard.held).add(days, cost)
+        if analyst == TABLES_USER and len(days) == 1 and answer:
+            self.table_marks[job_id, days[0]] = answer
+            self.table_costs[job_id, days[0]] = cost
 
         terms = TERMS.pack(days[0], days[-1], cost)
         payment = NO_PAYMENT
         if seal:
-            payment = job_key(analyst, job_id, home), seal, shard.at.length, shard.at.chain
+            payment = job_key(analyst, job_id, home), seal, shard.at.length, shard.at.chain, answer
         if width > 1:
             settled = charged and shard.at.length <= shard.settled
             self.parts.add(ATTEMPT.pack(*attempt), shard.number, analyst, terms, charged, settled, *payment)
@@ -496,15 +586,17 @@ class Ledger:
         self.committed.add(days, cost)
         self.job_count += 1
 
-    def pay(self, terms: bytes, is_whole: bool, job: bytes, seal: bytes, place: int, chain: bytes) -> None:
+    def pay(
+        self, terms: bytes, is_whole: bool, job: bytes, seal: bytes, place: int, chain: bytes, answer: bytes
+    ) -> None:
         self.by_job.add(job, PAYMENT, terms, seal, place, chain, is_whole)
-        if is_whole and self.has_answers:
-            self.by_seal.add(seal, PAYMENT, terms, None, None)
+        if self.by_seal:
+            self.by_seal.add(seal, self.payment_mark, terms, answer, is_whole)
 
     def join_parts(self, parts: Iterator[Row]) -> None:
         """Check the parts of one attempt against each other."""
         job, payment, last_shard = None, None, -1
-        count, any_charged, any_settled = 0, False, False
+        count, any_charged, any_settled, shards = 0, False, False, set()
         for _, shard, analyst, terms, charged, settled, *at_home in parts:
             job = job or (analyst, terms)
             if job != (analyst, terms):
@@ -515,27 +607,42 @@ class Ledger:
             if at_home[0]:
                 payment = at_home
             last_shard, count = shard, count + 1
+            shards.add(shard)
             any_charged, any_settled = any_charged or charged, any_settled or settled
         if job is None or not any_charged:
             return
         first, last, cost = TERMS.unpack(job[1])
         days = range(first, last + 1)
+        if last in self.forfeited:
+            # Each of these shards made its hold spend without knowing the outcome. Another may have known.
+            for day in (day for day in days if self.shard_of(day) in shards):
+                self.committed.add(range(day, day + 1), cost)
+            self.job_count, self.unseen_home_count = self.job_count + 1, self.unseen_home_count + 1
+            return
         self.commit(days, cost)
         is_whole = payment is not None and count >= self.width_of(days)
+        if not is_whole:
+            unseen = self.unseen_shards(days)
+            home_is_unseen = self.shard_of(last) in unseen
+            is_whole = (payment is not None or home_is_unseen) and count >= self.width_of(days) - len(unseen)
+            self.unseen_home_count += home_is_unseen
         if payment:
             self.pay(job[1], is_whole, *payment)
         if any_settled and not is_whole:
             self.fail("missing_charge", f"{self.name_of(*job)} is not charged by all of its shards")
 
+    def user_name(self, number: int) -> str:
+        return TABLES_NAME if number == TABLES_USER else self.users[number - 1]
+
     def name_of(self, analyst: int, terms: bytes) -> str:
-        return f"a job of {self.users[analyst - 1]} at {read_terms(terms)}"
+        return f"a job of {self.user_name(analyst)} at {read_terms(terms)}"
 
     def block(self, shard: Shard, line: Json) -> None:
         day = to_day(line["day"])
         cap, unlocked, held, spent = (to_units(line[name]) for name in ("cap", "unlocked", "held", "spent"))
         if day in shard.blocks or self.shard_of(day) != shard.number:
             self.fail("wrong_total", f"{line['day']} is listed twice, or under the wrong shard")
-        elif cap != self.cap.units:
+        elif cap != self.cap.day_units:
             self.fail("wrong_cap", f"{line['day']} does not have the dataset's cap")
         elif not held + spent <= unlocked <= cap:
             self.fail("over_cap", f"{line['day']} is over what it has unlocked, or over its cap")
@@ -549,13 +656,20 @@ class Ledger:
         if self.earlier:
             self.check_extends(self.changes, self.earlier.changes, "the catalog", at_end=True)
         for shard in self.shards:
-            self.check_shard(shard)
+            if shard.number not in self.absent:
+                self.check_shard(shard)
         for _, parts in self.parts.groups():
             self.join_parts(parts)
-        for day, spent in self.committed.by_day().items():
-            if spent > self.cap.units:
-                self.fail("over_cap", f"the jobs on {to_date(day)} cost {to_rho(spent)}, over its cap")
         self.ended = True
+
+    def check_spend(self) -> None:
+        """Hold each day to its cap. What the ledger lost was still released, so it counts."""
+        lost = self.lost.by_day()
+        for day, spent in self.committed.by_day().items():
+            if spent > self.cap.day_units:
+                over = f"the jobs on {to_date(day)} cost {to_rho(spent)}, over its cap"
+                lacking = f". The ledger lacks {to_rho(lost[day])} of that" if lost[day] else ""
+                self.fail("over_cap", over + lacking)
 
     def check_shard(self, shard: Shard) -> None:
         name = f"shard {shard.number}"
@@ -564,6 +678,7 @@ class Ledger:
         if self.earlier:
             self.check_extends(shard.at, self.earlier.shards[shard.number].head, name, at_end=True)
         spent, held = shard.spent.by_day(), shard.held.by_day()
+        spent.update(dict.fromkeys(self.forfeited, self.cap.day_units))
         for day in sorted({*spent, *held, *shard.blocks}):
             if self.shard_of(day) == shard.number and shard.blocks.get(day) != (spent[day], held[day]):
                 self.fail("wrong_total", f"the balance of {to_date(day)} is not the sum of its charges")
@@ -577,6 +692,11 @@ class Problem(NamedTuple):
     message: str
 
 
+class Tables(NamedTuple):
+    runs: list[tuple[str, range]]  # each series of purchases, and its days
+    marks: bytes  # the hash of their marks
+
+
 class Receipt(NamedTuple):
     analyst: str
     job: str
@@ -584,14 +704,17 @@ class Receipt(NamedTuple):
     cost: int
     data_version: int
     seal: bytes
-    answer: bytes  # its hash
+    answer: bytes  # its mark, as an export would give it
     signature: bytes
     charge: tuple[int, Mark] | None  # the home, and its log just after the charge
+    price: int  # of its noise
+    alone: bool  # it came with no answer
+    tables: Tables | None  # if it was added up from shared tables
 
 
 def check_signer(keys: dict[int, bytes], signed: Json, signature: bytes) -> Problem | None:
     """Require a key that was not yet retired at the charge. A later one signs when an answer is reused."""
-    charged_at = signed["release"]["catalog_version"] if signed["format"] == 2 else 0
+    charged_at = signed["release"]["catalog_version"] if signed["format"] > 1 else 0
     in_force, message = max(start for start in keys if start <= charged_at), canonical(signed).encode()
     if any(is_signed(key, message, signature) for start, key in keys.items() if start >= in_force):
         return None
@@ -603,11 +726,15 @@ def check_signer(keys: dict[int, bytes], signed: Json, signature: bytes) -> Prob
 def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> Receipt | Problem | str:
     """Check a reply by itself. A string names the reason to skip it."""
     try:
-        reply = parse(text) if text.strip() else {}
-        signed = reply.get("receipt")
-        if signed is None and reply.get("rows") is None and reply.get("state") != "answered":
+        if not text.strip():
             return "not_answers"
-        if signed is None or signed["format"] not in (1, 2):
+        reply = parse(text)
+        signed = reply.get("receipt")
+        if signed is None and reply.get("state") is None:
+            raise ValueError("it is not a job's reply, as it has neither a state nor a receipt")
+        if signed is None and reply.get("rows") is None and reply["state"] != "answered":
+            return "not_answers"
+        if signed is None or signed["format"] not in (1, 2, 3, 4):
             raise ValueError("it is an answer without a receipt of a known format")
         signature = base64.b64decode(signed.pop("signature"), validate=True)
         problem = check_signer(keys, signed, signature)
@@ -618,7 +745,8 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> R
         days, cost = to_days(release), to_units(release["cost"])
         answer = [(name, reply.get(name) or []) for name in ("columns", "rows", "intervals")]
         answer += [(name, reply[name]) for name in ("partial", "unit", "notes") if reply.get(name)]
-        if (
+        alone = len(reply) == 1
+        if not alone and (
             sha256(canonical_object(answer).encode()).hex() != release["answer_sha256"]
             or reply["id"] != signed["job"]
             or not math.isclose(reply["charged"], cost / UNITS if charge else 0, rel_tol=1e-15)
@@ -628,18 +756,31 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> R
             return Problem("altered_answer", "it is not the answer that its receipt was signed for")
         if release["dataset"] != dataset:
             return "other_datasets"
-        if (price := cap.price(release["noise"])) > cost:
-            return Problem("underpriced", f"it paid {to_rho(cost)} for noise of {to_rho(math.ceil(price))}")
+        price = math.ceil(cap.price(release["noise"]))
         if charge is not None:
             charge = int(charge["shard"]), Mark(int(charge["charges"]), bytes.fromhex(charge["chain"]))
             if charge[1].length < 0:
                 raise ValueError("its place in the log is negative")
-        sealed = release
+        sealed, tables = release, None
+        if signed["format"] == 4:
+            if charge or cost or release["noise"]:
+                raise ValueError("it is from shared tables, and yet has a charge or noise of its own")
+            runs = [(str(run["series"]), to_days(run)) for run in release["tables"]["runs"]]
+            tables = Tables(runs, bytes.fromhex(release["tables"]["marks_sha256"]))
         if signed["format"] == 2:
             sealed = {name: release[name] for name in ("catalog_version", "data_version", "noise", "nonce")}
+        if signed["format"] == 3:
+            terms = {name: release[name] for name in ("noise", "plan", "request_sha256")}
+            if charge:  # it paid itself, so the seal must be for the request that it shows
+                terms["request_sha256"] = sha256(canonical(signed["request"]).encode()).hex()
+            sealed = {name: release[name] for name in ("catalog_version", "data_version", "nonce")}
+            sealed["terms"] = sha256(canonical(terms).encode()).hex()
         seal, version = sha256(canonical(sealed).encode()), int(release["data_version"])
-        analyst, job, shown = str(signed["analyst"]), str(signed["job"]), release["answer_sha256"]
-        return Receipt(analyst, job, days, cost, version, seal, bytes.fromhex(shown), signature, charge)
+        analyst, job = str(signed["analyst"]), str(signed["job"])
+        shown = sha256(bytes.fromhex(release.get("nonce", "") + release["answer_sha256"]))[:MARK_BYTES]
+        return Receipt(
+            analyst, job, days, cost, version, seal, shown, signature, charge, price, alone, tables
+        )
     except UNUSABLE as error:
         return Problem("malformed", f"it is unusable: {error!r}")
 
@@ -670,31 +811,85 @@ def open_replies(ledger: Ledger, file: IO[bytes]) -> Iterator[Opened]:
             yield from result.get()
 
 
-def read_answers(ledger: Ledger, file: IO[bytes], counts: Counter[str]) -> None:
-    for number, reply in enumerate(open_replies(ledger, file), 1):
-        if isinstance(reply, str):
-            counts[reply] += 1
-            continue
-        problem = reply if isinstance(reply, Problem) else file_receipt(ledger, number, reply)
-        if problem:
-            fail_answer(ledger, number, problem)
+def read_answers(ledger: Ledger, seals: Table, path: str, counts: Counter[str]) -> None:
+    ledger.answer_files.append((ledger.answer_lines, path))
+    checked = False
+    with open(path, "rb") as file:
+        for reply in open_replies(ledger, file):
+            number = ledger.answer_lines = ledger.answer_lines + 1
+            if isinstance(reply, str):
+                counts[reply] += 1
+                continue
+            checked = True
+            if isinstance(reply, Receipt) and is_unseen(ledger, reply):
+                counts["unseen"] += 1
+                continue
+            counts["receipts_alone"] += isinstance(reply, Receipt) and reply.alone
+            problem = reply if isinstance(reply, Problem) else file_receipt(ledger, seals, number, reply)
+            if problem:
+                fail_answer(ledger, number, problem)
+    if not checked:
+        ledger.fail("no_answers", f"{path} has no answer about {ledger.dataset}, so it checks nothing")
+
+
+def is_unseen(ledger: Ledger, receipt: Receipt) -> bool:
+    """Tell whether an answer has its charges on days that the export lacks."""
+    if receipt.tables:
+        return bool(ledger.unseen_shards(receipt.days))
+    return receipt.days[-1] in ledger.unseen
 
 
 def fail_answer(ledger: Ledger, number: int, problem: Problem) -> None:
-    ledger.fail(problem.code, f"line {number} of the answers: {problem.message}")
+    before, path = next(file for file in reversed(ledger.answer_files) if file[0] < number)
+    ledger.fail(problem.code, f"line {number - before} of {path}: {problem.message}")
 
 
-def file_receipt(ledger: Ledger, number: int, receipt: Receipt) -> Problem | None:
+def check_tables(ledger: Ledger, name: str, days: range, tables: Tables) -> Problem | None:
+    """Require a charge, with the answer that was read, for each table, and a table for each day."""
+    marks, covered = b"", set()
+    for series, run in tables.runs:
+        for day in run:
+            mark = ledger.table_marks.get((f"{series}.{to_date(day)}", day))
+            if mark is None:
+                unpaid = f"a table that is not paid for on {to_date(day)}"
+                return Problem("missing_charge", f"{name} is made from {unpaid}. {OR_LATER}")
+            marks += mark
+            covered.add(day)
+    if not all(day in covered for day in days):
+        return Problem("missing_charge", f"{name} names no table for some of its days")
+    if sha256(marks) != tables.marks:
+        return Problem("two_answers", f"{name} is made from other tables than its charges paid for")
+    return None
+
+
+def paid_for_noise(ledger: Ledger, receipt: Receipt) -> int:
+    """An increment measures only the rows of an append, and the purchase that it adds to has paid."""
+    increment = re.fullmatch(r"([^+]*)\+[1-9][0-9]*(\.[0-9-]+)", receipt.job)
+    if receipt.analyst != TABLES_NAME or not increment or receipt.data_version not in ledger.appends:
+        return receipt.cost
+    return ledger.table_costs.get((increment[1] + increment[2], receipt.days[0]), 0)
+
+
+def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) -> Problem | None:
     """Put a receipt where it will sort next to its charge."""
     name, days = f"job {receipt.job!r} of {receipt.analyst}", receipt.days
     home, mark = receipt.charge or (ledger.shard_of(days[-1]), None)
+    analyst, terms = ledger.user_numbers.get(receipt.analyst), TERMS.pack(days[0], days[-1], receipt.cost)
+    if receipt.tables is None:
+        seals.add(receipt.seal, number, terms, receipt.answer, mark is None)
+    else:
+        problem = check_tables(ledger, name, days, receipt.tables)
+        if problem:
+            return problem
+    paid = paid_for_noise(ledger, receipt)
+    if receipt.price > paid:
+        short = f"paid {to_rho(paid)} for noise that costs {to_rho(receipt.price)}"
+        return Problem("underpriced", f"{name} {short}")
     if not 0 <= home < ledger.shard_count:
         return Problem("missing_charge", f"{name} was charged by shard {home}, which is not in the export")
     if mark and mark.length > ledger.shards[home].at.length:
         past = f"charge {mark.length} of shard {home}, past its end"
         return Problem("rolled_back", f"{name} is {past}. {OR_LATER}")
-    analyst, terms = ledger.user_numbers.get(receipt.analyst), TERMS.pack(days[0], days[-1], receipt.cost)
-    ledger.by_seal.add(receipt.seal, number, terms, receipt.answer, mark is None)
     if analyst:
         place, chain = mark or (None, None)
         job = job_key(analyst, receipt.job, home)
@@ -713,14 +908,34 @@ def compare_terms(name: str, signed: bytes, paid: bytes) -> Problem | None:
     return Problem("unequal_charges", f"{name} has {both}")
 
 
-def check_seal(ledger: Ledger, rows: Iterator[Row]) -> None:
+def count_lost(ledger: Ledger, counted: Terms | None, signed: Terms) -> Terms | None:
+    """Add to the days' spend whatever a signed release cost beyond what is counted for it."""
+    missing = signed.cost - (counted.cost if counted and counted[:2] == signed[:2] else 0)
+    if missing <= 0:
+        return counted
+    for totals in ledger.committed, ledger.lost:
+        totals.add(range(signed.first, signed.last + 1), missing)
+    ledger.lost_count += 1
+    return signed
+
+
+def check_seal(ledger: Ledger, rows: Iterator[Row], counts: Counter[str]) -> None:
     """Require that a seal has one answer, and that it was paid for if it is reused."""
-    paid = first_answer = None
-    for _, number, terms, answer, is_reuse in rows:
-        if number == PAYMENT:
-            paid = terms
+    paid = first_answer = counted = earlier = None
+    is_marked = False  # or else counted as unmarked
+    for _, number, terms, answer, last in rows:
+        if number == EARLIER_PAYMENT:
+            earlier, first_answer = read_terms(terms), ledger.earlier and answer
             continue
-        first_answer, problem = first_answer or answer, None
+        if number == PAYMENT:
+            counted, paid = read_terms(terms), terms if last else paid
+            if answer and first_answer and answer != first_answer:
+                ledger.fail("two_answers", f"a job at {counted} had another answer in the earlier export")
+            first_answer, is_marked = first_answer or answer, bool(answer)
+            continue
+        counted, is_reuse = count_lost(ledger, counted, read_terms(terms)), last
+        counts["unmarked"] += not is_marked
+        first_answer, problem, is_marked = first_answer or answer, None, True
         if is_reuse and not paid:
             problem = Problem("missing_charge", f"it reuses an answer that is not paid for. {OR_LATER}")
         elif is_reuse and paid:
@@ -729,6 +944,8 @@ def check_seal(ledger: Ledger, rows: Iterator[Row]) -> None:
             problem = Problem("two_answers", "it is a second answer for one charge")
         if problem:
             fail_answer(ledger, number, problem)
+    if earlier and ledger.earlier and earlier.last not in ledger.unseen:
+        count_lost(ledger, counted, earlier)
 
 
 def check_charge(name: str, claimed: Payment, paid: Payment | None) -> Problem | None:
@@ -768,7 +985,7 @@ def check_jobs(ledger: Ledger, counts: Counter[str]) -> list[tuple[str, str]]:
     """Check every job, and return the IDs that have more than one home."""
     shared, previous = set(), None
     for key, rows in ledger.by_job.groups():
-        analyst, job_id = ledger.users[int.from_bytes(key[:4]) - 1], key[8:-4].decode()
+        analyst, job_id = ledger.user_name(int.from_bytes(key[:4])), key[8:-4].decode()
         if (analyst, job_id) == previous:
             shared.add((analyst, job_id))
         previous = analyst, job_id
@@ -779,56 +996,82 @@ def check_jobs(ledger: Ledger, counts: Counter[str]) -> list[tuple[str, str]]:
 # The report.
 
 
-def read_export(path: str, earlier: Ledger | None = None, has_answers: bool = False) -> Ledger:
-    ledger = Ledger(earlier, has_answers)
+def read_export(path: str, earlier: Ledger | None, seals: Table | None, payment_mark: int) -> Ledger:
+    ledger = Ledger(earlier, seals, payment_mark)
     with open(path, "rb") as lines:
         ledger.read(lines)
     return ledger
 
 
 def audit(options: argparse.Namespace) -> Json:
-    earlier = None if options.earlier is None else read_export(options.earlier)
+    seals = Table(width=5)
+    earlier = read_export(options.earlier[0], None, seals, EARLIER_PAYMENT) if options.earlier else None
     if earlier and earlier.ended:
         check_jobs(earlier, Counter())
+        earlier.check_spend()
     sound_earlier = None if earlier is None or earlier.problems else earlier
-    ledger = read_export(options.export, sound_earlier, has_answers=options.answers is not None)
+    ledger = read_export(
+        options.export, sound_earlier, seals if options.answers or earlier else None, PAYMENT
+    )
     if earlier and earlier.problems:
         ledger.fail("bad_earlier_export", f"the earlier export fails: {earlier.problems[0]['message']}")
     report: Json = {}
     if ledger.ended:
-        if options.key is not None and options.key not in ledger.keys.values():
+        if options.key and options.key[0] not in ledger.keys.values():
             ledger.fail("wrong_key", f"the export is signed with the key {ledger.newest_key.hex()}")
-        report = summarise(ledger, options.patient_days)
         counts = Counter(charged=0, reused=0, repeated=0, other_datasets=0, not_answers=0)
-        if ledger.has_answers:
-            with open(options.answers, "rb") as file:
-                read_answers(ledger, file, counts)
-            for _, rows in ledger.by_seal.groups():
-                check_seal(ledger, rows)
+        counts.update(receipts_alone=0, unmarked=0, unseen=0)
+        for path in options.answers:
+            read_answers(ledger, seals, path, counts)
+        for _, rows in seals.groups():
+            check_seal(ledger, rows, counts)
         shared = check_jobs(ledger, counts)
-        if ledger.has_answers:
-            report["answers"] = {**counts, "jobs_without": ledger.job_count - counts["charged"]}
+        ledger.check_spend()
+        report = summarise(ledger, options.patient_days)
+        without = ledger.job_count - ledger.unseen_home_count - counts["charged"]
+        if options.answers:
+            report["answers"] = {**counts, "jobs_without": without}
+        report["not_seen"] = list(list_not_seen(ledger, without, bool(options.key or options.earlier)))
+        for gap in report["not_seen"] if options.strict else []:
+            ledger.fail("not_seen", gap)
         report["shared_ids"] = [{"analyst": analyst, "id": job_id} for analyst, job_id in shared]
     verdict = {"problems": ledger.problems, "problem_counts": ledger.problem_counts}
     return {"valid": not ledger.problems} | verdict | report
 
 
-def summarise(ledger: Ledger, patient_days: list[int]) -> Json:
-    cap, spent = ledger.cap, ledger.committed.by_day()
+def list_not_seen(ledger: Ledger, jobs_without: int, is_pinned: bool) -> Iterator[str]:
+    if ledger.absent:
+        yield f"shards {ledger.absent} are absent from the export, so their days count as spent to the cap"
+    if jobs_without > 0:
+        yield f"{jobs_without} charged jobs have no answer or receipt in --answers"
+    if not is_pinned:
+        yield "nothing shows that this cluster signed the export: give --key or --earlier"
+
+
+def summarise(ledger: Ledger, patient_days: list[int] | None) -> Json:
+    cap, spent, lost = ledger.cap, ledger.committed.by_day(), ledger.lost.by_day()
+    for day in ledger.unseen:
+        spent[day] = max(spent[day], cap.day_units)
     most, days = max(spent.values(), default=0), {day for shard in ledger.shards for day in shard.blocks}
+    most_days = max(1, ledger.most_days(len(ledger.loaded)))
+    usual_days = sorted(k for k in {1, 2, 5, 10, 30, cap.days_per_year, most_days} if 0 < k <= most_days)
     return {
         "dataset": ledger.dataset,
         "taken": ledger.taken,
         "public_key": ledger.key.hex(),
         "later_keys": [key.hex() for start, key in ledger.keys.items() if start],
         "unit": ledger.unit,
+        "cap": {"rho": to_rho(cap.units)},
+        "days_per_year": cap.days_per_year,
+        "day_cap": to_rho(cap.day_units),
         "jobs": ledger.job_count,
-        "patients": [
-            {"days": k, **cap.guarantee(most, k), "epsilon_at_cap": cap.guarantee(cap.units, k)["epsilon"]}
-            for k in patient_days
-        ],
+        "jobs_of_unseen_homes": ledger.unseen_home_count,
+        "restarts": ledger.restarts,
+        "lost_jobs": ledger.lost_count,
+        "patients": [cap.patient(most, k) for k in patient_days or usual_days],
         "blocks": [
             {"day": to_date(day), "spent": to_rho(spent[day]), **cap.guarantee(spent[day])}
+            | ({"lost": to_rho(lost[day])} if lost[day] else {})
             for day in sorted({*days, *spent})
         ],
     }
@@ -841,12 +1084,20 @@ def describe(report: Json) -> Iterator[str]:
     if not report["valid"]:
         yield "REJECTED"
         yield from (f"{problem['code']}: {problem['message']}" for problem in report["problems"])
+        if report.get("lost_jobs"):
+            yield f"The ledger lacks the spend of {report['lost_jobs']} jobs. It is counted below."
+        for b in report.get("blocks", []):
+            is_over = Decimal(b["spent"]) > Decimal(report["day_cap"])
+            if is_over or "lost" in b:
+                yield f"{b['day']}: spent {b['spent']}" + (", over its cap" if is_over else "")
         return
     for b in report["blocks"]:
         yield f"{b['day']}: spent {b['spent']}, epsilon {rounded_up(b['epsilon'])} at delta {b['delta']}"
     for p in report["patients"]:
         bounds = f"{rounded_up(p['epsilon'])} so far, {rounded_up(p['epsilon_at_cap'])} at the cap"
         yield f"A patient seen on {p['days']} days: epsilon {bounds}, at delta {p['delta']}"
+        changed, at_cap = rounded_up(p["epsilon_changed"]), rounded_up(p["epsilon_changed_at_cap"])
+        yield f"  For a changed value: {changed} so far, {at_cap} at the cap"
     yield from (
         f"Job {name['id']!r} of {name['analyst']} names two requests" for name in report["shared_ids"]
     )
@@ -854,6 +1105,13 @@ def describe(report: Json) -> Iterator[str]:
     yield f"Signed by: {[report['public_key'], *report['later_keys']][-1]}"
     counts = ", ".join(f"{n} {kind.replace('_', ' ')}" for kind, n in report.get("answers", {}).items())
     yield f"Answers: {counts or 'none given, so lost jobs would not show: use --answers'}"
+    for restart in report["restarts"]:
+        yield "Shard {shard} was restarted at change {version}: its earlier days count as spent".format(
+            **restart
+        )
+    if report["jobs_of_unseen_homes"]:
+        yield f"{report['jobs_of_unseen_homes']} jobs are charged only by other shards than their home"
+    yield from (f"Not seen: {gap}" for gap in report["not_seen"])
     yield f"VERIFIED: {report['jobs']} jobs on {report['dataset']}, as of {report['taken']}"
 
 
@@ -866,12 +1124,18 @@ def main() -> int:
 
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("export", help="the file from `ration audit export`")
-    parser.add_argument("--answers", help="JSON Lines of job replies, received before the export began")
-    parser.add_argument("--earlier", help="an older export, which this one must extend")
-    parser.add_argument("--key", type=bytes.fromhex, help="the newest of the cluster's keys that you know")
-    parser.add_argument("--patient-days", type=day_counts, default=[1, 2, 5, 10, 30], metavar="K,...")
+    listed: Json = {"action": "append", "default": []}
+    parser.add_argument(
+        "--answers", **listed, help="JSON Lines of replies from before the export; repeatable"
+    )
+    parser.add_argument("--earlier", **listed, help="an older export, which this one must extend")
+    parser.add_argument("--key", **listed, type=bytes.fromhex, help="the newest cluster key that you know")
+    parser.add_argument("--patient-days", type=day_counts, metavar="K,...")
+    parser.add_argument("--strict", action="store_true", help="reject if anything was not seen")
     parser.add_argument("--json", action="store_true", help="print JSON, for programs")
     options = parser.parse_args()
+    if len(options.earlier) > 1 or len(options.key) > 1:
+        parser.error("--earlier and --key can each be given once: give the newest")
     try:
         report = audit(options)
     except OSError as error:

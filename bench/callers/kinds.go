@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	leastRho = "1e-12"
+	// leastRho pays for the running time of every job here.
+	leastRho = "0.1"
 	// largeSQL has an answer of about 10 MB.
 	largeSQL = "SELECT diagnosis, facility, COUNT(*), SUM(cost) FROM visits GROUP BY 1, 2"
 	// mediumSQL has one of about 600 kB.
@@ -70,7 +71,7 @@ func head(line, token string, bodyBytes int) string {
 
 // beginLoad returns the ID of a new load of the last day.
 func (c *crowd) beginLoad() string {
-	body := strings.NewReader(fmt.Sprintf(`{"from": %q, "to": %[1]q, "id_rules": 1}`, lastDay))
+	body := strings.NewReader(fmt.Sprintf(`{"from": %q, "to": %[1]q, "id_rules": 2}`, lastDay))
 	outgoing, err := http.NewRequestWithContext(c.ctx, http.MethodPost, c.urls[0]+"/v1/datasets/visits/loads", body)
 	if err != nil {
 		log.Fatal(err)
@@ -154,16 +155,17 @@ var kinds = map[string]func(c *crowd){
 		line := "PUT /v1/datasets/visits/loads/" + c.beginLoad() + "/days/" + lastDay
 		c.stall(30, func(token string) string { return head(line, token, 200<<20) }, true)
 	},
-	"quotes":      func(c *crowd) { c.flood(600, post("/v1/quote", job(smallSQL, threeYearsStart, "1e-6"))) },
+	"quotes":      func(c *crowd) { c.flood(600, post("/v1/quote", job(smallSQL, threeYearsStart, "1e-4"))) },
 	"deep-quotes": func(c *crowd) { c.flood(600, post("/v1/quote", deepJob(11, 250))) },
 	"huge-sql": func(c *crowd) {
 		sql := "SELECT COUNT(*) FROM visits WHERE cost IN (" + numbered("%d.37", 6000) + ")"
-		c.flood(600, post("/v1/quote", job(sql, threeYearsStart, "1e-6")))
+		c.flood(600, post("/v1/quote", job(sql, threeYearsStart, "1e-4")))
 	},
 	"dry-runs":   func(c *crowd) { c.flood(600, post("/v1/dry-run", distinctJob(20))) },
 	"small-jobs": func(c *crowd) { c.flood(600, submitting(job(smallSQL, weekStart, leastRho))) },
 	"budgets":    func(c *crowd) { c.flood(600, get("/v1/datasets/visits/budget")) },
 	"usage":      func(c *crowd) { c.flood(600, get("/v1/datasets/visits/usage")) },
+	"auditor":    func(c *crowd) { c.flood(150, get("/v1/datasets/visits/usage?wait=60")) },
 	"exports":    func(c *crowd) { c.flood(600, get("/v1/datasets/visits/audit")) },
 	"burst":      func(c *crowd) { c.clients.Go(func() { c.burst(5000, 3) }) },
 	"probes":     func(c *crowd) { c.flood(600, get("/healthz")) },

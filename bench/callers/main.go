@@ -57,7 +57,8 @@ func main() {
 		log.Fatal(err)
 	}
 	misbehave, known := kinds[os.Args[1]]
-	if !known && os.Args[1] != "steady" {
+	habit, isSteady := steadyKinds[os.Args[1]]
+	if !known && !isSteady {
 		log.Fatalf("there is no kind %q", os.Args[1])
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
@@ -73,24 +74,34 @@ func main() {
 		fmt.Println("ready")
 		c.clients.Wait()
 	} else {
-		result.Median, result.P99 = c.steady(seconds)
+		result.Median, result.P99 = c.steady(habit, seconds)
 	}
 	if err := json.NewEncoder(os.Stdout).Encode(result); err != nil {
 		log.Print(err)
 	}
 }
 
-// steady sends one-week jobs on time whatever the replies, and times each from when it was due.
-func (c *crowd) steady(seconds int) (median, p99 float64) {
+// habit is the first day of a well-behaved caller's jobs, and how many they send a second.
+type habit struct {
+	from string
+	rate int
+}
+
+var steadyKinds = map[string]habit{
+	"steady": {weekStart, steadyRate}, "steady-wide": {threeYearsStart, steadyRate}, "occasional": {weekStart, 1},
+}
+
+// steady sends jobs on time whatever the replies, and times each from when it was due.
+func (c *crowd) steady(h habit, seconds int) (median, p99 float64) {
 	const never, percent = 1e9, 100
-	waits, start := make([]float64, seconds*steadyRate), time.Now()
+	waits, start := make([]float64, seconds*h.rate), time.Now()
 	for i := range waits {
-		due := start.Add(time.Duration(i) * time.Second / steadyRate)
+		due := start.Add(time.Duration(i) * time.Second / time.Duration(h.rate))
 		time.Sleep(time.Until(due))
 		c.clients.Go(func() {
 			sql := fmt.Sprintf("SELECT region, COUNT(*) FROM visits WHERE age >= %d GROUP BY region", i%percent)
 			waits[i] = never
-			if c.send(i, submit(job(sql, weekStart, "1e-6"))) == http.StatusOK {
+			if c.send(i, submit(job(sql, h.from, "1e-4"))) == http.StatusOK {
 				waits[i] = float64(time.Since(due)) / float64(time.Millisecond)
 			}
 		})

@@ -3,7 +3,9 @@
 package load
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,6 +18,7 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
+	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
 	"ration/internal/ingest/table"
@@ -25,6 +28,7 @@ import (
 // The parts of a Report.
 type (
 	Finding  = ingest.Finding
+	Trial    = ingest.Trial
 	Appended = apitypes.Upload
 )
 
@@ -37,7 +41,12 @@ type Options struct {
 	Append bool
 	// Repeats says what an appended row is if it equals a stored one in every
 	// declared column. Unless it is set, a file with both such rows and new ones is refused.
+	// KeepRepeats also lets a folder have the same rows in several of its files.
 	Repeats Repeats
+	// AllowFewer lets the file replace a day's rows with under half as many.
+	AllowFewer bool
+	// AllowBadValues stores undeclared values as NULL, and lets a load lose any number of values and rows.
+	AllowBadValues bool
 	// DryRun reads the file and reports on it, and uploads nothing.
 	DryRun bool
 
@@ -46,7 +55,10 @@ type Options struct {
 	DecimalMark byte   // '.' or ','; with 0, a number that could be read either way is an error
 	Encoding    string // of CSV, such as windows-1252; empty for UTF-8, or for UTF-16 with its byte-order mark
 	INT96       Clock  // what Parquet's timestamps of that type mean, if the file doesn't say
-	// ExactIDs vouches for IDs that look rounded, or that differ only in case, as those of different people.
+	Quotes      Quotes
+	Multiline   bool     // quoted fields may hold line breaks
+	Midnight    Midnight // needed if most of a column's timestamps are at midnight in another zone
+	// ExactIDs vouches that IDs which differ are different people's, and that none was rounded.
 	ExactIDs bool
 
 	// These replace DecimalMark and Encoding for the patient file.
@@ -64,6 +76,24 @@ type Clock = table.Clock
 const (
 	UTC   = table.UTC
 	Local = table.Local // the schema's zone
+)
+
+// Quotes names a way of quoting fields other than RFC 4180's.
+type Quotes = table.Quotes
+
+// The ways.
+const (
+	BackslashQuotes = table.BackslashQuotes
+	NoQuotes        = table.NoQuotes
+)
+
+// Midnight says what a timestamp such as 2026-12-01T00:00:00Z means.
+type Midnight = ingest.Midnight
+
+// The meanings.
+const (
+	MidnightIsDate    = ingest.MidnightIsDate
+	MidnightIsInstant = ingest.MidnightIsInstant
 )
 
 // Repeats is a way to take appended rows that equal stored ones.
@@ -91,18 +121,20 @@ type Report struct {
 	To         client.Day `json:"to"`
 	LoadedDays int        `json:"days_loaded_before"`
 	ingest.Report
+	Erased   int       `json:"erased,omitempty"` // the dropped rows that are of erased patients
 	Appended *Appended `json:"appended,omitempty"`
 	apitypes.LoadCommit
 }
 
 const (
 	uploadBytes = 4 << 20 // days are sent together up to this size
-	// flyingBytes bounds the uploads in progress, each of which takes about eight
-	// times its size in memory. A larger day goes alone.
-	flyingBytes  = 64 << 20
-	loadAttempts = 20
-	// mostDaysAhead is how far a load may reach into an empty future. A mistyped year is further.
-	mostDaysAhead = 300
+	// flyingBytesEach, times the number of parallel requests, bounds the uploads in progress. Each
+	// takes about eight times its size in memory. It has room for a day of 600 million visits
+	// in three years; larger days go fewer at a time.
+	flyingBytesEach = 16 << 20
+	// Of loads that collide, one always wins, so this many at once all get through.
+	conflictAttempts   = 100
+	incompleteAttempts = 20
 )
 
 // File loads days of a dataset from a CSV or Parquet file, or a folder of them.
@@ -117,34 +149,55 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 	if err != nil {
 		return nil, err
 	}
-	l.rows, err = ingest.Read(ctx, ticket.Schema, ticket.HashKey, path, ingest.Options{
-		Days: l.days, PatientFile: options.PatientFile, DateFormat: options.DateFormat,
-		DecimalMark: options.DecimalMark,
-		Encoding:    options.Encoding, INT96: options.INT96, ExactIDs: options.ExactIDs,
-		PatientsDecimalMark: options.PatientsDecimalMark, PatientsEncoding: options.PatientsEncoding,
-		Progress: func(done, total int64) { options.Progress(Reading, done, total) },
-	})
+	reading, err := options.reading(ticket)
+	if err != nil {
+		return nil, err
+	}
+	l.schema, l.hashKey = ticket.Schema, ticket.HashKey
+	l.rows, err = ingest.Read(ctx, ticket.Schema, ticket.HashKey, path, reading)
 	if err != nil {
 		return nil, unchanged(ctx, err)
 	}
 	defer l.rows.Close()
+	var report *Report
+	err = retryConflicts(ctx, func() (err error) {
+		report, err = l.publish(ctx)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return report, nil
+}
+
+func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
+	form, err := storedForm(ticket)
+	reading := ingest.Options{
+		Days: day.Range{First: o.From, Last: o.To}, PatientFile: o.PatientFile, DateFormat: o.DateFormat,
+		DecimalMark: o.DecimalMark, PatientsDecimalMark: o.PatientsDecimalMark, Encoding: o.Encoding, PatientsEncoding: o.PatientsEncoding,
+		INT96: o.INT96, Quotes: o.Quotes, Multiline: o.Multiline, Midnight: o.Midnight, IDForm: form, ExactIDs: o.ExactIDs,
+		AllowBadValues: o.AllowBadValues, KeepRepeats: o.Repeats == KeepRepeats, Replaces: !o.Append && ticket.LoadedDays > 0,
+	}
+	if o.Progress != nil {
+		reading.Progress = func(done, total int64) { o.Progress(Reading, done, total) }
+	}
+	return reading, err
+}
+
+// retryConflicts repeats an attempt at a load for as long as others get in its way.
+func retryConflicts(ctx context.Context, try func() error) error {
 	for attempt := 1; ; attempt++ {
 		started := time.Now()
-		report, err := l.publish(ctx)
-		if err == nil {
-			report.Dataset = ticket.Schema.Name
-			return report, nil
+		err := try()
+		passing := apitypes.HasCode(err, apitypes.CodeLoadConflict) || apitypes.HasCode(err, apitypes.CodeLoadIncomplete) && attempt < incompleteAttempts
+		if attempt == conflictAttempts || !passing {
+			return err
 		}
-		passing := apitypes.HasCode(err, apitypes.CodeLoadConflict) ||
-			apitypes.HasCode(err, apitypes.CodeLoadIncomplete)
-		if attempt == loadAttempts || !passing {
-			return nil, err
-		}
-		// A pause as long as an attempt lets rival appends finish one after another.
+		// A pause as long as an attempt lets rival loads finish one after another.
 		select {
 		case <-time.After(rand.N(time.Duration(attempt)*time.Since(started) + 1)):
 		case <-ctx.Done():
-			return nil, unchanged(ctx, err)
+			return unchanged(ctx, err)
 		}
 	}
 }
@@ -162,13 +215,21 @@ type loader struct {
 	dataset string
 	options Options
 	days    day.Range
+	schema  *schema.Schema // that the rows are coded by
+	hashKey []byte
 	rows    *ingest.Days
+}
+
+// A source gives each day's rows, and the most that they take when encoded.
+type source interface {
+	Rows(of day.Day) (column.Rows, error)
+	Bytes(of day.Day) int
 }
 
 func (l *loader) begin(ctx context.Context) (apitypes.LoadTicket, error) {
 	return l.cluster.BeginLoad(ctx, l.dataset, apitypes.LoadRequest{
 		From: &l.days.First, To: &l.days.Last, Append: l.options.Append, KeepRepeats: l.options.Repeats == KeepRepeats,
-		IDRules: schema.WideIDRules,
+		AllowFewer: l.options.AllowFewer, IDRules: schema.OneFormIDRules,
 	})
 }
 
@@ -178,10 +239,17 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, unchanged(ctx, err)
 	}
-	if err := l.checkDates(ticket); err != nil {
+	if ticket.Schema.Revision != l.schema.Revision || !bytes.Equal(ticket.HashKey, l.hashKey) {
+		return nil, unchanged(ctx, errors.New("the dataset's schema was changed while the file was read; load it again"))
+	}
+	commit, err := l.checkIDs(ticket)
+	if err != nil {
 		return nil, unchanged(ctx, err)
 	}
-	counts, err := l.uploadAll(ctx, ticket.ID)
+	if err := l.limitDays(ctx, ticket); err != nil {
+		return nil, unchanged(ctx, err)
+	}
+	counts, err := l.uploadAll(ctx, ticket.ID, l.rows, apitypes.MaxUploadDays)
 	if err != nil {
 		return nil, unchanged(ctx, err)
 	}
@@ -190,7 +258,9 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 			"in patient, day and every declared column; give --repeats skip if it overlaps an earlier file, "+
 			"or --repeats keep if they are further visits", counts.Added, counts.Repeats))
 	}
-	report := &Report{From: l.days.First, To: l.days.Last, LoadedDays: ticket.LoadedDays, Report: l.rows.Report()}
+	report := &Report{Dataset: ticket.Schema.Name, From: l.days.First, To: l.days.Last, LoadedDays: ticket.LoadedDays, Report: l.rows.Report()}
+	report.Erased = counts.Erased
+	report.Kept, report.Dropped = report.Kept-int64(counts.Erased), report.Dropped+int64(counts.Erased)
 	if l.options.DryRun {
 		return report, nil
 	}
@@ -198,7 +268,7 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 		report.Appended = &counts
 	}
 	// Once the commit is sent, an interruption could only leave its outcome unknown.
-	report.LoadCommit, err = l.cluster.CommitLoad(context.WithoutCancel(ctx), l.dataset, ticket.ID)
+	report.LoadCommit, err = l.cluster.CommitLoad(context.WithoutCancel(ctx), l.dataset, ticket.ID, commit)
 	if apitypes.HasCode(err, apitypes.CodeNotInForce) {
 		return nil, err // the outcome is known, and the message gives it
 	}
@@ -208,38 +278,42 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 	return report, err
 }
 
-// checkDates refuses a range that is more likely mistyped than meant, where it would do harm.
-func (l *loader) checkDates(ticket apitypes.LoadTicket) error {
-	if file := l.rows.Report(); !l.options.Append && ticket.LoadedDays > 0 && file.Kept == 0 && file.Rows > 0 {
-		return fmt.Errorf("none of the file's rows falls in %s, so loading it would empty days that are loaded; "+
-			"check the file and the dates, or load a header alone to empty them", l.days)
+func storedForm(ticket apitypes.LoadTicket) (form ingest.IDForm, err error) {
+	if len(ticket.IDForm) > 0 {
+		err = json.Unmarshal(ticket.IDForm, &form)
 	}
-	if ticket.PacedFrom == nil || l.days.Last <= *ticket.PacedFrom+mostDaysAhead {
-		return nil
-	}
-	for of := max(l.days.First, l.days.Last-mostDaysAhead); of <= l.days.Last; of++ {
-		if l.rows.Bytes(of) > 0 {
-			return nil
-		}
-	}
-	return fmt.Errorf("%s is more than %d days after today, the newest loaded day and the file's last row; "+
-		"check the year. Budget unlocks by age, counted from the newest day, "+
-		"and a loaded day cannot be taken back", l.days.Last, mostDaysAhead)
+	return form, err
 }
 
-func (l *loader) uploadAll(ctx context.Context, id string) (counts apitypes.Upload, err error) {
+// checkIDs holds the file's IDs to the dataset's form, which another load may have just fixed.
+func (l *loader) checkIDs(ticket apitypes.LoadTicket) (commit apitypes.CommitRequest, err error) {
+	stored, err := storedForm(ticket)
+	if err != nil {
+		return commit, err
+	}
+	form, err := l.rows.IDForm(stored)
+	if err == nil && len(form.Shapes) > len(stored.Shapes) {
+		commit.IDForm, err = json.Marshal(form)
+	}
+	return commit, err
+}
+
+func parallelRequests() int { return min(max(runtime.GOMAXPROCS(0), 4), 16) }
+
+func (l *loader) uploadAll(ctx context.Context, id string, rows source, mostDays int) (counts apitypes.Upload, err error) {
 	var mutex sync.Mutex
 	var doneDays int64
-	memory := semaphore.NewWeighted(flyingBytes)
+	flyingBytes := flyingBytesEach * parallelRequests()
+	memory := semaphore.NewWeighted(int64(flyingBytes))
 	uploads, running := errgroup.WithContext(ctx)
-	uploads.SetLimit(min(max(runtime.GOMAXPROCS(0), 4), 16))
+	uploads.SetLimit(parallelRequests())
 	for next := l.days.First; next <= l.days.Last; {
-		days, size := day.Range{First: next, Last: next}, l.rows.Bytes(next)
+		days, size := day.Range{First: next, Last: next}, rows.Bytes(next)
 		for next++; next <= l.days.Last; next++ {
-			if days.Len() >= apitypes.MaxUploadDays || size+l.rows.Bytes(next) > uploadBytes {
+			if days.Len() >= mostDays || size+rows.Bytes(next) > uploadBytes {
 				break
 			}
-			days.Last, size = next, size+l.rows.Bytes(next)
+			days.Last, size = next, size+rows.Bytes(next)
 		}
 		weight := int64(min(size, flyingBytes))
 		if memory.Acquire(running, weight) != nil {
@@ -247,7 +321,7 @@ func (l *loader) uploadAll(ctx context.Context, id string) (counts apitypes.Uplo
 		}
 		uploads.Go(func() error {
 			defer memory.Release(weight)
-			reply, err := l.upload(running, id, days, size)
+			reply, err := l.upload(running, id, rows, days, size)
 			mutex.Lock()
 			defer mutex.Unlock()
 			counts.Add(reply)
@@ -262,10 +336,10 @@ func (l *loader) uploadAll(ctx context.Context, id string) (counts apitypes.Uplo
 	return counts, ctx.Err()
 }
 
-func (l *loader) upload(ctx context.Context, id string, days day.Range, size int) (apitypes.Upload, error) {
+func (l *loader) upload(ctx context.Context, id string, from source, days day.Range, size int) (apitypes.Upload, error) {
 	body := make([]byte, 0, size+days.Len()*64)
 	for of := days.First; of <= days.Last; of++ {
-		rows, err := l.rows.Rows(of)
+		rows, err := from.Rows(of)
 		if err == nil {
 			body, err = ingest.AppendDay(body, rows)
 		}

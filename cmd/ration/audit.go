@@ -20,11 +20,12 @@ import (
 
 	"ration/client"
 	"ration/internal/audit"
+	"ration/internal/schema"
 )
 
 func init() {
 	register(groupSteward, func() *cobra.Command {
-		return parent("audit", "Export a ledger, and check it offline", newAuditExport(), newAuditVerify())
+		return parent("audit", "Export a ledger, and check it offline", newAuditExport(), newAuditReceipts(), newAuditVerify())
 	})
 }
 
@@ -34,12 +35,17 @@ func newAuditExport() *cobra.Command {
 		Long: "Save a dataset's signed ledger. It covers every answer released before the command starts,\nso collect the answers that you want to check first.",
 	}
 	out := command.Flags().String("out", "", "the `file` to write")
+	partial := command.Flags().Bool("partial", false, "leave out the shards that have no majority, instead of failing")
 	command.MarkFlagRequired("out")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		const tries = 3
+		export := cluster.ExportAudit
+		if *partial {
+			export = cluster.ExportPartialAudit
+		}
 		var err error
 		for range tries {
-			if err = saveExport(command.Context(), cluster, args[0], *out); !errors.Is(err, client.ErrCutShort) {
+			if err = saveExport(*out, func(w io.Writer) error { return export(command.Context(), args[0], w) }); !errors.Is(err, client.ErrCutShort) {
 				break
 			}
 		}
@@ -53,7 +59,7 @@ func newAuditExport() *cobra.Command {
 }
 
 // saveExport leaves the path as it was unless the whole export arrives.
-func saveExport(ctx context.Context, cluster *client.Client, dataset, path string) error {
+func saveExport(path string, export func(io.Writer) error) error {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file: give --out a file's name", path)
 	}
@@ -63,7 +69,7 @@ func saveExport(ctx context.Context, cluster *client.Client, dataset, path strin
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	if err := cluster.ExportAudit(ctx, dataset, file); err != nil {
+	if err := export(file); err != nil {
 		return err
 	}
 	if err := file.Sync(); err != nil {
@@ -78,41 +84,45 @@ const verifyMemoryBytes = 300 << 20
 
 func newAuditVerify() *cobra.Command {
 	command := &cobra.Command{
-		Use: "verify FILE [--answers FILE]", Short: "Check an export offline, and against released answers", Args: cobra.ExactArgs(1),
+		Use: "verify FILE [--answers FILE]...", Short: "Check an export offline, and against released answers", Args: cobra.ExactArgs(1),
 		Long: "Check an export offline. A ledger that lost a job is consistent with itself,\nso also give the answers that analysts received, an earlier export, or both.",
 	}
 	flags := command.Flags()
-	answers := flags.String("answers", "", "JSON Lines `file` of job replies, received before the export began")
-	earlier := flags.String("earlier", "", "an older export, whose `file` this one must extend")
-	key := flags.String("key", "", "the newest of the cluster's public keys that you know, in `hex`")
-	patientDays := flags.IntSlice("patient-days", []int{1, 2, 5, 10, 30}, "bound the loss of a patient seen on this many `days`")
+	answers := flags.StringArray("answers", nil, "JSON Lines `file` of job replies, received before the export began; may be repeated")
+	earlier := flags.StringArray("earlier", nil, "an older export, whose `file` this one must extend")
+	key := flags.StringArray("key", nil, "the newest of the cluster's public keys that you know, in `hex`")
+	patientDays := flags.IntSlice("patient-days", nil, "bound the loss of a patient seen on this many `days` (default some, up to the most)")
+	strict := flags.Bool("strict", false, "fail unless every shard and every charged job's answer or receipt was seen, under a known key")
 	everyBlock := flags.Bool("blocks", false, "list every block, however many there are")
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
-		options := audit.Options{PatientDays: *patientDays}
+		options := audit.Options{PatientDays: *patientDays, Strict: *strict}
 		if slices.ContainsFunc(*patientDays, func(days int) bool { return days < 1 }) {
 			return errors.New("--patient-days takes numbers from 1")
 		}
-		if flags.Changed("key") {
-			if options.PublicKey, err = hex.DecodeString(*key); err != nil || len(options.PublicKey) != ed25519.PublicKeySize {
+		if len(*earlier) > 1 || len(*key) > 1 {
+			return errors.New("--earlier and --key can each be given once: give the newest")
+		}
+		for _, text := range *key {
+			options.PublicKey, err = hex.DecodeString(text)
+			if err != nil || len(options.PublicKey) != ed25519.PublicKeySize {
 				return errors.New("--key takes 64 hexadecimal digits")
 			}
 		}
-		var export io.Reader
-		for _, input := range []struct {
-			given  bool
-			path   string
-			reader *io.Reader
-		}{{true, args[0], &export}, {flags.Changed("answers"), *answers, &options.Answers}, {flags.Changed("earlier"), *earlier, &options.Earlier}} {
-			if input.given {
-				file, err := os.Open(input.path)
-				if err != nil {
-					return err
-				}
-				defer file.Close()
-				defer context.AfterFunc(command.Context(), func() { file.Close() })()
-				*input.reader = file
+		var files []audit.AnswerFile
+		for _, path := range slices.Concat(args, *earlier, *answers) {
+			file, err := os.Open(path)
+			if err != nil {
+				return err
 			}
+			defer file.Close()
+			defer context.AfterFunc(command.Context(), func() { file.Close() })()
+			files = append(files, audit.AnswerFile{Name: path, Reader: file})
 		}
+		export := files[0]
+		if len(*earlier) > 0 {
+			options.Earlier = files[1]
+		}
+		options.Answers = files[1+len(*earlier):]
 		debug.SetMemoryLimit(verifyMemoryBytes)
 		report, err := audit.Verify(export, options)
 		if err != nil {
@@ -122,7 +132,7 @@ func newAuditVerify() *cobra.Command {
 			if report.Valid {
 				printAudit(w, report, options, *everyBlock)
 			} else {
-				printProblems(w, report)
+				printProblems(w, report, *everyBlock)
 			}
 		})
 		if err == nil && !report.Valid {
@@ -133,7 +143,7 @@ func newAuditVerify() *cobra.Command {
 	return command
 }
 
-func printProblems(w io.Writer, report *audit.Report) {
+func printProblems(w io.Writer, report *audit.Report, everyBlock bool) {
 	fmt.Fprintln(w, "REJECTED")
 	for _, code := range slices.Sorted(maps.Keys(report.ProblemCounts)) {
 		fmt.Fprintf(w, "\n%s (%d)\n", code, report.ProblemCounts[code])
@@ -144,13 +154,23 @@ func printProblems(w io.Writer, report *audit.Report) {
 		}
 	}
 	fmt.Fprintln(w)
+	if report.LostJobs > 0 {
+		fmt.Fprintf(w, "The ledger lacks the spend of %d jobs. It is counted below.\n", report.LostJobs)
+	}
+	over := slices.DeleteFunc(slices.Clone(report.Blocks), func(b audit.Block) bool { return b.Spent <= report.DayCap })
+	switch {
+	case len(over) > 0:
+		fmt.Fprintf(w, "%d days have passed their cap of ρ = %s:\n", len(over), report.DayCap)
+		printSpend(w, over, everyBlock)
+		fmt.Fprintln(w)
+	case report.LostJobs > 0:
+		printSpend(w, report.Blocks, everyBlock)
+		fmt.Fprintln(w)
+	}
 }
 
 func printAudit(w io.Writer, r *audit.Report, options audit.Options, everyBlock bool) {
-	limit := "ρ = " + r.Cap.Rho.String() + " on each day"
-	if r.Cap.Order != 0 {
-		limit += fmt.Sprintf(", which keeps ε = %g at δ = %g", r.Cap.Epsilon, r.Cap.Delta)
-	}
+	limit := describeCap(&schema.Schema{Cap: r.Cap, Unit: schema.Unit{DaysPerYear: r.DaysPerYear}})
 	answers := "none given, so lost jobs would not show: use --answers"
 	if a := r.Answers; a != nil {
 		answers = fmt.Sprintf("%d charged once on each of their days, %d reused; %d jobs' answers not shown", a.Charged, a.Reused, a.JobsWithout)
@@ -163,11 +183,29 @@ func printAudit(w io.Writer, r *audit.Report, options audit.Options, everyBlock 
 	if a := r.Answers; a != nil && a.Repeated+a.OtherDatasets+a.NotAnswers > 0 {
 		rows = append(rows, []string{"Skipped lines", fmt.Sprintf("%d repeated, %d of other datasets, %d not answers", a.Repeated, a.OtherDatasets, a.NotAnswers)})
 	}
+	if a := r.Answers; a != nil && a.ReceiptsAlone > 0 {
+		rows = append(rows, []string{"Receipts alone", count(a.ReceiptsAlone, "line") + " had a receipt and no answer to compare with it"})
+	}
+	if a := r.Answers; a != nil && a.Unmarked > 0 {
+		rows = append(rows, []string{"Not compared", count(a.Unmarked, "answer") + " with no mark of a stored answer in the export: too new, or from before release 0.3"})
+	}
 	if r.UndecidedJobs+r.JobsDuringExport > 0 {
 		rows = append(rows, []string{"Under way", fmt.Sprintf("%d jobs hold budget undecided; %d were charged during the export, and count in full", r.UndecidedJobs, r.JobsDuringExport)})
 	}
 	if options.Earlier != nil {
 		rows = append(rows, []string{"Earlier export", "this one extends it"})
+	}
+	if a := r.Answers; a != nil && a.Unseen > 0 {
+		rows = append(rows, []string{"Not matched", count(a.Unseen, "answer") + " whose charges are on days that the export lacks"})
+	}
+	for _, restart := range r.Restarts {
+		rows = append(rows, []string{"Restarted", fmt.Sprintf("shard %d at change %d: its days loaded before count as spent to the cap", restart.Shard, restart.Version)})
+	}
+	if r.JobsOfUnseenHomes > 0 {
+		rows = append(rows, []string{"Without a home", count(r.JobsOfUnseenHomes, "job") + " charged only by other shards than a home that is absent or was restarted"})
+	}
+	for _, gap := range r.NotSeen {
+		rows = append(rows, []string{"Not seen", gap})
 	}
 	for _, name := range r.SharedIDs {
 		rows = append(rows, []string{"Shared ID", name.String() + " names two requests"})
@@ -178,9 +216,12 @@ func printAudit(w io.Writer, r *audit.Report, options audit.Options, everyBlock 
 	fmt.Fprintln(w)
 	rows = nil
 	for _, p := range r.Patients {
-		rows = append(rows, []string{strconv.Itoa(p.Days), roundedUp(p.Epsilon), roundedUp(p.EpsilonAtCap), fmt.Sprint(p.Delta)})
+		rows = append(rows, []string{
+			strconv.Itoa(p.Days), roundedUp(p.Epsilon), roundedUp(p.EpsilonAtCap),
+			roundedUp(p.EpsilonChanged), roundedUp(p.EpsilonChangedAtCap), fmt.Sprint(p.Delta),
+		})
 	}
-	printTable(w, []string{"A PATIENT'S DAYS", "ε SO FAR", "ε AT THE CAP", "δ"}, rows)
+	printTable(w, []string{"A PATIENT'S DAYS", "PRESENCE: ε SO FAR", "AT THE CAP", "A CHANGED VALUE: ε SO FAR", "AT THE CAP", "δ"}, rows)
 }
 
 // describeSigner names the newest key, and says whether the auditor knew it already.
@@ -226,6 +267,9 @@ func printSpend(w io.Writer, blocks []audit.Block, all bool) {
 }
 
 // roundedUp never prints a bound as lower than it is.
-func roundedUp(epsilon float64) string {
-	return strconv.FormatFloat(math.Ceil(epsilon*1e4)/1e4, 'f', -1, 64)
+func roundedUp(epsilon float64) string { return roundedUpTo(epsilon, 4) }
+
+func roundedUpTo(epsilon float64, places int) string {
+	scale := math.Pow10(places)
+	return strconv.FormatFloat(math.Ceil(epsilon*scale)/scale, 'f', -1, 64)
 }

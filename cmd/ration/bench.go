@@ -51,6 +51,11 @@ other. With --rows, every value is also checked against the exact one.`,
 	flags.StringVar(&outcomes, "outcomes", "", "write when each job was answered to this `file`, for ration sim --score")
 	flags.BoolVar(&options.Grow, "grow", false, "load an empty day for each block that appears during the trace, and shorten the scheduler's day to the trace's")
 	flags.Int64Var(&startAt, "start-at", 0, "start at this Unix `time`, to replay from several machines at once")
+	flags.IntVar(&options.Parts, "parts", 1, "share the trace's jobs among this many replays, which should have one --start-at")
+	flags.IntVar(&options.Part, "part", 0, "which of the --parts to replay, counted from 0")
+	flags.DurationVar(&options.Wait, "wait", 0, "offer this wait with each job, and never retry, as a dashboard does")
+	flags.IntVar(&options.Batch, "batch", 1, "send up to this many jobs in a request, of those that one analyst has due within 100 ms")
+	flags.IntVar(&options.Clients, "clients", 0, "find the peak rate: keep this many requests open for as long as the trace lasts, which needs more jobs than are answered")
 	flags.BoolVar(&timeline, "timeline", false, "also print the waits of each second")
 	return withClient(command, func(command *cobra.Command, admin *client.Client, args []string) (err error) {
 		// Answers are kept until the run ends, and a pause here would be blamed on the cluster.
@@ -59,7 +64,7 @@ other. With --rows, every value is also checked against the exact one.`,
 		if err != nil {
 			return err
 		}
-		config.RetryFor = -1
+		config.RetryFor, options.Secret = -1, config.Token
 		direct, err := client.New(config)
 		if err != nil {
 			return err
@@ -96,7 +101,7 @@ other. With --rows, every value is also checked against the exact one.`,
 }
 
 func printBenchReport(w io.Writer, report *bench.Report, timeline bool) {
-	lines := slices.Concat(report.ByWidth, []bench.Waits{report.Others, report.All})
+	lines := slices.Concat(report.ByWidth, []bench.Waits{report.Narrow, report.Others, report.All})
 	if timeline {
 		lines = slices.Concat(report.BySecond, lines)
 	}

@@ -16,9 +16,9 @@ import (
 
 func init() {
 	register(groupOperator, func() *cobra.Command {
-		return parent("cluster", "Add, drain, replace and remove nodes, and renew their keys",
+		return parent("cluster", "Add, drain, replace and remove nodes, raise the replicas, and renew keys",
 			newAddNodeCommand(), newDrainCommand(), newResumeCommand(), newRemoveNodeCommand(),
-			newRotateKeyCommand(), newRenewCommand(), newAcknowledgeCommand())
+			newReplicasCommand(), newRestartShardCommand(), newRotateKeyCommand(), newRenewCommand(), newAcknowledgeCommand())
 	})
 }
 
@@ -106,6 +106,50 @@ func newResumeCommand() *cobra.Command {
 	})
 }
 
+func newReplicasCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replicas N",
+		Short: "Raise the number of replicas of every shard, block and answer, for good",
+		Args:  cobra.ExactArgs(1),
+	}
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		replicas, err := strconv.Atoi(args[0])
+		if err != nil {
+			return fmt.Errorf("%q is not a number of replicas", args[0])
+		}
+		if err := cluster.RaiseReplicas(command.Context(), replicas); err != nil {
+			return err
+		}
+		return printResult(command, map[string]int{"replicas": replicas}, func(w io.Writer) {
+			fmt.Fprintf(w, "The cluster is copying its data to %d replicas. It is safer once this returns:\n\n  ration status --wait 1h\n", replicas)
+		})
+	})
+}
+
+func newRestartShardCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restart-shard N --forfeit",
+		Short: "Give a frozen shard a new ledger, in which every loaded day is spent",
+		Args:  cobra.ExactArgs(1),
+	}
+	forfeit := command.Flags().Bool("forfeit", false, "confirm that the shard's loaded days lose their budget, and its jobs their answers, for good")
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		shard, err := strconv.Atoi(args[0])
+		if err != nil {
+			return fmt.Errorf(`%q is not a shard's number; "ration status" lists them`, args[0])
+		}
+		if !*forfeit {
+			return errors.New("every loaded day of the shard would count as spent, and its jobs would be forgotten, for good: confirm that with --forfeit")
+		}
+		if err := cluster.RestartShard(command.Context(), shard); err != nil {
+			return err
+		}
+		return printResult(command, map[string]int{"shard": shard}, func(w io.Writer) {
+			fmt.Fprintf(w, "Shard %d is restarting. Its loaded days are spent, and days that are loaded from now on have their full budget.\n", shard)
+		})
+	})
+}
+
 const removedMessage = `Node %d is removed, and stops by itself. Erase its data and its configuration.
 It has the key that signs receipts, so replace that now:
 
@@ -113,16 +157,19 @@ It has the key that signs receipts, so replace that now:
 
 func newRemoveNodeCommand() *cobra.Command {
 	var wait time.Duration
+	var lose []string
 	command := &cobra.Command{
 		Use:   "remove ID",
 		Short: "Wait until a draining or lost node is not needed, and remove it for good",
 		Args:  cobra.ExactArgs(1),
 	}
 	command.Flags().DurationVar(&wait, "wait", time.Hour, "how long to wait for its replicas and blocks to move")
+	command.Flags().StringSliceVar(&lose, "lose", nil,
+		"remove it even if it may have the only copies of these `kinds` of data: answers, blocks, replicas")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		var last string
 		for deadline := time.Now().Add(wait); ; time.Sleep(statusPollInterval) {
-			err := setNodeState(command, cluster, args[0], "removed", removedMessage)
+			err := setNodeState(command, cluster, args[0], "removed", removedMessage, lose...)
 			if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "not_drained" || time.Now().After(deadline) {
 				return err
 			}
@@ -135,12 +182,17 @@ func newRemoveNodeCommand() *cobra.Command {
 }
 
 // setNodeState prints done, a format of the node's ID, if it succeeds.
-func setNodeState(command *cobra.Command, cluster *client.Client, idText, state, done string) error {
+func setNodeState(command *cobra.Command, cluster *client.Client, idText, state, done string, lose ...string) error {
 	id, err := strconv.ParseUint(idText, 10, 32)
 	if err != nil {
 		return fmt.Errorf(`%q is not a node's ID; "ration status" lists them`, idText)
 	}
-	node, err := cluster.SetNodeState(command.Context(), uint32(id), state)
+	var node client.NodeState
+	if state == "removed" {
+		node, err = cluster.RemoveNode(command.Context(), uint32(id), lose...)
+	} else {
+		node, err = cluster.SetNodeState(command.Context(), uint32(id), state)
+	}
 	if err != nil {
 		return err
 	}
@@ -150,7 +202,7 @@ func setNodeState(command *cobra.Command, cluster *client.Client, idText, state,
 func newAcknowledgeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "acknowledge",
-		Short: "As a steward, end the report of charges that were recovered after a rollback",
+		Short: "As a steward, end the reports of losses, and of charges that were recovered after a rollback",
 		Args:  cobra.NoArgs,
 	}
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
@@ -159,7 +211,12 @@ func newAcknowledgeCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, done, func(w io.Writer) {
-			fmt.Fprintf(w, "Acknowledged the recovered charges of shards %v.\n", done.Shards)
+			if len(done.Shards) > 0 {
+				fmt.Fprintf(w, "Acknowledged the recovered charges of shards %v.\n", done.Shards)
+			}
+			for _, loss := range done.Losses {
+				fmt.Fprintf(w, "Acknowledged that %s.\n", printable(loss))
+			}
 		})
 	})
 }

@@ -9,12 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
-	"ration/internal/privacy"
 	"ration/internal/schema"
 )
 
 // datasetCommands holds the subcommands of `ration dataset`. Other files add theirs from init.
-var datasetCommands = []func() *cobra.Command{newDatasetCreate, newDatasetList, newDatasetShow, newDatasetPolicy, newDatasetUnlock}
+var datasetCommands = []func() *cobra.Command{newDatasetCreate, newDatasetList, newDatasetShow, newDatasetPolicy, newDatasetTables, newDatasetUnlock}
 
 func init() {
 	register(groupSteward, func() *cobra.Command {
@@ -23,29 +22,6 @@ func init() {
 			command.AddCommand(build())
 		}
 		return command
-	})
-}
-
-func newDatasetCreate() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "create FILE",
-		Short: "Create a dataset from a schema file",
-		Long:  "Create a dataset from a schema file. Its cap and its columns can never be changed.",
-		Args:  cobra.ExactArgs(1),
-	}
-	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
-		declared, err := client.ReadSchema(args[0])
-		if err != nil {
-			return err
-		}
-		dataset, err := cluster.CreateDataset(command.Context(), declared)
-		if err != nil {
-			return err
-		}
-		return printResult(command, dataset, func(w io.Writer) {
-			fmt.Fprintf(w, "Created %s, with a cap of %s on each day.\nNext: ration load %[1]s FILE --from DATE --to DATE\n",
-				dataset.Name, describeCap(dataset.Schema.Cap))
-		})
 	})
 }
 
@@ -59,7 +35,7 @@ func newDatasetList() *cobra.Command {
 		return printResult(command, map[string]any{"datasets": datasets}, func(w io.Writer) {
 			var rows [][]string
 			for _, dataset := range datasets {
-				rows = append(rows, []string{dataset.Name, describeCap(dataset.Schema.Cap), describeLoaded(dataset.Loaded)})
+				rows = append(rows, []string{dataset.Name, describeCap(dataset.Schema), describeDays(dataset)})
 			}
 			printTable(w, []string{"NAME", "CAP", "LOADED"}, rows)
 		})
@@ -76,9 +52,10 @@ func newDatasetShow() *cobra.Command {
 		return printResult(command, dataset, func(w io.Writer) {
 			declared := dataset.Schema
 			printTable(w, []string{"Dataset", dataset.Name}, [][]string{
-				{"Loaded", describeLoaded(dataset.Loaded)},
-				{"Cap", describeCap(declared.Cap) + " on each day"},
-				{"Protects", fmt.Sprintf("one %s on one day (at most %s)", declared.Unit.Column, count(declared.Unit.RowsPerDay, "row"))},
+				{"Loaded", describeDays(dataset)},
+				{"Cap", describeCap(declared)},
+				{"Protects", declared.Unit.String()},
+				{"At most", describeWorstLoss(declared)},
 			})
 			fmt.Fprintln(w)
 			rows := [][]string{{declared.Day.Column, "date", "the day, in " + declared.Day.Zone}}
@@ -89,13 +66,6 @@ func newDatasetShow() *cobra.Command {
 			printTable(w, []string{"COLUMN", "TYPE", "VALUES"}, rows)
 		})
 	})
-}
-
-func describeCap(limit privacy.Cap) string {
-	if limit.Epsilon == 0 {
-		return "ρ = " + limit.Rho.String()
-	}
-	return fmt.Sprintf("ε = %g, δ = %g (ρ = %s)", limit.Epsilon, limit.Delta, limit.Rho)
 }
 
 func describeLoaded(spans []client.Span) string {

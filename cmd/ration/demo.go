@@ -17,6 +17,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/deploy"
 	"ration/internal/lab/synth"
+	"ration/internal/schema"
 )
 
 func init() { register(groupStart, newDemoCommand) }
@@ -26,7 +27,7 @@ const (
 	demoDays  = 90
 	demoRows  = 1_000_000
 	demoSQL   = "SELECT visit_type, COUNT(*), AVG(wait_minutes) FROM visits GROUP BY visit_type"
-	demoRho   = "0.01"
+	demoRho   = "0.003"
 )
 
 func newDemoCommand() *cobra.Command {
@@ -106,10 +107,15 @@ func loadDemoVisits(ctx context.Context, cluster *client.Client, dir string) (da
 		return day.Range{}, err
 	}
 	days, rows := generator.Days(), filepath.Join(dir, "visits.csv")
-	if err := errors.Join(generator.WriteFile(rows, nil), os.WriteFile(filepath.Join(dir, "visits.yaml"), synth.SchemaFile(), 0o600)); err != nil {
+	declared := filepath.Join(dir, "visits.yaml")
+	if err := errors.Join(generator.WriteFile(rows, nil), os.WriteFile(declared, synth.SchemaFile(synth.DaysPerYear), 0o600)); err != nil {
 		return days, err
 	}
-	if _, err := cluster.CreateDataset(ctx, synth.Schema()); err != nil {
+	visits, err := schema.ReadFile(declared)
+	if err != nil {
+		return days, err
+	}
+	if _, err := cluster.CreateDataset(ctx, visits); err != nil {
 		return days, err
 	}
 	_, err = load.File(ctx, cluster, "visits", rows, load.Options{From: days.First, To: days.Last})

@@ -15,7 +15,7 @@ func init() {
 	register(groupAnalyst, func() *cobra.Command {
 		command := newJobsList("jobs", "List your jobs, fetch an answer again, or cancel a job")
 		command.Aliases = []string{"job"}
-		command.AddCommand(newJobsList("list", "List your jobs, newest first"), newJobsGet(), newJobsCancel())
+		command.AddCommand(newJobsList("list", "List your jobs, newest first"), newJobsGet(), newJobsCancel(), newJobsExport())
 		return command
 	})
 }
@@ -89,7 +89,21 @@ func newJobsCancel() *cobra.Command {
 			return printJob(command, job)
 		}
 		return printResult(command, job.Raw, func(w io.Writer) {
-			fmt.Fprintf(w, "Job %s is %s. Nothing was charged.\n", job.ID, job.State)
+			if job.State == client.Dropped || job.State == client.Abandoned {
+				fmt.Fprintf(w, "Too late to cancel. %s\n", job.Reason.Message)
+			} else {
+				fmt.Fprintf(w, "Job %s is %s. Nothing was charged.\n", job.ID, job.State)
+			}
 		})
+	})
+}
+
+func newJobsExport() *cobra.Command {
+	command := &cobra.Command{
+		Use: "export", Short: "Print all your answers with their receipts, as an auditor needs them", Args: cobra.NoArgs,
+		Example: "  ration jobs export > answers.jsonl",
+	}
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
+		return cluster.ExportAnswers(command.Context(), command.OutOrStdout())
 	})
 }

@@ -33,8 +33,9 @@ file's other days are skipped. The file replaces what those days held, unless
 you give --append. Their spent budget stays spent. All of the days change at
 once, or none does.
 
-A number out of bounds is clamped, and any other bad value becomes NULL. The
-report of these stays on this machine.`,
+A load that would misread the file or lose much of it stops, and names the flag
+or the setting that it needs. Otherwise a number out of bounds is clamped and an
+unreadable value becomes NULL. The report of these stays on this machine.`,
 		Example: `  ration load visits visits.csv --from 2026-12-01 --to 2026-12-31
   ration load visits late.csv.gz --from 2026-12-01 --to 2026-12-31 --append
   ration load encounters encounters.csv --patients patients.csv --from 2023-01-01 --to 2023-12-31`,
@@ -45,6 +46,11 @@ report of these stays on this machine.`,
 	flags.Var(&to, "to", "last day to load")
 	flags.BoolVar(&options.Append, "append", false, "add the rows to those that the days already have")
 	flags.StringVar((*string)(&options.Repeats), "repeats", "", "`skip` or keep appended rows that equal stored ones in every declared column")
+	flags.BoolVar(&options.AllowFewer, "allow-fewer", false, "let the file replace a day's rows with under half as many")
+	flags.BoolVar(&options.AllowBadValues, "allow-bad-values", false, "store undeclared values as NULL, and go on however many are bad")
+	flags.BoolVar(&options.Multiline, "multiline", false, "let quoted fields hold line breaks")
+	flags.StringVar((*string)(&options.Quotes), "quotes", "", "`backslash` for a file that writes \\\" in a field, or none for one that quotes nothing")
+	flags.StringVar((*string)(&options.Midnight), "midnight", "", "`date` or instant, for timestamps such as 2026-12-01T00:00:00Z")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "read the file and report on it, but load nothing")
 	flags.StringVar(&options.PatientFile, "patients", "", "patient `file` to join, if the schema has patients")
 	flags.StringVar(&options.DateFormat, "date-format", "", "`format` of the dates, such as MM/DD/YYYY, in place of the schema's")
@@ -57,7 +63,7 @@ report of these stays on this machine.`,
 		"`name` of the patient file's encoding, if it differs")
 	flags.StringVar((*string)(&options.INT96), "int96", "",
 		"`utc` or local, for Parquet's INT96 timestamps if the file doesn't say")
-	flags.BoolVar(&options.ExactIDs, "exact-ids", false, "vouch for IDs that look rounded, or differ only in case")
+	flags.BoolVar(&options.ExactIDs, "exact-ids", false, "vouch that IDs which differ in any way are different people, and that none is rounded")
 	_ = command.MarkFlagRequired("from")
 	_ = command.MarkFlagRequired("to")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
@@ -68,9 +74,8 @@ report of these stays on this machine.`,
 			}
 		}
 		options.DecimalMark, options.PatientsDecimalMark = marks[decimalMark], marks[patientsDecimalMark]
-		known := options.Repeats == load.SkipRepeats || options.Repeats == load.KeepRepeats
-		if options.Repeats != "" && (!options.Append || !known) {
-			return errors.New("--repeats is skip or keep, and goes with --append")
+		if options.Repeats != "" && options.Repeats != load.KeepRepeats && (options.Repeats != load.SkipRepeats || !options.Append) {
+			return errors.New("--repeats is keep, or with --append it may be skip")
 		}
 		options.From, options.To = from.day, to.day
 		progress := stagedProgress{command: command}
@@ -115,6 +120,9 @@ func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
 	if report.Kept != report.Rows {
 		fmt.Fprintf(w, "The file has %s: %d on other days, and %d dropped.\n", counted(report.Rows, "row"), report.OtherDays, report.Dropped)
 	}
+	if report.Erased > 0 {
+		fmt.Fprintf(w, "Dropped because their patients were erased: %d.\n", report.Erased)
+	}
 	if report.EmptyDays > 0 {
 		fmt.Fprintf(w, "The file has no rows on %d of these days.\n", report.EmptyDays)
 	}
@@ -130,6 +138,11 @@ func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
 	case report.LoadedDays > 0 && !dryRun:
 		fmt.Fprintf(w, "This replaces the earlier rows of %s; spend is unchanged.\n", counted(int64(report.LoadedDays), "day"))
 	}
+	printFindings(w, report)
+	printTrials(w, report)
+}
+
+func printFindings(w io.Writer, report *load.Report) {
 	if len(report.Findings) == 0 {
 		return
 	}
@@ -146,6 +159,26 @@ func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
 	if slices.ContainsFunc(report.Findings, func(finding load.Finding) bool { return finding.Problem.MakesNull() }) {
 		fmt.Fprintln(w, "\nGROUP BY leaves out the rows that are NULL in its column, unless the schema has nullable: true there.")
 	}
+}
+
+// printTrials lays out a dry run's trials, with a row for each limit on days.
+func printTrials(w io.Writer, report *load.Report) {
+	inRange := report.Rows - report.OtherDays
+	if len(report.Trials) == 0 || inRange == 0 {
+		return
+	}
+	header, rows := []string{"DAYS_PER_YEAR"}, [][]string{}
+	for i, trial := range report.Trials {
+		if i == 0 || trial.DaysPerYear != report.Trials[i-1].DaysPerYear {
+			rows = append(rows, []string{strconv.Itoa(trial.DaysPerYear)})
+		}
+		if len(rows) == 1 {
+			header = append(header, fmt.Sprintf("ROWS_PER_DAY %d", trial.RowsPerDay))
+		}
+		rows[len(rows)-1] = append(rows[len(rows)-1], fmt.Sprintf("%.2f%%", 100*float64(trial.Dropped)/float64(inRange)))
+	}
+	fmt.Fprintln(w, "\nThe share of these rows that other limits would drop, in a new dataset. A file of a year or more shows it best.")
+	printTable(w, header, rows)
 }
 
 func listExamples(finding load.Finding) string {

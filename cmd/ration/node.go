@@ -14,8 +14,6 @@ import (
 
 func init() { register(groupOperator, newNodeCommand) }
 
-const ballastBytesPerCore = 12 << 20
-
 func newNodeCommand() *cobra.Command {
 	var dir string
 	var cores, scanCores uint16
@@ -31,11 +29,12 @@ cluster is of a later release. After any other failure, start it again.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			// Ctrl-C on "ration up" signals a node twice: by the terminal, and by up.
 			signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)
+			// Neither a closed terminal nor a log collector that restarts is a reason to stop.
+			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 			// With one thread, a long scan would keep Raft from hearing the network.
 			runtime.GOMAXPROCS(max(2, cmp.Or(int(cores), runtime.GOMAXPROCS(0))))
-			// A node's live heap is small and its garbage plenty, so by default it would
-			// collect many times a second. Untouched, the ballast takes no memory.
-			ballast := make([]byte, min(runtime.GOMAXPROCS(0), 12)*ballastBytesPerCore)
+			node.ShortenSlices()
+			ballast := make([]byte, node.Ballast(dir, cores != 0))
 			defer runtime.KeepAlive(ballast)
 			return node.Run(command.Context(), dir, min(int(scanCores), runtime.GOMAXPROCS(0)-1))
 		},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"regexp"
 	"strconv"
 	"strings"
@@ -23,6 +24,9 @@ func init() {
 type jobFlags struct {
 	from, to            dayFlag
 	rho, epsilon, error numberFlag
+	reuse               bool
+	minGroupSize        int64
+	earlierLoad         uint64
 }
 
 func (f *jobFlags) addTo(command *cobra.Command) {
@@ -32,6 +36,9 @@ func (f *jobFlags) addTo(command *cobra.Command) {
 	command.Flags().Var(&f.rho, "rho", "cost as ρ, for Gaussian noise")
 	command.Flags().Var(&f.epsilon, "epsilon", "cost as ε, for Laplace noise")
 	command.Flags().Var(&f.error, "error", "largest 95% half-width of any count or sum; buys the cheapest noise that meets it")
+	command.Flags().Int64Var(&f.minGroupSize, "min-group-size", 0, "make --error that of the means and rates, in groups of at least so many `rows`")
+	command.Flags().BoolVar(&f.reuse, "reuse", true, "accept an earlier release of the same question, free")
+	command.Flags().Uint64Var(&f.earlierLoad, "earlier-load", 0, "take the answer that was offered from this earlier `load`, free")
 	command.Flags().SortFlags = false
 }
 
@@ -48,14 +55,15 @@ func (f *jobFlags) request(command *cobra.Command, sql string) (client.JobReques
 	if request.Rho+request.Epsilon+request.Error == "" {
 		return request, errors.New("say what the answer may cost with --rho or --epsilon, or how exact it must be with --error")
 	}
-	request.From, request.To = f.from.day, f.to.day
+	request.From, request.To, request.MinGroupSize, request.Reuse = f.from.day, f.to.day, f.minGroupSize, &f.reuse
+	request.EarlierLoad = f.earlierLoad
 	return request, nil
 }
 
 func newQuery() *cobra.Command {
 	var job jobFlags
 	var id, patience string
-	var reuse, noWait, dryRun bool
+	var noWait, dryRun bool
 	command := &cobra.Command{
 		Use:   "query SQL",
 		Short: "Run a query, and print its noisy answer",
@@ -70,7 +78,6 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 	job.addTo(command)
 	command.Flags().StringVar(&id, "id", "", "the job's ID; the same ID and query give the same answer, free (default a new one)")
 	command.Flags().StringVar(&patience, "patience", "1d", "how long the job may wait for budget, such as 10m or 3d")
-	command.Flags().BoolVar(&reuse, "reuse", true, "accept an earlier release of the same question, free")
 	command.Flags().BoolVar(&noWait, "no-wait", false, "if the job has to wait for budget, leave it queued and return")
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "run on dummy data, free, to check the query")
 	addCSVFlag(command)
@@ -83,7 +90,7 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 		if err != nil {
 			return fmt.Errorf("--patience %q is not a time such as 10m or 3d", patience)
 		}
-		request.Patience, request.Reuse = new(limit.Seconds()), &reuse
+		request.Patience = new(limit.Seconds())
 		if dryRun {
 			answer, err := cluster.DryRun(command.Context(), request)
 			if err != nil {
@@ -104,7 +111,7 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 			err = printJob(command, answer)
 		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.Retryable() {
-			if refusal.State == client.Cancelled || refusal.State == client.Expired {
+			if refusal.State.Status() == http.StatusGone {
 				return err
 			}
 			return withHints(refusal, request.SQL)
@@ -173,7 +180,22 @@ func describeOffer(offer *client.Offer) string {
 	if offer != nil && offer.From != nil && offer.To != nil {
 		text += fmt.Sprintf("This cost would run now with --from %s --to %s.\n", offer.From, offer.To)
 	}
+	if offer != nil && offer.Free != nil {
+		cost := "--rho " + offer.Free.Rho.String()
+		if offer.Free.Error > 0 {
+			cost = "--error " + strconv.FormatFloat(offer.Free.Error, 'f', -1, 64)
+		}
+		text += fmt.Sprintf("Shared tables would answer it free with %s.\n", cost)
+	}
+	if offer != nil && offer.Earlier != nil {
+		text += fmt.Sprintf("It was answered before these days were last loaded. Take that answer, of %s, free with --earlier-load %d.\n",
+			describeLoad(offer.Earlier), offer.Earlier.Load)
+	}
 	return text
+}
+
+func describeLoad(earlier *client.Earlier) string {
+	return fmt.Sprintf("the rows as load %d left them on %s", earlier.Load, earlier.Loaded.Format("2006-01-02 at 15:04 MST"))
 }
 
 func newQuote() *cobra.Command {
@@ -212,14 +234,30 @@ func printQuote(w io.Writer, quote client.Quote) {
 		wait = "none: it would run now"
 	}
 	rows = append(rows, []string{"Wait", wait})
+	if quote.RunsNow && !quote.Reused {
+		rows = append(rows, []string{"Left", describeLeft(quote.MoreLikeThis)})
+	}
 	if quote.Reason != nil {
 		rows = append(rows, []string{"Why", quote.Reason.Message})
 	}
 	for _, note := range quote.Notes {
 		rows = append(rows, []string{"Note", note})
 	}
-	printTable(w, []string{"Cost", describeCharge(quote.Cost, quote.From, quote.To)}, rows)
+	cost := describeCharge(quote.Cost, quote.From, quote.To)
+	if quote.FromTables {
+		cost = "free, as shared tables answer it. With --reuse=false: " + cost
+	} else if quote.Reused {
+		cost = "free, as an earlier release answers it. With --reuse=false: " + cost
+	}
+	printTable(w, []string{"Cost", cost}, rows)
 	fmt.Fprint(w, describeOffer(quote.Offer))
+}
+
+func describeLeft(jobs int64) string {
+	if jobs == 0 {
+		return "no more like this one: it takes most or all of what is open to you on these days now"
+	}
+	return fmt.Sprintf("about %d more like this one are open to you on these days now", jobs)
 }
 
 // numberFlag keeps a number's text, so that a cost loses no digit on its way.

@@ -101,6 +101,9 @@ func renewAll(
 		if err := cluster.RenewCertificate(ctx, node.ID, renewal); err != nil {
 			return nil, err
 		}
+		if err := renewer.Save(transport.NodeID(node.ID), certificate); err != nil {
+			return nil, err
+		}
 		results[i] = renewedNode{node.ID, certificate.NotAfter, outcomePending}
 		fingerprints[node.ID] = fmt.Sprintf("%x", sha256.Sum256(certificate.Raw))
 	}
@@ -138,7 +141,8 @@ func reportRenewal(command *cobra.Command, nodes []renewedNode) error {
 }
 
 // acceptingEnded makes the usual checks of a node's certificate, and also trusts the folder's
-// authority. One that has ended is checked as of its last second, or it could not be renewed.
+// authority. One that has ended is checked as of its last second, and one that has yet to begin
+// as of its first, or they could not be renewed.
 func acceptingEnded(config client.Config, authority *x509.Certificate) *tls.Config {
 	roots := config.RootCAs
 	if roots == nil {
@@ -153,6 +157,9 @@ func acceptingEnded(config client.Config, authority *x509.Certificate) *tls.Conf
 		}
 		if time.Now().After(leaf.NotAfter) {
 			options.CurrentTime = leaf.NotAfter
+		}
+		if time.Now().Before(leaf.NotBefore) {
+			options.CurrentTime = leaf.NotBefore
 		}
 		_, err := leaf.Verify(options)
 		// The state has no name for an IP address, so any of the hosts that were asked for will do.

@@ -80,6 +80,7 @@ func printStatus(w io.Writer, status client.Status) {
 		fmt.Fprintln(w, "\nHolds in doubt:")
 		printTable(w, []string{"SHARD", "HOME", "DATASET", "FROM", "TO", "RHO", "SINCE"}, rows)
 	}
+	printLayout(w, status.Replicas, status.Survives, status.Warnings)
 	if status.Healthy {
 		fmt.Fprintln(w, "\nHealthy, with no holds in doubt.")
 		return
@@ -88,6 +89,29 @@ func printStatus(w io.Writer, status client.Status) {
 	for _, problem := range status.Problems {
 		fmt.Fprintln(w, "  -", printable(problem))
 	}
+}
+
+// printLayout says which failures a healthy cluster survives.
+func printLayout(w io.Writer, replicas int, survives client.Survives, warnings []string) {
+	zones := 0
+	if survives.Zone {
+		zones = 1
+	}
+	fmt.Fprintf(w, "\nWith --replicas %d, this layout can spare at a time: %s; %s; %s.\n",
+		replicas, anyOf(survives.Nodes, "node"), anyOf(survives.Machines, "machine"), anyOf(zones, "zone"))
+	for _, warning := range warnings {
+		fmt.Fprintln(w, "Warning:", printable(warning))
+	}
+}
+
+func anyOf(count int, thing string) string {
+	switch count {
+	case 0:
+		return "no " + thing
+	case 1:
+		return "any one " + thing
+	}
+	return fmt.Sprintf("any %d %ss", count, thing)
 }
 
 func groupRow(name any, group client.GroupStatus) []string {

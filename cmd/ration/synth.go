@@ -15,6 +15,7 @@ func init() { register(groupMeasure, newSynthCommand) }
 func newSynthCommand() *cobra.Command {
 	var spec synth.Spec
 	var from dayFlag
+	var daysPerYear int
 	var out, schemaPath string
 	command := &cobra.Command{
 		Use:   "synth --from DATE --days N --rows N --out FILE",
@@ -25,7 +26,7 @@ The same flags always give the same rows. No patient has two visits on one day.`
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if schemaPath != "" {
-				if err := os.WriteFile(schemaPath, synth.SchemaFile(), 0o666); err != nil || out == "" {
+				if err := os.WriteFile(schemaPath, synth.SchemaFile(daysPerYear), 0o666); err != nil || out == "" {
 					return err
 				}
 			}
@@ -54,6 +55,7 @@ The same flags always give the same rows. No patient has two visits on one day.`
 	flags.Uint64Var(&spec.Seed, "seed", 1, "seed of the random choices")
 	flags.StringVar(&out, "out", "", "`file` for the visits")
 	flags.StringVar(&schemaPath, "schema", "", "`file` for the matching schema, as \"ration dataset create\" takes it")
+	flags.IntVar(&daysPerYear, "days-per-year", synth.DaysPerYear, "the schema's limit on a patient's days, or 0 for protect: day")
 	command.MarkFlagsRequiredTogether("from", "days", "rows", "out")
 	command.MarkFlagsOneRequired("out", "schema")
 	return command

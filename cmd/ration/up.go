@@ -53,7 +53,7 @@ With an existing DIR, the cluster comes back as it was.`,
 
 func addShapeFlags(command *cobra.Command, shape *deploy.Shape) {
 	command.Flags().IntVar(&shape.Shards, "shards", 0, "how many ledger shards, for good (default 1)")
-	command.Flags().IntVar(&shape.Replicas, "replicas", 0, "how many replicas of each shard, for good (default 3, or 5 from five nodes up)")
+	command.Flags().IntVar(&shape.Replicas, "replicas", 0, "how many replicas of each shard to begin with (default 3, or 5 from five nodes up)")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		for _, name := range []string{"nodes", "port", "shards", "replicas"} {
 			if value, _ := command.Flags().GetInt(name); command.Flags().Changed(name) && value < 1 {

@@ -11,12 +11,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
+	"ration/internal/apitypes"
 )
 
 func init() {
 	register(groupOperator, func() *cobra.Command {
 		return parent("user", "Add users, and issue and revoke their tokens",
-			newUserAdd(), newUserList(), newUserToken(), newUserRevoke())
+			newUserAdd(), newUserList(), newUserToken(), newUserRevoke(), newRecoverCommand())
 	})
 	register(groupAnalyst, newWhoami)
 }
@@ -30,7 +31,7 @@ func newUserAdd() *cobra.Command {
 		Example: "  ration user add epi-team --role analyst --expires 90d",
 		Args:    cobra.ExactArgs(1),
 	}
-	command.Flags().StringSliceVar(&roles, "role", []string{"analyst"}, "analyst, steward, auditor or operator; may be repeated")
+	command.Flags().StringSliceVar(&roles, "role", []string{"analyst"}, "analyst, steward, auditor, operator or monitor; may be repeated")
 	command.Flags().Var(&expires, "expires", expiryUsage)
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		credential, err := cluster.AddUser(command.Context(), client.NewUser{Name: args[0], Roles: roles, Expires: expires.at})
@@ -48,7 +49,12 @@ func newUserToken() *cobra.Command {
 	command.Flags().BoolVar(&replace, "replace", false, "revoke the user's other tokens in the same step")
 	command.Flags().Var(&expires, "expires", expiryUsage)
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
-		credential, err := cluster.AddToken(command.Context(), args[0], client.NewToken{Expires: expires.at, Replace: replace})
+		asked := client.NewToken{Token: apitypes.NewTokenText(), Expires: expires.at, Replace: replace}
+		credential, err := cluster.AddToken(command.Context(), args[0], asked)
+		if apitypes.HasCode(err, apitypes.CodeNotInForce) {
+			// The old tokens are revoked all the same, so this may be the operator's only one.
+			return errors.Join(printCredential(command, client.Credential{Name: args[0], Token: asked.Token, Expires: asked.Expires}), err)
+		}
 		if err != nil {
 			return err
 		}

@@ -77,17 +77,18 @@ ration_attempt <- function(url, job, wait_seconds) {
     httr2::req_auth_bearer_token(job$token) |>
     httr2::req_body_raw(as.character(job$body), "application/json") |>
     httr2::req_method("PUT") |>
-    httr2::req_timeout(wait_seconds + 10) |>
+    # A reply may take any time, as long as it keeps coming.
+    httr2::req_options(low_speed_limit = 1, low_speed_time = wait_seconds + 10) |>
     httr2::req_options(connecttimeout = 3, followlocation = FALSE, verbose = TRUE, debugfunction = note_sent) |>
     httr2::req_error(is_error = function(response) FALSE)
   if (grepl("^https?://(localhost|127\\.[0-9.]+|\\[::1\\])([:/]|$)", url)) {
     request <- httr2::req_options(request, noproxy = "*")
   }
   if (nzchar(job$ca_file)) request <- httr2::req_options(request, cainfo = path.expand(job$ca_file))
-  tryCatch(ration_read(httr2::req_perform(request)), httr2_failure = function(failure) {
-    problem <- paste0(url, ": ", conditionMessage(failure$parent))
-    untrusted <- c("curl_error_peer_failed_verification", "curl_error_ssl_cacert", "curl_error_ssl_cacert_badfile")
-    if (!inherits(failure$parent, untrusted)) return(ration_failure("unavailable", "unreachable", problem))
+  tryCatch(ration_read(httr2::req_perform(request)), error = function(failure) {
+    # Only the message is the same in every version of httr2 and curl.
+    problem <- paste0(url, ": ", conditionMessage(failure))
+    if (!grepl("certificate", problem, ignore.case = TRUE)) return(ration_failure("unavailable", "unreachable", problem))
     ration_failure("unavailable", "untrusted", problem, "\nSet RATION_CA to the authority that signed the nodes' ",
                    "certificates, and name the nodes as those do.")
   })
@@ -100,7 +101,9 @@ ration_read <- function(response) {
   reply <- tryCatch(httr2::resp_body_json(response), error = function(failure) NULL)
   has_reason <- is.list(reply) && is.list(reply[["reason"]]) && is.character(reply[["reason"]][["code"]])
   if (has_reason && state == "unavailable") return(ration_failure(state, reply$reason$code, reply$reason$message))
-  if (state != "unavailable" && is.list(reply) && is.character(reply[["state"]])) return(reply)
+  if (state != "unavailable" && is.list(reply) && is.character(reply[["state"]])) {
+    return(c(reply, raw = httr2::resp_body_string(response, "UTF-8")))
+  }
   # A success that can't be read may still have been charged.
   if (status < 300) state <- "unavailable"
   ration_failure(state, "not_ration", "the server replied ", status, ", and not as a Ration node does")
@@ -123,5 +126,5 @@ ration_frame <- function(reply) {
   }
   if (length(reply$partial) > 0) add("partial_period", (seq_along(reply$rows) - 1) %in% unlist(reply$partial))
   structure(data.frame(columns, check.names = FALSE),
-            id = reply$id, charged = reply$charged, unit = reply$unit, notes = unlist(reply$notes))
+            id = reply$id, charged = reply$charged, unit = reply$unit, notes = unlist(reply$notes), raw = reply$raw)
 }

@@ -12,7 +12,8 @@ stopifnot(
   identical(answer$sex, c("F", "M", "X")),
   all(answer$n_low <= answer$n, answer$n < answer$n_high, answer$n_high - answer$n <= 50),
   identical(ask(error = 50, id = attr(answer, "id")), answer),
-  attr(ask(rho = 1.2345e-7), "charged") == 1.2345e-7
+  jsonlite::fromJSON(attr(answer, "raw"))$receipt$job == attr(answer, "id"),
+  attr(ask(rho = 1.2345e-5), "charged") == 1.2345e-5
 )
 
 set.seed(1)

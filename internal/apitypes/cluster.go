@@ -7,12 +7,32 @@ type Status struct {
 	Cluster  string        `json:"cluster" doc:"Names the cluster: its first public key, in hexadecimal."`
 	Healthy  bool          `json:"healthy" doc:"There are no problems, so any one node may be restarted."`
 	Problems []string      `json:"problems" doc:"What is wrong or under way, for people."`
+	Warnings []string      `json:"warnings" doc:"Risks in how the cluster is laid out, which leave it healthy."`
 	Replicas int           `json:"replicas" doc:"Replicas wanted for each shard."`
+	Survives Survives      `json:"survives"`
 	Release  uint32        `json:"release" doc:"The oldest release among the nodes, as recorded. Nothing newer is used."`
 	Nodes    []NodeStatus  `json:"nodes" doc:"Every node that has not been removed."`
 	Catalog  GroupStatus   `json:"catalog"`
 	Shards   []GroupStatus `json:"shards" doc:"The ledger's shards, from shard 0."`
 	InDoubt  []Hold        `json:"holds_in_doubt" doc:"Holds whose home shard has no majority."`
+}
+
+// Survives says which failures a layout outlasts with all its data and majorities.
+type Survives struct {
+	Nodes    int  `json:"nodes" doc:"Any this many nodes or disks may fail at once, while the cluster is healthy."`
+	Machines int  `json:"machines" doc:"The same for machines. Nodes with one host name or address share a machine."`
+	Zone     bool `json:"zone" doc:"Any one zone may fail."`
+}
+
+// Replicas is how many copies each shard, block and answer should have.
+type Replicas struct {
+	Replicas int `json:"replicas" doc:"At least the present number, and at most 9 or the number of active nodes."`
+}
+
+// Restart is the order to give a frozen shard a new ledger.
+type Restart struct {
+	Shard   int  `json:"shard"`
+	Forfeit bool `json:"forfeit" doc:"Must be true: every loaded day of the shard counts as spent to its cap, and its jobs are forgotten."`
 }
 
 // NodeStatus describes one node. The fields from version on are unset unless it is up.
@@ -72,7 +92,8 @@ type NewNode struct {
 
 // NodeChange sets what a node is for.
 type NodeChange struct {
-	State string `json:"state" enum:"active,draining,removed" doc:"Only a node that has drained can be removed."`
+	State string   `json:"state" enum:"active,draining,removed" doc:"Only a node that has drained can be removed."`
+	Lose  []string `json:"lose,omitempty" doc:"What a removal may lose, if the node has the only copies: any of answers, blocks and replicas."`
 }
 
 // NodeState is a node's state after a change.
@@ -81,7 +102,8 @@ type NodeState struct {
 	State string `json:"state"`
 }
 
-// Acknowledged lists the reports of recovered charges that a steward has ended.
+// Acknowledged lists the reports that a steward has ended.
 type Acknowledged struct {
-	Shards []int `json:"shards" doc:"The shard of each report."`
+	Shards []int    `json:"shards" doc:"The shard of each report of recovered charges."`
+	Losses []string `json:"losses" doc:"What was reported as lost for good."`
 }

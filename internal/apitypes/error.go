@@ -17,7 +17,7 @@ type Reason struct {
 	Code        string  `json:"code" doc:"Stable name of the cause, for programs."`
 	Message     string  `json:"message" doc:"The cause and what to do about it, for people."`
 	Position    int     `json:"position,omitempty" doc:"Place of a fault in the SQL text, counted in characters from 1."`
-	WaitSeconds float64 `json:"wait_seconds,omitempty" doc:"The time by which a waiting job is as likely as not to have run."`
+	WaitSeconds float64 `json:"wait_seconds,omitempty" doc:"When unlocking, at its present pace, makes room for one such job. Other waiting jobs may go first."`
 }
 
 // Error is a request that was refused or could not be served.
@@ -88,7 +88,12 @@ func (r Reply) Err() error {
 		return nil
 	}
 	var failure Failure
-	if json.Unmarshal(r.Body, &failure) != nil || failure.Reason.Code == "" {
+	isForeign := json.Unmarshal(r.Body, &failure) != nil || failure.Reason.Code == ""
+	if isForeign && r.Status == http.StatusRequestEntityTooLarge {
+		return Errorf(r.Status, "not_ration", "a proxy refused the request as too large; let it pass bodies of %d MiB, "+
+			"as with nginx's client_max_body_size", MaxUploadBytes>>20)
+	}
+	if isForeign {
 		return Errorf(r.Status, "not_ration", "the server replied %d %s, and not as a Ration node does; check the URL",
 			r.Status, http.StatusText(r.Status))
 	}

@@ -1,5 +1,7 @@
 package apitypes
 
+import "encoding/json"
+
 // Rotation asks for a new key to sign receipts.
 type Rotation struct {
 	ID string `json:"id" doc:"Chosen by the caller. Sending it again makes no further key."`
@@ -16,4 +18,9 @@ type ReceiptKey struct {
 type Renewal struct {
 	Certificate []byte `json:"certificate" doc:"DER."`
 	Authority   []byte `json:"authority" doc:"The certificate of the authority that signed it, as DER."`
+}
+
+// Receipt is what an auditor may see of an analyst's answer.
+type Receipt struct {
+	Receipt json.RawMessage `json:"receipt" doc:"Signed record of the request and its charge."`
 }

@@ -1,6 +1,8 @@
 package apitypes
 
 import (
+	"encoding/json"
+
 	"ration/internal/day"
 	"ration/internal/schema"
 )
@@ -10,11 +12,15 @@ const (
 	MaxLoadDays    = 100_000
 	MaxUploadDays  = 64
 	MaxUploadBytes = 200 << 20
+
+	MaxFilterPatients     = 4 << 20 // three days of a dataset of a billion visits
+	MaxKeptDays           = 256
+	MaxUnfilteredKeptDays = 8
 )
 
 // The refusals after which beginning a load again may succeed.
 const (
-	CodeLoadConflict   = "concurrent_change" // another load changed the days of an append
+	CodeLoadConflict   = "concurrent_change" // another load changed what this one was built on
 	CodeLoadIncomplete = "load_incomplete"   // a day was never uploaded, or its copies are gone
 )
 
@@ -24,28 +30,50 @@ type LoadRequest struct {
 	To          *day.Day       `json:"to" doc:"Last day, included."`
 	Append      bool           `json:"append,omitempty" doc:"Keep the rows that the days already have, in place of replacing them."`
 	KeepRepeats bool           `json:"keep_repeats,omitempty" doc:"Append a row even if it equals a stored one in every column."`
+	AllowFewer  bool           `json:"allow_fewer,omitempty" doc:"Let the load leave a loaded day with under half of its rows."`
+	Rewrite     bool           `json:"rewrite,omitempty" doc:"Append no rows, so that the days are built again. Only this is allowed on retired days."`
 	IDRules     schema.IDRules `json:"id_rules,omitempty" doc:"The newest rules for spelling patients' IDs that the loader knows."`
 }
 
 // LoadTicket holds what a steward needs to code a file and upload it.
 type LoadTicket struct {
-	ID         string         `json:"id" doc:"Names the load, on any node."`
-	Schema     *schema.Schema `json:"schema"`
-	HashKey    []byte         `json:"hash_key" doc:"Secret key of the hashes of patient IDs."`
-	LoadedDays int            `json:"loaded_days" doc:"How many of the days are already loaded."`
-	PacedFrom  *day.Day       `json:"paced_from,omitempty" doc:"The later of today and the newest loaded day. A load past it ages every block for good. Absent if budget unlocks at once."`
+	ID         string          `json:"id" doc:"Names the load, on any node."`
+	Schema     *schema.Schema  `json:"schema"`
+	HashKey    []byte          `json:"hash_key" doc:"Secret key of the hashes of patient IDs."`
+	IDForm     json.RawMessage `json:"id_form,omitempty" doc:"What the dataset's IDs look like, once some are loaded."`
+	Loaded     []Span          `json:"loaded" doc:"All of the dataset's days."`
+	LoadedDays int             `json:"loaded_days" doc:"How many of the days are already loaded."`
 }
 
-// Upload counts what became of appended rows. It is all zero for other loads.
+// Upload counts what became of uploaded rows. All but Erased is zero unless they are appended.
 type Upload struct {
 	Added     int `json:"added" doc:"Rows that the days did not have, and now do."`
-	OverLimit int `json:"over_limit" doc:"Rows, stored or new, dropped because together they passed rows_per_day."`
+	OverLimit int `json:"over_limit" doc:"New rows dropped because, with the stored ones, they passed rows_per_day."`
 	Repeats   int `json:"repeats" doc:"Rows left out because they equal a stored one in every column, though rows_per_day had room."`
+	Erased    int `json:"erased,omitempty" doc:"Rows of erased patients that were left out: the uploaded ones, or in a rewrite the stored ones."`
 }
 
 // Add includes another upload's counts.
 func (u *Upload) Add(other Upload) {
 	u.Added, u.OverLimit, u.Repeats = u.Added+other.Added, u.OverLimit+other.OverLimit, u.Repeats+other.Repeats
+	u.Erased += other.Erased
+}
+
+// KeptRequest asks who was ever kept on some days.
+type KeptRequest struct {
+	From   day.Day `json:"from"`
+	To     day.Day `json:"to"`
+	Filter []byte  `json:"filter,omitempty" doc:"A Bloom filter of the patients of interest. Without one, all are listed."`
+}
+
+// Kept answers a KeptRequest.
+type Kept struct {
+	Days [][]byte `json:"days" doc:"For each day, the patients' hashes as little-endian 64-bit words."`
+}
+
+// CommitRequest publishes a load.
+type CommitRequest struct {
+	IDForm json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this load changes it."`
 }
 
 // LoadCommit describes a published load.

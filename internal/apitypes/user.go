@@ -2,12 +2,18 @@ package apitypes
 
 import (
 	"crypto/rand"
+	"encoding/base32"
 	"regexp"
 	"time"
 )
 
 // NewTokenText returns a fresh bearer token.
 func NewTokenText() string { return "ration_" + rand.Text() }
+
+// TokenText returns the token that a secret of the caller's own stands for.
+func TokenText(secret [32]byte) string {
+	return "ration_" + base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(secret[:])
+}
 
 var tokenText = regexp.MustCompile(`^ration_[A-Z2-7]{26,64}$`)
 

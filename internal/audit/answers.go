@@ -2,9 +2,10 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
+	"slices"
 
 	"ration/internal/audit/receipt"
 	"ration/internal/canonical"
@@ -18,29 +19,65 @@ const orLater = "Either the ledger lost it, or the answer came after the export 
 type verdict struct {
 	opened  *receipt.Opened // nil if the line releases nothing or is not genuine
 	problem Problem
+	unseen  bool // the charges behind it are on unseen days
+}
+
+// answerLines numbers the lines of all the files of answers through.
+type answerLines struct {
+	fileNames   []string
+	linesBefore []uint64 // each file
+	lines       uint64
 }
 
 // readAnswers checks each reply by itself, and sorts its receipt in with the charges.
-func (v *verifier) readAnswers(answers io.Reader) error {
-	counts := new(AnswerCounts)
-	v.report.Answers = counts
-	return eachLine(answers, v.judge, func(number int, _ []byte, judged *verdict) bool {
+func (v *verifier) readAnswers(file AnswerFile) error {
+	if v.report.Answers == nil {
+		v.report.Answers = new(AnswerCounts)
+	}
+	v.fileNames, v.linesBefore = append(v.fileNames, file.Name), append(v.linesBefore, v.lines)
+	counts, checked := v.report.Answers, false
+	err := eachLine(file, v.judge, func(_ int, _ []byte, judged *verdict) bool {
+		v.lines++
 		switch {
 		case judged.problem.Code != "":
-			v.failAnswer(uint64(number), judged.problem.Code, "%s", judged.problem.Message)
+			checked = true
+			v.failAnswer(v.lines, judged.problem.Code, "%s", judged.problem.Message)
+			if judged.opened != nil && judged.opened.Tables == nil {
+				v.addSealUse(sealUseOf(v.lines, judged.opened))
+			}
 		case judged.opened == nil:
 			counts.NotAnswers++
 		case judged.opened.Release.Dataset != v.dataset:
 			counts.OtherDatasets++
+		case judged.unseen:
+			checked = true
+			counts.Unseen++
 		default:
-			v.addReceipt(uint64(number), judged.opened)
+			checked = true
+			if judged.opened.Alone {
+				counts.ReceiptsAlone++
+			}
+			v.addReceipt(v.lines, judged.opened)
 		}
 		return v.sortError() == nil
 	})
+	if !checked {
+		v.fail(CodeNoAnswers, "%s has no answer about %s, so it checks nothing", file.Name, v.dataset)
+	}
+	return err
 }
 
 func (v *verifier) failAnswer(line uint64, code, format string, args ...any) {
-	v.fail(code, "line %d of the answers: %s", line, fmt.Sprintf(format, args...))
+	next, _ := slices.BinarySearch(v.linesBefore, line)
+	v.fail(code, "line %d of %s: %s", line-v.linesBefore[next-1], v.fileNames[next-1], fmt.Sprintf(format, args...))
+}
+
+func sealUseOf(line uint64, opened *receipt.Opened) sealUse {
+	release := opened.Release
+	return sealUse{
+		seal: shorten(opened.Seal[:]), line: line, terms: terms{release.Days, release.Cost},
+		reuse: opened.Charge == nil, answer: ledger.AnswerMark(release.Nonce, release.AnswerSHA256[:]),
+	}
 }
 
 func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
@@ -53,7 +90,9 @@ func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
 	if place != nil {
 		m.job.home, m.position, m.chain = uint32(place.Shard), place.Charges, shorten(place.Chain)
 	}
-	v.addSealUse(sealUse{m.seal, line, m.terms, m.reuse, shorten(release.AnswerSHA256[:])})
+	if opened.Tables == nil {
+		v.addSealUse(sealUseOf(line, opened))
+	}
 	if m.job.analyst != 0 {
 		v.addMention(m)
 	}
@@ -64,30 +103,73 @@ func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
 	}
 }
 
+// sealSoFar is what the earlier uses of one seal have said.
+type sealSoFar struct {
+	seal    shortHash
+	payment terms
+	counted terms // the most that is known to have been spent on it
+	paid    bool
+	answer  shortHash // zero until a charge or a receipt has named it
+}
+
+func (s *sealSoFar) contradicts(use sealUse) bool {
+	return s.answer != use.answer && s.answer != shortHash{} && use.answer != shortHash{}
+}
+
 // checkSealUses requires each seal to have one answer, and a whole charge if it is
 // reused. Equal releases can be paid for more than once, and any such charge will do.
 func (v *verifier) checkSealUses() {
-	var seal shortHash
-	var paid, shown bool
-	var payment terms
-	var answer shortHash
+	var seen sealSoFar
 	for record := range v.sealUses.drain {
 		use := readSealUse(record)
-		if use.seal != seal {
-			seal, paid, shown = use.seal, false, false
+		if use.seal != seen.seal {
+			seen = sealSoFar{seal: use.seal}
 		}
 		switch {
 		case use.line == fromLedger:
-			payment, paid = use.terms, true
-		case use.reuse && !paid:
-			v.failAnswer(use.line, CodeMissingCharge, "it reuses an answer whose charge is not in the export. %s", orLater)
-		case use.reuse && use.terms != payment:
-			v.failAnswer(use.line, CodeUnequalCharges, "it has a receipt for %s, and a charge of %s", use.terms, payment)
-		case shown && use.answer != answer:
-			v.failAnswer(use.line, CodeTwoAnswers, "the charge behind it has paid for two different answers")
-		default:
-			answer, shown = use.answer, true
+			seen.counted, seen.answer = use.terms, cmp.Or(seen.answer, use.answer)
+			if use.whole {
+				seen.payment, seen.paid = use.terms, true
+			}
+		case use.line != fromEarlier:
+			v.countLost(&seen, use.terms)
+			v.checkUse(&seen, use)
+		case v.earlier != nil && !v.unseen.days[use.days.Last]:
+			v.countLost(&seen, use.terms)
+			if seen.contradicts(use) {
+				v.fail(CodeTwoAnswers, "a job at %s had another answer in the earlier export", use.terms)
+			}
 		}
+	}
+}
+
+// countLost adds to the days' spend whatever a signed release cost beyond what is counted for it.
+func (v *verifier) countLost(seen *sealSoFar, signed terms) {
+	missing := signed.cost
+	if signed.days == seen.counted.days {
+		missing -= seen.counted.cost
+	}
+	if missing > 0 {
+		v.committed.add(signed.days, missing)
+		v.lost.add(signed.days, missing)
+		v.report.LostJobs++
+		seen.counted = signed
+	}
+}
+
+func (v *verifier) checkUse(seen *sealSoFar, use sealUse) {
+	switch {
+	case use.reuse && !seen.paid:
+		v.failAnswer(use.line, CodeMissingCharge, "it reuses an answer whose charge is not in the export. %s", orLater)
+	case use.reuse && use.terms != seen.payment:
+		v.failAnswer(use.line, CodeUnequalCharges, "it has a receipt for %s, and a charge of %s", use.terms, seen.payment)
+	case seen.contradicts(use):
+		v.failAnswer(use.line, CodeTwoAnswers, "the charge behind it has paid for two different answers")
+	default:
+		if seen.answer == (shortHash{}) {
+			v.report.Answers.Unmarked++
+		}
+		seen.answer = use.answer
 	}
 }
 
@@ -140,11 +222,23 @@ func (v *verifier) judge(reader *canonical.Reader, text []byte) verdict {
 	}
 	fail := func(code, format string, args ...any) verdict {
 		name := JobName{opened.Analyst, opened.Job}
-		return verdict{problem: Problem{code, name.String() + " " + fmt.Sprintf(format, args...)}}
+		return verdict{opened: opened, problem: Problem{code, name.String() + " " + fmt.Sprintf(format, args...)}}
 	}
-	release, place := opened.Release, opened.Charge
-	if price := privacy.Price(v.schema.Cap, opened.Noises); price > release.Cost {
-		return fail(CodeUnderpriced, "paid %s for noise that costs %s", release.Cost, price)
+	if days := opened.Release.Days; v.unseen.days[days.Last] || opened.Tables != nil && len(v.unseenShards(days)) > 0 {
+		return verdict{opened: opened, unseen: true}
+	}
+	if opened.Tables != nil {
+		if code, fault := v.faultOfTables(opened); fault != "" {
+			return fail(code, "%s", fault)
+		}
+		return verdict{opened: opened}
+	}
+	place := opened.Charge
+	if v.schema.Unit.ProtectsPatient() && slices.ContainsFunc(opened.Noises, func(n privacy.Noise) bool { return n.Days == 0 }) {
+		return fail(CodeUnderpriced, "was priced for a patient-day, and the cap is a patient's")
+	}
+	if price, paid := privacy.Price(v.schema.Cap, opened.Noises), v.paidForNoise(opened); price > paid {
+		return fail(CodeUnderpriced, "paid %s for noise that costs %s", paid, price)
 	}
 	switch {
 	case place == nil:

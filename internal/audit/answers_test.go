@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"ration/internal/audit/receipt"
 	"ration/internal/privacy"
 )
 
@@ -23,7 +24,7 @@ func TestAnswersMayBeRespelledRepeatedAndMixed(t *testing.T) {
 		answers = append(answers, string(sorted)+"\r", spelling.Replace(answer))
 	}
 	report := verifyBoth(t, evidence{export: b.export(), answers: answers})
-	if want := (AnswerCounts{Charged: 4, Reused: 1, Repeated: 10, OtherDatasets: 1, NotAnswers: 3, JobsWithout: 1}); *report.Answers != want {
+	if want := (AnswerCounts{Charged: 4, Reused: 1, Repeated: 10, OtherDatasets: 1, NotAnswers: 3, Unmarked: 1, JobsWithout: 1}); *report.Answers != want {
 		t.Errorf("got %+v", report.Answers)
 	}
 }
@@ -52,6 +53,49 @@ func TestAlteredAnswersAreRejected(t *testing.T) {
 	}
 }
 
+func TestAReceiptIsCheckedWithoutItsAnswer(t *testing.T) {
+	b := usualBooks(t)
+	var receipts []string
+	for _, answer := range b.answers {
+		var reply struct{ Receipt json.RawMessage }
+		must(t, json.Unmarshal([]byte(answer), &reply))
+		receipts = append(receipts, `{"receipt":`+string(reply.Receipt)+`}`)
+	}
+	export := b.export()
+	want := *verifyBoth(t, evidence{export: export, answers: b.answers}).Answers
+	want.ReceiptsAlone = len(receipts)
+	if got := *verifyBoth(t, evidence{export: export, answers: receipts}).Answers; got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+	cheaper := strings.Replace(receipts[4], `"cost":"0.2"`, `"cost":"0.1"`, 1)
+	verifyBoth(t, evidence{export: export, answers: []string{cheaper}}, CodeBadReceipt)
+	withRows := `{"id":"last","charged":0.2,"unit":"","rows":[[4]],` + receipts[4][1:]
+	verifyBoth(t, evidence{export: export, answers: []string{withRows}}, CodeAlteredAnswer)
+}
+
+func TestEveryFileOfAnswersIsChecked(t *testing.T) {
+	b, other := usualBooks(t), newBooks(t, privacy.Cap{Rho: privacy.One})
+	other.dataset = "claims"
+	other.answer("narrow", loaded, privacy.Ask{Rho: "0.5"})
+	export, altered := b.export(), []string{b.answers[0], strings.Replace(b.answers[4], `,3]`, `,4]`, 1)}
+
+	if report := verifyBoth(t, evidence{export: export, answers: b.answers[:2], moreAnswers: b.answers[2:]}); report.Answers.JobsWithout != 0 {
+		t.Errorf("got %+v", report.Answers)
+	}
+	for place, e := range map[string]evidence{
+		"line 2 of file 1": {export: export, answers: altered, moreAnswers: b.answers},
+		"line 2 of file 2": {export: export, answers: b.answers, moreAnswers: altered},
+	} {
+		if report := verifyBoth(t, e, CodeAlteredAnswer); !strings.HasPrefix(report.Problems[0].Message, place) {
+			t.Errorf("got %v, want %s", report.Problems, place)
+		}
+	}
+	for _, useless := range [][]string{{}, {`{"id":"w","state":"waiting"}`}, other.answers} {
+		verifyBoth(t, evidence{export: export, answers: useless, moreAnswers: b.answers}, CodeNoAnswers)
+	}
+	verifyBoth(t, evidence{export: export, answers: append(b.answers, `{"reply":`+altered[1]+`}`)}, CodeMalformed)
+}
+
 // Under a cap given as ρ, and under the smallest and largest (ε, δ), both
 // verifiers must accept the price of whatever the planner can sell.
 func TestHonestPricesAreAccepted(t *testing.T) {
@@ -59,18 +103,37 @@ func TestHonestPricesAreAccepted(t *testing.T) {
 	must(t, err)
 	large, err := privacy.EpsilonCap(1e6, 0.01)
 	must(t, err)
-	for _, limit := range []privacy.Cap{{Rho: privacy.MaxRho - 1}, small, large} {
+	for i, limit := range []privacy.Cap{{Rho: privacy.MaxRho - 1}, small, large, {Rho: privacy.MaxRho - 1}, epsilonCap(t), large} {
 		b, total := newBooks(t, limit), privacy.Rho(0)
+		if i >= 3 {
+			b.protectPatients()
+		}
 		for _, amount := range []json.Number{"0.000001", "0.00003", "0.007", "0.5", "3", "777.123456789012", "123456.123456789012"} {
 			for kind, ask := range []privacy.Ask{{Rho: amount}, {Epsilon: amount}, {Error: amount}} {
-				cost, _, err := privacy.Calibrate(limit, ask, measures)
-				if err == nil && total+cost <= limit.Rho {
+				cost, _, err := privacy.Calibrate(limit, ask, b.measures, 0)
+				if err == nil && total+cost <= b.dayCap() {
 					total += b.answer(fmt.Sprint(kind, "-", amount), loaded, ask).Cost
 				}
 			}
 		}
 		if report := verifyBoth(t, evidence{export: b.export(), answers: b.answers}); report.Answers.Charged < 4 {
 			t.Errorf("only %d jobs fit %+v", report.Answers.Charged, limit)
+		}
+	}
+}
+
+func TestAPatientsJobMustPayForTheDaysThatMerge(t *testing.T) {
+	for _, ask := range []privacy.Ask{{Rho: "0.001"}, {Epsilon: "0.01"}} {
+		for _, claimedDays := range []int{0, 15} {
+			b := newBooks(t, epsilonCap(t))
+			b.protectPatients()
+			release := b.release(loaded, ask)
+			_, noises, err := privacy.Calibrate(b.limit, ask, b.measures, 0)
+			must(t, err)
+			noises[1].Days = claimedDays
+			release.Noise = receipt.AppendNoise(nil, noises)
+			b.reply("cheap", release, b.charge("cheap", release))
+			verifyBoth(t, evidence{export: b.export(), answers: b.answers}, CodeUnderpriced)
 		}
 	}
 }

@@ -41,6 +41,8 @@ const (
 	FormatV1 = 1
 	// FormatV2 has rotations among its changes, and is signed with the key of the last.
 	FormatV2 = 2
+	// FormatV3 marks the charges whose answers are stored, and may divide its cap among a patient's days.
+	FormatV3 = 3
 )
 
 // Export is one dataset's ledger, as read from a live cluster.
@@ -64,21 +66,24 @@ type Shard struct {
 	Log    iter.Seq2[ledger.Charge, error]
 	Holds  []ledger.Charge
 	Blocks []budget.Block
+	// Absent says that the shard has days of the dataset, and could not be read.
+	Absent bool
+}
+
+// Empty returns a shard with nothing in it.
+func Empty(absent bool) Shard {
+	return Shard{Absent: absent, Chain: make([]byte, sha256.Size), Log: func(func(ledger.Charge, error) bool) {}}
 }
 
 // Write streams the export as JSON Lines. Only a complete one ends with a
 // signature, so what was written before an error never verifies. The key must
 // be the one in force after the last of the changes.
 func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
-	format := FormatV1
-	if !e.FirstKey.Equal(key.Public()) {
-		format = FormatV2
-	}
 	digest := sha256.New()
 	// The buffer keeps its first error, which the check of each charge and Flush report.
 	out := bufio.NewWriterSize(io.MultiWriter(digest, w), 256<<10)
 	fmt.Fprintf(out, `{"type":"header","format":%d,"dataset":%s,"shards":%d,"public_key":"%x","taken":"%s"}`+"\n",
-		format, canonical.AppendString(nil, e.Dataset), len(e.Shards), e.FirstKey, e.Taken.UTC().Format(time.RFC3339))
+		FormatV3, canonical.AppendString(nil, e.Dataset), len(e.Shards), e.FirstKey, e.Taken.UTC().Format(time.RFC3339))
 	for _, change := range e.Changes {
 		text, err := json.Marshal(change)
 		if err != nil {
@@ -87,6 +92,10 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 		fmt.Fprintf(out, `{"type":"change",%s`+"\n", text[1:])
 	}
 	for index, shard := range e.Shards {
+		if shard.Absent {
+			fmt.Fprintf(out, `{"type":"absent","shard":%d}`+"\n", index)
+			continue
+		}
 		fmt.Fprintf(out, `{"type":"shard","shard":%d,"settled":%d,"charges":%d,"chain":"%x"}`+"\n", index, shard.Settled, shard.Charges, shard.Chain)
 		for charge, err := range shard.Log {
 			if err == nil {
@@ -132,10 +141,13 @@ func appendCharge(line []byte, kind string, c ledger.Charge) []byte {
 		line = hex.AppendEncode(append(line, `,"seal":"`...), c.Seal)
 		line = canonical.AppendString(append(line, `","job":`...), c.ID)
 	}
+	if c.Mark != nil {
+		line = append(hex.AppendEncode(append(line, `,"mark":"`...), c.Mark), '"')
+	}
 	return append(line, "}\n"...)
 }
 
-func readCharge(line canonical.Value) ledger.Charge {
+func readCharge(line canonical.Value) (ledger.Charge, error) {
 	charge := ledger.Charge{
 		Millis: int64(line.Get("millis").Whole(64)), Analyst: uint32(line.Get("analyst").Whole(32)), Days: line.Days(), Cost: line.Get("cost").Rho(),
 		Home: uint32(line.Get("home").Whole(32)), Term: line.Get("term").Whole(64), Sequence: line.Get("sequence").Whole(64),
@@ -144,5 +156,13 @@ func readCharge(line canonical.Value) ledger.Charge {
 		seal := line.Get("seal").Hash()
 		charge.Seal, charge.ID = seal[:], line.Get("job").Text()
 	}
-	return charge
+	if !line.Get("mark").Present() {
+		return charge, nil
+	}
+	mark, err := hex.DecodeString(line.Get("mark").Text())
+	if err != nil || len(mark) != ledger.MarkBytes {
+		return charge, fmt.Errorf("its mark is not %d bytes in hexadecimal", ledger.MarkBytes)
+	}
+	charge.Mark = mark
+	return charge, nil
 }

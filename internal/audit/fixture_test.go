@@ -50,28 +50,36 @@ func weekOn(shard day.Run) day.Range {
 // books stands in for a cluster. Whatever a test does to its logs, export
 // writes chains, totals and a signature to match, as a forger with the key would.
 type books struct {
+	analyst struct {
+		id   uint32
+		name string
+	}
 	t        testing.TB
 	key      ed25519.PrivateKey
 	firstKey ed25519.PublicKey // nil until a rotation
 	dataset  string
 	limit    privacy.Cap
+	unit     schema.Unit
+	measures []privacy.Sensitivity
 	changes  []apitypes.Change
 	logs     [shardCount][]ledger.Charge
 	chains   [shardCount][sha256.Size]byte // as receipts quoted them
 	holds    [shardCount][]ledger.Charge
 	late     [shardCount]int // charges at the end of each log that came during the export
 	sequence uint64
+	request  string // that receipts show
 	answers  []string
 }
 
 func newBooks(t testing.TB, limit privacy.Cap) *books {
-	b := &books{t: t, key: key, dataset: "visits", changes: []apitypes.Change{
+	b := &books{t: t, key: key, dataset: "visits", request: requestText, measures: measures, unit: schema.Unit{Column: "patient_id", RowsPerDay: 1}, changes: []apitypes.Change{
 		{Version: 1, Kind: "found", User: "admin"},
 		{Version: 2, Kind: "add_user", User: "ada"},
 		{Version: 3, Kind: "create_dataset", Dataset: "visits"},
 		{Version: loadVersion, Kind: "load", Dataset: "visits", From: &loaded.First, To: &loaded.Last},
 		{Version: 5, Kind: "revoke_tokens", User: "ada"},
 	}}
+	b.analyst.id, b.analyst.name = 2, "ada"
 	b.setCap(limit)
 	return b
 }
@@ -90,7 +98,9 @@ func usualBooks(t testing.TB) *books {
 	b.reply("narrow", format1, b.charge("narrow", format1))
 	wide := b.answer("wide \"é\"", loaded, privacy.Ask{Rho: "0.1"})
 	b.answer("laplace", day.Range{First: 20, Last: 40}, privacy.Ask{Epsilon: "0.3"})
-	b.answer("middle", weekOn(1), privacy.Ask{Error: "2500"})
+	format2 := b.release(weekOn(1), privacy.Ask{Error: "2500"})
+	format2.Plan = nil
+	b.reply("middle", format2, b.charge("middle", format2))
 	b.answer("last", weekOn(2), privacy.Ask{Rho: "0.2"})
 	b.reply("again", wide, nil)
 	return b
@@ -104,20 +114,32 @@ func must(t testing.TB, err error) {
 }
 
 func (b *books) setCap(limit privacy.Cap) {
-	declared, err := json.Marshal(schema.Schema{Name: "visits", Cap: limit, Unit: schema.Unit{Column: "patient_id", RowsPerDay: 1}})
+	declared, err := json.Marshal(schema.Schema{Name: "visits", Cap: limit, Unit: b.unit})
 	must(b.t, err)
 	b.limit, b.changes[2].Schema = limit, declared
 }
 
+// protectPatients makes the cap a patient's, and prices later jobs for it.
+func (b *books) protectPatients() {
+	b.unit.DaysPerYear, b.unit.Burst, b.measures = 24, 6, slices.Clone(measures)
+	b.measures[0].Days, b.measures[1].Days = 1, 14
+	b.setCap(b.limit)
+}
+
+func (b *books) dayCap() privacy.Rho { return (&schema.Schema{Cap: b.limit, Unit: b.unit}).DayCap() }
+
+const requestText = `{"rho":0.000001,"sql":"SELECT 1 < 2"}`
+
 const answerText = `"columns":["sex","n"],"rows":[["F<\u000a😀",3],["M",-0.000001]],"intervals":[[null,[1,5.25]],[null,[null,1000000000000000000000]]],"partial":[1],"unit":"patient-day"`
 
 func (b *books) release(days day.Range, ask privacy.Ask) receipt.Release {
-	cost, noises, err := privacy.Calibrate(b.limit, ask, measures)
+	cost, noises, err := privacy.Calibrate(b.limit, ask, b.measures, 0)
 	must(b.t, err)
 	return receipt.Release{
 		AnswerSHA256: sha256.Sum256([]byte("{" + answerText + "}")), Cost: cost, DataVersion: loadVersion,
 		CatalogVersion: uint64(len(b.changes)),
 		Dataset:        b.dataset, Days: days, Noise: receipt.AppendNoise(nil, noises), Nonce: []byte(rand.Text()[:ledger.NonceBytes]),
+		Plan: []byte("the plan's hash."), RequestSHA256: sha256.Sum256([]byte(requestText)),
 	}
 }
 
@@ -129,7 +151,7 @@ func (b *books) answer(id string, days day.Range, ask privacy.Ask) receipt.Relea
 
 func (b *books) charge(id string, release receipt.Release) *receipt.Charge {
 	home, shards := ledger.Home(release.Days, shardCount), ledger.ShardsOf(release.Days, shardCount)
-	part := ledger.Charge{Millis: 1.8e12, Analyst: 2, Days: release.Days, Cost: release.Cost, Home: uint32(home)}
+	part := ledger.Charge{Millis: 1.8e12, Analyst: b.analyst.id, Days: release.Days, Cost: release.Cost, Home: uint32(home)}
 	if len(shards) > 1 {
 		b.sequence++
 		part.Term, part.Sequence = 1, b.sequence
@@ -138,6 +160,9 @@ func (b *books) charge(id string, release receipt.Release) *receipt.Charge {
 		charge := part
 		if shard == home {
 			charge.Seal, charge.ID = release.Seal(), id
+		}
+		if mark := ledger.AnswerMark(release.Nonce, release.AnswerSHA256[:]); shard == home && release.Nonce != nil && release.Plan != nil {
+			charge.Mark = mark[:]
 		}
 		b.logs[shard], b.chains[shard] = append(b.logs[shard], charge), ledger.Chain(b.chains[shard], charge.Append(nil))
 	}
@@ -150,7 +175,7 @@ func (b *books) reply(id string, release receipt.Release, charge *receipt.Charge
 		charged = `0,"reused":true`
 	}
 	text := fmt.Appendf(nil, `{"id":%q,"state":"answered","from":"%s","to":"%s",%s,"charged":%s,"receipt":`, id, release.Days.First, release.Days.Last, answerText, charged)
-	signed := receipt.Receipt{Analyst: "ada", Charge: charge, Job: id, Release: release, Request: []byte(`{"rho":0.000001,"sql":"SELECT 1 < 2"}`)}
+	signed := receipt.Receipt{Analyst: b.analyst.name, Charge: charge, Job: id, Release: release, Request: []byte(b.request)}
 	b.answers = append(b.answers, string(signed.AppendSigned(text, b.key))+"}")
 }
 
@@ -171,7 +196,7 @@ func (b *books) build() *Export {
 		}
 		for d := loaded.First; d <= loaded.Last; d++ {
 			if d.Run().Shard(shardCount) == index {
-				shard.Blocks = append(shard.Blocks, budget.Block{Day: d, Cap: b.limit.Rho, Unlocked: b.limit.Rho, Held: sum(shard.Holds, d), Spent: sum(log, d)})
+				shard.Blocks = append(shard.Blocks, budget.Block{Day: d, Cap: b.dayCap(), Unlocked: b.dayCap(), Held: sum(shard.Holds, d), Spent: sum(log, d)})
 			}
 		}
 		export.Shards = append(export.Shards, shard)
@@ -196,9 +221,11 @@ func (b *books) export() string {
 
 // evidence is what an auditor has. All but the export may be empty.
 type evidence struct {
-	export, earlier string
-	answers         []string
-	key             ed25519.PublicKey
+	export, earlier      string
+	answers, moreAnswers []string // two files
+	key                  ed25519.PublicKey
+	strict               bool
+	usualDays            bool // leaves the choice of a patient's days to the verifier
 }
 
 // verifyBoth requires both verifiers to find these codes, among others, or no
@@ -207,14 +234,21 @@ func verifyBoth(t *testing.T, e evidence, codes ...string) *Report {
 	t.Helper()
 	folder, options := t.TempDir(), Options{PublicKey: e.key, PatientDays: []int{1, 7}}
 	arguments := []string{"../../verifier/verify.py", "--json", "--patient-days=1,7"}
+	if e.usualDays {
+		options.PatientDays, arguments = nil, arguments[:2]
+	}
+	if e.strict {
+		options.Strict, arguments = true, append(arguments, "--strict")
+	}
 	give := func(flag, text string) io.Reader {
 		path := filepath.Join(folder, fmt.Sprint(len(arguments)))
 		must(t, os.WriteFile(path, []byte(text), 0o600))
 		arguments = append(arguments, flag+path)
 		return strings.NewReader(text)
 	}
-	if e.answers != nil {
-		options.Answers = give("--answers=", strings.Join(e.answers, "\n"))
+	files := slices.DeleteFunc([][]string{e.answers, e.moreAnswers}, func(lines []string) bool { return lines == nil })
+	for i, lines := range files {
+		options.Answers = append(options.Answers, AnswerFile{fmt.Sprint("file ", i+1), give("--answers=", strings.Join(lines, "\n"))})
 	}
 	if e.earlier != "" {
 		options.Earlier = give("--earlier=", e.earlier)
@@ -234,8 +268,8 @@ func verifyBoth(t *testing.T, e evidence, codes ...string) *Report {
 
 	// A history that is too long for memory takes another path, and must get the same report.
 	options.sortLimits = tinySortLimits
-	if e.answers != nil {
-		options.Answers = strings.NewReader(strings.Join(e.answers, "\n"))
+	for i, lines := range files {
+		options.Answers[i].Reader = strings.NewReader(strings.Join(lines, "\n"))
 	}
 	if e.earlier != "" {
 		options.Earlier = strings.NewReader(e.earlier)
@@ -256,24 +290,32 @@ func verifyBoth(t *testing.T, e evidence, codes ...string) *Report {
 			t.Errorf("it ended with %v", err)
 		}
 		second := new(Report)
-		must(t, json.Unmarshal(spentAsText.ReplaceAll(output, []byte(`"spent": $1`)), second))
-		if expect(t, second); second.Valid {
+		must(t, json.Unmarshal(rhoAsText.ReplaceAll(output, []byte(`"$1": $2`)), second))
+		expect(t, second)
+		if second.Valid {
 			compareReports(t, report, second)
+		}
+		sameSpend := func(a, b Block) bool { return a.Day == b.Day && a.Spent == b.Spent && a.Lost == b.Lost }
+		if report.LostJobs != second.LostJobs || !slices.EqualFunc(report.Blocks, second.Blocks, sameSpend) {
+			t.Errorf("the verifiers differ on the spend:\n%+v\n%+v", report, second)
 		}
 	})
 	return report
 }
 
-var spentAsText = regexp.MustCompile(`"spent": "([0-9.]+)"`)
+var rhoAsText = regexp.MustCompile(`"(spent|lost|rho|day_cap)": "([0-9.]+)"`)
 
 func compareReports(t *testing.T, first, second *Report) {
-	near := func(a, b Guarantee) bool {
-		return a.Delta == b.Delta && math.Abs(a.Epsilon-b.Epsilon) <= 1e-9*a.Epsilon
-	}
-	same := first.Unit == second.Unit && first.Jobs == second.Jobs && slices.Equal(first.SharedIDs, second.SharedIDs) &&
+	nearly := func(a, b float64) bool { return math.Abs(a-b) <= 1e-9*a }
+	near := func(a, b Guarantee) bool { return a.Delta == b.Delta && nearly(a.Epsilon, b.Epsilon) }
+	same := first.Unit == second.Unit && first.Jobs == second.Jobs && first.JobsOfUnseenHomes == second.JobsOfUnseenHomes &&
+		slices.Equal(first.Restarts, second.Restarts) && len(first.NotSeen) == len(second.NotSeen) && slices.Equal(first.SharedIDs, second.SharedIDs) &&
 		reflect.DeepEqual(first.Answers, second.Answers) && slices.Equal(first.LaterKeys, second.LaterKeys) &&
-		slices.EqualFunc(first.Blocks, second.Blocks, func(a, b Block) bool { return a.Day == b.Day && a.Spent == b.Spent && near(a.Guarantee, b.Guarantee) }) &&
-		slices.EqualFunc(first.Patients, second.Patients, func(a, b Patient) bool { return near(a.Guarantee, b.Guarantee) })
+		slices.EqualFunc(first.Blocks, second.Blocks, func(a, b Block) bool { return near(a.Guarantee, b.Guarantee) }) &&
+		slices.EqualFunc(first.Patients, second.Patients, func(a, b Patient) bool {
+			return a.Days == b.Days && near(a.Guarantee, b.Guarantee) && nearly(a.EpsilonAtCap, b.EpsilonAtCap) &&
+				nearly(a.EpsilonChanged, b.EpsilonChanged) && nearly(a.EpsilonChangedAtCap, b.EpsilonChangedAtCap)
+		})
 	if !same {
 		t.Errorf("the verifiers differ:\n%+v\n%+v", first, second)
 	}

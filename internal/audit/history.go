@@ -7,6 +7,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/day"
 	"ration/internal/ledger"
+	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 	"ration/internal/schema"
 )
@@ -17,11 +18,13 @@ type history struct {
 	names  []string // of users, whose IDs count from 1
 	ids    map[string]uint32
 	loads  map[uint64]day.Range // by version
-	loaded day.Range            // from the oldest loaded day to the newest
+	// appends has the versions of those that kept their days' rows.
+	appends map[uint64]bool
+	loaded  day.Range // from the oldest loaded day to the newest
 }
 
 func newHistory() history {
-	return history{ids: map[string]uint32{}, loads: map[uint64]day.Range{}, loaded: day.Range{First: 1}}
+	return history{ids: map[string]uint32{budget.SharedTablesName: sharedTables}, loads: map[uint64]day.Range{}, appends: map[uint64]bool{}, loaded: day.Range{First: 1}}
 }
 
 func (v *verifier) change(text []byte) error {
@@ -45,6 +48,11 @@ func (v *verifier) change(text []byte) error {
 		v.ids[change.User] = uint32(len(v.names))
 	case change.Kind == apitypes.KindRotateKey:
 		return v.rotate(change)
+	case change.Kind == "restart_shard":
+		if change.Shard == nil || int(*change.Shard) >= v.shards {
+			return fmt.Errorf("it restarts no shard")
+		}
+		v.restartShard(int(*change.Shard))
 	case ours && change.Kind == "create_dataset":
 		if v.schema != nil {
 			return fmt.Errorf("it creates %s a second time", v.dataset)
@@ -53,7 +61,16 @@ func (v *verifier) change(text []byte) error {
 		if err := json.Unmarshal(change.Schema, v.schema); err != nil {
 			return err
 		}
+		if unit := v.schema.Unit; unit.Burst < 0 || unit.Burst > unit.DaysPerYear || unit.DaysPerYear > schema.YearDays {
+			return fmt.Errorf("its limit on a patient's days is out of range")
+		}
 		return v.checkCap(v.schema.Cap)
+	case ours && change.Kind == "delete_dataset":
+		if len(v.unseen.forfeited) > 0 {
+			return fmt.Errorf("it deletes a dataset that has forfeited days")
+		}
+		// Nothing was charged on it, and the export is of a later dataset with its name.
+		v.schema, v.loads, v.loaded = nil, map[uint64]day.Range{}, day.Range{First: 1}
 	case ours && (change.Kind == "load" || change.Kind == "append"):
 		if change.From == nil || change.To == nil {
 			return fmt.Errorf("it loads no days")
@@ -62,13 +79,13 @@ func (v *verifier) change(text []byte) error {
 		if len(v.loads) == 0 {
 			v.loaded = days
 		}
-		v.loads[change.Version] = days
+		v.loads[change.Version], v.appends[change.Version] = days, change.Kind == "append"
 		v.loaded = day.Range{First: min(v.loaded.First, days.First), Last: max(v.loaded.Last, days.Last)}
 	}
 	return nil
 }
 
-// checkCap requires a full block to stay within the stated (ε, δ). The order
+// checkCap requires a full cap to stay within the stated (ε, δ). The order
 // need not be the best one: any that was fixed in advance is sound.
 func (v *verifier) checkCap(limit privacy.Cap) error {
 	if limit.Rho < 1 || limit.Rho > privacy.MaxRho {

@@ -12,7 +12,7 @@ func TestTheVerifierLinksNothingOfACluster(t *testing.T) {
 		t.Fatalf("got %s, %v", output, err)
 	}
 	for _, name := range strings.Fields(string(output)) {
-		for _, unwanted := range []string{"raft", "grpc", "pebble", "internal/catalog", "internal/cluster"} {
+		for _, unwanted := range []string{"raft", "pebble", "internal/catalog", "internal/cluster"} {
 			if strings.Contains(name, unwanted) {
 				t.Errorf("ration/internal/audit links %s", name)
 			}

@@ -5,29 +5,30 @@ import (
 	"maps"
 	"slices"
 
-	"ration/internal/day"
 	"ration/internal/ledger"
-	"ration/internal/privacy"
 )
 
 // jobs joins the shards' charges into jobs.
 type jobs struct {
 	parts    sorter
 	mentions sorter
-	sealUses sorter // empty unless there are answers to check
+	sealUses sorter // empty unless there is evidence from outside the export
 	record   fields // room to write one
 
-	hasAnswers bool
+	// onPayment, if set, is told of each home's charge.
+	onPayment func(mention)
 	// committed counts each job once on all its days, whichever shards show it.
 	committed totals
-	spent     map[day.Day]privacy.Rho // committed, once the export has ended
-	shared    map[JobName]bool        // IDs that name more than one request
+	lost      totals // what other evidence shows to have been spent beyond that
+	// tableMarks has the cost of each shared table, and the mark of its answer.
+	tableMarks map[tableCharge]paidTable
+	shared     map[JobName]bool // IDs that name more than one request
 }
 
 func newJobs(limits sortLimits) jobs {
 	return jobs{
 		parts: sorter{limits: limits}, mentions: sorter{limits: limits}, sealUses: sorter{limits: limits},
-		committed: totals{}, shared: map[JobName]bool{},
+		committed: totals{}, lost: totals{}, shared: map[JobName]bool{}, tableMarks: map[tableCharge]paidTable{},
 	}
 }
 
@@ -42,12 +43,14 @@ func (j *jobs) close() {
 
 func (v *verifier) addCharge(charge ledger.Charge) {
 	s, agreed := v.shard, terms{charge.Days, charge.Cost}
+	v.noteTable(charge)
 	var payment mention
 	if charge.Seal != nil {
 		payment = mention{
 			job: jobAtHome{charge.Analyst, charge.ID, charge.Home}, line: fromLedger, terms: agreed,
 			seal: shorten(charge.Seal), position: s.at.length, chain: shorten(s.at.chain[:]),
 		}
+		copy(payment.answer[:], charge.Mark)
 	}
 	if v.shardsOf(charge.Days) == 1 {
 		v.commit(agreed)
@@ -93,50 +96,58 @@ func (v *verifier) commit(job terms) {
 func (v *verifier) pay(payment mention, whole bool) {
 	payment.whole = whole
 	v.addMention(payment)
-	if whole && v.hasAnswers {
-		v.addSealUse(sealUse{seal: payment.seal, line: fromLedger, terms: payment.terms})
+	if v.onPayment != nil {
+		v.onPayment(payment)
 	}
 }
 
 // attempt gathers the parts of a job that spans shards.
 type attempt struct {
-	first          part
-	lastShard      uint32
-	parts, charged int
-	settled        bool
-	payment        *mention // nil until the home's charge is among the parts
+	first   part
+	shards  []uint32 // one for each part
+	charged int
+	settled bool
+	payment *mention // nil until the home's charge is among the parts
 }
 
-// closeJobs joins the parts, and checks what all jobs come to.
+// closeJobs joins the parts.
 func (v *verifier) closeJobs() {
 	var a attempt
 	for record := range v.parts.drain {
 		p := readPart(record)
-		if a.parts == 0 || p.attempt != a.first.attempt {
+		if len(a.shards) == 0 || p.attempt != a.first.attempt {
 			v.closeAttempt(a)
-			a = attempt{first: p}
+			a = attempt{first: p, shards: a.shards[:0]}
 		}
 		v.join(&a, p)
 	}
 	v.closeAttempt(a)
-	v.spent = v.committed.byDay()
-	for _, d := range slices.Sorted(maps.Keys(v.spent)) {
-		if limit := v.schema.Cap.Rho; v.spent[d] > limit {
-			v.fail(CodeOverCap, "the jobs on %s cost %s in all, over its cap of %s", d, v.spent[d], limit)
+}
+
+// checkSpend holds each day to its cap. What the ledger lost was still released, so it counts.
+func (v *verifier) checkSpend() {
+	spent, lost, limit := v.committed.byDay(), v.lost.byDay(), v.schema.DayCap()
+	for _, d := range slices.Sorted(maps.Keys(spent)) {
+		switch {
+		case spent[d] <= limit:
+		case lost[d] == 0:
+			v.fail(CodeOverCap, "the jobs on %s cost %s in all, over its cap of %s", d, spent[d], limit)
+		default:
+			v.fail(CodeOverCap, "the jobs on %s cost %s in all, over its cap of %s. The ledger lacks %s of that", d, spent[d], limit, lost[d])
 		}
 	}
 }
 
 func (v *verifier) join(a *attempt, p part) {
-	analyst := v.names[a.first.analyst-1]
-	if a.parts > 0 && a.lastShard == p.shard {
+	analyst := v.userName(a.first.analyst)
+	if len(a.shards) > 0 && a.shards[len(a.shards)-1] == p.shard {
 		v.fail(CodeDoubleCharge, "shard %d charges twice for a job of %s on %s", p.shard, analyst, a.first.days)
 	}
 	if p.terms != a.first.terms || p.analyst != a.first.analyst {
 		v.fail(CodeUnequalCharges, "shard %d has a job of %s at %s, and shard %d has it as one of %s at %s",
-			a.first.shard, analyst, a.first.terms, p.shard, v.names[p.analyst-1], p.terms)
+			a.first.shard, analyst, a.first.terms, p.shard, v.userName(p.analyst), p.terms)
 	}
-	a.lastShard, a.parts, a.settled = p.shard, a.parts+1, a.settled || p.settled
+	a.shards, a.settled = append(a.shards, p.shard), a.settled || p.settled
 	if p.charged {
 		a.charged++
 	}
@@ -146,16 +157,28 @@ func (v *verifier) join(a *attempt, p part) {
 }
 
 func (v *verifier) closeAttempt(a attempt) {
-	if a.parts == 0 {
+	if len(a.shards) == 0 {
 		return
 	}
 	if a.charged == 0 {
 		v.report.UndecidedJobs++
 		return
 	}
+	if v.unseen.forfeited[a.first.days.Last] {
+		v.closeForfeited(a)
+		return
+	}
 	v.commit(a.first.terms)
 	shards := v.shardsOf(a.first.days)
-	whole := a.payment != nil && a.parts >= shards
+	whole := a.payment != nil && len(a.shards) >= shards
+	if !whole {
+		unseen := v.unseenShards(a.first.days)
+		homeIsUnseen := unseen[ledger.Home(a.first.days, v.shards)]
+		whole = (a.payment != nil || homeIsUnseen) && len(a.shards) >= shards-len(unseen)
+		if homeIsUnseen {
+			v.report.JobsOfUnseenHomes++
+		}
+	}
 	if a.payment != nil {
 		v.pay(*a.payment, whole)
 	}
@@ -163,7 +186,7 @@ func (v *verifier) closeAttempt(a attempt) {
 	case whole:
 	case a.settled:
 		v.fail(CodeMissingCharge, "a job of %s at %s is charged by only %d of its %d shards",
-			v.names[a.first.analyst-1], a.first.terms, a.charged, shards)
+			v.userName(a.first.analyst), a.first.terms, a.charged, shards)
 	default:
 		v.report.JobsDuringExport++
 	}
@@ -200,4 +223,4 @@ func (v *verifier) checkMentions() {
 	}
 }
 
-func (v *verifier) nameOf(job jobAtHome) JobName { return JobName{v.names[job.analyst-1], job.id} }
+func (v *verifier) nameOf(job jobAtHome) JobName { return JobName{v.userName(job.analyst), job.id} }

@@ -3,6 +3,7 @@ package audit
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"ration/internal/day"
 	"ration/internal/privacy"
@@ -71,8 +72,12 @@ type jobAtHome struct {
 	home    uint32
 }
 
-// fromLedger is the line of a mention that is a charge. It sorts before those of the answers.
-const fromLedger = 0
+// A record's line says where it comes from. The lines of all the files of answers are
+// numbered through, so the ledger's records sort first and the earlier export's last.
+const (
+	fromLedger  = 0
+	fromEarlier = math.MaxUint64
+)
 
 // A mention is what a job's home logged, or what a receipt says of that.
 type mention struct {
@@ -85,37 +90,39 @@ type mention struct {
 	whole     bool      // a charge's other shards each have a charge or a hold
 	reuse     bool      // a receipt has no charge of its own
 	signature shortHash // of a receipt
+	answer    shortHash // as in a sealUse, for a charge
 }
 
 func (m mention) append(record fields) fields {
 	record = append(record.uint32(m.job.analyst).uint32(uint32(len(m.job.id))), m.job.id...)
 	record = m.terms.append(record.uint32(m.job.home).uint64(m.line))
-	return record.hash(m.seal).uint64(m.position).hash(m.chain).bool(m.whole).bool(m.reuse).hash(m.signature)
+	return record.hash(m.seal).uint64(m.position).hash(m.chain).bool(m.whole).bool(m.reuse).hash(m.signature).hash(m.answer)
 }
 
 func readMention(f fields) mention {
 	return mention{
 		job: jobAtHome{f.takeUint32(), string(f.take(int(f.takeUint32()))), f.takeUint32()}, line: f.takeUint64(),
 		terms: f.takeTerms(), seal: f.takeHash(), position: f.takeUint64(), chain: f.takeHash(),
-		whole: f.takeBool(), reuse: f.takeBool(), signature: f.takeHash(),
+		whole: f.takeBool(), reuse: f.takeBool(), signature: f.takeHash(), answer: f.takeHash(),
 	}
 }
 
-// A sealUse is a whole charge for a seal, or a receipt with it.
+// A sealUse is a charge for a seal, in this export or the earlier one, or a receipt with it.
 type sealUse struct {
 	seal shortHash
-	line uint64 // of the answers, or fromLedger
+	line uint64
 	terms
+	whole  bool // as in a mention
 	reuse  bool
-	answer shortHash
+	answer shortHash // its ledger.AnswerMark; zero for a charge that has none
 }
 
 func (u sealUse) append(record fields) fields {
-	return u.terms.append(record.hash(u.seal).uint64(u.line)).bool(u.reuse).hash(u.answer)
+	return u.terms.append(record.hash(u.seal).uint64(u.line)).bool(u.whole).bool(u.reuse).hash(u.answer)
 }
 
 func readSealUse(f fields) sealUse {
-	return sealUse{f.takeHash(), f.takeUint64(), f.takeTerms(), f.takeBool(), f.takeHash()}
+	return sealUse{f.takeHash(), f.takeUint64(), f.takeTerms(), f.takeBool(), f.takeBool(), f.takeHash()}
 }
 
 // fields is a record that is being written, or the rest of one that is being read.

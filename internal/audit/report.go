@@ -8,6 +8,7 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/schema"
 )
 
 // The codes of problems. The Python verifier uses the same ones.
@@ -31,12 +32,15 @@ const (
 	CodeAlteredAnswer  = "altered_answer"
 	CodeUnderpriced    = "underpriced"
 	CodeTwoAnswers     = "two_answers"
+	CodeNotSeen        = "not_seen"
+	CodeNoAnswers      = "no_answers"
 )
 
 // problemsPerCode keeps one fault's many effects from hiding another fault.
 const problemsPerCode = 5
 
-// Report is the outcome of an audit. Unless it is Valid, only its problems can be trusted.
+// Report is the outcome of an audit. Unless it is Valid, its spend is only the least
+// that the evidence shows.
 type Report struct {
 	Valid bool `json:"valid"`
 	// Problems has the first few of each code, and ProblemCounts counts them all.
@@ -49,8 +53,11 @@ type Report struct {
 	LaterKeys []string    `json:"later_keys,omitempty"` // the last of them is in force
 	Unit      string      `json:"unit"`
 	Cap       privacy.Cap `json:"cap"`
-	Shards    int         `json:"shards"`
-	Changes   uint64      `json:"changes"`
+	// DaysPerYear is 0 if Cap is for a patient-day. Otherwise DayCap is one of so many parts of it.
+	DaysPerYear int         `json:"days_per_year,omitempty"`
+	DayCap      privacy.Rho `json:"day_cap"`
+	Shards      int         `json:"shards"`
+	Changes     uint64      `json:"changes"`
 	// Charges counts log entries, of which a job has one on each of its shards.
 	Charges int `json:"charges"`
 	Jobs    int `json:"jobs"`
@@ -58,12 +65,25 @@ type Report struct {
 	// UndecidedJobs have holds and no charge, so no answer was released before the export began.
 	UndecidedJobs int `json:"undecided_jobs"`
 	// JobsDuringExport show on only some of their shards. They count on all.
-	JobsDuringExport int           `json:"jobs_during_export"`
-	Answers          *AnswerCounts `json:"answers,omitempty"`
+	JobsDuringExport int `json:"jobs_during_export"`
+	// JobsOfUnseenHomes are those of Jobs that show only on other shards than their home.
+	JobsOfUnseenHomes int       `json:"jobs_of_unseen_homes,omitempty"`
+	Restarts          []Restart `json:"restarts,omitempty"`
+	// NotSeen lists what the audit had to take on trust. A strict one fails on any of it.
+	NotSeen []string `json:"not_seen,omitempty"`
+	// LostJobs are in the answers or the earlier export, and missing or cheaper in the ledger.
+	LostJobs int           `json:"lost_jobs"`
+	Answers  *AnswerCounts `json:"answers,omitempty"`
 	// SharedIDs name two requests, which an outage of the analyst's index allows.
 	SharedIDs []JobName `json:"shared_ids,omitempty"`
 	Patients  []Patient `json:"patients"`
 	Blocks    []Block   `json:"blocks"`
+}
+
+// Restart is a shard's loss of its log. Its days that were loaded before that version of the catalog count as spent.
+type Restart struct {
+	Shard   int    `json:"shard"`
+	Version uint64 `json:"version"`
 }
 
 // Problem is one reason to reject an export.
@@ -79,6 +99,13 @@ type AnswerCounts struct {
 	Repeated      int `json:"repeated"`
 	OtherDatasets int `json:"other_datasets"`
 	NotAnswers    int `json:"not_answers"`
+	// ReceiptsAlone counts the lines that had a receipt and no answer to compare with it.
+	ReceiptsAlone int `json:"receipts_alone"`
+	// Unmarked counts the releases that could not be compared with the cluster's stored answer,
+	// because it was not yet stored, or was stored by a release before 0.3.
+	Unmarked int `json:"unmarked"`
+	// Unseen counts the genuine answers whose charges are on days that the export lacks.
+	Unseen int `json:"unseen"`
 	// JobsWithout counts the charged jobs whose answer was not shown.
 	JobsWithout int `json:"jobs_without"`
 }
@@ -101,15 +128,20 @@ type Guarantee struct {
 type Block struct {
 	Day   day.Day     `json:"day"`
 	Spent privacy.Rho `json:"spent"`
+	// Lost is the part of Spent that the ledger lacks.
+	Lost privacy.Rho `json:"lost,omitempty"`
 	Guarantee
 }
 
 // Patient bounds the loss of a patient who is seen on so many days: so far, and
-// once every block is spent.
+// once every block is spent. Guarantee and EpsilonAtCap are for whether they are in the data.
 type Patient struct {
 	Days int `json:"days"`
 	Guarantee
 	EpsilonAtCap float64 `json:"epsilon_at_cap"`
+	// These are for what their rows say on those days, such as one diagnosis against another.
+	EpsilonChanged      float64 `json:"epsilon_changed"`
+	EpsilonChangedAtCap float64 `json:"epsilon_changed_at_cap"`
 }
 
 func (v *verifier) fail(code, format string, args ...any) {
@@ -125,23 +157,40 @@ func (v *verifier) fail(code, format string, args ...any) {
 func (v *verifier) conclude(patientDays []int) {
 	r, limit, unit := v.report, v.schema.Cap, v.schema.Unit
 	r.Valid, r.Cap, r.Changes = len(r.Problems) == 0, limit, v.changes.length
-	if r.Answers != nil {
-		r.Answers.JobsWithout = r.Jobs - r.Answers.Charged
-	}
-	r.Unit = fmt.Sprintf("patient-day: the rows of one %s on one day, of which at most %d are kept", unit.Column, unit.RowsPerDay)
+	r.Unit, r.DaysPerYear, r.DayCap = unit.String(), unit.DaysPerYear, v.schema.DayCap()
 	r.SharedIDs = slices.SortedFunc(maps.Keys(v.shared), func(a, b JobName) int {
 		return cmp.Or(cmp.Compare(a.Analyst, b.Analyst), cmp.Compare(a.ID, b.ID))
 	})
-	guarantee := func(spent privacy.Rho, days int) Guarantee {
-		epsilon, delta := limit.Guarantee(spent, days)
+	guarantee := func(spent privacy.Rho, times int) Guarantee {
+		epsilon, delta := limit.Guarantee(spent, times)
 		return Guarantee{epsilon, delta}
 	}
-	days, most := slices.AppendSeq(v.days, maps.Keys(v.spent)), privacy.Rho(0)
+	spent, lost := v.committed.byDay(), v.lost.byDay()
+	for d := range v.unseen.days {
+		spent[d] = max(spent[d], r.DayCap)
+	}
+	days, most := slices.AppendSeq(v.days, maps.Keys(spent)), privacy.Rho(0)
 	slices.Sort(days)
 	for _, d := range slices.Compact(days) {
-		r.Blocks, most = append(r.Blocks, Block{d, v.spent[d], guarantee(v.spent[d], 1)}), max(most, v.spent[d])
+		r.Blocks, most = append(r.Blocks, Block{d, spent[d], lost[d], guarantee(spent[d], 1)}), max(most, spent[d])
+	}
+	if patientDays == nil {
+		patientDays = usualPatientDays(unit, v.loaded.Len())
 	}
 	for _, k := range patientDays {
-		r.Patients = append(r.Patients, Patient{k, guarantee(most, k), guarantee(limit.Rho, k).Epsilon})
+		// A changed value moves a cell up to twice as far as a removal, which costs four times as much.
+		present, changed := unit.Exposure(k), 4*unit.Exposure(k)
+		r.Patients = append(r.Patients, Patient{
+			Days: k, Guarantee: guarantee(most, present), EpsilonAtCap: guarantee(r.DayCap, present).Epsilon,
+			EpsilonChanged: guarantee(most, changed).Epsilon, EpsilonChangedAtCap: guarantee(r.DayCap, changed).Epsilon,
+		})
 	}
+}
+
+// usualPatientDays ends with the most days that one patient can have among the loaded ones.
+func usualPatientDays(unit schema.Unit, loadedDays int) []int {
+	most := max(1, unit.MostDays(loadedDays))
+	days := []int{1, 2, 5, 10, 30, max(1, unit.DaysPerYear), most}
+	slices.Sort(days)
+	return slices.DeleteFunc(slices.Compact(days), func(k int) bool { return k > most })
 }

@@ -62,7 +62,7 @@ func (v *verifier) faultOf(c ledger.Charge, sealed bool) string {
 	switch {
 	case c.Cost < 1:
 		return "costs nothing"
-	case c.Analyst == 0 || int(c.Analyst) > len(v.names):
+	case v.userName(c.Analyst) == "":
 		return "is by a user who was never added"
 	case c.Days.Intersect(v.loaded) != c.Days:
 		return "covers days that were never loaded"
@@ -86,7 +86,7 @@ func (v *verifier) block(block budget.Block) {
 		return
 	}
 	s.blocks[block.Day], v.days = block, append(v.days, block.Day)
-	switch limit := v.schema.Cap.Rho; {
+	switch limit := v.schema.DayCap(); {
 	case block.Cap != limit:
 		v.fail(CodeWrongCap, "%s has a cap of %s, and the dataset's is %s", block.Day, block.Cap, limit)
 	case block.Unlocked > limit || block.Spent > block.Unlocked-block.Held:
@@ -107,6 +107,9 @@ func (v *verifier) closeShard() {
 		v.fail(CodeRolledBack, "shard %d has %d charges, and had %d in the earlier export", s.index, s.at.length, v.earlier.heads[s.index].length)
 	}
 	spent, held := s.spent.byDay(), s.held.byDay()
+	for d := range v.unseen.forfeited {
+		spent[d] += v.schema.DayCap()
+	}
 	days := slices.Concat(slices.Collect(maps.Keys(spent)), slices.Collect(maps.Keys(held)), slices.Collect(maps.Keys(s.blocks)))
 	slices.Sort(days)
 	for _, d := range slices.Compact(days) {

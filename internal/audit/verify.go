@@ -21,16 +21,25 @@ import (
 // Options name the evidence from outside the export. All of it is optional, but
 // without any, a ledger that lost whole jobs looks sound.
 type Options struct {
-	// Answers holds job replies, one to a line, received before the export began.
-	Answers io.Reader
+	// Answers were received before the export began. Each file must have some of this dataset.
+	Answers []AnswerFile
 	// Earlier is an older export, which this one must extend.
 	Earlier io.Reader
 	// PublicKey must have signed the export, or be an earlier key of the same cluster.
 	PublicKey ed25519.PublicKey
-	// PatientDays lists the k for which to bound a patient seen on k days.
+	// PatientDays lists the k for which to bound a patient seen on k days. Nil
+	// chooses some, up to the most that a patient can have.
 	PatientDays []int
+	// Strict makes a problem of each thing that the report would list as not seen.
+	Strict bool
 
 	sortLimits sortLimits // only tests set them
+}
+
+// AnswerFile holds job replies, one to a line.
+type AnswerFile struct {
+	Name string
+	io.Reader
 }
 
 // Verify checks an export. Whatever is wrong with the evidence is in the
@@ -43,6 +52,9 @@ func Verify(export io.Reader, options Options) (*Report, error) {
 	if options.Earlier != nil {
 		earlier := newVerifier(limits)
 		defer earlier.close()
+		earlier.onPayment = func(paid mention) {
+			v.addSealUse(sealUse{seal: paid.seal, line: fromEarlier, terms: paid.terms, answer: paid.answer})
+		}
 		if err := earlier.check(options.Earlier, Options{}); err != nil {
 			return nil, fmt.Errorf("the earlier export: %w", err)
 		}
@@ -60,7 +72,11 @@ func Verify(export io.Reader, options Options) (*Report, error) {
 
 // check fills in the report.
 func (v *verifier) check(export io.Reader, options Options) error {
-	v.hasAnswers = options.Answers != nil
+	if len(options.Answers) > 0 || options.Earlier != nil {
+		v.onPayment = func(paid mention) {
+			v.addSealUse(sealUse{seal: paid.seal, line: fromLedger, terms: paid.terms, whole: paid.whole, answer: paid.answer})
+		}
+	}
 	if err := v.read(export); err != nil {
 		return fmt.Errorf("read the export: %w", err)
 	}
@@ -71,13 +87,15 @@ func (v *verifier) check(export io.Reader, options Options) error {
 		v.fail(CodeWrongKey, "the export is signed with the key %x, not with %x or a successor",
 			v.keys.Newest(), options.PublicKey)
 	}
-	if v.hasAnswers {
-		if err := v.readAnswers(options.Answers); err != nil {
-			return fmt.Errorf("read the answers: %w", err)
+	for _, file := range options.Answers {
+		if err := v.readAnswers(file); err != nil {
+			return fmt.Errorf("read %s: %w", file.Name, err)
 		}
-		v.checkSealUses()
 	}
+	v.checkSealUses()
 	v.checkMentions()
+	v.checkSpend()
+	v.listNotSeen(options)
 	v.conclude(options.PatientDays)
 	return v.sortError()
 }
@@ -107,6 +125,8 @@ type verifier struct {
 	shards  int
 	shard   *shardLog // the one being read
 	days    []day.Day // those with a block line
+	unseen  unseen
+	answerLines
 	// broken means that a line could not be read, and the rest was not tried.
 	broken, ended bool
 }
@@ -114,6 +134,7 @@ type verifier struct {
 func newVerifier(limits sortLimits) *verifier {
 	return &verifier{
 		report: &Report{Problems: []Problem{}}, digest: sha256.New(), history: newHistory(), jobs: newJobs(limits),
+		unseen: unseen{days: map[day.Day]bool{}, forfeited: map[day.Day]bool{}},
 	}
 }
 
@@ -139,17 +160,19 @@ func parseLine(reader *canonical.Reader, text []byte) line {
 	l := line{kind: object.Get("type").Text()}
 	switch get := object.Get; l.kind {
 	case "charge", "hold":
-		l.charge = readCharge(object)
+		l.charge, l.err = readCharge(object)
 	case "header":
 		l.other = &otherLine{format: get("format").Whole(32), dataset: get("dataset").Text(), shards: get("shards").Whole(16), hash: get("public_key").Hash(), taken: get("taken").Text()}
 	case "shard":
 		l.other = &otherLine{shard: get("shard").Whole(16), settled: get("settled").Whole(64), head: mark{get("charges").Whole(64), get("chain").Hash()}}
+	case "absent":
+		l.other = &otherLine{shard: get("shard").Whole(16)}
 	case "block":
 		l.other = &otherLine{block: budget.Block{Day: get("day").Day(), Cap: get("cap").Rho(), Unlocked: get("unlocked").Rho(), Held: get("held").Rho(), Spent: get("spent").Rho()}}
 	case "end":
 		l.other = &otherLine{hash: get("sha256").Hash(), signature: get("signature").Text()}
 	}
-	l.err = reader.Err()
+	l.err = cmp.Or(reader.Err(), l.err)
 	return l
 }
 
@@ -179,11 +202,14 @@ func (v *verifier) take(number int, text []byte, l *line) error {
 		return v.begin(l.other)
 	case number == 1:
 		return fmt.Errorf("it is not the header of an export")
-	case l.kind == "change" && v.shard == nil:
+	case l.kind == "change" && len(v.heads) == 0:
 		return v.change(text)
-	case l.kind == "shard" && l.other.shard == uint64(len(v.heads)) && len(v.heads) < v.shards && v.schema != nil:
+	case l.kind == "shard" && v.isNextShard(l.other.shard):
 		v.closeShard()
 		v.openShard(l.other.head, l.other.settled)
+	case l.kind == "absent" && v.isNextShard(l.other.shard):
+		v.closeShard()
+		v.skipShard()
 	case l.kind == "charge" && v.shard != nil:
 		v.charge(l.charge)
 	case l.kind == "hold" && v.shard != nil:
@@ -199,8 +225,12 @@ func (v *verifier) take(number int, text []byte, l *line) error {
 	return nil
 }
 
+func (v *verifier) isNextShard(shard uint64) bool {
+	return shard == uint64(len(v.heads)) && len(v.heads) < v.shards && v.schema != nil
+}
+
 func (v *verifier) begin(header *otherLine) error {
-	if header.format != FormatV1 && header.format != FormatV2 {
+	if header.format < FormatV1 || header.format > FormatV3 {
 		return fmt.Errorf("it has format %d: use a newer version of Ration", header.format)
 	}
 	if header.shards == 0 {

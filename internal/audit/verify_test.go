@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -95,6 +96,23 @@ var forgeries = []struct {
 		paid.DataVersion++
 		b.reply("swapped", shown, b.charge("swapped", paid))
 	}},
+	{name: "an answer to another query, signed on an existing charge", code: CodeMissingCharge, answers: true, forge: func(b *books) {
+		b.request = strings.Replace(requestText, "1 < 2", "1 > 2", 1)
+		b.answer("swapped", weekOn(0), privacy.Ask{Rho: "0.01"})
+	}},
+	{name: "an answer by another plan, signed on an existing charge", code: CodeMissingCharge, answers: true, forge: func(b *books) {
+		paid := b.release(weekOn(0), privacy.Ask{Rho: "0.01"})
+		shown := paid
+		shown.Plan = []byte("some other plan.")
+		b.reply("swapped", shown, b.charge("swapped", paid))
+	}},
+	{name: "a second draw shown without the stored one", code: CodeTwoAnswers, answers: true, forge: func(b *books) {
+		shown := b.release(loaded, privacy.Ask{Rho: "0.01"})
+		stored := shown
+		stored.AnswerSHA256[0]++
+		b.reply("swapped", shown, b.charge("swapped", stored))
+	}},
+	{name: "a stored answer replaced", code: CodeTwoAnswers, earlier: true, forge: func(b *books) { b.logs[2][0].Mark[0]++ }},
 	{name: "an answer of format 1 altered and signed again", code: CodeMissingCharge, answers: true, forge: func(b *books) {
 		paid := b.release(weekOn(0), privacy.Ask{Rho: "0.01"})
 		paid.Nonce = nil
@@ -166,7 +184,8 @@ func TestPlainEditsAreRejected(t *testing.T) {
 		"cut within line":  {end, end[:40], []string{CodeMalformed}},
 		"line after end":   {end, end + charge, []string{CodeMalformed}},
 		"key given twice":  {`"cost":"0.2"`, `"cost":"0.2","cost":"0.1"`, []string{CodeMalformed}},
-		"a newer format":   {`"format":1`, `"format":3`, []string{CodeMalformed}},
+		"a newer format":   {`"format":3`, `"format":4`, []string{CodeMalformed}},
+		"a short mark":     {`"mark":"`, `"mark":"00`, []string{CodeMalformed}},
 		"everything gone":  {export, "", []string{CodeIncomplete}},
 		"signed by others": {end, endLine(digestOf(export[:len(export)-len(end)]), strangers), []string{CodeBadSignature}},
 	} {
@@ -174,6 +193,20 @@ func TestPlainEditsAreRejected(t *testing.T) {
 			t.Parallel()
 			verifyBoth(t, evidence{export: strings.Replace(export, edit.old, edit.new, 1)}, edit.codes...)
 		})
+	}
+}
+
+func TestExportsOfEarlierFormatsVerify(t *testing.T) {
+	b := usualBooks(t)
+	current := b.export()
+	unmarked := regexp.MustCompile(`,"mark":"\w+"`).ReplaceAllString(current[:strings.Index(current, `{"type":"end"`)], "")
+	for _, format := range []string{`"format":1`, `"format":2`} {
+		old := strings.Replace(unmarked, `"format":3`, format, 1)
+		old += endLine(digestOf(old), key)
+		if report := verifyBoth(t, evidence{export: old, answers: b.answers}); report.Answers.Unmarked != 5 {
+			t.Errorf("got %+v", report.Answers)
+		}
+		verifyBoth(t, evidence{export: current, earlier: old, answers: b.answers})
 	}
 }
 
@@ -198,7 +231,7 @@ func FuzzVerify(f *testing.F) {
 	export := b.export()
 	f.Add(export, strings.Join(b.answers, "\n"))
 	f.Fuzz(func(t *testing.T, edited, answers string) {
-		report, err := Verify(strings.NewReader(edited), Options{Answers: strings.NewReader(answers), Earlier: strings.NewReader(export)})
+		report, err := Verify(strings.NewReader(edited), Options{Answers: []AnswerFile{{"answers", strings.NewReader(answers)}}, Earlier: strings.NewReader(export)})
 		must(t, err)
 		if signed := export[:strings.Index(export, `{"type":"end"`)]; report.Valid && !strings.HasPrefix(edited, signed) {
 			t.Error("an edited export verifies")
@@ -216,7 +249,11 @@ func BenchmarkVerify(b *testing.B) {
 	for name, answers := range map[string]string{"export": "", "answers": answers} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				if report, err := Verify(strings.NewReader(export), Options{Answers: strings.NewReader(answers)}); err != nil || !report.Valid {
+				var options Options
+				if answers != "" {
+					options.Answers = []AnswerFile{{"answers", strings.NewReader(answers)}}
+				}
+				if report, err := Verify(strings.NewReader(export), options); err != nil || !report.Valid {
 					b.Fatal(report, err)
 				}
 			}

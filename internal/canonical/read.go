@@ -76,6 +76,14 @@ func (v Value) Get(name string) Value { return Value{v.reader, name, v.value.Get
 // Remove takes a member out of an object.
 func (v Value) Remove(name string) { v.value.Del(name) }
 
+// Fields counts an object's fields.
+func (v Value) Fields() int {
+	if !v.is(fastjson.TypeObject) {
+		return 0
+	}
+	return v.value.GetObject().Len()
+}
+
 // Present reports whether v is there and is not null.
 func (v Value) Present() bool { return v.value != nil && !v.is(fastjson.TypeNull) }
 

@@ -21,6 +21,9 @@ import (
 	"ration/internal/cluster/transport"
 )
 
+// ClusterActor stands in the catalog for the cluster itself. No user can have this name.
+const ClusterActor = "(cluster)"
+
 // Network is the part of the transport that the catalog uses.
 type Network interface {
 	Send(to transport.NodeID, kind transport.Kind, payload []byte)
@@ -47,7 +50,7 @@ type Config struct {
 	// even at second hand, that its copy is the newest. Zero is for ever.
 	StaleAfter time.Duration
 	// Release is the program's, ThisRelease. Stop is given an OutdatedError if the cluster
-	// turns out to have a later one, and must end the node.
+	// turns out to have a later one, or ErrForked, and must end the node.
 	Release Release
 	Stop    func(cause error)
 	Logger  *slog.Logger
@@ -114,6 +117,7 @@ func (c *Catalog) Start(propose func(proposal []byte)) {
 	c.loops.Go(c.follow)
 	c.loops.Go(c.announceUsers)
 	c.loops.Go(c.persist)
+	c.loops.Go(c.salvageSetAside)
 }
 
 // Close stops the watchers and syncs the copy.
@@ -178,14 +182,15 @@ func (c *Catalog) entriesAfter(version uint64) [][]byte {
 
 // accept adds those of some committed entries that continue this node's copy. They take
 // effect at once, and are synced before it, or any other call of it, returns.
-func (c *Catalog) accept(entries [][]byte) {
+// It reports whether they are of another history than the copy, and then adds none.
+func (c *Catalog) accept(entries [][]byte) (differs bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	view, known := c.View(), len(c.entries)
 	for _, encoded := range entries {
 		entry := decodeEntry(encoded)
 		if entry.Version <= view.Version && !bytes.Equal(entry.Id, c.idAt(entry.Version)) {
-			c.noteFork()
+			return true
 		}
 		if entry.Version != view.Version+1 || c.forked.Load() {
 			continue
@@ -198,14 +203,15 @@ func (c *Catalog) accept(entries [][]byte) {
 		c.entries = append(c.entries, encoded)
 	}
 	if len(c.entries) == known {
-		return
+		return false
 	}
 	c.view.Store(view)
 	close(c.changed)
 	c.changed = make(chan struct{})
 	if err := c.file.append(c.entries[known:], view.Version); err != nil {
-		c.config.Logger.Error("cannot store the catalog; it will be fetched again after a restart", "error", err)
+		c.config.Logger.Error("cannot store the catalog; trying again with the next change", "error", err)
 	}
+	return false
 }
 
 // idAt returns the ID of the proposal that made a version. It needs the mutex.

@@ -32,7 +32,7 @@ func Found(nodes []Node, shards, replicas int) (founding *catalogpb.Entry, admin
 	}
 	adminToken = apitypes.NewTokenText()
 	return &catalogpb.Entry{
-		Version: 1, Actor: "admin", UnixMillis: time.Now().UnixMilli(),
+		Version: 1, Release: uint32(ThisRelease), Actor: "admin", UnixMillis: time.Now().UnixMilli(),
 		Change: &catalogpb.Entry_Found{Found: &catalogpb.Found{
 			Shards: uint32(shards), Replicas: uint32(replicas), Arrange: arrangement,
 			Admin: &catalogpb.AddUser{Name: "admin", Roles: uint32(AllRoles), Token: storedToken(adminToken, time.Time{})},
@@ -50,6 +50,12 @@ func (c *Catalog) AddUser(ctx context.Context, actor, name string, roles Roles, 
 func (c *Catalog) AddToken(ctx context.Context, actor, user, token string, expires time.Time, replace bool) error {
 	change := &catalogpb.AddToken{User: user, Token: storedToken(token, expires), Replace: replace}
 	return c.issue(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_AddToken{AddToken: change}})
+}
+
+// RecoverAdmin gives the first user a token that never expires, by its SHA-256.
+func (c *Catalog) RecoverAdmin(ctx context.Context, hash []byte) error {
+	change := &catalogpb.AddToken{User: c.View().User(1).Name, Token: &catalogpb.Token{Hash: hash}}
+	return c.issue(ctx, fmt.Sprintf("(node %d)", c.config.Self), &catalogpb.Entry{Change: &catalogpb.Entry_AddToken{AddToken: change}})
 }
 
 // issue commits a change that holds a new token. The change names itself, so it
@@ -105,14 +111,27 @@ func (c *Catalog) Configure(ctx context.Context, actor, name string, edit func(*
 	return view.Dataset(name), nil
 }
 
+// A LoadBase is what a load was built on. If that has changed, it is refused with CodeConflict.
+type LoadBase struct {
+	// DaysVersion is Dataset.Version of the load's days. It matters only to a load that appends.
+	DaysVersion uint64
+	// Begun is the catalog's version when the load began, or 0 if its blocks are sure to suit the dataset.
+	Begun uint64
+	// AloneSince, if set, is a version of the catalog after which no other load may have come.
+	AloneSince *uint64
+	// IDForm, if not empty, replaces the dataset's.
+	IDForm []byte
+}
+
 // CommitLoad makes a load's blocks the current ones for its days, all at once,
-// and returns the load's version. It applies once for a load ID, through any
-// node. A load that appends is refused with CodeConflict unless baseVersion is
-// still Dataset.Version of its days; other loads ignore baseVersion.
-func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Load, baseVersion uint64) (version uint64, err error) {
-	change := &catalogpb.CommitLoad{Dataset: dataset, LoadId: load.ID, FirstDay: int32(load.Days.First), LastDay: int32(load.Days.Last)}
+// and returns the load's version. It applies once for a load ID, through any node.
+func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Load, base LoadBase) (version uint64, err error) {
+	change := &catalogpb.CommitLoad{
+		Dataset: dataset, LoadId: load.ID, FirstDay: int32(load.Days.First), LastDay: int32(load.Days.Last),
+		Begun: base.Begun, AloneSince: base.AloneSince, IdForm: base.IDForm, Rewrites: load.Rewrites,
+	}
 	if load.Appends {
-		change.BaseVersion = &baseVersion
+		change.BaseVersion = &base.DaysVersion
 	}
 	id := fmt.Appendf(nil, "load %s %d %s", dataset, load.ID, load.Days)
 	return c.commit(ctx, actor, &catalogpb.Entry{Id: id, Change: &catalogpb.Entry_CommitLoad{CommitLoad: change}})
@@ -135,6 +154,7 @@ func (c *Catalog) change(ctx context.Context, actor string, entry *catalogpb.Ent
 // commit returns once the entry is committed and every reachable node would act on it.
 func (c *Catalog) commit(ctx context.Context, actor string, entry *catalogpb.Entry) (version uint64, err error) {
 	entry.Actor, entry.UnixMillis, entry.ActorRevokedAt = actor, time.Now().UnixMilli(), revokedAtOf(ctx)
+	entry.Release = uint32(ThisRelease)
 	if version, err = c.submit(ctx, entry, decideTimeout); err == nil {
 		c.publish(ctx, entry, version)
 	}

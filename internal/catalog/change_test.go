@@ -100,6 +100,11 @@ func TestTokens(t *testing.T) {
 	must(t, err)
 
 	wantCode(t, c.RevokeTokens(t.Context(), "admin", "admin"), catalog.CodeLastOperator)
+	must(t, c.AddUser(t.Context(), "admin", "deputy", catalog.Operator, apitypes.NewTokenText(), expiry))
+	wantCode(t, c.RevokeTokens(t.Context(), "admin", "admin"), catalog.CodeLastOperator)
+	wantCode(t, c.AddToken(t.Context(), "admin", "admin", apitypes.NewTokenText(), expiry, true), catalog.CodeLastOperator)
+	must(t, c.AddToken(t.Context(), "admin", "deputy", apitypes.NewTokenText(), never, false))
+	must(t, c.RevokeTokens(t.Context(), "admin", "admin"))
 	wantCode(t, c.RevokeTokens(t.Context(), "admin", "nobody"), catalog.CodeUnknownUser)
 	for name, code := range map[string]string{"ada": catalog.CodeUserExists, "": catalog.CodeInvalid, "=1+1": catalog.CodeInvalid, "\xff": catalog.CodeInvalid} {
 		err = c.AddUser(t.Context(), "admin", name, catalog.Analyst, apitypes.NewTokenText(), never)
@@ -120,7 +125,7 @@ func TestALoadCommitsOnceAndAStaleAppendNever(t *testing.T) {
 	_, err := createVisits(t, cluster.Catalog(1))
 	must(t, err)
 	commit := func(node transport.NodeID, id uint64, appends bool, base uint64) (uint64, error) {
-		return cluster.Catalog(node).CommitLoad(t.Context(), "admin", "visits", catalog.Load{ID: id, Days: day.Range{First: 5, Last: 9}, Appends: appends}, base)
+		return cluster.Catalog(node).CommitLoad(t.Context(), "admin", "visits", catalog.Load{ID: id, Days: day.Range{First: 5, Last: 9}, Appends: appends}, catalog.LoadBase{DaysVersion: base})
 	}
 	first, err := commit(1, 1, false, 0)
 	must(t, err)
@@ -174,7 +179,7 @@ func TestRecordsNameEachChangeAndNoSecret(t *testing.T) {
 	addUser(t, c, "ada")
 	_, err := createVisits(t, c)
 	must(t, err)
-	_, err = c.CommitLoad(t.Context(), "ada", "visits", catalog.Load{ID: 1}, 0)
+	_, err = c.CommitLoad(t.Context(), "ada", "visits", catalog.Load{ID: 1}, catalog.LoadBase{})
 	must(t, err)
 	_, err = c.UnlockEarly(t.Context(), "ada", "visits", day.Range{}, 5)
 	must(t, err)

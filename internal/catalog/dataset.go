@@ -1,6 +1,10 @@
 package catalog
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -9,19 +13,32 @@ import (
 	"ration/internal/schema"
 )
 
-// Dataset is a table as of one version of the catalog. No change deletes a
-// dataset or alters its schema, so its cap is never raised nor its spend reset.
+// Dataset is a table as of one version of the catalog. No change alters its cap or
+// its unit, or deletes it once a job was charged, so its spend is never reset.
 type Dataset struct {
 	ID              uint32 // counts from 1
 	Schema          *schema.Schema
 	HashKey         []byte // keys the hashes of patient IDs; secret
+	IDForm          []byte // an ingest.IDForm in JSON, or empty; secret
 	Settings        *budget.Settings
 	SettingsVersion uint64        // the catalog version that set Settings
 	Loads           []Load        // in order of version, superseded ones too
 	EarlyUnlocks    []EarlyUnlock // in order of version
 	Newest          day.Day       // meaningless while Loads is empty
 
-	spans []Span // sorted and disjoint
+	// Revised is the version of the last update, erasure or retirement, and SchemaVersion that
+	// of the newest revision of the schema. Each is 0 if there was none.
+	Revised, SchemaVersion uint64
+	RetiredThrough         *day.Day
+	Deleted                bool
+
+	spans   []Span           // sorted and disjoint
+	schemas []*schema.Schema // by revision
+	created uint64           // the version
+	erased  []uint64         // sorted
+	// The blocks of loads before rewriteBefore must be rewritten, and so must those of
+	// retired days before retiredAt.
+	rewriteBefore, retiredAt uint64
 }
 
 // Load is a committed upload, with a block for each of its days.
@@ -30,7 +47,19 @@ type Load struct {
 	ID      uint64 // names the blocks in the block store
 	Days    day.Range
 	Appends bool // its blocks include the rows of those that they supersede
+	// Rewrites says that it adds no row: see Unwritten.
+	Rewrites bool
+	// History is a hash of this load's random ID and of every earlier one's. A catalog that
+	// was rolled back gives a version out again, and never a history.
+	History uint64
+	// Millis is when it was committed, by the clock of the node that proposed it.
+	Millis int64
+
+	revision int // of the schema that its blocks are laid out by
 }
+
+// Revision returns that of the schema when the load was committed.
+func (l Load) Revision() int { return l.revision }
 
 // EarlyUnlock is a steward's order to unlock part of each block's cap.
 type EarlyUnlock struct {
@@ -46,6 +75,11 @@ const wholeCap = 1_000_000
 type Span struct {
 	Days day.Range
 	Load Load
+}
+
+// LoadedSince reports whether any load came after a version of the catalog.
+func (d *Dataset) LoadedSince(version uint64) bool {
+	return len(d.Loads) > 0 && d.Loads[len(d.Loads)-1].Version > version
 }
 
 // Spans returns every loaded day's current load, in order of day.
@@ -85,7 +119,7 @@ func (d *Dataset) Version(days day.Range) (version uint64, missing *day.Day) {
 // AsOf returns the dataset with only the loads up to a version, which is how a
 // charge's data is found after later loads.
 func (d *Dataset) AsOf(version uint64) *Dataset {
-	count := sort.Search(len(d.Loads), func(i int) bool { return d.Loads[i].Version > version })
+	count := d.loadsUpTo(version)
 	if count == len(d.Loads) {
 		return d
 	}
@@ -95,6 +129,51 @@ func (d *Dataset) AsOf(version uint64) *Dataset {
 		earlier.add(load)
 	}
 	return &earlier
+}
+
+// Unpublished is the Version of the load that With adds.
+const Unpublished = math.MaxUint64
+
+// With returns the dataset as it would be if a load, laid out by its Schema, were committed.
+func (d *Dataset) With(load Load) *Dataset {
+	later := *d
+	later.Loads, later.spans = slices.Clip(d.Loads), slices.Clip(d.spans) // see View
+	load.Version, load.revision = Unpublished, d.Schema.Revision
+	later.add(load)
+	return &later
+}
+
+// EarlierLoads returns the loads that were once the newest of some days, and are no longer, oldest
+// first. It leaves out those from before the last of the days existed.
+func (d *Dataset) EarlierLoads(days day.Range) (loads []Load) {
+	for _, load := range d.Loads {
+		if load.Days.Contains(days.Last) || len(loads) > 0 && load.Days.Intersect(days).Len() > 0 {
+			loads = append(loads, load)
+		}
+	}
+	return loads[:max(0, len(loads)-1)]
+}
+
+// LoadAt returns the load with a version, or nil.
+func (d *Dataset) LoadAt(version uint64) *Load {
+	count := d.loadsUpTo(version)
+	if count == 0 || d.Loads[count-1].Version != version {
+		return nil
+	}
+	return &d.Loads[count-1]
+}
+
+// History returns the History of the last load up to a version, or 0.
+func (d *Dataset) History(version uint64) uint64 {
+	count := d.loadsUpTo(version)
+	if count == 0 {
+		return 0
+	}
+	return d.Loads[count-1].History
+}
+
+func (d *Dataset) loadsUpTo(version uint64) int {
+	return sort.Search(len(d.Loads), func(i int) bool { return d.Loads[i].Version > version })
 }
 
 // overlap returns the bounds of the spans that share a day with the range.
@@ -109,6 +188,8 @@ func (d *Dataset) overlap(days day.Range) (first, end int) {
 
 // add makes a load the current one for its days.
 func (d *Dataset) add(load Load) {
+	hash := sha256.Sum256(fmt.Append(nil, d.History(load.Version), load.ID, int(load.Days.First), int(load.Days.Last)))
+	load.History = binary.BigEndian.Uint64(hash[:])
 	first, end := d.overlap(load.Days)
 	replacement := []Span{{load.Days, load}}
 	if first < end {
@@ -128,7 +209,7 @@ func (d *Dataset) add(load Load) {
 // Dataset returns the dataset with this name, or nil.
 func (v *View) Dataset(name string) *Dataset {
 	for _, dataset := range v.datasets {
-		if dataset.Schema.Name == name {
+		if dataset.Schema.Name == name && !dataset.Deleted {
 			return dataset
 		}
 	}
@@ -143,5 +224,5 @@ func (v *View) DatasetByID(id uint32) *Dataset {
 	return v.datasets[id-1]
 }
 
-// Datasets returns every dataset, in order of ID.
+// Datasets returns every dataset, deleted ones too, in order of ID.
 func (v *View) Datasets() []*Dataset { return slices.Clip(v.datasets) }

@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,8 +23,10 @@ const (
 	confirmedName = "confirmed.1" // a version, and when it was known to be the newest
 	// barredName had the same records in format 1, and is now an empty folder. Version 0.1.0
 	// opens it before any other data, so it stops there and changes nothing.
-	barredName  = "entries.1"
-	headerBytes = 8
+	barredName = "entries.1"
+	// setAsidePrefix, and then the time, names a file of entries that was found forked.
+	setAsidePrefix = "forked."
+	headerBytes    = 8
 )
 
 // file is a node's copy of the catalog on disk. The original is the group's Raft log,
@@ -30,7 +34,12 @@ const (
 type file struct {
 	dir           string
 	entries, mark raftlog.File
-	size          int64 // of the records
+
+	mutex      sync.Mutex
+	size       int64  // of the records that are synced
+	unsaved    []byte // the records that follow, which the disk has refused so far
+	isSetAside bool
+
 	// markedAtOpen is the newest version that the node ever had before it started. With an
 	// older one it could accept a token that it has refused.
 	markedAtOpen uint64
@@ -124,21 +133,33 @@ func readRecords(data []byte) (entries [][]byte, intactBytes int) {
 
 // append durably adds the entries that lead to a version.
 func (f *file) append(entries [][]byte, version uint64) error {
-	var data []byte
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	for _, record := range entries {
-		data = binary.BigEndian.AppendUint32(data, uint32(len(record)))
-		data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(record))
-		data = append(data, record...)
+		f.unsaved = binary.BigEndian.AppendUint32(f.unsaved, uint32(len(record)))
+		f.unsaved = binary.BigEndian.AppendUint32(f.unsaved, crc32.ChecksumIEEE(record))
+		f.unsaved = append(f.unsaved, record...)
 	}
-	_, err := f.entries.WriteAt(data, f.size)
-	f.size += int64(len(data))
-	return errors.Join(err, f.sync(version))
+	return f.sync(version)
+}
+
+// save writes the unsaved records. After a failure it writes them all again, at the same
+// place, so the file never has a hole.
+func (f *file) save() error {
+	if _, err := f.entries.WriteAt(f.unsaved, f.size); err != nil {
+		return err
+	}
+	if err := f.entries.SyncData(); err != nil {
+		return err
+	}
+	f.size, f.unsaved = f.size+int64(len(f.unsaved)), nil
+	return nil
 }
 
 // sync marks a version after its entries, so a power cut never leaves a sound copy behind
 // its mark. It marks it even if they could not be stored, since the node has acted on them.
 func (f *file) sync(version uint64) error {
-	entriesErr := f.entries.SyncData()
+	entriesErr := f.save()
 	if version <= f.markedAtOpen {
 		return entriesErr
 	}
@@ -148,7 +169,12 @@ func (f *file) sync(version uint64) error {
 
 // confirm syncs the entries, and notes when they were known to be all there are.
 func (f *file) confirm(version uint64, at time.Time) error {
-	if err := f.entries.SyncData(); err != nil {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isSetAside {
+		return nil
+	}
+	if err := f.save(); err != nil {
 		return err
 	}
 	note, err := os.OpenFile(filepath.Join(f.dir, confirmedName), os.O_WRONLY|os.O_CREATE|os.O_SYNC, 0o600)
@@ -169,6 +195,33 @@ func (f *file) confirmed(version uint64) time.Time {
 	if _, err := fmt.Sscan(string(note), &noted, &unixMillis); err != nil || max(noted, f.markedAtOpen) > version {
 		return time.Time{}
 	}
-	// From here on the monotonic clock measures the age.
-	return time.Now().Add(-max(0, time.Since(time.UnixMilli(unixMillis))))
+	// From here on the monotonic clock measures the age. The wall clock may have gone back,
+	// and must not make the copy so recent that peers would take its word for the group's.
+	return time.Now().Add(-max(recentAge, time.Since(time.UnixMilli(unixMillis))))
+}
+
+// setAside leaves the next Open an empty copy. The mark goes too, since its version is of
+// the other history. After a crash in between, the fork is found again.
+func (f *file) setAside() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isSetAside = true
+	if _, err := f.mark.WriteAt(binary.BigEndian.AppendUint64(nil, 0), 0); err != nil {
+		return err
+	}
+	if err := errors.Join(f.mark.SyncData(), os.RemoveAll(filepath.Join(f.dir, confirmedName))); err != nil {
+		return err
+	}
+	aside := fmt.Sprint(setAsidePrefix, time.Now().UnixNano())
+	return os.Rename(filepath.Join(f.dir, entriesName), filepath.Join(f.dir, aside))
+}
+
+func (f *file) setAsidePaths() (paths []string) {
+	files, _ := os.ReadDir(f.dir) // after an error they wait for the next start
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), setAsidePrefix) {
+			paths = append(paths, filepath.Join(f.dir, file.Name()))
+		}
+	}
+	return paths
 }

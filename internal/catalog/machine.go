@@ -28,6 +28,9 @@ type machine struct {
 	catalog *Catalog
 	store   kv.Store
 	view    *View
+	// differs is true if the node's copy is of another history. Either may be the lost one,
+	// until this replica leads.
+	differs bool
 
 	// Only while leading:
 	queue     []*catalogpb.Entry
@@ -37,17 +40,22 @@ type machine struct {
 // Machine returns the state machine of a replica of Group.
 func (c *Catalog) Machine(store kv.Store) replica.Machine {
 	m := &machine{catalog: c, store: store, view: new(View)}
-	entries := [][]byte{encode(c.config.Founding)}
-	for _, value := range store.Range([]byte{entryPrefix}, []byte{entryPrefix + 1}) {
-		entries = append(entries, slices.Clone(value))
-	}
+	entries := append([][]byte{encode(c.config.Founding)}, storedEntries(store)...)
 	for _, encoded := range entries {
 		entry := decodeEntry(encoded)
 		m.mustUnderstand(entry)
 		m.view = m.view.replay(entry)
 	}
-	c.accept(entries)
+	m.differs = c.accept(entries)
 	return m
+}
+
+// storedEntries returns a replica's entries, from version 2.
+func storedEntries(store kv.Store) (entries [][]byte) {
+	for _, value := range store.Range([]byte{entryPrefix}, []byte{entryPrefix + 1}) {
+		entries = append(entries, slices.Clone(value))
+	}
+	return entries
 }
 
 // mustUnderstand stops the node at an entry of a later release. Skipping it would let
@@ -105,7 +113,7 @@ func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
 	m.view, entry.Version = next, next.Version
 	encoded := encode(entry)
 	m.store.Set(entryKey(entry.Version), encoded)
-	m.catalog.accept([][]byte{encoded})
+	m.differs = m.differs || m.catalog.accept([][]byte{encoded})
 	return &catalogpb.Outcome{Id: entry.Id, Version: entry.Version}
 }
 
@@ -127,6 +135,10 @@ func (m *machine) Receive(from transport.NodeID, payload []byte) {
 }
 
 func (m *machine) Turn(time.Time) []byte {
+	if m.differs {
+		m.catalog.noteFork()
+		return nil
+	}
 	m.catalog.confirm(time.Now()) // a leader has applied every committed entry
 	m.queue = append(m.lostChanges(), m.queue...)
 	if len(m.queue) == 0 {

@@ -56,11 +56,14 @@ func (v *View) Peers() map[transport.NodeID]string {
 	return peers
 }
 
+var errNodesChanged = refuse(CodeConflict, "the cluster's nodes changed meanwhile: try again")
+
 func (v *View) arrange(change *catalogpb.Arrange) error {
 	if change.BaseVersion != v.Arranged {
-		return refuse(CodeConflict, "the cluster's nodes changed meanwhile: try again")
+		return errNodesChanged
 	}
 	v.Arranged, v.Nodes = v.Version, slices.Clone(v.Nodes)
+	v.Replicas = max(v.Replicas, int(change.Replicas))
 	for _, n := range change.Nodes {
 		node := Node{transport.NodeID(n.Id), n.Url, n.PeerAddress, n.Zone, NodeState(n.State)}
 		v.RemovedNodeHasKey = v.RemovedNodeHasKey || node.State == Removed
@@ -71,11 +74,13 @@ func (v *View) arrange(change *catalogpb.Arrange) error {
 		}
 	}
 	v.Placement = make(map[replica.GroupID][]transport.NodeID, len(change.Placement))
-	for group, members := range change.Placement {
+	for place, members := range change.Placement {
+		group := v.Current(replica.GroupID(place))
 		for _, id := range members.Nodes {
-			v.Placement[replica.GroupID(group)] = append(v.Placement[replica.GroupID(group)], transport.NodeID(id))
+			v.Placement[group] = append(v.Placement[group], transport.NodeID(id))
 		}
 	}
+	v.followArrangement(change)
 	return nil
 }
 
@@ -97,7 +102,7 @@ func (v *View) arrangement(nodes []Node) (*catalogpb.Arrange, error) {
 	}
 	current := make([][]transport.NodeID, 1+v.Shards)
 	for group := range current {
-		current[group] = v.Placement[replica.GroupID(group)]
+		current[group] = v.Placement[v.Current(replica.GroupID(group))]
 	}
 	placement, err := place(nodes, current, v.Replicas)
 	for _, members := range placement {
@@ -114,8 +119,30 @@ func (v *View) arrangement(nodes []Node) (*catalogpb.Arrange, error) {
 // edit gets a copy of View.Nodes, and may alter nodes or append new ones with
 // the next IDs. It is called again if another arrangement commits first.
 func (c *Catalog) Arrange(ctx context.Context, actor string, edit func([]Node) ([]Node, error)) (*View, error) {
-	return c.retryConflicts(ctx, func(view *View) (*View, error) {
+	return c.rearrange(ctx, actor, func(view *View) ([]Node, bool, error) {
 		nodes, err := edit(slices.Clone(view.Nodes))
+		return nodes, false, err
+	})
+}
+
+// Remove removes a node for good, if check allows that under the newest View. check says
+// whether the node may have the only copies of some answers.
+func (c *Catalog) Remove(ctx context.Context, actor string, id transport.NodeID, check func(*View) (losesAnswers bool, err error)) error {
+	_, err := c.rearrange(ctx, actor, func(view *View) ([]Node, bool, error) {
+		losesAnswers, err := check(view)
+		if err != nil {
+			return nil, false, err
+		}
+		nodes := slices.Clone(view.Nodes)
+		nodes[id-1].State = Removed
+		return nodes, losesAnswers, nil
+	})
+	return err
+}
+
+func (c *Catalog) rearrange(ctx context.Context, actor string, edit func(*View) (_ []Node, losesAnswers bool, _ error)) (*View, error) {
+	return c.retryConflicts(ctx, func(view *View) (*View, error) {
+		nodes, losesAnswers, err := edit(view)
 		if err != nil {
 			return nil, cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
 		}
@@ -123,7 +150,36 @@ func (c *Catalog) Arrange(ctx context.Context, actor string, edit func([]Node) (
 		if err != nil || len(change.Nodes) == 0 {
 			return view, cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
 		}
+		change.LosesAnswers = losesAnswers
 		return c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: change}})
+	})
+}
+
+// MaxReplicas bounds View.Replicas. A leader sends every entry to each of them.
+const MaxReplicas = 9
+
+// RaiseReplicas gives every group, block and answer more replicas. The number never falls,
+// so a write that was confirmed on a majority of the old number has at least that many copies.
+func (c *Catalog) RaiseReplicas(ctx context.Context, actor string, replicas int) (*View, error) {
+	return c.retryConflicts(ctx, func(view *View) (*View, error) {
+		var refusal error
+		switch active := len(view.NodesIn(Active)); {
+		case replicas == view.Replicas:
+		case replicas < view.Replicas || replicas > MaxReplicas:
+			refusal = refuse(CodeInvalid, "the cluster has %d replicas, and that can only be raised, up to %d", view.Replicas, MaxReplicas)
+		case replicas > active:
+			refusal = refuse(CodeTooFewNodes, "%d replicas need as many active nodes, and there are %d: add nodes first", replicas, active)
+		default:
+			raised := *view
+			raised.Replicas = replicas
+			change, err := raised.arrangement(view.Nodes)
+			if err != nil {
+				return nil, err
+			}
+			change.Replicas = uint32(replicas)
+			return c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: change}})
+		}
+		return view, cmp.Or(c.checkNodesAreCurrent(ctx, view), refusal)
 	})
 }
 
@@ -134,7 +190,7 @@ func (c *Catalog) checkNodesAreCurrent(ctx context.Context, view *View) error {
 		return refuse(CodeStale, "this node cannot reach the catalog, and its list of nodes may be old: use another")
 	}
 	if c.View().Arranged != view.Arranged {
-		return refuse(CodeConflict, "the cluster's nodes changed meanwhile: try again")
+		return errNodesChanged
 	}
 	return nil
 }

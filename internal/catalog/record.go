@@ -49,14 +49,35 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		if load.BaseVersion != nil {
 			r.Kind = "append"
 		}
+	case *catalogpb.Entry_UpdateSchema:
+		r.Kind, r.Dataset, r.Schema = "update_schema", change.UpdateSchema.Dataset, change.UpdateSchema.SchemaJson
+	case *catalogpb.Entry_Erase:
+		r.Kind, r.Dataset = "erase", change.Erase.Dataset
+	case *catalogpb.Entry_Retire:
+		r.Kind, r.Dataset, r.To = "retire", change.Retire.Dataset, new(day.Day(change.Retire.LastDay))
+	case *catalogpb.Entry_DeleteDataset:
+		r.Kind, r.Dataset = "delete_dataset", change.DeleteDataset.Dataset
 	case *catalogpb.Entry_UnlockEarly:
 		unlock := change.UnlockEarly
 		r.Kind, r.Dataset, r.From, r.To = "unlock_early", unlock.Dataset, new(day.Day(unlock.FirstDay)), new(day.Day(unlock.LastDay))
 		r.PartsPerMillion = unlock.PartsPerMillion
+	case *catalogpb.Entry_SetRetention:
+		r.Kind, r.AnswerSeconds = "set_retention", &change.SetRetention.AnswerSeconds
 	case *catalogpb.Entry_Arrange:
-		r.Kind, r.Nodes = "arrange", nodeRecords(change.Arrange)
+		r.Kind, r.Nodes, r.Replicas = "arrange", nodeRecords(change.Arrange), int(change.Arrange.Replicas)
+		if change.Arrange.LosesAnswers {
+			r.Losses = []string{"any answers that only the removed node had"}
+		}
+	case *catalogpb.Entry_RestartShard:
+		r.Kind, r.Shard = "restart_shard", &change.RestartShard.Shard
 	case *catalogpb.Entry_RaiseRelease:
 		r.Kind = "raise_release"
+	case *catalogpb.Entry_Settle:
+		r.Kind = "settle"
+	case *catalogpb.Entry_ReportLoss:
+		r.Kind, r.Losses = "report_loss", []string{change.ReportLoss.Loss}
+	case *catalogpb.Entry_AcknowledgeLosses:
+		r.Kind, r.Losses = "acknowledge_losses", change.AcknowledgeLosses.Losses
 	case *catalogpb.Entry_RotateKey:
 		r.Kind = apitypes.KindRotateKey
 		c.describeRotation(&r)
@@ -64,6 +85,24 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		r.Kind, r.Node = "renew_certificate", change.RenewCertificate.Node
 	}
 	return r
+}
+
+// Loaded returns the runs of consecutive days that are loaded.
+func (d *Dataset) Loaded() []apitypes.Span {
+	loaded := []apitypes.Span{}
+	for _, span := range d.spans {
+		loaded = appendRun(loaded, span.Days)
+	}
+	return loaded
+}
+
+// appendRun adds later days to a list of runs.
+func appendRun(runs []apitypes.Span, days day.Range) []apitypes.Span {
+	if last := len(runs) - 1; last >= 0 && runs[last].To+1 == days.First {
+		runs[last].To = days.Last
+		return runs
+	}
+	return append(runs, apitypes.Span{From: days.First, To: days.Last})
 }
 
 // settingsJSON has unstable spacing, which encoding/json removes when it writes a change.

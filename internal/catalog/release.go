@@ -16,8 +16,10 @@ const (
 	// Release020 is version 0.2.0. Nodes of version 0.1.0 cannot connect to it, so a
 	// catalog that records no release has this one.
 	Release020 Release = 2
+	// Release030 is version 0.3.0, to which nodes of version 0.2.0 cannot connect either.
+	Release030 Release = 3
 	// ThisRelease is the running program's.
-	ThisRelease = Release020
+	ThisRelease = Release030
 )
 
 // Allows reports whether every node has the release or a later one. Once true it stays
@@ -34,7 +36,7 @@ func (c *Catalog) RaiseRelease(ctx context.Context, actor string, view *View, re
 
 func (v *View) raiseRelease(change *catalogpb.RaiseRelease) error {
 	if change.BaseVersion != v.Arranged {
-		return refuse(CodeConflict, "the cluster's nodes changed meanwhile: try again")
+		return errNodesChanged
 	}
 	v.Release = max(v.Release, Release(change.Release))
 	return nil

@@ -28,6 +28,10 @@ const (
 	catchUpTimeout  = 10 * time.Second       // for one request by a node that has none
 	announceTimeout = 5 * time.Second
 	hurryAfter      = 2 * time.Millisecond
+	// A node that has no copy to go on with polls sooner, but waits eagerPollShare for each node
+	// of the cluster. Otherwise a large cluster that starts at once asks the group's members so
+	// often that they cannot elect the leader that it is waiting for.
+	eagerPollShare = 5 * time.Millisecond
 	// recentAge is the age up to which a peer is worth polling again.
 	recentAge = 3 * time.Second
 	// strangers is how many random peers are asked when the group's members fail.
@@ -69,7 +73,7 @@ func (c *Catalog) follow() {
 		}
 		interval := pollInterval
 		if c.confirmedAt.Load().IsZero() {
-			interval /= 10
+			interval = min(interval, max(interval/10, time.Duration(len(c.everyone()))*eagerPollShare))
 		}
 		if !c.sleep(interval) {
 			return
@@ -185,7 +189,7 @@ func (c *Catalog) serve(ctx context.Context, from transport.NodeID, payload []by
 		return nil, nil
 	}
 	reply := new(catalogpb.Exchange)
-	if at := *c.confirmedAt.Load(); !at.IsZero() { // read first: the version only grows
+	if at := *c.confirmedAt.Load(); !at.IsZero() && !c.forked.Load() { // read first: the version only grows
 		reply.AgeMillis = new(time.Since(at).Milliseconds())
 	}
 	reply.Version = c.View().Version

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/ledger/budget"
 )
 
 // Roles is a set of the things that a user may do.
@@ -19,11 +20,13 @@ const (
 	Steward
 	Auditor
 	Operator
+	Monitor // may read the metrics and the status, and nothing else
 
+	// AllRoles are those that may read about datasets. An operator can do all that a monitor can.
 	AllRoles = Analyst | Steward | Auditor | Operator
 )
 
-var roleNames = []string{"analyst", "steward", "auditor", "operator"}
+var roleNames = []string{"analyst", "steward", "auditor", "operator", "monitor"}
 
 // ParseRoles reads role names such as "analyst".
 func ParseRoles(names ...string) (Roles, error) {
@@ -72,6 +75,8 @@ type Token struct {
 
 type tokenHash [sha256.Size]byte
 
+func (t Token) isLasting() bool { return t.Expires.IsZero() }
+
 // Expired reports whether the token has run out.
 func (t Token) Expired(now time.Time) bool { return !t.Expires.IsZero() && !now.Before(t.Expires) }
 
@@ -114,8 +119,17 @@ func (v *View) Authenticate(token string, now time.Time) (*User, error) {
 	return nil, ErrRevokedToken
 }
 
+// OwnerOf returns the user who was issued a token, even one that is no longer valid, or nil.
+func (v *View) OwnerOf(token string) *User { return v.indexed(tokenHash(sha256.Sum256([]byte(token)))) }
+
+// SharedTables is the user whose jobs buy shared tables. It has no role or token, and is not among Users.
+var SharedTables = &User{ID: uint32(budget.SharedTables), Name: budget.SharedTablesName}
+
 // User returns the user with this ID, or nil.
 func (v *View) User(id uint32) *User {
+	if id == SharedTables.ID {
+		return SharedTables
+	}
 	if id == 0 || int(id) > len(v.users) {
 		return nil
 	}

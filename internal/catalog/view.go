@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -34,53 +35,89 @@ type View struct {
 	Placement map[replica.GroupID][]transport.NodeID
 	// Arranged is the version at which Nodes or Placement last changed.
 	Arranged uint64
+	// Restarts has the groups that have replaced dead ones, and Restarted the version of the last.
+	Restarts  replica.Restarts
+	Restarted uint64
 	// Release is the oldest among the nodes.
 	Release Release
 	// RemovedNodeHasKey is true from a node's removal until the receipt key is rotated.
 	RemovedNodeHasKey bool
+	// Losses say what is lost for good, until a steward acknowledges them.
+	Losses []string
+	// LostAnswersAcknowledged is when LostAnswers last was. An older answer's loss is no news.
+	LostAnswersAcknowledged time.Time
+	Retention               Retention
 
-	users     []*User
-	userIndex *sync.Map // from a name or a tokenHash to an indexEntry
-	datasets  []*Dataset
-	rotations []rotation
-	renewals  map[transport.NodeID]*catalogpb.RenewCertificate
+	custody []Custody // of Nodes
+	// settledReplicas is Replicas as it was when the answers last settled.
+	settledReplicas int
+
+	restartedAt map[int]uint64 // by shard, the version
+	users       []*User
+	userIndex   *sync.Map // from a name or a tokenHash to an indexEntry
+	datasets    []*Dataset
+	rotations   []rotation
+	renewals    map[transport.NodeID]*catalogpb.RenewCertificate
 }
 
 const maxUserNameBytes = 128
 
-var userName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@+-]*$`)
+// Many scripts write their vowels as marks, which release 0.2.0 refused.
+var (
+	userName    = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._@+-]*$`)
+	userName020 = regexp.MustCompile(`^[\pL\pN][\pL\pN._@+-]*$`)
+)
 
 // Apply returns the View that follows v by one change, or the refusal. It is a
 // pure function of the entries so far, since every replica must agree on it.
 func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	next := *v
 	next.Version++
+	release := max(Release020, Release(entry.Release))
 	var err error
 	switch change := entry.Change.(type) {
 	case *catalogpb.Entry_Found:
-		err = next.found(change.Found)
+		err = next.found(change.Found, release)
 	case *catalogpb.Entry_AddUser:
-		err = next.addUser(change.AddUser)
+		err = next.addUser(change.AddUser, release)
 	case *catalogpb.Entry_AddToken:
-		err = next.addToken(change.AddToken)
+		err = next.addToken(change.AddToken, release)
 	case *catalogpb.Entry_RevokeTokens:
-		err = next.revokeTokens(change.RevokeTokens)
+		err = next.revokeTokens(change.RevokeTokens, release)
 	case *catalogpb.Entry_CreateDataset:
 		err = next.createDataset(change.CreateDataset)
 	case *catalogpb.Entry_Configure:
 		err = next.alterDataset(change.Configure.Dataset, func(d *Dataset) error { return d.configure(next.Version, change.Configure) })
 	case *catalogpb.Entry_CommitLoad:
-		err = next.alterDataset(change.CommitLoad.Dataset, func(d *Dataset) error { return d.commitLoad(next.Version, change.CommitLoad) })
+		err = next.alterDataset(change.CommitLoad.Dataset, func(d *Dataset) error { return d.commitLoad(next.Version, entry.UnixMillis, change.CommitLoad) })
+	case *catalogpb.Entry_UpdateSchema:
+		err = next.alterDataset(change.UpdateSchema.Dataset, func(d *Dataset) error { return d.updateSchema(next.Version, change.UpdateSchema) })
+	case *catalogpb.Entry_Erase:
+		err = next.alterDataset(change.Erase.Dataset, func(d *Dataset) error { return d.erase(next.Version, change.Erase) })
+	case *catalogpb.Entry_Retire:
+		err = next.alterDataset(change.Retire.Dataset, func(d *Dataset) error { return d.retire(next.Version, change.Retire) })
+	case *catalogpb.Entry_DeleteDataset:
+		err = next.alterDataset(change.DeleteDataset.Dataset, func(d *Dataset) error { return d.delete(change.DeleteDataset) })
 	case *catalogpb.Entry_UnlockEarly:
 		err = next.alterDataset(change.UnlockEarly.Dataset, func(d *Dataset) error { return d.unlockEarly(next.Version, change.UnlockEarly) })
+	case *catalogpb.Entry_SetRetention:
+		next.Retention.set(entry.UnixMillis, change.SetRetention)
 	case *catalogpb.Entry_Arrange:
 		err = next.arrange(change.Arrange)
+	case *catalogpb.Entry_RestartShard:
+		err = next.restartShard(entry.UnixMillis, change.RestartShard)
 	case *catalogpb.Entry_RaiseRelease:
 		err = next.raiseRelease(change.RaiseRelease)
 	case *catalogpb.Entry_RotateKey:
 		next.rotateKey(change.RotateKey)
 	case *catalogpb.Entry_RenewCertificate:
 		err = next.renewCertificate(change.RenewCertificate)
+	case *catalogpb.Entry_Settle:
+		err = next.settle(change.Settle)
+	case *catalogpb.Entry_ReportLoss:
+		next.reportLoss(change.ReportLoss)
+	case *catalogpb.Entry_AcknowledgeLosses:
+		next.acknowledgeLosses(change.AcknowledgeLosses)
 	default:
 		panic("catalog: an entry was applied without asking Release.understands")
 	}
@@ -90,25 +127,28 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	return &next, nil
 }
 
-func (v *View) found(change *catalogpb.Found) error {
+func (v *View) found(change *catalogpb.Found, release Release) error {
 	if v.Version != 1 {
 		return refuse(CodeInvalid, "the cluster is already founded")
 	}
 	v.Shards, v.Replicas, v.userIndex = int(change.Shards), int(change.Replicas), new(sync.Map)
-	v.Release = Release020
+	v.Release, v.settledReplicas = release, v.Replicas
 	if err := v.arrange(change.Arrange); err != nil {
 		return err
 	}
-	return v.addUser(change.Admin)
+	return v.addUser(change.Admin, release)
 }
 
-func (v *View) addUser(change *catalogpb.AddUser) error {
-	roles := Roles(change.Roles)
+func (v *View) addUser(change *catalogpb.AddUser, release Release) error {
+	roles, form := Roles(change.Roles), userName
+	if release == Release020 {
+		form = userName020
+	}
 	switch {
-	case len(change.Name) > maxUserNameBytes || !userName.MatchString(change.Name):
+	case len(change.Name) > maxUserNameBytes || !form.MatchString(change.Name):
 		return refuse(CodeInvalid, "a user's name is up to %d bytes of letters, digits and . _ @ + -, and starts with a letter or digit", maxUserNameBytes)
-	case roles == 0 || roles&^AllRoles != 0:
-		return refuse(CodeInvalid, "give the user at least one role: analyst, steward, auditor or operator")
+	case roles == 0 || roles&^(AllRoles|Monitor) != 0:
+		return refuse(CodeInvalid, "give the user at least one role: analyst, steward, auditor, operator or monitor")
 	case v.UserNamed(change.Name) != nil:
 		return refuse(CodeUserExists, "there is already a user named %s: issue them a new token, or choose another name", change.Name)
 	case v.indexed(decodeToken(change.Token).hash) != nil:
@@ -122,7 +162,7 @@ func (v *View) addUser(change *catalogpb.AddUser) error {
 	return nil
 }
 
-func (v *View) addToken(change *catalogpb.AddToken) error {
+func (v *View) addToken(change *catalogpb.AddToken, release Release) error {
 	user := v.UserNamed(change.User)
 	if user == nil {
 		return unknownUser(change.User)
@@ -130,6 +170,9 @@ func (v *View) addToken(change *catalogpb.AddToken) error {
 	tokens := []Token{decodeToken(change.Token)}
 	if v.indexed(tokens[0].hash) != nil {
 		return errTokenTaken
+	}
+	if change.Replace && release > Release020 && !tokens[0].isLasting() && v.hasLastLastingToken(user) {
+		return errLastLastingToken(user)
 	}
 	v.index(tokens[0].hash, user)
 	if change.Replace {
@@ -140,7 +183,7 @@ func (v *View) addToken(change *catalogpb.AddToken) error {
 	return nil
 }
 
-func (v *View) revokeTokens(change *catalogpb.RevokeTokens) error {
+func (v *View) revokeTokens(change *catalogpb.RevokeTokens, release Release) error {
 	user := v.UserNamed(change.User)
 	if user == nil {
 		return unknownUser(change.User)
@@ -149,8 +192,23 @@ func (v *View) revokeTokens(change *catalogpb.RevokeTokens) error {
 	if user.Roles.Has(Operator) && !slices.ContainsFunc(v.users, anotherOperator) {
 		return refuse(CodeLastOperator, "%s is the last operator with a token: add another operator first, or replace the token instead", user.Name)
 	}
+	if release > Release020 && v.hasLastLastingToken(user) {
+		return errLastLastingToken(user)
+	}
 	v.setTokens(user, nil, v.Version)
 	return nil
+}
+
+// hasLastLastingToken reports whether a user is the only operator with a token that never
+// expires. Without one, time alone could leave nobody who may issue another.
+func (v *View) hasLastLastingToken(user *User) bool {
+	lasts := func(u *User) bool { return u.Roles.Has(Operator) && slices.ContainsFunc(u.Tokens, Token.isLasting) }
+	return lasts(user) && !slices.ContainsFunc(v.users, func(other *User) bool { return other != user && lasts(other) })
+}
+
+func errLastLastingToken(user *User) error {
+	return refuse(CodeLastOperator, "%s is the last operator with a token that never expires, and without one the cluster could lock "+
+		"everybody out: first give another operator such a token, or replace this one with another that never expires", user.Name)
 }
 
 func (v *View) setTokens(user *User, tokens []Token, revokedAt uint64) {
@@ -174,7 +232,7 @@ func unknownUser(name string) error {
 }
 
 func (v *View) createDataset(change *catalogpb.CreateDataset) error {
-	dataset := &Dataset{ID: uint32(len(v.datasets) + 1), Schema: new(schema.Schema), HashKey: change.HashKey}
+	dataset := &Dataset{ID: uint32(len(v.datasets) + 1), Schema: new(schema.Schema), HashKey: change.HashKey, created: v.Version}
 	if err := json.Unmarshal(change.SchemaJson, dataset.Schema); err != nil {
 		return refuse(CodeInvalid, "the schema is unreadable: %v", err)
 	}
@@ -184,6 +242,7 @@ func (v *View) createDataset(change *catalogpb.CreateDataset) error {
 	if err := dataset.configure(v.Version, &catalogpb.Configure{Settings: change.Settings}); err != nil {
 		return err
 	}
+	dataset.schemas = []*schema.Schema{dataset.Schema}
 	v.datasets = append(v.datasets, dataset)
 	return nil
 }
@@ -222,7 +281,7 @@ func (d *Dataset) configure(version uint64, change *catalogpb.Configure) error {
 	return nil
 }
 
-func (d *Dataset) commitLoad(version uint64, change *catalogpb.CommitLoad) error {
+func (d *Dataset) commitLoad(version uint64, millis int64, change *catalogpb.CommitLoad) error {
 	days := day.Range{First: day.Day(change.FirstDay), Last: day.Day(change.LastDay)}
 	if days.Len() == 0 {
 		return refuse(CodeInvalid, "a load needs at least one day")
@@ -230,7 +289,16 @@ func (d *Dataset) commitLoad(version uint64, change *catalogpb.CommitLoad) error
 	if current, _ := d.Version(days); change.BaseVersion != nil && current != *change.BaseVersion {
 		return refuse(CodeConflict, "another load of %s finished first, so this one changed nothing: run it again", days)
 	}
-	d.add(Load{Version: version, ID: change.LoadId, Days: days, Appends: change.BaseVersion != nil})
+	if change.AloneSince != nil && d.LoadedSince(*change.AloneSince) {
+		return refuse(CodeConflict, "another load of %s finished first, so this one changed nothing: run it again", d.Schema.Name)
+	}
+	if change.Begun != 0 && max(d.Revised, d.created) > change.Begun {
+		return refuse(CodeConflict, "%s was changed while this load ran, so it loaded nothing: run it again", d.Schema.Name)
+	}
+	if len(change.IdForm) > 0 {
+		d.IDForm = change.IdForm
+	}
+	d.add(Load{Version: version, ID: change.LoadId, Days: days, Appends: change.BaseVersion != nil, Rewrites: change.Rewrites, Millis: millis, revision: d.Schema.Revision})
 	return nil
 }
 

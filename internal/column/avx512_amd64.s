@@ -1,5 +1,6 @@
 #include "go_asm.h"
 #include "textflag.h"
+#include "fetch_amd64.h"
 
 // Each function is defined by its portable twin in kernels.go.
 
@@ -10,6 +11,7 @@
 	F(512, Z8); F(576, Z9); F(640, Z10); F(704, Z11); \
 	F(768, Z12); F(832, Z13); F(896, Z14); F(960, Z15)
 
+#define FETCH(at, Z)       PREFETCHT0 at(DI)
 #define LOAD(at, Z)        VMOVDQU64 at(DI), Z
 #define STORE(at, Z)       VMOVDQU64 Z, at(DI)
 #define XOR(at, Z)         VPXORQ at(DI), Z, Z
@@ -27,17 +29,23 @@
 #define OPERAND_OR_HELD(at, Z)     CHOOSE(0xb8, at, Z)
 #define OPERAND_OR_NOT_HELD(at, Z) CHOOSE(0x8b, at, Z)
 
-// func executeAVX512(code []instruction, operands []*vector)
+// func executeAVX512(code []instruction, operands, ahead []*vector)
 //
 // The held vector never leaves Z0 to Z15.
-TEXT ·executeAVX512(SB), NOSPLIT, $0-48
+TEXT ·executeAVX512(SB), NOSPLIT, $0-72
 	MOVQ code_base+0(FP), SI
 	MOVQ code_len+8(FP), CX
 	MOVQ operands_base+24(FP), DX
+	START_FETCHING(2)
 
 next:
 	DECQ CX
 	JMI  done
+	FETCH_IF_DUE(512, run)
+	FETCH(0, Z0); FETCH(64, Z0); FETCH(128, Z0); FETCH(192, Z0)
+	FETCH(256, Z0); FETCH(320, Z0); FETCH(384, Z0); FETCH(448, Z0)
+
+run:
 	MOVL (SI), AX
 	ADDQ $4, SI
 	MOVL AX, BX
@@ -83,6 +91,7 @@ xor:
 	JMP next
 
 choose:
+	ADDQ R11, R12 // it is two instructions
 	DECQ CX
 	MOVL (SI), AX
 	ADDQ $4, SI
@@ -134,6 +143,13 @@ done:
 	VPADDQ    Z23, S2, S2; \
 	VPADDQ    Z24, S3, S3
 
+#define LOAD_COLUMNS \
+	PREFETCHT0 (DX)(CX*1); \
+	VMOVDQU64  (R10)(CX*1), Z16; \
+	VMOVDQU64  (R11)(CX*1), Z17; \
+	VMOVDQU64  (R12)(CX*1), Z18; \
+	VMOVDQU64  (R13)(CX*1), Z19
+
 // func countPairsAVX512(quads []quad, operands []*vector, chunks int, sums []uint64, ahead []*vector)
 TEXT ·countPairsAVX512(SB), NOSPLIT, $0-104
 	MOVQ quads_base+0(FP), SI
@@ -154,20 +170,35 @@ quad:
 	OPERAND(20, R11)
 	OPERAND(24, R12)
 	OPERAND(28, R13)
-	EACH_CHUNK(LOAD)
 	XORL CX, CX
 	MOVQ AX, DX // with no plane left to fetch, fetch one that is here
 	CMPQ R15, ahead_len+88(FP)
-	JGE  chunk
+	JGE  rows
 	MOVQ ahead_base+80(FP), DX
 	MOVQ (DX)(R15*8), DX
 
+rows:
+	// A sum with no key has one row, and operandLow is 0.
+	CMPL 4(SI), $0
+	JNE  fourRows
+	CMPQ 8(SI), $0
+	JNE  fourRows
+	LOAD(0, Z0); LOAD(64, Z1); LOAD(128, Z2); LOAD(192, Z3)
+
+oneRow:
+	LOAD_COLUMNS
+	COUNT_ROW(AX, Z0, Z1, Z2, Z3)
+	ADDQ $64, CX
+	CMPQ CX, R14
+	JLT  oneRow
+	STORE(0, Z0); STORE(64, Z1); STORE(128, Z2); STORE(192, Z3)
+	JMP  nextQuad
+
+fourRows:
+	EACH_CHUNK(LOAD)
+
 chunk:
-	PREFETCHT0 (DX)(CX*1)
-	VMOVDQU64 (R10)(CX*1), Z16
-	VMOVDQU64 (R11)(CX*1), Z17
-	VMOVDQU64 (R12)(CX*1), Z18
-	VMOVDQU64 (R13)(CX*1), Z19
+	LOAD_COLUMNS
 	COUNT_ROW(AX, Z0, Z1, Z2, Z3)
 	COUNT_ROW(BX, Z4, Z5, Z6, Z7)
 	COUNT_ROW(R8, Z8, Z9, Z10, Z11)
@@ -177,6 +208,8 @@ chunk:
 	JLT       chunk
 
 	EACH_CHUNK(STORE)
+
+nextQuad:
 	INCQ R15
 	ADDQ $quad__size, SI
 	ADDQ $(const_quadWords*8), DI
@@ -201,11 +234,27 @@ GLOBL doublewordOrder<>(SB), RODATA|NOPTR, $16
 
 #define PLANE(at, Z) \
 	MOVQ   at(BX), AX; \
-	VPERMW (AX)(SI*1), Z29, Z
+	VPANDQ (AX)(SI*1), Z28, Z; \
+	VPERMW Z, Z29, Z
 
 #define UNPACK(LOW, HIGH, A, B, L, H) \
 	LOW  B, A, L; \
 	HIGH B, A, H
+
+// INTERLEAVE_PLANES takes Z0 to Z7 to Z8 to Z15, whose quadwords have a byte of each.
+#define INTERLEAVE_PLANES \
+	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Z0, Z1, Z8, Z9); \
+	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Z2, Z3, Z10, Z11); \
+	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Z4, Z5, Z12, Z13); \
+	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Z6, Z7, Z14, Z15); \
+	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Z8, Z10, Z0, Z1); \
+	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Z9, Z11, Z2, Z3); \
+	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Z12, Z14, Z4, Z5); \
+	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Z13, Z15, Z6, Z7); \
+	UNPACK(VPUNPCKLDQ, VPUNPCKHDQ, Z0, Z4, Z8, Z9); \
+	UNPACK(VPUNPCKLDQ, VPUNPCKHDQ, Z1, Z5, Z10, Z11); \
+	UNPACK(VPUNPCKLDQ, VPUNPCKHDQ, Z2, Z6, Z12, Z13); \
+	UNPACK(VPUNPCKLDQ, VPUNPCKHDQ, Z3, Z7, Z14, Z15)
 
 // TRANSPOSE turns each quadword from a byte of 8 planes into a byte of 8 rows.
 #define TRANSPOSE(Z, at) \
@@ -213,11 +262,23 @@ GLOBL doublewordOrder<>(SB), RODATA|NOPTR, $16
 	VPERMD         Z, Z30, Z; \
 	VMOVDQA64      Z, at(R10)
 
-// func decodeAVX512(planes *[32]*vector, laneBytes, firstChunk int, lanes []uint32)
+// JOIN_BYTES makes 64 lanes at DI from their four bytes at R8.
+#define JOIN_BYTES \
+	VMOVDQA64 (R8)(AX*1), Z0; \
+	VMOVDQA64 512(R8)(AX*1), Z1; \
+	VMOVDQA64 1024(R8)(AX*1), Z2; \
+	VMOVDQA64 1536(R8)(AX*1), Z3; \
+	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Z0, Z1, Z4, Z5); \
+	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Z2, Z3, Z6, Z7); \
+	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Z4, Z6, Z0, Z1); \
+	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Z5, Z7, Z2, Z3); \
+	STORE(0, Z0); STORE(64, Z1); STORE(128, Z2); STORE(192, Z3)
+
+// func decodeAVX512(planes *[32]*vector, laneBytes, firstChunk int, lanes []uint32, mask *vector)
 //
 // For each chunk, every 8 planes become one byte of each row on the stack, and
 // then the four bytes of each row are brought together.
-TEXT ·decodeAVX512(SB), 0, $2112-48
+TEXT ·decodeAVX512(SB), 0, $2112-56
 	MOVQ firstChunk+16(FP), SI
 	SHLQ $6, SI
 	MOVQ lanes_base+24(FP), DI
@@ -244,8 +305,10 @@ zero:
 	JMP       zero
 
 chunk:
-	MOVQ planes+0(FP), BX
-	MOVQ R8, R10
+	MOVQ      planes+0(FP), BX
+	MOVQ      R8, R10
+	MOVQ      mask+48(FP), AX
+	VMOVDQU64 (AX)(SI*1), Z28
 
 byte:
 	CMPQ R10, DX
@@ -254,18 +317,7 @@ byte:
 	// The affine instruction takes bit 0 from the last byte, hence the order.
 	PLANE(56, Z0); PLANE(48, Z1); PLANE(40, Z2); PLANE(32, Z3)
 	PLANE(24, Z4); PLANE(16, Z5); PLANE(8, Z6); PLANE(0, Z7)
-	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Z0, Z1, Z8, Z9)
-	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Z2, Z3, Z10, Z11)
-	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Z4, Z5, Z12, Z13)
-	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Z6, Z7, Z14, Z15)
-	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Z8, Z10, Z0, Z1)
-	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Z9, Z11, Z2, Z3)
-	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Z12, Z14, Z4, Z5)
-	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Z13, Z15, Z6, Z7)
-	UNPACK(VPUNPCKLDQ, VPUNPCKHDQ, Z0, Z4, Z8, Z9)
-	UNPACK(VPUNPCKLDQ, VPUNPCKHDQ, Z1, Z5, Z10, Z11)
-	UNPACK(VPUNPCKLDQ, VPUNPCKHDQ, Z2, Z6, Z12, Z13)
-	UNPACK(VPUNPCKLDQ, VPUNPCKHDQ, Z3, Z7, Z14, Z15)
+	INTERLEAVE_PLANES
 	TRANSPOSE(Z8, 0); TRANSPOSE(Z9, 64); TRANSPOSE(Z10, 128); TRANSPOSE(Z11, 192)
 	TRANSPOSE(Z12, 256); TRANSPOSE(Z13, 320); TRANSPOSE(Z14, 384); TRANSPOSE(Z15, 448)
 	ADDQ $64, BX
@@ -276,15 +328,7 @@ join:
 	XORL AX, AX
 
 rows:
-	VMOVDQA64 (R8)(AX*1), Z0
-	VMOVDQA64 512(R8)(AX*1), Z1
-	VMOVDQA64 1024(R8)(AX*1), Z2
-	VMOVDQA64 1536(R8)(AX*1), Z3
-	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Z0, Z1, Z4, Z5)
-	UNPACK(VPUNPCKLBW, VPUNPCKHBW, Z2, Z3, Z6, Z7)
-	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Z4, Z6, Z0, Z1)
-	UNPACK(VPUNPCKLWD, VPUNPCKHWD, Z5, Z7, Z2, Z3)
-	STORE(0, Z0); STORE(64, Z1); STORE(128, Z2); STORE(192, Z3)
+	JOIN_BYTES
 	ADDQ      $256, DI
 	ADDQ      $64, AX
 	CMPQ      AX, $512
@@ -324,8 +368,6 @@ lanes:
 DATA wordEnds<>+0(SB)/8, $0x00ff00bf007f003f
 DATA wordEnds<>+8(SB)/8, $0x01ff01bf017f013f
 GLOBL wordEnds<>(SB), RODATA|NOPTR, $16
-
-#define FETCH(at, Z) PREFETCHT0 at(DI)
 
 // func weighRowsAVX512(planes []*vector, mask *vector, lastRows []uint32, weights []uint64, ahead []*vector)
 TEXT ·weighRowsAVX512(SB), NOSPLIT, $0-104
@@ -397,4 +439,139 @@ vector:
 	JMP  vector
 
 done:
+	RET
+
+#define LOAD_PLANE(at, Z) \
+	MOVQ      at(BX), AX; \
+	VMOVDQU64 (AX)(SI*1), Z
+
+// SWAP is swapBits. Each side keeps its own bits where a mask says, and takes the other's elsewhere.
+#define SWAP(A, B, shift, MASK) \
+	VPSRLQ     $shift, A, Z8; \
+	VPSLLQ     $shift, B, Z9; \
+	VPTERNLOGQ $0xe2, Z9, MASK, A; \
+	VPTERNLOGQ $0xb8, Z8, MASK, B
+
+// MEMBER is as in the AVX2 kernel.
+#define MEMBER(Z) \
+	VPSHUFB  Z, Z10, Z8; \
+	VPXORQ   Z14, Z, Z9; \
+	VPSHUFB  Z9, Z11, Z9; \
+	VPORQ    Z9, Z8, Z8; \
+	VPSRLW   $4, Z, Z; \
+	VPANDQ   Z13, Z, Z; \
+	VPSHUFB  Z, Z12, Z; \
+	VPTESTMB Z, Z8, K1; \
+	VPADDB   Z15, Z15, Z15; \
+	VPSUBB   Z18, Z15, K1, Z15
+
+#define BYTES(value, Z) \
+	MOVL         $value, AX; \
+	VPBROADCASTB AX, Z
+
+// func lookUpPageAVX512(planes *[pageBits]*vector, members *page, rows *vector, ahead []*vector)
+TEXT ·lookUpPageAVX512(SB), NOSPLIT, $0-48
+	MOVQ            planes+0(FP), BX
+	MOVQ            members+8(FP), AX
+	MOVQ            rows+16(FP), DX
+	MOVQ            ahead_base+24(FP), R8
+	VBROADCASTI32X4 (AX), Z10
+	VBROADCASTI32X4 16(AX), Z11
+	MOVQ            $0x8040201008040201, AX
+	VPBROADCASTQ    AX, Z12
+	BYTES(0x0f, Z13); BYTES(0x80, Z14); BYTES(0x33, Z16); BYTES(0x55, Z17); BYTES(0xff, Z18)
+	XORL            SI, SI
+
+chunk:
+	// Each plane ahead is fetched over two chunks.
+	MOVQ SI, AX
+	SHRQ $7, AX
+	CMPQ AX, ahead_len+32(FP)
+	JGE  look
+	MOVQ (R8)(AX*8), DI
+	MOVL SI, AX
+	ANDL $127, AX
+	LEAQ (DI)(AX*8), DI
+	FETCH(0, Z0); FETCH(64, Z0); FETCH(128, Z0); FETCH(192, Z0)
+	FETCH(256, Z0); FETCH(320, Z0); FETCH(384, Z0); FETCH(448, Z0)
+
+look:
+	LOAD_PLANE(0, Z0); LOAD_PLANE(8, Z1); LOAD_PLANE(16, Z2); LOAD_PLANE(24, Z3)
+	LOAD_PLANE(32, Z4); LOAD_PLANE(40, Z5); LOAD_PLANE(48, Z6); LOAD_PLANE(56, Z7)
+	SWAP(Z0, Z4, 4, Z13); SWAP(Z1, Z5, 4, Z13); SWAP(Z2, Z6, 4, Z13); SWAP(Z3, Z7, 4, Z13)
+	SWAP(Z0, Z2, 2, Z16); SWAP(Z1, Z3, 2, Z16); SWAP(Z4, Z6, 2, Z16); SWAP(Z5, Z7, 2, Z16)
+	SWAP(Z0, Z1, 1, Z17); SWAP(Z2, Z3, 1, Z17); SWAP(Z4, Z5, 1, Z17); SWAP(Z6, Z7, 1, Z17)
+	VPXORQ    Z15, Z15, Z15
+	MEMBER(Z7); MEMBER(Z6); MEMBER(Z5); MEMBER(Z4)
+	MEMBER(Z3); MEMBER(Z2); MEMBER(Z1); MEMBER(Z0)
+	VMOVDQU64 Z15, (DX)(SI*1)
+	ADDQ      $64, SI
+	CMPQ      SI, $const_tileBytes
+	JLT       chunk
+	VZEROUPPER
+	RET
+
+#define MASKED(at, Z) \
+	LOAD_PLANE(at, Z); \
+	MOVQ   (maskedPlanes_masks+at)(BX), AX; \
+	VPANDQ (AX)(SI*1), Z, Z
+
+#define PUT_ASIDE(Z, at) \
+	VGF2P8AFFINEQB $0, Z, Z31, Z; \
+	VMOVDQA64      Z, at(R10)
+
+// func dealAVX512(planes *maskedPlanes, firstChunk int, lanes []uint32)
+//
+// It is decodeAVX512 without the shuffles that put the rows in order.
+TEXT ·dealAVX512(SB), 0, $2112-40
+	MOVQ         planes+0(FP), R11
+	MOVQ         firstChunk+8(FP), SI
+	SHLQ         $6, SI
+	MOVQ         lanes_base+16(FP), DI
+	MOVQ         lanes_len+24(FP), CX
+	LEAQ         63(SP), R8
+	ANDQ         $-64, R8
+	MOVQ         $0x8040201008040201, AX
+	VPBROADCASTQ AX, Z31
+	MOVQ         maskedPlanes_laneBytes(R11), DX
+	SHLQ         $9, DX
+	ADDQ         R8, DX // the end of the bytes that have planes
+	LEAQ         2048(R8), R9
+	VPXORQ       Z0, Z0, Z0
+	MOVQ         DX, R10
+
+zero:
+	CMPQ      R10, R9
+	JEQ       chunk
+	VMOVDQA64 Z0, (R10)
+	ADDQ      $64, R10
+	JMP       zero
+
+chunk:
+	MOVQ R11, BX
+	MOVQ R8, R10
+
+byte:
+	MASKED(56, Z0); MASKED(48, Z1); MASKED(40, Z2); MASKED(32, Z3)
+	MASKED(24, Z4); MASKED(16, Z5); MASKED(8, Z6); MASKED(0, Z7)
+	INTERLEAVE_PLANES
+	PUT_ASIDE(Z8, 0); PUT_ASIDE(Z9, 64); PUT_ASIDE(Z10, 128); PUT_ASIDE(Z11, 192)
+	PUT_ASIDE(Z12, 256); PUT_ASIDE(Z13, 320); PUT_ASIDE(Z14, 384); PUT_ASIDE(Z15, 448)
+	ADDQ $64, BX
+	ADDQ $512, R10
+	CMPQ R10, DX
+	JNE  byte
+	XORL AX, AX
+
+rows:
+	JOIN_BYTES
+	ADDQ $256, DI
+	ADDQ $64, AX
+	CMPQ AX, $512
+	JLT  rows
+
+	ADDQ $64, SI
+	SUBQ $const_chunkRows, CX
+	JGT  chunk
+	VZEROUPPER
 	RET

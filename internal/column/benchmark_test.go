@@ -228,7 +228,7 @@ func timeDuckDB(b *testing.B) []float64 {
 
 // BenchmarkWorkloads runs the scans of traces, on as many cores as -cpu says.
 func BenchmarkWorkloads(b *testing.B) {
-	for _, kind := range []string{"mix", "filters", "cells"} {
+	for _, kind := range []string{"mix", "filters", "cells", "shapes", "varied"} {
 		_, jobs, err := workload.Generate(kind, workload.Options{Seed: *benchmarkSeed, Blocks: len(blocks()), Analysts: 100, Rate: 1000, Seconds: 4, Rho: 1e-6})
 		if err != nil {
 			b.Fatal(err)

@@ -18,9 +18,11 @@ const (
 	// by plane; the patients; and for each run of each order, its number of rows
 	// as a varint. A checksum ends it.
 	blockFormatOrders = 4
+	// blockFormatFormer has Rows.Former as words before the checksum.
+	blockFormatFormer = 5
 
 	// NewestBlockFormat is the highest number that Open reads.
-	NewestBlockFormat = blockFormatOrders
+	NewestBlockFormat = blockFormatFormer
 )
 
 const (
@@ -44,6 +46,7 @@ type Block struct {
 	rows     int
 	views    []view // by order
 	patients int    // offset in data
+	former   []byte // Rows.Former as words
 
 	wholeTiles, lastPlaneBytes int
 }
@@ -67,9 +70,6 @@ func layOut(s *schema.Schema, rows int) *Block {
 	for _, o := range orders(s) {
 		b.views = append(b.views, view{Block: b, order: o, columns: make([]placement, len(s.Columns))})
 	}
-	if rows == 0 {
-		return b
-	}
 	// The last tile's planes are whole chunks, which keeps them aligned, or
 	// whole words in a block smaller than a chunk.
 	b.wholeTiles, b.lastPlaneBytes = rows/tileRows, chunkBytes*ceilingDivide(rows%tileRows, chunkRows)
@@ -85,14 +85,15 @@ func layOut(s *schema.Schema, rows int) *Block {
 			}
 		}
 	}
+	if rows == 0 {
+		b.patients = blockHeaderBytes
+	}
 	return b
 }
 
 func ceilingDivide(a, b int) int { return (a + b - 1) / b }
 
 func (b *Block) tiles() int { return ceilingDivide(b.rows, tileRows) }
-
-func (b *Block) rowsIn(tile int) int { return min(tileRows, b.rows-tile*tileRows) }
 
 // planeBytes returns the stored length of a tile's planes.
 func (b *Block) planeBytes(tile int) int {
@@ -104,18 +105,27 @@ func (b *Block) planeBytes(tile int) int {
 
 func (v *view) planeOffset(column, bit, tile int) int {
 	place := v.columns[column]
+	if tile > v.wholeTiles { // it has no rows, and lies at the column's end
+		tile, bit = v.wholeTiles, place.planes
+	}
 	return place.offset + tile*place.planes*tileBytes + bit*v.planeBytes(tile)
 }
 
-// plane returns a tile's plane in place. Its bits past the tile's rows mean nothing.
-func (v *view) plane(column, bit, tile int) *vector {
-	return (*vector)(unsafe.Pointer((*[tileBytes]byte)(v.data[v.planeOffset(column, bit, tile):])))
+// planeRow returns a column's first plane in a tile, and the bytes from each plane to the
+// next. Their bits past the tile's rows mean nothing.
+func (v *view) planeRow(column, tile int) (first unsafe.Pointer, step int) {
+	offset := v.planeOffset(column, 0, tile)
+	if tile <= v.wholeTiles {
+		step = v.planeBytes(tile)
+	}
+	return unsafe.Pointer(&v.data[offset : offset+(v.columns[column].planes-1)*step+tileBytes][0]), step
 }
 
 // planes appends all of a column's planes in a tile.
 func (v *view) planes(list []*vector, column, tile int) []*vector {
+	first, step := v.planeRow(column, tile)
 	for bit := range v.columns[column].planes {
-		list = append(list, v.plane(column, bit, tile))
+		list = append(list, (*vector)(unsafe.Add(first, bit*step)))
 	}
 	return list
 }
@@ -126,7 +136,11 @@ func (b *Block) patientBytes(row int) []byte { return b.data[b.patients+8*row:] 
 // Open verifies a block. The Block refers to data, which must not change, and
 // which scans fastest if it starts at a multiple of 64.
 func Open(s *schema.Schema, data []byte) (*Block, error) {
-	body, err := unseal(data, blockFormatOrders, blockHeaderBytes)
+	format := uint32(blockFormatOrders)
+	if len(data) > 0 && data[0] == blockFormatFormer {
+		format = blockFormatFormer
+	}
+	body, err := unseal(data, format, blockHeaderBytes)
 	if err != nil {
 		return nil, fmt.Errorf("open block: %w", err)
 	}
@@ -139,22 +153,45 @@ func Open(s *schema.Schema, data []byte) (*Block, error) {
 	r := reader{rest: body}
 	r.words(uint64(b.patients/8 + b.rows))
 	for i := range b.views {
-		if rows > 0 {
-			b.views[i].readRuns(&r)
-		}
+		b.views[i].readRuns(&r)
+	}
+	if format == blockFormatFormer {
+		b.former = r.words(uint64(len(r.rest) / 8))
 	}
 	if r.failed || len(r.rest) > 0 {
 		return nil, errMisfit
 	}
-	if b.data = body; rows > 0 && len(body) < b.patients+tileBytes {
-		b.data = make([]byte, b.patients+tileBytes)
-		copy(b.data, body)
+	b.data = body
+	if b.rows < chunkRows {
+		b.widen()
 	}
 	return b, nil
 }
 
+// widen copies a small block, and gives each plane a whole chunk. Gates are slower on planes that
+// straddle cache lines, so a long filter's time would show whether the block has 448 rows or 449.
+func (b *Block) widen() {
+	stored, storedPlaneBytes := b.data, b.lastPlaneBytes
+	planes := 0
+	for _, v := range b.views {
+		for c := range v.columns {
+			v.columns[c].offset = planes * chunkBytes
+			planes += v.columns[c].planes
+		}
+	}
+	b.data, b.lastPlaneBytes = resident[byte](planes*chunkBytes+max(tileBytes, 8*b.rows)), chunkBytes
+	for plane := range planes * min(1, b.rows) {
+		copy(b.data[plane*chunkBytes:], stored[chunkBytes+plane*storedPlaneBytes:][:storedPlaneBytes])
+	}
+	copy(b.data[planes*chunkBytes:], stored[b.patients:][:8*b.rows])
+	b.patients = planes * chunkBytes
+}
+
 func (v *view) readRuns(r *reader) {
 	v.runStarts = make([]uint32, v.runs()+1)
+	if v.rows == 0 {
+		return
+	}
 	left := uint64(v.rows)
 	for run := range v.runs() {
 		length := r.varint()
@@ -186,7 +223,7 @@ func (b *Block) Rows() Rows {
 			continue
 		}
 		for tile := range b.tiles() {
-			fastest.decode(v.planes(nil, c, tile), 0, codes[tile*tileRows:min(len(codes), (tile+1)*tileRows)])
+			fastest.decode(v.planes(nil, c, tile), &constants[operandHigh], 0, codes[tile*tileRows:min(len(codes), (tile+1)*tileRows)])
 		}
 	}
 	return rows

@@ -33,16 +33,16 @@ func TestBuildRefusesRowsThatBreakTheSchema(t *testing.T) {
 	s := tableOf(10)
 	s.Unit.RowsPerDay = 2
 	for want, rows := range map[string]Rows{
-		"outside its declared values": {[]uint64{1}, [][]uint32{{11}}},
-		"more than the 2 rows":        {[]uint64{0, 1, 0, 0}, [][]uint32{{1, 2, 3, 4}}},
-		"2 codes for 1 rows":          {[]uint64{1}, [][]uint32{{1, 2}}},
-		"have 0 columns":              {[]uint64{1}, nil},
+		"outside its declared values": {Patients: []uint64{1}, Codes: [][]uint32{{11}}},
+		"more than the 2 rows":        {Patients: []uint64{0, 1, 0, 0}, Codes: [][]uint32{{1, 2, 3, 4}}},
+		"2 codes for 1 rows":          {Patients: []uint64{1}, Codes: [][]uint32{{1, 2}}},
+		"have 0 columns":              {Patients: []uint64{1}, Codes: nil},
 	} {
 		if _, err := Build(s, rows); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
-	if _, err := Build(s, Rows{[]uint64{0, 1, 0, 1}, [][]uint32{{10, 0, 9, 10}}}); err != nil {
+	if _, err := Build(s, Rows{Patients: []uint64{0, 1, 0, 1}, Codes: [][]uint32{{10, 0, 9, 10}}}); err != nil {
 		t.Errorf("rows at the limits: %v", err)
 	}
 }

@@ -23,6 +23,24 @@ func (d domains) null(column int) uint32 {
 	return d.schema.Columns[column].Null()
 }
 
+// Checked is a scan that has a meaning and is within the limits. That is enough to hold, merge
+// and decode its results, and only adding rows takes a Program. It is safe for concurrent use.
+type Checked struct {
+	domains
+	scan   *Scan
+	groups int
+	reads  []bool // by column
+}
+
+// Check checks a scan, which must not change afterwards.
+func Check(s *schema.Schema, scan *Scan) (*Checked, error) {
+	c := checker{domains{s, scan.Days.Len()}, map[*Filter]int{}, make([]bool, len(s.Columns))}
+	if err := c.scan(scan); err != nil {
+		return nil, fmt.Errorf("compile scan: %w", err)
+	}
+	return &Checked{c.domains, scan, scan.Groups(), c.reads}, nil
+}
+
 // checker refuses a Scan that has no meaning or is past a limit.
 type checker struct {
 	domains
@@ -56,16 +74,17 @@ func (c *checker) scan(s *Scan) error {
 		if err := c.measure(m); err != nil {
 			return err
 		}
-		if m.buckets() > (MaxCells-cells)/groups {
+		if m.BucketCount() > (MaxCells-cells)/groups {
 			return errCells
 		}
-		cells += groups * m.buckets()
+		cells += groups * m.BucketCount()
 	}
 	return nil
 }
 
-func (m *Measure) buckets() int {
-	if m.Kind == Histogram {
+// BucketCount returns the number of cells that the measure has for each group.
+func (m *Measure) BucketCount() int {
+	if m.Buckets != nil {
 		return m.Buckets.Groups
 	}
 	return 1
@@ -75,8 +94,16 @@ func (c *checker) measure(m *Measure) error {
 	if err := c.optionalFilter(m.Where); err != nil {
 		return err
 	}
+	if m.Buckets != nil {
+		if err := c.key(m.Buckets); err != nil {
+			return err
+		}
+	}
 	switch m.Kind {
 	case Count, Distinct:
+		if m.Buckets != nil {
+			return errors.New("a count has buckets")
+		}
 		return nil
 	case Sum, SumOfSquares:
 		if m.Column == DayColumn {
@@ -87,7 +114,7 @@ func (c *checker) measure(m *Measure) error {
 		if m.Buckets == nil {
 			return errors.New("a histogram has no buckets")
 		}
-		return c.key(m.Buckets)
+		return nil
 	}
 	return fmt.Errorf("unknown kind of measure %d", m.Kind)
 }

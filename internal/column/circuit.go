@@ -47,11 +47,6 @@ type circuit struct {
 	tooLarge bool
 }
 
-func newCircuit() circuit {
-	const usualNodes = 128
-	return circuit{nodes: make([]node, 1, usualNodes), gates: make(map[uint64]wire, usualNodes)}
-}
-
 func (c *circuit) newNode(n node) wire {
 	if len(c.nodes) == maxNodes {
 		c.tooLarge = true

@@ -1,6 +1,10 @@
 package column
 
-import "time"
+import (
+	"time"
+
+	"ration/internal/schema"
+)
 
 // These estimates follow from a scan alone. They are on the high side of what the
 // benchmarks show for one core without AVX-512.
@@ -22,6 +26,8 @@ type Cost struct {
 	Cells   int // in its result
 	Spans   int // in its filters and keys
 	Compile time.Duration
+	// WorkerBytes bounds Program.WorkerBytes.
+	WorkerBytes int64
 
 	rowPicoseconds int64
 }
@@ -36,7 +42,7 @@ func (c Cost) Time(rows int64) time.Duration {
 func (c Cost) PartialBytes() int64 { return int64(c.Cells) * wholeCellBytes }
 
 // Cost estimates a scan's cost. It visits a shared filter each time that it is used.
-func (s *Scan) Cost() Cost {
+func (s *Scan) Cost(table *schema.Schema) Cost {
 	var c Cost
 	common, groups := c.addFilter(s.Where), s.Groups()
 	for i := range s.Keys {
@@ -45,22 +51,43 @@ func (s *Scan) Cost() Cost {
 	c.rowPicoseconds = common
 	for i := range s.Measures {
 		m := &s.Measures[i]
-		cells, passes := groups*m.buckets(), 1
+		cells, passes := groups*m.BucketCount(), 1
 		c.Cells += cells
 		c.rowPicoseconds += c.addFilter(m.Where)
 		switch m.Kind {
 		case Distinct:
 			c.rowPicoseconds += common + patientPicoseconds // it is scanned by itself
-		case Histogram:
-			c.rowPicoseconds += c.addKey(m.Buckets)
 		case Sum, SumOfSquares:
 			passes = passesPerSum
-		case Count:
+		case Count, Histogram:
+		}
+		if m.Buckets != nil {
+			c.rowPicoseconds += c.addKey(m.Buckets)
 		}
 		c.rowPicoseconds += int64(min(cells*passes*groupPicoseconds, mostMeasurePicoseconds))
 	}
 	c.Compile = time.Duration(c.Spans*spanNanoseconds + len(s.Measures)*measureNanoseconds + c.Cells*cellNanoseconds)
+	c.WorkerBytes = domains{table, s.Days.Len()}.mostWorkerBytes(s, c.Spans)
 	return c
+}
+
+// vectorsPerMeasure bounds the working memory of a measure that has no table. A table's
+// slots and values take up to 64 vectors too.
+func vectorsPerMeasure(measures int) int { return max(64, 512/measures) }
+
+func (d domains) mostWorkerBytes(s *Scan, spans int) int64 {
+	// A span can keep a vector for each bit of its column alive, but few do.
+	const vectorsPerSpan = 4
+	words := leastWorkerWords + spans*vectorsPerSpan*tileWords
+	for i := range s.Measures {
+		slots := d.mostSlots(s, &s.Measures[i])
+		table := max(slots, tableCopies*min(slots, mostCopiedSlots))
+		if s.Measures[i].Kind == SumOfSquares {
+			table *= 2
+		}
+		words += table + vectorsPerMeasure(len(s.Measures))*tileWords
+	}
+	return 8 * int64(words)
 }
 
 // addFilter counts a filter's spans, and returns its picoseconds for each row.

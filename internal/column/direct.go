@@ -21,12 +21,14 @@ func (c *compiler) newDirect(t *tally, s slots) counter {
 	return d
 }
 
-func (d *directCounter) size() counterSize { return counterSize{0, math.MaxInt} }
+func (d *directCounter) size() counterSize { return counterSize{0, math.MaxInt / 2} }
 
 func (d *directCounter) add(w *worker, t *totals) {
-	w.decodeSteps(d.slots, d.values, func(firstRow int, lanes, values []uint32) {
+	w.decodeSteps(d.slots, operandHigh, func(firstRow int, lanes []uint32) {
 		w.kernels.prefetch(w.takeAhead(stepRows / fetchRows))
+		lanes = lanes[:w.rowsOf(firstRow, lanes)]
 		if t.patients == nil {
+			values := w.decodeBeside(d.values, operandHigh, firstRow)
 			for i, lane := range lanes {
 				if cell, value := d.cells[lane>>1], uint64(values[i]); cell != noCell {
 					t.creditAll(cell, uint64(lane&1), value, value*value)
@@ -40,7 +42,7 @@ func (d *directCounter) add(w *worker, t *totals) {
 			cell := cells[lane>>1]
 			lanes[i] = ((uint32(cell)+offset)<<1 | lane&1) &^ uint32(cell>>31)
 		}
-		t.patients.add(w.block.patientBytes(w.tile*tileRows+firstRow), lanes)
+		t.patients.add(w.block.patientBytes(min(w.tile*tileRows+firstRow, w.block.rows)), lanes)
 	})
 }
 

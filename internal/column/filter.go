@@ -3,6 +3,7 @@ package column
 import (
 	"math/bits"
 	"slices"
+	"sort"
 )
 
 // codes returns a column's planes.
@@ -25,10 +26,32 @@ func (c *compiler) in(column int, spans ...Span) wire {
 	switch {
 	case column == c.sorting.runColumn:
 		return c.input(input{kind: inputRuns, column: column, spans: spans})
-	case c.looksUp(column, spans):
+	case c.looksUp(column, len(spans)):
 		return c.input(input{kind: inputLookup, column: column, members: newLookup(spans, c.null(column))})
 	}
-	return c.within(c.codes(column), 0, c.null(column), spans)
+	return c.within(column, c.codes(column), 0, spans)
+}
+
+// within tests whether first+n lies in one of the spans, by a decision diagram
+// on n, which is a column's low bits. It may answer either way past the code of NULL.
+func (c *compiler) within(column int, n number, first uint32, spans []Span) wire {
+	largest := c.null(column)
+	spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].Last >= first }):]
+	last := uint32(min(uint64(largest), uint64(first)+1<<len(n)-1))
+	switch {
+	case len(spans) == 0 || spans[0].First > last:
+		return low
+	case spans[0].First <= first && last <= spans[0].Last:
+		return high
+	case len(n) <= pageBits && c.suitsPage(column, spans, last):
+		return c.input(input{kind: inputPage, column: column, bit: len(n), page: newPage(spans, first, last)})
+	}
+	top := len(n) - 1
+	lower, middle := c.within(column, n[:top], first, spans), first+1<<top
+	if middle > largest {
+		return lower
+	}
+	return c.choose(n[top], c.within(column, n[:top], middle, spans), lower)
 }
 
 // declared passes the rows in which a column is not NULL.

@@ -1,36 +1,54 @@
 package column
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
 // kernels are the inner loops of a scan. None branches on the rows. Each has a
 // portable form here, which defines it, and may have faster twins.
 //
 // One core reads memory about as fast as it counts, so the two must overlap.
 // Hence the kernels that count take planes that will be needed next, and may
-// fetch them as they go: one plane for each quad, last row or fetchRows lanes.
+// fetch them as they go: one plane for each gate, quad, last row or fetchRows lanes.
 // Asking for them all at once would stall the core until most had arrived.
 type kernels struct {
-	// execute runs instructions on a tile.
-	execute func(code []instruction, operands []*vector)
+	// execute runs instructions on a tile. There are two or more for each plane ahead.
+	execute func(code []instruction, operands, ahead []*vector)
 
 	// countPairs adds to sums, for each quad, the number of rows that are set
 	// in both a[i] and b[j]. That number is spread over the pairWords words
 	// from (4*i+j)*pairWords on. It reads at least one chunk.
 	countPairs func(quads []quad, operands []*vector, chunks int, sums []uint64, ahead []*vector)
 
-	// decode turns up to 32 planes into a number for each row, from a chunk on.
-	// The lanes hold at least one chunk, and only whole chunks.
-	decode func(planes []*vector, firstChunk int, lanes []uint32)
+	// decode turns up to 32 planes into a number for each row, from a chunk on. It is 0
+	// outside the mask. The lanes hold at least one chunk, and only whole chunks.
+	decode func(planes []*vector, mask *vector, firstChunk int, lanes []uint32)
+
+	// deal is decode for planes that are each cleared outside a mask of their own. The rows
+	// of a chunk may come out in any order, as long as it is always the same.
+	deal func(planes *maskedPlanes, firstChunk int, lanes []uint32)
 
 	// lookUp sets a bit of rows for each lane, to the bit of members that the lane
 	// names. The lanes are whole chunks.
 	lookUp func(members []uint64, lanes []uint32, rows []uint64)
+
+	// lookUpPage sets the rows whose 8 planes spell a member. It fetches up to pageFetches planes.
+	lookUpPage func(planes *[pageBits]*vector, members *page, rows *vector, ahead []*vector)
+
+	// sumLanes returns the sum of some lanes and of their squares, which must not overflow.
+	// It may read, and ignore, 8 lanes past the end.
+	sumLanes func(lanes []uint32) (sum, squares uint64)
+
+	// sumNarrowLanes is sumLanes for up to stepRows lanes of up to narrowLaneBits.
+	sumNarrowLanes func(lanes []uint32) (sum, squares uint64)
 
 	// weighRows sets each weight to the sum of the planes' number over the rows
 	// in mask, from the start of a chunk up to the matching one of lastRows.
 	weighRows func(planes []*vector, mask *vector, lastRows []uint32, weights []uint64, ahead []*vector)
 
 	// scatterCounts adds each lane's lowest bit to the slot that its other bits name.
+	// Like the other scatters, it takes a multiple of fetchRows lanes.
 	scatterCounts func(table, lanes []uint32, p *packing, ahead []*vector)
 
 	// scatterSums adds each value's code and count to its slot's word.
@@ -48,7 +66,14 @@ type kernels struct {
 // costs are measured nanoseconds for a tile. They only choose
 // between plans, so a wrong one loses time and nothing else.
 type costs struct {
-	gate, quad, runs, runPlane, scatterCounts, scatterSums, scatterMoments int
+	gate, quad, quadRow, runs, runPlane, scatterCounts, scatterSums, scatterMoments int
+	page, laneByte                                                                  int // a lookup in a page; decoding and adding up a byte of each row
+}
+
+// maskedPlanes has constant zeros after its planes, up to a whole number of bytes.
+type maskedPlanes struct {
+	planes, masks [32]*vector
+	laneBytes     int
 }
 
 // quad names the operands of 16 pairs.
@@ -60,6 +85,8 @@ const (
 	pairWords = chunkBytes / 8
 	quadWords = 16 * pairWords
 	fetchRows = 128
+	// An eighth of a step's squares must fit 32 bits.
+	narrowLaneBits = 12
 )
 
 // packing describes the lanes and the table of a scatter.
@@ -87,8 +114,22 @@ var portable = kernels{
 	execute:    execute,
 	countPairs: countPairs,
 	decode:     decode,
+	deal:       deal,
 	lookUp:     lookUp,
 	weighRows:  weighRows,
+	lookUpPage: func(planes *[pageBits]*vector, members *page, rows *vector, _ []*vector) {
+		var lanes [chunkRows]uint32
+		clear(rows[:])
+		for chunk := range tileChunks {
+			decode(planes[:], &constants[operandHigh], chunk, lanes[:])
+			for i, code := range lanes {
+				at, bit := pagePlace(code)
+				rows[(chunk*chunkRows+i)/64] |= uint64(members[at]>>bit&1) << (i % 64)
+			}
+		}
+	},
+	sumLanes:       sumLanes,
+	sumNarrowLanes: sumLanes,
 	scatterCounts: func(table, lanes []uint32, p *packing, _ []*vector) {
 		for i, lane := range lanes {
 			table[p.copyStart(i)+uint(lane>>1)] += lane & 1
@@ -109,13 +150,13 @@ var portable = kernels{
 		}
 	},
 	prefetch: func([]*vector) {},
-	costs:    costs{gate: 85, quad: 1200, runs: 900, runPlane: 500, scatterCounts: 14000, scatterSums: 27000, scatterMoments: 31000},
+	costs:    costs{gate: 85, quad: 100, quadRow: 275, runs: 900, runPlane: 500, scatterCounts: 14000, scatterSums: 27000, scatterMoments: 31000, page: 20000, laneByte: 7000},
 }
 
 // fastest is the best that this processor can run.
 var fastest = availableKernels()[0]
 
-func execute(code []instruction, operands []*vector) {
+func execute(code []instruction, operands, _ []*vector) {
 	var held vector
 	for at := 0; at < len(code); at++ {
 		in := code[at]
@@ -154,6 +195,10 @@ func countPairs(quads []quad, operands []*vector, chunks int, sums []uint64, _ [
 	for _, q := range quads {
 		b0, b1, b2, b3 := operands[q.b[0]], operands[q.b[1]], operands[q.b[2]], operands[q.b[3]]
 		for _, a := range q.a {
+			if a == operandLow {
+				sums = sums[4*pairWords:]
+				continue
+			}
 			var n0, n1, n2, n3 int
 			for w, word := range operands[a][:chunks*chunkBytes/8] {
 				n0 += bits.OnesCount64(word & b0[w])
@@ -179,14 +224,23 @@ func lookUp(members []uint64, lanes []uint32, rows []uint64) {
 	}
 }
 
+func sumLanes(lanes []uint32) (sum, squares uint64) {
+	for _, lane := range lanes {
+		sum, squares = sum+uint64(lane), squares+uint64(lane)*uint64(lane)
+	}
+	return sum, squares
+}
+
 func weighRows(planes []*vector, mask *vector, lastRows []uint32, weights []uint64, _ []*vector) {
 	for i, last := range lastRows {
-		first, lastWord, weight := last/chunkRows*(chunkBytes/8), last/64, uint64(0)
+		first, weight := last/chunkRows*(chunkBytes/8), uint64(0)
 		rows := [chunkBytes / 8]uint64(mask[first:])
-		rows[lastWord-first] &= 2<<(last%64) - 1
+		for w := range rows {
+			rows[w] &= math.MaxUint64 >> max(0, 64*w+63-int(last%chunkRows))
+		}
 		for bit, plane := range planes {
 			count := 0
-			for w, word := range plane[first : lastWord+1] {
+			for w, word := range (*[chunkBytes / 8]uint64)(plane[first:]) {
 				count += bits.OnesCount64(word & rows[w])
 			}
 			weight += uint64(count) << bit
@@ -195,17 +249,31 @@ func weighRows(planes []*vector, mask *vector, lastRows []uint32, weights []uint
 	}
 }
 
-func decode(planes []*vector, firstChunk int, lanes []uint32) {
+func decode(planes []*vector, mask *vector, firstChunk int, lanes []uint32) {
 	for w := firstChunk * chunkBytes / 8; len(lanes) > 0; w, lanes = w+1, lanes[64:] {
 		var matrix bitMatrix
 		for bit, plane := range planes {
-			matrix[bit] = plane[w]
+			matrix[bit] = plane[w] & mask[w]
 		}
-		matrix.transpose()
-		rows := (*[64]uint32)(lanes)
-		for i, word := range &matrix {
-			rows[i], rows[i+32] = uint32(word), uint32(word>>32)
+		matrix.putLanes(lanes)
+	}
+}
+
+func deal(p *maskedPlanes, firstChunk int, lanes []uint32) {
+	for w := firstChunk * chunkBytes / 8; len(lanes) > 0; w, lanes = w+1, lanes[64:] {
+		var matrix bitMatrix
+		for bit, plane := range p.planes[:8*p.laneBytes] {
+			matrix[bit] = plane[w] & p.masks[bit][w]
 		}
+		matrix.putLanes(lanes)
+	}
+}
+
+func (m *bitMatrix) putLanes(lanes []uint32) {
+	m.transpose()
+	rows := (*[64]uint32)(lanes)
+	for i, word := range m {
+		rows[i], rows[i+32] = uint32(word), uint32(word>>32)
 	}
 }
 

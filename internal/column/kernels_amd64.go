@@ -19,33 +19,41 @@ func availableKernels() []*kernels {
 var avx512 = kernels{
 	execute:    executeAVX512,
 	countPairs: countPairsAVX512,
-	decode: func(planes []*vector, firstChunk int, lanes []uint32) {
+	decode: func(planes []*vector, mask *vector, firstChunk int, lanes []uint32) {
 		var padded [32]*vector
-		decodeAVX512(&padded, padToBytes(&padded, planes), firstChunk, lanes)
+		decodeAVX512(&padded, padToBytes(&padded, planes), firstChunk, lanes, mask)
 	},
+	deal:           dealAVX512,
 	lookUp:         lookUpAVX512,
 	weighRows:      weighRowsAVX512,
+	lookUpPage:     lookUpPageAVX512,
+	sumLanes:       sumLanesAVX2,
+	sumNarrowLanes: sumNarrowLanesAVX2,
 	scatterCounts:  scatterCountsBMI2,
 	scatterSums:    scatterSumsBMI2,
-	scatterMoments: scatterMomentsBMI2,
+	scatterMoments: scatterMomentsAVX2,
 	prefetch:       prefetchSSE,
-	costs:          costs{gate: 14, quad: 68, runs: 400, runPlane: 100, scatterCounts: 3200, scatterSums: 5000, scatterMoments: 7800},
+	costs:          costs{gate: 14, quad: 68, runs: 400, runPlane: 100, scatterCounts: 3200, scatterSums: 5000, scatterMoments: 6300, page: 250, laneByte: 450},
 }
 
 var avx2 = kernels{
 	execute:    executeAVX2,
 	countPairs: countPairsAVX2,
-	decode: func(planes []*vector, firstChunk int, lanes []uint32) {
+	decode: func(planes []*vector, mask *vector, firstChunk int, lanes []uint32) {
 		var padded [32]*vector
-		decodeAVX2(&padded, padToBytes(&padded, planes), firstChunk, lanes)
+		decodeAVX2(&padded, padToBytes(&padded, planes), firstChunk, lanes, mask)
 	},
+	deal:           dealAVX2,
 	lookUp:         lookUp,
 	weighRows:      weighRowsAVX2,
+	lookUpPage:     lookUpPageAVX2,
+	sumLanes:       sumLanesAVX2,
+	sumNarrowLanes: sumNarrowLanesAVX2,
 	scatterCounts:  scatterCountsBMI2,
 	scatterSums:    scatterSumsBMI2,
-	scatterMoments: scatterMomentsBMI2,
+	scatterMoments: scatterMomentsAVX2,
 	prefetch:       prefetchSSE,
-	costs:          costs{gate: 28, quad: 350, runs: 550, runPlane: 200, scatterCounts: 3900, scatterSums: 6500, scatterMoments: 9300},
+	costs:          costs{gate: 28, quad: 20, quadRow: 85, runs: 550, runPlane: 200, scatterCounts: 3900, scatterSums: 6500, scatterMoments: 7800, page: 500, laneByte: 650},
 }
 
 // padToBytes copies planes, adds zeros up to a multiple of 8, and returns that multiple.
@@ -57,25 +65,43 @@ func padToBytes(padded *[32]*vector, planes []*vector) int {
 }
 
 //go:noescape
-func executeAVX2(code []instruction, operands []*vector)
+func executeAVX2(code []instruction, operands, ahead []*vector)
 
 //go:noescape
 func countPairsAVX2(quads []quad, operands []*vector, chunks int, sums []uint64, ahead []*vector)
 
 //go:noescape
-func decodeAVX2(planes *[32]*vector, laneBytes, firstChunk int, lanes []uint32)
+func decodeAVX2(planes *[32]*vector, laneBytes, firstChunk int, lanes []uint32, mask *vector)
 
 //go:noescape
 func weighRowsAVX2(planes []*vector, mask *vector, lastRows []uint32, weights []uint64, ahead []*vector)
 
 //go:noescape
-func executeAVX512(code []instruction, operands []*vector)
+func lookUpPageAVX2(planes *[pageBits]*vector, members *page, rows *vector, ahead []*vector)
+
+//go:noescape
+func sumLanesAVX2(lanes []uint32) (sum, squares uint64)
+
+//go:noescape
+func sumNarrowLanesAVX2(lanes []uint32) (sum, squares uint64)
+
+//go:noescape
+func lookUpPageAVX512(planes *[pageBits]*vector, members *page, rows *vector, ahead []*vector)
+
+//go:noescape
+func dealAVX2(planes *maskedPlanes, firstChunk int, lanes []uint32)
+
+//go:noescape
+func dealAVX512(planes *maskedPlanes, firstChunk int, lanes []uint32)
+
+//go:noescape
+func executeAVX512(code []instruction, operands, ahead []*vector)
 
 //go:noescape
 func countPairsAVX512(quads []quad, operands []*vector, chunks int, sums []uint64, ahead []*vector)
 
 //go:noescape
-func decodeAVX512(planes *[32]*vector, laneBytes, firstChunk int, lanes []uint32)
+func decodeAVX512(planes *[32]*vector, laneBytes, firstChunk int, lanes []uint32, mask *vector)
 
 //go:noescape
 func lookUpAVX512(members []uint64, lanes []uint32, rows []uint64)
@@ -90,7 +116,7 @@ func scatterCountsBMI2(table, lanes []uint32, p *packing, ahead []*vector)
 func scatterSumsBMI2(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
 
 //go:noescape
-func scatterMomentsBMI2(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
+func scatterMomentsAVX2(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
 
 //go:noescape
 func prefetchSSE(vectors []*vector)

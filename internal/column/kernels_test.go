@@ -61,7 +61,7 @@ func TestExecute(t *testing.T) {
 				}
 			}
 		}
-		k.execute(code, operands)
+		k.execute(code, operands, operands[:random.IntN(6)])
 		return slices.EqualFunc(operands, want, func(a *vector, b vector) bool { return *a == b })
 	})
 }
@@ -73,6 +73,7 @@ func TestCountPairs(t *testing.T) {
 			for i := range 4 {
 				quads[q].a[i], quads[q].b[i] = operand(random.IntN(5)), operand(random.IntN(5))
 			}
+			clear(quads[q].a[1+random.IntN(4):])
 		}
 		sums := slices.Repeat([]uint64{1}, len(quads)*quadWords)
 		k.countPairs(quads, operands, chunks, sums, operands[:random.IntN(5)])
@@ -95,12 +96,13 @@ func TestCountPairs(t *testing.T) {
 func TestDecode(t *testing.T) {
 	eachKernel(t, func(k *kernels, random *rand.Rand) bool {
 		planes, first := randomVectors(random, 34)[2:][:random.IntN(33)], random.IntN(tileChunks)
+		mask := randomVectors(random, 4)[1+random.IntN(3)]
 		want := make([]uint32, chunkRows*(1+random.IntN(tileChunks-first))+1)
 		for row := range want[1:] {
-			want[row] = uint32(numberAt(planes, first*chunkRows+row))
+			want[row] = uint32(numberAt(planes, first*chunkRows+row) * mask.bit(first*chunkRows+row))
 		}
 		lanes := append(slices.Repeat([]uint32{7}, len(want)-1), 0)
-		k.decode(planes, first, lanes[:len(lanes)-1])
+		k.decode(planes, mask, first, lanes[:len(lanes)-1])
 		return slices.Equal(lanes, want)
 	})
 }
@@ -128,7 +130,7 @@ func TestScatters(t *testing.T) {
 		var lanes, slots, values []uint32
 		var wantCounts [stride]uint32
 		var wantSums, wantMoments [stride]uint64
-		for range random.IntN(700) {
+		for range fetchRows * random.IntN(6) {
 			slot, value := random.Uint32N(slotCount), random.Uint32()
 			code, counted := uint64(value)%(1<<p.codeBits), value>>p.codeBits&1
 			lanes, values = append(lanes, 2*slot+counted), append(values, value)
@@ -149,5 +151,63 @@ func TestScatters(t *testing.T) {
 			addEntries(moments[:stride], moments[at:])
 		}
 		return [stride]uint32(counts[:]) == wantCounts && [stride]uint64(sums[:]) == wantSums && [stride]uint64(moments[:]) == wantMoments
+	})
+}
+
+func TestLookUpPage(t *testing.T) {
+	eachKernel(t, func(k *kernels, random *rand.Rand) bool {
+		planes, first := randomVectors(random, 2+pageBits)[2:], random.Uint32N(200)
+		span := Span{first, first + random.Uint32N(56)}
+		var rows vector
+		k.lookUpPage((*[pageBits]*vector)(planes), newPage([]Span{span, {256, 300}}, 0, 255), &rows, planes[:random.IntN(9)])
+		for row := range tileRows {
+			if code := uint32(numberAt(planes, row)); (rows.bit(row) == 1) != (span.First <= code && code <= span.Last) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestSumLanes(t *testing.T) {
+	eachKernel(t, func(k *kernels, random *rand.Rand) bool {
+		lanes := make([]uint32, 8+random.IntN(1+random.IntN(stepRows)))
+		sumLanes, limit := k.sumLanes, uint32(1<<24)
+		if random.IntN(2) == 0 {
+			sumLanes, limit = k.sumNarrowLanes, 1<<narrowLaneBits
+		}
+		spread := limit
+		if random.IntN(4) == 0 { // the fullest
+			lanes, spread = make([]uint32, 8+stepRows), 1
+		}
+		for i := range lanes {
+			lanes[i] = limit - 1 - random.Uint32N(spread)
+		}
+		sum, squares := sumLanes(lanes[:len(lanes)-8])
+		for _, lane := range lanes[:len(lanes)-8] {
+			sum, squares = sum-uint64(lane), squares-uint64(lane)*uint64(lane)
+		}
+		return sum == 0 && squares == 0
+	})
+}
+
+func TestDeal(t *testing.T) {
+	eachKernel(t, func(k *kernels, random *rand.Rand) bool {
+		vectors, list := randomVectors(random, 40), make([]maskedOperand, 1+random.IntN(32))
+		for bit := range list {
+			list[bit] = maskedOperand{operand(random.IntN(40)), operand(random.IntN(4))}
+		}
+		var planes maskedPlanes
+		planes.set(list, vectors)
+		first := random.IntN(tileChunks - 1)
+		got, want := make([]uint32, stepRows), make([]uint32, stepRows)
+		k.deal(&planes, first, got)
+		for row := range want {
+			at := first*chunkRows + row
+			want[row] = uint32(numberAt(planes.planes[:len(list)], at) & numberAt(planes.masks[:len(list)], at))
+		}
+		slices.Sort(got)
+		slices.Sort(want)
+		return slices.Equal(got, want)
 	})
 }

@@ -48,7 +48,7 @@ func sumOffsets(digits []digit, code uint32) int {
 	return sum
 }
 
-func (d digit) reads(column int) bool { return len(d.Cases) == 0 && d.Column == column }
+func (k *Key) reads(column int) bool { return len(k.Cases) == 0 && k.Column == column }
 
 // slots number the rows so that rows with equal numbers share a cell.
 //
@@ -60,9 +60,10 @@ type slots struct {
 	cells  []int32 // by slot, which may be past the end
 }
 
-// Slots may outnumber cells by a factor of sparseSlots, or be fewer than cheapSlots.
+// Slots may outnumber cells by a factor of sparseSlots. A scan's measures may also
+// share cheapSlots between them, however few their cells are.
 const (
-	sparseSlots = 8
+	sparseSlots = 2
 	cheapSlots  = 1 << 17
 
 	// Past this many bands, a slot for each code is cheaper than gates for each band.
@@ -70,32 +71,39 @@ const (
 )
 
 // usesCodes reports whether a key's slots should be its column's codes.
-func (c *compiler) usesCodes(d digit) bool {
-	if len(d.Cases) > 0 {
+func (d domains) usesCodes(k *Key) bool {
+	if len(k.Cases) > 0 {
 		return false
 	}
-	null := int(c.null(d.Column))
-	return null <= 2*d.Groups || len(d.Bands) > mostGatedBands && null < cheapSlots
+	null := int(d.null(k.Column))
+	return null <= 2*k.Groups || len(k.Bands) > mostGatedBands && null < cheapSlots
+}
+
+// slotBits returns the width of a key's part of a slot, if the parts lie side by side.
+func (d domains) slotBits(k *Key) int {
+	if d.usesCodes(k) {
+		return bits.Len32(d.null(k.Column))
+	}
+	return bits.Len(uint(k.Groups - 1))
+}
+
+func fitsSideBySide(slotBits, cells, measures int) bool {
+	return slotBits < bits.Len(uint(max(cheapSlots/measures, min(sparseSlots*cells, MaxCells))))
 }
 
 // slots makes the first digit the most significant.
 func (c *compiler) slots(digits []digit) slots {
 	cells, slotBits := 1, 0
 	for _, d := range digits {
-		cells *= d.Groups
-		if c.usesCodes(d) {
-			slotBits += len(c.codes(d.Column))
-		} else {
-			slotBits += bits.Len(uint(d.Groups - 1))
-		}
+		cells, slotBits = cells*d.Groups, slotBits+c.slotBits(d.Key)
 	}
-	sideBySide := slotBits < bits.Len(uint(max(cheapSlots, min(sparseSlots*cells, MaxCells))))
+	sideBySide := fitsSideBySide(slotBits, cells, c.measures)
 
 	s := slots{mask: high, cells: []int32{0}}
 	for _, d := range digits {
 		var value number
 		radix, offset := d.Groups, func(group uint32) int { return int(group) * d.stride }
-		if sideBySide && c.usesCodes(d) {
+		if sideBySide && c.usesCodes(d.Key) {
 			value, radix, offset = c.codes(d.Column), int(c.null(d.Column))+1, d.offset
 		} else {
 			var found wire
@@ -128,12 +136,14 @@ func appendDigit(cells, offsets []int32, radix int) []int32 {
 	return longer
 }
 
-// groupOf computes each row's group, which is 0 where none is found.
+// groupOf computes each row's group, which is some group or other where none is found.
 func (c *compiler) groupOf(k *Key) (group number, found wire) {
 	group = make(number, bits.Len(uint(k.Groups-1)))
 	include := func(rows wire, value number) {
 		for i := range group {
-			group[i] = c.or(group[i], c.and(rows, value.bit(i)))
+			if value.bit(i) != low { // no row is included twice, so its bits are clear until then
+				group[i] = c.choose(rows, value.bit(i), group[i])
+			}
 		}
 	}
 	if len(k.Cases) > 0 {
@@ -150,10 +160,16 @@ func (c *compiler) groupOf(k *Key) (group number, found wire) {
 		bands = []Band{{Last: uint32(k.Groups - 1), Width: 1}}
 	}
 	var all []Span
+	for _, band := range bands {
+		all = appendSpan(all, Span{band.First, band.Last})
+	}
+	found = c.in(k.Column, all...)
+	if f, ok := floatingOf(k); ok {
+		return c.floatingGroup(k, f, found), found
+	}
 	withBit := make([][]Span, len(group)) // codes of the bands with one group, by the bits of that group
 	for _, band := range bands {
 		span := Span{band.First, band.Last}
-		all = appendSpan(all, span)
 		if steps := band.group(band.Last) - band.Group; steps > 0 {
 			distance := c.subtract(c.codes(k.Column), band.First, bits.Len32(band.Last-band.First))
 			step := c.divide(distance, band.Width, bits.Len32(steps))
@@ -171,7 +187,7 @@ func (c *compiler) groupOf(k *Key) (group number, found wire) {
 			group[i] = c.or(group[i], c.in(k.Column, spans...))
 		}
 	}
-	return group, c.in(k.Column, all...)
+	return group, found
 }
 
 // appendSpan joins a span to the last if they touch.

@@ -10,14 +10,14 @@ const (
 	mostLookupBits   = 24
 )
 
-func (c *compiler) looksUp(column int, spans []Span) bool {
-	width := bits.Len32(c.null(column))
-	return column != DayColumn && len(spans) >= leastLookupSpans && leastLookupBits <= width && width <= mostLookupBits
+func (d domains) looksUp(column, spans int) bool {
+	width := bits.Len32(d.null(column))
+	return column != DayColumn && spans >= leastLookupSpans && leastLookupBits <= width && width <= mostLookupBits
 }
 
 // newLookup returns a bit for every number that a column's planes can spell.
 func newLookup(spans []Span, null uint32) []uint64 {
-	members := make([]uint64, 1<<bits.Len32(null)/64)
+	members := resident[uint64](1 << bits.Len32(null) / 64)
 	for _, span := range spans {
 		for code, last := span.First, min(span.Last, null); code <= last; {
 			count := min(64-code%64, last-code+1)
@@ -32,9 +32,7 @@ func newLookup(spans []Span, null uint32) []uint64 {
 func (w *worker) lookUp(v *vector, column int, members []uint64) {
 	planes := w.block.planes(w.lists[0][:0], column, w.tile)
 	w.lists[0] = planes
-	for first := 0; first < w.rows; first += stepRows {
-		lanes := w.lanes[:min(stepRows, ceilingDivide(w.rows-first, chunkRows)*chunkRows)]
-		w.kernels.decode(planes, first/chunkRows, lanes)
-		w.kernels.lookUp(members, lanes, v[first/64:])
+	for first := 0; first < w.chunks*chunkRows; first += stepRows {
+		w.kernels.lookUp(members, w.decodeStep(planes, operandHigh, first, w.lanes), v[first/64:])
 	}
 }

@@ -1,6 +1,9 @@
 package column
 
-import "math"
+import (
+	"math"
+	"sync"
+)
 
 // A circuit runs on a machine that holds one vector, and combines it with one
 // operand at a time. A chain of gates thus reads each plane once and writes
@@ -50,9 +53,10 @@ func (in instruction) operand() operand { return operand(in >> opcodeBits) }
 // input is a vector that a worker provides for each tile.
 type input struct {
 	kind        inputKind
-	column, bit int
+	column, bit int      // for inputPage, the number of bits
 	spans       []Span   // for inputRuns
 	members     []uint64 // for inputLookup
+	page        *page    // for inputPage
 	operand     operand
 }
 
@@ -64,12 +68,12 @@ const (
 	inputRuns                     // the rows whose code in the run column is in spans
 	inputRunBit                   // a bit of the run column
 	inputLookup                   // the rows whose code in a stored column is a member
+	inputPage                     // the rows whose code's low bits are in a page
 )
 
 // machine is a circuit made ready to run. Gates that no output needs are gone.
 type machine struct {
 	code     []instruction
-	inputs   []input
 	operands int // constants included
 }
 
@@ -77,8 +81,31 @@ type machine struct {
 type assembler struct {
 	circuit
 	machine machine
+	needed  []input   // with their operands
 	free    []operand // whose values have had their last reader
 	order   []int     // the needed gates, each after those that it reads
+}
+
+// assemblers spares each scan from growing their lists again.
+var assemblers = sync.Pool{New: func() any { return &assembler{circuit: circuit{gates: map[uint64]wire{}}} }}
+
+func newAssembler() *assembler {
+	a := assemblers.Get().(*assembler)
+	clear(a.gates)
+	*a = assembler{
+		circuit: circuit{nodes: append(a.nodes[:0], node{}), inputs: a.inputs[:0], gates: a.gates},
+		machine: machine{operands: int(constantOperands)}, needed: a.needed[:0], free: a.free[:0], order: a.order[:0],
+	}
+	return a
+}
+
+func (a *assembler) recycle() {
+	const mostNodes = 1 << 10 // a larger map is slow to clear
+	if len(a.nodes) <= mostNodes {
+		clear(a.inputs)
+		clear(a.needed)
+		assemblers.Put(a)
+	}
 }
 
 func (a *assembler) newOperand() operand {
@@ -111,7 +138,7 @@ func (a *assembler) need(index int) {
 	if n.kind == nodeInput {
 		n.operand = a.newOperand()
 		a.inputs[n.a].operand = n.operand
-		a.machine.inputs = append(a.machine.inputs, a.inputs[n.a])
+		a.needed = append(a.needed, a.inputs[n.a])
 		return
 	}
 	if n.kind == nodeChoose {

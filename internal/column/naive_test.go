@@ -81,7 +81,7 @@ func naiveScan(s *schema.Schema, scan *Scan, days []Rows) []map[int]*big.Int {
 	for index, m := range scan.Measures {
 		cells, seen := map[int]*big.Int{}, map[[2]uint64]bool{}
 		keys := scan.Keys
-		if m.Kind == Histogram {
+		if m.Buckets != nil {
 			keys = append(slices.Clone(keys), *m.Buckets)
 		}
 		for dayCode, rows := range days {
@@ -275,7 +275,7 @@ func (m *maker) scan() *Scan {
 		case 1:
 			measure.Where = In(measure.Column, Span{0, m.null(measure.Column) - 1})
 		}
-		if measure.Kind == Histogram {
+		if measure.Kind == Histogram || measure.Kind == Sum && m.IntN(3) == 0 {
 			buckets := m.key(mostCells / scan.Groups())
 			measure.Buckets = &buckets
 		}

@@ -1,9 +1,6 @@
 package column
 
-import (
-	"math/bits"
-	"sort"
-)
+import "math/bits"
 
 // number is an unsigned integer for each row, as wires from the lowest bit up.
 type number []wire
@@ -95,25 +92,6 @@ func (c *circuit) atMost(n number, limit uint64) wire {
 		}
 	}
 	return result
-}
-
-// within tests whether first+n lies in one of the spans, by a decision diagram
-// on n's bits. It may answer either way in rows where first+n passes largest.
-func (c *circuit) within(n number, first, largest uint32, spans []Span) wire {
-	spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].Last >= first }):]
-	last := uint32(min(uint64(largest), uint64(first)+1<<len(n)-1))
-	switch {
-	case len(spans) == 0 || spans[0].First > last:
-		return low
-	case spans[0].First <= first && last <= spans[0].Last:
-		return high
-	}
-	top := len(n) - 1
-	lower, middle := c.within(n[:top], first, largest, spans), first+1<<top
-	if middle > largest {
-		return lower
-	}
-	return c.choose(n[top], c.within(n[:top], middle, largest, spans), lower)
 }
 
 // selector tests a number for equality with many values, at one gate for each.

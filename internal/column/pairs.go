@@ -40,7 +40,8 @@ const mostPairSlots = 4096
 
 // halves lists the values that the upper and the lower bits take in slots that have a cell.
 func (s slots) halves(lowerBits int) (upper, lower []int) {
-	var seen [mostPairSlots]bool
+	seen := make([]bool, 1<<lowerBits)
+	upper, lower = make([]int, 0, 1+len(s.cells)>>lowerBits), make([]int, 0, len(seen))
 	for slot, cell := range s.cells {
 		if cell == noCell {
 			continue
@@ -55,13 +56,16 @@ func (s slots) halves(lowerBits int) (upper, lower []int) {
 	return upper, lower
 }
 
-func (c *compiler) planPairs(t *tally, s slots) plan {
+func (c *compiler) planPairs(t *tally, s slots, best plan) plan {
 	if len(s.cells) > mostPairSlots {
 		return plan{}
 	}
 	terms := c.terms(t)
 	live, _ := s.halves(0)
-	cost, lowerBits := math.MaxInt, 0
+	if len(live)*len(terms)*c.costs.quadRow/4+len(live)*len(terms)/16*c.costs.quad > best.cost {
+		return plan{}
+	}
+	cost, vectors, lowerBits := math.MaxInt, 0, 0
 	// Moving some of a slot's bits to the other side of the pairs saves gates and fills the quads.
 	for _, split := range []int{0, len(s.number) / 3, len(s.number) / 2, (len(s.number) + 1) / 2} {
 		upper, lower := s.halves(split)
@@ -69,16 +73,19 @@ func (c *compiler) planPairs(t *tally, s slots) plan {
 		if split > 0 {
 			gates += across
 		}
-		if price := ceilingDivide(len(upper), 4)*ceilingDivide(across, 4)*c.costs.quad + gates*c.costs.gate; price < cost {
-			cost, lowerBits = price, split
+		quads := ceilingDivide(len(upper), 4) * ceilingDivide(across, 4)
+		price := quads*c.costs.quad + len(upper)*ceilingDivide(across, 4)*c.costs.quadRow + gates*c.costs.gate
+		if price < cost {
+			cost, vectors, lowerBits = price, quads+gates, split
 		}
 	}
 	if t.has(SumOfSquares) {
 		planes := len(c.codes(t.column))
 		side := ceilingDivide(planes, 4)
-		cost += len(live) * (side*(side+1)/2*c.costs.quad + planes*c.costs.gate)
+		cost += len(live) * (side*(side+1)/2*(c.costs.quad+4*c.costs.quadRow) + planes*c.costs.gate)
+		vectors += len(live) * (side*(side+1)/2 + planes)
 	}
-	return plan{cost, func() counter {
+	return plan{cost, vectors, func() counter {
 		p := &pairCounter{}
 		c.pairTerms(p, s, terms, lowerBits)
 		if t.has(SumOfSquares) {
@@ -156,11 +163,11 @@ func (p *pairCounter) addRectangle(a, b []operand, targetOf func(i, j int) targe
 }
 
 func (p *pairCounter) size() counterSize {
-	return counterSize{len(p.quads) * quadWords, math.MaxInt}
+	return counterSize{len(p.quads) * quadWords, math.MaxInt / 2}
 }
 
 func (p *pairCounter) add(w *worker, t *totals) {
-	w.kernels.countPairs(p.quads, w.operands, ceilingDivide(w.rows, chunkRows), t.words, w.takeAhead(len(p.quads)))
+	w.kernels.countPairs(p.quads, w.operands, w.chunks, t.words, w.takeAhead(len(p.quads)))
 }
 
 func (p *pairCounter) flush(t *totals) {

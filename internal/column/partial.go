@@ -29,20 +29,20 @@ func (c *Cell) add(other Cell) {
 // Partial holds a scan's exact result over some blocks. It must never reach an
 // analyst, and is not safe for concurrent use.
 type Partial struct {
-	program  *Program
+	checked  *Checked
 	cells    [][]Cell      // by measure
 	patients []*patientSet // by measure; nil unless it is Distinct
 	worker   *worker       // holds totals that the cells lack; nil once settled
 }
 
 // NewPartial returns the result over no blocks.
-func (p *Program) NewPartial() *Partial {
-	measures := p.scan.Measures
-	partial := &Partial{program: p, cells: make([][]Cell, len(measures)), patients: make([]*patientSet, len(measures))}
+func (c *Checked) NewPartial() *Partial {
+	measures := c.scan.Measures
+	partial := &Partial{checked: c, cells: make([][]Cell, len(measures)), patients: make([]*patientSet, len(measures))}
 	for m := range measures {
-		partial.cells[m] = make([]Cell, p.groups*measures[m].buckets())
+		partial.cells[m] = resident[Cell](c.groups * measures[m].BucketCount())
 		if measures[m].Kind == Distinct {
-			partial.patients[m] = &patientSet{groups: p.groups, share: p.scan.Share}
+			partial.patients[m] = &patientSet{groups: c.groups, share: c.scan.Share}
 		}
 	}
 	return partial
@@ -50,7 +50,7 @@ func (p *Program) NewPartial() *Partial {
 
 // Cells returns a measure's cells, which are valid until p next changes.
 func (p *Partial) Cells(measure int) []Cell {
-	p.settle()
+	p.Settle()
 	if set := p.patients[measure]; set != nil {
 		set.count(p.cells[measure])
 	}
@@ -59,7 +59,7 @@ func (p *Partial) Cells(measure int) []Cell {
 
 // Merge adds a result of the same scan over other blocks, which nobody else may be using.
 func (p *Partial) Merge(other *Partial) {
-	other.settle()
+	other.Settle()
 	for m, cells := range p.cells {
 		if set := p.patients[m]; set != nil {
 			set.merge(other.patients[m])
@@ -67,6 +67,17 @@ func (p *Partial) Merge(other *Partial) {
 		}
 		for i, cell := range other.cells[m] {
 			cells[i].add(cell)
+		}
+	}
+}
+
+// Remove takes away a result of the same scan over some of the same rows. It must count no distinct patients.
+func (p *Partial) Remove(other *Partial) {
+	for m := range p.cells {
+		cells := p.Cells(m)
+		for i, cell := range other.Cells(m) {
+			low, borrow := bits.Sub64(cells[i].Low, cell.Low, 0)
+			cells[i] = Cell{High: cells[i].High - cell.High - borrow, Low: low}
 		}
 	}
 }
@@ -83,7 +94,7 @@ type PatientCounter struct {
 
 // PatientCounters returns a source of counters. No more blocks may be added to p.
 func (p *Partial) PatientCounters() func() *PatientCounter {
-	p.settle()
+	p.Settle()
 	for _, set := range p.patients {
 		if set != nil {
 			set.seal()
@@ -99,7 +110,7 @@ func (c *PatientCounter) Count(part int) {
 			continue
 		}
 		if c.counters[m].groups == nil {
-			c.counters[m].groups = make([]groupCount, set.groups)
+			c.counters[m].groups = resident[groupCount](set.groups)
 		}
 		c.counters[m].countPart(set.batches, part)
 	}
@@ -130,27 +141,27 @@ const partialFormatFixed = 2
 
 const wholeCellBytes = 16
 
-func (p *Program) cellBytes(m *Measure) int {
-	width := bits.Len(MaxRows) + bits.Len(uint(p.days))
+func (d domains) cellBytes(m *Measure) int {
+	width := bits.Len(MaxRows) + bits.Len(uint(d.days))
 	switch m.Kind {
 	case Sum:
-		width += bits.Len32(p.null(m.Column))
+		width += bits.Len32(d.null(m.Column))
 	case SumOfSquares:
-		width += 2 * bits.Len32(p.null(m.Column))
+		width += 2 * bits.Len32(d.null(m.Column))
 	}
 	return ceilingDivide(width, 8)
 }
 
-// MarshalBinary encodes p for Program.DecodePartial.
+// MarshalBinary encodes p for Checked.DecodePartial.
 func (p *Partial) MarshalBinary() ([]byte, error) {
-	p.settle()
+	p.Settle()
 	data := append(make([]byte, 0, 256), partialFormatFixed)
 	for m, cells := range p.cells {
 		if set := p.patients[m]; set != nil {
 			data = set.append(data)
 			continue
 		}
-		width := p.program.cellBytes(&p.program.scan.Measures[m])
+		width := p.checked.cellBytes(&p.checked.scan.Measures[m])
 		data = slices.Grow(data, width*len(cells)+wholeCellBytes)
 		for _, cell := range cells {
 			data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, cell.Low), cell.High)[:len(data)+width]
@@ -161,8 +172,8 @@ func (p *Partial) MarshalBinary() ([]byte, error) {
 
 // DecodePartial reads an encoded result of the same scan. The result may refer
 // to data, which must not change.
-func (p *Program) DecodePartial(data []byte) (*Partial, error) {
-	partial, r := p.NewPartial(), &reader{rest: data}
+func (c *Checked) DecodePartial(data []byte) (*Partial, error) {
+	partial, r := c.NewPartial(), &reader{rest: data}
 	if format := r.varint(); format != partialFormatFixed {
 		return nil, fmt.Errorf("read partial result: unknown format %d", format)
 	}
@@ -172,7 +183,7 @@ func (p *Program) DecodePartial(data []byte) (*Partial, error) {
 			continue
 		}
 		var whole [wholeCellBytes]byte
-		width := p.cellBytes(&p.scan.Measures[m])
+		width := c.cellBytes(&c.scan.Measures[m])
 		for i := range cells {
 			copy(whole[:], r.bytes(width))
 			cells[i] = Cell{Low: binary.LittleEndian.Uint64(whole[:]), High: binary.LittleEndian.Uint64(whole[8:])}

@@ -3,6 +3,7 @@ package column
 import (
 	"encoding/binary"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync"
 )
@@ -22,6 +23,9 @@ type patientSet struct {
 	share   Share
 	batches []batch
 	staged  *staging // nil if every entry is in a batch
+	// mostStaged is drawn for each batch, and so is the room that slices grow by,
+	// so that no one row decides whether another is needed.
+	mostStaged int
 }
 
 const (
@@ -33,7 +37,7 @@ const (
 	spread = 0x9e3779b97f4a7c15
 
 	batchEntries  = 1 << 18
-	stagingGrowth = 16
+	stagingGrowth = 8
 )
 
 // batch holds entries in the order of their parts, in the form that is sent.
@@ -60,14 +64,15 @@ func (s *patientSet) upperTagBytes() int {
 
 // add records a tag for each stored patient who is in the set's share.
 func (s *patientSet) add(patients []byte, tags []uint32) {
-	if s.staged != nil && len(s.staged.tags)+len(tags) > batchEntries {
+	if s.staged != nil && len(s.staged.tags)+len(tags) > s.mostStaged {
 		s.seal()
 	}
 	if s.staged == nil {
-		s.staged = stagings.Get().(*staging)
+		s.staged, s.mostStaged = stagings.Get().(*staging), batchEntries-rand.IntN(batchEntries/2)
 	}
 	count := len(s.staged.tags)
-	if room := min(batchEntries, stagingGrowth*(count+len(tags))); cap(s.staged.tags) < count+len(tags) {
+	if cap(s.staged.tags) < count+max(stepRows, len(tags)) {
+		room := min(batchEntries+stepRows, dithered(stagingGrowth*(count+max(stepRows, len(tags)))))
 		*s.staged = staging{append(make([]uint64, 0, room), s.staged.hashes...), append(make([]uint32, 0, room), s.staged.tags...)}
 	}
 	hashes, kept := s.staged.hashes[:count+len(tags)], s.staged.tags[:count+len(tags)]
@@ -140,7 +145,7 @@ func (s *patientSet) count(cells []Cell) {
 	if len(s.batches) == 0 {
 		return
 	}
-	c := partCounter{groups: make([]groupCount, s.groups)}
+	c := partCounter{groups: resident[groupCount](s.groups)}
 	for part := range parts {
 		c.countPart(s.batches, part)
 	}
@@ -161,7 +166,12 @@ type partCounter struct {
 
 type groupCount struct{ lastPatient, patients uint64 }
 
-func resized[T any](scratch []T, length int) []T { return slices.Grow(scratch[:0], length)[:length] }
+func resized[T any](scratch []T, length int) []T {
+	if cap(scratch) < length {
+		return make([]T, length, dithered(length))
+	}
+	return scratch[:length]
+}
 
 func (c *partCounter) countPart(batches []batch, part int) {
 	c.gather(batches, part)
@@ -176,7 +186,12 @@ func (c *partCounter) addTo(cells []Cell) {
 }
 
 func (c *partCounter) gather(batches []batch, part int) {
-	entries, tags := c.entries[:0], c.tags[:0]
+	size := 0
+	for i := range batches {
+		first, end := batches[i].part(part)
+		size += end - first
+	}
+	entries, tags := resized(c.entries, size)[:0], resized(c.tags, size)[:0]
 	for i := range batches {
 		b := &batches[i]
 		first, end := b.part(part)
@@ -190,16 +205,16 @@ func (c *partCounter) gather(batches []batch, part int) {
 
 func (c *partCounter) sortByPatient() {
 	entries := c.entries
-	tableBits := bits.Len(uint(len(entries)+len(entries)/2) | 1)
-	c.table, c.next, c.sorted = resized(c.table, 1<<tableBits), resized(c.next, 1<<tableBits), resized(c.sorted, len(entries))
-	table, next, sorted, shift := c.table, c.next, c.sorted, uint(64-tableBits)%64
+	size := 2*len(entries) + 1
+	c.table, c.next, c.sorted = resized(c.table, size), resized(c.next, size), resized(c.sorted, len(entries))
+	table, next, sorted := c.table, c.next, c.sorted
 	clear(table)
 	clear(next)
 	for i, entry := range entries {
 		// Whether a patient is new cannot be predicted, so nothing branches on it.
-		at := entry * spread >> shift
+		at, _ := bits.Mul64(entry*spread, uint64(size))
 		for isZero(table[at])|isZero(table[at]^entry) == 0 {
-			at = (at + 1) & uint64(len(table)-1)
+			at = (at + 1) & (isZero(at+1-uint64(size)) - 1)
 		}
 		table[at], entries[i] = entry, at
 		next[at]++

@@ -41,6 +41,7 @@ func TestNeitherFiltersNorKeysMoveAPatient(t *testing.T) {
 	for _, last := range []uint32{0, 1, 50, 100} {
 		key := Key{Groups: 2, Cases: []Case{{In(1, Span{0, last}), 1}, {In(1, Span{0, 90}), 0}}}
 		program := must(Compile(s, &Scan{Where: In(0, Span{0, last}), Keys: []Key{key}, Measures: append(moments(1), Measure{Kind: Distinct})}))
+		program.dither = func(limit int) int { return limit / 2 }
 		partial := program.NewPartial()
 		program.Add(partial, 0, block)
 		sizes = append(sizes, len(must(partial.MarshalBinary())))

@@ -2,7 +2,7 @@ package column
 
 import (
 	"errors"
-	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"ration/internal/schema"
@@ -15,13 +15,15 @@ import (
 // Every choice of method is made here, from the scan and the schema: a block
 // decides only how many rows there are.
 type Program struct {
-	domains
-	scan    *Scan
-	groups  int
-	order   int // that the blocks are read in
-	kernels *kernels
-	machine machine
-	tallies []tally
+	*Checked
+	fetchPlan
+	order    int // that the blocks are read in
+	kernels  *kernels
+	machine  machine
+	tallies  []tally
+	computed []input             // those that are not stored planes
+	warm     bool                // whether the tallies' tables are kept in the core's cache
+	dither   func(limit int) int // draws a number below limit
 }
 
 // Compile checks a scan, which must not change afterwards.
@@ -32,36 +34,62 @@ func Compile(s *schema.Schema, scan *Scan) (*Program, error) { return compile(s,
 func (p *Program) Instructions() int { return len(p.machine.code) }
 
 type compiler struct {
-	assembler
-	domains
-	costs   costs
-	sorting order
-	planes  []number // by column, from DayColumn on
-	filters map[*Filter]wire
+	*assembler
+	*Checked
+	*kernels
+	measures int // of the scan
+	order    int // the position of sorting among the orders
+	sorting  order
+	present  wire     // the rows that exist
+	planes   []number // by column, from DayColumn on
+	filters  map[*Filter]wire
 }
 
 func compile(s *schema.Schema, scan *Scan, k *kernels) (*Program, error) {
-	d := domains{s, scan.Days.Len()}
-	checked := checker{d, map[*Filter]int{}, make([]bool, len(s.Columns))}
-	if err := checked.scan(scan); err != nil {
-		return nil, fmt.Errorf("compile scan: %w", err)
+	checked, err := Check(s, scan)
+	if err != nil {
+		return nil, err
 	}
-	all := orders(s)
-	chosen := orderFor(all, scan, checked.reads)
-	c := &compiler{
-		assembler: assembler{circuit: newCircuit(), machine: machine{operands: int(constantOperands)}},
-		domains:   d,
-		costs:     k.costs,
-		sorting:   all[chosen],
-		planes:    make([]number, 1+len(s.Columns)),
-		filters:   map[*Filter]wire{},
-	}
-	p := &Program{domains: d, scan: scan, groups: scan.Groups(), order: chosen, kernels: k, tallies: c.tallies(scan)}
-	if c.tooLarge {
+	return checked.compile(k)
+}
+
+// Compile makes the scan ready to run on rows.
+func (c *Checked) Compile() (*Program, error) { return c.compile(fastest) }
+
+func (c *Checked) compile(k *kernels) (*Program, error) {
+	compiler := c.newCompiler(k)
+	tallies := compiler.tallies(c.scan)
+	if compiler.tooLarge {
 		return nil, errors.New("compile scan: its filters and keys are too intricate; use fewer values")
 	}
-	p.machine = c.assemble()
-	return p, nil
+	return compiler.program(tallies), nil
+}
+
+func (c *Checked) newCompiler(k *kernels) *compiler {
+	all := orders(c.schema)
+	chosen := orderFor(all, c.scan, c.reads)
+	return &compiler{
+		assembler: newAssembler(),
+		Checked:   c,
+		kernels:   k,
+		measures:  len(c.scan.Measures),
+		order:     chosen,
+		sorting:   all[chosen],
+		planes:    make([]number, 1+len(c.schema.Columns)),
+		filters:   map[*Filter]wire{},
+	}
+}
+
+// program ends the use of the compiler.
+func (c *compiler) program(tallies []tally) *Program {
+	m := c.assemble()
+	p := &Program{
+		Checked: c.Checked, fetchPlan: c.planFetches(m, tallies), order: c.order, kernels: c.kernels, machine: m, tallies: tallies,
+		warm: c.keepsWarm(c.scan), dither: rand.IntN,
+	}
+	p.computed = slices.Clone(slices.DeleteFunc(c.needed, func(in input) bool { return in.kind == inputPlane && in.column != DayColumn }))
+	c.recycle()
+	return p
 }
 
 // tally computes, in one pass, measures that share their rows and their cells:
@@ -74,9 +102,12 @@ type tally struct {
 	mask     wire
 	days     []digit // these are the same for a whole block, so they only move the cells
 	counter  counter
+	cost     int // of the counter, for a tile
 }
 
 const noMeasure = -1
+
+var noMeasures = [...]int{noMeasure, noMeasure, noMeasure}
 
 func (t *tally) has(kind Kind) bool { return t.measures[kind] != noMeasure }
 
@@ -96,7 +127,8 @@ type counterSize struct {
 }
 
 func (c *compiler) tallies(scan *Scan) []tally {
-	where := c.and(c.filter(scan.Where), c.input(input{kind: inputPresent}))
+	c.present = c.input(input{kind: inputPresent})
+	where := c.and(c.filter(scan.Where), c.present)
 	var tallies []tally
 	share, set := scan.Share, uint32(0)
 	for index, m := range scan.Measures {
@@ -107,13 +139,11 @@ func (c *compiler) tallies(scan *Scan) []tally {
 		} else if share.Index > 0 || share.Set > 1 {
 			continue
 		}
-		next := tally{measures: [...]int{noMeasure, noMeasure, noMeasure}, column: noColumn}
+		next := tally{measures: noMeasures, column: noColumn, buckets: m.Buckets}
 		place, own := Count, c.filter(m.Where)
 		switch m.Kind {
 		case Sum, SumOfSquares:
 			place, next.column, own = m.Kind, m.Column, c.and(own, c.declared(m.Column))
-		case Histogram:
-			next.buckets = m.Buckets
 		case Distinct:
 			next.distinct = true
 		}
@@ -163,25 +193,30 @@ func (c *compiler) counter(t *tally, keys []Key) counter {
 	s := c.slots(slices.Concat(sorted, unsorted))
 	s.mask = c.and(t.mask, s.mask)
 	if t.distinct {
+		t.cost = directCostFactor * c.costs.scatterSums
 		return c.newDirect(t, s)
 	}
-	best := cheaper(c.planScatter(t, s, sorted), c.planPairs(t, s))
-	if sorted != nil {
+	best := c.planScatter(t, s, sorted)
+	best = c.cheaper(best, c.planPairs(t, s, best))
+	best = c.cheaper(best, c.planCodes(t, s, sorted))
+	if sorted != nil || t.has(SumOfSquares) {
 		others := c.slots(unsorted)
 		others.mask = c.and(t.mask, others.mask)
-		best = cheaper(best, c.planRuns(t, sorted, others))
+		best = c.cheaper(best, c.planRuns(t, sorted, others))
 	}
+	t.cost = best.cost
 	return best.build()
 }
 
 // plan is a counter that has been priced but not built. The zero plan is impossible.
 type plan struct {
-	cost  int
-	build func() counter
+	cost    int
+	vectors int // that it needs, beyond what any plan does
+	build   func() counter
 }
 
-func cheaper(possible, other plan) plan {
-	if other.build != nil && other.cost < possible.cost {
+func (c *compiler) cheaper(possible, other plan) plan {
+	if other.build != nil && other.vectors <= vectorsPerMeasure(c.measures) && other.cost < possible.cost {
 		return other
 	}
 	return possible

@@ -59,9 +59,10 @@ func everyPlan() (all []*kernels) {
 		const dear = 1 << 20
 		for _, forced := range []costs{
 			k.costs,
-			{gate: dear, quad: dear, runs: dear},
-			{gate: 1, quad: 1, runs: dear, scatterCounts: 600, scatterSums: 600, scatterMoments: 600},
-			{quad: dear, runs: 1, scatterCounts: 300, scatterSums: 300, scatterMoments: 300},
+			{gate: dear, quad: dear, runs: dear, page: dear << 8, laneByte: dear},
+			{gate: 1, quad: 1, runs: dear, scatterCounts: 600, scatterSums: 600, scatterMoments: 600, page: 9, laneByte: dear},
+			{quad: dear, runs: 1, scatterCounts: 300, scatterSums: 300, scatterMoments: 300, page: dear, laneByte: 1},
+			{quad: dear, runs: dear, scatterSums: dear, scatterMoments: dear, page: dear, laneByte: dear},
 		} {
 			biased := *k
 			biased.costs = forced
@@ -147,7 +148,7 @@ func TestPlansFollowTheNumberOfGroups(t *testing.T) {
 	}{{4, 3, &pairCounter{}}, {0, 3, &runCounter{}}, {1, 3, &scatterCounter{}}, {2, 3, &scatterCounter{}}} {
 		scan := &Scan{Keys: []Key{{Column: c.key, Groups: int(s.Columns[c.key].Size())}}, Measures: moments(c.summed)[:2]}
 		k := portable
-		k.costs = costs{gate: 14, quad: 68, runs: 400, runPlane: 100, scatterCounts: 3200, scatterSums: 5000}
+		k.costs = costs{gate: 14, quad: 68, runs: 400, runPlane: 100, scatterCounts: 3200, scatterSums: 5000, page: 250, laneByte: 450}
 		tallies := must(compile(s, scan, &k)).tallies
 		if got, want := fmt.Sprintf("%T", tallies[0].counter), fmt.Sprintf("%T", c.want); len(tallies) != 1 || got != want {
 			t.Errorf("average of column %d by %d: %d passes, the first by %s; want one by %s", c.summed, c.key, len(tallies), got, want)

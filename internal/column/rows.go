@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/bits"
+	"slices"
 
 	"ration/internal/schema"
 )
@@ -17,6 +18,9 @@ const MaxRows = 1 << 27
 type Rows struct {
 	Patients []uint64   // keyed hashes, one for each row
 	Codes    [][]uint32 // for each of the schema's columns, a code for each row
+	// Former lists the patients who once had rows on the day, for the limit on a patient's days.
+	// No scan reads it, and it isn't uploaded.
+	Former []uint64
 }
 
 // ErrDamaged says that stored or received bytes are not what was written.
@@ -169,6 +173,15 @@ func (r Rows) check(s *schema.Schema) error {
 
 // mostRows returns how often the most frequent patient occurs.
 func mostRows(patients []uint64) int {
+	if slices.IsSorted(patients) { // as the loader sends them. A large day's table would not fit the cache.
+		most := 0
+		for i, patient := range patients {
+			if patients[i-most] == patient {
+				most++
+			}
+		}
+		return most
+	}
 	// A slot holds the position, from 1, of one of a patient's rows, and the patient's count.
 	type slot struct{ row, count uint32 }
 	tableBits := bits.Len(uint(2 * len(patients)))

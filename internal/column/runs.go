@@ -2,7 +2,7 @@ package column
 
 import (
 	"math"
-	"sort"
+	"slices"
 )
 
 // runCounter suits keys on the columns that the rows are sorted by. A stretch is
@@ -13,6 +13,8 @@ type runCounter struct {
 	ends    []uint32 // for each stretch, the run after its last
 	offsets []int32  // what each stretch adds to a cell's position, or noCell
 	passes  []runPass
+	// Squares would take a weighing for every two planes, so these passes decode the codes instead.
+	squaring []runPass
 }
 
 // The costs of runs were measured with this many weighings a tile, on blocks of typicalTiles.
@@ -25,18 +27,20 @@ type runPass struct {
 }
 
 func (c *compiler) planRuns(t *tally, keys []digit, others slots) plan {
-	if t.has(SumOfSquares) || len(others.cells) > mostPairSlots {
-		return plan{}
-	}
-	var summed [Sum + 1]number // by kind
+	var summed [Sum + 1]number // by kind, for those that are weighed
+	var decoded number
 	if t.has(Count) {
 		summed[Count] = number{high}
 	}
-	if t.has(Sum) {
+	if t.has(SumOfSquares) {
+		decoded = c.codes(t.column)
+	} else if t.has(Sum) {
 		summed[Sum] = c.codes(t.column)
 	}
+	if len(others.cells) > mostPairSlots || spareBits(len(decoded), true) < leastSpareBits {
+		return plan{}
+	}
 	live, _ := others.halves(0)
-	cost := (len(summed[Count])+min(1, len(summed[Sum])))*c.costs.runs + len(summed[Sum])*c.costs.runPlane
 	cells := c.sorting.cells(keys)
 	r := &runCounter{ends: make([]uint32, 0, len(cells)), offsets: cells[:0]}
 	for run, offset := range cells {
@@ -44,38 +48,62 @@ func (c *compiler) planRuns(t *tally, keys []digit, others slots) plan {
 			r.ends, r.offsets = append(r.ends, uint32(run+1)), append(r.offsets, offset)
 		}
 	}
-	cost = cost * (tileChunks + len(r.ends)/typicalTiles) / measuredWeighings
-	return plan{len(live) * (c.costs.gate + cost), func() counter {
+	cost := (len(summed[Count])+min(1, len(summed[Sum])))*c.costs.runs + len(summed[Sum])*c.costs.runPlane
+	cost = c.costs.gate + cost*(tileChunks+len(r.ends)/typicalTiles)/measuredWeighings
+	if decoded != nil {
+		cost += (1 + ceilingDivide(len(decoded), 8)) * c.costs.laneByte
+	}
+	return plan{len(live) * cost, len(live) + len(decoded) + 3*len(live)*len(r.ends)/tileWords, func() counter {
 		bySlot := c.newSelector(others.number, others.mask)
 		for _, slot := range live {
+			rows := c.equals(bySlot, slot)
 			for kind, n := range summed {
 				if n != nil {
 					to := target{cell: others.cells[slot], kind: Kind(kind)}
-					r.passes = append(r.passes, runPass{c.output(c.equals(bySlot, slot)), c.outputs(n, high), to})
+					r.passes = append(r.passes, runPass{c.output(rows), c.outputs(n, high), to})
 				}
+			}
+			if decoded != nil {
+				r.squaring = append(r.squaring, runPass{c.output(rows), c.outputs(decoded, high), target{cell: others.cells[slot]}})
 			}
 		}
 		return r
 	}}
 }
 
-// A word can take 2^32 codes.
+// A word can take 2^32 codes, and fewer squares.
 func (r *runCounter) size() counterSize {
-	return counterSize{len(r.passes) * len(r.ends), math.MaxUint32}
+	size := counterSize{(len(r.passes) + 2*len(r.squaring)) * len(r.ends), math.MaxUint32}
+	if r.squaring != nil {
+		size.rows = 1 << min(32, 64-2*len(r.squaring[0].planes))
+	}
+	return size
+}
+
+// moments returns the words of one of the squaring passes: a sum and a sum of squares for each stretch.
+func (r *runCounter) moments(t *totals, pass int) []uint64 {
+	return t.words[(len(r.passes)+2*pass)*len(r.ends):]
 }
 
 func (r *runCounter) add(w *worker, t *totals) {
 	// The stretches from first to last meet the tile, and all but the last end in it.
-	firstRow := uint32(w.tile * tileRows)
-	first, last := r.stretchAt(w.block, firstRow), r.stretchAt(w.block, firstRow+uint32(w.rows)-1)
-	lastRows := w.lastRows[:0]
+	// Each is weighed once in a block, even if it has no rows.
+	if w.tile == 0 {
+		t.stretch = 0
+	}
+	firstRow, first, starts := uint32(w.tile*tileRows), t.stretch, w.block.runStarts
+	// The room is for all stretches, so that no row decides whether it grows.
+	w.weights = slices.Grow(w.weights[:0], tileChunks+len(r.ends))
+	lastRows := slices.Grow(w.lastRows[:0], tileChunks+len(r.ends))
 	for chunk := range uint32(tileChunks) {
 		lastRows = append(lastRows, (chunk+1)*chunkRows-1)
 	}
-	for _, end := range r.ends[first:last] {
-		lastRows = append(lastRows, w.block.runStarts[end]-1-firstRow)
+	last := first
+	for ; last < len(r.ends)-1 && starts[r.ends[last]] < firstRow+tileRows; last++ {
+		lastRows = append(lastRows, max(1, starts[r.ends[last]]-firstRow)-1)
 	}
-	w.lastRows, w.weights = lastRows, resized(w.weights, len(lastRows))
+	t.stretch = last
+	w.lastRows, w.weights = lastRows, w.weights[:len(lastRows)]
 
 	for i, pass := range r.passes {
 		ahead := w.takeAhead(len(lastRows))
@@ -87,11 +115,41 @@ func (r *runCounter) add(w *worker, t *totals) {
 		sums, summed := t.words[i*len(r.ends):][first:last+1], uint64(0)
 		for run, weight := range w.weights[tileChunks:] {
 			upTo := before[lastRows[tileChunks+run]/chunkRows%tileChunks] + weight
+			upTo &= isZero(uint64(starts[r.ends[first+run]]^firstRow)) - 1 // it ends before the tile's first row
 			sums[run] += upTo - summed
 			summed = upTo
 		}
 		sums[last-first] += before[tileChunks] - summed
 	}
+	for i, pass := range r.squaring {
+		r.square(w, pass, r.moments(t, i), first, last)
+	}
+}
+
+// square adds up the tile's codes and their squares, for the stretches from first to last.
+func (r *runCounter) square(w *worker, pass runPass, moments []uint64, stretch, last int) {
+	sumLanes := w.kernels.sumLanes
+	if len(pass.planes) <= narrowLaneBits {
+		sumLanes = w.kernels.sumNarrowLanes
+	}
+	add := func(lanes []uint32) {
+		sum, squares := sumLanes(lanes)
+		moments[2*stretch] += sum
+		moments[2*stretch+1] += squares
+	}
+	w.decodeSteps(pass.planes, pass.mask, func(firstRow int, lanes []uint32) {
+		w.kernels.prefetch(w.takeShare(firstRow))
+		start := 0
+		for ; stretch < last; stretch++ {
+			end := int(w.block.runStarts[r.ends[stretch]]) - w.tile*tileRows - firstRow
+			if end >= len(lanes) {
+				break
+			}
+			add(lanes[start:end])
+			start = end
+		}
+		add(lanes[start:])
+	})
 }
 
 func (r *runCounter) flush(t *totals) {
@@ -104,12 +162,11 @@ func (r *runCounter) flush(t *totals) {
 			to.cell += offset
 			t.credit(to, t.words[i*len(r.ends)+stretch])
 		}
+		for i, pass := range r.squaring {
+			moments := r.moments(t, i)[2*stretch:]
+			t.creditAll(pass.target.cell+offset, 0, moments[0], moments[1])
+		}
 	}
-}
-
-// stretchAt returns the stretch that holds a row.
-func (r *runCounter) stretchAt(v *view, row uint32) int {
-	return sort.Search(len(r.ends), func(i int) bool { return v.runStarts[r.ends[i]] > row })
 }
 
 // runFiller turns a set of the run column's codes into vectors, tile after tile.

@@ -5,7 +5,11 @@
 // Every value is a code from 0 to its column's Size, and the code Size is NULL.
 package column
 
-import "ration/internal/day"
+import (
+	"time"
+
+	"ration/internal/day"
+)
 
 // DayColumn stands for the block's day wherever a column index is expected,
 // except in a sum. Its code is the day minus Scan.Days.First, and is never NULL.
@@ -29,6 +33,8 @@ type Scan struct {
 	Keys     []Key
 	Measures []Measure
 	Share    Share
+	// Jitter is the standard deviation that whoever runs the scan must add to its time.
+	Jitter time.Duration
 }
 
 // Share is a part of a scan, so that distinct patients can be counted in several
@@ -123,8 +129,9 @@ const (
 	Distinct                 // different patients, over all the days
 )
 
-// Measure is one aggregate. It has a cell for each group, or for a Histogram
-// one for each group and bucket, at group*Buckets.Groups + bucket.
+// Measure is one aggregate. It has a cell for each group, or if it has Buckets,
+// one for each group and bucket, at group*Buckets.Groups + bucket. A Histogram
+// must have them, and sums may.
 type Measure struct {
 	Kind    Kind
 	Where   *Filter // applies on top of Scan.Where; nil passes every row

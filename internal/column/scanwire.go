@@ -3,6 +3,7 @@ package column
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"ration/internal/day"
 )
@@ -42,7 +43,7 @@ func (s *Scan) MarshalBinary() ([]byte, error) {
 		w.put(1)
 		w.key(m.Buckets)
 	}
-	w.put(int64(s.Share.Index), int64(s.Share.Last), int64(s.Share.Set))
+	w.put(int64(s.Share.Index), int64(s.Share.Last), int64(s.Share.Set), int64(s.Jitter))
 	return w.data, nil
 }
 
@@ -102,6 +103,7 @@ func (s *Scan) UnmarshalBinary(data []byte) error {
 		Keys:     list(r, r.key),
 		Measures: list(r, r.measure),
 		Share:    Share{r.code(), r.code(), r.code()},
+		Jitter:   time.Duration(r.signed()),
 	}
 	if r.failed || len(r.rest) > 0 {
 		return fmt.Errorf("read scan: %w", ErrDamaged)

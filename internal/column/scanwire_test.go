@@ -3,11 +3,13 @@ package column
 import (
 	"reflect"
 	"testing"
+	"time"
 )
 
 func TestScansSurviveTheWire(t *testing.T) {
 	for seed := range uint64(200) {
 		sent := newMaker(seed).scan()
+		sent.Jitter = time.Duration(seed)
 		data := must(sent.MarshalBinary())
 		var got Scan
 		if err := got.UnmarshalBinary(data); err != nil || !reflect.DeepEqual(&got, sent) {

@@ -3,6 +3,7 @@ package column
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"unsafe"
 )
 
@@ -12,19 +13,31 @@ import (
 type scatterCounter struct {
 	cells []int32
 	// The slots lie above the values if both fit one lane, and values is then nil.
-	slots, values []operand
+	slots, values []maskedOperand
 	packing       packing
 	entries       int // of the table, for each slot: a half word to count, or one or two words to sum
 	copies        int
 	tableEntries  int
 }
 
+// maskedOperand is a plane that counts as clear outside a mask.
+type maskedOperand struct{ plane, mask operand }
+
+func (a *assembler) masked(n number, mask wire) []maskedOperand {
+	operands := make([]maskedOperand, len(n))
+	for i, bit := range n {
+		operands[i] = maskedOperand{a.output(bit), a.output(mask)}
+	}
+	return operands
+}
+
 const (
 	// stepRows is how many rows are decoded at once: few enough to stay in the nearest cache.
 	stepRows = 2 * chunkRows
 
-	// A table is copied if the rows of one tile touch at most 2^copiedSlotBits slots.
-	copiedSlotBits = 9
+	// A table is copied if the rows of one tile touch at most 2^copiedSlotBits slots,
+	// and it has no more than mostCopiedSlots.
+	copiedSlotBits, mostCopiedSlots = 9, 4096
 
 	// A word must take 2^leastSpareBits rows before it can overflow.
 	leastSpareBits = 16
@@ -48,22 +61,21 @@ func (c *compiler) planScatter(t *tally, s slots, sorted []digit) plan {
 	}
 	cost, spare := c.costs.scatterSums, spareBits(len(codes), t.has(SumOfSquares))
 	if spare < leastSpareBits {
-		return plan{directCostFactor * cost, func() counter { return c.newDirect(t, s) }}
+		return plan{directCostFactor * cost, 0, func() counter { return c.newDirect(t, s) }}
 	}
 	if t.has(SumOfSquares) {
 		cost = c.costs.scatterMoments
 	} else if codes == nil {
 		cost = c.costs.scatterCounts
 	}
-	return plan{cost, func() counter { return c.newScatter(t, s, codes, sorted) }}
+	return plan{cost, 0, func() counter { return c.newScatter(s, codes, t.has(SumOfSquares), sorted) }}
 }
 
-func (c *compiler) newScatter(t *tally, s slots, codes number, sorted []digit) counter {
-	squares := t.has(SumOfSquares)
+func (c *compiler) newScatter(s slots, codes number, squares bool, sorted []digit) *scatterCounter {
 	counter := &scatterCounter{
 		cells:   s.cells,
-		slots:   c.outputs(s.number, high),
-		values:  append(c.outputs(codes, s.mask), c.output(s.mask)),
+		slots:   c.masked(s.number, c.present), // the lanes past the last row all go to slot 0
+		values:  c.masked(append(slices.Clip(codes), high), s.mask),
 		packing: packing{codeBits: uint(len(codes)), countShift: uint(len(codes) + spareBits(len(codes), squares))},
 		entries: 1,
 		copies:  1,
@@ -76,17 +88,21 @@ func (c *compiler) newScatter(t *tally, s slots, codes number, sorted []digit) c
 		counter.slots, counter.values = append(counter.values, counter.slots...), nil
 	}
 	counter.tableEntries = counter.entries << len(s.number)
-	nearBits := len(s.number)
-	for _, d := range sorted {
-		nearBits -= min(runLocalityBits, bits.Len(uint(d.Groups-1)))
-	}
-	if nearBits <= copiedSlotBits {
+	if isCopied(len(s.number), sorted) {
 		// The gap keeps a slot's copies out of one set of the cache.
 		const gap = 48
 		counter.copies, counter.packing.copyStride = tableCopies, uint(counter.tableEntries+gap)
 		counter.tableEntries = tableCopies * (counter.tableEntries + gap)
 	}
 	return counter
+}
+
+func isCopied(slotBits int, sorted []digit) bool {
+	nearBits := slotBits
+	for _, d := range sorted {
+		nearBits -= min(runLocalityBits, bits.Len(uint(d.Groups-1)))
+	}
+	return nearBits <= copiedSlotBits && 1<<slotBits <= mostCopiedSlots
 }
 
 // runLocalityBits is how many bits of a sorted key change slowly.
@@ -107,9 +123,19 @@ func halfWords(words []uint64) []uint32 {
 }
 
 func (s *scatterCounter) add(w *worker, t *totals) {
-	w.decodeSteps(s.slots, s.values, func(firstRow int, slots, values []uint32) {
-		stepsLeft := ceilingDivide(w.rows-firstRow, stepRows)
-		ahead := w.takeAhead(min(ceilingDivide(len(w.ahead), stepsLeft), len(slots)/fetchRows))
+	if w.warm {
+		w.keepWarm(t)
+	}
+	w.dealt[0].set(s.slots, w.operands)
+	w.dealt[1].set(s.values, w.operands)
+	for first := 0; first < w.chunks*chunkRows; first += stepRows {
+		slots := w.lanes[:min(stepRows, w.chunks*chunkRows-first)]
+		values, ahead := slots, w.takeShare(first)
+		w.kernels.deal(&w.dealt[0], first/chunkRows, slots)
+		if s.values != nil {
+			values = w.lanes[stepRows:][:len(slots)]
+			w.kernels.deal(&w.dealt[1], first/chunkRows, values)
+		}
 		switch {
 		case s.onlyCounts():
 			w.kernels.scatterCounts(halfWords(t.words), slots, &s.packing, ahead)
@@ -118,11 +144,22 @@ func (s *scatterCounter) add(w *worker, t *totals) {
 		default:
 			w.kernels.scatterMoments(t.words, slots, values, &s.packing, ahead)
 		}
-	})
+	}
 }
 
-func (s *scatterCounter) flush(t *totals) {
-	// The limit on rows holds for all the copies together, so they can be added up first.
+func (p *maskedPlanes) set(list []maskedOperand, operands []*vector) {
+	p.laneBytes = ceilingDivide(len(list), 8)
+	for bit := range 8 * p.laneBytes {
+		var of maskedOperand // operandLow
+		if bit < len(list) {
+			of = list[bit]
+		}
+		p.planes[bit], p.masks[bit] = operands[of.plane], operands[of.mask]
+	}
+}
+
+// addCopies leaves the totals in the first copy. The limit on rows holds for all of them together.
+func (s *scatterCounter) addCopies(t *totals) {
 	counts, stride := halfWords(t.words), int(s.packing.copyStride)
 	for other := 1; other < s.copies; other++ {
 		if s.onlyCounts() {
@@ -131,6 +168,11 @@ func (s *scatterCounter) flush(t *totals) {
 			addEntries(t.words[:stride], t.words[other*stride:])
 		}
 	}
+}
+
+func (s *scatterCounter) flush(t *totals) {
+	s.addCopies(t)
+	counts := halfWords(t.words)
 	for slot, cell := range s.cells {
 		switch {
 		case cell == noCell:

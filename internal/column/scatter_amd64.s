@@ -4,48 +4,38 @@
 // Each function is defined by its portable twin in kernels.go. Which copy of
 // the table a row adds to may differ.
 
-#define NEXT_LANE(F, at) \
-	F(at); \
-	ADDQ R15, DI
+// FOUR applies a macro to four lanes, each with the next copy of the table.
+#define FOUR(F, at) \
+	F(at); ADDQ R15, DI; F(at+4); ADDQ R15, DI; F(at+8); ADDQ R15, DI; F(at+12); ADDQ R15, DI
 
-// EACH_LANE applies a macro to the lanes from SI to CX, while it fetches the R12
-// planes listed at R11. The macro is given a byte offset from SI, finds the value
+// EACH_FOUR applies a macro to the lanes from SI to CX, four at a time, while it fetches
+// the R12 planes listed at R11. The macro is given a byte offset from SI, finds the values
 // at DX+SI and the table's copy at DI. Copies start at R14, R15 bytes apart.
-#define EACH_LANE(F) \
+#define EACH_FOUR(F) \
 plane: \
-	LEAQ (4*const_fetchRows)(SI), AX; \
-	CMPQ AX, CX; \
-	JHI  rest; \
+	CMPQ SI, CX; \
+	JEQ  done; \
+	LEAQ (4*const_fetchRows)(SI), R9; \
 	MOVQ SI, R13; \
 	DECQ R12; \
-	JMI  fetch; \
+	JMI  line; \
 	MOVQ (R11), R13; \
 	ADDQ $8, R11; \
-fetch: \
-	MOVQ AX, planeEnd-8(SP); \
 line: \
 	PREFETCHT0 (R13); \
 	MOVQ R14, DI; \
-	NEXT_LANE(F, 0); NEXT_LANE(F, 4); NEXT_LANE(F, 8); NEXT_LANE(F, 12); \
-	NEXT_LANE(F, 16); NEXT_LANE(F, 20); NEXT_LANE(F, 24); F(28); \
+	F(0); F(16); \
 	ADDQ $32, SI; \
 	ADDQ $64, R13; \
-	CMPQ SI, planeEnd-8(SP); \
+	CMPQ SI, R9; \
 	JNE  line; \
 	JMP  plane; \
-rest: \
-	MOVQ R14, DI; \
-lane: \
-	CMPQ SI, CX; \
-	JEQ  done; \
-	F(0); \
-	ADDQ $4, SI; \
-	JMP  lane; \
 done: \
+	VZEROUPPER; \
 	RET
 
-// UNPACK_ARGUMENTS leaves the slot's shift in R10, the code's width in R9, and
-// in R8 the mask with which PDEP does what packing.split does.
+// UNPACK_ARGUMENTS leaves the slot's shift in R10, the code's width in R9, the count's shift
+// in BX, and in R8 the mask with which PDEP does what packing.split does.
 #define UNPACK_ARGUMENTS \
 	MOVQ  table_base+0(FP), R14; \
 	MOVQ  slots_base+24(FP), SI; \
@@ -70,8 +60,10 @@ done: \
 	SHRL $1, AX; \
 	ADCL $0, (DI)(AX*4)
 
+#define FOUR_COUNTS(at) FOUR(COUNT, at)
+
 // func scatterCountsBMI2(table, lanes []uint32, p *packing, ahead []*vector)
-TEXT ·scatterCountsBMI2(SB), NOSPLIT, $8-80
+TEXT ·scatterCountsBMI2(SB), NOSPLIT, $0-80
 	MOVQ table_base+0(FP), R14
 	MOVQ lanes_base+24(FP), SI
 	MOVQ lanes_len+32(FP), CX
@@ -81,7 +73,7 @@ TEXT ·scatterCountsBMI2(SB), NOSPLIT, $8-80
 	SHLQ $2, R15
 	MOVQ ahead_base+56(FP), R11
 	MOVQ ahead_len+64(FP), R12
-	EACH_LANE(COUNT)
+	EACH_FOUR(FOUR_COUNTS)
 
 #define SUM(at) \
 	SHRXL R10, at(SI), AX; \
@@ -89,22 +81,48 @@ TEXT ·scatterCountsBMI2(SB), NOSPLIT, $8-80
 	PDEPQ R8, BX, BX; \
 	ADDQ  BX, (DI)(AX*8)
 
+#define FOUR_SUMS(at) FOUR(SUM, at)
+
 // func scatterSumsBMI2(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
-TEXT ·scatterSumsBMI2(SB), NOSPLIT, $8-104
+TEXT ·scatterSumsBMI2(SB), NOSPLIT, $0-104
 	UNPACK_ARGUMENTS
-	EACH_LANE(SUM)
+	EACH_FOUR(FOUR_SUMS)
 
-#define MOMENTS(at) \
-	SHRXL R10, at(SI), AX; \
-	MOVL  at(SI)(DX*1), BX; \
-	ADDL  AX, AX; \
-	PDEPQ R8, BX, BX; \
-	ADDQ  BX, (DI)(AX*8); \
-	BZHIQ R9, BX, BX; \
-	IMULQ BX, BX; \
-	ADDQ  BX, 8(DI)(AX*8)
+// FOUR_ADDENDS leaves the two words that each of four rows adds in X2 to X5. Y13 has the
+// bits of a code, Y14 the bit to be counted, and Y15 how far that moves.
+#define FOUR_ADDENDS(at) \
+	VPMOVZXDQ    at(SI)(DX*1), Y0; \
+	VPAND        Y13, Y0, Y1; \
+	VPAND        Y14, Y0, Y0; \
+	VPSLLVQ      Y15, Y0, Y0; \
+	VPOR         Y1, Y0, Y0; \
+	VPMULUDQ     Y1, Y1, Y1; \
+	VPUNPCKLQDQ  Y1, Y0, Y2; \
+	VPUNPCKHQDQ  Y1, Y0, Y3; \
+	VEXTRACTI128 $1, Y2, X4; \
+	VEXTRACTI128 $1, Y3, X5
 
-// func scatterMomentsBMI2(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
-TEXT ·scatterMomentsBMI2(SB), NOSPLIT, $8-104
+#define ADD_BOTH(at, X) \
+	SHRXL   R10, at(SI), AX; \
+	ADDL    AX, AX; \
+	VPADDQ  (DI)(AX*8), X, X; \
+	VMOVDQU X, (DI)(AX*8); \
+	ADDQ    R15, DI
+
+#define FOUR_MOMENTS(at) \
+	FOUR_ADDENDS(at); ADD_BOTH(at, X2); ADD_BOTH(at+4, X3); ADD_BOTH(at+8, X4); ADD_BOTH(at+12, X5)
+
+#define BROADCAST(R, X, Y) VMOVQ R, X; VPBROADCASTQ X, Y
+
+// func scatterMomentsAVX2(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
+//
+// A core stores about once a cycle, so a slot's two words are added as one vector.
+TEXT ·scatterMomentsAVX2(SB), NOSPLIT, $0-104
 	UNPACK_ARGUMENTS
-	EACH_LANE(MOMENTS)
+	BZHIQ R9, R8, AX
+	BROADCAST(AX, X13, Y13)
+	INCQ  AX
+	BROADCAST(AX, X14, Y14)
+	SUBQ  R9, BX
+	BROADCAST(BX, X15, Y15)
+	EACH_FOUR(FOUR_MOMENTS)

@@ -1,7 +1,6 @@
 package column
 
 import (
-	"math/bits"
 	"sync"
 
 	"ration/internal/day"
@@ -12,30 +11,37 @@ type worker struct {
 	*Program
 	memory   *[]uint64
 	operands []*vector
-	fillers  []runFiller // by input
+	fillers  []runFiller // by computed input
 	totals   []totals    // by tally
 	lanes    []uint32    // two steps' worth
 	lists    [2][]*vector
-	lastRows []uint32 // scratch for a runCounter
+	dealt    [2]maskedPlanes // a scatter's slots and values
+	lastRows []uint32        // scratch for a runCounter
 	weights  []uint64
 
 	block      *view
 	tile, rows int     // rows of the tile
+	chunks     int     // of the tile that are worked on, which may be more than its rows fill
+	owedRows   int     // for which no empty tile has been run yet
+	warmth     uint64  // what keepWarm read, so that the compiler keeps the reads
+	present    *vector // the rows that the tile has
 	lastTile   *vector // scratch for present
 
-	stored   []input   // the planes of a block that the inputs are, or look up
-	upcoming []*vector // those planes of the next tile
+	upcoming []*vector // the stored planes of the next tile
 	ahead    []*vector // the last of them, which nobody has been asked to fetch
 }
 
 // totals are a tally's running totals, and the cells that they are bound for.
 type totals struct {
-	words    []uint64
-	rows     int // counted since the last flush
-	mostRows int
-	offset   int                      // what the day adds to a cell's position
-	cells    [SumOfSquares + 1][]Cell // by kind; nil if it isn't asked for
-	patients *patientSet
+	words []uint64
+	used  bool // whether the words hold anything
+	// The words are flushed whenever rows reaches flushRows. It starts at a random number.
+	rows, flushRows int
+	stretch         int                      // for a runCounter: the first that has not ended in the block
+	warmed          int                      // for a scatterCounter: the next word for keepWarm
+	offset          int                      // what the day adds to a cell's position
+	cells           [SumOfSquares + 1][]Cell // by kind; nil if it isn't asked for
+	patients        *patientSet
 }
 
 func (t *totals) credit(to target, count uint64) {
@@ -61,20 +67,27 @@ var workerMemory = sync.Pool{New: func() any { return new([]uint64) }}
 // leastWorkerWords is enough for most scans, and so large that the allocator aligns it.
 const leastWorkerWords = 32 << 10
 
-func newWorker(partial *Partial) *worker {
-	p := partial.program
+func (p *Program) workerWords() int {
+	words := stepRows + (1+p.machine.operands)*tileWords
+	for i := range p.tallies {
+		words += p.tallies[i].counter.size().words + pairWords
+	}
+	return words
+}
+
+// WorkerBytes returns the memory that a Partial has beside its cells while blocks are added to it.
+func (p *Program) WorkerBytes() int64 { return 8 * int64(max(p.workerWords(), leastWorkerWords)) }
+
+func (p *Program) newWorker(partial *Partial) *worker {
 	w := &worker{
 		Program:  p,
 		memory:   workerMemory.Get().(*[]uint64),
 		operands: make([]*vector, p.machine.operands),
-		fillers:  make([]runFiller, len(p.machine.inputs)),
+		fillers:  make([]runFiller, len(p.computed)),
 		totals:   make([]totals, len(p.tallies)),
 	}
-	words := stepRows + (1+len(w.operands))*tileWords
-	for i := range p.tallies {
-		words += p.tallies[i].counter.size().words + pairWords
-	}
-	if len(*w.memory) < words {
+	w.owedRows = p.dither(tileRows) + p.dither(tileRows)
+	if words := p.workerWords(); len(*w.memory) < words {
 		*w.memory = make([]uint64, max(words, leastWorkerWords))
 	}
 	free := *w.memory
@@ -89,27 +102,24 @@ func newWorker(partial *Partial) *worker {
 			*w.operands[i] = constants[i]
 		}
 	}
-	for i, in := range p.machine.inputs {
-		switch {
-		case in.kind == inputRuns || in.kind == inputRunBit:
+	for i, in := range p.computed {
+		if in.kind == inputRuns || in.kind == inputRunBit {
 			w.fillers[i] = newRunFiller(in, p.null(in.column))
-		case in.kind == inputPlane && in.column != DayColumn:
-			w.stored = append(w.stored, in)
-		case in.kind == inputLookup:
-			for bit := range bits.Len32(p.null(in.column)) {
-				w.stored = append(w.stored, input{kind: inputLookup, column: in.column, bit: bit})
-			}
 		}
 	}
-	w.upcoming = make([]*vector, len(w.stored))
+	w.upcoming = make([]*vector, len(p.stored))
 	for i := range p.tallies {
 		tally, t, size := &p.tallies[i], &w.totals[i], p.tallies[i].counter.size()
-		t.words, t.mostRows = take(size.words), size.rows
+		t.words, t.flushRows = take(size.words), size.rows-tileRows
+		t.rows = p.dither(t.flushRows)
 		clear(t.words)
 		for kind, measure := range tally.measures {
 			if measure != noMeasure {
 				t.cells[kind], t.patients = partial.cells[measure], partial.patients[measure]
 			}
+		}
+		if t.patients != nil {
+			w.pad(t.patients)
 		}
 	}
 	return w
@@ -125,13 +135,14 @@ func (p *Program) Add(partial *Partial, d day.Day, block *Block) {
 const stepsPerPause, instructionsPerStep = 16, 2048
 
 // AddWhile is Add, but calls proceed between steps of a long block, at places that
-// depend only on the number of rows. If that fails, the partial result is useless.
-func (p *Program) AddWhile(partial *Partial, d day.Day, block *Block, proceed func() bool) {
-	if !p.scan.Days.Contains(d) || block.rows == 0 {
-		return
+// depend only on the number of rows. If that fails, so does AddWhile, and the partial
+// result is useless.
+func (p *Program) AddWhile(partial *Partial, d day.Day, block *Block, proceed func() bool) bool {
+	if !p.scan.Days.Contains(d) {
+		return true
 	}
 	if partial.worker == nil {
-		partial.worker = newWorker(partial)
+		partial.worker = p.newWorker(partial)
 	}
 	w, dayCode := partial.worker, uint32(d-p.scan.Days.First)
 	for i := range w.totals {
@@ -141,82 +152,73 @@ func (p *Program) AddWhile(partial *Partial, d day.Day, block *Block, proceed fu
 		}
 	}
 	w.block = &block.views[p.order]
-	w.lookAhead(0)
-	steps := 0
-	for w.tile = 0; w.tile < block.tiles(); w.tile++ {
-		w.kernels.prefetch(w.ahead)
-		w.rows = block.rowsIn(w.tile)
-		w.provideInputs(dayCode)
-		w.kernels.execute(w.machine.code, w.operands)
-		w.lookAhead(w.tile + 1)
+	p.find(w.upcoming, w.block, 0)
+	w.kernels.prefetch(w.upcoming)
+	tiles, steps := w.tilesFor(block), 0
+	for w.tile = 0; w.tile < tiles; w.tile++ {
+		w.enterTile()
+		w.takeUpcoming(tiles)
+		w.computeInputs(dayCode)
+		w.kernels.execute(w.machine.code, w.operands, w.takeAhead(p.inMachine))
 		steps += len(w.machine.code) / instructionsPerStep
 		for i := range w.totals {
-			t := &w.totals[i]
-			if t.offset == noCell {
-				continue
-			}
-			if t.rows > t.mostRows-w.rows {
-				w.flush(i)
-			}
-			t.rows += w.rows
-			w.tallies[i].counter.add(w, t)
+			w.count(i)
 			steps++
 			if steps >= stepsPerPause {
 				if !proceed() {
-					return
+					return false
 				}
 				steps = 0
 			}
 		}
+		w.kernels.prefetch(w.takeAhead(len(w.ahead)))
+	}
+	return true
+}
+
+// count adds the tile to a tally.
+func (w *worker) count(tally int) {
+	t := &w.totals[tally]
+	if t.offset == noCell {
+		return
+	}
+	w.tallies[tally].counter.add(w, t)
+	t.used, t.rows = true, t.rows+w.rows
+	if t.rows >= t.flushRows {
+		w.flush(tally)
+		t.rows -= t.flushRows
 	}
 }
 
-func (w *worker) provideInputs(dayCode uint32) {
-	for i := range w.machine.inputs {
-		switch in := &w.machine.inputs[i]; {
-		case in.kind == inputPresent:
-			w.operands[in.operand] = w.present()
-		case in.kind == inputLookup:
+// takeUpcoming makes the upcoming planes the tile's own, and finds those to fetch meanwhile. It never
+// looks into the next block, as the time to hide that fetch would come and go with the 8,192nd row.
+func (w *worker) takeUpcoming(tiles int) {
+	for i, plane := range w.stored {
+		if plane.operand != operandLow {
+			w.operands[plane.operand] = w.upcoming[i]
+		}
+	}
+	if w.tile+1 < tiles {
+		w.find(w.upcoming, w.block, w.tile+1)
+		w.ahead = w.upcoming
+	}
+}
+
+func (w *worker) computeInputs(dayCode uint32) {
+	for i := range w.computed {
+		switch in := &w.computed[i]; in.kind {
+		case inputPresent:
+			w.operands[in.operand] = w.present
+		case inputLookup:
 			w.lookUp(w.operands[in.operand], in.column, in.members)
-		case in.kind != inputPlane:
+		case inputPage:
+			w.lookUpPage(in)
+		case inputRuns, inputRunBit:
 			w.fillers[i].fill(w.operands[in.operand], w.block, w.tile)
-		case in.column == DayColumn:
+		case inputPlane: // of the day
 			w.operands[in.operand] = w.operands[dayCode>>in.bit&1]
 		}
 	}
-	for i := range w.stored {
-		if in := &w.stored[i]; in.kind == inputPlane {
-			w.operands[in.operand] = w.upcoming[i]
-		}
-	}
-}
-
-// present returns the rows that the tile has.
-func (w *worker) present() *vector {
-	if w.rows == tileRows {
-		return w.operands[operandHigh]
-	}
-	clear(w.lastTile[copy(w.lastTile[:w.rows/64], constants[operandHigh][:]):])
-	w.lastTile[w.rows/64] = 1<<(w.rows%64) - 1
-	return w.lastTile
-}
-
-// lookAhead finds the planes of the next tile to be counted, if the block has one.
-func (w *worker) lookAhead(tile int) {
-	if w.ahead = nil; tile == w.block.tiles() {
-		return
-	}
-	for i := range w.stored {
-		w.upcoming[i] = w.block.plane(w.stored[i].column, w.stored[i].bit, tile)
-	}
-	w.ahead = w.upcoming
-}
-
-// takeAhead returns planes for the caller to fetch.
-func (w *worker) takeAhead(most int) (planes []*vector) {
-	most = min(most, len(w.ahead))
-	planes, w.ahead = w.ahead[:most], w.ahead[most:]
-	return planes
 }
 
 // vectors looks operands up, into one of two lists that later calls reuse.
@@ -228,36 +230,45 @@ func (w *worker) vectors(list int, operands []operand) []*vector {
 	return w.lists[list]
 }
 
-// decodeSteps decodes two numbers for each row of the tile, a step at a time.
-// With no operands for the values, they are the slots.
-func (w *worker) decodeSteps(slots, values []operand, use func(firstRow int, slots, values []uint32)) {
-	slotPlanes, valuePlanes := w.vectors(0, slots), w.vectors(1, values)
-	slotLanes, valueLanes := w.lanes, w.lanes
-	for first := 0; first < w.rows; first += stepRows {
-		rows := min(stepRows, w.rows-first)
-		padded := ceilingDivide(rows, chunkRows) * chunkRows
-		w.kernels.decode(slotPlanes, first/chunkRows, slotLanes[:padded])
-		if values != nil {
-			valueLanes = w.lanes[stepRows:]
-			w.kernels.decode(valuePlanes, first/chunkRows, valueLanes[:padded])
-		}
-		use(first, slotLanes[:rows], valueLanes[:rows])
+// decodeSteps decodes a number for each row of the tile, a step at a time. It is 0 outside
+// the mask, and past the last row.
+func (w *worker) decodeSteps(planes []operand, mask operand, use func(firstRow int, lanes []uint32)) {
+	vectors := w.vectors(0, planes)
+	for first := 0; first < w.chunks*chunkRows; first += stepRows {
+		use(first, w.decodeStep(vectors, mask, first, w.lanes))
 	}
 }
+
+// decodeBeside decodes a second number for the step that decodeSteps is at.
+func (w *worker) decodeBeside(planes []operand, mask operand, firstRow int) []uint32 {
+	return w.decodeStep(w.vectors(1, planes), mask, firstRow, w.lanes[stepRows:])
+}
+
+func (w *worker) decodeStep(planes []*vector, mask operand, first int, lanes []uint32) []uint32 {
+	lanes = lanes[:min(stepRows, w.chunks*chunkRows-first)]
+	w.kernels.decode(planes, w.operands[mask], first/chunkRows, lanes)
+	clear(lanes[w.rowsOf(first, lanes):])
+	return lanes
+}
+
+// rowsOf returns how many of a step's lanes are rows.
+func (w *worker) rowsOf(first int, lanes []uint32) int { return min(len(lanes), max(0, w.rows-first)) }
 
 func (w *worker) flush(tally int) {
-	if t := &w.totals[tally]; t.rows > 0 {
+	if t := &w.totals[tally]; t.used {
 		w.tallies[tally].counter.flush(t)
 		clear(t.words)
-		t.rows = 0
+		t.used = false
 	}
 }
 
-// settle brings the cells up to date, and gives the worker's memory back.
-func (p *Partial) settle() {
+// Settle brings the cells up to date, and gives the worker's memory back.
+func (p *Partial) Settle() {
 	if w := p.worker; w != nil {
 		for tally := range w.totals {
-			w.flush(tally)
+			if t := &w.totals[tally]; t.used {
+				w.tallies[tally].counter.flush(t)
+			}
 		}
 		workerMemory.Put(w.memory)
 		p.worker = nil

@@ -17,7 +17,7 @@ func traced(k kernels, trace *[]string) *kernels {
 		}
 		note("scatter", slots)
 	}
-	k.execute = func(code []instruction, operands []*vector) { note("execute", code); execute(code, operands) }
+	k.execute = func(code []instruction, operands, _ []*vector) { note("execute", code); execute(code, operands, nil) }
 	k.countPairs = func(quads []quad, _ []*vector, chunks int, _ []uint64, _ []*vector) { note("pairs", quads, chunks) }
 	k.weighRows = func(planes []*vector, _ *vector, lastRows []uint32, _ []uint64, _ []*vector) {
 		note("weigh", len(planes), lastRows)
@@ -38,12 +38,13 @@ func TestTheWorkIsTheSameWhicheverRowsMatch(t *testing.T) {
 		copy(rows.Codes[0], slices.Repeat([]uint32{1}, matching))
 		blocks = append(blocks, mustBlock(s, rows))
 	}
-	for _, k := range everyPlan()[:4] {
+	for _, k := range everyPlan()[:5] {
 		for _, key := range []Key{{Column: 1, Groups: 40}, {Column: 2, Groups: 111}, {Column: 4, Groups: 6}} {
 			scan := &Scan{Where: In(0, Span{1, 1}), Keys: []Key{key}, Measures: append(moments(3)[:2], Measure{Kind: Count})}
 			traces := make([][]string, len(blocks))
 			for i, block := range blocks {
 				program := must(compile(s, scan, traced(*k, &traces[i])))
+				program.dither = func(int) int { return 0 }
 				program.Add(program.NewPartial(), 0, block)
 				if len(traces[i]) == 0 || !slices.Equal(traces[i], traces[0]) {
 					t.Fatalf("costs %v, key %d: the work on block %d differs", k.costs, key.Column, i)

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/pki"
 	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/transport"
@@ -42,11 +43,10 @@ const (
 	fewReplicas, manyReplicas = 3, 5
 	maxNodes                  = 1000
 	maxShards                 = 1000
-	maxReplicas               = 9
 	maxPort                   = 65535
 )
 
-// Shape is what can never change about a cluster. Zeros stand for the defaults.
+// Shape is what a cluster is founded with. Zeros stand for the defaults.
 type Shape struct {
 	Shards, Replicas int
 }
@@ -88,8 +88,8 @@ func create(dir string, sites []Site, shape Shape, local bool) (*Folder, error) 
 		return nil, fmt.Errorf("a cluster starts with 1 to %d nodes", maxNodes)
 	case shape.Shards < 1 || shape.Shards > maxShards:
 		return nil, fmt.Errorf("a cluster has 1 to %d shards", maxShards)
-	case shape.Replicas < 1 || shape.Replicas > min(maxReplicas, len(sites)):
-		return nil, fmt.Errorf("a shard has 1 to %d replicas, and no more than the %d nodes", maxReplicas, len(sites))
+	case shape.Replicas < 1 || shape.Replicas > min(catalog.MaxReplicas, len(sites)):
+		return nil, fmt.Errorf("a shard has 1 to %d replicas, and no more than the %d nodes", catalog.MaxReplicas, len(sites))
 	}
 	if _, err := os.Stat(filepath.Join(dir, "config")); !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s already holds a cluster's configuration: choose another folder", dir)
@@ -117,6 +117,15 @@ func create(dir string, sites []Site, shape Shape, local bool) (*Folder, error) 
 		}
 	}
 	return f, writeJSON(filepath.Join(dir, secretsFile), f.secrets) // last, since it marks the folder as whole
+}
+
+// Founded returns the catalog as the cluster began.
+func (f *Folder) Founded() (*catalog.View, error) {
+	founding := new(catalogpb.Entry)
+	if err := proto.Unmarshal(f.secrets.Founding, founding); err != nil {
+		return nil, err
+	}
+	return new(catalog.View).Apply(founding)
 }
 
 func (s *secrets) generate(founders []catalog.Node) error {

@@ -54,7 +54,7 @@ func OpenLocal(options Options) (*Folder, error) {
 	case !f.Local():
 		return nil, fmt.Errorf(`the cluster in %s runs on separate machines: start each with "ration node"`, f.Dir)
 	case cmp.Or(options.Shards, shape.Shards) != shape.Shards || cmp.Or(options.Replicas, shape.Replicas) != shape.Replicas:
-		return nil, fmt.Errorf("the cluster in %s has --shards %d and --replicas %d, which never change: leave them out, or choose another folder", f.Dir, shape.Shards, shape.Replicas)
+		return nil, fmt.Errorf("the cluster in %s was founded with --shards %d and --replicas %d: leave them out, or choose another folder", f.Dir, shape.Shards, shape.Replicas)
 	case cmp.Or(options.Nodes, len(ids)) != len(ids):
 		return nil, fmt.Errorf(`the cluster in %s has %d nodes: leave --nodes out, and use "ration cluster" to add or drain one`, f.Dir, len(ids))
 	case options.Port != 0 && options.Port != portOf(configs[0].Listen):

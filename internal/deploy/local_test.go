@@ -16,7 +16,7 @@ func TestARestartKeepsTheStoredSettings(t *testing.T) {
 		{Options{Nodes: 10, Port: 8500}, "http://127.0.0.1:8509"},
 		{Options{}, "http://127.0.0.1:8509"},
 		{Options{Nodes: 10, Port: 8500, Shape: Shape{Shards: 1, Replicas: 5}}, "http://127.0.0.1:8509"},
-		{Options{Shape: Shape{Shards: 3}}, "never change"},
+		{Options{Shape: Shape{Shards: 3}}, "was founded with"},
 		{Options{Nodes: 3}, "has 10 nodes"},
 		{Options{Port: 8600}, "http://127.0.0.1:8609"},
 		{Options{}, "http://127.0.0.1:8609"},

@@ -44,11 +44,14 @@ func (f *Folder) Renewer() (*Renewer, error) {
 		return r, nil
 	}
 	r.OldAuthorityEnd, r.Authority.NotAfter = r.Authority.NotAfter, pki.NoEnd
-	r.Authority, err = r.reissue(r.Authority, filepath.Join(f.Dir, ClientAuthorityFile))
-	return r, err
+	r.Authority, err = r.reissue(r.Authority)
+	if err != nil {
+		return nil, err
+	}
+	return r, writeCertificate(filepath.Join(f.Dir, ClientAuthorityFile), r.Authority)
 }
 
-// Renew replaces the certificate in a node's configuration folder, and returns it.
+// Renew returns the certificate in a node's configuration folder, with new dates.
 func (r *Renewer) Renew(id transport.NodeID) (*x509.Certificate, error) {
 	path := filepath.Join(r.folder.ConfigDir(id), certificateFile)
 	text, err := os.ReadFile(path)
@@ -67,17 +70,23 @@ func (r *Renewer) Renew(id transport.NodeID) (*x509.Certificate, error) {
 		return nil, ErrOtherAuthority
 	}
 	certificate.NotBefore, certificate.NotAfter = validity()
-	return r.reissue(certificate, path)
+	return r.reissue(certificate)
 }
 
-// reissue signs an altered certificate under a new serial number, and writes it.
-func (r *Renewer) reissue(altered *x509.Certificate, path string) (*x509.Certificate, error) {
+// Save puts a renewal in a node's configuration folder, once the cluster has found its dates right.
+func (r *Renewer) Save(id transport.NodeID, certificate *x509.Certificate) error {
+	return writeCertificate(filepath.Join(r.folder.ConfigDir(id), certificateFile), certificate)
+}
+
+func writeCertificate(path string, certificate *x509.Certificate) error {
+	return writeFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw}))
+}
+
+// reissue signs an altered certificate under a new serial number.
+func (r *Renewer) reissue(altered *x509.Certificate) (*x509.Certificate, error) {
 	altered.SerialNumber = nil
 	encoded, err := x509.CreateCertificate(rand.Reader, altered, r.Authority, altered.PublicKey, r.key)
 	if err != nil {
-		return nil, err
-	}
-	if err := writeFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})); err != nil {
 		return nil, err
 	}
 	return x509.ParseCertificate(encoded)

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,14 +19,17 @@ const noDate = 1 << 31
 // A coder turns the text of one file's fields into codes and days, and notes
 // what it could not take as written. Each goroutine has its own.
 type coder struct {
-	plan     *plan
-	layout   *layout
-	numbers  numberReader // for text
-	typed    numberReader // for Parquet's numbers, which no decimal mark concerns
-	ids      idSpeller
-	usualID  []byte // a buffer
-	rounding roundingCheck
-	recent   []recentCodes // for each field
+	plan            *plan
+	layout          *layout
+	numbers         numberReader // for text
+	typed           numberReader // for Parquet's numbers, which no decimal mark concerns
+	ids             idSpeller
+	shapes          sightings
+	midnights       []midnights // for each field, in the batch's file
+	midnightsByFile map[string][]midnights
+	headers         []int64       // the lines that repeat the header
+	rows, coded     int64         // all that it saw, and those whose fields it read
+	recent          []recentCodes // for each field
 
 	// findings has an entry for each field, then each of the schema's columns
 	// (used by the derived ones), and last for whole rows.
@@ -45,9 +47,13 @@ func newCoder(plan *plan, layout *layout) *coder {
 		layout:  layout,
 		numbers: numberReader{mark: layout.decimalMark},
 		typed:   numberReader{mark: '.'},
-		ids:     newIDSpeller(plan.schema, plan.options.ExactIDs, layout.encoding != nil),
-		recent:  make([]recentCodes, len(layout.fields)),
-		vectors: make([][]uint32, len(layout.fields)),
+		ids: idSpeller{
+			rules: plan.schema.Unit.IDRules, exact: plan.exactIDs, vouched: plan.options.ExactIDs, reencoded: layout.encoding != nil,
+		},
+		shapes:          newSightings(),
+		midnightsByFile: map[string][]midnights{},
+		recent:          make([]recentCodes, len(layout.fields)),
+		vectors:         make([][]uint32, len(layout.fields)),
 	}
 	for _, field := range layout.fields {
 		c.findings = append(c.findings, findings{column: field.header})
@@ -62,17 +68,32 @@ func newCoder(plan *plan, layout *layout) *coder {
 func (c *coder) ofRows() *findings { return &c.findings[len(c.findings)-1] }
 
 // start selects all the rows of a batch.
-func (c *coder) start(batch *table.Batch) {
-	for _, line := range batch.Short {
-		c.ofRows().note(ShortRow, line, nil)
-	}
-	for _, line := range batch.Long {
-		c.ofRows().note(LongRow, line, nil)
-	}
+func (c *coder) start(batch *table.Batch) error {
 	c.batch, c.selected = batch, c.selected[:0]
+	c.rows, c.headers = c.rows+int64(len(batch.Lines)), append(c.headers, batch.Headers...)
+	if len(batch.Lines) == 0 {
+		return nil
+	}
 	for row := range batch.Lines {
 		c.selected = append(c.selected, int32(row))
 	}
+	name, _ := c.layout.file.Locate(batch.Lines[0])
+	if c.midnightsByFile[name] == nil {
+		c.midnightsByFile[name] = make([]midnights, len(c.layout.fields))
+	}
+	c.midnights = c.midnightsByFile[name]
+	if batch.Unended {
+		c.ofRows().note(Unended, batch.Lines[len(batch.Lines)-1], nil)
+	}
+	for f := range c.layout.fields {
+		if err := c.layout.fields[f].checkKind(batch.Kinds[f]); err != nil {
+			return fmt.Errorf("%s: %w", c.layout.file.Where(batch.Lines[0]), err)
+		}
+	}
+	if c.plan.options.ExactIDs {
+		return nil
+	}
+	return checkRounding(batch, c.layout)
 }
 
 // hashPatients fills in hashes, and drops the rows that name no patient.
@@ -81,45 +102,26 @@ func (c *coder) hashPatients() error {
 	ids, kind, kept := c.batch.Columns[key], c.batch.Kinds[key], c.selected[:0]
 	c.hashes = c.hashes[:0]
 	for _, row := range c.selected {
-		line := c.batch.Lines[row]
-		if isBlank(ids[row]) {
+		written, line := ids[row], c.batch.Lines[row]
+		if isBlank(written) {
 			c.ofRows().note(NoPatient, line, nil)
 			continue
 		}
-		id, keepsCase, err := c.ids.spell(ids[row], kind)
+		if kind == table.Bytes && string(written) == table.NotText {
+			return fmt.Errorf("%s: %s is binary and not text; export it as hexadecimal", c.layout.file.Where(line), c.layout.key)
+		}
+		id, shape, err := c.ids.spell(written, kind)
 		if err != nil {
-			return fmt.Errorf("%s: %s is %q, %w", c.layout.file.Where(line), c.layout.key, ids[row], c.explain(err))
+			return fmt.Errorf("%s: %s is %q, %w", c.layout.file.Where(line), c.layout.key, written, c.explain(err))
 		}
-		hash := c.plan.hash(id)
-		kept, c.hashes = append(kept, row), append(c.hashes, hash)
-		if c.ids.exact {
-			continue
-		}
-		if len(id) > spreadsheetDigits && len(id) != uuidBytes {
-			c.rounding.note(id, line)
-		}
-		usual := id
-		if bare := undecorated(id); bare != nil {
-			speller := idSpeller{wide: c.ids.wide, exact: true} // c.ids has id in its buffer
-			if spelled, cased, err := speller.spell(bare, kind); err == nil {
-				usual, keepsCase = spelled, cased
-			}
-		} else if c.ids.wide && !keepsCase {
-			continue // it has no other spelling
-		}
-		if !c.ids.wide && charsetOf(usual)&(numberMarks|unusualBytes) != 0 {
-			usual = plainSpelling(plainText(usual))
-		}
-		if keepsCase {
-			usual = c.plan.twins.usual(usual, &c.usualID)
-		}
-		if !bytes.Equal(usual, id) {
-			if err := c.plan.twins.remember(usual, oddID{hash, line, c.layout}); err != nil {
-				return err
-			}
+		kept, c.hashes = append(kept, row), append(c.hashes, c.plan.hash(id))
+		c.shapes.note(shape, written, line, c.layout)
+		if c.ids.vouched && !c.ids.exact && !shape.UUID {
+			c.shapes.noteCase(written, id, line, c.layout)
 		}
 	}
 	c.selected = kept
+	c.coded += int64(len(kept))
 	return nil
 }
 
@@ -138,16 +140,6 @@ func (c *coder) explain(err error) error {
 	return err
 }
 
-// isBlank reports whether text is empty, or one of the words that databases
-// and statistics packages write for a missing value.
-func isBlank(text []byte) bool {
-	switch string(text) {
-	case "", ".", `\N`, "NA", "N/A", "n/a", "#N/A", "<NA>", "NULL", "null", "NaN", "nan", "NaT", "None":
-		return true
-	}
-	return false
-}
-
 // codeFields fills in the vectors from the given field on.
 func (c *coder) codeFields(first int) error {
 	for f := first; f < len(c.layout.fields); f++ {
@@ -155,15 +147,22 @@ func (c *coder) codeFields(first int) error {
 		vector := slices.Grow(c.vectors[f][:0], len(c.selected))[:len(c.selected)]
 		c.vectors[f] = vector
 		numbers := &c.numbers
-		if c.batch.Kinds[f] != table.Text {
+		if c.batch.Kinds[f] >= table.ExactNumber {
 			numbers = &c.typed
 		}
+		maps := len(field.named) > 0 && field.column.Type != schema.Category
 		for i, row := range c.selected {
+			if maps {
+				if code, found := field.mapped(texts[row]); found {
+					vector[i] = code
+					continue
+				}
+			}
 			var problem Problem
 			var err error
 			switch text := texts[row]; {
 			case field.column == nil:
-				vector[i], problem, err = field.date(text)
+				vector[i], problem, err = c.date(f, text, c.batch.Lines[row])
 			case field.column.Type == schema.Category:
 				vector[i], problem = c.recent[f].category(field, text)
 			case field.column.Type == schema.Boolean:
@@ -173,6 +172,9 @@ func (c *coder) codeFields(first int) error {
 			}
 			if problem == Unreadable || problem == Undeclared {
 				err = field.checkEncoding(texts[row])
+				if field.other != nil {
+					vector[i], problem = *field.other, Other
+				}
 			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", c.layout.file.Where(c.batch.Lines[row]), c.explain(err))
@@ -185,22 +187,28 @@ func (c *coder) codeFields(first int) error {
 	return nil
 }
 
-// whyNull names the problem of a text that could not be read.
-func whyNull(text []byte) Problem {
-	if isBlank(text) {
-		return Empty
-	}
-	return Unreadable
-}
-
-func (f *field) date(text []byte) (uint32, Problem, error) {
-	date, err := f.dates.Parse(text)
+// date reads a date in the field at a position.
+func (c *coder) date(position int, text []byte, line int64) (uint32, Problem, error) {
+	f := &c.layout.fields[position]
+	reading, err := f.dates.Read(text)
 	if err != nil {
-		date, err = f.dates.Parse(plainText(text))
+		reading, err = f.dates.Read(plainText(text))
 	}
 	switch err {
 	case nil:
-		return uint32(date), 0, nil
+		if !reading.Zoned {
+			return uint32(reading.Day), 0, nil
+		}
+		count := &c.midnights[position]
+		count.zoned++
+		if reading.Midnight && reading.Written != reading.Day {
+			count.moved++
+			count.first.note(line, f.header, text)
+			if c.plan.options.Midnight == MidnightIsDate {
+				return uint32(reading.Written), 0, nil
+			}
+		}
+		return uint32(reading.Day), 0, nil
 	case dates.ErrUnreadable:
 		if year, err := strconv.Atoi(string(cutZeroFraction(text))); f.yearAlone && err == nil && year >= 1000 && year <= 9999 {
 			return uint32(day.Date(year, 1, 1)), 0, nil
@@ -210,23 +218,6 @@ func (f *field) date(text []byte) (uint32, Problem, error) {
 		return 0, 0, fmt.Errorf("%s is %q, and %w; give --date-format MM/DD/YYYY or DD/MM/YYYY, or put that format in the schema", f.header, text, err)
 	}
 	return 0, 0, fmt.Errorf("%s is %q, and %w", f.header, text, err)
-}
-
-func (f *field) category(text []byte) (uint32, Problem) {
-	if code, ok := f.values[string(text)]; ok {
-		return code, 0
-	}
-	if isBlank(text) {
-		return f.column.Null(), Empty
-	}
-	text = plainText(text)
-	if code, ok := f.values[string(text)]; ok {
-		return code, 0
-	}
-	if code, ok := f.lowered[looseKey(plainCode(text))]; ok && code != f.column.Null() {
-		return code, Respelled
-	}
-	return f.column.Null(), Undeclared
 }
 
 // checkEncoding returns an error if a value may be unreadable only because of the file's encoding.
@@ -243,38 +234,4 @@ func (f *field) checkEncoding(text []byte) error {
 		return fmt.Errorf("%s is %q, %w", f.header, text, errGarbled)
 	}
 	return nil
-}
-
-func boolean(text []byte) (uint32, Problem) {
-	switch string(text) {
-	case "false", "False", "FALSE", "f", "F", "no", "No", "NO", "n", "N", "0", "0.0", "0,0":
-		return 0, 0
-	case "true", "True", "TRUE", "t", "T", "yes", "Yes", "YES", "y", "Y", "1", "1.0", "1,0":
-		return 1, 0
-	}
-	if plain := plainText(text); !bytes.Equal(plain, text) {
-		return boolean(plain)
-	}
-	return 2, whyNull(text)
-}
-
-func (r *numberReader) code(f *field, text []byte, line int64) (uint32, Problem) {
-	value, ok := r.read(text, f, line)
-	if !ok {
-		value, ok = r.read(plainText(text), f, line)
-	}
-	if !ok {
-		return f.column.Null(), whyNull(text)
-	}
-	return clamp(f.column, value)
-}
-
-func clamp(column *schema.Column, value int64) (uint32, Problem) {
-	switch {
-	case value < column.Min:
-		return 0, BelowMin
-	case value > column.Max:
-		return uint32(column.Max - column.Min), AboveMax
-	}
-	return uint32(value - column.Min), 0
 }

@@ -15,8 +15,8 @@ import (
 
 // Draft writes a schema file to start from. It sees only the file's header:
 // a schema is public, and a bound or a code list taken from the rows would
-// tell every analyst about some patient.
-func Draft(path, encoding string) ([]byte, error) {
+// tell every analyst about some patient. With a headerLine of 0 it looks for the header.
+func Draft(path, encoding string, headerLine int64) ([]byte, error) {
 	named, err := findEncoding(encoding)
 	if err != nil {
 		return nil, err
@@ -26,10 +26,15 @@ func Draft(path, encoding string) ([]byte, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	file.Close()
-	if file.Sample != nil {
-		if err := checkIsHeader(file.Header, file.Sample); err != nil {
+	if file.Top != nil {
+		names, err := findHeader(file.Top)
+		if headerLine != 0 {
+			names, err = headerOnLine(file.Top, headerLine)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
+		file.Header = append(names, file.Header...) // which has the columns that the path gives
 	}
 	if !utf8.ValidString(strings.Join(file.Header, " ")) {
 		return nil, fmt.Errorf("%s: the header is not UTF-8; name its encoding, as in --encoding windows-1252", path)
@@ -41,7 +46,7 @@ func Draft(path, encoding string) ([]byte, error) {
 // Each list goes from the surest sign to the weakest.
 var (
 	unitPatterns = patterns(`^(patient|person|member|bene|subject|desynpuf)(_?(id|key|number))?$`, `(^|_)(patient|person|member|mrn|pat)(_|$)`)
-	dayPatterns  = patterns(`^(visit|encounter|service|admit|admission)_?(start_)?(date|dt|day)$`, `^(start|date|day|clm_from_dt)$`, `(start|from|admit|visit).*(date|dt|time)`, `(date|_dt)$`)
+	dayPatterns  = patterns(`^(visit|encounter|service|admit|admission)_?(start_)?(date|dt|day)$`, `^(start|date|day|clm_from_dt)$`, `(start|from|admit|visit).*(date|dt|time)`, `(date|_dt)$`, `(^|_)(dat(e|um|a)|fecha)|datum$`)
 	// identifying matches what should not be grouped by, or can't be declared.
 	identifying = regexp.MustCompile(`(^|_)(id|ssn|mrn|name|first|last|address|phone|email|description|notes?|stop|end|dt)$|date|time$`)
 )
@@ -71,11 +76,12 @@ func draft(name string, header []string) []byte {
 	text := fmt.Appendf(nil, `# Drafted from the file's header alone. Check every line.
 # A schema is public: take bounds and code lists from what is plausible or
 # published, never from the rows. Remove nullable only where no value can be
-# missing or undeclared: without it, GROUP BY leaves such rows out.
+# missing: without it, GROUP BY leaves such rows out.
 name: %s
 cap: {epsilon: 10, delta: 1.0e-7}
 unlock: paced
-unit: {column: %s, rows_per_day: 1}
+# "ration load --dry-run" shows how many rows other limits would drop.
+unit: {column: %s, rows_per_day: 1, days_per_year: 24}
 day: {column: %s, zone: UTC}
 columns:
 `, name, role(unit, "patient_id"), role(date, "visit_date"))

@@ -9,7 +9,7 @@ import (
 
 func TestADraftLoadsItsFileAndHoldsNoValue(t *testing.T) {
 	path := write(t, "Export of visits\n\nId;Patient ID;Visit Date;AGE;Größe Cost;Order;Last Name\n9;p4711;2026-12-01;87;123.45;rare-code;Zyx\n")
-	text, err := Draft(path, "")
+	text, err := Draft(path, "", 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -36,10 +36,28 @@ func TestARecordIsNotTakenForAHeader(t *testing.T) {
 		"Zyx,NA,F\nWvu,2026-12-02,M\n",
 		"Zyx,,F\nWvu,2026-12-02,M\n",
 		"patient_17,no date,F\npatient_204,2026-12-02,M\n",
+		"Zyx Wvu,F,asthma,unknown\nTsr,M,gout,2026-12-02\n",
 		"Zyx,unknown,F\nWvu,2026-12-02,M\nTsr,2026-12-02,F\n",
 	} {
-		if text, err := Draft(write(t, content), ""); err == nil {
+		if text, err := Draft(write(t, content), "", 0); err == nil {
 			t.Errorf("drafted:\n%s", text)
 		}
+	}
+}
+
+func TestATitleIsNotTakenForAHeader(t *testing.T) {
+	for _, content := range []string{
+		"Patient visits,Zyx,ward,start date\npatient_id,visit_date,A1C,NA\n1,2026-12-02,7,140\n",
+		"Patient,Run date,Zyx\nZyx,2026-12-05,\n\nMRN,Visit Date,A1C,NA\n1,2026-12-02,7,140\n",
+		"Patientennr;Datum;A1C\n1;02.12.2026;7\n",
+		"patient_id,visit_date,A1C\n",
+	} {
+		text, err := Draft(write(t, content), "", 0)
+		if draft := strings.ToLower(string(text)); err != nil || strings.Contains(draft, "zyx") || !strings.Contains(draft, "a1c") {
+			t.Errorf("%q: got %v:\n%s", content, err, text)
+		}
+	}
+	if text, err := Draft(write(t, "Zyx\nwho,when,A1C\n1,2026-12-02,7\n"), "", 2); err != nil || !strings.Contains(string(text), "a1c") {
+		t.Errorf("with its line: got %v:\n%s", err, text)
 	}
 }

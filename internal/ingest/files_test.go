@@ -81,7 +81,7 @@ func TestINT96NeedsItsZone(t *testing.T) {
 		Date deprecated.Int96 `parquet:"date"`
 	}
 	const julianSecondOfDecember = 2_461_377
-	rows, s := []row{{1, deprecated.Int96{0, 0, julianSecondOfDecember}}}, testSchema(t, "")
+	rows, s := []row{{1, deprecated.Int96{1e9, 0, julianSecondOfDecember}}}, testSchema(t, "")
 	bare := writeParquet(t, rows)
 	_, _, err := readDays(s, bare, Options{Days: december})
 	expectError(t, err, "give --int96 utc")
@@ -93,32 +93,15 @@ func TestINT96NeedsItsZone(t *testing.T) {
 	expectTwin(t, s, bare, Options{}, "id,date\n1,2026-12-02\n")
 }
 
-func TestStrayQuotationMarksStopTheLoad(t *testing.T) {
-	s := testSchema(t, smallNumber)
-	for want, text := range map[string]string{
-		"line 2 opens a quotation mark that line 4 closes": "id,date,x,note\n" +
-			"1,2026-12-01,1,\"hit my head\n2,2026-12-01,1,\n3,2026-12-01,1,cut of 2\"\n",
-		"line 3 opens a quotation mark that line 4 closes": "note;id;date;x\r\n" +
-			";1;2026-12-01;1\r\n\"hit;2;2026-12-01;1\r\n2\";3;2026-12-01;1\r\n",
-		"line 2 opens a quotation mark that line 3 closes": "id,a,date,x,b\n" +
-			"1,\"hit,2026-12-01,1,\n2,,2026-12-01,1,2\"\n",
-		"line 4 opens a quotation mark that line 5 closes": "id,date,x,note\n\n\n1,,1,\"hit\n2,2026-12-01,1,2\"\n",
-	} {
-		_, _, err := readDays(s, write(t, text), Options{Days: december})
-		expectError(t, err, want)
-	}
-	options := Options{Days: december, PatientFile: write(t, "person,gender,born,note\na,F,,\"tall\nb,M,,6'2\"\n")}
-	_, _, err := readDays(testSchema(t, joinedColumns), write(t, "id,date,left\n"), options)
-	expectError(t, err, "line 2 opens a quotation mark that line 3 closes")
-}
-
-func TestQuotedLineBreaksStillLoad(t *testing.T) {
+func TestQuotedLineBreaksNeedVouchingFor(t *testing.T) {
 	for _, text := range []string{
 		"id,date,x,note\n1,2026-12-01,5,\"fell\nhead, neck, arm, leg\n\nseen 2026-12-01, \"\"fine\"\"\"\n",
 		"id,note,date,x\n1,\"fell\nhead, neck\",2026-12-01,5\n",
 		"note,id,date,x\n\"a, b, c, d\ne\",1,2026-12-01,5\n",
 	} {
-		expectTwin(t, testSchema(t, smallNumber), write(t, text), Options{}, "id,date,x\n1,2026-12-01,5\n")
+		_, _, err := readDays(testSchema(t, smallNumber), write(t, text), Options{Days: december})
+		expectError(t, err, "line 2 opens a quotation mark and doesn't close it; give --multiline")
+		expectTwin(t, testSchema(t, smallNumber), write(t, text), Options{Multiline: true}, "id,date,x\n1,2026-12-01,5\n")
 	}
 }
 
@@ -151,6 +134,8 @@ func TestAFolderIsOneTable(t *testing.T) {
 		"x=3/b.csv: the header lacks id":      {"x=3/b.csv", "date\n"},
 		"x=3/c.csv.zst: the compressed file":  {"x=3/c.csv.zst", packed[:len(packed)-6]},
 		"x=3/d.parquet: the file is empty":    {"x=3/d.parquet", ""},
+		"an export that did not finish":       {"x=1/_started_17", ""},
+		"parts were overwritten":              {"x=1/_committed_17", `{"added": [], "removed": ["part-0.csv"]}`},
 		"a Delta table, whose files may hold": {"_delta_log/0.json", "{}"},
 	} {
 		files[extra[0]] = extra[1]
@@ -163,11 +148,11 @@ func TestAFolderIsOneTable(t *testing.T) {
 func TestAnEncodingIsNamedAndAccentsMatch(t *testing.T) {
 	s := testSchema(t, "columns: {town: {type: category, values: [Z\u00fcrich, Gene\u0300ve]}, "+
 		"cost: {type: integer, min: 0, max: 9}}")
-	const clean = "id,date,town,cost\nJos\u00e9,2026-12-01,Z\u00fcrich,5\n2,2026-12-01,Gene\u0300ve,5\n"
-	const excel = "id,date,town,cost\nJos\xe9,2026-12-01,Z\xfcrich,5\n2,2026-12-01,Gen\xe8ve,5 \x80\n"
+	const clean = "id,date,town,cost\njos\u00e9,2026-12-01,Z\u00fcrich,5\nx,2026-12-01,Gene\u0300ve,5\n"
+	const excel = "id,date,town,cost\njos\xe9,2026-12-01,Z\xfcrich,5\nx,2026-12-01,Gen\xe8ve,5 \x80\n"
 	expectTwin(t, s, write(t, strings.ReplaceAll(clean, "\u00fc", "u\u0308")), Options{}, clean)
 	expectTwin(t, s, write(t, excel), Options{Encoding: "windows-1252"}, clean)
-	for _, row := range []string{"Jos\xe9,2026-12-01,,", "1,2026-12-01,Z\xfcrich,", "1,2026-12-01,,5 \x80"} {
+	for _, row := range []string{"jos\xe9,2026-12-01,,", "1,2026-12-01,Z\xfcrich,", "1,2026-12-01,,5 \x80"} {
 		_, _, err := readDays(s, write(t, "id,date,town,cost\n"+row), Options{Days: december})
 		expectError(t, err, "--encoding windows-1252")
 	}
@@ -191,7 +176,7 @@ columns:
 	patients := write(t, "id;kg\n1;3,250\n")
 	_, _, err := readDays(s, typed, Options{Days: december, PatientFile: patients})
 	expectError(t, err, "--patients-decimal-mark comma")
-	for path, options := range map[string]Options{typed: {DecimalMark: ','}, text: {PatientsDecimalMark: ','}} {
+	for path, options := range map[string]Options{typed: {DecimalMark: ','}, text: {DecimalMark: '.', PatientsDecimalMark: ','}} {
 		options.Days, options.PatientFile = december, patients
 		if days, _, err := readDays(s, path, options); err != nil || spell(s, days) != "1:1.125,3.250" {
 			t.Errorf("%s: got %s, %v", path, spell(s, days), err)

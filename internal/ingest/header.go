@@ -2,58 +2,72 @@ package ingest
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"time"
 
+	"ration/internal/ingest/table"
 	"ration/internal/schema"
 	"ration/internal/schema/dates"
 )
 
-// checkIsHeader refuses a first row of CSV that may be a patient's record, whose
-// values must not get into a public schema as names. It wants a sign that the
-// row is a header, and none that it is a record.
-func checkIsHeader(names []string, below [][]string) error {
+// headerOnLine returns the header that a steward named.
+func headerOnLine(top []table.Row, line int64) ([]string, error) {
+	at := slices.IndexFunc(top, func(row table.Row) bool { return row.Line == line })
+	if at < 0 {
+		return nil, fmt.Errorf("no row starts on line %d, or that is too far down for a header", line)
+	}
+	return top[at].Fields, nil
+}
+
+// findHeader picks the header among the first rows of CSV, where no schema gives its names. A
+// title or a record may hold a patient's name, which must not get into a public schema. So a
+// header must name the patient or the day, have no value in it, and have a dated row right below.
+// Titles come first, so the last such row wins.
+func findHeader(top []table.Row) ([]string, error) {
 	parser, err := dates.NewParser("", time.UTC)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	isDate := func(text string) bool {
 		_, err := parser.Parse([]byte(text))
 		return text != "" && !errors.Is(err, dates.ErrUnreadable)
 	}
-	isNumber := func(text string) bool {
-		_, ok := new(numberReader).read([]byte(text), &field{column: &schema.Column{}}, 1)
-		return ok
+	isValue := func(text string) bool {
+		_, isNumber := new(numberReader).read([]byte(text), &field{column: &schema.Column{}}, 1)
+		return isNumber || isDate(text)
 	}
-	errNoHeader := errors.New("the first row may be a record and not a header, and a schema is public; " +
-		"put a row that names the columns above it, with patient_id and visit_date among them")
-	isHeader := likeliest(names, unitPatterns) != "" && likeliest(names, dayPatterns) != ""
-	for column, name := range names {
-		if name == "" {
+	for i, row := range slices.Backward(top) {
+		names := row.Fields
+		hasUnit, hasDay := likeliest(names, unitPatterns) != "", likeliest(names, dayPatterns) != ""
+		if !hasUnit && !hasDay || slices.ContainsFunc(names, isValue) {
 			continue
 		}
-		if isDate(name) || isNumber(name) || isBlank([]byte(name)) {
-			return errNoHeader
+		if i == len(top)-1 {
+			if hasUnit && hasDay && !slices.ContainsFunc(top, func(row table.Row) bool { return slices.ContainsFunc(row.Fields, isDate) }) {
+				return names, nil // a header alone
+			}
+			continue
 		}
-		for _, row := range below {
-			// Files that were joined end to end repeat their header.
-			if column >= len(row) || slices.Equal(row, names) {
-				continue
-			}
-			if shapeOf(row[column]) == shapeOf(name) {
-				return errNoHeader
-			}
-			isHeader = isHeader || isDate(row[column])
+		below := top[i+1].Fields
+		isData := slices.ContainsFunc(below, isDate) || hasUnit && hasDay && slices.ContainsFunc(below, isValue)
+		if len(below) == len(names) && isData && !resembles(names, below) {
+			return names, nil
 		}
 	}
-	if !isHeader {
-		return errNoHeader
-	}
-	return nil
+	return nil, errors.New("no row is surely the header, and a record or a title must not get into a schema, which is public; " +
+		"give --header-line, or put a row that names the columns above the data")
 }
 
-var runOfDigits = regexp.MustCompile(`[0-9a-fA-F]*\d[0-9a-fA-F]*`)
+var runOfDigits = regexp.MustCompile(`\d+`)
 
-// shapeOf is the same for P17 and P2041, and for any two UUIDs.
-func shapeOf(text string) string { return runOfDigits.ReplaceAllString(text, "0") }
+// resembles reports whether a field of one row differs from the one below in its digits at most, as P17 and P2041 do.
+func resembles(row, below []string) bool {
+	for i, text := range row {
+		if text != "" && runOfDigits.ReplaceAllString(text, "0") == runOfDigits.ReplaceAllString(below[i], "0") {
+			return true
+		}
+	}
+	return false
+}

@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -69,7 +70,7 @@ func TestPatientsOfTheFirstReleaseKeepTheirHashes(t *testing.T) {
 	expectError(t, err, "from release 0.1")
 }
 
-func TestSpellingsOfOneIDAreOnePatientInSeparateLoads(t *testing.T) {
+func TestPatientsOfTheSecondReleaseKeepTheirSpellings(t *testing.T) {
 	for _, spellings := range [][]string{
 		{"17", "17.0", "17,0", "17.00", "1.7e+01", "１７", "\ufeff17", "17\x00"},
 		{"100000", "1e+05", "100,000", "100 000", "100,000.00", "1.00000E+05", "1.0E5"},
@@ -84,7 +85,7 @@ func TestSpellingsOfOneIDAreOnePatientInSeparateLoads(t *testing.T) {
 	} {
 		want, pinned := storedByFirstRelease[spellings[0]]
 		for i, id := range spellings {
-			hashes, err := hashesOf(t, schema.WideIDRules, Options{}, id)
+			hashes, err := hashesOf(t, schema.WideIDRules, Options{ExactIDs: true}, id)
 			if i == 0 && !pinned && err == nil {
 				want = hashes[0]
 			}
@@ -95,76 +96,129 @@ func TestSpellingsOfOneIDAreOnePatientInSeparateLoads(t *testing.T) {
 	}
 }
 
-func TestDifferentIDsStayDifferent(t *testing.T) {
-	ids := []string{
-		"17", "017", "-17", "12.345", "12345", "1-11", "11-1", "1e5", "100000", "P1", "q1", "Patient/a1", "Patient/B1",
-		"880000000000000000", "880000000000000001", "é1", "e1",
-	}
-	for _, rules := range []schema.IDRules{schema.NarrowIDRules, schema.WideIDRules} {
-		hashes, err := hashesOf(t, rules, Options{}, ids...)
-		distinct := map[uint64]bool{}
-		for _, hash := range hashes {
-			distinct[hash] = true
-		}
-		if err != nil || len(distinct) != len(ids) {
-			t.Errorf("rules %d: got %d patients of %d, %v", rules, len(distinct), len(ids), err)
+func TestSpellingsOfOneIDAreOnePatient(t *testing.T) {
+	for _, spellings := range [][]string{
+		{"17", "17.0", "0000017", "1.7e+01", "１７", "\ufeff17"},
+		{"100000", "1e+05", "1.00000E+05"},
+		{"p17", "P17", "P0017"},
+		{"é-1", "É-01"},
+		{"00013d2efd8e45d1", "00013D2EFD8E45D1"},
+		{"3EDAC2E3-D223-6FAE-D515-DAF96EF6BC76", "3edac2e3d2236faed515daf96ef6bc76", "{3edac2e3-d223-6fae-d515-daf96ef6bc76}"},
+	} {
+		hashes, err := hashesOf(t, schema.OneFormIDRules, Options{}, spellings...)
+		if err != nil || len(slices.Compact(hashes)) != 1 {
+			t.Errorf("%q: got %x, %v", spellings, hashes, err)
 		}
 	}
 }
 
-func TestIDsThatMayBeOnePatientStopTheLoad(t *testing.T) {
-	for _, c := range []struct {
-		rules schema.IDRules
-		a, b  string
-	}{
-		{schema.WideIDRules, "p17", "P17"},
-		{schema.WideIDRules, "P17", "p17"},
-		{schema.WideIDRules, "aB7", "Ab7"},
-		{schema.WideIDRules, "+17", "17"},
-		{schema.WideIDRules, "1234567", "'1234567"},
-		{schema.WideIDRules, `="1234567"`, "1234567"},
-		{schema.WideIDRules, "'00013D2EFD8E45D1", "00013d2efd8e45d1"},
-		{schema.WideIDRules, "AB\u00a012", "AB 12"},
-		{schema.NarrowIDRules, "'17", "17"},
-		{schema.WideIDRules, "é1", "É1"},
-		{schema.NarrowIDRules, "00013d2efd8e45d1", "00013D2EFD8E45D1"},
-		{schema.NarrowIDRules, "M\u00fcller", "Mu\u0308ller"},
-		{schema.NarrowIDRules, "1234567", "1,234,567"},
+func TestDifferentIDsStayDifferent(t *testing.T) {
+	for _, ids := range [][]string{
+		{"17", "-17", "170", "0", "880000000000000000", "880000000000000001"},
+		{"1-11", "11-1", "1-011"}, {"0a1", "a01", "101", "1e5"}, {"P1", "q1", "é1", "e1"}, {"aB1", "Ab1"},
 	} {
-		_, err := hashesOf(t, c.rules, Options{}, "X1", c.a, "x2", c.b)
-		expectError(t, err, "line 3 and line 5 have IDs that differ only")
-		hashes, err := hashesOf(t, c.rules, Options{ExactIDs: true}, c.a, c.b)
-		if err != nil || hashes[0] == hashes[1] {
-			t.Errorf("%+v, vouched for: got %v, %v", c, hashes, err)
+		hashes, err := hashesOf(t, schema.OneFormIDRules, Options{}, ids...)
+		if slices.Sort(hashes); err != nil || len(slices.Compact(hashes)) != len(ids) {
+			t.Errorf("%q: got %x, %v", ids, hashes, err)
 		}
 	}
-	options := Options{Days: december, PatientFile: write(t, "person,gender,born\nP1,F,\n")}
-	_, _, err := readDays(testSchema(t, joinedColumns), write(t, "id,date,left\np1,2026-12-01,\n"), options)
-	expectError(t, err, "line 2 of the patient file")
+}
+
+// formOf returns the form that a dataset has after loading IDs.
+func formOf(t *testing.T, rules schema.IDRules, options Options, ids ...string) (IDForm, error) {
+	s := testSchema(t, "")
+	s.Unit.IDRules, options.Days = rules, december
+	days, err := Read(t.Context(), s, testKey, write(t, "id|date\n"+strings.Join(ids, "|2026-12-01\n")+"|2026-12-01\n"), options)
+	if err != nil {
+		return IDForm{}, err
+	}
+	defer days.Close()
+	return days.IDForm(options.IDForm)
+}
+
+func TestIDsOfTwoFormsStopALoadOrTheNext(t *testing.T) {
+	const uuid = "3edac2e3-d223-6fae-d515-daf96ef6bc76"
+	for rules, pairs := range map[schema.IDRules][][2]string{
+		schema.OneFormIDRules: {
+			{"17", "+17"}, {"17", "'17"}, {"17", `="17"`}, {"17", "MRN17"}, {"1234", "1,234"}, {"123456789", "123-45-6789"},
+			{"AB 12", "AB\u00a012"}, {"ab7", "aB7"}, {uuid, "Patient/" + uuid}, {uuid, "urn:uuid:" + uuid},
+		},
+		schema.WideIDRules:   {{"p17", "P17"}, {"é1", "É1"}, {"17", "0000017"}},
+		schema.NarrowIDRules: {{"00013d2efd8e45d1", "00013D2EFD8E45D1"}, {"M\u00fcller", "Mu\u0308ller"}},
+	} {
+		for _, pair := range pairs {
+			_, err := formOf(t, rules, Options{}, pair[:]...)
+			expectError(t, err, "on line 3 have different forms")
+			form, _ := formOf(t, rules, Options{}, pair[0])
+			_, err = formOf(t, rules, Options{IDForm: form}, pair[1])
+			expectError(t, err, "another form than those of earlier loads")
+
+			hashes, err := hashesOf(t, rules, Options{ExactIDs: true}, pair[:]...)
+			if err != nil || hashes[0] == hashes[1] {
+				t.Errorf("%q, vouched for: got %v, %v", pair, hashes, err)
+			}
+			form, _ = formOf(t, rules, Options{ExactIDs: true}, pair[:]...)
+			if later, err := hashesOf(t, rules, Options{IDForm: form}, pair[:]...); err != nil || !slices.Equal(later, hashes) {
+				t.Errorf("%q, vouched for earlier: got %v, %v", pair, later, err)
+			}
+		}
+	}
+}
+
+func TestOnlyTheFirstLoadCanMakeCaseMatter(t *testing.T) {
+	ids := []string{"a1b2c3d4", "A1B2C3D4", "a1B2c3D4"}
+	hashes, err := hashesOf(t, schema.OneFormIDRules, Options{ExactIDs: true}, ids...)
+	if slices.Sort(hashes); err != nil || len(slices.Compact(hashes)) != len(ids) {
+		t.Errorf("got %x, %v", hashes, err)
+	}
+	form, _ := formOf(t, schema.OneFormIDRules, Options{}, ids[0])
+	for _, rules := range []schema.IDRules{schema.OneFormIDRules, schema.WideIDRules} {
+		_, err = hashesOf(t, rules, Options{ExactIDs: true, IDForm: form}, ids...)
+		expectError(t, err, "have settled that it doesn't")
+	}
+}
+
+func TestBinaryIDs(t *testing.T) {
+	type row struct {
+		Date  string  `parquet:"date"`
+		Fixed [2]byte `parquet:"fixed"`
+		Loose []byte  `parquet:"loose"`
+	}
+	path, s := writeParquet(t, []row{{"2026-12-01", [2]byte{' ', 0xab}, []byte("p1")}, {"2026-12-01", [2]byte{0xab, ' '}, []byte{9}}}), testSchema(t, "")
+	s.Unit.Source = "fixed"
+	expectTwin(t, s, path, Options{}, "fixed,date\n20AB,2026-12-01\nab20,2026-12-01\n")
+	s.Unit.Source = "loose"
+	_, _, err := readDays(s, path, Options{Days: december})
+	expectError(t, err, "line 2: loose is binary")
+	_, err = hashesOf(t, schema.OneFormIDRules, Options{Encoding: "windows-1252", ExactIDs: true}, "a\x81")
+	expectError(t, err, "not in the encoding that was named")
 }
 
 func TestRoundedIDsStopTheLoad(t *testing.T) {
 	for _, id := range []string{
-		"1.23457E+15", "1,23457E+15", "1.23457E+11", "1E+11", "1.23457e+06", "8.8e+17", "1e+16", "8.8E17",
+		"1.23457E+15", "1,23457E+15", "1.23457E+11", "1E+11", "1.23457e+06", "8.8e+17", "1e+16", "8.8E17", "2.0261006E+12",
 	} {
-		for _, rules := range []schema.IDRules{schema.NarrowIDRules, schema.WideIDRules} {
+		for _, rules := range []schema.IDRules{schema.NarrowIDRules, schema.WideIDRules, schema.OneFormIDRules} {
 			_, err := hashesOf(t, rules, Options{}, id)
 			expectError(t, err, "may have rounded")
 		}
 	}
+	_, err := hashesOf(t, schema.OneFormIDRules, Options{}, "2.0261006E12")
+	expectError(t, err, "may have rounded")
 	random := rand.New(rand.NewPCG(1, 2))
 	for name, spell := range map[string]func(id int64) string{
 		"":            func(id int64) string { return strconv.FormatInt(id, 10) },
 		"R":           func(id int64) string { return fmt.Sprintf("%.0f", float64(id)) },
 		"printf":      func(id int64) string { return fmt.Sprintf("%.1f", float64(id)) },
 		"JavaScript":  func(id int64) string { return strconv.FormatFloat(float64(id), 'f', -1, 64) },
+		"float":       func(id int64) string { return strconv.FormatFloat(float64(id%1e10), 'f', -1, 32) + ".0" },
 		"spreadsheet": func(id int64) string { return strconv.FormatInt(id/1000*1000, 10) },
 	} {
 		var ids []string
 		for range 10 {
 			ids = append(ids, spell(88e16+random.Int64N(1e16)))
 		}
-		_, err := hashesOf(t, schema.WideIDRules, Options{}, ids...)
+		_, err := hashesOf(t, schema.OneFormIDRules, Options{}, ids...)
 		if refused := err != nil && strings.Contains(err.Error(), "has rounded"); refused != (name != "") {
 			t.Errorf("written by %q: got %v", name, err)
 		}

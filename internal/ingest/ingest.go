@@ -5,7 +5,9 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"ration/internal/column"
@@ -23,8 +25,17 @@ type Options struct {
 	DecimalMark byte        // '.' or ','; with 0, a number that could be read either way is an error
 	Encoding    string      // of CSV, such as windows-1252; empty for UTF-8, or for UTF-16 with its byte-order mark
 	INT96       table.Clock // what Parquet's timestamps of that type mean, if the file doesn't say
-	// ExactIDs vouches for IDs that look rounded, or that differ only in case, as those of different people.
+	Quotes      table.Quotes
+	Multiline   bool     // quoted fields may hold line breaks
+	Midnight    Midnight // needed if most of a column's timestamps are at midnight in another zone
+
+	IDForm IDForm // the dataset's
+	// ExactIDs vouches that IDs which differ are different people's, and that none was rounded.
 	ExactIDs bool
+	// AllowBadValues stores undeclared values as NULL, and lets a load lose any number of values and rows.
+	AllowBadValues bool
+	KeepRepeats    bool // rows that are in several of a folder's files, or under several headers, are further visits
+	Replaces       bool // some of the days are loaded, and will lose their rows
 
 	// These replace DecimalMark and Encoding for the patient file.
 	PatientsDecimalMark byte
@@ -34,15 +45,27 @@ type Options struct {
 	Progress func(readBytes, sizeBytes int64)
 }
 
+// Midnight says what a timestamp such as 2026-12-01T00:00:00Z means.
+type Midnight string
+
+// The meanings.
+const (
+	MidnightIsDate    Midnight = "date" // the date as written
+	MidnightIsInstant Midnight = "instant"
+)
+
 // Days holds a file's coded rows, in a temporary file that has no name.
 type Days struct {
 	spill      *spill
 	rowsPerDay int
 	plan       *plan
+	// beyondDays holds the sorted patients whom days_per_year keeps out of each day. It is nil until History.Limit.
+	beyondDays map[day.Day][]uint64
+	shapes     sightings
 
 	mutex   sync.Mutex
 	report  Report
-	limited map[day.Day]Finding // the rows that Rows dropped
+	limited map[day.Day][2]Finding // the rows that Rows dropped, for each of the two limits
 }
 
 // Read codes a file against a schema. The caller closes the result.
@@ -51,14 +74,14 @@ func Read(ctx context.Context, s *schema.Schema, hashKey []byte, path string, op
 	if err != nil {
 		return nil, err
 	}
-	days := &Days{plan: plan, rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day]Finding{}}
+	days := &Days{plan: plan, shapes: newSightings(), rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day][2]Finding{}}
 	var patients *patientTable
 	if options.PatientFile != "" {
-		if patients, err = readPatients(ctx, plan, &days.report); err != nil {
+		if patients, err = readPatients(ctx, plan, days); err != nil {
 			return nil, fmt.Errorf("%s: %w", options.PatientFile, err)
 		}
 	}
-	if days.spill, err = newSpill(s, options.Days); err != nil {
+	if days.spill, err = newSpill(s.Columns, options.Days); err != nil {
 		return nil, err
 	}
 	if err := days.readVisits(ctx, plan, patients, path); err != nil {
@@ -90,7 +113,7 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 	if err != nil {
 		return err
 	}
-	if err := d.report.gather(coders); err != nil {
+	if err := d.gather(coders); err != nil {
 		return err
 	}
 	failures := make([]error, len(workers))
@@ -98,7 +121,7 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 	for i, worker := range workers {
 		d.report.Rows += worker.rows
 		d.report.OtherDays += worker.otherDays
-		d.report.Kept += worker.kept
+		d.report.Kept += worker.coded
 		flushes.Go(func() { failures[i] = worker.writer.flush() })
 	}
 	flushes.Wait()
@@ -112,35 +135,66 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 			d.report.EmptyDays++
 		}
 	}
-	if err := plan.twins.check(plan, d.spill, patients); err != nil {
+	starts := file.Starts()
+	for _, coder := range coders {
+		starts = append(starts, coder.headers...)
+	}
+	slices.Sort(starts)
+	if d.plan.schema.Unit.RowsPerDay == 1 || d.plan.options.KeepRepeats {
+		return nil // a repeated row is dropped, or has been vouched for
+	}
+	if err := d.checkRepeatedParts(starts); err != nil {
 		return err
 	}
-	if err := d.report.checkFieldCounts(); err != nil {
-		return err
+	return d.checkSomeRowIsAlone()
+}
+
+var errIDRulesChanged = errors.New("another load has meanwhile settled how this dataset's IDs are spelled; load again")
+
+// IDForm returns the form that the dataset's IDs have once these rows are in it.
+func (d *Days) IDForm(stored IDForm) (IDForm, error) {
+	if len(d.shapes.first) == 0 {
+		return stored, nil
 	}
-	return d.report.checkMostlyReadable()
+	if len(stored.Shapes) > 0 && stored.Exact != d.plan.exactIDs {
+		return stored, errIDRulesChanged
+	}
+	stored.Exact = d.plan.exactIDs
+	return d.shapes.extend(stored, d.plan.options.ExactIDs)
 }
 
 // Bytes returns the most that a day's rows take when encoded.
 func (d *Days) Bytes(of day.Day) int { return d.spill.codedBytes(of) }
 
-// Rows returns a day's rows within the limit per patient. It may be called
+// Rows returns a day's rows within the limits per patient. It may be called
 // concurrently, and again for the same day.
 func (d *Days) Rows(of day.Day) (column.Rows, error) {
+	if d.plan.schema.Unit.ProtectsPatient() && d.beyondDays == nil {
+		panic("ingest: rows were asked for before the limit on a patient's days was applied")
+	}
 	rows, lines, err := d.spill.read(of)
 	if err != nil {
-		return column.Rows{}, fmt.Errorf("read the temporary file: %w", err)
+		return column.Rows{}, err
 	}
-	kept, dropped := choose(rows, 0, d.rowsPerDay, of)
-	if len(dropped) > 0 {
-		finding := Finding{Problem: OverLimit}
-		for _, row := range dropped {
-			finding.note(lines[row], nil)
+	kept, dropped := choose(rows, 0, d.rowsPerDay, of, false)
+	overRows, overDays := Finding{Problem: OverLimit}, Finding{Problem: OverDays}
+	for _, row := range dropped {
+		overRows.note(lines[row], nil)
+	}
+	beyond := d.beyondDays[of] // in order of patient, as kept is
+	kept = slices.DeleteFunc(kept, func(row int32) bool {
+		for len(beyond) > 0 && beyond[0] < rows.Patients[row] {
+			beyond = beyond[1:]
 		}
-		d.mutex.Lock()
-		d.limited[of] = finding
-		d.mutex.Unlock()
-	}
+		isBeyond := len(beyond) > 0 && beyond[0] == rows.Patients[row]
+		if isBeyond {
+			overDays.note(lines[row], nil)
+		}
+		return isBeyond
+	})
+	d.mutex.Lock()
+	d.limited[of] = [2]Finding{overRows, overDays}
+	d.mutex.Unlock()
 	return pick(rows, kept), nil
 }
 
@@ -149,15 +203,18 @@ func (d *Days) Rows(of day.Day) (column.Rows, error) {
 func (d *Days) Report() Report {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	report, overLimit := d.report, Finding{Problem: OverLimit}
-	for _, finding := range d.limited {
-		overLimit.merge(finding)
-	}
+	report := d.report
 	report.Findings = append([]Finding{}, report.Findings...)
-	if overLimit.Count > 0 {
-		overLimit.locate(d.plan.visits.file)
-		report.Findings = append(report.Findings, overLimit)
-		report.Kept -= overLimit.Count
+	for limit, problem := range [...]Problem{OverLimit, OverDays} {
+		over := Finding{Problem: problem}
+		for _, findings := range d.limited {
+			over.merge(findings[limit])
+		}
+		if over.Count > 0 {
+			over.locate(d.plan.visits.file)
+			report.Findings = append(report.Findings, over)
+			report.Kept -= over.Count
+		}
 	}
 	report.Dropped = report.Rows - report.OtherDays - report.Kept
 	return report

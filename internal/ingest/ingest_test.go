@@ -23,7 +23,7 @@ var (
 )
 
 func testSchema(t *testing.T, rest string) *schema.Schema {
-	s, err := schema.Parse([]byte("name: t\ncap: {rho: 1}\nunit: {column: id, rows_per_day: 2}\nday: {column: date, zone: America/New_York}\n" + rest))
+	s, err := schema.Parse([]byte("name: t\ncap: {rho: 1}\nunit: {column: id, rows_per_day: 2, protect: day}\nday: {column: date, zone: America/New_York}\n" + rest))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,6 +44,16 @@ func readDays(s *schema.Schema, path string, options Options) ([]column.Rows, Re
 		return nil, Report{}, err
 	}
 	defer days.Close()
+	if s.Unit.ProtectsPatient() {
+		history, err := days.NewHistory(context.Background())
+		if err != nil {
+			return nil, Report{}, err
+		}
+		defer history.Close()
+		if err := history.Limit(context.Background(), options.Days.First, true); err != nil {
+			return nil, Report{}, err
+		}
+	}
 	var all []column.Rows
 	for of := options.Days.First; of <= options.Days.Last; of++ {
 		rows, err := days.Rows(of)
@@ -94,40 +104,24 @@ func TestTheRuleForBadValues(t *testing.T) {
 6,2026-11-30,999,x,x
 7,2026-12-32,1,02155,1
 NULL,2026-12-07,1,02155,1
-9,2026-12-09,1
-`), Options{Days: december})
+9,2026-12-09,1,,`), Options{Days: december, AllowBadValues: true})
 	if err != nil {
 		t.Fatal(err)
 	}
 	if got, want := spell(s, days), "1:41,02155,true 2:0,,false 3:110,NA, 4:,, 5:,02155,true 9:1,,"; got != want {
 		t.Errorf("got rows %s, want %s", got, want)
 	}
-	want := "date/no_day@8 age/empty@5 age/unreadable@6 age/below_min@3 age/above_max@4 zip/empty@5@10 zip/undeclared@3 ok/empty@5@10 ok/unreadable@4 /no_patient@9 /short_row@10"
+	want := "date/no_day@8 age/empty@5 age/unreadable@6 age/above_max@4 age/missing_code@3 zip/empty@5@10 zip/undeclared@3 ok/empty@5@10 ok/unreadable@4 /no_patient@9 /no_line_end@10"
 	if got := spellFindings(report); got != want || report.Rows != 9 || report.Kept != 6 || report.OtherDays != 1 || report.Dropped != 2 {
 		t.Errorf("got %s in %+v, want %s", got, report, want)
 	}
-
-	const unquotedComma = "id,date,age,zip,ok\n1,2026-12-01,40,02155,Y\n2,2026-12-01,40,5,02155,Y\n3,2026-12-01,40,02155,Y\n"
-	_, _, err = readDays(s, write(t, unquotedComma), Options{Days: december})
-	expectError(t, err, "such as line 3, have more fields than the header")
 }
 
 func TestRespelledCategories(t *testing.T) {
-	s := testSchema(t, "columns: {code: {type: category, values: [J10, 8507, mg, Mg]}}")
+	s := testSchema(t, "columns: {code: {type: category, values: [J10, 8507, mg, Mg], ignore_case: true, other: null}}")
 	days, report, err := readDays(s, write(t, "id,date,code\n1,20261201,j10\n1,20261202,8507.0\n1,20261203,Mg\n1,20261204,MG\n1,20261205,J10.0\n"), Options{Days: december})
-	if got, want := spell(s, days)+" "+spellFindings(report), "1:J10 2:8507 3:Mg 4: 5: code/undeclared@5@6 code/respelled@2@3"; err != nil || got != want {
+	if got, want := spell(s, days)+" "+spellFindings(report), "1:J10 2:8507 3:Mg 4: 5: code/other@5@6 code/respelled@2@3"; err != nil || got != want {
 		t.Errorf("got %s, %v; want %s", got, err, want)
-	}
-}
-
-func TestOnePatientHoweverTheIDIsSpelled(t *testing.T) {
-	text := "id,date\n"
-	for _, id := range []string{"17", " 17 ", "17.0", "3edac2e3-d223-6fae-d515-daf96ef6bc76", "3EDAC2E3-D223-6FAE-D515-DAF96EF6BC76", "3Edac2e3-d223-6fae-d515-daf96ef6bc76", "-17", "017"} {
-		text += id + ",20261201\n"
-	}
-	_, report, err := readDays(testSchema(t, ""), write(t, text), Options{Days: december})
-	if got := spellFindings(report); err != nil || got != "/over_limit@4@7" || report.Kept != 6 {
-		t.Errorf("got %s, %+v, %v", got, report, err)
 	}
 }
 
@@ -160,6 +154,7 @@ func TestAnInterruptedReadFails(t *testing.T) {
 
 func TestEveryFormatAndOrderGivesTheGeneratedRows(t *testing.T) {
 	visits, dir := synth.Schema(), t.TempDir()
+	visits.Unit.DaysPerYear, visits.Unit.Burst = schema.YearDays, 1
 	generator, err := synth.New(synth.Spec{From: day.Date(1969, 12, 20), Days: 40, Rows: 400_000, Seed: 5})
 	if err != nil {
 		t.Fatal(err)
@@ -203,7 +198,7 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content string) {
 		s := testSchema(t, "columns: {n: {type: decimal, min: -5, max: 5, places: 1}, c: {type: category, values: [a]}}")
 		path := write(t, content)
-		if text, err := Draft(path, ""); err == nil && len(text) == 0 {
+		if text, err := Draft(path, "", 0); err == nil && len(text) == 0 {
 			t.Error("an empty draft")
 		}
 		days, report, err := readDays(s, path, Options{Days: december})

@@ -7,6 +7,7 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/schema"
 )
 
 // A patient's rows on a day are ranked by a hash of the patient's keyed hash,
@@ -17,24 +18,31 @@ import (
 // Merged counts what Merge did.
 type Merged struct {
 	Added   int // late rows that were new
-	Dropped int // rows, stored or late, beyond the limit
+	Dropped int // late rows beyond the limit
 	// Repeats were left out for equalling a stored row, though the limit had room
 	// for them. Nothing stored can tell whether they are further visits.
 	Repeats int
 }
 
-// Merge adds late rows to a day's stored ones, within the limit per patient.
-// Unless keepRepeats is set, a late row that equals a stored one in every column
+// Merge adds late rows to a day's stored ones, as far as the limit per patient has room.
+// A stored row always stays, so an append changes no answer about the rows before it. Unless keepRepeats is set, a late row that equals a stored one in every column
 // is that row again, so merging the same rows twice changes nothing.
-func Merge(stored, late column.Rows, rowsPerDay int, of day.Day, keepRepeats bool) (column.Rows, Merged) {
+//
+// A column that has been updated since the day was first loaded is left out of that comparison,
+// as the stored row may lack the value.
+func Merge(s *schema.Schema, stored, late column.Rows, of day.Day, keepRepeats bool) (column.Rows, Merged) {
 	all := column.Rows{Patients: slices.Concat(stored.Patients, late.Patients), Codes: make([][]uint32, len(late.Codes))}
+	compared, rowsPerDay := column.Rows{Patients: all.Patients}, s.Unit.RowsPerDay
 	for c := range all.Codes {
 		all.Codes[c] = slices.Concat(stored.Codes[c], late.Codes[c])
+		if s.Columns[c].AddedAfter(of) == nil {
+			compared.Codes = append(compared.Codes, all.Codes[c])
+		}
 	}
-	kept, beyond := choose(all, 0, rowsPerDay, of)
+	kept, beyond := choose(compared, len(stored.Patients), rowsPerDay, of, false)
 	withRepeats := len(kept)
 	if !keepRepeats {
-		kept, beyond = choose(all, len(stored.Patients), rowsPerDay, of)
+		kept, beyond = choose(compared, len(stored.Patients), rowsPerDay, of, true)
 	}
 	counts := Merged{Dropped: len(beyond), Repeats: withRepeats - len(kept)}
 	for _, row := range kept {
@@ -46,69 +54,60 @@ func Merge(stored, late column.Rows, rowsPerDay int, of day.Day, keepRepeats boo
 }
 
 // choose returns the positions of the rows to keep, in an order that depends
-// only on their content, and of those beyond the limit. Each of the first
-// storedCount rows cancels one equal row among the rest, which is in neither list.
-func choose(rows column.Rows, storedCount, rowsPerDay int, of day.Day) (kept, dropped []int32) {
-	compare := func(a, b int32) int {
-		if order := cmp.Compare(rows.Patients[a], rows.Patients[b]); order != 0 {
-			return order
+// only on their content, and of those beyond the limit. The first storedCount rows are
+// all kept. With cancel, each of them cancels one equal row among the rest, which is in neither list.
+func choose(rows column.Rows, storedCount, rowsPerDay int, of day.Day, cancel bool) (kept, dropped []int32) {
+	compare := compareRows(rows, of)
+	kept = make([]int32, 0, len(rows.Patients))
+	for own := range byPatient(sortRows(rows, compare)) {
+		room, cancels := rowsPerDay, 0
+		for _, one := range own {
+			if int(one.number) < storedCount {
+				room--
+			}
 		}
-		order := cmp.Compare(rank(rows, a, of), rank(rows, b, of))
-		for c := 0; order == 0 && c < len(rows.Codes); c++ {
-			order = cmp.Compare(rows.Codes[c][a], rows.Codes[c][b])
-		}
-		return order
-	}
-	order := sortByPatient(rows.Patients, compare)
-	kept = make([]int32, 0, len(order))
-	var ofPatient, cancels int
-	for i, row := range order {
-		if i == 0 || rows.Patients[row] != rows.Patients[order[i-1]] {
-			ofPatient, cancels = 0, 0
-		} else if cancels > 0 && compare(row, order[i-1]) != 0 {
-			cancels = 0
-		}
-		if int(row) < storedCount {
-			cancels++
-		} else if cancels > 0 {
-			cancels--
-			continue
-		}
-		if ofPatient++; ofPatient <= rowsPerDay {
-			kept = append(kept, row)
-		} else {
-			dropped = append(dropped, row)
+		for i, one := range own {
+			if cancels > 0 && compare(one, own[i-1]) != 0 {
+				cancels = 0
+			}
+			switch row := int32(one.number); {
+			case int(row) < storedCount:
+				kept, cancels = append(kept, row), cancels+1
+			case cancel && cancels > 0:
+				cancels--
+			case room > 0:
+				kept, room = append(kept, row), room-1
+			default:
+				dropped = append(dropped, row)
+			}
 		}
 	}
 	return kept, dropped
 }
 
-// sortByPatient returns positions in the order of compare, which goes by patient
-// first, with equal rows in their given order. Hashes are uniform, so a counting
-// sort on their top bits leaves only tiny groups to compare.
-func sortByPatient(patients []uint64, compare func(a, b int32) int) []int32 {
-	shift := 64 - bits.Len(uint(len(patients)))
-	next := make([]int32, 1<<(64-shift))
-	for _, patient := range patients {
-		next[patient>>shift]++
+// sortRows returns each row's patient and position, in order of patient and then of compare. Ties keep their order.
+func sortRows(rows column.Rows, compare func(a, b entry) int) []entry {
+	order := make([]entry, len(rows.Patients))
+	for row, patient := range rows.Patients {
+		order[row] = entry{patient, int64(row)}
 	}
-	var start int32
-	for group, count := range next {
-		next[group], start = start, start+count
-	}
-	order := make([]int32, len(patients))
-	for row, patient := range patients {
-		order[next[patient>>shift]] = int32(row)
-		next[patient>>shift]++
-	}
-	start = 0
-	for _, end := range next {
-		if end-start > 1 {
-			slices.SortStableFunc(order[start:end], compare)
+	for own := range byPatient(sortByPatient(order)) {
+		if len(own) > 1 {
+			slices.SortStableFunc(own, compare)
 		}
-		start = end
 	}
 	return order
+}
+
+// compareRows orders one patient's rows of a day by rank. Only equal rows tie.
+func compareRows(rows column.Rows, of day.Day) func(a, b entry) int {
+	return func(a, b entry) int {
+		order := cmp.Compare(rank(rows, int32(a.number), of), rank(rows, int32(b.number), of))
+		for c := 0; order == 0 && c < len(rows.Codes); c++ {
+			order = cmp.Compare(rows.Codes[c][a.number], rows.Codes[c][b.number])
+		}
+		return order
+	}
 }
 
 // rank decides which rows are kept. Changing it would let a second load of the
@@ -131,6 +130,20 @@ func newRows(count, columns int) column.Rows {
 		rows.Codes[c] = make([]uint32, count)
 	}
 	return rows
+}
+
+// Without returns the rows of all patients but some.
+func Without(rows column.Rows, isLeftOut func(patient uint64) bool) column.Rows {
+	if !slices.ContainsFunc(rows.Patients, isLeftOut) {
+		return rows
+	}
+	var kept []int32
+	for row, patient := range rows.Patients {
+		if !isLeftOut(patient) {
+			kept = append(kept, int32(row))
+		}
+	}
+	return pick(rows, kept)
 }
 
 func pick(rows column.Rows, positions []int32) column.Rows {

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"ration/internal/column"
+	"ration/internal/schema"
 )
 
 // A testRow is a patient and one code.
@@ -27,7 +28,7 @@ func limited(list []testRow, rowsPerDay int) column.Rows {
 	for i, row := range list {
 		rows.Patients[i], rows.Codes[0][i] = row.Patient, row.Code
 	}
-	kept, _ := choose(rows, 0, rowsPerDay, 7)
+	kept, _ := choose(rows, 0, rowsPerDay, 7, false)
 	return pick(rows, kept)
 }
 
@@ -49,27 +50,42 @@ func TestTheKeptRowsDependOnNeitherOrderNorOtherPatients(t *testing.T) {
 	})
 }
 
-func TestMergeIsLoadingTheUnionAtOnce(t *testing.T) {
+func TestLateRowsOnlyFillTheRoomThatIsLeft(t *testing.T) {
+	count := func(rows column.Rows) (ofRow map[testRow]int, ofPatient map[uint64]int) {
+		ofRow, ofPatient = map[testRow]int{}, map[uint64]int{}
+		for i, patient := range rows.Patients {
+			ofRow[testRow{patient, rows.Codes[0][i]}]++
+			ofPatient[patient]++
+		}
+		return ofRow, ofPatient
+	}
 	rapid.Check(t, func(t *rapid.T) {
-		early, late, rowsPerDay := testRows.Draw(t, "early"), testRows.Draw(t, "late"), rapid.IntRange(1, 4).Draw(t, "rowsPerDay")
-		union, unmatched := slices.Clone(early), slices.Clone(early)
-		for _, row := range late {
-			if at := slices.Index(unmatched, row); at >= 0 {
-				unmatched = slices.Delete(unmatched, at, at+1)
-			} else {
-				union = append(union, row)
+		rowsPerDay, keepRepeats := rapid.IntRange(1, 4).Draw(t, "rowsPerDay"), rapid.Bool().Draw(t, "keepRepeats")
+		stored, late := limited(testRows.Draw(t, "early"), rowsPerDay), limited(testRows.Draw(t, "late"), rowsPerDay)
+		s := &schema.Schema{Unit: schema.Unit{RowsPerDay: rowsPerDay}, Columns: make([]schema.Column, 1)}
+		merged, counts := Merge(s, stored, late, 7, keepRepeats)
+		storedRows, offered := count(stored)
+		lateRows, _ := count(late)
+		mergedRows, mergedPatients := count(merged)
+		for row, times := range lateRows {
+			if !keepRepeats {
+				times = max(0, times-storedRows[row])
+			}
+			offered[row.Patient] += times
+		}
+		for row, times := range storedRows {
+			if mergedRows[row] < times {
+				t.Fatalf("the stored row %v was lost", row)
 			}
 		}
-		merged, counts := Merge(limited(early, rowsPerDay), limited(late, rowsPerDay), rowsPerDay, 7, false)
-		if want := limited(union, rowsPerDay); !reflect.DeepEqual(merged, want) {
-			t.Fatalf("got %v, want %v", merged, want)
+		for patient, rows := range offered {
+			if mergedPatients[patient] != min(rows, rowsPerDay) {
+				t.Fatalf("%d of a patient's %d rows were kept", mergedPatients[patient], rows)
+			}
 		}
-		if again, counts := Merge(merged, limited(late, rowsPerDay), rowsPerDay, 7, false); counts.Added != 0 || !reflect.DeepEqual(again, merged) {
-			t.Fatalf("a second merge added %d rows: %v", counts.Added, again)
-		}
-		both, _ := Merge(limited(early, rowsPerDay), limited(late, rowsPerDay), rowsPerDay, 7, true)
-		if want := limited(slices.Concat(early, late), rowsPerDay); !reflect.DeepEqual(both, want) || counts.Repeats != len(both.Patients)-len(merged.Patients) {
-			t.Fatalf("with its %d repeats got %v, want %v", counts.Repeats, both, want)
+		again, more := Merge(s, merged, late, 7, false)
+		if counts.Added != len(merged.Patients)-len(stored.Patients) || more.Added != 0 || !reflect.DeepEqual(again, merged) {
+			t.Fatalf("a merge counted %+v, and a second %+v", counts, more)
 		}
 	})
 }

@@ -15,9 +15,8 @@ import (
 type numberReader struct {
 	mark byte // the declared decimal mark, or 0
 
-	sawPoint, sawComma bool // as the certain decimal mark of some number
-	// The first value of each doubtful kind.
-	dotted, commaInInteger, commaInDecimal doubt
+	sawPoint, sawComma bool  // as the certain decimal mark of some number
+	doubtful           doubt // the first such value
 
 	buffer []byte
 }
@@ -34,32 +33,23 @@ func (d *doubt) note(line int64, header string, text []byte) {
 	}
 }
 
-func (r *numberReader) merge(other *numberReader) {
-	r.sawPoint, r.sawComma = r.sawPoint || other.sawPoint, r.sawComma || other.sawComma
-	for mine, theirs := range map[*doubt]doubt{&r.dotted: other.dotted, &r.commaInInteger: other.commaInInteger, &r.commaInDecimal: other.commaInDecimal} {
-		if theirs.line != 0 {
-			mine.note(theirs.line, theirs.header, []byte(theirs.text))
-		}
+func (d *doubt) merge(other doubt) {
+	if other.line != 0 {
+		d.note(other.line, other.header, []byte(other.text))
 	}
 }
 
+func (r *numberReader) merge(other *numberReader) {
+	r.sawPoint, r.sawComma = r.sawPoint || other.sawPoint, r.sawComma || other.sawComma
+	r.doubtful.merge(other.doubtful)
+}
+
 // settle returns a doubtful value that may have been misread, if there is one.
-// Where the decimal mark is a comma, fields are usually separated by semicolons.
-func (r *numberReader) settle(semicolons bool) doubt {
-	var open []doubt
-	switch {
-	case r.mark != 0 && r.contradiction() == "":
-	case r.mark != 0 || r.sawComma || semicolons && !r.sawPoint:
-		open = []doubt{r.dotted, r.commaInInteger, r.commaInDecimal}
-	case !r.sawPoint:
-		open = []doubt{r.commaInDecimal}
+func (r *numberReader) settle() doubt {
+	if r.mark != 0 && r.contradiction() == "" || r.mark == 0 && r.sawPoint && !r.sawComma {
+		return doubt{}
 	}
-	for _, d := range open {
-		if d.line != 0 {
-			return d
-		}
-	}
-	return doubt{}
+	return r.doubtful
 }
 
 // contradiction returns the end of a message if every certain decimal mark is another than the declared one.
@@ -101,6 +91,9 @@ func (r *numberReader) read(text []byte, f *field, line int64) (value int64, ok 
 
 func (r *numberReader) readSlowly(text []byte, f *field, line int64) (value int64, ok bool) {
 	body, negative := cutSign(text)
+	if negative && len(body) == 0 && bytes.ContainsAny(text, currencies) {
+		return 0, true // the accounting format of spreadsheets writes zero as $ -
+	}
 	exponent := 0
 	if at := bytes.IndexAny(body, "eE"); at >= 0 {
 		parsed, err := strconv.ParseInt(string(body[at+1:]), 10, 16)
@@ -121,13 +114,9 @@ func (r *numberReader) readSlowly(text []byte, f *field, line int64) (value int6
 		return 0, false
 	}
 	switch {
-	case doubtful && hasFraction:
-		r.dotted.note(line, f.header, text)
-	case doubtful && f.column.Type == schema.Integer:
-		r.commaInInteger.note(line, f.header, text)
 	case doubtful:
-		r.commaInDecimal.note(line, f.header, text)
-	case hasFraction:
+		r.doubtful.note(line, f.header, text)
+	case hasFraction || bytes.ContainsAny(whole, ".,"):
 		r.sawPoint, r.sawComma = r.sawPoint || mark == '.', r.sawComma || mark == ','
 	}
 	wholeDigits := len(r.buffer)
@@ -138,12 +127,14 @@ func (r *numberReader) readSlowly(text []byte, f *field, line int64) (value int6
 	return value, true
 }
 
+const currencies = "$€£"
+
 // cutSign removes a currency symbol and a sign, which may be an accountant's parentheses.
 func cutSign(text []byte) (body []byte, negative bool) {
 	if len(text) > 0 && text[0]-'0' <= 9 && text[len(text)-1]-'0' <= 9 {
 		return text, false
 	}
-	const padding = "$€£ \u00a0\u202f"
+	const padding = currencies + " \u00a0\u202f"
 	text = bytes.Trim(text, padding)
 	for _, sign := range [...][2]string{{"-", ""}, {"−", ""}, {"(", ")"}, {"", "-"}, {"+", ""}} {
 		if rest, ok := bytes.CutPrefix(text, []byte(sign[0])); ok && bytes.HasSuffix(rest, []byte(sign[1])) {

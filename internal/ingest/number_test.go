@@ -16,11 +16,11 @@ func TestNumbersWithOneMeaning(t *testing.T) {
 	for text, want := range map[string]int64{
 		"0": 0, "007": 700, "12.5": 1250, ".5": 50, "5.": 500, "+3": 300, "-0.005": -1, "0.00499": 0, "1.5E+3": 150_000, "25e-2": 25,
 		"12,5": 1250, "0,125": 13, "1,234.50": 123_450, "1.234,50": 123_450, "1,234,567": 123_456_700, "1 234,5": 123_450, "1'234.5": 123_450,
-		"$1,200.00": 120_000, "-$5": -500, "$-5": -500, "(12.50)": -1250, "12,50 €": 1250, "−4": -400, "4-": -400, "49112.87100000001": 4_911_287,
+		"$1,200.00": 120_000, "$ -": 0, "-$5": -500, "$-5": -500, "(12.50)": -1250, "12,50 €": 1250, "−4": -400, "4-": -400, "49112.87100000001": 4_911_287,
 	} {
 		reader := numberReader{}
-		if got, ok := reader.read([]byte(text), cents, 1); !ok || got != want || reader.settle(true).line != 0 {
-			t.Errorf("%s: got %d, %v, %v; want %d", text, got, ok, reader.settle(true), want)
+		if got, ok := reader.read([]byte(text), cents, 1); !ok || got != want || reader.settle().line != 0 {
+			t.Errorf("%s: got %d, %v, %v; want %d", text, got, ok, reader.settle(), want)
 		}
 	}
 	for _, text := range []string{"", ".", "-", "NaN", "Infinity", "-inf", "e5", "1e", "0x10", "1.2.3", "12,34,5", "1 2", "12%", "--1", "<5", "2024-01-01"} {
@@ -32,22 +32,22 @@ func TestNumbersWithOneMeaning(t *testing.T) {
 
 func TestNumbersWithTwoMeanings(t *testing.T) {
 	for _, c := range []struct {
-		texts           string
-		delimiter, mark byte
-		want            int64 // of the first; 0 if the load must stop
+		texts string
+		mark  byte
+		want  int64 // of the first; 0 if the load must stop
 	}{
-		{"1.234", ',', 0, 123},
-		{"1.234", ';', 0, 0},
-		{"1.234 2.5", ';', 0, 123},
-		{"1.234 2,5", '\t', 0, 0},
-		{"1,234", ',', 0, 0},
-		{"1,234 2.50", ',', 0, 123_400},
-		{"1,234 2,5", ',', 0, 0},
-		{"1,234", ';', ',', 123},
-		{"1.234 2,5", ';', ',', 123_400},
-		{"1,234", ';', '.', 123_400},
-		{"3.250 2.5", ',', ',', 0},
-		{"2.5", ',', ',', 250},
+		{"1.234", 0, 0},
+		{"1.234 2.5", 0, 123},
+		{"1.234 2,5", 0, 0},
+		{"1,234", 0, 0},
+		{"1,234 2.50", 0, 123_400},
+		{"1,234 2,5", 0, 0},
+		{"1,234 1,234,567", 0, 123_400},
+		{"1,234", ',', 123},
+		{"1.234 2,5", ',', 123_400},
+		{"1,234", '.', 123_400},
+		{"3.250 2.5", ',', 0},
+		{"2.5", ',', 250},
 	} {
 		var values []int64
 		whole := numberReader{mark: c.mark}
@@ -57,7 +57,7 @@ func TestNumbersWithTwoMeanings(t *testing.T) {
 			values = append(values, value)
 			whole.merge(&reader)
 		}
-		open := whole.settle(c.delimiter == ';')
+		open := whole.settle()
 		if stopped := open.line != 0; stopped != (c.want == 0) || !stopped && values[0] != c.want {
 			t.Errorf("%+v: got %d, %v", c, values[0], open)
 		}

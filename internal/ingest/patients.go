@@ -23,7 +23,7 @@ type patientTable struct {
 
 const slotHeadWords = 3
 
-func readPatients(ctx context.Context, plan *plan, report *Report) (*patientTable, error) {
+func readPatients(ctx context.Context, plan *plan, days *Days) (*patientTable, error) {
 	if err := plan.open(&plan.patients, plan.options.PatientFile); err != nil {
 		return nil, err
 	}
@@ -36,7 +36,9 @@ func readPatients(ctx context.Context, plan *plan, report *Report) (*patientTabl
 		c, slots := newCoder(plan, &plan.patients), new([]uint32)
 		coders, gathered = append(coders, c), append(gathered, slots)
 		return func(batch *table.Batch) error {
-			c.start(batch)
+			if err := c.start(batch); err != nil {
+				return err
+			}
 			if err := c.hashPatients(); err != nil {
 				return err
 			}
@@ -55,7 +57,7 @@ func readPatients(ctx context.Context, plan *plan, report *Report) (*patientTabl
 	if err != nil {
 		return nil, err
 	}
-	if err := report.gather(coders); err != nil {
+	if err := days.gather(coders); err != nil {
 		return nil, err
 	}
 	for _, field := range plan.patients.fields {
@@ -108,9 +110,6 @@ func (t *patientTable) slot(hash uint64) []uint32 {
 		}
 	}
 }
-
-// line returns the line of the patient with a hash, or 0.
-func (t *patientTable) line(hash uint64) int64 { return int64(t.slot(hash)[2]) }
 
 func (t *patientTable) find(hash uint64) (values []uint32, found bool) {
 	if slot := t.slot(hash); slot[2] != 0 {

@@ -23,7 +23,7 @@ d,2026-12-05,20261205
 e,2026-12-06,2026-12-07
 `)
 	patients := write(t, "PERSON;Gender;Born\na;F;1966-12-02\nb;M;19230501\nc;U;1990\nd;M;\na;F;1966-12-02\n")
-	days, report, err := readDays(s, visits, Options{Days: december, PatientFile: patients})
+	days, report, err := readDays(s, visits, Options{Days: december, PatientFile: patients, AllowBadValues: true})
 	if got, want := spell(s, days), "1:F,59,3 2:F,60,0 3:M,90,0 4:,36, 5:M,,0 6:,,1"; err != nil || got != want {
 		t.Errorf("got %s, %v; want %s", got, err, want)
 	}

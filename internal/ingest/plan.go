@@ -6,10 +6,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dchest/siphash"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/ianaindex"
 	"golang.org/x/text/encoding/unicode"
 
 	"ration/internal/ingest/table"
@@ -19,10 +21,10 @@ import (
 
 // A plan says where each of the schema's columns comes from.
 type plan struct {
-	schema  *schema.Schema
-	options Options
-	hashKey [2]uint64
-	twins   twins
+	schema   *schema.Schema
+	options  Options
+	hashKey  [2]uint64
+	exactIDs bool // IDForm.Exact, as of this load
 
 	visits   layout // its first field is the day
 	patients layout
@@ -46,9 +48,8 @@ type field struct {
 	encoding encoding.Encoding // of its file
 
 	column *schema.Column
-	// A category's codes by their values, and by the looseKey of those. The
-	// second holds NULL where several values have one key.
-	values, lowered map[string]uint32
+	vocabulary
+	nullable bool // of the column, or of the one that is derived from the date
 
 	dates     *dates.Parser
 	yearAlone bool // a bare year stands for its 1 January
@@ -64,10 +65,14 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 	switch {
 	case len(hashKey) < 16:
 		return nil, errors.New("the dataset's hash key is shorter than 16 bytes")
-	case s.Unit.IDRules > schema.WideIDRules:
+	case s.Unit.IDRules > schema.OneFormIDRules:
 		return nil, fmt.Errorf("%s was created by a newer release, with other rules for IDs; load it with that", s.Name)
 	case options.INT96 != "" && options.INT96 != table.UTC && options.INT96 != table.Local:
 		return nil, fmt.Errorf("--int96 is utc or local, not %q", options.INT96)
+	case options.Quotes != "" && options.Quotes != table.BackslashQuotes && options.Quotes != table.NoQuotes:
+		return nil, fmt.Errorf("--quotes is backslash or none, not %q", options.Quotes)
+	case options.Midnight != "" && options.Midnight != MidnightIsDate && options.Midnight != MidnightIsInstant:
+		return nil, fmt.Errorf("--midnight is date or instant, not %q", options.Midnight)
 	case s.PatientKey != "" && options.PatientFile == "":
 		return nil, fmt.Errorf("%s takes columns from a patient file; name it with --patients", s.Name)
 	case s.PatientKey == "" && options.PatientFile != "":
@@ -83,7 +88,8 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 		},
 		inputs: make([][]input, len(s.Columns)),
 	}
-	p.twins.hash = p.hash
+	// The first load that has an ID decides.
+	p.exactIDs = options.IDForm.Exact || options.ExactIDs && len(options.IDForm.Shapes) == 0 && s.Unit.IDRules == schema.OneFormIDRules
 	var err error
 	if p.visits.encoding, err = findEncoding(options.Encoding); err != nil {
 		return nil, err
@@ -103,13 +109,13 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 			from := input{}
 			switch {
 			case !column.Derived():
-				from = p.add(source, codedField(column))
+				from = p.add(source, field{column: column, vocabulary: newVocabulary(column), nullable: column.Nullable})
 			case table.Identifier(source) != table.Identifier(dayHeader) && source != s.Day.Column:
 				parser, err := s.Day.Parser(cmp.Or(column.Format, options.DateFormat))
 				if err != nil {
 					return nil, err
 				}
-				from = p.add(source, field{dates: parser, yearAlone: position == 0 && len(column.YearsBetween) > 0})
+				from = p.add(source, field{dates: parser, nullable: column.Nullable, yearAlone: position == 0 && len(column.YearsBetween) > 0})
 			}
 			p.inputs[i] = append(p.inputs[i], from)
 		}
@@ -128,29 +134,15 @@ func (p *plan) add(source string, f field) (added input) {
 	return added
 }
 
-func codedField(column *schema.Column) field {
-	f := field{column: column, values: map[string]uint32{}, lowered: map[string]uint32{}}
-	for code, value := range column.Values {
-		plain := string(plainText([]byte(value)))
-		if _, declared := f.values[plain]; !declared {
-			f.values[plain] = uint32(code)
-		}
-		lower := looseKey([]byte(value))
-		_, taken := f.lowered[lower]
-		f.values[value], f.lowered[lower] = uint32(code), uint32(code)
-		if taken {
-			f.lowered[lower] = column.Null()
-		}
-	}
-	return f
-}
-
 func (p *plan) hash(id []byte) uint64 { return siphash.Hash(p.hashKey[0], p.hashKey[1], id) }
 
 // findEncoding returns nil for UTF-8, which is read as it is.
 func findEncoding(name string) (encoding.Encoding, error) {
 	named, err := htmlindex.Get(cmp.Or(name, "utf-8"))
 	if err != nil {
+		named, err = ianaindex.IANA.Encoding(name) // the web's list lacks the code pages of DOS
+	}
+	if err != nil || named == nil {
 		return nil, fmt.Errorf("%q is not a known encoding; give one such as windows-1252, shift_jis or utf-16le", name)
 	}
 	if named == unicode.UTF8 {
@@ -161,7 +153,12 @@ func findEncoding(name string) (encoding.Encoding, error) {
 
 // open opens a layout's file, whose batches hold the fields in order, and then the key.
 func (p *plan) open(l *layout, path string) (err error) {
-	options := table.Options{Encoding: l.encoding, INT96: p.options.INT96, IsRecord: l.isRecord}
+	options := table.Options{
+		Encoding: l.encoding, INT96: p.options.INT96, Quotes: p.options.Quotes, Multiline: p.options.Multiline, IsRecord: l.isRecord,
+	}
+	if p.schema.Unit.IDRules == schema.OneFormIDRules {
+		options.ID = l.key // earlier rules hash the bytes
+	}
 	for _, field := range l.fields {
 		options.Wanted = append(options.Wanted, field.header)
 	}
@@ -181,13 +178,18 @@ func (l *layout) flag(name string) string {
 	return "--" + name
 }
 
-// isRecord reports whether values look like a visit, which has a date, or like
-// a patient, who has an ID of one word and some readable value.
-func (l *layout) isRecord(values [][]byte) bool {
-	if !l.ofPatients {
-		return l.fields[0].canRead(values[0])
+// where names a line of the file.
+func (l *layout) where(line int64) string {
+	if l.ofPatients {
+		return l.file.Where(line) + " of the patient file"
 	}
-	if id := values[len(l.fields)]; isBlank(id) || bytes.ContainsRune(id, ' ') {
+	return l.file.Where(line)
+}
+
+// isRecord tells a row of data from a title that is as wide: it has a readable value, and an ID
+// with a digit in it or else no empty field.
+func (l *layout) isRecord(values [][]byte) bool {
+	if !bytes.ContainsAny(values[len(l.fields)], "0123456789") && slices.ContainsFunc(values, isBlank) {
 		return false
 	}
 	for i := range l.fields {
@@ -202,7 +204,8 @@ func (f *field) canRead(text []byte) bool {
 	var problem Problem
 	switch {
 	case f.column == nil:
-		_, problem, _ = f.date(text) // a date that stops the load is still a date
+		_, err := f.dates.Parse(text)
+		return !errors.Is(err, dates.ErrUnreadable) // a date that stops the load is still a date
 	case f.column.Type == schema.Category:
 		_, problem = f.category(text)
 	case f.column.Type == schema.Boolean:

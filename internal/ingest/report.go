@@ -18,6 +18,7 @@ type Report struct {
 	Dropped   int64     `json:"dropped"`
 	EmptyDays int       `json:"empty_days"` // of those being loaded
 	Findings  []Finding `json:"findings"`
+	Trials    []Trial   `json:"trials,omitempty"` // only in a dry run
 }
 
 // A Finding counts one problem in one column.
@@ -46,15 +47,17 @@ const (
 	Empty Problem = iota + 1
 	Unreadable
 	Undeclared
+	Other
 	Respelled
 	BelowMin
 	AboveMax
+	MissingCode
 	NoDay
 	NoPatient
-	LongRow
-	ShortRow
+	Unended
 	UnknownPatient
 	OverLimit
+	OverDays
 	problemCount
 )
 
@@ -62,15 +65,17 @@ var problems = [problemCount]struct{ code, outcome string }{
 	Empty:          {"empty", "empty: stored as NULL"},
 	Unreadable:     {"unreadable", "unreadable: stored as NULL"},
 	Undeclared:     {"undeclared", "not a declared value: stored as NULL"},
-	Respelled:      {"respelled", "a declared value but for its case or spelling: stored as that value"},
+	Respelled:      {"respelled", "a declared value but for its spelling: stored as that value"},
 	BelowMin:       {"below_min", "below min: clamped"},
 	AboveMax:       {"above_max", "above max: clamped"},
 	NoDay:          {"no_day", "no readable date: dropped"},
 	NoPatient:      {"no_patient", "no patient ID: dropped"},
-	LongRow:        {"long_row", "more fields than the header"},
-	ShortRow:       {"short_row", "fewer fields than the header: the rest taken as empty"},
+	Other:          {"other", "not a declared value: stored as the schema's other"},
+	MissingCode:    {"missing_code", "out of bounds, and perhaps a code for no value: clamped"},
+	Unended:        {"no_line_end", "no line end after it: check that the file was not cut short"},
 	UnknownPatient: {"unknown_patient", "not in the patient file: its columns stored as NULL"},
 	OverLimit:      {"over_limit", "beyond rows_per_day: dropped"},
+	OverDays:       {"over_days", "beyond days_per_year: dropped"},
 }
 
 // String says what was wrong and what was done about it.
@@ -123,9 +128,10 @@ func (f *findings) note(problem Problem, line int64, value []byte) {
 }
 
 // gather adds what the coders of one file found. It fails if the file as a
-// whole leaves its numbers or IDs in doubt.
-func (r *Report) gather(coders []*coder) error {
-	layout := coders[0].layout
+// whole leaves its numbers, dates or IDs in doubt, or would lose too much.
+func (d *Days) gather(coders []*coder) error {
+	layout, options := coders[0].layout, &d.plan.options
+	var found []Finding
 	for subject, first := range coders[0].findings {
 		for problem := range problemCount {
 			finding := Finding{InPatientFile: layout.ofPatients, Column: first.column, Problem: problem}
@@ -134,68 +140,28 @@ func (r *Report) gather(coders []*coder) error {
 			}
 			if finding.Count > 0 {
 				finding.locate(layout.file)
-				r.Findings = append(r.Findings, finding)
+				found = append(found, finding)
 			}
 		}
 	}
+	d.report.Findings = append(d.report.Findings, found...)
 	numbers := numberReader{mark: layout.decimalMark}
-	var rounding roundingCheck
+	var rows, coded int64
 	for _, coder := range coders {
 		numbers.merge(&coder.numbers)
-		rounding.merge(&coder.rounding)
+		d.shapes.merge(&coder.shapes)
+		rows, coded = rows+coder.rows, coded+coder.coded
 	}
-	if open := numbers.settle(layout.file.Semicolons); open.line != 0 {
+	if open := numbers.settle(); open.line != 0 {
 		return fmt.Errorf("%s: %s is %s, where the mark could set off thousands or a fraction; "+
 			"give %s point or %[4]s comma%s",
 			layout.file.Where(open.line), open.header, open.text, layout.flag("decimal-mark"), numbers.contradiction())
 	}
-	return rounding.settle(layout)
-}
-
-// checkFieldCounts refuses any row with too many fields, since its values cannot
-// be matched to their columns.
-func (r *Report) checkFieldCounts() error {
-	for _, finding := range r.Findings {
-		if finding.Problem == LongRow {
-			return fmt.Errorf("%d rows, such as %s, have more fields than the header; "+
-				"put quotation marks around values that hold the delimiter", finding.Count, finding.firstPlace())
-		}
+	if err := checkMidnights(coders); err != nil && options.Midnight == "" {
+		return err
 	}
-	return nil
-}
-
-// checkMostlyReadable refuses a file in which most rows had to be dropped. That
-// is a mistake about the file and not dirt in it, and loading it would replace
-// good days with empty ones.
-func (r *Report) checkMostlyReadable() error {
-	dropped := r.Rows - r.OtherDays - r.Kept
-	if dropped <= r.Rows/2 {
-		return nil
+	if _, err := d.IDForm(options.IDForm); err != nil || options.AllowBadValues {
+		return err
 	}
-	advice := map[Problem]string{
-		NoDay:     "have no readable date; check the day's column in the schema, or give --date-format",
-		NoPatient: "have no patient ID; check the unit's column in the schema",
-	}
-	var worst Finding
-	for _, finding := range r.Findings {
-		if advice[finding.Problem] != "" && !finding.InPatientFile && finding.Count > worst.Count {
-			worst = finding
-		}
-	}
-	place := worst.firstPlace()
-	if value := worst.Examples[0].Value; value != "" {
-		place += fmt.Sprintf(" with %q", value)
-	}
-	return fmt.Errorf("%d of %d rows, such as %s, %s", worst.Count, r.Rows, place, advice[worst.Problem])
-}
-
-func (f Finding) firstPlace() string {
-	place := fmt.Sprintf("line %d", f.Examples[0].Line)
-	if file := f.Examples[0].File; file != "" {
-		place += " of " + file
-	}
-	if f.InPatientFile {
-		place += " of the patient file"
-	}
-	return place
+	return layout.checkValues(found, rows, coded, options.Replaces)
 }

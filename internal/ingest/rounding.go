@@ -3,92 +3,91 @@ package ingest
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"math"
 	"strconv"
+
+	"ration/internal/ingest/table"
 )
 
-// A roundingCheck finds long numeric IDs that lost their last digits before they
-// were written out in full, as R and spreadsheets write them. No single ID shows
-// that. But it is no accident if every one of them is a rounded number.
-type roundingCheck struct {
-	ruledOut [roundings]bool
-	// samples holds some distinct IDs that could be rounded, and their lines.
-	samples map[string]int64
+// A rounding is a way in which programs lose the last digits of a number and still write it
+// out in full. Given a number that it could have changed, it returns how unlikely it is, in
+// bits, that a sound ID looks like its output, or −∞ if this one doesn't.
+type rounding struct {
+	leastDigits int // of the numbers that it can change
+	evidence    func(digits []byte, hadFraction bool) (bits float64)
 }
 
-// The ways in which a program writes a rounded number in full.
-const (
-	exactDouble    = iota // every digit of the nearest double
-	shortestDouble        // enough digits to name the double, and then zeros
-	spreadsheet           // spreadsheetDigits digits, and then zeros
-	roundings
-)
+// A spreadsheet keeps 15 digits, a double whole numbers up to 2^53, and a float up to 2^24.
+const spreadsheetDigits, doubleDigits, floatDigits = 15, 16, 8
 
-const (
-	spreadsheetDigits = 15
-	firstSharedDouble = "9007199254740992" // 2^53
-	roundingSamples   = 64
-	// A file is refused if sound IDs would look as rounded less than once in 2^convincingBits times.
-	convincingBits = 20
-)
-
-// note takes an ID of more than spreadsheetDigits bytes.
-func (r *roundingCheck) note(id []byte, line int64) {
-	if r.ruledOut == [roundings]bool{true, true, true} {
-		return
-	}
-	id = bytes.TrimLeft(id, "-0")
-	if len(id) <= spreadsheetDigits || !allDigits(id) {
-		return
-	}
-	fitsSpreadsheet := len(bytes.TrimRight(id, "0")) <= spreadsheetDigits
-	r.ruledOut[spreadsheet] = r.ruledOut[spreadsheet] || !fitsSpreadsheet
-	if len(id) > len(firstSharedDouble) || string(id) >= firstSharedDouble {
-		double, _ := strconv.ParseFloat(string(id), 64)
-		r.ruledOut[exactDouble] = r.ruledOut[exactDouble] || strconv.FormatFloat(double, 'f', 0, 64) != string(id)
-		r.ruledOut[shortestDouble] = r.ruledOut[shortestDouble] ||
-			strconv.FormatFloat(double, 'f', -1, 64) != string(id)
-	} else if r.ruledOut[spreadsheet] {
-		return // it fits a double, so it says nothing more
-	}
-	if r.samples == nil {
-		r.samples = map[string]int64{}
-	}
-	if len(r.samples) < roundingSamples && r.samples[string(id)] == 0 {
-		r.samples[string(id)] = line
-	}
-}
-
-func (r *roundingCheck) merge(other *roundingCheck) {
-	for way, ruledOut := range other.ruledOut {
-		r.ruledOut[way] = r.ruledOut[way] || ruledOut
-	}
-	if r.samples == nil {
-		r.samples = map[string]int64{}
-	}
-	maps.Copy(r.samples, other.samples)
-}
-
-// settle returns an error if the IDs that were noted are convincingly rounded.
-func (r *roundingCheck) settle(of *layout) error {
-	var doubleBits, spreadsheetBits float64
-	var example string
-	for id, line := range r.samples {
-		double, _ := strconv.ParseFloat(id, 64)
-		doubleBits += max(0, math.Log2(math.Nextafter(double, math.Inf(1))-double))
-		spreadsheetBits += float64(len(id)-spreadsheetDigits) * math.Log2(10)
-		if example == "" || line < r.samples[example] {
-			example = id
+var roundings = []rounding{
+	{spreadsheetDigits + 1, func(digits []byte, _ bool) float64 {
+		if len(bytes.TrimRight(digits, "0")) > spreadsheetDigits {
+			return math.Inf(-1)
 		}
+		return float64(len(digits)-spreadsheetDigits) * math.Log2(10)
+	}},
+	{doubleDigits, func(digits []byte, _ bool) float64 { return floatEvidence(digits, 64, true) }},
+	// Without its .0, the shortest spelling of a float looks like IDs that go up in thousands.
+	{floatDigits, func(digits []byte, hadFraction bool) float64 { return floatEvidence(digits, 32, hadFraction) }},
+}
+
+// floatEvidence knows two ways to write a float: every digit, or enough to name it and then zeros.
+func floatEvidence(digits []byte, sizeBits int, mayBeShortest bool) float64 {
+	number, err := strconv.ParseFloat(string(digits), sizeBits)
+	isWritten := func(precision int) bool {
+		return strconv.FormatFloat(number, 'f', precision, sizeBits) == string(digits)
 	}
-	byDouble := doubleBits >= convincingBits && (!r.ruledOut[exactDouble] || !r.ruledOut[shortestDouble])
-	bySpreadsheet := spreadsheetBits >= convincingBits && !r.ruledOut[spreadsheet]
-	if !byDouble && !bySpreadsheet {
+	fits := isWritten(0) || mayBeShortest && isWritten(-1)
+	if err != nil || !fits {
+		return math.Inf(-1)
+	}
+	significandBits := 53
+	if sizeBits == 32 {
+		significandBits = 24
+	}
+	_, exponent := math.Frexp(number)
+	return float64(max(0, exponent-significandBits-1)) // a bit less, for having two ways
+}
+
+// checkRounding refuses a batch of IDs that lost their last digits. No single ID shows that. But
+// it is no accident if every long one is a rounded number. Going by batches finds one bad part
+// of a folder, and ends at the first sound ID.
+func checkRounding(batch *table.Batch, of *layout) error {
+	ids := batch.Columns[len(of.fields)]
+	if len(ids) == 0 {
 		return nil
 	}
-	return fmt.Errorf("every ID of more than %d digits, such as %s on %s, is a number that a spreadsheet or floating "+
-		"point has rounded, so patients can't be told apart; export %s as text from the original source, "+
-		"or give --exact-ids if the IDs really are so",
-		spreadsheetDigits, example, of.file.Where(r.samples[example]), of.key)
+	// Sound IDs look as rounded less than once in a million batches. Later batches need more
+	// evidence, so that a long file hardly adds to that.
+	convincingBits := 20 + math.Log2(1+float64(batch.Lines[0])/float64(len(ids)+500))
+	const mostBitsOfOne = 10 // since people choose round numbers on purpose
+	for _, way := range roundings {
+		var bits float64
+		var seen map[string]bool
+		example := 0
+		for row := 0; row < len(ids) && bits >= 0; row++ {
+			id := ids[row]
+			if len(id) < way.leastDigits || charsets[id[0]]&letters != 0 {
+				continue
+			}
+			whole := cutZeroFraction(id)
+			digits := bytes.TrimLeft(whole, "-0")
+			if !allDigits(digits) {
+				bits = math.Inf(-1) // the column is text
+			} else if len(digits) >= way.leastDigits && !seen[string(digits)] {
+				if seen == nil {
+					seen, example = map[string]bool{}, row
+				}
+				seen[string(digits)] = true
+				bits += min(way.evidence(digits, len(whole) < len(id)), mostBitsOfOne)
+			}
+		}
+		if bits >= convincingBits {
+			return fmt.Errorf("every long ID from %s on, such as %s, is a number that a spreadsheet or floating point has "+
+				"rounded, so patients can't be told apart; export %s as text from the original source, "+
+				"or give --exact-ids if the IDs really are so", of.file.Where(batch.Lines[example]), ids[example], of.key)
+		}
+	}
+	return nil
 }

@@ -48,7 +48,7 @@ const hashBytes, lineBytes = 8, 5
 // slackBytes lets a code or a line be moved as a whole word at the end of a buffer.
 const slackBytes = 8
 
-func newSpill(s *schema.Schema, days day.Range) (*spill, error) {
+func newSpill(columns []schema.Column, days day.Range) (*spill, error) {
 	file, err := os.CreateTemp("", "ration-load-")
 	if err != nil {
 		return nil, fmt.Errorf("%w; set TMPDIR to a folder that you can write to", err)
@@ -59,8 +59,8 @@ func newSpill(s *schema.Schema, days day.Range) (*spill, error) {
 		return nil, err
 	}
 	sp := &spill{file: file, days: days, recordBytes: hashBytes + lineBytes, extents: make([][]extent, days.Len()), rows: make([]int, days.Len())}
-	for i := range s.Columns {
-		sp.widths = append(sp.widths, (bits.Len32(s.Columns[i].Null())+7)/8)
+	for i := range columns {
+		sp.widths = append(sp.widths, (bits.Len32(columns[i].Null())+7)/8)
 		sp.recordBytes += sp.widths[i]
 	}
 	return sp, nil
@@ -147,15 +147,9 @@ func (s *spill) reserve(counts []int) (offsetBytes int64, err error) {
 func (s *spill) read(of day.Day) (rows column.Rows, lines []int64, err error) {
 	count := s.rows[of-s.days.First]
 	rows, lines = newRows(count, len(s.widths)), make([]int64, count)
-	var records []byte
 	row := 0
-	for _, extent := range s.extents[of-s.days.First] {
-		size := extent.rows * s.recordBytes
-		records = slices.Grow(records[:0], size+slackBytes)[:size+slackBytes]
-		if _, err := s.file.ReadAt(records[:size], extent.offsetBytes); err != nil {
-			return column.Rows{}, nil, err
-		}
-		for at := 0; at < size; row++ {
+	err = s.eachExtent(of, func(records []byte) {
+		for at := 0; at < len(records)-slackBytes; row++ {
 			rows.Patients[row] = binary.LittleEndian.Uint64(records[at:])
 			lines[row] = int64(binary.LittleEndian.Uint64(records[at+hashBytes:]) & (1<<(8*lineBytes) - 1))
 			at += hashBytes + lineBytes
@@ -164,6 +158,31 @@ func (s *spill) read(of day.Day) (rows column.Rows, lines []int64, err error) {
 				at += width
 			}
 		}
+	})
+	return rows, lines, err
+}
+
+// readPatients is read for the patients alone.
+func (s *spill) readPatients(of day.Day) ([]uint64, error) {
+	patients := make([]uint64, 0, s.rows[of-s.days.First])
+	err := s.eachExtent(of, func(records []byte) {
+		for at := 0; at < len(records)-slackBytes; at += s.recordBytes {
+			patients = append(patients, binary.LittleEndian.Uint64(records[at:]))
+		}
+	})
+	return patients, err
+}
+
+// eachExtent reads a day's records in pieces, each followed by slackBytes.
+func (s *spill) eachExtent(of day.Day, consume func(records []byte)) error {
+	var records []byte
+	for _, extent := range s.extents[of-s.days.First] {
+		size := extent.rows * s.recordBytes
+		records = slices.Grow(records[:0], size+slackBytes)[:size+slackBytes]
+		if _, err := s.file.ReadAt(records[:size], extent.offsetBytes); err != nil {
+			return fmt.Errorf("read the temporary file: %w", err)
+		}
+		consume(records)
 	}
-	return rows, lines, nil
+	return nil
 }

@@ -9,7 +9,7 @@ import (
 func TestSpillLeavesNoFileAndBoundsADay(t *testing.T) {
 	dir := t.TempDir()
 	t.Setenv("TMPDIR", dir)
-	s, err := newSpill(testSchema(t, ""), december)
+	s, err := newSpill(nil, december)
 	if err != nil {
 		t.Fatal(err)
 	}

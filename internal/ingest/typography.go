@@ -26,8 +26,8 @@ func plainText(text []byte) []byte {
 }
 
 // looseKey is the same for spellings of a category's value that differ only in
-// case, in plainText, or in the punctuation that word processors put in.
-func looseKey(text []byte) string {
+// plainText, or in the punctuation that word processors put in.
+func looseKey(text []byte, ignoreCase bool) string {
 	return string(bytes.Map(func(r rune) rune {
 		switch {
 		case r == '‘' || r == '’':
@@ -38,7 +38,9 @@ func looseKey(text []byte) string {
 			return '-'
 		case unicode.IsSpace(r):
 			return ' '
+		case ignoreCase:
+			return unicode.ToLower(r)
 		}
-		return unicode.ToLower(r)
+		return r
 	}, plainText(text)))
 }

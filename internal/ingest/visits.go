@@ -2,7 +2,9 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"regexp"
 	"strconv"
 
 	"ration/internal/day"
@@ -16,7 +18,7 @@ type visitCoder struct {
 	patients *patientTable // nil without a patient file
 	writer   *spillWriter
 
-	rows, otherDays, kept int64
+	otherDays int64
 
 	dayOfRow []uint32   // for each row of the batch
 	lines    []int64    // of the selected rows, as are the rest
@@ -35,15 +37,15 @@ func newVisitCoder(plan *plan, patients *patientTable, writer *spillWriter) *vis
 }
 
 func (v *visitCoder) code(batch *table.Batch) error {
-	v.rows += int64(len(batch.Lines) + len(batch.Long))
-	v.start(batch)
+	if err := v.start(batch); err != nil {
+		return err
+	}
 	if err := v.selectDays(); err != nil {
 		return err
 	}
 	if err := v.hashPatients(); err != nil {
 		return err
 	}
-	v.kept += int64(len(v.selected))
 	v.lines, v.vectors[0] = v.lines[:0], v.vectors[0][:0]
 	for _, row := range v.selected {
 		v.lines, v.vectors[0] = append(v.lines, batch.Lines[row]), append(v.vectors[0], v.dayOfRow[row])
@@ -70,11 +72,12 @@ func (v *visitCoder) selectDays() (err error) {
 	v.selected, v.dayOfRow = v.selected[:0], v.dayOfRow[:0]
 	var date uint32
 	for row, text := range texts {
-		if row == 0 || !bytes.Equal(text, texts[row-1]) {
+		// Timestamps with an offset are all counted, for checkMidnights.
+		if row == 0 || date == noDate || v.midnights[0].zoned > 0 || !bytes.Equal(text, texts[row-1]) {
 			var problem Problem
-			date, problem, err = field.date(text)
+			date, problem, err = v.date(0, text, v.batch.Lines[row])
 			if problem == Unreadable {
-				err = v.explain(field.checkEncoding(text))
+				err = cmp.Or(v.explain(field.checkEncoding(text)), v.checkIsNoHeader(row))
 			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", v.layout.file.Where(v.batch.Lines[row]), err)
@@ -92,6 +95,19 @@ func (v *visitCoder) selectDays() (err error) {
 	}
 	return nil
 }
+
+// checkIsNoHeader refuses a row without a date if it has words for its date and its ID. The rows
+// below another file's header would be read by the wrong names.
+func (v *visitCoder) checkIsNoHeader(row int) error {
+	date, id := v.batch.Columns[0][row], v.batch.Columns[len(v.layout.fields)][row]
+	if isBlank(id) || twoDigits.Match(date) || twoDigits.Match(id) || allDigits(id) {
+		return nil
+	}
+	return fmt.Errorf("%q and %q look like a second header, with other columns or another order than the first; "+
+		"put the files that were joined in a folder, and load that", id, date)
+}
+
+var twoDigits = regexp.MustCompile(`\d\d`)
 
 func (v *visitCoder) join() {
 	for f := range v.joined {

@@ -5,12 +5,9 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"slices"
 	"strconv"
 
 	"ration/internal/day"
-	"ration/internal/kv"
-	pb "ration/internal/ledger/ledgerpb"
 	"ration/internal/privacy"
 )
 
@@ -30,6 +27,8 @@ type Charge struct {
 	// Only the home's entry has these.
 	Seal []byte
 	ID   string
+	// Mark is AnswerMark of the stored answer, or nil. It comes later, so the chain leaves it out.
+	Mark []byte
 }
 
 const chargeFixedBytes = 48
@@ -79,8 +78,8 @@ func Chain(before [sha256.Size]byte, encoded []byte) [sha256.Size]byte {
 // NonceBytes is the size of a release's nonce.
 const NonceBytes = 16
 
-// Seal returns the hash that ties a charge to the terms of its release, which
-// receipts show: it is of their canonical JSON. noise is JSON already. The
+// Seal returns the hash that ties a charge of format 2 to the terms of its release,
+// which receipts show: it is of their canonical JSON. noise is JSON already. The
 // catalog's version says which key may sign for the charge.
 func Seal(catalogVersion, dataVersion uint64, noise, nonce []byte) []byte {
 	var buffer [256]byte
@@ -92,63 +91,53 @@ func Seal(catalogVersion, dataVersion uint64, noise, nonce []byte) []byte {
 	return seal[:]
 }
 
-func (s *shard) chargeOf(claim *pb.Claim, attempt *pb.Attempt, id string, seal []byte) Charge {
-	days := Days(claim.First, claim.Last)
-	return Charge{
-		Millis: s.nowMillis, Analyst: claim.Analyst, Days: days, Cost: privacy.Rho(claim.Cost),
-		Home: uint32(Home(days, s.shards)), Term: attempt.GetTerm(), Sequence: attempt.GetSequence(), Seal: seal, ID: id,
+// Terms returns the hash of what a job pays for: its noise, the hash of its plan, and the hash of its
+// request, which is all that another analyst's reuse shows of that. A charge seals it, so that no
+// answer to another question can be passed off as that charge's.
+func Terms(noise, planHash []byte, requestSHA256 [sha256.Size]byte) [sha256.Size]byte {
+	var buffer [512]byte
+	json := append(append(buffer[:0], `{"noise":`...), noise...)
+	json = hex.AppendEncode(append(json, `,"plan":"`...), planHash)
+	json = hex.AppendEncode(append(json, `","request_sha256":"`...), requestSHA256[:])
+	return sha256.Sum256(append(json, `"}`...))
+}
+
+// SealTerms is Seal from format 3 on. terms is a hash of the noise, the plan and the request.
+func SealTerms(catalogVersion, dataVersion uint64, nonce, terms []byte) []byte {
+	var buffer [256]byte
+	json := strconv.AppendUint(append(buffer[:0], `{"catalog_version":`...), catalogVersion, 10)
+	json = strconv.AppendUint(append(json, `,"data_version":`...), dataVersion, 10)
+	json = hex.AppendEncode(append(json, `,"nonce":"`...), nonce)
+	json = hex.AppendEncode(append(json, `","terms":"`...), terms)
+	seal := sha256.Sum256(append(json, `"}`...))
+	return seal[:]
+}
+
+// IncrementMark is in the ID of each job that adds late rows to a shared table, and in that of no purchase.
+const IncrementMark = "+"
+
+// MarkBytes is the size of an AnswerMark.
+const MarkBytes = 16
+
+// AnswerMark ties a charge to its stored answer. The nonce keeps it from whoever has no receipt.
+func AnswerMark(nonce, answerSHA256 []byte) [MarkBytes]byte {
+	var buffer [64]byte
+	sum := sha256.Sum256(append(append(buffer[:0], nonce...), answerSHA256...))
+	return [MarkBytes]byte(sum[:])
+}
+
+// Identity is the same for one charge in two histories, which may have logged it at
+// different times. Two charges of one job differ in their seals.
+func (c Charge) Identity() string {
+	c.Millis = 0
+	return string(c.Append(nil))
+}
+
+// NoiseSize orders the noises of one question, whose scales all rise together.
+// Costs cannot, since all that are below the least amount are rounded up to it.
+func NoiseSize(noises []privacy.Noise) (size float64) {
+	for _, noise := range noises {
+		size += noise.Scale
 	}
-}
-
-// chargeLog only grows. Receipts quote its head, so an analyst's receipt
-// commits the shard to every charge before theirs.
-type chargeLog struct {
-	store   kv.Store
-	dataset uint32
-	length  uint64
-	chain   [sha256.Size]byte
-	tail    []byte // the page that is not full yet
-	changed bool
-}
-
-func openChargeLog(store kv.Store, dataset uint32, head *pb.Head) chargeLog {
-	log := chargeLog{store: store, dataset: dataset, length: head.GetCharges()}
-	copy(log.chain[:], head.GetChain())
-	log.tail = slices.Clone(store.Get(log.key(log.tailPage())))
-	return log
-}
-
-func (c *chargeLog) key(page uint64) []byte { return numberedKey(prefixCharges, c.dataset, page) }
-func (c *chargeLog) tailPage() uint64       { return c.length / ChargesPerPage }
-func (c *chargeLog) head() *pb.Head {
-	return &pb.Head{Charges: c.length, Chain: slices.Clone(c.chain[:])}
-}
-
-func (c *chargeLog) append(charge Charge) {
-	start, page := len(c.tail), c.tailPage()
-	c.tail = charge.Append(c.tail)
-	c.chain = Chain(c.chain, c.tail[start:])
-	c.length++
-	if c.changed = c.tailPage() == page; !c.changed {
-		c.store.Set(c.key(page), c.tail)
-		c.tail = make([]byte, 0, len(c.tail))
-	}
-}
-
-func (c *chargeLog) checkpoint() {
-	if c.changed {
-		c.store.Set(c.key(c.tailPage()), slices.Clone(c.tail))
-		c.changed = false
-	}
-}
-
-// pages returns up to limit pages from the first on.
-func (c *chargeLog) pages(first uint64, limit int) (pages [][]byte) {
-	for page := first; page < c.tailPage() && len(pages) < limit; page++ {
-		pages = append(pages, c.store.Get(c.key(page)))
-	}
-	if first+uint64(len(pages)) == c.tailPage() && len(c.tail) > 0 {
-		pages = append(pages, slices.Clone(c.tail))
-	}
-	return pages
+	return size
 }

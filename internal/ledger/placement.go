@@ -4,9 +4,6 @@ import (
 	"slices"
 
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
-	pb "ration/internal/ledger/ledgerpb"
-	"ration/internal/privacy"
 )
 
 // Home returns the shard that stores and decides a job that pays for days.
@@ -26,14 +23,10 @@ func ShardsOf(days day.Range, shards int) []int {
 	return touched
 }
 
-func spansShards(days day.Range, shards int) bool {
+// SpansShards reports whether a job on days needs more shards than its home.
+func SpansShards(days day.Range, shards int) bool {
 	return shards > 1 && days.First.Run() != days.Last.Run()
 }
 
 // Days returns the range between two days as messages carry them.
 func Days(first, last int32) day.Range { return day.Range{First: day.Day(first), Last: day.Day(last)} }
-
-// ClaimOf returns a claim as a budget.Book takes it.
-func ClaimOf(claim *pb.Claim) budget.Claim {
-	return budget.Claim{Analyst: budget.Analyst(claim.Analyst), Days: Days(claim.First, claim.Last), Cost: privacy.Rho(claim.Cost)}
-}

@@ -1,22 +1,25 @@
 package privacy
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
-	"math/big"
 	"math/bits"
 	"strconv"
 )
 
-// Ask is what an analyst offers for a whole query. Exactly one field is set.
+// Ask is what an analyst offers for a whole query. Exactly one of Rho, Epsilon and Error is set.
 type Ask struct {
 	// Rho buys Gaussian noise, and is charged as it stands.
 	Rho json.Number `json:"rho,omitempty"`
-	// Epsilon buys Laplace noise that makes the query ε-differentially private.
+	// Epsilon buys Laplace noise, at the charge of a query that is ε-differentially private for one patient-day.
 	Epsilon json.Number `json:"epsilon,omitempty"`
 	// Error buys the cheapest noise whose 95% half-width is at most this.
 	Error json.Number `json:"error,omitempty"`
+	// MinGroupSize goes with Error, which is then for the means and rates of groups of
+	// at least so many rows. The planner turns it into each measure's HalfWidth.
+	MinGroupSize int64 `json:"min_group_size,omitempty"`
 }
 
 // Sensitivity describes one measure: a vector of integer cells that all get
@@ -25,12 +28,17 @@ type Sensitivity struct {
 	// L1 and L2 bound how far one patient-day can move the vector. They may be
 	// a few float64 roundings too low. A bound below 1 counts as 1.
 	L1, L2 float64
+	// Days is the most of one patient's days that can add to one cell, if the cap is a
+	// patient's. Each day pays as if so many did. It is 0 if the cap is a patient-day's.
+	Days int
 	// Weight is the measure's part of a ρ or an ε, relative to the other
 	// measures' weights. Zero means 1.
 	Weight float64
 	// Places is the number of decimal places in a cell: under Ask.Error, an
 	// error of 1 allows 10^Places.
 	Places int
+	// HalfWidth, if it is not 0, is the measure's own error under Ask.Error, in whole units.
+	HalfWidth float64
 }
 
 const (
@@ -62,9 +70,9 @@ func (a Ask) amount() (float64, error) {
 }
 
 // Calibrate returns the charge per block for ask, which is at least 1, and the
-// noise that it buys for each measure. Price(limit, noises) is never above the
-// charge. Whether the charge fits the cap is for the ledger to say.
-func Calibrate(limit Cap, ask Ask, measures []Sensitivity) (cost Rho, noises []Noise, err error) {
+// noise that it buys for each measure. Price(limit, noises) and TimePart(forTime, cost)
+// together are never above the charge. Whether the charge fits the cap is for the ledger to say.
+func Calibrate(limit Cap, ask Ask, measures []Sensitivity, forTime Rho) (cost Rho, noises []Noise, err error) {
 	amount, err := ask.amount()
 	if err != nil {
 		return 0, nil, err
@@ -74,11 +82,19 @@ func Calibrate(limit Cap, ask Ask, measures []Sensitivity) (cost Rho, noises []N
 		if cost, err = ParseRho(string(ask.Rho)); err != nil {
 			return 0, nil, err
 		}
-		noises = share(Gaussian, cost.Float64(), measures)
+		if cost <= forTime {
+			return 0, nil, TooLittle{"rho", roundedAbove((forTime + 1).Float64())}
+		}
+		noises = share(Gaussian, (cost - TimePart(forTime, cost)).Float64(), measures)
 	case ask.Epsilon != "":
-		cost, noises = epsilonCost(limit, ask.Epsilon, amount), share(Laplace, amount, measures)
+		cost = epsilonCost(limit, ask.Epsilon, amount, measures)
+		if cost <= forTime {
+			return 0, nil, TooLittle{"epsilon", roundedAbove(epsilonFor(limit, forTime+1, maxEpsilon, measures))}
+		}
+		noises = share(Laplace, epsilonFor(limit, cost-TimePart(forTime, cost), amount, measures), measures)
 	default:
 		cost, noises = cheapest(limit, ask.Error, amount, measures)
+		cost = WithTime(forTime, cost)
 	}
 	if cost > MaxRho {
 		return 0, nil, fmt.Errorf("this would cost more than rho = %v, the largest cap there is: accept more noise", MaxRho)
@@ -101,17 +117,21 @@ func share(mechanism Mechanism, total float64, measures []Sensitivity) []Noise {
 	for i, measure := range measures {
 		part := total * measure.weight() / weights
 		if mechanism == Gaussian {
-			part = math.Sqrt(2 * part)
+			part = math.Sqrt(2 * part / float64(max(1, measure.Days)))
 		}
-		bound := measure.bound(mechanism)
-		noises[i] = Noise{mechanism, bound, bound / part * scaleMargin}
+		bound := measure.Bound(mechanism)
+		noises[i] = Noise{mechanism, bound, bound / part * scaleMargin, measure.Days}
 	}
 	return noises
 }
 
 // epsilonCost returns the charge for a pure ε. Under a ρ cap it is ε²/2 to the
 // last digit, so that such jobs can fill a cap exactly.
-func epsilonCost(limit Cap, text json.Number, epsilon float64) Rho {
+func epsilonCost(limit Cap, text json.Number, epsilon float64, measures []Sensitivity) Rho {
+	if forPatient(measures) {
+		// Less than the formula's last digits is taken off, so that a round cost stays round. The noise is fitted under it.
+		return roundUp(limit.sharedCost(epsilon, measures) * (1 - 2*roundingMargin))
+	}
 	units, exact, _ := parseScaled(string(text), rhoPlaces)
 	if limit.Order != 0 || !exact || limit.pureCost(epsilon) > 2*MaxRho.Float64() {
 		return roundUp(limit.pureCost(epsilon))
@@ -125,51 +145,22 @@ func epsilonCost(limit Cap, text json.Number, epsilon float64) Rho {
 // noise that meet an error. Laplace wins only for errors of a few units.
 func cheapest(limit Cap, text json.Number, amount float64, measures []Sensitivity) (Rho, []Noise) {
 	gaussian, laplace := make([]Noise, len(measures)), make([]Noise, len(measures))
-	var rho, epsilon float64
+	var rho float64
 	for i, measure := range measures {
 		halfWidth := amount * math.Pow10(measure.Places) * (1 - roundingMargin)
 		if whole, _, ok := parseScaled(string(text), measure.Places); ok && whole < 1<<53 {
 			halfWidth = float64(whole)
 		}
-		gaussian[i] = Noise{Gaussian, measure.bound(Gaussian), widestGaussian(halfWidth)}
-		laplace[i] = Noise{Laplace, measure.bound(Laplace), widestLaplace(halfWidth)}
+		halfWidth = cmp.Or(measure.HalfWidth, halfWidth)
+		gaussian[i] = Noise{Gaussian, measure.Bound(Gaussian), widestGaussian(halfWidth), measure.Days}
+		laplace[i] = Noise{Laplace, measure.Bound(Laplace), widestLaplace(halfWidth), measure.Days}
 		ratio := gaussian[i].Sensitivity / gaussian[i].Scale
-		rho += ratio * ratio / 2
-		epsilon += laplace[i].Sensitivity / laplace[i].Scale
+		rho += float64(max(1, measure.Days)) * ratio * ratio / 2
 	}
-	if pure := limit.pureCost(epsilon); pure < rho {
+	if pure := limit.laplaceCost(laplace); pure < rho {
 		return roundUp(pure * scaleMargin), laplace
 	}
 	return roundUp(rho * scaleMargin), gaussian
-}
-
-// Price returns the least charge that pays for the noises, or more than MaxRho
-// if they are malformed. Gaussian noises cost the sum of (Δ/σ)²/2. Laplace
-// noises together are pure with ε the sum of Δ/b. Both sums are exact.
-func Price(limit Cap, noises []Noise) Rho {
-	var rho, epsilon, ratio, scale big.Rat
-	half := big.NewRat(1, 2)
-	for _, noise := range noises {
-		if !noise.valid() {
-			return MaxRho + 1
-		}
-		ratio.Quo(ratio.SetFloat64(noise.Sensitivity), scale.SetFloat64(noise.Scale))
-		if noise.Mechanism == Laplace {
-			epsilon.Add(&epsilon, &ratio)
-		} else {
-			rho.Add(&rho, ratio.Mul(ratio.Mul(&ratio, &ratio), half))
-		}
-	}
-	if limit.Order == 0 {
-		rho.Add(&rho, ratio.Mul(ratio.Mul(&epsilon, &epsilon), half))
-	} else if pure, _ := epsilon.Float64(); pure > 0 {
-		rho.Add(&rho, big.NewRat(int64(roundUp(limit.pureCost(pure))), int64(One)))
-	}
-	units := divideUp(new(big.Int).Mul(rho.Num(), big.NewInt(int64(One))), rho.Denom())
-	if !units.IsInt64() {
-		return MaxRho + 1
-	}
-	return Rho(units.Int64())
 }
 
 // roundUp turns a computed cost into a charge of at least 1 that is not below
@@ -189,7 +180,8 @@ func (s Sensitivity) weight() float64 {
 	return s.Weight
 }
 
-func (s Sensitivity) bound(mechanism Mechanism) float64 {
+// Bound returns the sensitivity that a mechanism's noise must cover.
+func (s Sensitivity) Bound(mechanism Mechanism) float64 {
 	if mechanism == Gaussian {
 		return max(1, s.L2)
 	}

@@ -12,7 +12,7 @@ import (
 var count = []Sensitivity{{L1: 1, L2: 1}}
 
 func mustCalibrate(t testing.TB, limit Cap, ask Ask, measures []Sensitivity) (Rho, []Noise) {
-	cost, noises, err := Calibrate(limit, ask, measures)
+	cost, noises, err := Calibrate(limit, ask, measures, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -47,7 +47,7 @@ func TestNothingIsFree(t *testing.T) {
 		asks = append(asks, Ask{Rho: text}, Ask{Epsilon: text}, Ask{Error: text})
 	}
 	for _, ask := range asks {
-		if cost, _, err := Calibrate(Cap{Rho: One}, ask, count); err == nil {
+		if cost, _, err := Calibrate(Cap{Rho: One}, ask, count, 0); err == nil {
 			t.Errorf("%+v costs %v, want an error", ask, cost)
 		}
 	}
@@ -56,7 +56,7 @@ func TestNothingIsFree(t *testing.T) {
 			t.Errorf("%+v costs %v, want one unit", ask, cost)
 		}
 	}
-	for _, noise := range []Noise{{}, {Gaussian, 0, 1}, {Laplace, 1, math.Inf(1)}, {Gaussian, math.NaN(), 1}, {"none", 1, 1}, {Laplace, 1e300, 1e-9}} {
+	for _, noise := range []Noise{{}, {Gaussian, 0, 1, 0}, {Laplace, 1, math.Inf(1), 0}, {Gaussian, math.NaN(), 1, 0}, {"none", 1, 1, 0}, {Laplace, 1e300, 1e-9, 0}, {Gaussian, 1, 1, -1}} {
 		if price := Price(Cap{Order: 4}, []Noise{noise}); price <= MaxRho {
 			t.Errorf("%+v is priced at %v", noise, price)
 		}
@@ -70,11 +70,16 @@ func TestPriceIsAtMostTheChargeAndCloseToIt(t *testing.T) {
 		amount := json.Number(fmt.Sprintf("%de%d", rapid.Int64Range(1, 1e15).Draw(t, "digits"), rapid.IntRange(-18, 0).Draw(t, "exponent")))
 		ask := rapid.SampledFrom([]Ask{{Rho: amount}, {Epsilon: amount}, {Error: amount}}).Draw(t, "ask")
 		measures := make([]Sensitivity, rapid.IntRange(1, 64).Draw(t, "measures"))
+		forPatient := rapid.Bool().Draw(t, "for a patient")
 		for i := range measures {
 			bound := math.Exp2(rapid.Float64Range(0, 64).Draw(t, "bits"))
-			measures[i] = Sensitivity{bound, math.Sqrt(bound), rapid.Float64Range(0.1, 10).Draw(t, "weight"), i % 3}
+			measures[i] = Sensitivity{L1: bound, L2: math.Sqrt(bound), Weight: rapid.Float64Range(0.1, 10).Draw(t, "weight"), Places: i % 3}
+			if forPatient {
+				measures[i].Days = rapid.IntRange(1, 1100).Draw(t, "days")
+			}
 		}
-		cost, noises, err := Calibrate(limit, ask, measures)
+		forTime := Rho(rapid.Int64Range(0, 1e9).Draw(t, "time"))
+		cost, noises, err := Calibrate(limit, ask, measures, forTime)
 		if err != nil {
 			t.Skip(err)
 		}
@@ -83,7 +88,7 @@ func TestPriceIsAtMostTheChargeAndCloseToIt(t *testing.T) {
 		if err := json.Unmarshal(text, &received); err != nil {
 			t.Fatal(err)
 		}
-		if price := Price(limit, received); price > cost || price < cost-cost/1e11-1 || price < 1 {
+		if price := Price(limit, received) + TimePart(forTime, cost); price > cost || price < cost-cost/1e11-2 || price <= forTime {
 			t.Fatalf("charged %v, priced %v", cost, price)
 		}
 	})
@@ -114,7 +119,7 @@ func BenchmarkCalibrate(b *testing.B) {
 	for name, ask := range map[string]Ask{"rho": {Rho: "0.0001"}, "epsilon": {Epsilon: "0.1"}, "error": {Error: "5000"}} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				_, _, _ = Calibrate(limit, ask, mean)
+				_, _, _ = Calibrate(limit, ask, mean, 1000)
 			}
 		})
 	}

@@ -6,8 +6,9 @@ import (
 	"math"
 )
 
-// Cap is the most that one block may ever spend. It is computed once, when the
-// dataset is created, and stored: the order must never change afterwards.
+// Cap is the most that the protected unit may ever lose: a year of a patient's history, or a
+// patient-day. It is computed once, when the dataset is created, and stored: the order must
+// never change afterwards.
 type Cap struct {
 	Rho Rho `json:"rho"`
 	// Order is the Rényi order α at which spend is metered. It is 0 under a cap
@@ -56,14 +57,9 @@ func EpsilonCap(epsilon, delta float64) (Cap, error) {
 	return Cap{Rho: Rho(units), Order: order, Epsilon: epsilon, Delta: delta}, nil
 }
 
-// Guarantee states a spend as (ε, δ) for a patient seen on the given number of
-// days, each of whose blocks has spent at most that much.
-//
-// A job that covers j of the patient's k days has j times the sensitivity, and
-// so at most j² ≤ j·k times its cost (see pureCost for Laplace jobs). Summed
-// over jobs, that is k times the spend of the k blocks: at most k²·spent.
-func (c Cap) Guarantee(spent Rho, days int) (epsilon, delta float64) {
-	rho := spent.Float64() * float64(days) * float64(days)
+// Guarantee states a loss of so many times a spend as (ε, δ).
+func (c Cap) Guarantee(spent Rho, times int) (epsilon, delta float64) {
+	rho := spent.Float64() * float64(times)
 	order, delta := c.Order, c.Delta
 	if order == 0 {
 		delta = reportDelta
@@ -103,7 +99,7 @@ func bestOrder(score func(order float64) float64) float64 {
 // Randomised response is the worst case (Kairouz, Oh and Viswanath 2015), with
 // divergence ln(cosh((α − ½)ε) / cosh(ε/2)) / (α − 1). That equals the mean of
 // ε·tanh(sε) over s from ½ to α − ½. As tanh x ≤ x it is at most αε²/2, and as
-// tanh kx ≤ k·tanh x it grows at most k² times when ε grows k times.
+// tanh x ≤ tanh kx ≤ k·tanh x it grows from k to k² times when ε grows k times.
 func (c Cap) pureCost(epsilon float64) float64 {
 	if c.Order == 0 {
 		return epsilon * epsilon / 2

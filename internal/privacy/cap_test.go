@@ -43,9 +43,9 @@ func TestGuarantee(t *testing.T) {
 	if epsilon, delta := limit.Guarantee(1354061174000, 1); math.Abs(epsilon-10) > 1e-6 || delta != 1e-7 {
 		t.Errorf("got (%v, %v), want (10, 1e-7)", epsilon, delta)
 	}
-	threeDays, _ := limit.Guarantee(One/10, 3)
-	if nineFold, _ := limit.Guarantee(9*One/10, 1); math.Abs(threeDays-nineFold) > 1e-9 {
-		t.Errorf("three days give %v, want %v", threeDays, nineFold)
+	nineTenths, _ := limit.Guarantee(One/10, 9)
+	if nineFold, _ := limit.Guarantee(9*One/10, 1); math.Abs(nineTenths-nineFold) > 1e-9 {
+		t.Errorf("nine tenths give %v, want %v", nineTenths, nineFold)
 	}
 	if epsilon, _ := limit.Guarantee(0, 5); epsilon != 0 {
 		t.Errorf("no spend gives %v", epsilon)
@@ -76,7 +76,7 @@ func TestPureCost(t *testing.T) {
 		for epsilon := 0.05; epsilon < 10; epsilon *= 1.3 {
 			limit := Cap{Order: order}
 			want := math.Log((math.Exp(order*epsilon)+math.Exp((1-order)*epsilon))/(1+math.Exp(epsilon))) / (order - 1) / order
-			if got := limit.pureCost(epsilon); math.Abs(got/want-1) > 1e-9 || limit.pureCost(3*epsilon) > 9*got {
+			if got := limit.pureCost(epsilon); math.Abs(got/want-1) > 1e-9 || limit.pureCost(3*epsilon) > 9*got || limit.pureCost(3*epsilon) < 3*got {
 				t.Errorf("order %v, epsilon %v: got %v, want %v", order, epsilon, got, want)
 			}
 		}

@@ -39,7 +39,7 @@ func TestTiesDrawMoreBits(t *testing.T) {
 	whole, chance := math.Modf(0x1p40 / math.E)
 	accepted, random := 0, NewSource(NewSeed())
 	for range draws {
-		if acceptExactly(Noise{Laplace, 1, 1}, Int128Of(-1), 0, uint64(whole), random) {
+		if acceptExactly(Noise{Laplace, 1, 1, 0}, Int128Of(-1), 0, uint64(whole), random) {
 			accepted++
 		}
 	}

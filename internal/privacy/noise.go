@@ -27,13 +27,15 @@ type Noise struct {
 	// for Laplace noise.
 	Sensitivity float64 `json:"sensitivity"`
 	Scale       float64 `json:"scale"`
+	// Days is the measure's Sensitivity.Days.
+	Days int `json:"days,omitempty"`
 }
 
 // The sampler's arithmetic is proven for scales in this range.
 const minScale, maxScale = 0x1p-30, 0x1p100
 
 func (n Noise) valid() bool {
-	return (n.Mechanism == Gaussian || n.Mechanism == Laplace) &&
+	return (n.Mechanism == Gaussian || n.Mechanism == Laplace) && n.Days >= 0 &&
 		n.Sensitivity >= 1 && n.Sensitivity <= math.MaxFloat64 && n.Scale >= minScale && n.Scale <= maxScale
 }
 

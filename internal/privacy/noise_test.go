@@ -33,7 +33,7 @@ func TestHalfWidthAndVarianceMatchTheDistribution(t *testing.T) {
 			scales = append(scales, widestGaussian(float64(h)), widestLaplace(float64(h)))
 		}
 		for _, scale := range scales {
-			noise := Noise{mechanism, 1, scale}
+			noise := Noise{mechanism, 1, scale, 0}
 			halfWidth, covered, variance := -1.0, 0.0, 0.0
 			for x, mass := range masses(noise) {
 				if covered += mass; covered >= 0.95-1e-14 && halfWidth < 0 {

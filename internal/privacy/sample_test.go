@@ -47,7 +47,7 @@ func checkDistribution(t *testing.T, noise Noise, cells []Int128) {
 func TestNoiseHasItsDistribution(t *testing.T) {
 	for _, mechanism := range []Mechanism{Gaussian, Laplace} {
 		for _, scale := range []float64{minScale, 7e-4, 0.3, 0.849, 1, 1.4427, 3.7, 20} {
-			noise, cells := Noise{mechanism, 1, scale}, make([]Int128, 1_000_000)
+			noise, cells := Noise{mechanism, 1, scale, 0}, make([]Int128, 1_000_000)
 			noise.Add(cells, NewSource(NewSeed()))
 			checkDistribution(t, noise, cells)
 		}
@@ -55,7 +55,7 @@ func TestNoiseHasItsDistribution(t *testing.T) {
 }
 
 func TestExactPathAloneHasTheDistribution(t *testing.T) {
-	for _, noise := range []Noise{{Gaussian, 1, 2.3}, {Laplace, 1, 2.3}} {
+	for _, noise := range []Noise{{Gaussian, 1, 2.3, 0}, {Laplace, 1, 2.3, 0}} {
 		cells := make([]Int128, 20_000)
 		newStaircase(noise).add(cells, NewSource(NewSeed()), math.Inf(1))
 		checkDistribution(t, noise, cells)
@@ -65,7 +65,7 @@ func TestExactPathAloneHasTheDistribution(t *testing.T) {
 func TestWideNoiseHasItsShapeAndRandomLowBits(t *testing.T) {
 	for _, mechanism := range []Mechanism{Gaussian, Laplace} {
 		for _, scale := range []float64{1e6, 1.1e12, 3e15, 1.8e19, maxScale} {
-			noise, cells := Noise{mechanism, 1, scale}, make([]Int128, 200_000)
+			noise, cells := Noise{mechanism, 1, scale, 0}, make([]Int128, 200_000)
 			noise.Add(cells, NewSource(NewSeed()))
 			check := func(what string, probability float64, holds func(Int128) bool) {
 				got := 0
@@ -96,14 +96,14 @@ func TestAddKeepsTheExactValue(t *testing.T) {
 	// At this scale a draw is 0 but for a chance of exp(−1e6).
 	cells := []Int128{Int128Of(-5), {High: 3, Low: 7}}
 	want := slices.Clone(cells)
-	if (Noise{Gaussian, 1, 7e-4}).Add(cells, NewSource(NewSeed())); !slices.Equal(cells, want) {
+	if (Noise{Gaussian, 1, 7e-4, 0}).Add(cells, NewSource(NewSeed())); !slices.Equal(cells, want) {
 		t.Errorf("got %v, want %v", cells, want)
 	}
 }
 
 func TestThresholdKeepsItsErrorBound(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		noise := Noise{rapid.SampledFrom([]Mechanism{Gaussian, Laplace}).Draw(t, "mechanism"), 1, math.Exp2(rapid.Float64Range(-30, 100).Draw(t, "bits"))}
+		noise := Noise{rapid.SampledFrom([]Mechanism{Gaussian, Laplace}).Draw(t, "mechanism"), 1, math.Exp2(rapid.Float64Range(-30, 100).Draw(t, "bits")), 0}
 		s := newStaircase(noise)
 		for step := range uint64(maxFloatStep + 1) {
 			x := new(big.Int).SetUint64(step*s.steps + rapid.Uint64Range(0, s.steps).Draw(t, "offset"))
@@ -123,7 +123,7 @@ func BenchmarkAdd(b *testing.B) {
 			b.Run(fmt.Sprint(mechanism, "/", scale), func(b *testing.B) {
 				cells := make([]Int128, 1000)
 				for b.Loop() {
-					Noise{mechanism, 1, scale}.Add(cells, NewSource(NewSeed()))
+					Noise{mechanism, 1, scale, 0}.Add(cells, NewSource(NewSeed()))
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(cells)), "ns/cell")
 			})
@@ -137,7 +137,7 @@ func BenchmarkAdd(b *testing.B) {
 func BenchmarkTimeByNoise(b *testing.B) {
 	for _, mechanism := range []Mechanism{Gaussian, Laplace} {
 		b.Run(string(mechanism), func(b *testing.B) {
-			noise, source := Noise{mechanism, 1, 70}, NewSource(NewSeed())
+			noise, source := Noise{mechanism, 1, 70, 0}, NewSource(NewSeed())
 			var draws, sum, squares [2]float64
 			for b.Loop() {
 				var cell [1]Int128

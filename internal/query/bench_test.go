@@ -115,7 +115,7 @@ func BenchmarkRelease(b *testing.B) {
 			exact := data.scan(plan)
 			b.ReportAllocs()
 			for b.Loop() {
-				plan.Release(exact, privacy.NewSeed())
+				plan.Release(exact, privacy.NewSeed(), nil)
 			}
 		})
 	}
@@ -132,7 +132,7 @@ func BenchmarkWholeQuery(b *testing.B) {
 		b.Run(shape.name, func(b *testing.B) {
 			for b.Loop() {
 				plan := data.plan(b, shape.sql, modestRho)
-				plan.Release(data.scan(plan), privacy.NewSeed())
+				plan.Release(data.scan(plan), privacy.NewSeed(), nil)
 			}
 		})
 	}

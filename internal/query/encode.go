@@ -61,7 +61,7 @@ func (r *result) encode(groups []int32, notes []string) []byte {
 	if partial != nil {
 		text = closeList(append(append(text, `,"partial":[`...), partial...))
 	}
-	text = canonical.AppendString(append(text, `,"unit":`...), "patient-day: the rows of one "+r.table.Unit.Column+" on one day")
+	text = canonical.AppendString(append(text, `,"unit":`...), r.unit())
 	if len(notes) > 0 {
 		text = append(text, `,"notes":[`...)
 		for _, note := range notes {
@@ -70,6 +70,13 @@ func (r *result) encode(groups []int32, notes []string) []byte {
 		text = closeList(text)
 	}
 	return append(text, '}')
+}
+
+func (p *Plan) unit() string {
+	if p.sampler == 1 {
+		return "patient-day: the rows of one " + p.table.Unit.Column + " on one day"
+	}
+	return p.table.Unit.String()
 }
 
 func (r *result) appendRow(rows, intervals []byte, writers []cellWriter, group int) ([]byte, []byte) {

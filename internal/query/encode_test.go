@@ -13,10 +13,10 @@ func TestAnswersAreCanonicalJSON(t *testing.T) {
 	const want = `{"columns":["a\"b","k","count","s","z","avg","r","big","t"],` +
 		`"rows":[["2026-01-01",false,0,-0.5,0,null,null,100000000000000000000,"<é>"]],` +
 		`"intervals":[[null,null,[0,0],[-0.5,-0.5],[0,0],[35,42],[null,null],null,null]],` +
-		`"partial":[0],"unit":"patient-day: the rows of one patient_id on one day",` +
+		`"partial":[0],"unit":"patient-day: the rows of one patient_id on one day. Kept of each: at most 3",` +
 		`"notes":["\"f\" is not a declared value of sex, so no row has it.",` +
 		`"The first period is partial: its days before 2026-12-17 are not counted.","The last period is partial: its days after 2027-02-03 are not counted."]}`
-	if got := string(silenced(plan).Release(data.scan(plan), privacy.NewSeed())); got != want {
+	if got := string(silenced(plan).Release(data.scan(plan), privacy.NewSeed(), nil)); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }

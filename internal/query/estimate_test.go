@@ -26,7 +26,7 @@ func (d *dataset) coverage(t *testing.T, sql string, ask privacy.Ask, trials int
 		shares[r] = make([]float64, len(truth.Columns))
 	}
 	for range trials {
-		got := decodeAnswer(plan.Release(exact, privacy.NewSeed()))
+		got := decodeAnswer(plan.Release(exact, privacy.NewSeed(), nil))
 		for r, row := range truth.Rows {
 			for c, cell := range row {
 				interval := got.Intervals[r][c]
@@ -83,7 +83,7 @@ func TestNoiseHasTheStatedSpread(t *testing.T) {
 	const rho = 0.02
 	data := clinicData(4, 2)
 	plan := data.plan(t, "SELECT age, stay, sex, COUNT(*) FROM visits WHERE false GROUP BY 1, 2, 3", privacy.Ask{Rho: "0.02"})
-	rows := decodeAnswer(plan.Release(data.scan(plan), privacy.NewSeed())).Rows
+	rows := decodeAnswer(plan.Release(data.scan(plan), privacy.NewSeed(), nil)).Rows
 	sum, squares, n := 0.0, 0.0, float64(len(rows))
 	for _, row := range rows {
 		sum, squares = sum+row[3].(float64), squares+row[3].(float64)*row[3].(float64)
@@ -100,7 +100,7 @@ func TestAnIntervalAtABoundKeepsItsWidth(t *testing.T) {
 	plan := data.plan(t, "SELECT AVG(CASE WHEN stay > 0 THEN cost ELSE 0 END), STDDEV(CASE WHEN stay > 0 THEN cost ELSE 0 END) FROM visits WHERE stay * 2 < fever - 35 AND fever < 36", privacy.Ask{Rho: "1"})
 	exact := data.scan(plan)
 	for range 500 {
-		for c, interval := range decodeAnswer(plan.Release(exact, privacy.NewSeed())).Intervals[0] {
+		for c, interval := range decodeAnswer(plan.Release(exact, privacy.NewSeed(), nil)).Intervals[0] {
 			if *interval[0] < 0 || *interval[1] < 500 {
 				t.Fatalf("column %d: got [%v, %v]", c, *interval[0], *interval[1])
 			}

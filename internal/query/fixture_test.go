@@ -158,7 +158,7 @@ func silenced(plan *Plan) *Plan {
 func (d *dataset) exactly(t testing.TB, sql string) answer {
 	t.Helper()
 	plan := d.plan(t, sql, hugeRho)
-	return decodeAnswer(silenced(plan).Release(d.scan(plan), privacy.NewSeed()))
+	return decodeAnswer(silenced(plan).Release(d.scan(plan), privacy.NewSeed(), nil))
 }
 
 // covers reports whether a cell's interval holds a value, up to float rounding.

@@ -13,7 +13,9 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -30,9 +32,8 @@ type Error = syntax.Error
 
 // Statement is a parsed query. It is immutable.
 type Statement struct {
-	tree     *syntax.Select
-	sharer   Sharer // may be nil
-	accepted bool
+	tree   *syntax.Select
+	sharer Sharer // may be nil
 }
 
 // Parse reads one SELECT statement.
@@ -56,33 +57,35 @@ func ParseSharing(sql string, sharer Sharer) (*Statement, error) {
 	return statement, nil
 }
 
-// Accepted returns the same statement for a job that has been charged. That must be
-// finished, even if it came in under an earlier release's limits on work.
-func (s *Statement) Accepted() *Statement { return &Statement{s.tree, s.sharer, true} }
-
 // Dataset returns the name after FROM.
 func (s *Statement) Dataset() string { return s.tree.Table }
 
 // Plan is a priced query. It is immutable, and depends on no row.
 type Plan struct {
 	// Days are the days that pay: those asked for, narrowed by WHERE. Never empty.
-	Days   day.Range
-	Cost   privacy.Rho // per day
-	Noises []privacy.Noise
-	Scan   *column.Scan
-	Cells  int // in the result of Scan
-	Work   Work
+	Days day.Range
+	Cost privacy.Rho // per day
+	// TimeCost is the part of Cost that pays for the scan's time. At no cost is it below LeastTimeCost.
+	TimeCost, LeastTimeCost privacy.Rho
+	Noises                  []privacy.Noise
+	Scan                    *column.Scan
+	Cells                   int // in the result of Scan
+	Work                    Work
 	// Fingerprint is the same for plans whose answers differ only by the scale
 	// of their noise, so that a dearer one can stand in for a cheaper one.
 	Fingerprint [32]byte
 	// Notes tell the analyst what may surprise them.
 	Notes []string
 
-	table      *schema.Schema
-	dimensions []dimension
-	statistics []statistic // one for each of Noises
-	aggregates []aggregate
-	trees      []tree
+	table         *schema.Schema
+	shared        *Table            // set if the plan buys a shared table
+	digest        [sha256.Size]byte // of the statement
+	sampler       uint32
+	dimensions    []dimension
+	statistics    []statistic // one for each of Noises
+	aggregates    []aggregate
+	trees         []tree
+	quotientError float64 // that was promised for the means and rates, or 0
 
 	// These read the variables from firstSlot on: the aggregates, then the keys.
 	outputs     []output
@@ -108,14 +111,16 @@ type ordering struct {
 // syntax.Refuse.
 type planner struct {
 	*Plan
-	tree  *syntax.Select
-	where *column.Filter
+	tree   *syntax.Select
+	where  *column.Filter
+	merged int // see mergedDays
 
 	bindSteps, steps int // left
 	values           []expr.Value
 	ranges           []expr.Range
-	widths           []int // by column, once widthOf has been asked
-	bound            int   // steps of binding so far
+	updated          []*schema.Column // those that the query names, and that updates have added to
+	widths           []int            // by column, once widthOf has been asked
+	bound            int              // steps of binding so far
 	accepted         bool
 	pauser           pauser
 }
@@ -124,14 +129,11 @@ func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *pla
 	if statement.tree.Table != table.Name {
 		syntax.Refuse(syntax.UnknownDataset, statement.tree.TableOffset, "this is not the dataset at hand: write FROM %s", table.Name)
 	}
-	plan := &Plan{table: table, Days: days, limit: statement.tree.Limit, skip: statement.tree.Skip}
+	plan := &Plan{table: table, digest: statement.tree.Digest, sampler: Sampler, Days: days, limit: statement.tree.Limit, skip: statement.tree.Skip}
 	p := &planner{
 		Plan: plan, tree: statement.tree, bindSteps: maxBindSteps, steps: stepsFor(table),
 		values: make([]expr.Value, plan.firstSlot()), ranges: make([]expr.Range, plan.firstSlot()),
-		widths: make([]int, len(table.Columns)), pauser: pauser{sharer: statement.sharer}, accepted: statement.accepted,
-	}
-	if p.accepted {
-		p.bindSteps, p.steps = acceptedSteps, acceptedSteps
+		widths: make([]int, len(table.Columns)), pauser: pauser{sharer: statement.sharer},
 	}
 	return p
 }
@@ -140,6 +142,42 @@ func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *pla
 func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
 	p := newPlanner(statement, table, asked)
+	p.plan()
+	p.price(ask)
+	return p.Plan, nil
+}
+
+// Charge is what a charge pinned of its plan.
+type Charge struct {
+	Sampler uint32
+	Days    day.Range // those that paid
+	Noises  []privacy.Noise
+}
+
+// PrepareCharged plans a job that has been charged, and does not price it again,
+// so the plan has no Cost or Fingerprint. Such a job must be finished, even if it
+// came in under an earlier release's limits on work. It fails unless the noises
+// were made for this plan, since they might then protect too little.
+func PrepareCharged(statement *Statement, table *schema.Schema, charge Charge) (plan *Plan, err error) {
+	defer syntax.Catch(statement.tree.SQL, &err)
+	p := newPlanner(statement, table, charge.Days)
+	p.accepted, p.bindSteps, p.steps = true, acceptedSteps, acceptedSteps
+	p.plan()
+	return p.pin(charge)
+}
+
+func (p *planner) pin(charge Charge) (*Plan, error) {
+	covers := func(noise privacy.Noise, s statistic) bool {
+		return noise.Sensitivity == s.sensitivity.Bound(noise.Mechanism) && noise.Days >= s.sensitivity.Days
+	}
+	if charge.Sampler < 1 || charge.Sampler > Sampler || charge.Days != p.Days || !slices.EqualFunc(charge.Noises, p.statistics, covers) {
+		return nil, errors.New("the job was charged under a plan that this version of Ration does not make")
+	}
+	p.sampler, p.Noises, p.Scan.Jitter = charge.Sampler, charge.Noises, privacy.MostJitter
+	return p.Plan, nil
+}
+
+func (p *planner) plan() {
 	where := p.rowBinder("WHERE").Condition(p.tree.Where)
 	p.narrowDays(where)
 	keys := p.bindResult()
@@ -147,25 +185,30 @@ func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask pr
 	p.where = p.condition(where)
 	p.Scan = &column.Scan{Days: p.Days, Where: orNil(p.where)}
 	p.planKeys(keys)
+	p.merged = mergedDays(p.table.Unit, p.Days, p.Scan.Keys)
 	p.planAggregates()
 	p.checkLimits(keys)
+	p.joinPasses()
 	p.weigh()
-	p.price(ask)
-	return p.Plan, nil
+	p.noteAdditions()
 }
 
 func (p *planner) price(ask privacy.Ask) {
-	if ask.Error != "" {
-		p.checkErrorTarget()
-	}
 	sensitivities := make([]privacy.Sensitivity, len(p.statistics))
 	for i := range p.statistics {
 		sensitivities[i] = p.statistics[i].sensitivity
 	}
+	p.aimAtError(ask, sensitivities)
 	var err error
-	if p.Cost, p.Noises, err = privacy.Calibrate(p.table.Cap, ask, sensitivities); err != nil {
+	p.LeastTimeCost = privacy.TimePrice(p.Scan.Shift(p.table), mergedDays(p.table.Unit, p.Days, nil))
+	p.Cost, p.Noises, err = privacy.Calibrate(p.table.Cap, ask, sensitivities, p.LeastTimeCost)
+	if errors.As(err, new(privacy.TooLittle)) {
+		syntax.Refuse(syntax.CostTooLow, syntax.Nowhere, "%v", err)
+	}
+	if err != nil {
 		syntax.Refuse(syntax.BadCost, syntax.Nowhere, "%v", err)
 	}
+	p.TimeCost, p.Scan.Jitter = privacy.TimePart(p.LeastTimeCost, p.Cost), privacy.Jitter(p.LeastTimeCost, p.Cost)
 
 	question := append(make([]byte, 0, 64), p.tree.Digest[:]...)
 	question = binary.BigEndian.AppendUint32(question, uint32(p.Days.First))
@@ -174,28 +217,25 @@ func (p *planner) price(ask privacy.Ask) {
 	if ask.Error != "" && len(p.Noises) > 1 {
 		question = append(question, '=') // equal errors, where other costs are divided equally
 	}
+	if ask.MinGroupSize > 0 { // such noises don't rise together, so only the same ones will do
+		for _, s := range sensitivities {
+			question = binary.BigEndian.AppendUint64(question, math.Float64bits(s.HalfWidth))
+		}
+	}
+	if p.table.Revision > 0 {
+		question = binary.BigEndian.AppendUint32(append(question, 'r'), uint32(p.table.Revision))
+	}
 	p.Fingerprint = sha256.Sum256(question)
 }
 
-// checkErrorTarget refuses a query whose error cannot be known in advance.
-func (p *planner) checkErrorTarget() {
-	const instead = "give the cost as rho or epsilon instead"
-	for _, a := range p.aggregates {
-		if a.kind != counted && a.kind != summed {
-			syntax.Refuse(syntax.ErrorTarget, a.offset, "an error can be promised for counts and sums only, because this one's depends on the data: %s", instead)
-		}
-	}
-	for _, o := range p.outputs {
-		if _, plain := p.plainTotal(o); o.noisy && !plain {
-			syntax.Refuse(syntax.ErrorTarget, o.value.Offset, "an error can be promised for plain counts and sums only: select them and do the arithmetic afterwards, or %s", instead)
-		}
-	}
-}
+// Revision returns that of the schema which the plan was made under.
+func (p *Plan) Revision() int { return p.table.Revision }
 
 // ColumnError is the accuracy of a noisy column.
 type ColumnError struct {
 	Column string
-	// Error is the 95% half-width of each cell, or nil if it depends on the answer.
+	// Error is the 95% half-width of each cell, or nil if it depends on the answer. That of a
+	// mean or a rate is for groups of the least size that was stated.
 	Error *float64
 }
 
@@ -209,6 +249,8 @@ func (p *Plan) Errors() []ColumnError {
 		accuracy := ColumnError{Column: o.name}
 		if i, ok := p.plainTotal(o); ok {
 			accuracy.Error = new(p.aggregates[i].halfWidth(p.Noises) / float64(p.aggregates[i].scale))
+		} else if p.quotientError > 0 {
+			accuracy.Error = new(p.quotientError)
 		}
 		errors = append(errors, accuracy)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"ration/internal/column"
+	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
 )
@@ -84,9 +85,9 @@ func TestExplosiveQueriesAreRefused(t *testing.T) {
 
 func TestTheCostCoversTheWholeQuery(t *testing.T) {
 	const sql = "SELECT sex, COUNT(*), COUNT(DISTINCT patient_id), SUM(cost), AVG(age), STDDEV(fever), MEDIAN(cost) FROM visits GROUP BY 1"
-	for ask, want := range map[privacy.Ask]string{{Rho: "0.1"}: "0.1", {Rho: "1e-12"}: "0.000000000001", {Epsilon: "0.5"}: "0.125"} {
+	for ask, want := range map[privacy.Ask]string{{Rho: "0.1"}: "0.1", {Rho: "0.007"}: "0.007", {Epsilon: "0.5"}: "0.125"} {
 		plan := must(prepare(sql, clinic, clinicDays, ask))
-		if price := privacy.Price(clinic.Cap, plan.Noises); plan.Cost.String() != want || price > plan.Cost || price.Float64() < 0.999*plan.Cost.Float64() {
+		if price := privacy.Price(clinic.Cap, plan.Noises) + plan.TimeCost; plan.Cost.String() != want || price > plan.Cost || price.Float64() < 0.999*plan.Cost.Float64() {
 			t.Errorf("%+v: charges %v for noise worth %v, want %s", ask, plan.Cost, price, want)
 		}
 	}
@@ -95,7 +96,7 @@ func TestTheCostCoversTheWholeQuery(t *testing.T) {
 func TestErrorBuysTheWidestNoiseThatMeetsIt(t *testing.T) {
 	data := clinicData(6, 2)
 	plan := data.plan(t, "SELECT COUNT(*), SUM(cost), SUM(age / 60.0), COUNT(DISTINCT patient_id) FROM visits", privacy.Ask{Error: "500"})
-	got := decodeAnswer(plan.Release(data.scan(plan), privacy.NewSeed()))
+	got := decodeAnswer(plan.Release(data.scan(plan), privacy.NewSeed(), nil))
 	for c, quoted := range plan.Errors() {
 		if halfWidth := (*got.Intervals[0][c][1] - *got.Intervals[0][c][0]) / 2; !near(halfWidth, *quoted.Error) || *quoted.Error > 500 || *quoted.Error < 495 {
 			t.Errorf("column %d: quoted %v and got %v, want 500", c, *quoted.Error, halfWidth)
@@ -159,9 +160,29 @@ func FuzzQuery(f *testing.F) {
 			t.Fatal(err)
 		}
 		if plan.Cells < 5000 {
-			if text := plan.Release(data.scan(plan), privacy.NewSeed()); !json.Valid(text) || int64(len(text)) > plan.Work.AnswerBytes {
+			if text := plan.Release(data.scan(plan), privacy.NewSeed(), nil); !json.Valid(text) || int64(len(text)) > plan.Work.AnswerBytes {
 				t.Fatalf("got %s", text)
 			}
 		}
 	})
+}
+
+func TestEveryJobPaysForItsTime(t *testing.T) {
+	visits := synth.Schema()
+	count := must(prepare("SELECT COUNT(*) FROM visits WHERE age >= 65 AND visit_type = 'emergency'", visits, clinicDays, privacy.Ask{Error: "100"}))
+	if count.TimeCost == 0 || count.TimeCost > count.Cost/40 {
+		t.Errorf("a count within 100 costs %v, and %v of that is for time", count.Cost, count.TimeCost)
+	}
+	for _, rho := range []json.Number{"1e-4", "0.001", "0.01", "0.1", "100"} {
+		plan := must(prepare("SELECT COUNT(*) FROM visits WHERE age >= 65", visits, clinicDays, privacy.Ask{Rho: rho}))
+		ratio := float64(plan.Scan.Shift(visits)) / float64(plan.Scan.Jitter)
+		if told := float64(max(1, mergedDays(visits.Unit, clinicDays, nil))) * ratio * ratio / 2; told > plan.TimeCost.Float64() {
+			t.Errorf("at rho = %s, a jitter of %v tells %g, and %v was paid for time", rho, plan.Scan.Jitter, told, plan.TimeCost)
+		}
+	}
+	const products = "SELECT SUM(cost*age), SUM(wait_minutes*age) FROM visits GROUP BY GREATEST(FLOOR(cost/81.92), 540)"
+	_, err := prepare(products, visits, clinicDays, privacy.Ask{Rho: "1e-12"})
+	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != syntax.CostTooLow {
+		t.Errorf("a nearly free job: got %v", err)
+	}
 }

@@ -19,12 +19,12 @@ func TestPercentilesOfAWideColumnAreCloseAndHonest(t *testing.T) {
 	median := naiveStatistics(costs)[4] // which sorts them
 	want := []float64{median, costs[int(math.Ceil(0.95*float64(len(costs))))-1]}
 	// Under epsilon the 95th percentile errs by 3.0% ± 0.1% over these trials.
-	for ask, relativeError := range map[privacy.Ask]float64{hugeRho: 0.004, {Rho: "0.1"}: 0.03, {Epsilon: "1"}: 0.04, {Rho: "1e-5"}: math.Inf(1)} {
+	for ask, relativeError := range map[privacy.Ask]float64{hugeRho: 0.004, {Rho: "0.1"}: 0.03, {Epsilon: "1"}: 0.04, {Rho: "1.1e-4"}: math.Inf(1)} {
 		plan := data.plan(t, sql, ask)
 		exact := data.scan(plan)
 		var covered, errors [2]float64
 		for range trials {
-			got := decodeAnswer(plan.Release(exact, privacy.NewSeed()))
+			got := decodeAnswer(plan.Release(exact, privacy.NewSeed(), nil))
 			for c := range want {
 				if covers(got.Intervals[0][c], want[c]) {
 					covered[c] += 1.0 / trials

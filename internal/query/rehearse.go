@@ -62,7 +62,7 @@ func (p *Plan) Rehearse() ([]byte, error) {
 	for i := 0; i*step < p.Days.Len(); i++ {
 		program.Add(partial, p.Days.First+day.Day(i*step), blocks[i%len(blocks)])
 	}
-	return p.release(partial, privacy.NewSeed(), append([]string{dummyNote}, p.Notes...)), nil
+	return p.release(partial, privacy.NewSeed(), nil, append([]string{dummyNote}, p.Notes...)), nil
 }
 
 // dummyDays returns how many days may be given rows.

@@ -1,11 +1,9 @@
 package query
 
 import (
-	"errors"
 	"slices"
 
 	"ration/internal/column"
-	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
 )
@@ -14,32 +12,25 @@ import (
 // answer's bytes. A charge pins it, and its answer may be computed again on any
 // processor and by any later release. So a change to those bytes takes the next
 // number, and keeps the old behaviour for the old one.
-const Sampler = 1
-
-// AsCharged returns the plan with the noises that a charge pinned. It fails unless
-// they were made for this plan, since they might then protect too little.
-func (p *Plan) AsCharged(sampler uint32, days day.Range, noises []privacy.Noise) (*Plan, error) {
-	alike := func(a, b privacy.Noise) bool { return a.Mechanism == b.Mechanism && a.Sensitivity == b.Sensitivity }
-	if sampler != Sampler || days != p.Days || !slices.EqualFunc(noises, p.Noises, alike) {
-		return nil, errors.New("the job was charged under a plan that this version of Ration does not make")
-	}
-	charged := *p
-	charged.Noises = noises
-	return &charged, nil
-}
+//
+// Sampler 1 draws noise from the seed itself, and 2 from noiseKey.
+const Sampler = 2
 
 // Release adds a seed's noise to the result of the plan's Scan, and returns the
 // answer as a canonical JSON object: columns, rows, intervals, partial (the
 // indexes of the rows that cover part of a period, if any), unit and any notes.
 //
-// The same plan, result and seed give the same bytes. A seed must never meet a
-// second result, since the two answers would differ by the exact difference.
-func (p *Plan) Release(exact *column.Partial, seed privacy.Seed) []byte {
-	return p.release(exact, seed, p.Notes)
+// scanned names the data that the result came from. The same plan, result, seed and
+// name give the same bytes.
+func (p *Plan) Release(exact *column.Partial, seed privacy.Seed, scanned []byte) []byte {
+	return p.release(exact, seed, scanned, p.Notes)
 }
 
-func (p *Plan) release(exact *column.Partial, seed privacy.Seed, notes []string) []byte {
-	r := p.addNoise(exact, privacy.NewSource(seed))
+func (p *Plan) release(exact *column.Partial, seed privacy.Seed, scanned []byte, notes []string) []byte {
+	r := p.addNoise(exact, seed, scanned)
+	if p.shared != nil {
+		return r.encodeTable()
+	}
 	return r.encode(r.selectGroups(), notes)
 }
 
@@ -47,6 +38,7 @@ func (p *Plan) release(exact *column.Partial, seed privacy.Seed, notes []string)
 type result struct {
 	*Plan
 	groups     int
+	noisy      [][]privacy.Int128 // by statistic and group
 	estimators []estimator
 
 	// The variables of the group that was loaded last.
@@ -56,24 +48,40 @@ type result struct {
 	partial bool
 }
 
-// addNoise is the only reader of exact numbers. What it draws, and how much,
-// follows from the plan alone.
-func (p *Plan) addNoise(exact *column.Partial, source *privacy.Source) *result {
-	r := &result{
-		Plan: p, groups: p.Scan.Groups(), estimators: make([]estimator, len(p.aggregates)),
+func (p *Plan) newResult() *result {
+	return &result{
+		Plan: p, groups: p.Scan.Groups(), noisy: make([][]privacy.Int128, len(p.statistics)), estimators: make([]estimator, len(p.aggregates)),
 		values: make([]expr.Value, p.firstSlot()+p.slots), ranges: make([]expr.Range, p.firstSlot()+p.slots),
 		digits: slices.Repeat([]int{-1}, len(p.dimensions)),
 	}
-	noisy := make([][]privacy.Int128, len(p.statistics))
+}
+
+func (r *result) estimate() {
+	for i := range r.aggregates {
+		r.estimators[i] = newEstimator(&r.aggregates[i], r.Noises, r.noisy)
+	}
+}
+
+// addNoise is the only reader of exact numbers. What it draws, and how much,
+// follows from the plan alone.
+func (p *Plan) addNoise(exact *column.Partial, seed privacy.Seed, scanned []byte) *result {
+	r := p.newResult()
+	noisy := r.noisy
 	for i := range p.statistics {
 		if s := &p.statistics[i]; s.terms != nil {
 			noisy[i] = s.exact(exact, r.groups)
+		}
+	}
+	if p.sampler > 1 {
+		seed = p.noiseKey(seed, scanned, noisy, exact)
+	}
+	source := privacy.NewSource(seed)
+	for i := range noisy {
+		if noisy[i] != nil {
 			p.Noises[i].Add(noisy[i], source)
 		}
 	}
-	for i := range p.aggregates {
-		r.estimators[i] = newEstimator(&p.aggregates[i], p.Noises, noisy)
-	}
+	r.estimate()
 	for i := range p.trees {
 		t := &p.trees[i]
 		t.release(exact.Cells(t.measure), r.groups, p.Noises, source, r.estimators)

@@ -45,8 +45,8 @@ func evenData() *dataset {
 
 func (d *dataset) hashOf(t *testing.T, sampler uint32, pinned pinnedAnswer) string {
 	plan := d.plan(t, pinned.SQL, pinned.Ask)
-	plan = must(plan.AsCharged(sampler, plan.Days, pinned.Noises))
-	return fmt.Sprintf("%x", sha256.Sum256(plan.Release(d.scan(plan), sha256.Sum256([]byte(pinned.SQL)))))
+	plan = must(PrepareCharged(must(Parse(pinned.SQL)), clinic, Charge{sampler, plan.Days, pinned.Noises}))
+	return fmt.Sprintf("%x", sha256.Sum256(plan.Release(d.scan(plan), sha256.Sum256([]byte(pinned.SQL)), []byte("loads"))))
 }
 
 func recordAnswers(t *testing.T, data *dataset, path string) {
@@ -93,13 +93,23 @@ func TestEverySamplerGivesTheBytesThatItAlwaysGave(t *testing.T) {
 }
 
 func TestNoiseThatWasPricedForAnotherPlanIsRefused(t *testing.T) {
-	data := evenData()
-	count, sum := data.plan(t, "SELECT COUNT(*) FROM visits", hugeRho), data.plan(t, "SELECT SUM(stay) FROM visits", hugeRho)
-	if _, err := sum.AsCharged(Sampler, sum.Days, count.Noises); err == nil {
+	count, sum := must(Parse("SELECT COUNT(*) FROM visits")), must(Parse("SELECT SUM(stay) FROM visits"))
+	noises := must(Prepare(count, clinic, clinicDays, hugeRho)).Noises
+	if _, err := PrepareCharged(sum, clinic, Charge{Sampler, clinicDays, noises}); err == nil {
 		t.Error("a sum took a count's noise")
 	}
-	if _, err := count.AsCharged(Sampler+1, count.Days, count.Noises); err == nil {
+	if _, err := PrepareCharged(count, clinic, Charge{Sampler + 1, clinicDays, noises}); err == nil {
 		t.Error("a later sampler was taken for this one")
+	}
+}
+
+func TestAChargedJobKeepsTheMechanismThatItPaidFor(t *testing.T) {
+	count := must(Parse("SELECT COUNT(*) FROM visits"))
+	for _, ask := range []privacy.Ask{{Rho: "1"}, {Epsilon: "1"}, {Error: "2.99999999999999999999"}} {
+		noises := must(Prepare(count, clinic, clinicDays, ask)).Noises
+		if plan := must(PrepareCharged(count, clinic, Charge{Sampler, clinicDays, noises})); plan.Noises[0] != noises[0] {
+			t.Errorf("%v was charged for %v, and gets %v", ask, noises, plan.Noises)
+		}
 	}
 }
 

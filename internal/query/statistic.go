@@ -36,7 +36,7 @@ func product(a, b int64) privacy.Int128 { return multiply(privacy.Int128Of(a), p
 // group, so the L2 bound is no smaller than the L1 bound.
 func (p *planner) perRow(amount float64) privacy.Sensitivity {
 	bound := amount * float64(p.table.Unit.RowsPerDay)
-	return privacy.Sensitivity{L1: bound, L2: bound}
+	return privacy.Sensitivity{L1: bound, L2: bound, Days: p.merged}
 }
 
 // measure returns the index of a measure, which it adds to the scan if it is new.
@@ -80,6 +80,7 @@ func (p *planner) countOf(when *column.Filter) int { return p.plain(column.Count
 
 // distinctOf counts patients. Without one of their days, a patient leaves at
 // most one group for each of that day's rows, and leaves each only once.
+// A cell counts a patient once however many days they have, so days never merge.
 func (p *planner) distinctOf(when *column.Filter) int {
 	touched := p.table.Unit.RowsPerDay
 	groups := 1
@@ -89,7 +90,7 @@ func (p *planner) distinctOf(when *column.Filter) int {
 		}
 	}
 	touched = min(touched, groups)
-	return p.plain(column.Distinct, when, privacy.Sensitivity{L1: float64(touched), L2: math.Sqrt(float64(touched))})
+	return p.plain(column.Distinct, when, privacy.Sensitivity{L1: float64(touched), L2: math.Sqrt(float64(touched)), Days: min(1, p.merged)})
 }
 
 // polynomial is what a row adds to a statistic, in y = slope·units + shift:

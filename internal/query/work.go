@@ -56,7 +56,7 @@ type Work struct {
 func (p *planner) weigh() {
 	groups := p.Scan.Groups()
 	rows := min(groups, p.limit)
-	w := Work{Scan: p.Scan.Cost(), AnswerBytes: p.answerBytes(rows)}
+	w := Work{Scan: p.Scan.Cost(p.table), AnswerBytes: p.answerBytes(rows)}
 	w.ScanTime = w.Scan.Time(nominalRows * int64(p.Days.Len()))
 	if !p.accepted {
 		p.checkWork(w, rows)

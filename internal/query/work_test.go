@@ -57,7 +57,10 @@ func TestTooMuchWorkIsRefusedFromThePlan(t *testing.T) {
 }
 
 func TestAChargedJobIsPlannedPastTheLimitsOnWork(t *testing.T) {
-	if _, err := Prepare(must(Parse(distinctCounts(100))).Accepted(), synth.Schema(), threeYears, modestRho); err != nil {
+	short := threeYears
+	short.First = short.Last
+	noises := must(prepare(distinctCounts(100), synth.Schema(), short, hugeRho)).Noises
+	if _, err := PrepareCharged(must(Parse(distinctCounts(100))), synth.Schema(), Charge{Sampler, threeYears, noises}); err != nil {
 		t.Error(err)
 	}
 }
@@ -75,7 +78,7 @@ func TestLargeRealQueriesAreWithinTheLimits(t *testing.T) {
 		queries = append(queries, shape.sql)
 	}
 	for _, sql := range queries {
-		if _, err := prepare(sql, synth.Schema(), threeYears, modestRho); err != nil {
+		if _, err := prepare(sql, synth.Schema(), threeYears, privacy.Ask{Rho: "1"}); err != nil {
 			t.Errorf("%.80s: %v", sql, err)
 		}
 	}
@@ -93,7 +96,7 @@ func TestNoAnswerIsLongerThanItsBound(t *testing.T) {
 	}
 	answered := 0
 	for i, sql := range queries {
-		plan, err := prepare(sql, clinic, clinicDays, privacy.Ask{Rho: "1e-9"})
+		plan, err := prepare(sql, clinic, clinicDays, privacy.Ask{Rho: "1"})
 		if err != nil && i < 3 {
 			t.Errorf("%s: %v", sql, err)
 		}
@@ -101,7 +104,7 @@ func TestNoAnswerIsLongerThanItsBound(t *testing.T) {
 			continue
 		}
 		answered++
-		if answer := plan.Release(data.scan(plan), privacy.NewSeed()); int64(len(answer)) > plan.Work.AnswerBytes {
+		if answer := plan.Release(data.scan(plan), privacy.NewSeed(), nil); int64(len(answer)) > plan.Work.AnswerBytes {
 			t.Errorf("%s: %d bytes, above the bound of %d", sql, len(answer), plan.Work.AnswerBytes)
 		}
 	}

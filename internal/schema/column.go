@@ -3,6 +3,8 @@ package schema
 import (
 	"strconv"
 	"strings"
+
+	"ration/internal/day"
 )
 
 // Type is the kind of value that a column holds.
@@ -33,12 +35,29 @@ type Column struct {
 	// Nullable gives the column a NULL group in GROUP BY.
 	Nullable bool `json:"nullable,omitempty"`
 
+	// Added lists what updates have given the column since days were loaded, oldest first.
+	Added []Addition `json:"added,omitempty"`
+
 	// The remaining fields matter only to loading. At most one of Source,
 	// YearsBetween and DaysBetween is set; with none, the header is Name.
 	Source       string   `json:"source,omitempty"`
 	YearsBetween []string `json:"years_between,omitempty"`
 	DaysBetween  []string `json:"days_between,omitempty"`
 	Format       string   `json:"format,omitempty"` // of the two dates, if it isn't the day's
+
+	// Missing lists what a file writes for NULL, and Map other texts with the values that they
+	// stand for. Other, if set, is where any further undeclared or unreadable value goes. In
+	// Map and Other, the empty text is NULL.
+	Missing    []string          `json:"missing,omitempty"`
+	Map        map[string]string `json:"map,omitempty"`
+	Other      *string           `json:"other,omitempty"`
+	IgnoreCase bool              `json:"ignore_case,omitempty"` // of a category's values
+}
+
+// An Addition is some values of a category, or with none the whole column.
+type Addition struct {
+	After  day.Day  `json:"after"` // the newest day that was loaded then
+	Values []string `json:"values,omitempty"`
 }
 
 // Numeric reports whether c holds integers or decimals.
@@ -83,6 +102,24 @@ func (c *Column) AppendText(text []byte, code uint32) []byte {
 	text = strconv.AppendInt(text, unit+value%unit, 10)
 	text[point] = '.'
 	return text
+}
+
+// Coder returns a function that gives the code of a value as a schema file would spell it.
+func (c *Column) Coder() func(value string) (code uint32, declared bool) {
+	named := map[string]uint32{"": c.Null()}
+	for code, value := range c.Values {
+		named[value] = uint32(code)
+	}
+	if c.Type == Boolean {
+		named["false"], named["true"] = 0, 1
+	}
+	return func(value string) (uint32, bool) {
+		if code, found := named[value]; found || !c.Numeric() {
+			return code, found
+		}
+		number, err := parseScaled(value, c.Places)
+		return uint32(number - c.Min), err == nil && c.Min <= number && number <= c.Max
+	}
 }
 
 var powersOfTen = [MaxPlaces + 1]int64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9}

@@ -65,18 +65,16 @@ func parse(text []byte, readFile func(string) ([]byte, error)) (*Schema, error) 
 	}
 	p := &parser{readFile: readFile}
 	top := p.fields(document.Content[0], "the schema", "name cap unit day", "unlock patients columns")
-	unit := p.fields(top["unit"], "unit", "column rows_per_day", "source")
 	day := p.fields(top["day"], "day", "column", "zone format source")
 	schema := &Schema{
 		Name:       p.name(top["name"]),
 		Cap:        p.cap(top["cap"]),
 		Unlock:     Unlock(cmp.Or(p.text(top["unlock"]), string(Paced))),
-		Unit:       Unit{Column: p.name(unit["column"]), RowsPerDay: p.integer(unit["rows_per_day"]), Source: p.text(unit["source"])},
+		Unit:       p.unit(top["unit"]),
 		Day:        Day{Column: p.name(day["column"]), Zone: cmp.Or(p.text(day["zone"]), "UTC"), Format: p.text(day["format"]), Source: p.text(day["source"])},
 		PatientKey: p.text(p.fields(top["patients"], "patients", "key", "")["key"]),
 		Columns:    []Column{},
 	}
-	schema.Unit.IDRules = WideIDRules
 	for pair := range slices.Chunk(p.content(top["columns"], yaml.MappingNode, "a name and a declaration for each column"), 2) {
 		schema.Columns = append(schema.Columns, p.column(pair[0], pair[1]))
 	}
@@ -89,9 +87,29 @@ func parse(text []byte, readFile func(string) ([]byte, error)) (*Schema, error) 
 	return schema, nil
 }
 
+func (p *parser) unit(node *yaml.Node) Unit {
+	fields := p.fields(node, "unit", "column rows_per_day", "days_per_year burst protect source")
+	unit := Unit{
+		Column:      p.name(fields["column"]),
+		RowsPerDay:  p.integer(fields["rows_per_day"]),
+		Source:      p.text(fields["source"]),
+		DaysPerYear: p.integer(fields["days_per_year"]),
+		Burst:       p.integer(fields["burst"]),
+		Protect:     p.text(fields["protect"]),
+		IDRules:     OneFormIDRules,
+	}
+	if fields["days_per_year"] != nil && !unit.ProtectsPatient() {
+		p.fail(fields["days_per_year"], "%v", errDaysPerYear)
+	}
+	if fields["burst"] == nil {
+		unit.Burst = DefaultBurst(unit.DaysPerYear)
+	}
+	return unit
+}
+
 func (p *parser) column(name, node *yaml.Node) Column {
 	what := "column " + name.Value
-	fields := p.fields(node, what, "type", "min max places values values_file nullable source years_between days_between format")
+	fields := p.fields(node, what, "type", "min max places values values_file nullable source years_between days_between format missing map other ignore_case")
 	column := Column{
 		Name:         p.name(name),
 		Type:         Type(p.text(fields["type"])),
@@ -101,6 +119,9 @@ func (p *parser) column(name, node *yaml.Node) Column {
 		YearsBetween: p.texts(fields["years_between"]),
 		DaysBetween:  p.texts(fields["days_between"]),
 		Format:       p.text(fields["format"]),
+		Missing:      p.texts(fields["missing"]),
+		Nullable:     p.boolean(fields["nullable"], "nullable"),
+		IgnoreCase:   p.boolean(fields["ignore_case"], "ignore_case"),
 	}
 	if column.Numeric() && (fields["min"] == nil || fields["max"] == nil) {
 		p.fail(name, "%s needs min and max; choose them from what is plausible, never from the rows", what)
@@ -114,8 +135,14 @@ func (p *parser) column(name, node *yaml.Node) Column {
 	if file := fields["values_file"]; file != nil {
 		column.Values = append(column.Values, p.valuesFile(file)...)
 	}
-	if nullable := fields["nullable"]; nullable != nil && nullable.Decode(&column.Nullable) != nil {
-		p.fail(nullable, "nullable is true or false")
+	for pair := range slices.Chunk(p.content(fields["map"], yaml.MappingNode, `texts and their values, such as {"> 89": 90}`), 2) {
+		if column.Map == nil {
+			column.Map = map[string]string{}
+		}
+		column.Map[p.text(pair[0])] = p.valueOrNull(pair[1])
+	}
+	if other := fields["other"]; other != nil {
+		column.Other = new(p.valueOrNull(other))
 	}
 	if err := column.validateDomain(); err != nil {
 		p.fail(name, "%s: %v", what, err)
@@ -230,6 +257,21 @@ func (p *parser) texts(node *yaml.Node) (texts []string) {
 	return texts
 }
 
+// valueOrNull returns the empty text for YAML's null.
+func (p *parser) valueOrNull(node *yaml.Node) string {
+	if node.Tag == "!!null" {
+		return ""
+	}
+	return p.text(node)
+}
+
+func (p *parser) boolean(node *yaml.Node, what string) (value bool) {
+	if node != nil && node.Decode(&value) != nil {
+		p.fail(node, "%s is true or false", what)
+	}
+	return value
+}
+
 func (p *parser) integer(node *yaml.Node) int {
 	value, err := strconv.Atoi(p.text(node))
 	if err != nil && node != nil {
@@ -248,25 +290,31 @@ func (p *parser) float(node *yaml.Node) float64 {
 
 var boundPattern = regexp.MustCompile(`^[-+]?[0-9]{0,30}\.?[0-9]{0,30}([eE][-+]?[0-9]{1,2})?$`)
 
-// bound reads a number exactly, in units of 10^-places.
 func (p *parser) bound(node *yaml.Node, places int) int64 {
 	if node == nil {
 		return 0
 	}
-	text := strings.ReplaceAll(p.text(node), "_", "")
+	value, err := parseScaled(p.text(node), places)
+	if err != nil {
+		p.fail(node, "%v", err)
+	}
+	return value
+}
+
+// parseScaled reads a number exactly, in units of 10^-places.
+func parseScaled(text string, places int) (int64, error) {
+	text = strings.ReplaceAll(text, "_", "")
 	var value *big.Rat
 	if boundPattern.MatchString(text) {
 		value, _ = new(big.Rat).SetString(text)
 	}
 	switch {
 	case value == nil:
-		p.fail(node, "the bound %q is not a number", text)
+		return 0, fmt.Errorf("the bound %q is not a number", text)
 	case !value.Mul(value, big.NewRat(powersOfTen[places], 1)).IsInt():
-		p.fail(node, "the bound %s has more than %d digits after the point; round it, or use a decimal with more places", text, places)
+		return 0, fmt.Errorf("the bound %s has more than %d digits after the point; round it, or use a decimal with more places", text, places)
 	case !value.Num().IsInt64():
-		p.fail(node, "%v", errBoundTooLarge)
-	default:
-		return value.Num().Int64()
+		return 0, errBoundTooLarge
 	}
-	return 0
+	return value.Num().Int64(), nil
 }

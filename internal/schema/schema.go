@@ -23,6 +23,9 @@ type Schema struct {
 	// PatientKey is the header of the patient ID in the patient file. It is
 	// empty when no column comes from such a file.
 	PatientKey string `json:"patient_key,omitempty"`
+
+	// Revision counts the updates that have changed what blocks hold or queries see.
+	Revision int `json:"revision,omitempty"`
 }
 
 // Unlock says when a block's budget becomes available.
@@ -32,26 +35,6 @@ type Unlock string
 const (
 	Paced     Unlock = "paced"
 	Immediate Unlock = "immediate"
-)
-
-// Unit names the protected unit, and bounds its rows in one block.
-type Unit struct {
-	Column     string `json:"column"`
-	RowsPerDay int    `json:"rows_per_day"`
-	Source     string `json:"source,omitempty"` // the header in a file, if it isn't Column
-
-	// IDRules says which spellings of an ID are stored as one patient. A schema file
-	// always gives the newest rules, and a dataset keeps those that it was created with.
-	IDRules IDRules `json:"id_rules,omitempty"`
-}
-
-// IDRules numbers the ways of spelling a patient's ID before it is hashed.
-type IDRules int
-
-// The rules. Changing one would split the patients that are stored under it.
-const (
-	NarrowIDRules IDRules = 0 // of release 0.1
-	WideIDRules   IDRules = 1
 )
 
 // Day names the column that decides a row's block.
@@ -70,4 +53,10 @@ func (s *Schema) Index(name string) int {
 		}
 	}
 	return -1
+}
+
+// DayCap returns the most that one day may spend. If Cap is a patient's, a day has one of
+// DaysPerYear equal parts, rounded down and metered at the order that is best for the whole.
+func (s *Schema) DayCap() privacy.Rho {
+	return s.Cap.Rho / privacy.Rho(max(1, s.Unit.DaysPerYear))
 }

@@ -3,12 +3,15 @@ package schema
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	_ "time/tzdata" // a zone must mean the same on a machine without zone files
 	"unicode/utf8"
 
+	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/schema/dates"
 )
@@ -57,8 +60,24 @@ func (s *Schema) Validate() error {
 		if err := errors.Join(column.validateDomain(), s.validateSources(column)); err != nil {
 			return fmt.Errorf("column %s: %w", column.Name, err)
 		}
+		if err := column.validateMapping(); err != nil {
+			return fmt.Errorf("column %s: %w", column.Name, err)
+		}
 	}
 	return nil
+}
+
+// ValidateNew is Validate for a dataset that is about to be created.
+func (s *Schema) ValidateNew() error {
+	if s.Revision != 0 || slices.ContainsFunc(s.Columns, func(c Column) bool { return c.Added != nil }) {
+		return errors.New("revision and added are set by updates; leave them out of a new schema")
+	}
+	if !s.Unit.ProtectsPatient() && s.Unit.Protect == "" {
+		return errors.New(`the unit must say what the cap protects. With "days_per_year: 24", the cap is for a whole year of a ` +
+			`patient's history, and at most that many of their days in a year are kept. With "protect: day", it is only for a ` +
+			`patient's rows of one day: answers cost far less, but somebody who comes often is hardly protected`)
+	}
+	return s.Validate()
 }
 
 // validateCap refuses a cap whose ρ is more than its (ε, δ) allows, since the
@@ -87,14 +106,11 @@ func checkName(what, name string) error {
 }
 
 func (s *Schema) validateUnitAndDay() error {
-	if err := checkName("unit.column", s.Unit.Column); err != nil {
+	if err := s.Unit.validate(); err != nil {
 		return err
 	}
-	if s.Unit.RowsPerDay < 1 || s.Unit.RowsPerDay > MaxRowsPerDay {
-		return fmt.Errorf("unit.rows_per_day is %d; give the most rows to keep per patient and day, from 1 to %d", s.Unit.RowsPerDay, MaxRowsPerDay)
-	}
-	if s.Unit.IDRules != NarrowIDRules && s.Unit.IDRules != WideIDRules {
-		return fmt.Errorf("unit.id_rules is %d, which this release doesn't know; upgrade it", s.Unit.IDRules)
+	if s.DayCap() < 1 {
+		return errors.New("the cap leaves each day less than rho = 1e-12; raise it")
 	}
 	if err := checkName("day.column", s.Day.Column); err != nil {
 		return err
@@ -117,6 +133,12 @@ func (d Day) Parser(format string) (*dates.Parser, error) {
 		format = d.Format
 	}
 	return dates.NewParser(format, zone)
+}
+
+// Today returns the present day in d's zone, which is valid.
+func (d Day) Today() day.Day {
+	zone, _ := time.LoadLocation(d.Zone)
+	return day.Of(time.Now().In(zone))
 }
 
 func (c *Column) validateDomain() error {
@@ -164,6 +186,31 @@ func validateValues(values []string) error {
 			return fmt.Errorf("the value %q is listed twice; remove one", value)
 		}
 		seen[value] = true
+	}
+	return nil
+}
+
+// validateMapping checks the settings that say where a file's values go. The domain is valid.
+func (c *Column) validateMapping() error {
+	switch {
+	case c.IgnoreCase && c.Type != Category:
+		return errors.New("only a category has ignore_case")
+	case len(c.Missing)+len(c.Map) == 0 && c.Other == nil:
+		return nil
+	case c.Derived():
+		return errors.New("a column derived from two dates has no missing, map or other")
+	case len(c.Missing)+len(c.Map) > MaxValues:
+		return fmt.Errorf("missing and map list more than %d texts", MaxValues)
+	}
+	targets := slices.Sorted(maps.Values(c.Map))
+	if c.Other != nil {
+		targets = append(targets, *c.Other)
+	}
+	code := c.Coder()
+	for _, target := range targets {
+		if _, declared := code(target); !declared {
+			return fmt.Errorf("map and other must lead to null or to a value of the column, and %.40q is neither", target)
+		}
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ SCHEMA = """
 name: {name}
 cap: {{rho: {cap}}}
 unlock: {unlock}
-unit: {{column: patient_id, rows_per_day: 1}}
+unit: {{column: patient_id, rows_per_day: 1, protect: day}}
 day: {{column: visit_date, zone: UTC}}
 columns:
   age: {{type: integer, min: 0, max: 110}}

@@ -38,14 +38,14 @@ def test_the_range_comes_from_where(client: ration.Client) -> None:
 
 def test_an_id_gives_one_answer_and_one_charge(client: ration.Client) -> None:
     first, again = (
-        client.run(BY_SEX, id="study:1", start="2026-12-01", end="2026-12-01", rho=1e-6, reuse=False)
+        client.run(BY_SEX, id="study:1", start="2026-12-01", end="2026-12-01", rho=1e-5, reuse=False)
         for _ in range(2)
     )
     assert first.raw == again.raw == client.job("study:1").raw
-    assert client.budget("visits")["mine"].sum() == 1e-6
+    assert client.budget("visits")["mine"].sum() == 1e-5
     assert list(client.jobs()["id"]) == ["study:1"]
     with pytest.raises(ration.RefusedError):
-        client.run(BY_SEX, id="study:1", start="2026-12-01", end="2026-12-02", rho=1e-6)
+        client.run(BY_SEX, id="study:1", start="2026-12-01", end="2026-12-02", rho=1e-5)
 
 
 def test_a_waiting_job_says_why_and_can_be_cancelled(client: ration.Client) -> None:
@@ -94,3 +94,21 @@ def test_settings_come_from_the_environment(
     monkeypatch.setenv("RATION_URL", ", ".join(cluster.urls))
     monkeypatch.setenv("RATION_TOKEN", token)
     assert len(ration.Client().budget("visits", "2026-12-02", "2026-12-04")) == 3
+
+
+def test_a_page_of_queries_keeps_its_order_and_receipts(client: ration.Client) -> None:
+    queries = [f"SELECT COUNT(*) AS over_{age} FROM visits WHERE age > {age}" for age in range(12)]
+    frames = client.query_all(queries, start="2026-12-01", end="2026-12-07", rho=0.001)
+    assert [frame.columns[0] for frame in frames] == [f"over_{age}" for age in range(12)]
+    assert all(frame.attrs["raw"].encode() == client.job(frame.attrs["id"]).raw for frame in frames)
+
+
+def test_a_page_raises_the_refusal_of_one_query(client: ration.Client) -> None:
+    with pytest.raises(ration.RefusedError) as refusal:
+        client.query_all(
+            ["SELECT COUNT(*) FROM visits", "SELECT * FROM visits"],
+            start="2026-12-01",
+            end="2026-12-07",
+            rho=0.001,
+        )
+    assert refusal.value.reason.code == "raw_rows"

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"ration/internal/lab/synth"
+	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
 
@@ -71,7 +73,10 @@ func TestLoadingExamples(t *testing.T) {
 }
 
 func TestExamples(t *testing.T) {
-	cluster := startCluster(t)
+	// The loading page's dataset protects patients, so its days have small caps.
+	visits := synth.Schema()
+	visits.Unit.Protect, visits.Unit.DaysPerYear, visits.Unit.Burst = "", synth.DaysPerYear, schema.DefaultBurst(synth.DaysPerYear)
+	cluster := startClusterWith(t, visits)
 	for _, page := range shellPages {
 		t.Run(page, func(t *testing.T) {
 			skipWithout(t, "curl", "--version")

@@ -30,7 +30,7 @@ type ward struct {
 func newWard(t *testing.T, nodes, shards, replicas int, unlock string) *ward {
 	w := &ward{scene: newScene(t, nodes, shards, replicas)}
 	path := filepath.Join(t.TempDir(), "ward.yaml")
-	text := "name: ward\ncap: {rho: 1000000}\nunit: {column: p, rows_per_day: 1}\nday: {column: t}\ncolumns: {x: {type: boolean}}\nunlock: "
+	text := "name: ward\ncap: {rho: 1000000}\nunit: {column: p, rows_per_day: 1, protect: day}\nday: {column: t}\ncolumns: {x: {type: boolean}}\nunlock: "
 	clustertest.Must(t, os.WriteFile(path, []byte(text+unlock), 0o600))
 	schema, err := client.ReadSchema(path)
 	clustertest.Must(t, err)
@@ -51,7 +51,7 @@ func (w *ward) load(through *client.Client, patients int) error {
 		rows = fmt.Appendf(rows, "%d,%s,true\n", patient, w.days.Last)
 	}
 	clustertest.Must(w.t, os.WriteFile(path, rows, 0o600))
-	_, err := load.File(w.t.Context(), through, "ward", path, load.Options{From: w.days.Last, To: w.days.Last})
+	_, err := load.File(w.t.Context(), through, "ward", path, load.Options{From: w.days.Last, To: w.days.Last, AllowFewer: true})
 	return err
 }
 

@@ -26,6 +26,7 @@ type scene struct {
 	*inject.Cluster
 	*traffic.Session
 	t       *testing.T
+	now     func() time.Duration // on the record's clock
 	dataset *traffic.Dataset
 	days    client.Range
 	status  client.Status // from before any fault
@@ -35,18 +36,23 @@ type scene struct {
 
 // newScene loads a run of days for each shard, and three days of the next run.
 func newScene(t *testing.T, nodes, shards, replicas int) *scene {
+	return newSceneWithSpares(t, nodes, shards, replicas, 0)
+}
+
+func newSceneWithSpares(t *testing.T, nodes, shards, replicas, spares int) *scene {
 	dir := t.TempDir()
 	log, err := record.Create(dir)
 	clustertest.Must(t, err)
-	options := inject.Options{Binary: clustertest.Binary(t), Dir: filepath.Join(dir, "cluster"), Nodes: nodes, Shards: shards, Replicas: replicas, Port: clustertest.FreePort(t, nodes)}
-	s := &scene{t: t, days: client.Range{First: 700 * record.RunDays, Last: client.Day(700+shards)*record.RunDays + 2}}
+	options := inject.Options{Binary: clustertest.Binary(t), Dir: filepath.Join(dir, "cluster"), Nodes: nodes, Shards: shards, Replicas: replicas}
+	options.Spares, options.Port = spares, clustertest.FreePort(t, nodes+spares)
+	s := &scene{t: t, now: log.Now, days: client.Range{First: 700 * record.RunDays, Last: client.Day(700+shards)*record.RunDays + 2}}
 	s.Cluster, err = inject.Start(options, log)
 	clustertest.Must(t, err)
 	t.Cleanup(func() {
 		s.Cluster.Close()
 		showLogs(t, options.Dir)
 	})
-	s.Session, err = traffic.Open(t.Context(), traffic.Target{URLs: s.URLs, Token: s.Token}, dir, log)
+	s.Session, err = traffic.Open(t.Context(), traffic.Target{URLs: s.URLs, Spares: spares, Token: s.Token}, dir, log)
 	clustertest.Must(t, err)
 	t.Cleanup(s.Session.Close)
 	s.dataset, err = s.NewDataset(t.Context(), traffic.LargestCap, "immediate", s.days)

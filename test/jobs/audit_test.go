@@ -33,7 +33,7 @@ func TestExportsUnderLoadVerifyWhileANodeDies(t *testing.T) {
 	for analyst := range 8 {
 		analysts.Go(func() {
 			for i := 0; !stop.Load(); i++ {
-				request := count(last(1+i*7%100, day.Range{Last: days.Last - day.Day(12*analyst)}), "0.000001")
+				request := count(last(1+i*7%100, day.Range{Last: days.Last - day.Day(12*analyst)}), "0.00001")
 				request.Reuse = new(i%4 == 0)
 				if reply, err := cluster.Admin.SubmitRaw(t.Context(), fmt.Sprint(analyst, "-", i), request, time.Minute); err == nil {
 					mutex.Lock()
@@ -49,7 +49,10 @@ func TestExportsUnderLoadVerifyWhileANodeDies(t *testing.T) {
 			cluster.Kill(3)
 		}
 		mutex.Lock()
-		options := audit.Options{Answers: bytes.NewReader(answers)}
+		var options audit.Options
+		if len(answers) > 0 {
+			options.Answers = []audit.AnswerFile{{Name: "answers", Reader: bytes.NewReader(answers)}}
+		}
 		mutex.Unlock()
 		if round > 0 {
 			options.Earlier = bytes.NewReader(earlier)
@@ -79,13 +82,23 @@ func TestTheCommandsCatchALedgerThatIsBehindItsAnswers(t *testing.T) {
 		answers += cluster.Run(append([]string{"query", "--json", "--from", (days.First + 3).String(), "--to", days.Last.String()}, query...)...)
 	}
 	clustertest.Must(t, os.WriteFile(path("answers"), []byte(answers), 0o600))
-	cluster.Run("audit", "export", "visits", "--out", path("new"))
+	clustertest.Must(t, os.WriteFile(path("own"), []byte(cluster.Run("jobs", "export")), 0o600))
+	collected := cluster.Run("audit", "receipts", "visits")
+	if strings.Contains(collected, `"rows"`) || strings.Contains(collected, `"intervals"`) {
+		t.Errorf("an auditor was shown answers: %s", collected)
+	}
+	clustertest.Must(t, os.WriteFile(path("collected"), []byte(collected), 0o600))
 
 	var report audit.Report
-	clustertest.Must(t, json.Unmarshal([]byte(cluster.Run("audit", "verify", path("new"), "--answers", path("answers"), "--json")), &report))
-	if *report.Answers != (audit.AnswerCounts{Charged: 3, Reused: 1}) {
-		t.Errorf("got %+v", report.Answers)
-	}
+	clustertest.Await(t, func() error { // an answer is stored and marked just after its reply
+		cluster.Run("audit", "export", "visits", "--out", path("new"))
+		output := cluster.Run("audit", "verify", path("new"), "--answers", path("answers"), "--answers", path("own"), "--answers", path("collected"), "--json")
+		clustertest.Must(t, json.Unmarshal([]byte(output), &report))
+		if *report.Answers != (audit.AnswerCounts{Charged: 3, Reused: 1, Repeated: 7, ReceiptsAlone: 3}) {
+			return fmt.Errorf("got %+v", report.Answers)
+		}
+		return nil
+	})
 	wantSpent(t, cluster, last(80, days), report.Blocks[50].Spent.String())
 	for name, verifier := range map[string]func(...string) *exec.Cmd{
 		"go": func(args ...string) *exec.Cmd {
@@ -96,7 +109,7 @@ func TestTheCommandsCatchALedgerThatIsBehindItsAnswers(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			output, err := verifier(path("new"), "--answers", path("answers"), "--earlier", path("old"), "--key", report.PublicKey).CombinedOutput()
+			output, err := verifier(path("new"), "--answers", path("collected"), "--answers", path("answers"), "--earlier", path("old"), "--key", report.PublicKey).CombinedOutput()
 			if errors.Is(err, exec.ErrNotFound) {
 				t.Skip(err)
 			}

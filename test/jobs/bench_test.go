@@ -19,6 +19,13 @@ func TestBenchAcceptsRightAnswersAndCatchesWrongOnes(t *testing.T) {
 	if checks := report.Checks; checks.Answers == 0 || checks.Retries == 0 || checks.Cells == 0 || checks.Blocks == 0 {
 		t.Errorf("too little was checked: %+v", checks)
 	}
+	// Two clients cannot answer this many jobs in so short a time.
+	crowded := filepath.Join(t.TempDir(), "crowded.jsonl")
+	cluster.Run("trace", "mix", "--blocks", "60", "--analysts", "5", "--rate", "100000", "--seconds", "0.2", "--rho", "0.0001", "--out", crowded)
+	clustertest.Must(t, json.Unmarshal([]byte(cluster.Run("bench", crowded, "--clients", "2", "--json")), &report))
+	if checks := report.Checks; checks.Answers == 0 || checks.Answers > 15_000 || checks.Wrong > 0 {
+		t.Errorf("clients that never pause: %+v", checks)
+	}
 	if output, err := cluster.Command("bench", trace, "--rows", "600000").CombinedOutput(); err == nil {
 		t.Errorf("answers over other rows were accepted:\n%s", output)
 	}

@@ -84,7 +84,7 @@ func TestCostsAreExactAndNeverFree(t *testing.T) {
 	submit(t, cluster.Admin, "rest", count(week, "0.9"), http.StatusOK)
 	submit(t, cluster.Admin, "rest", count(week, "9e-1"), http.StatusOK)
 	submit(t, cluster.Admin, "rest", count(last(50, days), "0.9"), http.StatusConflict)
-	refusal := submit(t, cluster.Admin, "more", count(last(50, days), "1e-12"), http.StatusUnprocessableEntity)
+	refusal := submit(t, cluster.Admin, "more", count(last(50, days), "1e-5"), http.StatusUnprocessableEntity)
 	if !bytes.Contains(refusal.Body, []byte(week.First.String())) || !bytes.Contains(refusal.Body, []byte(`"offer"`)) {
 		t.Errorf("the refusal names no day or offers nothing: %s", refusal.Body)
 	}

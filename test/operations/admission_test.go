@@ -54,7 +54,7 @@ func (n *smallNode) addUser(name string, roles ...string) string {
 }
 
 func (n *smallNode) job(sql string) string {
-	body, err := json.Marshal(client.JobRequest{SQL: sql, From: n.days.First, To: n.days.Last, Rho: "0.000001", Reuse: new(false)})
+	body, err := json.Marshal(client.JobRequest{SQL: sql, From: n.days.First, To: n.days.Last, Rho: "0.0001", Reuse: new(false)})
 	must(n.t, err)
 	return string(body)
 }
@@ -165,7 +165,7 @@ func TestSilentConnectionsMakeWayAndAreClosed(t *testing.T) {
 	n.expect(stranger, http.StatusUnauthorized, "no_token")
 
 	var ticket apitypes.LoadTicket
-	days := fmt.Sprintf(`{"from": "%s", "to": "%[1]s", "id_rules": %d}`, n.days.Last, schema.WideIDRules)
+	days := fmt.Sprintf(`{"from": "%s", "to": "%[1]s", "id_rules": %d}`, n.days.Last, schema.OneFormIDRules)
 	must(t, json.Unmarshal([]byte(n.ask(steward, "POST /v1/datasets/visits/loads", days, http.StatusOK, "")), &ticket))
 	path := fmt.Sprintf("PUT /v1/datasets/visits/loads/%s/days/%s", ticket.ID, n.days.Last)
 	upload := n.open(steward, path, apitypes.MaxUploadBytes, "")

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ration/client"
+	"ration/internal/lab/synth"
 	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
 )
@@ -52,6 +53,7 @@ func startPrometheus(t *testing.T, cluster *clustertest.Cluster, nodes int) *pro
 	must(t, err)
 	rules = regexp.MustCompile(`for: \w+`).ReplaceAll(rules, []byte("for: 1s"))
 	rules = regexp.MustCompile(`\[\d+m\]`).ReplaceAll(rules, []byte("[10s]"))
+	rules = bytes.Replace(rules, []byte("[28h]"), []byte("[2s]"), 1)
 	rules = bytes.Replace(rules, []byte("5 * 60"), []byte("10"), 1)
 
 	var scheme, address string
@@ -269,4 +271,25 @@ func TestAnswersThatCannotBeStoredFireAlerts(t *testing.T) {
 	must(t, err)
 	p.awaitAmong("AnswersUnfinished")
 	p.awaitAmong("AnswerStoreFailing")
+}
+
+func TestANightlyLoadThatStopsFiresAnAlert(t *testing.T) {
+	needPrometheus(t)
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
+	p := startPrometheus(t, cluster, 1)
+	newest := loadVisits(t, cluster).Last
+	for night := range 4 {
+		if night > 0 {
+			newest = cluster.LoadMore("visits", synth.Spec{From: newest + 1, Days: 1, Rows: 10, Seed: 1}).Last
+		}
+		clustertest.Await(t, func() error {
+			seen, err := p.series(fmt.Sprint("ration_newest_day_timestamp_seconds == ", newest.Time().Unix()))
+			if err == nil && len(seen) == 0 {
+				err = fmt.Errorf("%s has not been scraped", newest)
+			}
+			return err
+		})
+	}
+	p.awaitAmong("LoadMissed")
 }

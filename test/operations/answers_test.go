@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"ration/client"
@@ -20,7 +19,7 @@ func TestAnswersOutlastEveryDiskAndNodeThatFirstHadThem(t *testing.T) {
 	days := cluster.LoadVisits(synth.Schema(), spec)
 	submit := func(through, job int) []byte {
 		sql := fmt.Sprintf("%s WHERE age > %d", countSQL, job)
-		request := client.JobRequest{SQL: sql, From: days.First, To: days.Last, Rho: "0.0000001"}
+		request := client.JobRequest{SQL: sql, From: days.First, To: days.Last, Rho: "0.0001"}
 		reply, err := cluster.Through(through).SubmitRaw(t.Context(), fmt.Sprint("job", job), request, 0)
 		if err != nil || reply.Status != http.StatusOK {
 			t.Fatalf("job %d: %d %s: %v", job, reply.Status, reply.Body, err)
@@ -32,16 +31,9 @@ func TestAnswersOutlastEveryDiskAndNodeThatFirstHadThem(t *testing.T) {
 		answers = append(answers, submit(1, job))
 	}
 	// The blocks go once no charge pins them, and then no answer can be computed again.
-	blocks := filepath.Join(cluster.Node(1).Dir, "blocks", "*.block")
-	old, err := filepath.Glob(blocks)
-	must(t, err)
-	cluster.Run("load", "visits", writeVisits(t, cluster), "--from", days.First.String(), "--to", days.Last.String())
-	clustertest.Await(t, func() error {
-		if _, err := os.Stat(old[0]); err == nil {
-			return fmt.Errorf("%s is still there", old[0])
-		}
-		return nil
-	})
+	old := blockFiles(cluster, 1)
+	cluster.LoadMore("visits", spec)
+	awaitDeletion(t, old)
 
 	for id := 1; id <= 3; id++ {
 		cluster.Kill(id)
@@ -60,10 +52,4 @@ func TestAnswersOutlastEveryDiskAndNodeThatFirstHadThem(t *testing.T) {
 			t.Errorf("job %d had %s, and now has %s", job, want, got)
 		}
 	}
-}
-
-func writeVisits(t *testing.T, cluster *clustertest.Cluster) string {
-	path := filepath.Join(t.TempDir(), "visits.csv")
-	cluster.Run("synth", "--from", "2026-01-01", "--days", "2", "--rows", "100", "--out", path)
-	return path
 }

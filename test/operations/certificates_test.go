@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"ration/client"
 	"ration/internal/testing/clustertest"
 )
 
@@ -171,4 +172,23 @@ func TestARenewalThatDoesNotFitANodeIsNotServed(t *testing.T) {
 	if err == nil || !strings.Contains(string(said), "authority") {
 		t.Errorf("at a node of another authority: %v: %s", err, said)
 	}
+}
+
+func TestAClockThatIsAheadLocksNobodyOut(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{TLS: true, Nodes: 1})
+	dir, from := operatorsCopy(t, cluster), time.Now().AddDate(0, 0, 2)
+	authority, _ := readAuthority(t, dir)
+	own, err := tls.LoadX509KeyPair(filepath.Join(cluster.ConfigDir(1), "tls.pem"), filepath.Join(cluster.ConfigDir(1), "tls-key.pem"))
+	must(t, err)
+	early, _ := pem.Decode(redate(t, own, authority, from, from.AddDate(1, 0, 0)))
+	err = cluster.Admin.RenewCertificate(t.Context(), 1, client.Renewal{Certificate: early.Bytes, Authority: authority.Leaf.Raw})
+	if err == nil || !strings.Contains(err.Error(), "clock") {
+		t.Errorf("a certificate that has yet to begin gave %v", err)
+	}
+	wantFresh(t, cluster, 1, cluster.Roots())
+
+	installCertificate(t, cluster, 1, from, from.AddDate(1, 0, 0))
+	cluster.Run("cluster", "renew", "--dir", dir)
+	wantFresh(t, cluster, 1, cluster.Roots())
 }

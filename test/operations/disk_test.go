@@ -207,7 +207,7 @@ func TestNodeOnAFullDiskSaysSoAndRecovers(t *testing.T) {
 		jobs++
 		// The comment is stored with the job, and soon uses the room that the Raft log has set aside.
 		sql := fmt.Sprintf("%s WHERE age > %d -- %s", countSQL, jobs%90, strings.Repeat("x", 30_000))
-		request := client.JobRequest{SQL: sql, From: days.First, To: days.Last, Rho: "0.0000001"}
+		request := client.JobRequest{SQL: sql, From: days.First, To: days.Last, Rho: "0.0001"}
 		reply, err := cluster.Admin.SubmitRaw(t.Context(), fmt.Sprint("job", jobs), request, 0)
 		if err != nil || reply.Status != 200 {
 			t.Fatalf("job %d: %d %s: %v", jobs, reply.Status, reply.Body, err)

@@ -17,21 +17,29 @@ import (
 // copyMachine copies a node's data and configuration while it is stopped. It returns a
 // function that puts the copies back.
 func copyMachine(t *testing.T, cluster *clustertest.Cluster, id int) (restore func()) {
+	putBack := copyStopped(t, cluster, id)
+	cluster.Restart(id)
+	cluster.AwaitServing(id)
+	return func() {
+		putBack()
+		cluster.Restart(id)
+	}
+}
+
+// copyStopped is copyMachine, but leaves the node stopped both times.
+func copyStopped(t *testing.T, cluster *clustertest.Cluster, id int) (restore func()) {
 	cluster.Kill(id)
 	copies := map[string]string{}
 	for _, dir := range []string{cluster.Node(id).Dir, filepath.Join(cluster.Dir, "config", "node"+strconv.Itoa(id))} {
 		copies[dir] = t.TempDir()
 		must(t, os.CopyFS(copies[dir], os.DirFS(dir)))
 	}
-	cluster.Restart(id)
-	cluster.AwaitServing(id)
 	return func() {
 		cluster.Kill(id)
 		for dir, saved := range copies {
 			must(t, os.RemoveAll(dir))
 			must(t, os.CopyFS(dir, os.DirFS(saved)))
 		}
-		cluster.Restart(id)
 	}
 }
 
@@ -149,4 +157,79 @@ func TestWhatARollbackLostIsNotForgotten(t *testing.T) {
 	for id := 1; id <= 3; id++ {
 		cluster.AwaitServing(id)
 	}
+}
+
+// Two nodes add a user and revoke another. One is rolled back, and adds a third user with the
+// node that was away. The other, the catalog's preferred leader, then returns with a forked copy.
+func TestAForkedCatalogHealsAndReportsWhatItLost(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	addAnalyst := func(through int, name string) string {
+		credential, err := cluster.Through(through).AddUser(t.Context(), client.NewUser{Name: name, Roles: []string{"analyst"}})
+		must(t, err)
+		return credential.Token
+	}
+	leaver := addAnalyst(1, "leaver")
+	returning := int(cluster.AwaitHealthy().Catalog.Wanted[0])
+	rolledBack, away := returning%3+1, (returning+1)%3+1
+	cluster.Kill(away)
+	restore := copyMachine(t, cluster, rolledBack)
+	addAnalyst(returning, "ada")
+	cluster.Run("user", "revoke", "leaver")
+	cluster.Stop(returning)
+	restore()
+	cluster.Restart(away)
+	cluster.AwaitServing(away)
+	grace := addAnalyst(away, "grace")
+
+	cluster.Restart(returning)
+	awaitProblem(t, cluster.Through(away), "add_user ada")
+	acknowledgeUntilHealthy(t, cluster)
+	for id := 1; id <= 3; id++ {
+		_, err := cluster.Through(id).WithToken(grace).Me(t.Context())
+		must(t, err)
+		if _, err := cluster.Through(id).WithToken(leaver).Me(t.Context()); err == nil {
+			t.Errorf("node %d accepts the revoked token", id)
+		}
+	}
+}
+
+// With wrong clocks the returning node's history can win, and two copies are then forked.
+// Here that history is made last, and so has the later terms.
+func TestAForkedMajorityOfCopiesHealsToo(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	cluster.AwaitHealthy()
+	addAnalyst := func(name string, ids ...int) {
+		for _, id := range ids {
+			cluster.Restart(id)
+		}
+		_, err := cluster.Through(ids[0]).AddUser(t.Context(), client.NewUser{Name: name, Roles: []string{"analyst"}})
+		must(t, err)
+		for _, id := range ids {
+			cluster.Stop(id)
+		}
+	}
+	cluster.Kill(2)
+	cluster.Kill(3)
+	rollBack := copyStopped(t, cluster, 1)
+	addAnalyst("grace", 1, 3)
+	rollForward := copyStopped(t, cluster, 1)
+	rollBack()
+	addAnalyst("ada", 1, 2)
+	rollForward()
+	for id := 1; id <= 3; id++ {
+		cluster.Restart(id)
+	}
+	awaitProblem(t, cluster.Admin, "the catalog lost changes")
+	acknowledgeUntilHealthy(t, cluster)
+}
+
+func acknowledgeUntilHealthy(t *testing.T, cluster *clustertest.Cluster) {
+	clustertest.Await(t, func() error {
+		_, _ = cluster.Admin.AcknowledgeRollbacks(t.Context()) // which fails when nothing is left
+		status, err := cluster.Admin.Status(t.Context())
+		if !status.Healthy {
+			return fmt.Errorf("the problems are %q, %w", status.Problems, err)
+		}
+		return nil
+	})
 }

@@ -45,7 +45,7 @@ func BenchmarkTwoHundredNodes(b *testing.B) {
 
 	days := generator.Days()
 	timeEach(b, "three-year-job", 100, func(int) error {
-		_, err := admin.Query(b.Context(), client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1e-7", Reuse: new(false)})
+		_, err := admin.Query(b.Context(), client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1e-6", Reuse: new(false)})
 		return err
 	})
 	reportMemory(b, cluster, nodes, "used")

@@ -51,6 +51,7 @@ func checkArchive(t *testing.T, path string) {
 	checkJobs(t, analyst, old)
 	checkBalances(t, analyst, old)
 	checkNewJobs(t, analyst, old)
+	checkAWaitingJobRuns(t, cluster.Admin, old)
 
 	in := func(name string) string { return filepath.Join(cluster.Dir, name) }
 	for dataset, flags := range map[string][]string{"visits": {"--earlier", in(exportFile)}, "scarce": nil} {
@@ -120,4 +121,21 @@ func checkNewJobs(t *testing.T, analyst *client.Client, old record) {
 	if clustertest.Must(t, err); !again.Reused {
 		t.Errorf("an old question was paid for again: %s", again.Raw)
 	}
+}
+
+// checkAWaitingJobRuns unlocks the cap, which has room for one of the waiting jobs.
+func checkAWaitingJobRuns(t *testing.T, admin *client.Client, old record) {
+	clustertest.Must(t, admin.UnlockEarly(t.Context(), "scarce", days, 1))
+	clustertest.Await(t, func() (last error) {
+		for _, waiting := range old.Waiting {
+			job, err := admin.WithToken(old.AnalystToken).Job(t.Context(), waiting.ID, 0)
+			if err == nil && job.State == apitypes.Answered && len(job.Rows) > 0 {
+				return nil
+			}
+			if err != nil || job.State != apitypes.Expired {
+				last = fmt.Errorf("job %s is %+v, %v", waiting.ID, job, err)
+			}
+		}
+		return last
+	})
 }

@@ -50,6 +50,9 @@ func writeCluster(t *testing.T) string {
 	scarce.Name = "scarce"
 	cluster.LoadVisits(visits, synth.Spec{From: days.First, Days: days.Len(), Rows: 2400, Seed: 1})
 	cluster.LoadVisits(scarce, synth.Spec{From: days.First, Days: days.Len(), Rows: 8, Seed: 2})
+	replaced := *visits
+	replaced.Name = "replaced"
+	cluster.LoadVisits(&replaced, synth.Spec{From: days.First, Days: days.Len(), Rows: 400, Seed: 3})
 	addAnalyst := func(name string) string {
 		credential, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: name, Roles: []string{"analyst"}})
 		clustertest.Must(t, err)
@@ -74,6 +77,9 @@ func writeCluster(t *testing.T) string {
 	w.submitJobs("logged", 65, time.Hour)
 
 	w.ExactRows = w.end("exact", exactQuery, http.StatusOK).Rows
+	mendDisks := failAnswerWrites(t, cluster)
+	w.submitUnfinished()
+	cluster.LoadMore(replaced.Name, synth.Spec{From: days.First, Days: days.Len(), Rows: 800, Seed: 4})
 	var err error
 	w.Policy, err = cluster.Admin.Policy(t.Context(), "scarce")
 	clustertest.Must(t, err)
@@ -88,11 +94,51 @@ func writeCluster(t *testing.T) string {
 	for id := 1; id <= nodes; id++ {
 		cluster.Kill(id)
 	}
+	mendDisks()
 	clustertest.Must(t, errors.Join(
 		os.RemoveAll(filepath.Join(cluster.Dir, "logs")),
 		os.WriteFile(filepath.Join(cluster.Dir, recordFile), encode(t, w.record), 0o600),
 		os.WriteFile(filepath.Join(cluster.Dir, answersFile), w.answers, 0o600)))
 	return cluster.Dir
+}
+
+// failAnswerWrites makes every later job stay unfinished. A node that starts begins a
+// new file of answers at its first write, and a folder of that name is in the way.
+func failAnswerWrites(t *testing.T, cluster *clustertest.Cluster) (mend func()) {
+	cluster.AwaitHealthy()
+	var obstacles []string
+	for len(obstacles) < nodes {
+		id := 1 + len(obstacles)
+		dir := filepath.Join(cluster.Node(id).Dir, "answers")
+		cluster.Kill(id)
+		files, _ := filepath.Glob(filepath.Join(dir, "*.answers"))
+		obstacle := filepath.Join(dir, fmt.Sprintf("%010d.answers", len(files)+1))
+		cluster.Restart(id)
+		cluster.AwaitServing(id)
+		// The node may have had an answer left to store, and so have begun the file. Then it starts again.
+		if os.Mkdir(obstacle, 0o700) == nil {
+			obstacles = append(obstacles, obstacle)
+		}
+	}
+	return func() {
+		for _, obstacle := range obstacles {
+			clustertest.Must(t, os.Remove(obstacle))
+		}
+	}
+}
+
+// submitUnfinished gets answers that the next release must compute again, byte for byte.
+func (w *writer) submitUnfinished() {
+	for id, request := range map[string]client.JobRequest{
+		"gaussian": {SQL: "SELECT region, COUNT(*), AVG(cost), COUNT(DISTINCT patient_id) FROM visits GROUP BY 1", Rho: "0.01"},
+		"median":   {SQL: "SELECT sex, MEDIAN(wait_minutes) FROM visits GROUP BY 1", Rho: "0.01"},
+		"laplace":  {SQL: "SELECT COUNT(*) FROM scarce", Epsilon: "0.02"},
+		"accuracy": {SQL: "SELECT visit_type, COUNT(*) FROM visits GROUP BY 1", Error: "30"},
+		"replaced": {SQL: "SELECT visit_date, COUNT(*) FROM replaced GROUP BY 1", Rho: "1"},
+	} {
+		request.From, request.To = days.First, days.Last
+		w.end("unfinished-"+id, request, http.StatusOK)
+	}
 }
 
 // submitJobs leaves a job of each kind. The age makes their questions new.

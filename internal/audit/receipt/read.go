@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
@@ -18,51 +19,60 @@ var (
 	ErrAltered    = errors.New("it is not the answer that its receipt was signed for")
 )
 
-// Opened is a receipt that is genuine and belongs to the answer it came with.
+// Opened is a receipt that is genuine and belongs to any answer that it came with.
 type Opened struct {
 	Receipt
 	Noises    []privacy.Noise
 	Seal      [sha256.Size]byte
 	Signature []byte
+	// Alone says that it came with no answer, as an auditor gets it.
+	Alone  bool
+	Tables *Tables // set if it was added up from shared tables
 }
 
 // Open checks an answered job's reply against its receipt. The reply may have
 // been through any JSON library that keeps the values. It returns nil for a
-// reply that releases nothing.
+// reply that releases nothing. An object with only a receipt is checked as far as that goes.
 func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 	reply := reader.Read(json)
 	signed, state := reply.Get("receipt"), reply.Get("state")
-	if !signed.Present() && !reply.Get("rows").Present() && (!state.Present() || state.Text() != "answered") {
+	if !signed.Present() && !state.Present() {
+		return nil, cmp.Or(reader.Err(), errors.New("it is not a job's reply, as it has neither a state nor a receipt"))
+	}
+	if !signed.Present() && !reply.Get("rows").Present() && state.Text() != "answered" {
 		return nil, reader.Err()
 	}
 	if !signed.Present() {
 		return nil, errors.New("it is an answer without a receipt")
 	}
 	format := signed.Get("format").Whole(32)
-	if reader.Err() == nil && format != FormatV1 && format != FormatV2 {
+	if reader.Err() == nil && (format < FormatV1 || format > FormatV4) {
 		return nil, fmt.Errorf("its receipt has format %d: use a newer version of Ration", format)
 	}
 	opened := read(signed)
 	signed.Remove("signature")
 	text := signed.Append(make([]byte, 0, len(json)))
-	if format == FormatV2 {
-		opened.Release.CatalogVersion = signed.Get("release").Get("catalog_version").Whole(64)
-		// A nonce that is not hexadecimal gives a seal that no charge has.
-		opened.Release.Nonce, _ = hex.AppendDecode([]byte{}, []byte(signed.Get("release").Get("nonce").Text()))
+	release := signed.Get("release")
+	if format == FormatV4 {
+		if opened.Charge != nil || opened.Release.Cost != 0 || opened.Noises != nil {
+			return nil, errors.New("it is from shared tables, and yet has a charge or noise of its own")
+		}
+		opened.Release.CatalogVersion, opened.Tables = release.Get("catalog_version").Whole(64), readTables(release.Get("tables"))
+	}
+	if format == FormatV2 || format == FormatV3 {
+		opened.Release.CatalogVersion, opened.Release.Nonce = release.Get("catalog_version").Whole(64), readHex(release.Get("nonce"))
+	}
+	if format == FormatV3 {
+		opened.Release.Plan, opened.Release.RequestSHA256 = readHex(release.Get("plan")), release.Get("request_sha256").Hash()
+		if opened.Charge != nil { // it paid itself, so the seal must be for the request that it shows
+			opened.Release.RequestSHA256 = sha256.Sum256(opened.Request)
+		}
 	}
 	forged := keys.check(text, opened.Signature, opened.Release.CatalogVersion)
 	opened.Seal = [sha256.Size]byte(opened.Release.Seal())
 
-	// A library that reads numbers as floats may have rounded the charge.
-	charged := 0.0
-	if opened.Charge != nil {
-		charged = opened.Release.Cost.Float64()
-	}
-	gap := reply.Get("charged").Float() - charged
-	intact := sha256.Sum256(appendAnswer(text[:0], reply)) == opened.Release.AnswerSHA256 &&
-		reply.Get("id").Text() == opened.Job && max(gap, -gap) <= charged*1e-15 &&
-		(!reply.Get("from").Present() || reply.Days() == opened.Release.Days) &&
-		(!reply.Get("reused").True() || opened.Charge == nil)
+	opened.Alone = reply.Fields() == 1
+	intact := opened.Alone || opened.isFor(reply, text[:0])
 	switch {
 	case reader.Err() != nil:
 		return nil, reader.Err()
@@ -72,6 +82,19 @@ func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 		return nil, ErrAltered
 	}
 	return opened, nil
+}
+
+func (o *Opened) isFor(reply canonical.Value, buffer []byte) bool {
+	// A library that reads numbers as floats may have rounded the charge.
+	charged := 0.0
+	if o.Charge != nil {
+		charged = o.Release.Cost.Float64()
+	}
+	gap := reply.Get("charged").Float() - charged
+	return sha256.Sum256(appendAnswer(buffer, reply)) == o.Release.AnswerSHA256 &&
+		reply.Get("id").Text() == o.Job && max(gap, -gap) <= charged*1e-15 &&
+		(!reply.Get("from").Present() || reply.Days() == o.Release.Days) &&
+		(!reply.Get("reused").True() || o.Charge == nil)
 }
 
 func read(signed canonical.Value) *Opened {
@@ -84,9 +107,7 @@ func read(signed canonical.Value) *Opened {
 		},
 	}}
 	for _, noise := range release.Get("noise").List() {
-		opened.Noises = append(opened.Noises, privacy.Noise{
-			Mechanism: privacy.Mechanism(noise.Get("mechanism").Text()), Scale: noise.Get("scale").Float(), Sensitivity: noise.Get("sensitivity").Float(),
-		})
+		opened.Noises = append(opened.Noises, readNoise(noise))
 	}
 	if charge := signed.Get("charge"); charge.Present() {
 		chain := charge.Get("chain").Hash()
@@ -96,6 +117,23 @@ func read(signed canonical.Value) *Opened {
 		opened.Signature = signature
 	}
 	return opened
+}
+
+// readHex never returns nil. Text that is not hexadecimal gives a seal that no charge has.
+func readHex(value canonical.Value) []byte {
+	decoded, _ := hex.AppendDecode([]byte{}, []byte(value.Text()))
+	return decoded
+}
+
+func readNoise(value canonical.Value) privacy.Noise {
+	noise := privacy.Noise{
+		Mechanism: privacy.Mechanism(value.Get("mechanism").Text()),
+		Scale:     value.Get("scale").Float(), Sensitivity: value.Get("sensitivity").Float(),
+	}
+	if value.Get("days").Present() {
+		noise.Days = int(value.Get("days").Whole(31))
+	}
+	return noise
 }
 
 // appendAnswer rebuilds the object that Release.AnswerSHA256 covers. Libraries

@@ -23,8 +23,12 @@ import (
 const (
 	// FormatV1 seals the whole release, answer included.
 	FormatV1 = 1
-	// FormatV2 is for a charge that came before its answer. It seals the terms, and a nonce.
+	// FormatV2 is for a charge that came before its answer. It seals the noise, and a nonce.
 	FormatV2 = 2
+	// FormatV3 also seals the plan and the request: see Terms.
+	FormatV3 = 3
+	// FormatV4 is only for an answer from shared tables. It has no charge or seal, and names those of the tables.
+	FormatV4 = 4
 )
 
 // Release describes one noisy answer, without saying who asked for it.
@@ -40,11 +44,19 @@ type Release struct {
 	Days        day.Range
 	Noise       []byte // from AppendNoise
 	Nonce       []byte // names the one charge that paid for it; nil in format 1
+	Plan        []byte // the hash of the logical plan; nil before format 3
+	// RequestSHA256 is of the request of the job that paid. It is shown from format 3 on.
+	RequestSHA256 [sha256.Size]byte
+	Tables        []byte // from AppendTables; nil but in format 4
 }
 
 // Seal returns the hash that the ledger logs with the release's charge.
 func (r Release) Seal() []byte {
-	if r.Nonce != nil {
+	switch r.format() {
+	case FormatV3:
+		terms := ledger.Terms(r.Noise, r.Plan, r.RequestSHA256)
+		return ledger.SealTerms(r.CatalogVersion, r.DataVersion, r.Nonce, terms[:])
+	case FormatV2:
 		return ledger.Seal(r.CatalogVersion, r.DataVersion, r.Noise, r.Nonce)
 	}
 	var buffer [512]byte
@@ -53,16 +65,21 @@ func (r Release) Seal() []byte {
 }
 
 func (r Release) format() int64 {
-	if r.Nonce == nil {
+	switch {
+	case r.Tables != nil:
+		return FormatV4
+	case r.Nonce == nil:
 		return FormatV1
+	case r.Plan == nil:
+		return FormatV2
 	}
-	return FormatV2
+	return FormatV3
 }
 
 func (r Release) append(json []byte) []byte {
 	json = hex.AppendEncode(append(json, `{"answer_sha256":"`...), r.AnswerSHA256[:])
 	json = append(json, '"')
-	if r.Nonce != nil {
+	if r.format() > FormatV1 {
 		json = strconv.AppendUint(append(json, `,"catalog_version":`...), r.CatalogVersion, 10)
 	}
 	json = r.Cost.Append(append(json, `,"cost":"`...))
@@ -72,6 +89,13 @@ func (r Release) append(json []byte) []byte {
 	json = append(append(json, `","noise":`...), r.Noise...)
 	if r.Nonce != nil {
 		json = append(hex.AppendEncode(append(json, `,"nonce":"`...), r.Nonce), '"')
+	}
+	if r.format() == FormatV3 {
+		json = hex.AppendEncode(append(json, `,"plan":"`...), r.Plan)
+		json = append(hex.AppendEncode(append(json, `","request_sha256":"`...), r.RequestSHA256[:]), '"')
+	}
+	if r.Tables != nil {
+		json = append(append(json, `,"tables":`...), r.Tables...)
 	}
 	json = r.Days.Last.Append(append(json, `,"to":"`...))
 	return append(json, `"}`...)
@@ -84,7 +108,11 @@ func AppendNoise(json []byte, noises []privacy.Noise) []byte {
 		if i > 0 {
 			json = append(json, ',')
 		}
-		json = canonical.AppendString(append(json, `{"mechanism":`...), string(noise.Mechanism))
+		json = append(json, '{')
+		if noise.Days > 0 {
+			json = append(strconv.AppendInt(append(json, `"days":`...), int64(noise.Days), 10), ',')
+		}
+		json = canonical.AppendString(append(json, `"mechanism":`...), string(noise.Mechanism))
 		json = canonical.AppendFloat(append(json, `,"scale":`...), noise.Scale)
 		json = canonical.AppendFloat(append(json, `,"sensitivity":`...), noise.Sensitivity)
 		json = append(json, '}')

@@ -34,6 +34,9 @@ type Entry struct {
 	// The actor's last revocation when their token was accepted. The change is refused
 	// if there has been another since. It is absent from the cluster's own changes.
 	ActorRevokedAt *uint64 `protobuf:"varint,30,opt,name=actor_revoked_at,json=actorRevokedAt,proto3,oneof" json:"actor_revoked_at,omitempty"`
+	// Of the proposer. A replica decides its log again after a restart, so a change is
+	// always held to the rules of its own release. 0 is release 2, or an earlier one.
+	Release uint32 `protobuf:"varint,31,opt,name=release,proto3" json:"release,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*Entry_Found
@@ -49,6 +52,15 @@ type Entry struct {
 	//	*Entry_Barrier
 	//	*Entry_RotateKey
 	//	*Entry_RenewCertificate
+	//	*Entry_Settle
+	//	*Entry_ReportLoss
+	//	*Entry_AcknowledgeLosses
+	//	*Entry_UpdateSchema
+	//	*Entry_Erase
+	//	*Entry_Retire
+	//	*Entry_DeleteDataset
+	//	*Entry_SetRetention
+	//	*Entry_RestartShard
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -115,6 +127,13 @@ func (x *Entry) GetUnixMillis() int64 {
 func (x *Entry) GetActorRevokedAt() uint64 {
 	if x != nil && x.ActorRevokedAt != nil {
 		return *x.ActorRevokedAt
+	}
+	return 0
+}
+
+func (x *Entry) GetRelease() uint32 {
+	if x != nil {
+		return x.Release
 	}
 	return 0
 }
@@ -243,6 +262,87 @@ func (x *Entry) GetRenewCertificate() *RenewCertificate {
 	return nil
 }
 
+func (x *Entry) GetSettle() *Settle {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_Settle); ok {
+			return x.Settle
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetReportLoss() *ReportLoss {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_ReportLoss); ok {
+			return x.ReportLoss
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetAcknowledgeLosses() *AcknowledgeLosses {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_AcknowledgeLosses); ok {
+			return x.AcknowledgeLosses
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetUpdateSchema() *UpdateSchema {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_UpdateSchema); ok {
+			return x.UpdateSchema
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetErase() *Erase {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_Erase); ok {
+			return x.Erase
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetRetire() *Retire {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_Retire); ok {
+			return x.Retire
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetDeleteDataset() *DeleteDataset {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_DeleteDataset); ok {
+			return x.DeleteDataset
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetSetRetention() *SetRetention {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_SetRetention); ok {
+			return x.SetRetention
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetRestartShard() *RestartShard {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_RestartShard); ok {
+			return x.RestartShard
+		}
+	}
+	return nil
+}
+
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -299,6 +399,42 @@ type Entry_RenewCertificate struct {
 	RenewCertificate *RenewCertificate `protobuf:"bytes,17,opt,name=renew_certificate,json=renewCertificate,proto3,oneof"`
 }
 
+type Entry_Settle struct {
+	Settle *Settle `protobuf:"bytes,20,opt,name=settle,proto3,oneof"`
+}
+
+type Entry_ReportLoss struct {
+	ReportLoss *ReportLoss `protobuf:"bytes,21,opt,name=report_loss,json=reportLoss,proto3,oneof"`
+}
+
+type Entry_AcknowledgeLosses struct {
+	AcknowledgeLosses *AcknowledgeLosses `protobuf:"bytes,22,opt,name=acknowledge_losses,json=acknowledgeLosses,proto3,oneof"`
+}
+
+type Entry_UpdateSchema struct {
+	UpdateSchema *UpdateSchema `protobuf:"bytes,25,opt,name=update_schema,json=updateSchema,proto3,oneof"`
+}
+
+type Entry_Erase struct {
+	Erase *Erase `protobuf:"bytes,26,opt,name=erase,proto3,oneof"`
+}
+
+type Entry_Retire struct {
+	Retire *Retire `protobuf:"bytes,27,opt,name=retire,proto3,oneof"`
+}
+
+type Entry_DeleteDataset struct {
+	DeleteDataset *DeleteDataset `protobuf:"bytes,28,opt,name=delete_dataset,json=deleteDataset,proto3,oneof"`
+}
+
+type Entry_SetRetention struct {
+	SetRetention *SetRetention `protobuf:"bytes,29,opt,name=set_retention,json=setRetention,proto3,oneof"`
+}
+
+type Entry_RestartShard struct {
+	RestartShard *RestartShard `protobuf:"bytes,40,opt,name=restart_shard,json=restartShard,proto3,oneof"`
+}
+
 func (*Entry_Found) isEntry_Change() {}
 
 func (*Entry_AddUser) isEntry_Change() {}
@@ -324,6 +460,24 @@ func (*Entry_Barrier) isEntry_Change() {}
 func (*Entry_RotateKey) isEntry_Change() {}
 
 func (*Entry_RenewCertificate) isEntry_Change() {}
+
+func (*Entry_Settle) isEntry_Change() {}
+
+func (*Entry_ReportLoss) isEntry_Change() {}
+
+func (*Entry_AcknowledgeLosses) isEntry_Change() {}
+
+func (*Entry_UpdateSchema) isEntry_Change() {}
+
+func (*Entry_Erase) isEntry_Change() {}
+
+func (*Entry_Retire) isEntry_Change() {}
+
+func (*Entry_DeleteDataset) isEntry_Change() {}
+
+func (*Entry_SetRetention) isEntry_Change() {}
+
+func (*Entry_RestartShard) isEntry_Change() {}
 
 // Found is the first entry, and only the first.
 type Found struct {
@@ -743,7 +897,15 @@ type CommitLoad struct {
 	FirstDay int32                  `protobuf:"zigzag32,3,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
 	LastDay  int32                  `protobuf:"zigzag32,4,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
 	// Set when the blocks build on earlier ones: the days' version as it was read.
-	BaseVersion   *uint64 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3,oneof" json:"base_version,omitempty"`
+	BaseVersion *uint64 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3,oneof" json:"base_version,omitempty"`
+	// Set when the rows were chosen by what any earlier load did: the catalog's version as it was read.
+	AloneSince *uint64 `protobuf:"varint,6,opt,name=alone_since,json=aloneSince,proto3,oneof" json:"alone_since,omitempty"`
+	// If not empty, the dataset's new ingest.IDForm in JSON. It comes from the rows, so it is secret.
+	IdForm []byte `protobuf:"bytes,7,opt,name=id_form,json=idForm,proto3" json:"id_form,omitempty"`
+	// If not 0, the catalog's version when the load began. No update, erasure or retirement may have come since.
+	Begun uint64 `protobuf:"varint,8,opt,name=begun,proto3" json:"begun,omitempty"`
+	// It adds no row, and builds the days again after an update, an erasure or a retirement.
+	Rewrites      bool `protobuf:"varint,9,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +975,306 @@ func (x *CommitLoad) GetBaseVersion() uint64 {
 	return 0
 }
 
+func (x *CommitLoad) GetAloneSince() uint64 {
+	if x != nil && x.AloneSince != nil {
+		return *x.AloneSince
+	}
+	return 0
+}
+
+func (x *CommitLoad) GetIdForm() []byte {
+	if x != nil {
+		return x.IdForm
+	}
+	return nil
+}
+
+func (x *CommitLoad) GetBegun() uint64 {
+	if x != nil {
+		return x.Begun
+	}
+	return 0
+}
+
+func (x *CommitLoad) GetRewrites() bool {
+	if x != nil {
+		return x.Rewrites
+	}
+	return false
+}
+
+type UpdateSchema struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Dataset    string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	SchemaJson []byte                 `protobuf:"bytes,2,opt,name=schema_json,json=schemaJson,proto3" json:"schema_json,omitempty"`
+	// The catalog's version that the schema was derived from.
+	BaseVersion   uint64 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateSchema) Reset() {
+	*x = UpdateSchema{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateSchema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateSchema) ProtoMessage() {}
+
+func (x *UpdateSchema) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateSchema.ProtoReflect.Descriptor instead.
+func (*UpdateSchema) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UpdateSchema) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *UpdateSchema) GetSchemaJson() []byte {
+	if x != nil {
+		return x.SchemaJson
+	}
+	return nil
+}
+
+func (x *UpdateSchema) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+type Erase struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	// Keyed hashes. They are secret.
+	Patients []uint64 `protobuf:"fixed64,2,rep,packed,name=patients,proto3" json:"patients,omitempty"`
+	// As in CommitLoad. Only an erasure that comes before any load has one.
+	IdForm        []byte `protobuf:"bytes,3,opt,name=id_form,json=idForm,proto3" json:"id_form,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erase) Reset() {
+	*x = Erase{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erase) ProtoMessage() {}
+
+func (x *Erase) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erase.ProtoReflect.Descriptor instead.
+func (*Erase) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Erase) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *Erase) GetPatients() []uint64 {
+	if x != nil {
+		return x.Patients
+	}
+	return nil
+}
+
+func (x *Erase) GetIdForm() []byte {
+	if x != nil {
+		return x.IdForm
+	}
+	return nil
+}
+
+type Retire struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	LastDay       int32                  `protobuf:"zigzag32,2,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retire) Reset() {
+	*x = Retire{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retire) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retire) ProtoMessage() {}
+
+func (x *Retire) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retire.ProtoReflect.Descriptor instead.
+func (*Retire) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Retire) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *Retire) GetLastDay() int32 {
+	if x != nil {
+		return x.LastDay
+	}
+	return 0
+}
+
+type DeleteDataset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	DatasetId     uint32                 `protobuf:"varint,2,opt,name=dataset_id,json=datasetId,proto3" json:"dataset_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteDataset) Reset() {
+	*x = DeleteDataset{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteDataset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteDataset) ProtoMessage() {}
+
+func (x *DeleteDataset) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteDataset.ProtoReflect.Descriptor instead.
+func (*DeleteDataset) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DeleteDataset) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *DeleteDataset) GetDatasetId() uint32 {
+	if x != nil {
+		return x.DatasetId
+	}
+	return 0
+}
+
+type SetRetention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 keeps answers for good.
+	AnswerSeconds uint32 `protobuf:"varint,1,opt,name=answer_seconds,json=answerSeconds,proto3" json:"answer_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRetention) Reset() {
+	*x = SetRetention{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRetention) ProtoMessage() {}
+
+func (x *SetRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRetention.ProtoReflect.Descriptor instead.
+func (*SetRetention) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SetRetention) GetAnswerSeconds() uint32 {
+	if x != nil {
+		return x.AnswerSeconds
+	}
+	return 0
+}
+
 type UnlockEarly struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Dataset         string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -825,7 +1287,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +1299,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1312,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -888,14 +1350,18 @@ type Arrange struct {
 	BaseVersion uint64  `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	Nodes       []*Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Indexed by group.
-	Placement     []*Members `protobuf:"bytes,3,rep,name=placement,proto3" json:"placement,omitempty"`
+	Placement []*Members `protobuf:"bytes,3,rep,name=placement,proto3" json:"placement,omitempty"`
+	// A node that this change removes may have the only copies of some answers.
+	LosesAnswers bool `protobuf:"varint,4,opt,name=loses_answers,json=losesAnswers,proto3" json:"loses_answers,omitempty"`
+	// The new number of replicas, which is higher. 0 leaves it as it is.
+	Replicas      uint32 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1373,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1386,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -944,6 +1410,235 @@ func (x *Arrange) GetPlacement() []*Members {
 	return nil
 }
 
+func (x *Arrange) GetLosesAnswers() bool {
+	if x != nil {
+		return x.LosesAnswers
+	}
+	return false
+}
+
+func (x *Arrange) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+// RestartShard gives a shard a new, empty Raft group, which counts every day that is loaded as spent.
+type RestartShard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The version of the arrangement under which the shard was found frozen.
+	BaseVersion uint64 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// Of the nodes on which the shard is placed, by ID.
+	Disks         map[uint32]uint64 `protobuf:"bytes,3,rep,name=disks,proto3" json:"disks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartShard) Reset() {
+	*x = RestartShard{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartShard) ProtoMessage() {}
+
+func (x *RestartShard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartShard.ProtoReflect.Descriptor instead.
+func (*RestartShard) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RestartShard) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RestartShard) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *RestartShard) GetDisks() map[uint32]uint64 {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+// Settle records that every answer is on all of its keepers.
+type Settle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the arrangement whose nodes were asked.
+	BaseVersion uint64 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// Of the active nodes, by ID.
+	Disks         map[uint32]uint64 `protobuf:"bytes,2,rep,name=disks,proto3" json:"disks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settle) Reset() {
+	*x = Settle{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settle) ProtoMessage() {}
+
+func (x *Settle) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settle.ProtoReflect.Descriptor instead.
+func (*Settle) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Settle) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *Settle) GetDisks() map[uint32]uint64 {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+// ReportLoss says, for people, what a node has found to be lost for good.
+type ReportLoss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Loss          string                 `protobuf:"bytes,1,opt,name=loss,proto3" json:"loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportLoss) Reset() {
+	*x = ReportLoss{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLoss) ProtoMessage() {}
+
+func (x *ReportLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
+func (*ReportLoss) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReportLoss) GetLoss() string {
+	if x != nil {
+		return x.Loss
+	}
+	return ""
+}
+
+type AcknowledgeLosses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Losses        []string               `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
+	UnixMillis    int64                  `protobuf:"varint,2,opt,name=unix_millis,json=unixMillis,proto3" json:"unix_millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgeLosses) Reset() {
+	*x = AcknowledgeLosses{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgeLosses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgeLosses) ProtoMessage() {}
+
+func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
+func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *AcknowledgeLosses) GetLosses() []string {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *AcknowledgeLosses) GetUnixMillis() int64 {
+	if x != nil {
+		return x.UnixMillis
+	}
+	return 0
+}
+
 // RaiseRelease records that every node has at least this release.
 type RaiseRelease struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -956,7 +1651,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1663,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1676,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -1010,7 +1705,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1717,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1730,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -1063,7 +1758,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1770,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1783,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -1111,7 +1806,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1818,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1831,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -1173,7 +1868,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1880,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1893,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1246,7 +1941,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1953,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1966,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -1291,7 +1986,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1998,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +2011,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -1340,7 +2035,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +2047,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +2060,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -1415,7 +2110,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +2122,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +2135,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -1482,14 +2177,15 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xd9\a\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xb0\f\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x1f\n" +
 	"\vunix_millis\x18\x04 \x01(\x03R\n" +
 	"unixMillis\x12-\n" +
-	"\x10actor_revoked_at\x18\x1e \x01(\x04H\x01R\x0eactorRevokedAt\x88\x01\x01\x12-\n" +
+	"\x10actor_revoked_at\x18\x1e \x01(\x04H\x01R\x0eactorRevokedAt\x88\x01\x01\x12\x18\n" +
+	"\arelease\x18\x1f \x01(\rR\arelease\x12-\n" +
 	"\x05found\x18\x05 \x01(\v2\x15.ration.catalog.FoundH\x00R\x05found\x124\n" +
 	"\badd_user\x18\x06 \x01(\v2\x17.ration.catalog.AddUserH\x00R\aaddUser\x127\n" +
 	"\tadd_token\x18\a \x01(\v2\x18.ration.catalog.AddTokenH\x00R\baddToken\x12C\n" +
@@ -1505,7 +2201,17 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\abarrier\x18\x0f \x01(\v2\x17.ration.catalog.BarrierH\x00R\abarrier\x12:\n" +
 	"\n" +
 	"rotate_key\x18\x10 \x01(\v2\x19.ration.catalog.RotateKeyH\x00R\trotateKey\x12O\n" +
-	"\x11renew_certificate\x18\x11 \x01(\v2 .ration.catalog.RenewCertificateH\x00R\x10renewCertificateB\b\n" +
+	"\x11renew_certificate\x18\x11 \x01(\v2 .ration.catalog.RenewCertificateH\x00R\x10renewCertificate\x120\n" +
+	"\x06settle\x18\x14 \x01(\v2\x16.ration.catalog.SettleH\x00R\x06settle\x12=\n" +
+	"\vreport_loss\x18\x15 \x01(\v2\x1a.ration.catalog.ReportLossH\x00R\n" +
+	"reportLoss\x12R\n" +
+	"\x12acknowledge_losses\x18\x16 \x01(\v2!.ration.catalog.AcknowledgeLossesH\x00R\x11acknowledgeLosses\x12C\n" +
+	"\rupdate_schema\x18\x19 \x01(\v2\x1c.ration.catalog.UpdateSchemaH\x00R\fupdateSchema\x12-\n" +
+	"\x05erase\x18\x1a \x01(\v2\x15.ration.catalog.EraseH\x00R\x05erase\x120\n" +
+	"\x06retire\x18\x1b \x01(\v2\x16.ration.catalog.RetireH\x00R\x06retire\x12F\n" +
+	"\x0edelete_dataset\x18\x1c \x01(\v2\x1d.ration.catalog.DeleteDatasetH\x00R\rdeleteDataset\x12C\n" +
+	"\rset_retention\x18\x1d \x01(\v2\x1c.ration.catalog.SetRetentionH\x00R\fsetRetention\x12C\n" +
+	"\rrestart_shard\x18( \x01(\v2\x1c.ration.catalog.RestartShardH\x00R\frestartShardB\b\n" +
 	"\x06changeB\x13\n" +
 	"\x11_actor_revoked_at\"\x9d\x01\n" +
 	"\x05Found\x12\x16\n" +
@@ -1534,24 +2240,72 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\tConfigure\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\fR\bsettings\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xb0\x01\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xb1\x02\n" +
 	"\n" +
 	"CommitLoad\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x17\n" +
 	"\aload_id\x18\x02 \x01(\x04R\x06loadId\x12\x1b\n" +
 	"\tfirst_day\x18\x03 \x01(\x11R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x04 \x01(\x11R\alastDay\x12&\n" +
-	"\fbase_version\x18\x05 \x01(\x04H\x00R\vbaseVersion\x88\x01\x01B\x0f\n" +
-	"\r_base_version\"\x8b\x01\n" +
+	"\fbase_version\x18\x05 \x01(\x04H\x00R\vbaseVersion\x88\x01\x01\x12$\n" +
+	"\valone_since\x18\x06 \x01(\x04H\x01R\n" +
+	"aloneSince\x88\x01\x01\x12\x17\n" +
+	"\aid_form\x18\a \x01(\fR\x06idForm\x12\x14\n" +
+	"\x05begun\x18\b \x01(\x04R\x05begun\x12\x1a\n" +
+	"\brewrites\x18\t \x01(\bR\brewritesB\x0f\n" +
+	"\r_base_versionB\x0e\n" +
+	"\f_alone_since\"l\n" +
+	"\fUpdateSchema\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1f\n" +
+	"\vschema_json\x18\x02 \x01(\fR\n" +
+	"schemaJson\x12!\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"V\n" +
+	"\x05Erase\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
+	"\bpatients\x18\x02 \x03(\x06R\bpatients\x12\x17\n" +
+	"\aid_form\x18\x03 \x01(\fR\x06idForm\"=\n" +
+	"\x06Retire\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x19\n" +
+	"\blast_day\x18\x02 \x01(\x11R\alastDay\"H\n" +
+	"\rDeleteDataset\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1d\n" +
+	"\n" +
+	"dataset_id\x18\x02 \x01(\rR\tdatasetId\"5\n" +
+	"\fSetRetention\x12%\n" +
+	"\x0eanswer_seconds\x18\x01 \x01(\rR\ranswerSeconds\"\x8b\x01\n" +
 	"\vUnlockEarly\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tfirst_day\x18\x02 \x01(\x11R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x03 \x01(\x11R\alastDay\x12*\n" +
-	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\"\x8f\x01\n" +
+	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\"\xd0\x01\n" +
 	"\aArrange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12*\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x14.ration.catalog.NodeR\x05nodes\x125\n" +
-	"\tplacement\x18\x03 \x03(\v2\x17.ration.catalog.MembersR\tplacement\"K\n" +
+	"\tplacement\x18\x03 \x03(\v2\x17.ration.catalog.MembersR\tplacement\x12#\n" +
+	"\rloses_answers\x18\x04 \x01(\bR\flosesAnswers\x12\x1a\n" +
+	"\breplicas\x18\x05 \x01(\rR\breplicas\"\xc0\x01\n" +
+	"\fRestartShard\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x12=\n" +
+	"\x05disks\x18\x03 \x03(\v2'.ration.catalog.RestartShard.DisksEntryR\x05disks\x1a8\n" +
+	"\n" +
+	"DisksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x9e\x01\n" +
+	"\x06Settle\x12!\n" +
+	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x127\n" +
+	"\x05disks\x18\x02 \x03(\v2!.ration.catalog.Settle.DisksEntryR\x05disks\x1a8\n" +
+	"\n" +
+	"DisksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\" \n" +
+	"\n" +
+	"ReportLoss\x12\x12\n" +
+	"\x04loss\x18\x01 \x01(\tR\x04loss\"L\n" +
+	"\x11AcknowledgeLosses\x12\x16\n" +
+	"\x06losses\x18\x01 \x03(\tR\x06losses\x12\x1f\n" +
+	"\vunix_millis\x18\x02 \x01(\x03R\n" +
+	"unixMillis\"K\n" +
 	"\fRaiseRelease\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\rR\arelease\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"3\n" +
@@ -1600,28 +2354,39 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
-	(*Entry)(nil),            // 0: ration.catalog.Entry
-	(*Found)(nil),            // 1: ration.catalog.Found
-	(*Token)(nil),            // 2: ration.catalog.Token
-	(*AddUser)(nil),          // 3: ration.catalog.AddUser
-	(*AddToken)(nil),         // 4: ration.catalog.AddToken
-	(*RevokeTokens)(nil),     // 5: ration.catalog.RevokeTokens
-	(*CreateDataset)(nil),    // 6: ration.catalog.CreateDataset
-	(*Configure)(nil),        // 7: ration.catalog.Configure
-	(*CommitLoad)(nil),       // 8: ration.catalog.CommitLoad
-	(*UnlockEarly)(nil),      // 9: ration.catalog.UnlockEarly
-	(*Arrange)(nil),          // 10: ration.catalog.Arrange
-	(*RaiseRelease)(nil),     // 11: ration.catalog.RaiseRelease
-	(*Barrier)(nil),          // 12: ration.catalog.Barrier
-	(*RotateKey)(nil),        // 13: ration.catalog.RotateKey
-	(*RenewCertificate)(nil), // 14: ration.catalog.RenewCertificate
-	(*Node)(nil),             // 15: ration.catalog.Node
-	(*Members)(nil),          // 16: ration.catalog.Members
-	(*Batch)(nil),            // 17: ration.catalog.Batch
-	(*Outcome)(nil),          // 18: ration.catalog.Outcome
-	(*Exchange)(nil),         // 19: ration.catalog.Exchange
+	(*Entry)(nil),             // 0: ration.catalog.Entry
+	(*Found)(nil),             // 1: ration.catalog.Found
+	(*Token)(nil),             // 2: ration.catalog.Token
+	(*AddUser)(nil),           // 3: ration.catalog.AddUser
+	(*AddToken)(nil),          // 4: ration.catalog.AddToken
+	(*RevokeTokens)(nil),      // 5: ration.catalog.RevokeTokens
+	(*CreateDataset)(nil),     // 6: ration.catalog.CreateDataset
+	(*Configure)(nil),         // 7: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 8: ration.catalog.CommitLoad
+	(*UpdateSchema)(nil),      // 9: ration.catalog.UpdateSchema
+	(*Erase)(nil),             // 10: ration.catalog.Erase
+	(*Retire)(nil),            // 11: ration.catalog.Retire
+	(*DeleteDataset)(nil),     // 12: ration.catalog.DeleteDataset
+	(*SetRetention)(nil),      // 13: ration.catalog.SetRetention
+	(*UnlockEarly)(nil),       // 14: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 15: ration.catalog.Arrange
+	(*RestartShard)(nil),      // 16: ration.catalog.RestartShard
+	(*Settle)(nil),            // 17: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 18: ration.catalog.ReportLoss
+	(*AcknowledgeLosses)(nil), // 19: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 20: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 21: ration.catalog.Barrier
+	(*RotateKey)(nil),         // 22: ration.catalog.RotateKey
+	(*RenewCertificate)(nil),  // 23: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 24: ration.catalog.Node
+	(*Members)(nil),           // 25: ration.catalog.Members
+	(*Batch)(nil),             // 26: ration.catalog.Batch
+	(*Outcome)(nil),           // 27: ration.catalog.Outcome
+	(*Exchange)(nil),          // 28: ration.catalog.Exchange
+	nil,                       // 29: ration.catalog.RestartShard.DisksEntry
+	nil,                       // 30: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	1,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -1631,24 +2396,35 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	6,  // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
 	7,  // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
 	8,  // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	9,  // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	10, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	11, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	12, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	13, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	14, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	10, // 13: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	3,  // 14: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	2,  // 15: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	2,  // 16: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	15, // 17: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	16, // 18: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	0,  // 19: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	15, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	20, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	21, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	22, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	23, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	17, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	18, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	19, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	9,  // 16: ration.catalog.Entry.update_schema:type_name -> ration.catalog.UpdateSchema
+	10, // 17: ration.catalog.Entry.erase:type_name -> ration.catalog.Erase
+	11, // 18: ration.catalog.Entry.retire:type_name -> ration.catalog.Retire
+	12, // 19: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
+	13, // 20: ration.catalog.Entry.set_retention:type_name -> ration.catalog.SetRetention
+	16, // 21: ration.catalog.Entry.restart_shard:type_name -> ration.catalog.RestartShard
+	15, // 22: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	3,  // 23: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	2,  // 24: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	2,  // 25: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	24, // 26: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	25, // 27: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	29, // 28: ration.catalog.RestartShard.disks:type_name -> ration.catalog.RestartShard.DisksEntry
+	30, // 29: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	0,  // 30: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -1670,16 +2446,25 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_Barrier)(nil),
 		(*Entry_RotateKey)(nil),
 		(*Entry_RenewCertificate)(nil),
+		(*Entry_Settle)(nil),
+		(*Entry_ReportLoss)(nil),
+		(*Entry_AcknowledgeLosses)(nil),
+		(*Entry_UpdateSchema)(nil),
+		(*Entry_Erase)(nil),
+		(*Entry_Retire)(nil),
+		(*Entry_DeleteDataset)(nil),
+		(*Entry_SetRetention)(nil),
+		(*Entry_RestartShard)(nil),
 	}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

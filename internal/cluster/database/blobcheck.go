@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// Only releases before 0.3.0 wrote blob files.
 // Pebble 2.1 panics, in a compaction too, when a blob file is missing or has a
 // damaged footer. A node would crash again and again instead of rejoining, so
 // both are looked for before Pebble can find them.

@@ -26,6 +26,8 @@ type (
 	NodeID         = core.NodeID
 	GroupID        = core.GroupID
 	Placement      = core.Placement
+	Restart        = core.Restart
+	Restarts       = core.Restarts
 	Machine        = core.Machine
 	MachineFactory = core.MachineFactory
 	Status         = core.Status
@@ -60,6 +62,8 @@ type Config struct {
 	Founding   Placement
 	// MayFound is false if the rest of the node knows that the cluster was founded.
 	MayFound func() bool
+	// Restarts, if set, says which groups have been replaced, and by which.
+	Restarts func() Restarts
 	// Salvage is given a state, with all of its committed entries applied, of which the
 	// group has lost some to a rollback. It must only read the store. It is called every
 	// second, also after restarts, until it returns nil, and the state is then deleted.
@@ -122,6 +126,7 @@ func (h *Host) Start() error {
 	network.Handle(transport.Raft, h.receive)
 	network.Serve(transport.Snapshot, h.receiveChunk)
 	network.OnChange(h.nodeChanged)
+	network.OnQuiet(h.nodeQuiet)
 	err = h.begin(nil)
 	if err != nil && !mayPass(err) {
 		return errors.Join(err, h.markFile.Close(), lock.Close())
@@ -181,6 +186,16 @@ func (h *Host) Scrubbed() bool {
 func (h *Host) Slow() bool {
 	s := h.session.Load()
 	return s != nil && s.node.Slow()
+}
+
+// Disk names the history of this node's data, and changes if that is set aside. It is 0
+// while the replicas are stopped.
+func (h *Host) Disk() uint64 {
+	s := h.session.Load()
+	if s == nil {
+		return 0
+	}
+	return s.log.Mark().Disk
 }
 
 // Lineage names the founding that this node's data comes from. It is 0 until the node
@@ -342,6 +357,16 @@ func (h *Host) nodeChanged(node NodeID, up bool) {
 		s.node.NodeUp(node)
 	default:
 		s.node.NodeDown(node)
+	}
+}
+
+func (h *Host) nodeQuiet(node NodeID) {
+	h.router.NodeQuiet(node)
+	if slices.ContainsFunc(h.Status(), func(status Status) bool { return status.Leader == node }) {
+		h.config.Transport.WarnOf(node)
+	}
+	if s := h.session.Load(); s != nil {
+		s.node.NodeQuiet(node)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 const (
 	// Each checkpoint rewrites the machine's hot keys, which favours few, and takes
 	// a core while it commits, which a small machine cannot spare for long.
-	checkpointBytesPerCore = 2 << 20
+	checkpointBytesPerCore = 5 << 20
 	mostCheckpointBytes    = 16 << 20
 	keptSegments           = 8
 	// flushInterval bounds how long a quiet node goes without trimming its log.
@@ -97,7 +97,7 @@ func (s *session) open() error {
 	s.node, err = core.NewNode(core.Config{
 		Self: config.Transport.Self(), Log: s.log, Stores: s.db, Network: config.Transport, Runner: s, Router: s.host.router,
 		Machine: config.Machine, Random: random, Logger: config.Logger,
-		FirstNodes: config.FirstNodes, Founding: config.Founding, MayFound: config.MayFound, Placement: placement,
+		FirstNodes: config.FirstNodes, Founding: config.Founding, MayFound: config.MayFound, Placement: placement, Restarts: config.Restarts,
 		CheckpointBytes: int(min(checkpointBytesPerCore*int64(runtime.GOMAXPROCS(0)), mostCheckpointBytes, config.SegmentBytes)),
 	})
 	return err

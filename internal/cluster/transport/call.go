@@ -16,6 +16,11 @@ func (e RemoteError) Error() string { return string(e) }
 // ErrExcluded ends a call to or from a node that has been removed from the cluster.
 const ErrExcluded = RemoteError("the node has been removed from the cluster")
 
+type awaitedCall struct {
+	kind    Kind
+	replies chan frame // has room for the one reply, and is closed if none will come
+}
+
 // Serve sets what answers the calls of a kind. Each call has its own goroutine,
 // and its context ends when the caller gives up.
 func (t *Transport) Serve(kind Kind, server func(ctx context.Context, from NodeID, payload []byte) ([]byte, error)) {
@@ -43,7 +48,7 @@ func (t *Transport) Call(ctx context.Context, to NodeID, kind Kind, payload []by
 	request.call = p.lastCall.Add(1)
 	replies := make(chan frame, 1)
 	p.mutex.Lock()
-	p.awaited[request.call] = replies
+	p.awaited[request.call] = awaitedCall{kind, replies}
 	p.mutex.Unlock()
 
 	lane := p.laneFor(request)
@@ -56,6 +61,7 @@ func (t *Transport) Call(ctx context.Context, to NodeID, kind Kind, payload []by
 		if ok {
 			return reply.result()
 		}
+		lane.offer(frame{verb: verbCancel, call: request.call}) // the peer may be only slow
 	case <-t.ctx.Done():
 	case <-ctx.Done():
 		p.stopAwaiting(request.call)
@@ -88,14 +94,6 @@ func (t *Transport) answer(ctx context.Context, from NodeID, request frame) fram
 	return reply
 }
 
-// laneFor keeps to the urgent lane for a peer to which no other can be dialled.
-func (p *peer) laneFor(f frame) *lane {
-	if len(f.payload) > maxUrgentCallBytes && p.transport.address(p.node) != "" {
-		return p.lanes[bulk]
-	}
-	return p.lanes[urgent]
-}
-
 func (p *peer) serve(request frame) {
 	ctx, cancel := context.WithCancel(p.transport.ctx)
 	p.mutex.Lock()
@@ -121,7 +119,7 @@ func (p *peer) stopServing(call uint64) {
 func (p *peer) stopAwaiting(call uint64) chan frame {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	replies := p.awaited[call]
+	replies := p.awaited[call].replies
 	delete(p.awaited, call)
 	return replies
 }
@@ -130,11 +128,24 @@ func (p *peer) stopAwaiting(call uint64) chan frame {
 func (p *peer) failCalls() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, replies := range p.awaited {
-		close(replies)
+	for _, call := range p.awaited {
+		close(call.replies)
 	}
 	clear(p.awaited)
 	for _, cancel := range p.serving {
 		cancel()
+	}
+}
+
+// giveUpJobs ends the calls that a job is waiting for, and that another node can serve.
+// Any other call is dearer to repeat, and lasts as long as its connection.
+func (p *peer) giveUpJobs() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for number, call := range p.awaited {
+		if call.kind == Scan || call.kind == Job {
+			close(call.replies)
+			delete(p.awaited, number)
+		}
 	}
 }

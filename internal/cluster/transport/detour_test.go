@@ -2,6 +2,7 @@ package transport_test
 
 import (
 	"testing"
+	"time"
 
 	"ration/internal/cluster/transport"
 	"ration/internal/cluster/transport/transporttest"
@@ -24,5 +25,40 @@ func TestMessagesForLeadersGoRoundABrokenLink(t *testing.T) {
 	sender.Send(3, transport.Route, nil)
 	if from := receive(t, senders); from != 1 || sender.Up(3) {
 		t.Errorf("the message came from %d, and its receiver is up: %v", from, sender.Up(3))
+	}
+}
+
+func TestADetourKeepsToTheOneNodeThatReachesBothEnds(t *testing.T) {
+	const near, bridge, far = 1, 2, 8
+	network := transporttest.New(t, far)
+	addresses := map[transport.NodeID]string{}
+	for node := transport.NodeID(near); node < far; node++ {
+		addresses[node] = network.Address(node)
+	}
+	for node := range addresses {
+		if node != bridge {
+			network.Node(node).SetPeers(addresses)
+		}
+		network.Node(near).Send(node, transport.Raft, nil) // a detour takes only peers that are known
+	}
+	network.Node(far).SetPeers(map[transport.NodeID]string{bridge: network.Address(bridge)})
+	network.Node(far).Handle(transport.Route, func(from transport.NodeID, payload []byte) {
+		network.Node(far).Send(from, transport.JobReply, payload)
+	})
+	echoes := make(chan string, 1<<12)
+	network.Node(near).Handle(transport.JobReply, func(_ transport.NodeID, payload []byte) { echoes <- string(payload) })
+
+	for len(echoes) == 0 {
+		network.Node(near).Send(far, transport.Route, []byte("search"))
+		time.Sleep(10 * time.Millisecond)
+	}
+	const messages = 20
+	for range messages {
+		network.Node(near).Send(far, transport.Route, []byte("once"))
+	}
+	for arrived := 0; arrived < messages; {
+		if receive(t, echoes) == "once" {
+			arrived++
+		}
 	}
 }

@@ -3,8 +3,8 @@ package transport
 import (
 	"encoding/binary"
 	"errors"
-
-	"google.golang.org/grpc/mem"
+	"io"
+	"sync"
 )
 
 type verb uint8
@@ -19,10 +19,11 @@ const (
 	verbPong
 	verbSendOn // a message on a detour; its call number is its receiver
 	verbSentOn // the same, from the third node; its call number is its sender
+	verbWarn   // the node in its call number has gone quiet
 )
 
 // A frame is encoded as its verb, kind, call number (8 bytes), payload length
-// (4 bytes) and payload. One gRPC message is a batch of frames.
+// (4 bytes) and payload. After the byte that names its lane, a connection carries nothing else.
 type frame struct {
 	verb    verb
 	kind    Kind
@@ -30,46 +31,62 @@ type frame struct {
 	payload []byte
 }
 
-const frameHeaderBytes = 14
+const (
+	frameHeaderBytes = 14
+	// recordBytes is the most that TLS puts in a record, and so in one system call.
+	recordBytes = 16 << 10
+)
 
 func (f frame) size() int { return frameHeaderBytes + len(f.payload) }
 
-// batchCodec encodes a *[]frame. Protobuf would copy every payload twice more.
-type batchCodec struct{}
+// records are shared, since a node has hundreds of connections and writes to few at once.
+var records = sync.Pool{New: func() any { return new([recordBytes]byte) }}
 
-// Name is also the version of the wire format.
-func (batchCodec) Name() string { return "ration1" }
-
-func (batchCodec) Marshal(value any) (mem.BufferSlice, error) {
-	frames := *value.(*[]frame)
-	headers := make([]byte, 0, frameHeaderBytes*len(frames))
-	pieces := make(mem.BufferSlice, 0, 2*len(frames))
-	for _, f := range frames {
-		headers = append(headers, byte(f.verb), byte(f.kind))
-		headers = binary.LittleEndian.AppendUint64(headers, f.call)
-		headers = binary.LittleEndian.AppendUint32(headers, uint32(len(f.payload)))
-		pieces = append(pieces, mem.SliceBuffer(headers[len(headers)-frameHeaderBytes:]))
-		if len(f.payload) > 0 {
-			pieces = append(pieces, mem.SliceBuffer(f.payload))
+// writeFrames fills each record before it writes it.
+func writeFrames(w io.Writer, frames []frame) (err error) {
+	record := records.Get().(*[recordBytes]byte)
+	defer records.Put(record)
+	filled := 0
+	add := func(data []byte) {
+		for len(data) > 0 && err == nil {
+			copied := copy(record[filled:], data)
+			filled, data = filled+copied, data[copied:]
+			if filled == recordBytes {
+				_, err = w.Write(record[:])
+				filled = 0
+			}
 		}
 	}
-	return pieces, nil
+	for _, f := range frames {
+		header := [frameHeaderBytes]byte{byte(f.verb), byte(f.kind)}
+		binary.LittleEndian.PutUint64(header[2:], f.call)
+		binary.LittleEndian.PutUint32(header[10:], uint32(len(f.payload)))
+		add(header[:])
+		add(f.payload)
+	}
+	if filled > 0 && err == nil {
+		_, err = w.Write(record[:filled])
+	}
+	return err
 }
 
-var errShortBatch = errors.New("batch ends inside a frame")
+// A frameReader needs no buffer, since TLS has one.
+type frameReader struct {
+	from   io.Reader
+	header [frameHeaderBytes]byte
+}
 
-func (batchCodec) Unmarshal(pieces mem.BufferSlice, value any) error {
-	frames := value.(*[]frame)
-	for data := pieces.Materialize(); len(data) > 0; {
-		if len(data) < frameHeaderBytes {
-			return errShortBatch
-		}
-		end := frameHeaderBytes + int(binary.LittleEndian.Uint32(data[10:]))
-		if end > len(data) {
-			return errShortBatch
-		}
-		*frames = append(*frames, frame{verb(data[0]), Kind(data[1]), binary.LittleEndian.Uint64(data[2:]), data[frameHeaderBytes:end:end]})
-		data = data[end:]
+var errLongFrame = errors.New("a frame is longer than any that a node sends")
+
+func (r *frameReader) next() (frame, error) {
+	if _, err := io.ReadFull(r.from, r.header[:]); err != nil {
+		return frame{}, err
 	}
-	return nil
+	length := binary.LittleEndian.Uint32(r.header[10:])
+	if length > MaxPayloadBytes {
+		return frame{}, errLongFrame
+	}
+	f := frame{verb(r.header[0]), Kind(r.header[1]), binary.LittleEndian.Uint64(r.header[2:]), make([]byte, length)}
+	_, err := io.ReadFull(r.from, f.payload)
+	return f, err
 }

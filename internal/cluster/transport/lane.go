@@ -2,36 +2,39 @@ package transport
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
 
 // Each lane has its own TCP connection, so that a heartbeat never waits behind
-// a block in a socket's buffer.
+// jobs, nor a job behind a block, in a queue or a socket's buffer. The numbers are on the wire.
 const (
-	urgent = iota
+	consensus = iota
+	urgent
 	bulk
 	laneCount
 )
 
 const (
 	maxQueuedBytes = 32 << 20 // for one lane of one peer; an empty queue takes any frame
-	maxBatchBytes  = 1 << 20  // unless one frame is larger
 	redialPause    = 50 * time.Millisecond
 )
 
-// A lane queues frames for a peer and writes them to a stream. It uses a stream
+// A lane queues frames for a peer and writes them to a connection. It uses one
 // that the peer opened if there is one, which halves the connections.
 type lane struct {
 	peer  *peer
 	index int
 	wake  chan struct{} // frames were queued
 
+	patience time.Duration // with the next handshake; only the writer uses it
+
 	mutex       sync.Mutex
 	queue       []frame
 	queuedBytes int
 	drained     chan struct{} // if not nil, closed when the queue is next taken
-	links       []*link       // open streams, oldest first
+	links       []*link       // open connections, oldest first
 	writing     bool          // the writer has been started
 }
 
@@ -51,9 +54,7 @@ func (l *lane) offer(f frame) (retry <-chan struct{}) {
 	if !l.writing {
 		l.writing = l.peer.transport.spawn(l.write)
 	}
-	if f.verb != verbPing && f.verb != verbPong {
-		l.peer.owed.Store(true)
-	}
+	l.peer.noteQueued(f)
 	nudge(l.wake)
 	return nil
 }
@@ -95,20 +96,34 @@ func (l *lane) write() {
 		link, err := l.connect()
 		frames = l.take(frames[:0])
 		if err == nil {
-			err = link.send(frames)
+			l.peer.transport.counts.noteWrite(frames)
+			err = writeFrames(link, frames)
+		} else if l.divert(frames) {
+			err = nil
 		}
 		clear(frames)
 		if err != nil {
-			l.broke(err)
-			select {
-			case <-time.After(redialPause):
-			case <-ctx.Done():
+			if link != nil {
+				link.close()
 			}
+			l.broke(err)
+			l.peer.transport.sleep(redialPause)
 		}
 	}
 }
 
-// connect dials if there is no open stream. It prefers the newest, since a peer
+// divert gives frames to another lane, for a peer that cannot be dialled but has itself
+// dialled. It reports whether that lane took them all.
+func (l *lane) divert(frames []frame) bool {
+	for _, other := range []*lane{l.peer.lanes[urgent], l.peer.lanes[consensus]} {
+		if other != l && other.newest() != nil {
+			return !slices.ContainsFunc(frames, func(f frame) bool { return other.offer(f) != nil })
+		}
+	}
+	return false
+}
+
+// connect dials if there is no open connection. It prefers the newest, since a peer
 // that dials again has given up on the older ones, perhaps without our knowing.
 func (l *lane) connect() (*link, error) {
 	if link := l.newest(); link != nil {
@@ -132,13 +147,17 @@ func (l *lane) newest() *link {
 
 // broke records that frames may have been lost in either direction.
 func (l *lane) broke(cause error) {
-	if l.index == urgent && l.newest() == nil && l.peer.setDown(true) && l.peer.transport.ctx.Err() == nil {
-		l.peer.transport.config.Logger.Info("lost the connection to a node", "peer", l.peer.node, "error", cause)
+	p := l.peer
+	isCutOff := l.index != bulk && p.lanes[consensus].newest() == nil && p.lanes[urgent].newest() == nil
+	if isCutOff && p.setDown(true) && p.transport.ctx.Err() == nil {
+		p.transport.config.Logger.Info("lost the connection to a node", "peer", p.node, "error", cause)
 	}
-	l.peer.failCalls()
+	if l.index != consensus {
+		p.failCalls()
+	}
 }
 
-// hangUp ends the lane's streams.
+// hangUp ends the lane's connections.
 func (l *lane) hangUp() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -2,134 +2,125 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"io"
+	"net"
 	"slices"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	grpcpeer "google.golang.org/grpc/peer"
 
 	"ration/internal/cluster/pki"
 )
 
 const (
-	serviceName = "ration.Transport"
 	dialTimeout = 3 * time.Second
-	// A fixed window also turns off gRPC's bandwidth probes, which would add a
-	// ping and its answer to almost every lone message.
-	windowBytes     = 8 << 20
-	maxMessageBytes = MaxPayloadBytes + frameHeaderBytes
+	// A lane waits for a handshake twice as long as its last one took or was waited for, from
+	// dialTimeout up to greetTimeout. A node that hundreds dial at once finishes them all late,
+	// and would never catch up if they gave up and came again at the same pace.
+	greetTimeout = 8 * dialTimeout
+	// acceptPause follows an error such as a lack of file descriptors.
+	acceptPause = 100 * time.Millisecond
 )
 
-var laneNames = [laneCount]string{urgent: "Urgent", bulk: "Bulk"}
+// keepAlive only clears away connections to machines that are gone. At Go's default of
+// 15 seconds, its probes would be most of the traffic of 200 idle nodes.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Minute}
 
 var errNoAddress = errors.New("its address is not known")
 
-// stream is what gRPC's client and server streams share.
-type stream interface {
-	SendMsg(any) error
-	RecvMsg(any) error
-}
+// A link is an open connection, dialled by either side. Only its lane's writer
+// writes to it.
+type link struct{ *tls.Conn }
 
-// A link is an open stream, dialled by either side. Only its lane's writer
-// sends on it and only its reader receives, as gRPC requires.
-type link struct {
-	stream stream
-	close  context.CancelFunc
-}
+// close skips TLS's farewell, which would wait for a peer that doesn't read.
+func (k *link) close() { _ = k.NetConn().Close() }
 
-func (k *link) send(frames []frame) error {
-	for len(frames) > 0 {
-		count, size := 1, frames[0].size()
-		for ; count < len(frames) && size+frames[count].size() <= maxBatchBytes; count++ {
-			size += frames[count].size()
+func (t *Transport) acceptAll() {
+	for t.ctx.Err() == nil {
+		socket, err := t.config.Listener.Accept()
+		if err != nil {
+			t.sleep(acceptPause)
+			continue
 		}
-		batch := frames[:count]
-		if err := k.stream.SendMsg(&batch); err != nil {
-			k.close()
-			return err
+		accepted := &link{tls.Server(socket, t.tls)}
+		greet := func() {
+			if t.accept(accepted) != nil {
+				accepted.close()
+			}
 		}
-		frames = frames[count:]
+		if !t.spawn(greet) {
+			accepted.close()
+		}
 	}
-	return nil
 }
 
-func (t *Transport) newServer() *grpc.Server {
-	server := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(t.tls)),
-		grpc.ForceServerCodecV2(batchCodec{}),
-		grpc.MaxRecvMsgSize(maxMessageBytes),
-		grpc.StaticStreamWindowSize(windowBytes),
-		grpc.StaticConnWindowSize(windowBytes),
-		grpc.ConnectionTimeout(dialTimeout),
-	)
-	service := &grpc.ServiceDesc{ServiceName: serviceName}
-	for index, name := range laneNames {
-		service.Streams = append(service.Streams, grpc.StreamDesc{
-			StreamName: name, ClientStreams: true, ServerStreams: true,
-			Handler: func(_ any, stream grpc.ServerStream) error { return t.accept(index, stream) },
-		})
-	}
-	server.RegisterService(service, nil)
-	return server
-}
-
-// accept serves a stream until either side ends it.
-func (t *Transport) accept(laneIndex int, stream grpc.ServerStream) error {
-	remote, _ := grpcpeer.FromContext(stream.Context())
-	node, err := pki.NodeOf(remote.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0])
+// accept learns whose connection this is, and for which lane.
+func (t *Transport) accept(k *link) error {
+	var lane [1]byte
+	err := t.greet(k, greetTimeout, func() error {
+		_, err := io.ReadFull(k, lane[:])
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(stream.Context())
-	t.peer(NodeID(node)).lanes[laneIndex].attach(&link{stream, cancel})
-	<-ctx.Done()
+	node, err := pki.NodeOf(k.ConnectionState().PeerCertificates[0])
+	if err != nil || lane[0] >= laneCount {
+		return errors.Join(err, errOtherProtocol)
+	}
+	t.peer(NodeID(node)).lanes[lane[0]].attach(k)
 	return nil
 }
 
-// dial uses a new gRPC client for each attempt, which leaves the pace of
-// reconnection to the lane. gRPC's own back-off grows to two minutes.
 func (l *lane) dial() (*link, error) {
 	t := l.peer.transport
 	address := t.address(l.peer.node)
 	if address == "" {
 		return nil, errNoAddress
 	}
-	tlsConfig := t.tls.Clone()
-	tlsConfig.ServerName = pki.NodeName(uint32(l.peer.node))
-	client, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
-		grpc.WithContextDialer(t.config.Dial),
-		grpc.WithDisableRetry(),
-		grpc.WithStaticStreamWindowSize(windowBytes),
-		grpc.WithStaticConnWindowSize(windowBytes),
-	)
+	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
+	defer cancel()
+	socket, err := t.config.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(t.ctx)
-	context.AfterFunc(ctx, func() { client.Close() })
-	defer time.AfterFunc(dialTimeout, cancel).Stop()
-	stream, err := client.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true},
-		"/"+serviceName+"/"+laneNames[l.index],
-		grpc.ForceCodecV2(batchCodec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes))
+	config := t.tls.Clone()
+	config.ServerName = pki.NodeName(uint32(l.peer.node))
+	dialled := &link{tls.Client(socket, config)}
+	began, patience := time.Now(), max(l.patience, dialTimeout)
+	err = t.greet(dialled, patience, func() error {
+		_, err := dialled.Write([]byte{byte(l.index)})
+		return err
+	})
+	l.patience = min(2*time.Since(began), greetTimeout)
 	if err != nil {
-		cancel()
+		dialled.close()
 		return nil, err
 	}
-	dialled := &link{stream, cancel}
 	l.attach(dialled)
 	return dialled, nil
 }
 
+// greet runs a link's first read or write, which includes the handshake, within a time limit.
+func (t *Transport) greet(k *link, limit time.Duration, first func() error) error {
+	if socket, isTCP := k.NetConn().(*net.TCPConn); isTCP {
+		_ = socket.SetKeepAliveConfig(keepAlive) // without it, only traffic is higher
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, limit)
+	defer cancel()
+	defer context.AfterFunc(ctx, k.close)()
+	return first()
+}
+
 // attach adds a link to the lane and reads from it until it breaks.
 func (l *lane) attach(k *link) {
+	t := l.peer.transport
 	l.mutex.Lock()
 	l.links = append(l.links, k)
 	l.mutex.Unlock()
-	l.peer.hear()
-	reading := l.peer.transport.spawn(func() {
+	l.peer.hear(0)
+	reading := t.spawn(func() {
+		defer context.AfterFunc(t.ctx, k.close)()
 		err := l.read(k)
 		k.close()
 		l.mutex.Lock()
@@ -143,16 +134,26 @@ func (l *lane) attach(k *link) {
 }
 
 func (l *lane) read(k *link) error {
-	var frames []frame
+	frames := frameReader{from: listener{k, l.peer}}
 	for {
-		if err := k.stream.RecvMsg(&frames); err != nil {
+		f, err := frames.next()
+		if err != nil {
 			return err
 		}
-		l.peer.hear()
-		for _, f := range frames {
-			l.peer.receive(f)
-		}
-		clear(frames)
-		frames = frames[:0]
+		l.receive(f)
 	}
+}
+
+// A listener takes any bytes as a sign of life, since one frame can take a slow link seconds.
+type listener struct {
+	io.Reader
+	peer *peer
+}
+
+func (l listener) Read(buffer []byte) (int, error) {
+	count, err := l.Reader.Read(buffer)
+	if count > 0 {
+		l.peer.hear(count)
+	}
+	return count, err
 }

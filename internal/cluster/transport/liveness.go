@@ -7,26 +7,41 @@ import (
 	"time"
 )
 
+// A peer that was sent something owes a sign of life, which any of its bytes give. Only one
+// that owes is pinged, so nodes that have nothing to say exchange nothing. The connection's
+// reader answers a ping, whatever work the node has queued.
+//
 // Silence is counted in the monitor's beats and not on the clock, so a node
 // that was itself paused or starved does not blame its peers.
 const (
-	beat        = 125 * time.Millisecond
-	pingBeats   = 3  // of silence after we sent something
-	downBeats   = 8  // of silence before the peer counts as down
-	hangUpBeats = 32 // of silence before dialling anew, as TCP's retries grow minutes apart
+	beat = 50 * time.Millisecond
+	// firstPingBeats is more than the 200 ms between an idle leader's heartbeats.
+	firstPingBeats = 5
+	pingBeats      = 8  // between later pings
+	quietBeats     = 10 // of silence before whatever is cheap to do again is done elsewhere
+	warnedBeats    = 2  // the same for jobs' calls, after a warning
+	downBeats      = 20 // of silence before the peer counts as down
+	hangUpBeats    = 80 // of silence before dialling anew, as TCP's retries grow minutes apart
+	// streamBytes from a peer that hears nothing meanwhile earn it a sign of life, since its
+	// ping would have to wait behind the rest of them.
+	streamBytes = 4 * recordBytes
 )
 
 type liveness struct {
-	owed  atomic.Bool // something was queued after the last thing arrived
-	heard atomic.Bool // something arrived since the last beat
-	down  atomic.Bool
+	owed       atomic.Bool  // something was queued after the last thing arrived
+	heard      atomic.Bool  // something arrived since the last beat
+	recent     atomic.Bool  // something arrived in the last downBeats
+	unanswered atomic.Int64 // bytes that have arrived since something was queued
+	down       atomic.Bool
+	warnedOf   atomic.Bool // another node has found it quiet since something arrived
 
 	// Only the monitor uses these.
+	idleBeats    int // since something arrived
 	silentBeats  int // 0 unless the peer owes us a sign of life
 	reportedDown bool
 }
 
-// Up is false from when a node's connection is reset or refused, or it has not
+// Up is false from when a node's connections are reset or refused, or it has not
 // answered for a second, until it is heard again. It is true for a node that
 // was never tried.
 func (t *Transport) Up(node NodeID) bool {
@@ -50,14 +65,54 @@ func (t *Transport) OnChange(watcher func(node NodeID, up bool)) {
 	t.watchers = append(t.watchers, watcher)
 }
 
-func (p *peer) hear() {
+// OnQuiet sets the function to call when a node that is up has not answered for half a
+// second. It must not block.
+func (t *Transport) OnQuiet(watcher func(node NodeID)) { t.onQuiet.Store(&watcher) }
+
+// WarnOf tells the connected nodes that one has gone quiet. Each pings it at once, so that a job
+// which has already waited for its successor does not then wait as long again for a scan.
+func (t *Transport) WarnOf(quiet NodeID) {
+	for _, node := range t.Acquaintances() {
+		lane := t.peer(node).lanes[urgent]
+		if node != quiet && lane.newest() != nil {
+			lane.offer(frame{verb: verbWarn, call: uint64(quiet)})
+		}
+	}
+}
+
+func (t *Transport) heedWarning(quiet NodeID) {
+	if quiet == t.self || t.excludes(quiet) {
+		return
+	}
+	p := t.peer(quiet)
+	if !p.warnedOf.Swap(true) {
+		p.owed.Store(true)
+		p.quickestLane().offer(frame{verb: verbPing})
+	}
+}
+
+func (p *peer) hear(bytes int) {
 	p.owed.Store(false)
 	p.heard.Store(true)
+	p.recent.Store(true)
+	p.warnedOf.Store(false)
+	p.unanswered.Add(int64(bytes))
 	p.setDown(false)
 }
 
+// noteQueued sees each frame that is sent to the peer.
+func (p *peer) noteQueued(f frame) {
+	p.unanswered.Store(0)
+	// An exchange ends with a reply, and a ping after each would double its messages. Without
+	// a recent word the request may have come by a detour, and the link must be tried.
+	isReply := f.verb == verbReply || f.verb == verbFailure || f.kind == JobReply && p.recent.Load()
+	if !isReply && f.verb != verbPing && f.verb != verbPong && f.verb != verbWarn {
+		p.owed.Store(true)
+	}
+}
+
 func (p *peer) setDown(down bool) (changed bool) {
-	changed = p.down.CompareAndSwap(!down, down)
+	changed = p.down.Load() != down && p.down.CompareAndSwap(!down, down)
 	if changed {
 		nudge(p.transport.changed)
 	}
@@ -78,14 +133,17 @@ func (t *Transport) monitor() {
 			return
 		}
 		t.mutex.RLock()
-		peers = slices.AppendSeq(peers[:0], maps.Values(t.peers))
+		if len(peers) < len(t.peers) {
+			peers = slices.Collect(maps.Values(t.peers))
+		}
 		watchers := t.watchers
 		t.mutex.RUnlock()
 		for _, p := range peers {
 			if beaten {
 				p.beat()
 			}
-			if down := p.down.Load(); down != p.reportedDown {
+			down := p.down.Load()
+			if down != p.reportedDown {
 				p.reportedDown = down
 				for _, watcher := range watchers {
 					watcher(p.node, !down)
@@ -95,27 +153,52 @@ func (t *Transport) monitor() {
 	}
 }
 
-// beat pings a peer only if it is down, or in use and silent.
 func (p *peer) beat() {
 	if p.heard.Swap(false) {
-		p.silentBeats = 0
+		p.idleBeats, p.silentBeats = 0, 0
+		if p.unanswered.Load() > streamBytes {
+			p.quickestLane().offer(frame{verb: verbPong})
+		}
 		return
 	}
-	if !p.owed.Load() && !p.down.Load() && !p.awaiting() {
-		return
+	p.idleBeats++
+	if p.idleBeats == downBeats {
+		p.recent.Store(false)
 	}
-	p.silentBeats++
+	if p.owed.Load() || p.down.Load() || p.awaiting() {
+		p.silentBeats++
+		p.followSilence()
+	}
+}
+
+func (p *peer) followSilence() {
+	t := p.transport
+	if p.silentBeats >= quietBeats || p.warnedOf.Load() && p.silentBeats >= warnedBeats {
+		p.giveUpJobs()
+	}
+	onQuiet := t.onQuiet.Load()
+	if p.silentBeats == quietBeats && onQuiet != nil && !p.down.Load() {
+		(*onQuiet)(p.node)
+	}
 	if p.silentBeats == downBeats && p.setDown(true) {
-		p.transport.config.Logger.Info("a node has stopped answering", "peer", p.node)
+		t.config.Logger.Info("a node has stopped answering", "peer", p.node)
 	}
 	if p.silentBeats%hangUpBeats == 0 {
 		for _, lane := range p.lanes {
 			lane.hangUp()
 		}
 	}
-	if p.silentBeats%pingBeats == 0 {
-		p.lanes[urgent].offer(frame{verb: verbPing})
+	if p.silentBeats%pingBeats == firstPingBeats {
+		p.quickestLane().offer(frame{verb: verbPing})
 	}
+}
+
+// quickestLane opens no connection for Raft between nodes that share no group.
+func (p *peer) quickestLane() *lane {
+	if p.lanes[consensus].newest() != nil {
+		return p.lanes[consensus]
+	}
+	return p.lanes[urgent]
 }
 
 func (p *peer) awaiting() bool {

@@ -1,7 +1,10 @@
 package transport_test
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"ration/internal/cluster/transport"
 	"ration/internal/cluster/transport/transporttest"
@@ -41,5 +44,44 @@ func TestSilentNodeIsDownUntilItAnswers(t *testing.T) {
 	network.Silence(2, false)
 	if !receive(t, changes) {
 		t.Fatal("a node that answers again is down")
+	}
+}
+
+func TestANodeThatIsAlwaysSlowToShakeHandsIsReached(t *testing.T) {
+	t.Parallel()
+	network := transporttest.New(t, 2)
+	network.DelayGreetings(3500 * time.Millisecond)
+	changes := make(chan bool, 100)
+	network.Node(1).OnChange(func(_ transport.NodeID, up bool) { changes <- up })
+	network.Node(1).Send(2, transport.Route, nil)
+	if receive(t, changes) || !receive(t, changes) {
+		t.Fatal("it was not down, and then up")
+	}
+}
+
+func TestAScanIsGivenUpWhenItsNodeGoesQuietAndNotWhileItWorks(t *testing.T) {
+	network := transporttest.New(t, 2)
+	quiet := make(chan transport.NodeID, 100)
+	network.Node(1).OnQuiet(func(node transport.NodeID) { quiet <- node })
+	network.Node(2).Serve(transport.Scan, func(context.Context, transport.NodeID, []byte) ([]byte, error) {
+		time.Sleep(1500 * time.Millisecond) // past every limit on silence
+		return nil, nil
+	})
+	if _, err := network.Node(1).Call(t.Context(), 2, transport.Scan, nil); err != nil && len(quiet) == 0 {
+		t.Fatal("a slow scan gave", err)
+	}
+	network.Silence(2, true)
+	if _, err := network.Node(1).Call(t.Context(), 2, transport.Scan, nil); !errors.Is(err, transport.ErrUnreachable) || receive(t, quiet) != 2 {
+		t.Error("a scan on a silent node gave", err)
+	}
+}
+
+func TestAWarningMakesANodeNoticeASilentOneThatItWasNotUsing(t *testing.T) {
+	network := transporttest.New(t, 3)
+	changes := watch(t, network)
+	network.Silence(3, true)
+	network.Node(2).WarnOf(3)
+	if receive(t, changes) || network.Node(1).Up(3) {
+		t.Error("the silent node is up")
 	}
 }

@@ -13,15 +13,16 @@ type peer struct {
 	node      NodeID
 	lanes     [laneCount]*lane
 	liveness
+	way atomic.Pointer[way] // nil until it is heard by a detour
 
 	lastCall atomic.Uint64
 	mutex    sync.Mutex
-	awaited  map[uint64]chan frame         // our calls; each channel has room for its one reply
+	awaited  map[uint64]awaitedCall        // our calls
 	serving  map[uint64]context.CancelFunc // the peer's calls
 }
 
 func newPeer(t *Transport, node NodeID) *peer {
-	p := &peer{transport: t, node: node, awaited: map[uint64]chan frame{}, serving: map[uint64]context.CancelFunc{}}
+	p := &peer{transport: t, node: node, awaited: map[uint64]awaitedCall{}, serving: map[uint64]context.CancelFunc{}}
 	// A reply to a call from before a restart must not match a new call.
 	p.lastCall.Store(rand.Uint64())
 	for index := range p.lanes {
@@ -30,7 +31,18 @@ func newPeer(t *Transport, node NodeID) *peer {
 	return p
 }
 
-func (p *peer) receive(f frame) {
+func (p *peer) laneFor(f frame) *lane {
+	switch {
+	case f.verb == verbMessage && f.kind == Raft:
+		return p.lanes[consensus]
+	case f.verb != verbMessage && len(f.payload) > maxUrgentCallBytes:
+		return p.lanes[bulk]
+	}
+	return p.lanes[urgent]
+}
+
+func (l *lane) receive(f frame) {
+	p := l.peer
 	switch f.verb {
 	case verbMessage:
 		p.transport.deliver(p.node, f.kind, f.payload)
@@ -44,7 +56,9 @@ func (p *peer) receive(f frame) {
 		}
 	case verbCancel:
 		p.stopServing(f.call)
+	case verbWarn:
+		p.transport.heedWarning(NodeID(f.call))
 	case verbPing:
-		p.lanes[urgent].offer(frame{verb: verbPong})
+		l.offer(frame{verb: verbPong})
 	}
 }

@@ -10,9 +10,12 @@ import (
 )
 
 // protocol is agreed in the TLS handshake, before any message. Releases that share it
-// can run together, by the catalog's release gate. Release 0.1.0 offers only gRPC's own
-// "h2", and neither end of a connection with it gets past the handshake.
-const protocol = "ration/2"
+// can run together, by the catalog's release gate.
+const protocol = "ration/3"
+
+// earlierProtocols is what releases 0.1.0 and 0.2.0 both offer. With it the handshake gets
+// as far as the certificates, so that each end can log whom it refuses.
+const earlierProtocols = "h2"
 
 // refusalLogInterval keeps a peer that dials again and again from filling the log.
 const refusalLogInterval = time.Minute

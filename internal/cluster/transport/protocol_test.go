@@ -10,8 +10,8 @@ import (
 	"ration/internal/cluster/transport"
 )
 
-// Release 0.1.0 has the same certificates, and offers only "h2".
-func TestTheHandshakeWithRelease010FailsBothWays(t *testing.T) {
+// Earlier releases have the same certificates.
+func TestTheHandshakeWithAnEarlierReleaseFailsBothWays(t *testing.T) {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -26,7 +26,7 @@ func TestTheHandshakeWithRelease010FailsBothWays(t *testing.T) {
 	check(err)
 	_, old, err := oldCredentials.TLS()
 	check(err)
-	old.NextProtos, old.ServerName = []string{"h2"}, pki.NodeName(1)
+	old.NextProtos, old.ServerName = []string{"ration/2", "h2"}, pki.NodeName(1)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(err)
 	node, err := transport.New(transport.Config{Credentials: newCredentials, Listener: listener})

@@ -1,10 +1,9 @@
-// Package transport carries messages and calls between nodes, over gRPC streams
-// with mutual TLS.
+// Package transport carries messages and calls between nodes, as frames over TCP with
+// mutual TLS.
 //
-// A lone gRPC call costs tens of times what a message in a stream does, so each
-// pair of nodes shares one stream for everything urgent and one for bulk data.
-// Whatever is queued while a batch is being written forms the next batch: a busy
-// stream batches by itself, and an idle one adds no delay.
+// On a small machine the cost is in packets and system calls, and hardly in bytes. So a
+// pair of nodes shares a few connections, and whatever is queued while one is being written
+// goes in the next write: a busy connection batches by itself, and an idle one adds no delay.
 package transport
 
 import (
@@ -17,8 +16,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc"
 
 	"ration/internal/cluster/pki"
 )
@@ -40,6 +37,7 @@ const (
 	Block
 	Status
 	Answer
+	Job // a client's, which a busy node passes on
 )
 
 // MaxPayloadBytes bounds a call's request and its reply.
@@ -68,12 +66,13 @@ type Transport struct {
 	config   Config
 	self     NodeID
 	tls      *tls.Config
-	server   *grpc.Server
 	ctx      context.Context // ends at Close
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
 	refusals refusals
+	counts   counts
 	handlers [256]atomic.Pointer[func(NodeID, []byte)]
+	onQuiet  atomic.Pointer[func(NodeID)]
 	excluded atomic.Pointer[[]NodeID]
 	servers  [256]atomic.Pointer[func(context.Context, NodeID, []byte) ([]byte, error)]
 
@@ -107,14 +106,9 @@ func New(config Config) (*Transport, error) {
 		changed: make(chan struct{}, 1),
 	}
 	t.refusals.loggedAt = map[uint32]time.Time{}
-	t.tls.NextProtos, t.tls.VerifyConnection = []string{protocol}, t.verifyProtocol
+	t.tls.NextProtos, t.tls.VerifyConnection = []string{protocol, earlierProtocols}, t.verifyProtocol
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.server = t.newServer()
-	t.tasks.Go(func() {
-		if err := t.server.Serve(config.Listener); err != nil && t.ctx.Err() == nil {
-			config.Logger.Error("no longer accepting connections from other nodes", "error", err)
-		}
-	})
+	t.tasks.Go(t.acceptAll)
 	t.tasks.Go(t.monitor)
 	return t, nil
 }
@@ -146,7 +140,7 @@ func (t *Transport) Handle(kind Kind, handler func(from NodeID, payload []byte))
 	t.handlers[kind].Store(&handler)
 }
 
-// Send never blocks. Messages to one node arrive in order while its connection
+// Send never blocks. Messages of one kind to one node arrive in order while its connection
 // lasts, and are dropped if it is unreachable or too much is queued for it. One
 // that takes a detour may arrive twice.
 func (t *Transport) Send(to NodeID, kind Kind, payload []byte) {
@@ -154,7 +148,8 @@ func (t *Transport) Send(to NodeID, kind Kind, payload []byte) {
 		t.deliver(to, kind, payload)
 	} else if len(payload) <= MaxPayloadBytes && !t.excludes(to) {
 		p := t.peer(to)
-		p.lanes[urgent].offer(frame{verb: verbMessage, kind: kind, payload: payload})
+		message := frame{verb: verbMessage, kind: kind, payload: payload}
+		p.laneFor(message).offer(message)
 		if p.down.Load() && kind.takesDetours() {
 			t.detour(to, kind, payload)
 		}
@@ -172,7 +167,7 @@ func (t *Transport) Close() {
 	t.mutex.Lock()
 	t.cancel()
 	t.mutex.Unlock()
-	t.server.Stop()
+	_ = t.config.Listener.Close() // it has nothing to flush
 	t.tasks.Wait()
 }
 
@@ -206,6 +201,13 @@ func (t *Transport) spawn(task func()) bool {
 	}
 	t.tasks.Go(task)
 	return true
+}
+
+func (t *Transport) sleep(duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-t.ctx.Done():
+	}
 }
 
 // nudge wakes whoever waits on a channel of capacity one, now or next time.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/text/encoding"
@@ -18,11 +19,17 @@ import (
 // everything down to the header, must fit in one.
 const chunkBytes = 1 << 20
 
+// A tar archive has tarMagic at byte tarMagicAt, after the padding of a name.
+const tarMagic, tarMagicAt = "ustar", 257
+
 var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
 func (p *part) openCSV(raw io.Reader) error {
 	named := cmp.Or(p.options.Encoding, encoding.Nop)
 	text := transform.NewReader(raw, unicode.BOMOverride(named.NewDecoder()))
+	if p.options.Quotes == BackslashQuotes {
+		text = transform.NewReader(text, unescaper{})
+	}
 	chunk := chunks.Get().(*[chunkBytes]byte)
 	size, ended, err := fill(text, chunk[:])
 	if err != nil {
@@ -31,12 +38,14 @@ func (p *part) openCSV(raw io.Reader) error {
 	if bytes.HasPrefix(chunk[:size], []byte(parquetMagic)) {
 		return errors.New("this is a Parquet file that was compressed again; unpack it")
 	}
-	header, err := findHeader(chunk[:size], p.options.Wanted, p.fromPath)
+	if size > tarMagicAt && bytes.HasPrefix(chunk[tarMagicAt:size], []byte(tarMagic)) && chunk[tarMagicAt-1] == 0 {
+		return errors.New("this is a tar archive; unpack it, and load the file or the folder")
+	}
+	header, err := p.findHeader(chunk[:size])
 	if err != nil {
 		return err
 	}
-	p.header, p.sample, p.positions = header.names, header.below, header.positions
-	p.delimiter = header.dialect.delimiter
+	p.header, p.positions = header.names, header.positions
 	size = copy(chunk[:], chunk[header.endBytes:size])
 	line := header.nextLine
 
@@ -91,36 +100,24 @@ func fill(text io.Reader, buffer []byte) (size int, ended bool, err error) {
 }
 
 func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error) error {
-	// Unnamed fields at the end of the header don't count.
-	width := len(p.header)
-	for p.header[width-1] == "" {
-		width--
-	}
+	unended := rows.more() && rows.text[len(rows.text)-1] != rows.newline
 	for rows.more() {
 		line := rows.line
 		fields, err := rows.next()
 		if err != nil {
 			return err
 		}
-		if lastLine := rows.line - 1; lastLine > line {
-			if err := p.checkLineBreaks(rows.dialect, fields, line, lastLine); err != nil {
-				return err
-			}
-		}
-		if p.isOtherHeader(fields) {
-			return fmt.Errorf("line %d is a second header, with other columns or another order than the first; "+
-				"put the files that were joined in a folder, and load that", line)
-		}
-		switch {
-		case !slices.ContainsFunc(fields, hasValue):
+		if !slices.ContainsFunc(fields, hasValue) {
 			continue
-		case len(fields) > len(p.header) && slices.ContainsFunc(fields[len(p.header):], hasValue):
-			batch.Long = append(batch.Long, line)
-			continue
-		case len(fields) < width:
-			batch.Short = append(batch.Short, line)
-			fields = append(fields, make([][]byte, width-len(fields))...)
 		}
+		if p.repeatsHeader(fields) {
+			batch.Headers = append(batch.Headers, line)
+			continue
+		}
+		if len(fields) != len(p.header) {
+			return p.errFieldCount(line, fields)
+		}
+		batch.Unended = unended && !rows.more()
 		for i, position := range p.positions {
 			if position != inPath {
 				batch.Columns[i][len(batch.Lines)] = trim(fields[position])
@@ -136,28 +133,34 @@ func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error)
 	return batch.flush(consume)
 }
 
-// isOtherHeader reports whether a row is the header of a file that was appended
-// to this one, and whose rows the first header would misread.
-func (p *part) isOtherHeader(fields [][]byte) bool {
-	// Looking for one name first keeps this cheap for ordinary rows.
-	at := slices.IndexFunc(p.positions, func(position int) bool { return position != inPath })
-	if at < 0 {
+// repeatsHeader reports whether a row is the header again, as where files were joined end to end.
+func (p *part) repeatsHeader(fields [][]byte) bool {
+	if len(fields) != len(p.header) {
 		return false
 	}
-	name := []byte(p.header[p.positions[at]])
-	isName := func(field []byte) bool {
-		// A byte-order mark may come before the name.
-		return len(field) >= len(name) && bytes.EqualFold(field[len(field)-len(name):], name)
+	for i, name := range slices.Backward(p.header) {
+		field := trim(fields[i])
+		if i == 0 {
+			// Behind a byte-order mark, a quoted name keeps its quotation marks.
+			field = bytes.Trim(field, "\ufeff\"")
+		}
+		if len(field) != len(name) || !strings.EqualFold(string(field), name) {
+			return false
+		}
 	}
-	if !slices.ContainsFunc(fields, isName) {
-		return false
+	return true
+}
+
+// errFieldCount refuses a row whose values can't be matched to their columns.
+func (p *part) errFieldCount(line int64, fields [][]byte) error {
+	advice := "quote every value that holds the delimiter"
+	switch {
+	case len(fields) < len(p.header):
+		advice = "look there for a missing field, an unquoted line break, a footer, or the end of a file that was cut short"
+	case len(fields) == len(p.header)+1:
+		advice += ". If every row has one more, such as R's row names or a closing delimiter, add a name for it to the header"
 	}
-	names := make([]string, len(fields))
-	for i, field := range fields {
-		names[i] = string(trim(field))
-	}
-	positions, err := locate(names, p.options.Wanted, p.fromPath)
-	return err == nil && (!slices.Equal(positions, p.positions) || len(names) > len(p.header))
+	return fmt.Errorf("line %d has %d fields and the header has %d; %s", line, len(fields), len(p.header), advice)
 }
 
 func hasValue(field []byte) bool {

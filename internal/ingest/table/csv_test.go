@@ -16,14 +16,13 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
-// readAll returns a file's rows as "line:value|value", in order, with a note
-// for each short or long one.
+// readAll returns a file's rows as "line:value|value", in order.
 func readAll(t *testing.T, content string, wanted ...string) ([]string, error) {
 	path := filepath.Join(t.TempDir(), "file")
 	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	file, err := Open(path, Options{Wanted: wanted, INT96: UTC})
+	file, err := Open(path, Options{Wanted: wanted, INT96: UTC, Multiline: true})
 	if err != nil {
 		return nil, err
 	}
@@ -40,12 +39,6 @@ func readAll(t *testing.T, content string, wanted ...string) ([]string, error) {
 					values = append(values, column[row])
 				}
 				byLine[line] += string(bytes.Join(values, []byte("|")))
-			}
-			for _, line := range batch.Short {
-				byLine[line] += " (short)"
-			}
-			for _, line := range batch.Long {
-				byLine[line] += "(long)"
 			}
 			return nil
 		}
@@ -76,10 +69,9 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"mark and CRLF":     {"\ufeff\"ID\";\"Visit Date\"\r\n\"1\";\"a\"\r\n2;b\r\n\x1a", "2:1|a 3:2|b"},
 		"CR alone":          {"id,visit_date\r1,a\r2,b\r", "2:1|a 3:2|b"},
 		"pipes and spaces":  {"x | visit_date | id\n5'11\", | a | 1\n | \"b\" | 2\n", "2:1|a 3:2|b"},
-		"titles and blanks": {"sep=;\n\"Visits\" by id, 2024\n;;\nid;visit_date;\n\n1;a;\n;;\n2;b\n", "6:1|a 8:2|b"},
+		"titles and blanks": {"sep=;\n\"Visits\" by id, 2024\n;;\nid;visit_date;\n\n1;a;\n;;\n2;b;\n", "6:1|a 8:2|b"},
 		"newline in field":  {"id,note,visit_date\n1,\"x\n\"\"y\"\"\",a\n2,,b\n", "2:1|a 4:2|b"},
-		"ragged":            {"id,visit_date\n1\n2,b,c\n3,d,,\n", "2:1| (short) 3:(long) 4:3|d"},
-		"a name as a value": {"id,visit_date\n1,id\nid,visit_date\n", "2:1|id 3:id|visit_date"},
+		"a name as a value": {"id,visit_date\n1,id\nid,visit_date\n", "2:1|id"},
 		"header alone":      {"id,visit_date", ""},
 	} {
 		if rows, err := readAll(t, c.content, "id", "visit_date"); err != nil || strings.Join(rows, " ") != c.want {
@@ -98,8 +90,9 @@ func TestFilesThatAreRefused(t *testing.T) {
 		"line 3 opens a quotation":            "id,visit_date\n1,a\n2,\"b\n3,c\n",
 		"line 2 has a quoted field with text": "id,visit_date\n1,\"a\n2,\"b\"\n",
 		"line 2 starts a row of more":         strings.Replace(many, "1,a", `1,"a`, 1),
-		"line 3 is a second header":           "id,visit_date\n1,a\nvisit_date,ID\nb,2\n",
-		"line 4 is a second header":           "id,visit_date\n1,a\n2,b\n\ufeffid,visit_date,note\n3,c,x\n",
+		"line 2 has 1 fields":                 "id,visit_date\n1\n",
+		"line 3 has 3 fields":                 "id,visit_date\n1,a\n2,b,\n",
+		"a tar archive":                       gzipped("id,visit_date" + strings.Repeat("\x00", tarMagicAt-13) + tarMagic),
 		"cut short":                           gzipped(many)[:3000],
 		"save it as CSV":                      "PK\x03\x04",
 		"Parquet file is damaged":             "PAR1 and then nothing",

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 )
@@ -38,6 +40,9 @@ func (f *File) listFolder() error {
 		if what, unsafe := unsafeFolders[base]; unsafe {
 			return fmt.Errorf("the folder has %s, so it is %s", name, what)
 		}
+		if err := checkTransaction(f.path, name); err != nil {
+			return err
+		}
 		hidden := base[0] == '.' || base[0] == '_' && !strings.Contains(base, "=")
 		switch {
 		case hidden && entry.IsDir():
@@ -60,6 +65,39 @@ func (f *File) listFolder() error {
 		return errors.New("the folder has no files")
 	}
 	return err
+}
+
+// checkTransaction reads the notes that Databricks leaves beside its parts. Its own reader
+// goes by them to skip the parts of a write that failed or was overwritten.
+func checkTransaction(root, name string) error {
+	folder, base := filepath.Split(filepath.Join(root, name))
+	exists := func(sibling string) bool {
+		_, err := os.Stat(filepath.Join(folder, sibling))
+		return err == nil
+	}
+	if number, started := strings.CutPrefix(base, "_started_"); started && !exists("_committed_"+number) {
+		return fmt.Errorf("the folder has %s, so it holds parts of an export that did not finish; export again, to an empty folder", name)
+	}
+	if !strings.HasPrefix(base, "_committed_") {
+		return nil
+	}
+	text, err := os.ReadFile(filepath.Join(folder, base))
+	if err != nil {
+		return err
+	}
+	var note struct{ Removed []string }
+	if json.Unmarshal(text, &note) == nil && slices.ContainsFunc(note.Removed, exists) {
+		return fmt.Errorf("%s says that some of the folder's parts were overwritten; export again, to an empty folder", name)
+	}
+	return nil
+}
+
+// Starts returns, after Scan, the number that each file's first line has in a Batch.
+func (f *File) Starts() (lines []int64) {
+	for _, m := range f.members {
+		lines = append(lines, m.linesBefore+1)
+	}
+	return lines
 }
 
 // pathColumns returns the columns that a name such as year=2026/site=a/part-0.parquet gives.
@@ -88,7 +126,6 @@ func (f *File) openMember(m member) (*part, error) {
 	if err != nil {
 		return nil, m.named(err)
 	}
-	f.Semicolons = f.Semicolons || opened.delimiter == ';'
 	return opened, nil
 }
 
@@ -146,7 +183,7 @@ func (m member) read(from *part, read piece, batch *Batch, consume func(*Batch) 
 	batch.Kinds = from.kinds
 	var refused error
 	err := read(batch, func(batch *Batch) error {
-		for _, lines := range [...][]int64{batch.Lines, batch.Short, batch.Long} {
+		for _, lines := range [...][]int64{batch.Lines, batch.Headers} {
 			for i := range lines {
 				lines[i] += m.linesBefore
 			}
@@ -174,12 +211,12 @@ func (m member) read(from *part, read piece, batch *Batch, consume func(*Batch) 
 func (f *File) Locate(line int64) (name string, lineInFile int64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, m := range slices.Backward(f.members[:f.started]) {
-		if line > m.linesBefore {
-			return m.name, line - m.linesBefore
-		}
+	after := sort.Search(f.started, func(i int) bool { return f.members[i].linesBefore >= line })
+	if after == 0 {
+		return "", line
 	}
-	return "", line
+	m := f.members[after-1]
+	return m.name, line - m.linesBefore
 }
 
 // Where is Locate in words, such as "line 3" or "line 3 of part-0.csv".

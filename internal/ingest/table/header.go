@@ -19,21 +19,22 @@ const headerRows = 100
 type header struct {
 	dialect   dialect
 	names     []string
-	positions []int      // of the wanted columns
-	below     [][]string // the rows that follow; only if no columns are wanted
+	positions []int // of the wanted columns
+	line      int64
 	endBytes  int
 	nextLine  int64
 }
 
 // findHeader tries each delimiter on the first rows of a file. The wanted names
 // decide which row and which delimiter are right, so nothing is guessed.
-func findHeader(head []byte, wanted []string, fromPath map[string]string) (header, error) {
-	rows := firstRows(head)
+func (p *part) findHeader(head []byte) (header, error) {
+	rows, wanted := firstRows(head, p.options.Quotes), p.options.Wanted
 	if len(rows) == 0 {
 		return header{}, errors.New("the file is empty; it needs at least a header")
 	}
 	if len(wanted) == 0 {
-		return likeliestHeader(rows), nil
+		p.top = topRows(rows)
+		return header{}, nil
 	}
 	best := slices.MaxFunc(rows, func(a, b header) int { return a.matches(wanted) - b.matches(wanted) })
 	if best.matches(wanted) == 0 {
@@ -42,17 +43,43 @@ func findHeader(head []byte, wanted []string, fromPath map[string]string) (heade
 			headerRows, strings.Join(wanted, ", "), encodingAdvice(string(head[:best.endBytes])))
 	}
 	var err error
-	best.positions, err = locate(best.names, wanted, fromPath)
-	return best, err
+	if best.positions, err = locate(best.names, wanted, p.fromPath); err != nil {
+		return header{}, err
+	}
+	if best.nextLine > best.line+1 && !p.options.Multiline {
+		return header{}, errLineBreak(best.line)
+	}
+	for _, row := range rows {
+		if row.dialect == best.dialect && row.line < best.line && p.isRecord(row.names, best) {
+			return header{}, fmt.Errorf("line %d is a row of data above the header, which is on line %d; "+
+				"move the header to the top", row.line, best.line)
+		}
+	}
+	best.dialect.multiline = p.options.Multiline
+	return best, nil
 }
 
-func firstRows(head []byte) (rows []header) {
+func (p *part) isRecord(fields []string, under header) bool {
+	if p.options.IsRecord == nil || len(fields) != len(under.names) {
+		return false
+	}
+	values := make([][]byte, len(under.positions))
+	for i, position := range under.positions {
+		if position != inPath {
+			values[i] = []byte(fields[position])
+		}
+	}
+	return p.options.IsRecord(values)
+}
+
+func firstRows(head []byte, quotes Quotes) (rows []header) {
 	newline := byte('\n')
 	if bytes.Count(head, []byte("\r")) > 2*bytes.Count(head, []byte("\n")) {
 		newline = '\r'
 	}
 	for _, delimiter := range []byte(",;\t|") {
-		s := scanner{dialect: dialect{delimiter, newline}, text: bytes.Clone(head), line: 1}
+		tried := dialect{delimiter: delimiter, newline: newline, unquoted: quotes == NoQuotes, multiline: true}
+		s := scanner{dialect: tried, text: bytes.Clone(head), line: 1}
 		for s.more() && s.line <= headerRows {
 			before := s
 			fields, err := s.next()
@@ -63,7 +90,7 @@ func firstRows(head []byte) (rows []header) {
 				s.line = before.line + 1
 				continue
 			}
-			row := header{dialect: s.dialect, endBytes: len(head) - len(s.text), nextLine: s.line}
+			row := header{dialect: s.dialect, line: before.line, endBytes: len(head) - len(s.text), nextLine: s.line}
 			for _, field := range fields {
 				row.names = append(row.names, string(trim(field)))
 			}
@@ -97,21 +124,15 @@ func (h header) matches(wanted []string) (count int) {
 	return count
 }
 
-// likeliestHeader returns the first row that is about as wide as any. In a file
-// without a header, that is a record.
-func likeliestHeader(rows []header) header {
+// topRows returns the rows as the delimiter that gives the widest one splits them.
+func topRows(rows []header) (top []Row) {
 	widest := slices.MaxFunc(rows, func(a, b header) int { return a.filled() - b.filled() })
-	at := slices.IndexFunc(rows, func(row header) bool {
-		return row.dialect == widest.dialect && 3*row.filled() > 2*widest.filled()
-	})
-	first := rows[at]
-	first.below = [][]string{}
-	for _, row := range rows[at+1:] {
-		if row.dialect == first.dialect {
-			first.below = append(first.below, row.names)
+	for _, row := range rows {
+		if row.dialect == widest.dialect {
+			top = append(top, Row{row.line, row.names})
 		}
 	}
-	return first
+	return top
 }
 
 // encodingAdvice returns the end of a message about a header that may be in another encoding.

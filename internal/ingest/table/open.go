@@ -21,8 +21,7 @@ type part struct {
 	fromPath map[string]string
 
 	header    []string
-	sample    [][]string
-	delimiter byte
+	top       []Row
 	positions []int  // of the wanted columns in header, or inPath
 	kinds     []Kind // of the wanted columns
 

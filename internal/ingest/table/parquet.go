@@ -38,6 +38,9 @@ func (p *part) openParquet() (err error) {
 			return err
 		}
 		p.kinds[i] = kindOf(columns[position])
+		if p.options.Wanted[i] == p.options.ID {
+			sources[i].spell = idSpeller(p.kinds[i], sources[i].spell)
+		}
 	}
 	p.split = func(send func(piece) bool) (int64, error) {
 		var rows int64
@@ -77,6 +80,10 @@ func newSource(file *parquet.File, column *parquet.Column, clock Clock) (source,
 		if clock, err = clockOf(file, column.Name()); err != nil {
 			return source{}, err
 		}
+	}
+	if isDuration(file, column.Name()) {
+		return source{}, fmt.Errorf("column %s holds durations, whose unit a schema can't give; "+
+			"export it as a number of minutes, hours or days", column.Name())
 	}
 	spell := spellerFor(column, clock)
 	if spell == nil {

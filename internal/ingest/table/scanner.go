@@ -12,6 +12,8 @@ import (
 // mark is an ordinary character, as in 5'11".
 type dialect struct {
 	delimiter, newline byte
+	unquoted           bool // no field is quoted
+	multiline          bool // a quoted field may hold line breaks
 }
 
 // startsField reports whether a field could start after this text.
@@ -30,6 +32,9 @@ func (d dialect) startsField(before []byte) bool {
 // run flips the state. So it is enough to look back to a run of the first kind.
 func (d dialect) lastRowEnd(text []byte) int {
 	end := bytes.LastIndexByte(text, d.newline)
+	if d.unquoted || !d.multiline {
+		return end + 1
+	}
 	first := bytes.IndexByte(text, '"')
 	for end >= 0 {
 		quoted, opening := false, -1
@@ -70,8 +75,11 @@ func (s *scanner) next() ([][]byte, error) {
 	s.fields = s.fields[:0]
 	firstLine := s.line
 	for line := s.restOfLine(); ; {
-		line = s.takeSimplyQuoted(line)
-		opening := s.opening(line)
+		opening := -1
+		if !s.unquoted {
+			line = s.takeSimplyQuoted(line)
+			opening = s.opening(line)
+		}
 		if opening < 0 {
 			s.split(line)
 			s.endRow(len(line))
@@ -81,8 +89,11 @@ func (s *scanner) next() ([][]byte, error) {
 			s.split(line[:before])
 		}
 		field, end, closed := unquote(s.text, opening+1)
+		if !s.multiline && (!closed || end > len(line)) {
+			return nil, errLineBreak(firstLine)
+		}
 		if !closed {
-			return nil, fmt.Errorf("line %d opens a quotation mark that is never closed; close it or remove it", firstLine)
+			return nil, fmt.Errorf("line %d opens a quotation mark that is never closed; %s", firstLine, quotesAdvice)
 		}
 		s.fields, s.text = append(s.fields, field), s.text[end:]
 		if end <= len(line) {
@@ -100,10 +111,18 @@ func (s *scanner) next() ([][]byte, error) {
 			return s.fields, nil
 		}
 		if line[at] != s.delimiter {
-			return nil, fmt.Errorf(`line %d has a quoted field with text after its closing quotation mark; inside a field, write the mark twice ("")`, firstLine)
+			return nil, fmt.Errorf(`line %d has a quoted field with text after its closing quotation mark; %s`, firstLine, quotesAdvice)
 		}
 		s.text, line = s.text[at+1:], line[at+1:]
 	}
+}
+
+const quotesAdvice = `inside a quoted field write the mark twice (""), or give --quotes backslash ` +
+	`for a file that writes \", or --quotes none for one that quotes nothing`
+
+func errLineBreak(line int64) error {
+	return fmt.Errorf("line %d opens a quotation mark and doesn't close it; give --multiline if quoted fields "+
+		"really hold line breaks. If the mark is part of the text, then %s", line, quotesAdvice)
 }
 
 // takeSimplyQuoted is the quick way through a file that quotes every field. It

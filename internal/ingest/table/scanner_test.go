@@ -11,7 +11,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-var commas = dialect{',', '\n'}
+var commas = dialect{delimiter: ',', newline: '\n', multiline: true}
 
 func TestScannerReadsWhatPackageCSVWrites(t *testing.T) {
 	field := rapid.StringOfN(rapid.SampledFrom([]rune("ab,\"\n-é")), 0, 12, -1)

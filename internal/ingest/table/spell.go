@@ -1,12 +1,15 @@
 package table
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"math"
 	"math/big"
 	"strconv"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/deprecated"
@@ -147,6 +150,10 @@ func kindOf(column *parquet.Column) Kind {
 		case *format.DecimalType:
 			return ExactNumber
 		}
+	} else if column.Type().Kind() == parquet.ByteArray {
+		return Bytes
+	} else if column.Type().Kind() == parquet.FixedLenByteArray {
+		return FixedBytes
 	}
 	switch column.Type().Kind() {
 	case parquet.Int32, parquet.Int64:
@@ -157,6 +164,26 @@ func kindOf(column *parquet.Column) Kind {
 		return Float64
 	default:
 		return Text
+	}
+}
+
+// NotText is what a column of Bytes that holds identifiers gives for a value that isn't text.
+const NotText = "\xff"
+
+// idSpeller keeps binary identifiers whole, which trimming them as text would not.
+func idSpeller(kind Kind, plain speller) speller {
+	switch kind {
+	case FixedBytes:
+		return func(text []byte, value parquet.Value) []byte { return hex.AppendEncode(text, value.ByteArray()) }
+	case Bytes:
+		return func(text []byte, value parquet.Value) []byte {
+			if id := value.ByteArray(); !utf8.Valid(id) || bytes.ContainsFunc(id, unicode.IsControl) {
+				return append(text, NotText...)
+			}
+			return plain(text, value)
+		}
+	default:
+		return plain
 	}
 }
 

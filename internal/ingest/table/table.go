@@ -19,23 +19,31 @@ import (
 
 // Options say what to read.
 type Options struct {
-	// Wanted names the columns, in any case. With none, Open looks for a row of names.
+	// Wanted names the columns, in any case. With none, see File.Top.
 	Wanted []string
 	// Encoding is that of CSV without a byte-order mark. Nil means UTF-8.
 	Encoding encoding.Encoding
 	// INT96, if set, overrides what a Parquet file says of such timestamps.
 	INT96 Clock
-	// IsRecord reports whether values of the wanted columns look like a row's. It
-	// tells stray quotation marks from quoted line breaks, and is called concurrently.
+	// Quotes is how CSV quotes its fields.
+	Quotes Quotes
+	// Multiline lets quoted fields hold line breaks. Two stray quotation marks look just like
+	// such a field, and would swallow the rows between them.
+	Multiline bool
+	// ID, if set, names the column whose bytes are an identifier, where Parquet doesn't call them text.
+	ID string
+	// IsRecord reports whether values of the wanted columns look like a row's, and not like a title's.
 	IsRecord func(values [][]byte) bool
 }
 
 // A Kind says what a column's values were before they became text.
 type Kind uint8
 
-// The kinds. All but Text are spelled with a decimal point and no other mark.
+// The kinds. Those from ExactNumber on are spelled with a decimal point and no other mark.
 const (
-	Text Kind = iota
+	Text  Kind = iota
+	Bytes      // of any length, which some programs write for text
+	FixedBytes
 	ExactNumber
 	Float16
 	Float32
@@ -50,24 +58,27 @@ type Batch struct {
 	// Columns holds each wanted column's values, without surrounding space.
 	Columns [][][]byte
 	Kinds   []Kind // of Columns
-	// Short lists the lines with fewer fields than the header. They are among
-	// the rows, with the missing fields empty.
-	Short []int64
-	// Long lists the lines with values beyond the header's last field. Their
-	// fields may have shifted, so they are not among the rows.
-	Long []int64
+	// Headers lists the lines that repeat the header, where files were joined end to end.
+	Headers []int64
+	// Unended says that the last row ends its file without a line end.
+	Unended bool
 }
 
 // batchRows keeps a batch within the processor's cache.
 const batchRows = 512
 
+// A Row is the fields that start on a line of CSV.
+type Row struct {
+	Line   int64
+	Fields []string
+}
+
 // A File is an open table whose header has been found.
 type File struct {
 	Header []string
-	// Sample holds some of the rows below the header of CSV. It is nil in Parquet.
-	Sample [][]string
-	// Semicolons says whether they separate the fields. For a folder it is known after Scan.
-	Semicolons bool
+	// Top holds the first rows of CSV by their lines, if no columns are wanted. Which of them
+	// is the header is then for the caller to say.
+	Top []Row
 
 	path      string
 	options   Options
@@ -100,7 +111,7 @@ func Open(path string, options Options) (*File, error) {
 	if f.first, err = f.openMember(f.members[0]); err != nil {
 		return nil, err
 	}
-	f.Header, f.Sample = slices.Clone(f.first.header), f.first.sample
+	f.Header, f.Top = slices.Clone(f.first.header), f.first.top
 	f.Header = append(f.Header, slices.Sorted(maps.Keys(f.first.fromPath))...)
 	return f, nil
 }
@@ -180,7 +191,7 @@ func (b *Batch) flush(consume func(*Batch) error) error {
 	for i := range b.Columns {
 		b.Columns[i] = b.Columns[i][:batchRows]
 	}
-	b.Lines, b.Short, b.Long = b.Lines[:0], b.Short[:0], b.Long[:0]
+	b.Lines, b.Headers, b.Unended = b.Lines[:0], b.Headers[:0], false
 	return err
 }
 

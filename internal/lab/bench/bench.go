@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"regexp"
 	"strconv"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ration/client"
+	"ration/internal/apitypes"
 	"ration/internal/day"
 	"ration/internal/lab/workload"
 )
@@ -32,6 +34,16 @@ type Options struct {
 	Seed uint64
 	// StartAt lets several machines replay side by side. Zero means at once.
 	StartAt time.Time
+	// Of Parts equal shares of the trace's jobs, only the one numbered Part is replayed, counted from 0.
+	Part, Parts int
+	// Wait, if set, is offered with each job, which is then sent once and never retried.
+	Wait time.Duration
+	// Batch, if above 1, is how many of one analyst's jobs may share a request.
+	Batch int
+	// Clients, if set, ignores when jobs are due, and keeps this many requests open for as long as the trace lasts.
+	Clients int
+	// Secret decides the analysts' tokens, so that replays side by side agree on them.
+	Secret string
 	// Answers, if set, receives every answer as JSON Lines.
 	Answers io.Writer
 	// Outcomes, if set, receives a trace.Outcome line for each job.
@@ -87,7 +99,11 @@ func Run(ctx context.Context, admin, direct *client.Client, source io.Reader, op
 	if err != nil {
 		return nil, err
 	}
-	if err := r.send(ctx); err != nil {
+	send := r.send
+	if r.Clients > 0 {
+		send = r.saturate
+	}
+	if err := send(ctx); err != nil {
 		return nil, err
 	}
 	report := r.summarise()
@@ -113,7 +129,9 @@ func (r *replay) read(source io.Reader) error {
 			return fmt.Errorf("job %s has no sql, which only the simulator can do without", job.ID)
 		}
 		oldest, newest = min(oldest, job.First), max(newest, job.Last)
-		r.outcomes = append(r.outcomes, outcome{Job: job})
+		if int(crc32.ChecksumIEEE([]byte(job.ID)))%max(1, r.Parts) == r.Part {
+			r.outcomes = append(r.outcomes, outcome{Job: job})
+		}
 	}
 	if len(r.outcomes) == 0 || len(r.dataset.Loaded) == 0 {
 		return errors.New("the trace needs at least one job, and the dataset at least one loaded day")
@@ -132,7 +150,7 @@ func (r *replay) read(source io.Reader) error {
 	for i := range r.outcomes {
 		o := &r.outcomes[i]
 		o.id = run + spellable(o.ID)
-		o.request = client.JobRequest{SQL: o.SQL, From: dayOf(o.First), To: dayOf(o.Last), Rho: o.Rho, Epsilon: o.Epsilon, Patience: &o.Patience, Reuse: &r.Reuse}
+		o.request = client.JobRequest{SQL: o.SQL, From: dayOf(o.First), To: dayOf(o.Last), Rho: o.Rho, Epsilon: o.Epsilon, Error: o.Error, Patience: &o.Patience, Reuse: &r.Reuse}
 	}
 	return nil
 }
@@ -147,9 +165,17 @@ func spellable(name string) string {
 	return fmt.Sprintf("%.12x", sha256.Sum256([]byte(name)))
 }
 
-// enrol gets a token for each analyst. Users outlive a run, so a second run adds
-// none and leaves everyone's equal share as it was.
+// enrol gets a token for each analyst. Users outlive a run, so a second run changes
+// nothing, and leaves everyone's equal share and other replays' tokens as they were.
 func (r *replay) enrol(ctx context.Context, direct *client.Client) error {
+	users, err := r.cluster.Users(ctx)
+	if err != nil {
+		return err
+	}
+	known := map[string]bool{}
+	for _, user := range users {
+		known[user.Name] = true
+	}
 	r.analysts = map[string]*client.Client{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(64)
@@ -157,15 +183,18 @@ func (r *replay) enrol(ctx context.Context, direct *client.Client) error {
 		if r.analysts[o.Analyst] != nil {
 			continue
 		}
-		analyst := new(client.Client)
-		r.analysts[o.Analyst] = analyst
+		name := "bench-" + spellable(o.Analyst)
+		token := apitypes.TokenText(sha256.Sum256([]byte(r.Secret + name)))
+		r.analysts[o.Analyst] = direct.WithToken(token)
 		group.Go(func() error {
-			name := "bench-" + spellable(o.Analyst)
-			credential, err := r.cluster.AddUser(ctx, client.NewUser{Name: name, Roles: []string{"analyst"}})
-			if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "user_exists" {
-				credential, err = r.cluster.AddToken(ctx, name, client.NewToken{Replace: r.StartAt.IsZero()})
+			if known[name] {
+				if _, err := r.cluster.WithToken(token).Me(ctx); err == nil {
+					return nil
+				}
+				_, err := r.cluster.AddToken(ctx, name, client.NewToken{Token: token, Replace: true})
+				return err
 			}
-			*analyst = *direct.WithToken(credential.Token)
+			_, err := r.cluster.AddUser(ctx, client.NewUser{Name: name, Roles: []string{"analyst"}, Token: token})
 			return err
 		})
 	}

@@ -51,8 +51,10 @@ type Report struct {
 	Statuses  map[string]int `json:"statuses"`
 	Queued    int            `json:"queued"`
 	All       Waits          `json:"all"`
-	ByWidth   []Waits        `json:"by_width"`
-	BySecond  []Waits        `json:"by_second"`
+	// Narrow has the jobs of up to 90 days.
+	Narrow   Waits   `json:"up_to_90_days"`
+	ByWidth  []Waits `json:"by_width"`
+	BySecond []Waits `json:"by_second"`
 	// Others leaves out the analyst who sent the most jobs.
 	Others Waits  `json:"without_busiest_analyst"`
 	Checks Checks `json:"checks"`
@@ -95,6 +97,7 @@ func (r *replay) summarise() *Report {
 		bySecond[second] = append(bySecond[second], wait)
 	}
 	report.All, report.Others = summariseWaits("all", all), summariseWaits("without the busiest analyst", others)
+	report.Narrow = summariseWaits("all up to 90 days", slices.Concat(byWidth[:2]...))
 	for class, waits := range byWidth {
 		if len(waits) > 0 {
 			report.ByWidth = append(report.ByWidth, summariseWaits(widths[class].name, waits))

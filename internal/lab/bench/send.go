@@ -34,10 +34,9 @@ func (r *replay) send(ctx context.Context) error {
 		grower.Go(func() error { return r.grow(ctx, start) })
 	}
 	var senders sync.WaitGroup
-	idle, submitting := make(chan *outcome), make(chan struct{}, maxSubmitting)
-	for i := range r.outcomes {
-		o := &r.outcomes[i]
-		if early := time.Until(start.Add(o.due())); early > 0 {
+	idle, submitting := make(chan []*outcome), make(chan struct{}, maxSubmitting)
+	for _, batch := range r.batches() {
+		if early := time.Until(start.Add(batch[len(batch)-1].due())); early > 0 {
 			select {
 			case <-time.After(early):
 			case <-ctx.Done():
@@ -46,13 +45,15 @@ func (r *replay) send(ctx context.Context) error {
 		if ctx.Err() != nil {
 			break
 		}
-		submitting <- struct{}{}
+		if r.Wait == 0 {
+			submitting <- struct{}{}
+		}
 		select {
-		case idle <- o:
+		case idle <- batch:
 		default:
 			senders.Go(func() {
-				for next := o; next != nil; next = <-idle {
-					r.sendOne(ctx, next, start.Add(next.due()), func() { <-submitting })
+				for next := batch; next != nil; next = <-idle {
+					r.sendBatch(ctx, next, start, func() { <-submitting })
 				}
 			})
 		}
@@ -65,10 +66,15 @@ func (r *replay) send(ctx context.Context) error {
 // sendOne follows a job to its end. Like any client it tries another node when
 // the outcome is unknown, but it takes 429 for the refusal that it is.
 func (r *replay) sendOne(ctx context.Context, o *outcome, due time.Time, submitted func()) {
-	submitted = sync.OnceFunc(submitted)
-	defer submitted()
 	r.growth.await(o.request.To)
 	analyst, deadline := r.analysts[o.Analyst], due.Add(r.Timeout)
+	if r.Wait > 0 {
+		o.reply, _ = analyst.SubmitQueueing(ctx, o.id, o.request, r.Wait) // no reply is counted as status 0
+		o.took = time.Since(due)
+		return
+	}
+	submitted = sync.OnceFunc(submitted)
+	defer submitted()
 	for wait, failures := time.Duration(0), 0; ; {
 		reply, err := analyst.SubmitRaw(ctx, o.id, o.request, wait)
 		o.reply, o.took = reply, time.Since(due)

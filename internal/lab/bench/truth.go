@@ -65,7 +65,7 @@ func (t *truth) exact(statement *query.Statement, days day.Range) (exact answer,
 	for d := plan.Days.First; d <= plan.Days.Last; d++ {
 		program.Add(partial, d, t.blocks[d-t.days.First])
 	}
-	return exact, json.Unmarshal(plan.Release(partial, privacy.NewSeed()), &exact)
+	return exact, json.Unmarshal(plan.Release(partial, privacy.NewSeed(), nil), &exact)
 }
 
 type comparison struct {

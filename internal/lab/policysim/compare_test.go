@@ -80,3 +80,11 @@ func TestReuseSavesBudgetAndOutcomesAreReadBack(t *testing.T) {
 		t.Errorf("outcomes were not read back as written: %v", err)
 	}
 }
+
+func TestLatecomersFindRoomOnTheDaysOfASurge(t *testing.T) {
+	w := generate(t, "returns", workload.Options{Seed: 1, Days: 400})
+	settings := &budget.Settings{Reuse: budget.Reuse_REUSE_OFF}
+	if score := w.Score(Run(w, settings), settings.Horizon()); score.ModestYearPrompt.Percent() < 99 || score.Exhausted.Part > 0 {
+		t.Errorf("%v of modest wide jobs ran at once, and %d blocks are exhausted", score.ModestYearPrompt.Percent(), score.Exhausted.Part)
+	}
+}

@@ -1,6 +1,8 @@
 package policysim
 
 import (
+	"maps"
+
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/day"
@@ -27,7 +29,8 @@ type replay struct {
 	// waiting and indexes list the same jobs.
 	waiting []scheduler.Job
 	indexes []int
-	watch   *watch // in their place under DPF-N
+	shared  *shared // nil if there can be no tables
+	watch   *watch  // in their place under DPF-N
 
 	newest      int
 	steps       int
@@ -39,7 +42,7 @@ type replay struct {
 // It runs on until the last job's patience ends.
 func Run(w *Workload, settings *budget.Settings) Outcome {
 	settings = proto.CloneOf(settings)
-	settings.Analysts = uint32(len(w.Analysts))
+	settings.Analysts = uint32(w.accounts())
 	r := &replay{
 		Workload: w, book: budget.NewBook(w.Cap, 0, 1), released: map[release]privacy.Rho{},
 		Outcome: newOutcome(len(w.Jobs)),
@@ -49,6 +52,9 @@ func Run(w *Workload, settings *budget.Settings) Outcome {
 	r.book.Open(day.Range{Last: day.Day(r.newest)}, 1, day.Day(r.newest))
 	if settings.Policy == budget.PolicyDPFN {
 		r.watch = &watch{}
+	}
+	if w.schema != nil && settings.Reuse == budget.Reuse_REUSE_ANYONE && settings.TablePercent() > 0 {
+		r.shared = newShared(w)
 	}
 	end := 0.0
 	for index := range w.Jobs {
@@ -74,6 +80,12 @@ func (r *replay) load(newest int) {
 	if newest > r.newest {
 		r.book.Open(day.Range{First: day.Day(r.newest + 1), Last: day.Day(newest)}, 1, day.Day(newest))
 		r.newest = newest
+		if r.LateDays > 0 {
+			maps.DeleteFunc(r.released, func(key release, _ privacy.Rho) bool { return int(key.days.Last) >= newest-r.LateDays })
+		}
+		if r.shared != nil {
+			r.buyTables()
+		}
 	}
 }
 
@@ -94,7 +106,7 @@ func (r *replay) step() {
 }
 
 func (r *replay) pass(now float64) {
-	for _, i := range scheduler.Pass(r.book, r.waiting) {
+	for i := range scheduler.Pass(r.book, r.waiting) {
 		r.grant(r.indexes[i], now)
 	}
 }
@@ -108,7 +120,8 @@ func (r *replay) arrive(index int) {
 	if !r.possible(job) {
 		return
 	}
-	if key, reusable := r.release(job); reusable && r.released[key] >= job.Cost {
+	key, reusable := r.release(job)
+	if r.shared != nil && r.shared.answer(job) || reusable && r.released[key] >= job.Cost {
 		r.GrantedAt[index], r.Reused[index] = job.At, true
 		return
 	}
@@ -121,7 +134,9 @@ func (r *replay) arrive(index int) {
 	case verdict == nil:
 		r.grant(index, job.At)
 	case !verdict.Final():
-		r.Estimates[index] = float32(float64(verdict.Steps) * r.stepSeconds)
+		if !verdict.ByChance {
+			r.Estimates[index] = float32(float64(verdict.Steps) * r.stepSeconds)
+		}
 		r.enqueue(index)
 	}
 }

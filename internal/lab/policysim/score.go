@@ -4,7 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"ration/internal/day"
 	"ration/internal/lab/workload"
+	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 )
 
@@ -59,15 +61,8 @@ type Score struct {
 
 	// Waits are the median, 90th and 99th percentile of answered jobs, in seconds.
 	Waits [3]float64 `json:"wait_seconds"`
-	// Foreseen counts the queued jobs whose estimate was on the right side of
-	// their patience. WithinTwofold counts those that ran within a factor of two
-	// or one step of it, among those patient enough to show that. Surprises counts
-	// those that ran after being told that they would not, among all that ran.
-	// ByThen counts those that had run by the estimate, among those patient enough.
-	Foreseen      Count `json:"estimate_foresaw_outcome"`
-	WithinTwofold Count `json:"estimate_within_twofold"`
-	Surprises     Count `json:"ran_against_estimate"`
-	ByThen        Count `json:"ran_by_estimate"`
+	// Sooner counts the queued jobs that ran over a step before the time that they were told, among those who were told one.
+	Sooner Count `json:"ran_before_named_time"`
 
 	// Load is what was asked over the sum of all caps.
 	Load float64 `json:"load"`
@@ -82,6 +77,8 @@ type Score struct {
 	// Saved is the percentage of the answered jobs' cost that reuse spared.
 	Reused Count   `json:"reused"`
 	Saved  float64 `json:"saved_by_reuse_percent"`
+	// Tables is the percentage of their caps that the blocks which appear during the trace spent on shared tables.
+	Tables float64 `json:"spent_on_tables_percent"`
 }
 
 // Score scores an outcome, from the simulator or from a cluster.
@@ -123,7 +120,14 @@ func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 			s.Large.add(answered)
 		}
 		if outcome.Estimates[index] > 0 {
-			s.addEstimate(float64(outcome.Estimates[index]), wait, job.Deadline-job.At, w.Header.DaySeconds/24)
+			s.Sooner.add(wait < float64(outcome.Estimates[index])-w.Header.DaySeconds/budget.StepsPerDay)
+		}
+	}
+	for block := range w.blocks() {
+		bought := float64(outcome.Tables[day.Day(block)])
+		spent, changes[block], changes[block+1] = spent+bought, changes[block]+bought, changes[block+1]-bought
+		if block >= w.Header.Blocks {
+			s.Tables += 100 * bought / float64(w.Cap) / float64(w.blocks()-w.Header.Blocks)
 		}
 	}
 	s.addAnalysts(w.Analysts, perAnalyst)
@@ -154,19 +158,6 @@ func (s *Score) addModest(width int, answered, prompt bool) {
 	}
 	if width >= threeYearDays {
 		s.ModestThreeYears.add(answered)
-	}
-}
-
-func (s *Score) addEstimate(estimate, wait, patience, step float64) {
-	s.Foreseen.add((estimate <= patience) == (wait != Never))
-	if wait != Never {
-		s.Surprises.add(estimate > patience)
-	}
-	if estimate <= patience {
-		s.ByThen.add(wait <= estimate)
-	}
-	if 2*estimate <= patience {
-		s.WithinTwofold.add(math.Abs(estimate-wait) <= step || estimate <= 2*wait && wait <= 2*estimate)
 	}
 }
 

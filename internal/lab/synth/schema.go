@@ -30,12 +30,20 @@ const (
 	diagnoses      = 26 * codesPerLetter
 )
 
+// DaysPerYear is the usual limit on a patient's days.
+const DaysPerYear = 24
+
 // SchemaFile returns the schema file that matches the generated visits.
-func SchemaFile() []byte {
+// With 0 days a year, its cap is for one patient-day.
+func SchemaFile(daysPerYear int) []byte {
+	protection := "protect: day"
+	if daysPerYear != 0 {
+		protection = fmt.Sprint("days_per_year: ", daysPerYear)
+	}
 	return fmt.Appendf(nil, `name: visits
 cap: {epsilon: 10, delta: 1.0e-7}
 unlock: paced
-unit: {column: patient_id, rows_per_day: 1}
+unit: {column: patient_id, rows_per_day: 1, %s}
 day: {column: visit_date, zone: UTC}
 columns:
   age: {type: integer, min: 0, max: 110}
@@ -56,6 +64,7 @@ columns:
   cost: {type: decimal, min: 0, max: 50000, places: 2}
   readmitted: {type: boolean}
 `,
+		protection,
 		list(regions, func(i int) string { return fmt.Sprintf("R%02d", i+1) }),
 		list(facilities, func(i int) string { return fmt.Sprintf("F%03d", i+1) }),
 		list(diagnoses, func(i int) string { return fmt.Sprintf("%c%02d", 'A'+i/codesPerLetter, i%codesPerLetter) }))
@@ -77,9 +86,9 @@ func list(count int, item func(int) string) string {
 	return text.String()
 }
 
-// Schema returns SchemaFile parsed, as a value that the caller may change.
+// Schema returns the schema that protects a day and so keeps every row. The caller may change it.
 func Schema() *schema.Schema {
-	visits, err := schema.Parse(SchemaFile())
+	visits, err := schema.Parse(SchemaFile(0))
 	if err != nil {
 		panic(err)
 	}

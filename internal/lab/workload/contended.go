@@ -30,12 +30,17 @@ type scenario struct {
 
 	// turnover makes most analysts join late or leave early.
 	turnover bool
+	// replaces gives every sixth analyst's account to a newcomer halfway, who begins with a study of
+	// the last year for up to an equal share.
+	replaces bool
 	// surges multiplies the rate by five for two stretches of a month or so.
 	surges bool
 	// bursts puts all jobs into one day of the week.
 	bursts bool
 	// archive moves most demand to one old half-year, from halfway on.
 	archive bool
+	// returns sends half of the jobs of the second half back to the days of the first surge.
+	returns bool
 	// occasional makes a tenth of the analysts ask twice a year, for one to
 	// three equal shares.
 	occasional bool
@@ -77,6 +82,10 @@ func contendedWorkloads() []Workload {
 			scenario{load: 3, analysts: 600, skew: 1, students: 0.35, thrift: 0.4, analystSpread: 0.6, jobSpread: 1, patience: minutesToDays, turnover: true}),
 		workload("archive", "halfway through, demand moves to one old half-year",
 			scenario{load: 1.5, skew: 0.9, students: 0.15, thrift: 0.6, analystSpread: 0.4, jobSpread: 0.9, patience: hoursToWeek, archive: true}),
+		workload("returns", "months after a surge, analysts who come and go return to its days",
+			scenario{load: 3, analysts: 900, skew: 0.6, students: 0.3, thrift: 0.6, analystSpread: 0.6, jobSpread: 0.8, patience: minutesToDays, surges: true, turnover: true, returns: true}),
+		workload("replaced", "halfway through, newcomers replace a sixth of the analysts, and ask about the last year",
+			scenario{load: 3, analysts: 900, skew: 0.5, students: 0.2, thrift: 0.7, analystSpread: 0.5, jobSpread: 0.8, patience: minutesToDays, replaces: true}),
 		workload("large", "rare jobs above an equal share, against streams of small ones",
 			scenario{load: 4, skew: 1.1, students: 0.2, thrift: 0.9, jobSpread: 0.5, patience: hoursToWeek, occasional: true}),
 		workload("famine", "the standard mix at five times the supply",
@@ -111,6 +120,9 @@ func (s scenario) generate(o Options) (Header, iter.Seq[Job]) {
 	o.Days, o.JobsPerDay = cmp.Or(o.Days, s.lengthDays, 1100), cmp.Or(o.JobsPerDay, 1200)
 	header := Header{Blocks: o.Blocks, DaySeconds: cmp.Or(o.DaySeconds, DefaultPatience), Cap: Cap{Rho: "1"}}
 
+	if s.replaces {
+		header.Accounts = o.Analysts
+	}
 	asked := 0.0
 	for _, day := range s.days(o) {
 		for _, r := range day {
@@ -144,6 +156,7 @@ func (s scenario) generate(o Options) (Header, iter.Seq[Job]) {
 // person is one analyst's habits.
 type person struct {
 	name         string
+	successor    string // who is to have the account, if anybody
 	widths       lottery
 	size         float64
 	joins, quits float64 // as parts of the trace's length
@@ -164,6 +177,9 @@ func (s scenario) people(random *rand.Rand, o Options) ([]person, lottery) {
 		if s.turnover && random.IntN(5) > 0 {
 			p.joins = random.Float64() * 0.9
 			p.quits = p.joins + 0.1 + random.Float64()*0.5
+		}
+		if s.replaces && i%6 == 5 {
+			p.successor = analystName(o.Analysts + i/6)
 		}
 		if p.occasional = s.occasional && i%10 == 9; p.occasional {
 			rates[i] = total * 2 / 365 / o.JobsPerDay
@@ -198,11 +214,15 @@ func (s scenario) days(o Options) iter.Seq2[int, []request] {
 			var day []request
 			// The margin keeps rounding from putting a job before its newest block.
 			for at := 0.001 + random.ExpFloat64()/rate; at < 1; at += random.ExpFloat64() / rate {
-				p := people[rates.draw(random)]
+				p := &people[rates.draw(random)]
 				if progress < p.joins || progress >= p.quits {
 					continue
 				}
-				r := s.request(random, o, p, progress, newest)
+				r := s.request(random, o, *p, progress, newest)
+				if p.successor != "" && progress >= 0.5 {
+					p.name, p.successor = p.successor, ""
+					r.analyst, r.first, r.last, r.size, r.shares = p.name, max(0, newest-364), newest, 0, random.Float64()
+				}
 				r.at = float64(number) + at
 				if random.Float64() < s.dashboards {
 					panel := standing[popularity.draw(random)]
@@ -227,6 +247,10 @@ func (s scenario) request(random *rand.Rand, o Options, p person, progress float
 		r.first, r.last = place(random, width, min(182, o.Blocks/2), 0)
 		r.first, r.last = r.first+o.Blocks/2, r.last+o.Blocks/2
 		r.last = min(r.last, newest)
+	}
+	if s.returns && progress >= 0.5 && random.Float64() < 0.5 {
+		r.last = o.Blocks + int((0.3+0.03*random.Float64())*float64(o.Days))
+		r.first = max(0, r.last-width+1)
 	}
 	r.size = p.size * math.Exp(s.jobSpread*random.NormFloat64()) * math.Pow(float64(width), -s.thrift)
 	if p.occasional {

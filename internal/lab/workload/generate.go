@@ -41,7 +41,9 @@ type Workload struct {
 }
 
 // Workloads lists what Generate can write.
-func Workloads() []Workload { return slices.Concat(speedWorkloads(), contendedWorkloads()) }
+func Workloads() []Workload {
+	return slices.Concat(speedWorkloads(), contendedWorkloads(), reportingWorkloads())
+}
 
 // Generate returns a trace of the named workload. The same options give the
 // same jobs, each time that they are ranged over.

@@ -24,10 +24,12 @@ func speedWorkloads() []Workload {
 		{Name: "mix", Summary: "the standard mix", generate: speed{}.generate},
 		{Name: "ledger", Summary: "one cheap query with an answer of about 500 bytes", generate: speed{query: ledgerQuery}.generate},
 		{Name: "bursts", Summary: "one second in ten at ten times the rate of the others", generate: speed{bursty: true}.generate},
-		{Name: "wide", Summary: "a third of jobs span three years", generate: speed{widths: newLottery(50, 25, 12, 8, 47.5)}.generate},
+		{Name: "wide", Summary: "a third of jobs span three years", generate: speed{widths: wideWidths}.generate},
 		{Name: "filters", Summary: "five-term filters with long IN lists", generate: speed{query: filterQuery}.generate},
 		{Name: "cells", Summary: "results of thousands of cells", generate: speed{query: cellsQuery}.generate},
 		{Name: "shapes", Summary: "every aggregate and grouping", generate: speed{query: shapeQuery}.generate},
+		{Name: "varied", Summary: "any conditions, keys and aggregates", generate: speed{query: variedQuery, widths: variedWidths}.generate},
+		{Name: "pages", Summary: "the standard mix, and bursts of dashboards at --rate", generate: pages},
 		{Name: "retries", Summary: "three lines in four retry a recent job", generate: speed{retries: 0.75}.generate},
 		{Name: "flood", Summary: "one analyst sends two jobs in three", generate: speed{flood: 2.0 / 3}.generate},
 	}

@@ -23,7 +23,12 @@ func readAll(text string) ([]Job, error) {
 }
 
 func TestEveryWorkloadIsReadBackAsWritten(t *testing.T) {
+	named := map[string]bool{}
 	for _, workload := range Workloads() {
+		if named[workload.Name] {
+			t.Errorf("two workloads are named %s", workload.Name)
+		}
+		named[workload.Name] = true
 		header, jobs, err := Generate(workload.Name, Options{Seed: 1, Seconds: 10, Rate: 50, Days: 20, JobsPerDay: 40, SQL: true})
 		if err != nil {
 			t.Fatal(err)

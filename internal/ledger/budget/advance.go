@@ -18,9 +18,7 @@ const (
 	advanceParts = 4
 	// Until a step has seen demand, the level is the cap over firstLevelParts.
 	firstLevelParts = 10
-	// An analyst can have the level over floorParts whatever their appetite, and
-	// nothing more once they have ceilingLevels times the level.
-	floorParts    = 8
+	// An analyst who has ceilingLevels times the level gets nothing more by it.
 	ceilingLevels = 4
 )
 
@@ -28,6 +26,17 @@ const (
 func (b *Book) Share(analyst Analyst) privacy.Rho {
 	weight := b.settings.Weight(analyst)
 	return scale(b.cap, weight, max(b.totalWeight, weight))
+}
+
+// ShareOn returns the share that every one of some days can give an analyst, counting what they
+// have had. It is of what tables have left, and less on a day that others have all but used up.
+func (b *Book) ShareOn(analyst Analyst, days day.Range) privacy.Rho {
+	whole := b.Share(analyst)
+	least, accounts := whole, b.accountsOf(analyst)
+	for r, i := range b.loadedDays(days) {
+		least = min(least, b.afterTables(whole, r.tables[i]), b.cap-r.used[i]+accounts.on(r).used[i])
+	}
+	return least
 }
 
 // OrdinaryShare returns what an analyst of ordinary weight may always draw.
@@ -42,9 +51,9 @@ func (b *Book) MaxAdvance() privacy.Rho { return b.cap / advanceParts }
 // would take from the analyst in a claim on those days. It takes no less in a
 // claim on fewer.
 func (b *Book) Available(analyst Analyst, days day.Range) (available []privacy.Rho) {
-	terms := b.termsFor(Claim{analyst, days, b.cap})
+	terms, accounts := b.termsFor(Claim{analyst, days, b.cap}), b.accountsOf(analyst)
 	for r, i := range b.loadedDays(days) {
-		available = append(available, max(0, terms.room(r, i, r.accountOf(analyst))))
+		available = append(available, max(0, terms.room(r, i, accounts.on(r))))
 	}
 	return available
 }
@@ -52,11 +61,12 @@ func (b *Book) Available(analyst Analyst, days day.Range) (available []privacy.R
 // terms are the rules for one claim.
 type terms struct {
 	*Book
-	cost     privacy.Rho
-	advances bool
-	weight   int64
-	share    privacy.Rho
-	limit    privacy.Rho
+	cost      privacy.Rho
+	buysTable bool
+	advances  bool
+	weight    int64
+	share     privacy.Rho
+	limit     privacy.Rho
 	// reach is the claim's days times the analyst's jobs in RateDays.
 	reach int64
 	// appetite is what the analyst would take of every block over its life if
@@ -66,7 +76,7 @@ type terms struct {
 
 func (b *Book) termsFor(claim Claim) terms {
 	t := terms{Book: b, cost: claim.Cost, advances: b.settings.PolicyName() == PolicyFair, weight: b.settings.Weight(claim.Analyst)}
-	t.limit = b.limitOf(claim.Analyst)
+	t.limit, t.buysTable = b.limitOf(claim.Analyst), claim.Analyst == SharedTables
 	if t.advances {
 		t.share = min(b.Share(claim.Analyst), b.MaxAdvance())
 		t.reach = int64(claim.Days.Len()) * int64(b.rates[claim.Analyst]+b.baseRate+1)
@@ -82,18 +92,22 @@ func (b *Book) termsFor(claim Claim) terms {
 // advance:
 //
 //   - a modest claim, with which they have asked the block for no more than an
-//     equal share, and in any case half of that share;
+//     equal share of what tables have left, and in any case half of that share;
 //   - within the bound on the block's advance, what its level entitles them to.
 //
 // A lower level, a higher rate or more spend never gives more room, which is
 // what lets a pass rule jobs out before it has read their analysts' accounts.
 func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 	used, mine := r.used[i]+r.proposed[i], own.taken(i)
+	if t.buysTable {
+		return min(t.cap-used, t.limit-mine) // tables unlock what they spend
+	}
 	room := r.unlocked[i] - used
 	if t.advances {
-		room = max(room, t.share-max(mine, own.asked[i]), t.share/2-mine)
+		share := t.afterTables(t.share, r.tables[i])
+		room = max(room, share-max(mine, own.asked[i]), share/2-mine)
 		if room < t.cost {
-			room = max(room, min(t.entitlement(r.levels[i], mine, own.asked[i]), t.ceiling(r.unlocked[i])-used))
+			room = max(room, min(t.entitlement(r.levels[i], mine, own.asked[i]), t.ceiling(r.unlocked[i], r.levels[i])-used))
 		}
 	}
 	return min(room, t.cap-used, t.limit-mine)
@@ -102,8 +116,13 @@ func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 // ceiling returns how much of a block may be in use once the level has let a
 // claim draw on it. Half of what is locked stays for modest claims, whatever
 // the scheduler has said.
-func (t *terms) ceiling(unlocked privacy.Rho) privacy.Rho {
-	return unlocked + min(t.MaxAdvance(), (t.cap-unlocked)/2)
+func (t *terms) ceiling(unlocked, level privacy.Rho) privacy.Rho {
+	return unlocked + min(t.mostAdvanced(level), (t.cap-unlocked)/2)
+}
+
+// mostAdvanced is less under a low level, and the first level is one. So a dataset's first rush leaves room for tables.
+func (t *terms) mostAdvanced(level privacy.Rho) privacy.Rho {
+	return min(t.MaxAdvance(), max(level, t.cap/firstLevelParts))
 }
 
 // entitlement returns the largest cost that a block's level allows an analyst
@@ -112,7 +131,7 @@ func (t *terms) entitlement(level, mine, asked privacy.Rho) privacy.Rho {
 	if t.weight != OrdinaryWeight {
 		level = min(scale(level, t.weight, OrdinaryWeight), OpenLevel)
 	}
-	most := level/floorParts - mine
+	var most privacy.Rho
 	if asked <= t.share/2 {
 		// Someone who has asked little of this block is judged by cost alone, so
 		// that small jobs from those who have had more cannot starve a large one.

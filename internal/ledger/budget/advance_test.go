@@ -47,14 +47,14 @@ func TestWhatALevelAllows(t *testing.T) {
 	if got := largest(Claim{1, days(0, 9), 100_000}); got != 16_000 {
 		t.Errorf("having asked nothing, an analyst can have %d, want the level", got)
 	}
-	if got := largest(Claim{1, days(60, 69), 100_000}); got != 2000 {
-		t.Errorf("with a large appetite, an analyst can have %d, want an eighth of the level", got)
+	if got := largest(Claim{1, days(60, 69), 100_000}); got != 500 {
+		t.Errorf("with a large appetite, an analyst can have %d, want half a share", got)
 	}
-	b.Grant(Claim{1, days(60, 69), 2000})
-	b.Grant(Claim{2, days(60, 69), 4000})
+	b.Grant(Claim{1, days(60, 69), 500})
+	b.Grant(Claim{2, days(60, 69), 1000})
 	for analyst, want := range map[Analyst]privacy.Rho{1: 160, 2: 320} {
 		if got := largest(Claim{analyst, days(60, 69), 100_000}); got != want || !b.Fits(Claim{analyst, days(60, 69), want}) {
-			t.Errorf("past the floor, analyst %d can have %d, want %d", analyst, got, want)
+			t.Errorf("past half a share, analyst %d can have %d, want %d", analyst, got, want)
 		}
 	}
 }

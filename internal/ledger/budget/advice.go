@@ -1,26 +1,53 @@
 package budget
 
-import "ration/internal/privacy"
+import (
+	"slices"
+
+	"ration/internal/day"
+	"ration/internal/privacy"
+)
 
 // This file applies the policy in advance.go to whole claims. It is advice, for a
 // leader to choose what it proposes. It never says yes to a claim that Bar forbids.
 
-// Fits reports whether the policy lets a claim run now. It stops at the first
-// obstacle and allocates nothing.
+// Fits reports whether the policy lets a claim run now. It stops at the first obstacle.
 func (b *Book) Fits(claim Claim) bool {
 	runs, possible := b.runsOf(claim)
 	if !possible {
 		return false
 	}
 	terms := b.termsFor(claim)
+	unlimited, mostTaken := terms.limit >= b.cap, b.mostTaken(claim.Analyst)
+	for unlimited && len(runs) > 0 && terms.plainlyFits(runs[len(runs)-1], claim.Days, mostTaken) {
+		runs = runs[:len(runs)-1]
+	}
+	if len(runs) == 0 {
+		return true
+	}
+	accounts := b.accountsOf(claim.Analyst)
 	// The newest runs are the likeliest to be short, so they come first.
-	for at := len(runs) - 1; at >= 0; at-- {
-		r := runs[at]
-		own := r.accountOf(claim.Analyst)
+	for _, r := range slices.Backward(runs) {
+		own := accounts.on(r)
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
-			if terms.room(r, i, own) < claim.Cost {
+			if (!unlimited || claim.Cost > r.spare(i)) && terms.room(r, i, own) < claim.Cost {
 				return false
 			}
+		}
+	}
+	return true
+}
+
+// spare returns what a block has unlocked, and neither in use nor proposed.
+func (r *run) spare(i int) privacy.Rho { return r.unlocked[i] - r.used[i] - r.proposed[i] }
+
+// plainlyFits reports whether room would take the claim on a run even if the analyst had
+// mostTaken on every day. It reads no account, and is several times as quick.
+func (t *terms) plainlyFits(r *run, days day.Range, mostTaken privacy.Rho) bool {
+	from, to := offsets(r.number, days)
+	modest := t.advances && !t.buysTable && t.cost <= t.afterTables(t.share, slices.Max(r.tables[from:to]))/2-mostTaken
+	for i := from; i < to; i++ {
+		if t.cost > r.spare(i) && (!modest || t.cost > t.cap-r.used[i]-r.proposed[i]) {
+			return false
 		}
 	}
 	return true
@@ -58,15 +85,10 @@ func (b *Book) Withdraw(claim Claim) { b.moveProposal(claim, -claim.Cost) }
 
 func (b *Book) moveProposal(claim Claim, cost privacy.Rho) {
 	for _, r := range b.overlapping(claim.Days) {
-		own := r.ensureAccount(claim.Analyst)
-		if own.proposed == nil {
-			own.proposed = new(amounts)
-		}
-		for i, end := offsets(r.number, claim.Days); i < end; i++ {
-			r.proposed[i] += cost
-			own.proposed[i] += cost
-		}
+		from, to := offsets(r.number, claim.Days)
+		r.proposed.add(from, to, cost)
 	}
+	b.note(claim.Analyst, note{days: claim.Days, proposed: cost})
 }
 
 // WithdrawAll undoes every Propose.
@@ -77,12 +99,10 @@ func (b *Book) WithdrawAll() {
 			own.proposed = nil
 		}
 	}
-}
-
-// taken returns what the analyst has in use on a block, or is proposed to.
-func (a *account) taken(i int) privacy.Rho {
-	if a.proposed == nil {
-		return a.used[i]
+	for _, own := range b.notes {
+		own.proposed = 0
+		for i := range own.list {
+			own.list[i].proposed = 0
+		}
 	}
-	return a.used[i] + a.proposed[i]
 }

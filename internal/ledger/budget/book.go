@@ -32,6 +32,13 @@ type Claim struct {
 // amounts has one amount for each day of a run.
 type amounts [day.RunDays]privacy.Rho
 
+func (a *amounts) add(from, to int, amount privacy.Rho) {
+	part := a[from:to]
+	for i := range part {
+		part[i] += amount
+	}
+}
+
 // run holds the blocks of one day.Run, field by field, so that a claim reads
 // only the fields that it needs.
 type run struct {
@@ -41,37 +48,20 @@ type run struct {
 	unlocked amounts // ≤ cap, never falls
 	used     amounts // held + spent, ≤ cap
 	held     amounts
+	tables   amounts             // the part of used that shared tables have spent
 	proposed amounts             // see Propose
 	levels   amounts             // see terms.room
 	pace     amounts             // what the last step unlocked, besides repaying advances
 	steps    [day.RunDays]uint64 // unlock steps since the day was first loaded
 	accounts map[Analyst]*account
 
-	changed         bool // since the last checkpoint
+	changed         bool // its blocks, since the last checkpoint
 	changedAccounts []Analyst
 }
 
-// account is one analyst's record on a run.
-type account struct {
-	used     amounts  // held + spent; a run's accounts add up to its own used
-	asked    amounts  // granted or not, as far as steps have told; at most the cap
-	proposed *amounts // see Propose; nil is none
-	changed  bool
-}
-
-var emptyAccount account
-
-// accountOf returns an analyst's account, for reading only.
-func (r *run) accountOf(analyst Analyst) *account {
-	if found := r.accounts[analyst]; found != nil {
-		return found
-	}
-	return &emptyAccount
-}
-
 // A Book holds the blocks of one dataset that belong to one ledger shard, and
-// passes over all other days in any range that it is given. Methods that
-// only read may run at the same time as each other.
+// passes over all other days in any range that it is given. It is used by one
+// goroutine at a time, even for reading.
 type Book struct {
 	cap           privacy.Rho
 	shard, shards int
@@ -85,12 +75,18 @@ type Book struct {
 	rates         map[Analyst]uint64 // jobs in RateDays
 	baseRate      uint64             // added to each of them
 	changed       bool               // the fields above, runs apart, since the last checkpoint
+
+	notes        map[Analyst]*notes
+	changedNotes []Analyst
 }
 
 // NewBook returns an empty book for one of a cluster's shards. Shard 0 of 1
 // holds every day.
 func NewBook(cap privacy.Rho, shard, shards int) *Book {
-	return &Book{cap: cap, shard: shard, shards: shards, newest: math.MinInt32, freshLevel: cap / firstLevelParts, rates: map[Analyst]uint64{}, changed: true}
+	return &Book{
+		cap: cap, shard: shard, shards: shards, newest: math.MinInt32, freshLevel: cap / firstLevelParts,
+		rates: map[Analyst]uint64{}, notes: map[Analyst]*notes{}, changed: true,
+	}
 }
 
 // Cap returns the cap of each block.
@@ -158,6 +154,8 @@ type Block struct {
 	// Unlocked includes Advanced, the part drawn ahead of the block's pace.
 	Unlocked, Advanced privacy.Rho
 	Held, Spent        privacy.Rho
+	// Tables is the part of Spent that bought shared tables.
+	Tables privacy.Rho
 	// Steps counts the unlock steps since the day was first loaded.
 	Steps uint64
 }
@@ -172,7 +170,7 @@ func (b *Book) All(days day.Range) iter.Seq[Block] {
 			if !yield(Block{
 				Day: r.day(i), Version: r.versions[i], Cap: b.cap,
 				Unlocked: max(r.unlocked[i], r.used[i]), Advanced: max(0, r.used[i]-r.unlocked[i]),
-				Held: r.held[i], Spent: r.used[i] - r.held[i], Steps: r.steps[i],
+				Held: r.held[i], Spent: r.used[i] - r.held[i], Tables: r.tables[i], Steps: r.steps[i],
 			}) {
 				return
 			}
@@ -180,25 +178,19 @@ func (b *Book) All(days day.Range) iter.Seq[Block] {
 	}
 }
 
-// Spend returns what an analyst holds or has spent on each of Blocks(days).
-func (b *Book) Spend(analyst Analyst, days day.Range) (spend []privacy.Rho) {
-	for r, i := range b.loadedDays(days) {
-		spend = append(spend, r.accountOf(analyst).used[i])
-	}
-	return spend
-}
-
-// Analysts returns, in order, everyone who has used a run that days touch.
-func (b *Book) Analysts(days day.Range) (analysts []Analyst) {
-	for _, r := range b.overlapping(days) {
-		for analyst, own := range r.accounts {
-			if own.used != emptyAccount.used {
-				analysts = append(analysts, analyst)
+// Spend returns what an analyst holds or has spent on each loaded day of a range.
+func (b *Book) Spend(analyst Analyst, days day.Range) []privacy.Rho {
+	runs, accounts := b.overlapping(days), b.accountsOf(analyst)
+	spend := make([]privacy.Rho, 0, len(runs)*day.RunDays)
+	for _, r := range runs {
+		own := accounts.on(r)
+		for i, end := offsets(r.number, days); i < end; i++ {
+			if r.loaded&(1<<i) != 0 {
+				spend = append(spend, own.used[i])
 			}
 		}
 	}
-	slices.Sort(analysts)
-	return slices.Compact(analysts)
+	return spend
 }
 
 // Stretch shows consecutive blocks as one analyst sees them. Its slices are
@@ -211,9 +203,10 @@ type Stretch struct {
 // Stretches yields the blocks of a claim that fits, without copying them.
 func (b *Book) Stretches(claim Claim) iter.Seq[Stretch] {
 	return func(yield func(Stretch) bool) {
+		accounts := b.accountsOf(claim.Analyst)
 		for _, r := range b.overlapping(claim.Days) {
 			from, to := offsets(r.number, claim.Days)
-			if !yield(Stretch{r.unlocked[from:to], r.used[from:to], r.accountOf(claim.Analyst).used[from:to]}) {
+			if !yield(Stretch{r.unlocked[from:to], r.used[from:to], accounts.on(r).used[from:to]}) {
 				return
 			}
 		}

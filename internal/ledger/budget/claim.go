@@ -3,6 +3,7 @@ package budget
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"ration/internal/day"
 	"ration/internal/privacy"
@@ -28,19 +29,30 @@ func (b *Book) allows(claim Claim) bool {
 	if !loaded {
 		return false
 	}
-	limit := b.limitOf(claim.Analyst)
 	for _, r := range runs {
-		own := r.accountOf(claim.Analyst)
-		for i, end := offsets(r.number, claim.Days); i < end; i++ {
-			if claim.Cost > b.cap-r.used[i] || claim.Cost > limit-own.used[i] {
-				return false
-			}
+		from, to := offsets(r.number, claim.Days)
+		if claim.Cost > b.cap-slices.Max(r.used[from:to]) {
+			return false
+		}
+	}
+	limit := b.limitOf(claim.Analyst)
+	if limit >= b.cap {
+		return true // an account is a part of what its block has in use
+	}
+	accounts := b.accountsOf(claim.Analyst)
+	for _, r := range runs {
+		from, to := offsets(r.number, claim.Days)
+		if claim.Cost > limit-slices.Max(accounts.on(r).used[from:to]) {
+			return false
 		}
 	}
 	return true
 }
 
 func (b *Book) limitOf(analyst Analyst) privacy.Rho {
+	if analyst == SharedTables {
+		return b.settings.TableLimit(b.cap)
+	}
 	if limit, limited := b.settings.Limit(analyst); limited {
 		return limit
 	}
@@ -78,7 +90,7 @@ func (b *Book) ownedRuns(days day.Range) int {
 }
 
 // explain says why a claim was turned down. room gives the largest cost that a
-// block would take now, and when it is likely to take the claim's. The verdict
+// block would take now, and when unlocking makes room for the claim's. The verdict
 // is nil only if none of the claim's days is this shard's.
 func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (privacy.Rho, estimate)) *Verdict {
 	if b.ownedRuns(claim.Days) == 0 {
@@ -87,9 +99,9 @@ func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (priv
 	if missing := b.missing(claim.Days); missing != nil {
 		return missing
 	}
-	verdict, limit := &Verdict{}, b.limitOf(claim.Analyst)
+	verdict, limit, accounts := &Verdict{}, b.limitOf(claim.Analyst), b.accountsOf(claim.Analyst)
 	for _, r := range b.overlapping(claim.Days) {
-		own := r.accountOf(claim.Analyst)
+		own := accounts.on(r)
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
 			unspent := b.cap - (r.used[i] - r.held[i])
 			free, start := room(r, i, own)
@@ -107,6 +119,9 @@ func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (priv
 	verdict.Obstacle = max(verdict.Obstacle, Obstacle_OBSTACLE_SHORT)
 	return verdict
 }
+
+// Lacks reports whether any of this shard's days among some is not loaded.
+func (b *Book) Lacks(days day.Range) bool { return b.missing(days) != nil }
 
 // missing returns a verdict on this shard's days that are not loaded, if any.
 func (b *Book) missing(days day.Range) *Verdict {
@@ -159,15 +174,19 @@ func (b *Book) Refund(claim Claim) { b.move(claim, -claim.Cost, -claim.Cost) }
 func (b *Book) move(claim Claim, used, held privacy.Rho) {
 	for _, r := range b.overlapping(claim.Days) {
 		r.changed = true
-		own := r.changeAccount(claim.Analyst)
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
 			r.used[i] += used
 			r.held[i] += held
-			own.used[i] += used
+			if claim.Analyst == SharedTables { // which never holds
+				r.unlockForTables(i, used, b.cap)
+			}
 			if !r.sound(i, b.cap) {
 				panic(r.unsound(i, b.cap)) // going on would overspend or refund spend, which is worse than stopping
 			}
 		}
+	}
+	if used != 0 {
+		b.note(claim.Analyst, note{days: claim.Days, used: used})
 	}
 }
 
@@ -179,23 +198,4 @@ func (r *run) sound(i int, cap privacy.Rho) bool {
 func (r *run) unsound(i int, cap privacy.Rho) error {
 	return fmt.Errorf("budget: %s has %d in use, %d held and %d unlocked, under a cap of %d",
 		r.day(i), r.used[i], r.held[i], r.unlocked[i], cap)
-}
-
-// changeAccount returns an analyst's account, marked for the next checkpoint.
-func (r *run) changeAccount(analyst Analyst) *account {
-	own := r.ensureAccount(analyst)
-	if !own.changed {
-		own.changed = true
-		r.changedAccounts = append(r.changedAccounts, analyst)
-	}
-	return own
-}
-
-func (r *run) ensureAccount(analyst Analyst) *account {
-	own := r.accounts[analyst]
-	if own == nil {
-		own = &account{}
-		r.accounts[analyst] = own
-	}
-	return own
 }

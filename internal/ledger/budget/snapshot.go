@@ -18,6 +18,7 @@ const (
 	keyHeaderV1  = 1
 	keyRunV1     = 2 // then the run
 	keyAccountV1 = 3 // then the run and the analyst
+	keyNotesV1   = 4 // then the analyst; from the ledger's format 3 on
 )
 
 // Checkpoint calls put for each record that changed since the last call. The
@@ -37,23 +38,32 @@ func (b *Book) Checkpoint(put func(key, value []byte)) {
 		b.changed = false
 	}
 	for _, r := range b.runs {
-		if !r.changed {
-			continue
+		if r.changed {
+			write(binary.BigEndian.AppendUint32([]byte{keyRunV1}, uint32(r.number)), &Snapshot{Runs: []*RunState{r.state()}})
 		}
-		write(binary.BigEndian.AppendUint32([]byte{keyRunV1}, uint32(r.number)), &Snapshot{Runs: []*RunState{r.state()}})
 		for _, analyst := range r.changedAccounts {
 			key := binary.BigEndian.AppendUint64([]byte{keyAccountV1}, uint64(uint32(r.number))<<32|uint64(analyst))
-			write(key, &Snapshot{Analysts: []*AnalystState{r.analystState(analyst)}})
+			write(key, &Snapshot{Analysts: []*AnalystState{r.accounts[analyst].state(r.number, analyst)}})
 			r.accounts[analyst].changed = false
 		}
 		r.changed, r.changedAccounts = false, r.changedAccounts[:0]
 	}
+	for _, analyst := range b.changedNotes {
+		own, state := b.notes[analyst], &Notes{Analyst: uint32(analyst)}
+		state.Notes = make([]int64, 0, 3*len(own.list))
+		for _, n := range own.list {
+			state.Notes = append(state.Notes, int64(n.days.First), int64(n.days.Len()), int64(n.used))
+		}
+		write(binary.BigEndian.AppendUint32([]byte{keyNotesV1}, uint32(analyst)), &Snapshot{Notes: state})
+		own.changed = false
+	}
+	b.changedNotes = b.changedNotes[:0]
 }
 
 // Restore reads back one record that Checkpoint wrote. Any order will do. After
 // an error, such as a block that is over its cap, the book must not be used.
 func (b *Book) Restore(key, value []byte) error {
-	if len(key) == 0 || key[0] < keyHeaderV1 || key[0] > keyAccountV1 {
+	if len(key) == 0 || key[0] < keyHeaderV1 || key[0] > keyNotesV1 {
 		return fmt.Errorf("budget record %x is of an unknown format", key)
 	}
 	var record Snapshot
@@ -67,6 +77,13 @@ func (b *Book) Restore(key, value []byte) error {
 		b.absorbHeader(&record)
 	}
 	b.absorbRuns(&record)
+	if state := record.Notes; state != nil {
+		own := b.notesOf(Analyst(state.Analyst))
+		for n := range slices.Chunk(state.Notes, 3) {
+			own.list = append(own.list, note{days: day.Range{First: day.Day(n[0]), Last: day.Day(n[0] + n[1] - 1)}, used: privacy.Rho(n[2])})
+			own.claimed = min(b.cap, own.claimed+max(0, privacy.Rho(n[2])))
+		}
+	}
 	for _, state := range record.Runs {
 		r := b.ensureRun(day.Run(state.Run))
 		for i := range day.RunDays {
@@ -84,8 +101,8 @@ func (b *Book) Export(days day.Range, analysts []Analyst) *Snapshot {
 	for _, r := range b.overlapping(days) {
 		snapshot.Runs = append(snapshot.Runs, r.state())
 		for _, analyst := range analysts {
-			if r.accounts[analyst] != nil {
-				snapshot.Analysts = append(snapshot.Analysts, r.analystState(analyst))
+			if own, exists := r.peek(analyst, b.notes[analyst]); exists {
+				snapshot.Analysts = append(snapshot.Analysts, own.state(r.number, analyst))
 			}
 		}
 	}
@@ -143,7 +160,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		copy(r.versions[:], state.Versions)
 		copy(r.steps[:], state.Steps)
 		r.unlocked, r.used, r.held, r.pace = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held), toAmounts(state.Pace)
-		r.levels = toAmounts(state.Levels)
+		r.levels, r.tables = toAmounts(state.Levels), toAmounts(state.Tables)
 		for i, version := range r.versions {
 			if version != 0 {
 				r.loaded |= 1 << i
@@ -153,19 +170,24 @@ func (b *Book) absorbRuns(s *Snapshot) {
 	for _, state := range s.Analysts {
 		own := &account{used: fromChanges(state.Changes), asked: fromChanges(state.AskedChanges)}
 		b.ensureRun(day.Run(state.Run)).accounts[Analyst(state.Analyst)] = own
+		bounds := b.notesOf(Analyst(state.Analyst))
+		bounds.restored = max(bounds.restored, slices.Max(own.used[:]))
 	}
 }
 
 func (r *run) state() *RunState {
-	return &RunState{
+	state := &RunState{
 		Run: int32(r.number), Versions: slices.Clone(r.versions[:]), Steps: slices.Clone(r.steps[:]),
 		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Pace: r.pace.list(), Levels: r.levels.list(),
 	}
+	if r.tables != (amounts{}) {
+		state.Tables = r.tables.list()
+	}
+	return state
 }
 
-func (r *run) analystState(analyst Analyst) *AnalystState {
-	own := r.accounts[analyst]
-	return &AnalystState{Run: int32(r.number), Analyst: uint32(analyst), Changes: own.used.changes(), AskedChanges: own.asked.changes()}
+func (a *account) state(number day.Run, analyst Analyst) *AnalystState {
+	return &AnalystState{Run: int32(number), Analyst: uint32(analyst), Changes: a.used.changes(), AskedChanges: a.asked.changes()}
 }
 
 func (a *amounts) changes() []int64 {

@@ -59,7 +59,6 @@ func (b *Book) recordAsk(claim Claim) {
 		return
 	}
 	for _, r := range b.overlapping(claim.Days) {
-		r.changed = true
 		own := r.changeAccount(claim.Analyst)
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
 			own.asked[i] = min(b.cap, own.asked[i]+claim.Cost)

@@ -20,8 +20,11 @@ const (
 	CodeBudgetInDoubt   = "budget_in_doubt"
 )
 
+// farthestNamed is as far as today's pace of unlocking says anything.
+const farthestNamed = 100 * 24 * time.Hour
+
 // Explain puts a verdict that is not nil into words, for a job with this much
-// patience. The likely wait is zero if the verdict is final, or nobody can tell.
+// patience. The wait is the least that unlocking needs, and zero if the verdict is final or nobody can tell.
 func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration, settings *budget.Settings) (code, message string, wait time.Duration) {
 	days, tightest, free := describeDays(verdict), day.Day(verdict.Tightest), privacy.Rho(verdict.Free)
 	switch verdict.Obstacle {
@@ -31,9 +34,9 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration
 		return CodeBudgetExhausted, fmt.Sprintf("This job can never run on %s: it asks for rho %s a day, and %s has %s left of its cap. Ask for less, or for other days.",
 			days, claim.Cost, tightest, free), 0
 	case budget.Obstacle_OBSTACLE_OVER_LIMIT:
-		limit, _ := settings.Limit(claim.Analyst)
-		return CodeOverLimit, fmt.Sprintf("This job would pass your limit of rho %s a day on %s: it asks for %s, and you have %s left on %s. Ask for less, or ask the steward for a higher limit.",
-			limit, days, claim.Cost, free, tightest), 0
+		// The limit may have changed since the verdict, so it is not named.
+		return CodeOverLimit, fmt.Sprintf("This job would pass your limit on %s: it asks for rho %s a day, and you have %s left on %s. Ask for less, or ask the steward for a higher limit.",
+			days, claim.Cost, free, tightest), 0
 	}
 	if verdict.Steps == 0 && verdict.InDoubt {
 		return CodeBudgetInDoubt, fmt.Sprintf("The budget of %s is held for a job whose ledger shard has no majority, so nobody can tell whether it was spent. "+
@@ -46,6 +49,9 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration
 	}
 	millis := float64(verdict.Steps) * float64(settings.DayMillis()) / budget.StepsPerDay
 	wait = time.Duration(min(millis, math.MaxInt64/2e6)) * time.Millisecond
+	if wait > farthestNamed {
+		wait = 0
+	}
 	return CodeBudgetLocked, fmt.Sprintf("Not enough budget is open to you yet on %s: this job asks for rho %s a day, and %s has %s free for it. %s A lower cost would run sooner.",
 		days, claim.Cost, tightest, free, describeStart(wait, patience, verdict.ByChance)), wait
 }
@@ -57,20 +63,17 @@ func describeDays(verdict *budget.Verdict) string {
 	return verdict.Range().String()
 }
 
-// describeStart promises no more than the estimate can keep: a start that waits
-// for demand to ease is often ten times sooner or later than its median.
+// describeStart says only what is known. That is not who else waits, nor when demand will ease.
 func describeStart(wait, patience time.Duration, byChance bool) string {
-	var start string
-	switch {
-	case wait > 100*24*time.Hour:
-		start = "It is not likely to run in the next three months"
-	case byChance:
-		start = "It runs only if demand eases, and the odds of that are about even within " + describeDuration(wait)
-	default:
-		start = "It is likely to run in about " + describeDuration(wait)
+	start := "Unlocking will not make room for it in the next three months"
+	if wait > 0 {
+		start = "Unlocking makes room for one such job in about " + describeDuration(wait) + ", and other waiting jobs may go first"
 	}
-	if wait > patience {
-		return start + ", so it will probably expire first, at no cost."
+	if wait == 0 || wait > patience {
+		start += ", so it will probably expire, at no cost"
+	}
+	if byChance {
+		return start + ". It runs sooner only if demand eases."
 	}
 	return start + "."
 }

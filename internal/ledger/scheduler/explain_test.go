@@ -29,7 +29,7 @@ func TestExplainNamesTheDays(t *testing.T) {
 
 func TestEstimateMatchesAnEvenPace(t *testing.T) {
 	for _, policy := range []string{budget.PolicyFair, budget.PolicyDPFT} {
-		book, large := openBook(privacy.One, &budget.Settings{Policy: policy, HorizonDays: 200}), claim(1, 93, 99, privacy.One*6/10)
+		book, large := openBook(privacy.One, &budget.Settings{Policy: policy, HorizonDays: 200, Parameter: 100}), claim(1, 93, 99, privacy.One*6/10)
 		book.Unlock(Step(book, &Demand{}))
 		_, _, estimate := Explain(book.Check(large), large, time.Hour, book.Settings())
 		var waited time.Duration
@@ -42,22 +42,23 @@ func TestEstimateMatchesAnEvenPace(t *testing.T) {
 	}
 }
 
-func TestExplainSaysWhatIsChanceAndWhatOutlastsPatience(t *testing.T) {
+func TestExplainNamesOnlyWhatUnlockingWillDo(t *testing.T) {
 	book := openBook(privacy.One, &budget.Settings{Analysts: 1000})
 	book.Unlock(&budget.Step{Number: 1, Outlook: &budget.Outlook{BaseRate: 1000}})
-	level := privacy.One / 10 // until demand is seen
 	for _, c := range []struct {
 		cost     privacy.Rho
 		patience time.Duration
 		want     string
+		named    bool
 	}{
-		{level * 101 / 100, 24 * time.Hour, "about even within 21 hours. A"},
-		{level * 101 / 100, time.Hour, "about even within 21 hours, so it will probably expire first"},
-		{level * 5, 24 * time.Hour, "not likely to run in the next three months, so it will probably expire first"},
+		{privacy.One / 5, time.Hour, "not make room for it in the next three months, so it will probably expire, at no cost. It runs sooner only if demand eases.", false},
+		{privacy.One / 20, 2 * time.Hour, "one such job in about 60 minutes, and other waiting jobs may go first. A", true},
+		{privacy.One / 20, time.Minute, "may go first, so it will probably expire, at no cost. A", true},
 	} {
+		book.Grant(claim(2, 0, 99, privacy.One/10))
 		wide := claim(1, 0, 99, c.cost)
-		if _, message, _ := Explain(book.Check(wide), wide, c.patience, book.Settings()); !strings.Contains(message, c.want) {
-			t.Errorf("got %q, want %q", message, c.want)
+		if _, message, wait := Explain(book.Check(wide), wide, c.patience, book.Settings()); !strings.Contains(message, c.want) || (wait > 0) != c.named {
+			t.Errorf("got %q and %v, want %q", message, wait, c.want)
 		}
 	}
 }

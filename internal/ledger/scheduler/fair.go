@@ -21,46 +21,36 @@ import (
 // docs/scheduler.md explains the parts, and journal/scheduler-policy.md gives
 // what each is worth. Amounts in this file are parts of the cap.
 const (
-	// Demand this many days ahead counts 1/e as much as today's. Nor is demand
-	// looked for further ahead than the dataset has been in use, or for modest
-	// demand than modestForesightTimes as far.
-	modestForesightDays  = 700
-	modestForesightTimes = 6
+	// Demand this many days ahead counts 1/e as much as today's, and modest demand at the
+	// horizon. Nor is demand looked for further ahead than the dataset has been in use, or
+	// for modest demand than modestForesightTimes as far.
 	foresightDays        = 200
+	modestForesightTimes = 6
 	// A departure from the usual demand is expected to last this long.
 	swingDays = 20
-	// The forecast has interest move on to younger blocks. In an old one it may
-	// stay, for this part of the block's age beyond lingerFromDays.
-	lingering      = 0.25
-	lingerFromDays = 60
+	// The forecast has interest move on to younger blocks. It may also stay, for this part of
+	// the block's age, or of twice the time in use if that is less.
+	lingering = 0.15
 
-	// Kept against demand that was never seen: a part for modest jobs, and a part
-	// for each class up to insuredClass.
-	modestInsurance = 0.02
-	classInsurance  = 0.002
-	insuredClass    = shareClass + 8
-	// This much of the shares of analysts who have not asked of late is kept too.
-	silentInsurance = 0.15
-	// Kept for modest jobs in a young dataset, where no block is old enough to
-	// show what is asked of old blocks: what they ask of the oldest block, for
-	// all the ages not yet seen, but at most this.
-	youthInsurance = 0.2
-	// Such demand can only come from analysts who leave some of their share
-	// unasked. Insurance for modest jobs is at most this much of those spare
-	// shares, and that for classes is whole once fullSpare of the cap is spare.
-	spareInsurance = 0.5
-	fullSpare      = 1.0 / 3
-	// Kept even if nothing is spare: an exhausted block ends every range across it.
+	// A block keeps these for modest jobs that nobody has foreseen.
+	//
+	// An exhausted block ends every range across it, so at least one share and this are kept.
 	leastInsurance = 0.01
-	// Kept from a busy dataset's first jobs, and fading over startDays, while
-	// the forecast rests on a few hours.
+	// Newcomers ask about old days. This is enough if they replace a sixth of the analysts. It
+	// shrinks as appetites grow alike, since it is then taken from jobs that are as good as any.
+	newcomerInsurance = 0.09
+	// This much is kept of the shares of the analysts who have not asked of late.
+	silentInsurance = 0.4
+	// A busy dataset also keeps this from its first jobs, and lets it go over recentDays.
 	startInsurance = 0.4
-	startDays      = 3
 
-	// The level is stretched by a factor from the first of these to the second,
-	// as appetites grow alike: turning a job away gains nothing if the job that
-	// takes its place is no better, and that one may never come.
-	unlikeStretch, likeStretch = 0.85, 1.7
+	// This much more of the silent analysts' shares is expected in the classes up to 16 shares, so
+	// that a level stays high enough for their rare large jobs.
+	rareInsurance, rareClass = 0.04, shareClass + 8
+
+	// The level is multiplied by this, and by up to 2 as appetites grow alike: turning a job away
+	// gains nothing if the job that takes its place is no better, and that one may never come.
+	stretch = 0.85
 
 	// No block's cap unlocks faster than over this long, whatever its age. So a
 	// late load, or a far-future one that ages every block, opens none at once.
@@ -78,13 +68,14 @@ type outlook struct {
 	daily [bands]cumulative
 	ahead [bands + 1]cumulative
 
-	horizonDays   float64
-	idleDays      float64 // since the newest day was loaded
-	share         float64
-	modestInsured float64 // all the insurance for modest jobs
-	classInsured  float64 // the insurance for each class
-	stretch       float64
-	pressure      float64 // what is usually asked of a block in its life, up to 1
+	horizonDays float64
+	usedDays    float64 // since the first job
+	idleDays    float64 // since the newest day was loaded
+	share       float64
+	insured     float64 // for modest jobs
+	rare        float64
+	stretch     float64
+	pressure    float64 // what is usually asked of a block in its life, up to 1
 }
 
 func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
@@ -109,10 +100,10 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 		}
 		return int64(max(1, min(level*limit, float64(budget.OpenLevel))))
 	}
-	step.Outlook.FreshLevel = units(o.at(0, 0).level(1))
+	step.Outlook.FreshLevel = units(o.at(0, 0).level(1 - o.forTables(book, budget.Block{Day: book.Newest()})))
 	for block := range book.All(span) {
 		future := o.at(int(book.Newest()-block.Day), o.idleDays)
-		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent) / limit))
+		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent)/limit - o.forTables(book, block)))
 
 		unlocked := max(block.Unlocked-block.Advanced, block.Spent)
 		lifeSteps := max(budget.StepsPerDay*max(o.horizonDays-future.age, 0), budget.StepsPerDay*shortestLifeDays-float64(block.Steps), 1)
@@ -125,11 +116,10 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 
 func newOutlook(book *budget.Book, f *Forecast) *outlook {
 	settings := book.Settings()
-	o := &outlook{horizonDays: float64(settings.Horizon()), share: float64(max(1, book.OrdinaryShare())) / float64(book.Cap())}
+	o := &outlook{horizonDays: float64(settings.Horizon()), usedDays: f.days(), share: float64(max(1, book.OrdinaryShare())) / float64(book.Cap())}
 	for newest := range book.All(day.Range{First: book.Newest(), Last: book.Newest()}) {
 		o.idleDays = float64(newest.Steps) / budget.StepsPerDay
 	}
-	o.stretch = unlikeStretch + (likeStretch-unlikeStretch)*f.likeness()
 
 	var usualAhead, swingAhead cumulative
 	for band := bands - 1; band >= 0; band-- {
@@ -145,22 +135,27 @@ func newOutlook(book *budget.Book, f *Forecast) *outlook {
 				o.ahead[band][class] = usualAhead[class] + swingAhead[class]
 			}
 		}
-		extend(min(modestForesightDays, modestForesightTimes*(swingDays+f.days())), 0, 1)
+		extend(min(o.horizonDays, modestForesightTimes*(swingDays+f.days())), 0, 1)
 		extend(min(foresightDays, swingDays+f.days()), 1, classes)
 	}
 	o.pressure = min(1, o.pressure)
-	o.insure(book, f)
+
+	likeness, silent := f.likeness(), max(0, 1-float64(len(f.Analysts))/float64(max(1, settings.GetAnalysts())))
+	o.stretch, o.rare = stretch*(1+likeness), rareInsurance*silent
+	o.insured = max(o.share+leastInsurance, newcomerInsurance*(1-likeness)*(1-silent)) + silentInsurance*silent +
+		startInsurance*o.pressure*math.Exp(-f.days()/recentDays)
 	return o
 }
 
-// insure sets what is kept against demand that the forecast has not seen.
-func (o *outlook) insure(book *budget.Book, f *Forecast) {
-	unseenDays := max(0, o.horizonDays-float64(book.Span().Len())-o.idleDays)
-	silent := max(0, 1-float64(len(f.Analysts))/float64(max(1, book.Settings().GetAnalysts())))
-	spare := silent + f.spare(o.share)
-	unseen := modestInsurance + silentInsurance*silent + unseenDays*min(youthInsurance/o.horizonDays, float64(f.CutShort))
-	o.modestInsured = o.share + min(unseen, max(leastInsurance, spareInsurance*spare)) + startInsurance*o.pressure*math.Exp(-f.days()/startDays)
-	o.classInsured = classInsurance * min(1, spare/fullSpare)
+// forTables returns what a block keeps for the shared tables that it has yet to buy. Demand
+// first chooses them after a day, so in its first days a busy dataset keeps all that they may have.
+func (o *outlook) forTables(book *budget.Book, block budget.Block) float64 {
+	settings := book.Settings()
+	due := float64(settings.TablesDue(book.Cap(), int(book.Newest()-block.Day)))
+	if o.usedDays < recentDays && settings.GetReuse() == budget.Reuse_REUSE_ANYONE {
+		due = max(due, o.pressure*float64(settings.TableLimit(book.Cap())))
+	}
+	return max(0, due-float64(block.Tables)) / float64(book.Cap())
 }
 
 func accumulate(asked []float32, band int) (sums cumulative) {
@@ -188,20 +183,21 @@ type future struct {
 func (o *outlook) at(days int, idleDays float64) future {
 	f := future{outlook: o, age: float64(days) + idleDays, band: bandOf(days)}
 	f.through = min(1, (float64(days-ageBands[f.band])+min(1, idleDays))/bandDays(f.band))
-	f.lingerDays = lingering*max(0, float64(days)-lingerFromDays) + max(0, idleDays-1)
+	f.lingerDays = lingering*min(float64(days), 2*o.usedDays) + max(0, idleDays-1)
 	f.lifeLeft = 1 - f.age/o.horizonDays
 	return f
 }
 
-// expected returns the demand to come, with insurance: of modest jobs for class
-// 0, and otherwise of the classes from 1 up to that one. Insurance
-// runs down with the block's life only as far as the dataset is idle.
+// expected returns the demand to come: of modest jobs for class 0, and otherwise of the classes
+// from 1 up to that one. Insurance runs down with the block's life only as far as the dataset is idle.
 func (f future) expected(class int) float64 {
-	demand := f.ahead[f.band][class]*(1-f.through) + f.ahead[f.band+1][class]*f.through + f.daily[f.band][class]*f.lingerDays
+	lingers := f.daily[f.band][class] * f.lingerDays
 	if class == 0 {
-		return demand + f.modestInsured*max(f.lifeLeft, f.pressure)
+		lingers = max(lingers, f.insured*max(f.lifeLeft, f.pressure))
+	} else {
+		lingers += f.rare * min(1, float64(class)/rareClass)
 	}
-	return demand + f.classInsured*float64(min(class, insuredClass))*max(f.lifeLeft, f.pressure/2)
+	return f.ahead[f.band][class]*(1-f.through) + f.ahead[f.band+1][class]*f.through + lingers
 }
 
 // level returns the appetite up to which the expected demand fits what is left.

@@ -20,22 +20,18 @@ const (
 	// Appetites within this many classes count as alike.
 	likeClasses = 3
 	// The chance that a job was modest falls with this power of its analyst's
-	// usual total. Among like jobs that total varies little, so it falls sharply.
-	unlikeSharpness, likeSharpness = 4, 10
+	// usual total, in shares.
+	sharpness = 8
 	// An analyst is taken to have sent this many jobs more than were seen.
 	unseenJobs = 0.5
-
-	// firstJobs of an analyst's recent jobs say nothing about their rate.
-	firstJobs = 2
 	// An analyst is forgotten once their jobs have decayed to this many.
 	forgottenJobs = 0.05
 )
 
 // How many days each mean remembers.
 const (
-	analystMemoryDays = 90
-	usualMemoryDays   = 90
-	recentMemoryDays  = 3
+	usualDays  = 90
+	recentDays = 3
 )
 
 // ageBands are the ages, in days, at which each band begins, and the end of the last.
@@ -100,13 +96,10 @@ func (f *Forecast) learn(book *budget.Book, asks []*budget.Ask) {
 	f.Steps++
 	f.learnAnalysts(book, asks)
 	// Early classes rest on little knowledge of the analysts, so they fade faster.
-	cutShort := []float32{f.CutShort}
-	usual := f.fade(max(1, f.window(4*usualMemoryDays)/4), f.Usual, cutShort)
-	f.CutShort = cutShort[0]
-	recent := f.fade(f.window(recentMemoryDays), f.Recent)
+	usual := f.fade(max(1, f.window(4*usualDays)/4), f.Usual)
+	recent := f.fade(f.window(recentDays), f.Recent)
 	span, limit, horizon := book.Span(), float64(book.Cap()), book.Settings().Horizon()
 	ordinary := float64(max(1, book.OrdinaryShare())) / limit
-	sharpness := unlikeSharpness + (likeSharpness-unlikeSharpness)*f.likeness()
 	for _, ask := range asks {
 		claim := ask.Claim()
 		if claim.Cost > book.MaxAdvance() {
@@ -117,11 +110,10 @@ func (f *Forecast) learn(book *budget.Book, asks []*budget.Ask) {
 		cost, share := float64(claim.Cost)/limit, float64(max(1, min(book.Share(claim.Analyst), book.MaxAdvance())))/limit
 		appetite := cost * float64(claim.Days.Len()) * float64(f.rate(at)+f.baseRate()+1) / budget.RateDays
 		class := classOf(appetite / ordinary * budget.OrdinaryWeight / float64(book.Settings().Weight(claim.Analyst)))
-		modest := f.chanceModest(at, to, cost, share, sharpness)
+		modest := f.chanceModest(at, to, cost, share)
 		if claim.Days.First <= span.First {
 			// It would have reached further back if the dataset were older.
 			to = max(to, min(2*to, horizon))
-			f.CutShort += usual * modest * float32(ask.Weight) * float32(cost)
 		}
 		for band := bandOf(from); band < bands && ageBands[band] < to; band++ {
 			asked := float32(float64(ask.Weight) * cost * float64(min(to, ageBands[band+1])-max(from, ageBands[band])) / bandDays(band))
@@ -141,7 +133,7 @@ func ages(book *budget.Book, claim budget.Claim) (from, to int) {
 }
 
 func (f *Forecast) learnAnalysts(book *budget.Book, asks []*budget.Ask) {
-	weight := f.fade(f.window(analystMemoryDays), f.Jobs, f.Lifetimes)
+	weight := f.fade(f.window(usualDays), f.Jobs, f.Lifetimes)
 	for _, ask := range asks {
 		at, known := slices.BinarySearch(f.Analysts, ask.Analyst)
 		if !known {
@@ -159,7 +151,7 @@ func (f *Forecast) learnAnalysts(book *budget.Book, asks []*budget.Ask) {
 }
 
 func (f *Forecast) forgetAnalysts() {
-	least := float32(forgottenJobs / f.window(analystMemoryDays))
+	least := float32(forgottenJobs / f.window(usualDays))
 	for at := len(f.Analysts) - 1; at >= 0; at-- {
 		if f.Jobs[at] < least {
 			f.Analysts, f.Jobs, f.Since = slices.Delete(f.Analysts, at, at+1), slices.Delete(f.Jobs, at, at+1), slices.Delete(f.Since, at, at+1)
@@ -170,7 +162,7 @@ func (f *Forecast) forgetAnalysts() {
 
 // rate returns how many jobs the analyst at an index sends in budget.RateDays.
 func (f *Forecast) rate(at int) uint64 {
-	return uint64(budget.RateDays * max(0, float64(f.Jobs[at])-firstJobs/f.window(analystMemoryDays)))
+	return uint64(budget.RateDays * float64(f.Jobs[at]))
 }
 
 // baseRate returns how many jobs in budget.RateDays an analyst may well send
@@ -180,16 +172,7 @@ func (f *Forecast) baseRate() uint64 {
 	if f.Steps == 0 {
 		return 0
 	}
-	return uint64(unseenJobs * budget.RateDays * max(0, 1/f.window(analystMemoryDays)-1.0/analystMemoryDays))
-}
-
-// spare returns the sum of what recent analysts, at their usual pace, leave
-// unasked of a share in a block's life.
-func (f *Forecast) spare(share float64) (sum float64) {
-	for at := range f.Analysts {
-		sum += max(0, share-float64(f.Lifetimes[(at+1)*len(milestones)-1]))
-	}
-	return sum
+	return uint64(unseenJobs * budget.RateDays * max(0, 1/f.window(usualDays)-1.0/usualDays))
 }
 
 // likeness is 1 if all the demand that is not modest has about one appetite,
@@ -216,7 +199,7 @@ func (f *Forecast) likeness() float64 {
 // chanceModest estimates whether a job was modest, from what its analyst has
 // usually asked of a block by the age of the job's oldest. The books know
 // exactly, but each only for its own days.
-func (f *Forecast) chanceModest(at, age int, cost, share, sharpness float64) float32 {
+func (f *Forecast) chanceModest(at, age int, cost, share float64) float32 {
 	if cost > share {
 		return 0
 	}

@@ -7,6 +7,7 @@ package scheduler
 import (
 	"cmp"
 	"container/heap"
+	"iter"
 	"slices"
 
 	"ration/internal/ledger/budget"
@@ -34,34 +35,59 @@ func Candidates(book *budget.Book, waiting []Job) []budget.Analyst {
 }
 
 // Pass charges to book every waiting job that fits when its turn comes, and
-// returns their indexes in that order. No job that is left would fit.
+// yields their indexes in that order. Once it has ended, no job that is left would fit.
 //
-// Granting a job can only raise other jobs' keys and shrink their room. So a
-// job that does not fit is dropped for good, and a key is brought up to date
-// only when its job reaches the front.
-func Pass(book *budget.Book, waiting []Job) (granted []int) {
-	key := keyOf(book.Settings().PolicyName())
-	var queue turns
-	for index, job := range waiting {
-		if book.Fits(job.Claim) {
-			queue = append(queue, turn{key(book, job.Claim), job.ArrivalMillis, index})
-		}
-	}
-	heap.Init(&queue)
-	for len(queue) > 0 {
-		front := &queue[0]
-		if claim := waiting[front.index].Claim; book.Fits(claim) {
-			if current := key(book, claim); current > front.key {
-				front.key = current
+// Jobs stand in lines, in the order of their keys at the start, and the lowest key
+// at the head of a line goes next. Granting a job can only raise other jobs' keys and
+// shrink their room. So a job that does not fit is dropped for good, and a key is
+// brought up to date only when its line reaches the front.
+func Pass(book *budget.Book, waiting []Job) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		key, queue := keyOf(book.Settings().PolicyName()), lineUp(book, waiting)
+		for len(queue) > 0 {
+			head := &queue[0][0]
+			claim := waiting[head.index].Claim
+			head.key = key(book, claim)
+			if !queue.frontIsFirst() {
 				heap.Fix(&queue, 0)
 				continue
 			}
-			book.Charge(claim)
-			granted = append(granted, front.index)
+			if book.Fits(claim) {
+				book.Charge(claim)
+				if !yield(head.index) {
+					return
+				}
+			}
+			queue.advance()
 		}
-		heap.Pop(&queue)
 	}
-	return granted
+}
+
+// lineUp returns the jobs that fit. Under the default policy a grant raises the keys of all of an
+// analyst's jobs, so each analyst has one line. Under the others, only equal claims share one.
+func lineUp(book *budget.Book, waiting []Job) (queue lines) {
+	policy := book.Settings().PolicyName()
+	key, places := keyOf(policy), map[budget.Claim]int{}
+	for index, job := range waiting {
+		if !book.Fits(job.Claim) {
+			continue
+		}
+		name := job.Claim
+		if policy == budget.PolicyFair {
+			name = budget.Claim{Analyst: job.Analyst}
+		}
+		place, known := places[name]
+		if !known {
+			place = len(queue)
+			places[name], queue = place, append(queue, nil)
+		}
+		queue[place] = append(queue[place], turn{key(book, job.Claim), job.ArrivalMillis, index})
+	}
+	for _, line := range queue {
+		slices.SortFunc(line, turn.compare)
+	}
+	heap.Init(&queue)
+	return queue
 }
 
 // keyOf returns a policy's ranking of claims that fit. The lowest goes first.
@@ -83,7 +109,9 @@ func keyOf(policy string) func(*budget.Book, budget.Claim) float64 {
 func dominantShare(book *budget.Book, claim budget.Claim) (share float64) {
 	for stretch := range book.Stretches(claim) {
 		for i, own := range stretch.Own {
-			share = max(share, float64(own+claim.Cost)/float64(stretch.Unlocked[i]+1))
+			if part := float64(own+claim.Cost) / float64(stretch.Unlocked[i]+1); part > share { // max would also test for NaN
+				share = part
+			}
 		}
 	}
 	return share / float64(book.Settings().Weight(claim.Analyst))
@@ -105,19 +133,34 @@ type turn struct {
 	index         int
 }
 
-// turns is a heap. Ties go to the earlier arrival.
-type turns []turn
-
-func (t turns) Len() int      { return len(t) }
-func (t turns) Swap(i, j int) { t[i], t[j] = t[j], t[i] }
-func (t turns) Less(i, j int) bool {
-	if t[i].key != t[j].key {
-		return t[i].key < t[j].key
-	}
-	return cmp.Or(cmp.Compare(t[i].arrivalMillis, t[j].arrivalMillis), t[i].index-t[j].index) < 0
+// compare gives ties to the earlier arrival.
+func (t turn) compare(other turn) int {
+	return cmp.Or(cmp.Compare(t.key, other.key), cmp.Compare(t.arrivalMillis, other.arrivalMillis), t.index-other.index)
 }
-func (t *turns) Push(item any) { *t = append(*t, item.(turn)) }
-func (t *turns) Pop() any {
-	*t = (*t)[:len(*t)-1]
+
+// lines is a heap, by the turn at the head of each. None is empty.
+type lines [][]turn
+
+func (l lines) Len() int           { return len(l) }
+func (l lines) Swap(i, j int)      { l[i], l[j] = l[j], l[i] }
+func (l lines) Less(i, j int) bool { return l[i][0].compare(l[j][0]) < 0 }
+func (l *lines) Push(item any)     { *l = append(*l, item.([]turn)) }
+func (l *lines) Pop() any {
+	*l = (*l)[:len(*l)-1]
 	return nil
+}
+
+// frontIsFirst reports whether the front line is still ahead of its two children in the heap.
+func (l lines) frontIsFirst() bool {
+	return (len(l) < 2 || l.Less(0, 1)) && (len(l) < 3 || l.Less(0, 2))
+}
+
+// advance drops the job at the very front.
+func (l *lines) advance() {
+	if len((*l)[0]) == 1 {
+		heap.Pop(l)
+		return
+	}
+	(*l)[0] = (*l)[0][1:]
+	heap.Fix(l, 0)
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -24,22 +25,34 @@ func openBook(limit privacy.Rho, settings *budget.Settings) *budget.Book {
 	return book
 }
 
-// naivePass ranks every job again before each grant.
+// naivePass ranks every job again before each turn. The default policy looks only at
+// each analyst's next job, in the order of their keys at the start.
 func naivePass(book *budget.Book, waiting []Job) (granted []int) {
-	key := keyOf(book.Settings().PolicyName())
-	for {
-		best := -1
-		for i, job := range waiting {
-			if !slices.Contains(granted, i) && book.Fits(job.Claim) && (best < 0 || key(book, job.Claim) < key(book, waiting[best].Claim)) {
-				best = i
+	key, fair := keyOf(book.Settings().PolicyName()), book.Settings().PolicyName() == budget.PolicyFair
+	byKey := func(a, b int) int {
+		return cmp.Or(cmp.Compare(key(book, waiting[a].Claim), key(book, waiting[b].Claim)), a-b)
+	}
+	var open []int
+	for i, job := range waiting {
+		if book.Fits(job.Claim) {
+			open = append(open, i)
+		}
+	}
+	slices.SortFunc(open, byKey)
+	for len(open) > 0 {
+		var heads []int
+		for _, i := range open {
+			if !fair || !slices.ContainsFunc(heads, func(head int) bool { return waiting[head].Analyst == waiting[i].Analyst }) {
+				heads = append(heads, i)
 			}
 		}
-		if best < 0 {
-			return granted
+		best := slices.MinFunc(heads, byKey)
+		if book.Grant(waiting[best].Claim) == nil {
+			granted = append(granted, best)
 		}
-		book.Charge(waiting[best].Claim)
-		granted = append(granted, best)
+		open = slices.DeleteFunc(open, func(i int) bool { return i == best })
 	}
+	return granted
 }
 
 func TestPassAgreesWithNaiveTwin(t *testing.T) {
@@ -55,7 +68,7 @@ func TestPassAgreesWithNaiveTwin(t *testing.T) {
 		fast.UnlockEarly(fast.Span(), 600_000)
 		naive.UnlockEarly(naive.Span(), 600_000)
 		candidates := Candidates(budget.Assemble(fast.Survey(false)), waiting)
-		got, want := Pass(fast, waiting), naivePass(naive, waiting)
+		got, want := slices.Collect(Pass(fast, waiting)), naivePass(naive, waiting)
 		if !slices.Equal(got, want) || len(got) == 0 || len(got) == len(waiting) || len(candidates) != 9 {
 			t.Errorf("%s: granted %v, want %v; candidates %v", policy, got, want, candidates)
 		}
@@ -64,7 +77,7 @@ func TestPassAgreesWithNaiveTwin(t *testing.T) {
 
 func TestPassRanksAnalystsByWeight(t *testing.T) {
 	book := openBook(40, &budget.Settings{Immediate: true, Weights: map[uint32]uint32{2: 300}})
-	Pass(book, slices.Concat(slices.Repeat([]Job{{Claim: claim(1, 0, 0, 1)}}, 100), slices.Repeat([]Job{{Claim: claim(2, 0, 0, 2)}}, 100)))
+	_ = slices.Collect(Pass(book, slices.Concat(slices.Repeat([]Job{{Claim: claim(1, 0, 0, 1)}}, 100), slices.Repeat([]Job{{Claim: claim(2, 0, 0, 2)}}, 100))))
 	if first, second := book.Spend(1, days(0, 0))[0], book.Spend(2, days(0, 0))[0]; first != 10 || second != 30 {
 		t.Errorf("got %d and %d, want 10 and 30", first, second)
 	}
@@ -76,6 +89,33 @@ func BenchmarkPassOver100000Waiting(b *testing.B) {
 		waiting[i].Claim = claim(budget.Analyst(i%900), day.Day(i%90), 99, privacy.One/2)
 	}
 	for b.Loop() {
-		Pass(book, waiting)
+		_ = slices.Collect(Pass(book, waiting))
+	}
+}
+
+func BenchmarkPassGranting100000ThreeYearJobs(b *testing.B) {
+	b.Run("all", func(b *testing.B) { benchmarkGrants(b, 100_000) })
+	b.Run("as many as a cluster's pass", func(b *testing.B) { benchmarkGrants(b, 16_384) })
+}
+
+func benchmarkGrants(b *testing.B, most int) {
+	waiting := make([]Job, 100_000)
+	for i := range waiting {
+		waiting[i].Claim = claim(budget.Analyst(i%1000), day.Day(i%7), 1099, privacy.One/1_000_000+privacy.Rho(i%13))
+	}
+	for b.Loop() {
+		book := openBook(privacy.One, &budget.Settings{Analysts: 1000})
+		book.Open(days(100, 1099), 1, 1099)
+		book.UnlockEarly(book.Span(), 1_000_000)
+		granted := 0
+		for range Pass(book, waiting) {
+			granted++
+			if granted == most {
+				break
+			}
+		}
+		if granted != most {
+			b.Fatalf("granted %d", granted)
+		}
 	}
 }

@@ -7,14 +7,12 @@
 package scheduler
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	budget "ration/internal/ledger/budget"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	budget "ration/internal/ledger/budget"
 )
 
 const (
@@ -86,8 +84,6 @@ type Forecast struct {
 	// months and over the last days.
 	Usual  []float32 `protobuf:"fixed32,6,rep,packed,name=usual,proto3" json:"usual,omitempty"`
 	Recent []float32 `protobuf:"fixed32,7,rep,packed,name=recent,proto3" json:"recent,omitempty"`
-	// What modest jobs ask of the dataset's first day.
-	CutShort float32 `protobuf:"fixed32,8,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
 	// For each analyst, the value of steps when they first asked.
 	Since         []uint64 `protobuf:"varint,9,rep,packed,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -173,13 +169,6 @@ func (x *Forecast) GetRecent() []float32 {
 	return nil
 }
 
-func (x *Forecast) GetCutShort() float32 {
-	if x != nil {
-		return x.CutShort
-	}
-	return 0
-}
-
 func (x *Forecast) GetSince() []uint64 {
 	if x != nil {
 		return x.Since
@@ -193,7 +182,7 @@ const file_internal_ledger_scheduler_scheduler_proto_rawDesc = "" +
 	"\n" +
 	")internal/ledger/scheduler/scheduler.proto\x12\x10ration.scheduler\x1a#internal/ledger/budget/budget.proto\"0\n" +
 	"\x06Report\x12&\n" +
-	"\x04asks\x18\x01 \x03(\v2\x12.ration.budget.AskR\x04asks\"\xe7\x01\n" +
+	"\x04asks\x18\x01 \x03(\v2\x12.ration.budget.AskR\x04asks\"\xd0\x01\n" +
 	"\bForecast\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12\x1a\n" +
@@ -201,9 +190,8 @@ const file_internal_ledger_scheduler_scheduler_proto_rawDesc = "" +
 	"\x04jobs\x18\x04 \x03(\x02R\x04jobs\x12\x1c\n" +
 	"\tlifetimes\x18\x05 \x03(\x02R\tlifetimes\x12\x14\n" +
 	"\x05usual\x18\x06 \x03(\x02R\x05usual\x12\x16\n" +
-	"\x06recent\x18\a \x03(\x02R\x06recent\x12\x1b\n" +
-	"\tcut_short\x18\b \x01(\x02R\bcutShort\x12\x14\n" +
-	"\x05since\x18\t \x03(\x04R\x05sinceB\"Z ration/internal/ledger/schedulerb\x06proto3"
+	"\x06recent\x18\a \x03(\x02R\x06recent\x12\x14\n" +
+	"\x05since\x18\t \x03(\x04R\x05sinceJ\x04\b\b\x10\tB\"Z ration/internal/ledger/schedulerb\x06proto3"
 
 var (
 	file_internal_ledger_scheduler_scheduler_proto_rawDescOnce sync.Once

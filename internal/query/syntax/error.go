@@ -27,6 +27,7 @@ const (
 	TooSlow         = "query_too_slow"
 	NoDays          = "no_days"
 	BadCost         = "bad_cost"
+	CostTooLow      = "cost_too_low"
 	ErrorTarget     = "error_needs_counts"
 )
 

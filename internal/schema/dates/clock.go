@@ -1,6 +1,11 @@
 package dates
 
-import "bytes"
+import (
+	"bytes"
+	"regexp"
+	"unicode"
+	"unicode/utf8"
+)
 
 // A clock is the time of day that follows a date.
 type clock struct {
@@ -11,12 +16,16 @@ type clock struct {
 
 // readClock reads all of text, as in "T16:17:47.5Z", " 4:17 PM" or " 16:17:47 -05:00".
 func readClock(text []byte) (c clock, err error) {
-	if text[0] != 'T' && text[0] != 't' && text[0] != ' ' && text[0] != ':' && text[0] != ',' {
+	standard := text[0]|caseBit == 't'
+	if bytes.IndexByte([]byte("Tt :,-"), text[0]) < 0 {
 		// HL7 writes 20090208161747, with nothing between date and time. Seconds
 		// or milliseconds since 1970 have another number of digits.
 		if digits := len(text) - len(bytes.TrimLeft(text, "0123456789")); digits != 4 && digits != 6 {
 			return c, ErrUnreadable
 		}
+		standard = true
+	} else if text[0] == '-' && !dottedClock.Match(text) {
+		return c, ErrUnreadable // an offset, or the start of another date
 	} else {
 		text = skipSpaces(text[1:])
 	}
@@ -25,25 +34,36 @@ func readClock(text []byte) (c clock, err error) {
 	if fields[0], text, ok = readDigits(text, 1, 2); !ok {
 		return c, ErrUnreadable
 	}
-	for i := 1; i < len(fields); i++ {
-		value, rest, ok := readDigits(bytes.TrimPrefix(text, []byte(":")), 2, 2)
+	// Oracle and DB2 put points between the fields. In ISO 8601 a point starts a fraction.
+	separator := []byte(":")
+	if !standard && bytes.HasPrefix(text, []byte(".")) {
+		separator = []byte(".")
+	}
+	read := 1
+	for ; read < len(fields); read++ {
+		value, rest, ok := readDigits(bytes.TrimPrefix(text, separator), 2, 2)
 		if !ok {
 			break
 		}
-		fields[i], text = value, rest
+		fields[read], text = value, rest
 	}
-	if len(text) > 0 && (text[0] == '.' || text[0] == ',') {
+	// SQL Server puts a colon before milliseconds.
+	if len(text) > 0 && (text[0] == '.' || text[0] == ',' || text[0] == ':' && read == len(fields)) {
 		_, text, _ = readDigits(text[1:], 0, 12)
 	}
 	text = skipSpaces(text)
-	if len(text) >= 2 && text[1]|0x20 == 'm' && (text[0]|0x20 == 'a' || text[0]|0x20 == 'p') {
+	if half, rest := cutHalfOfDay(text); half != 0 {
 		if fields[0] > 12 {
 			return c, ErrUnreadable
 		}
-		if fields[0] %= 12; text[0]|0x20 == 'p' {
+		fields[0] %= 12
+		if half == 'p' {
 			fields[0] += 12
 		}
-		text = skipSpaces(text[2:])
+		text = skipSpaces(rest)
+	}
+	if !standard && read < len(fields) && laterClock.Match(text) {
+		return c, ErrSlot
 	}
 	// A leap second belongs to the day that it ends.
 	c.seconds = fields[0]*3600 + fields[1]*60 + min(fields[2], 59)
@@ -56,9 +76,29 @@ func readClock(text []byte) (c clock, err error) {
 	return c, err
 }
 
+const caseBit = 0x20 // set in lower-case ASCII letters
+
+var (
+	dottedClock = regexp.MustCompile(`^-\d\d\.\d\d\.\d\d`)
+	laterClock  = regexp.MustCompile(`^- *\d\d?:\d\d`)
+)
+
+// cutHalfOfDay takes PM, pm or p.m., or the same for the morning, and returns 'a', 'p' or 0.
+func cutHalfOfDay(text []byte) (half byte, rest []byte) {
+	if len(text) < len("pm") || text[0]|caseBit != 'a' && text[0]|caseBit != 'p' {
+		return 0, text
+	}
+	for _, ending := range [...]string{"m", "M", ".m.", ".M.", ". m."} {
+		if rest, found := bytes.CutPrefix(text[1:], []byte(ending)); found {
+			return text[0] | caseBit, rest
+		}
+	}
+	return 0, text
+}
+
 // readOffset reads all of text, as in "Z", "UTC", "-05", "+0530" or "GMT+01:00".
 func readOffset(text []byte) (seconds int, err error) {
-	if len(text) == 1 && text[0]|0x20 == 'z' {
+	if len(text) == 1 && text[0]|caseBit == 'z' {
 		return 0, nil
 	}
 	if bytes.HasPrefix(text, []byte("UTC")) || bytes.HasPrefix(text, []byte("GMT")) {
@@ -71,8 +111,12 @@ func readOffset(text []byte) (seconds int, err error) {
 	}
 	sign := text[0]
 	hours, text, ok := readDigits(text[1:], 1, 2)
-	if !ok || sign != '+' && sign != '-' || hours > 18 {
+	if !ok || sign != '+' && sign != '-' {
 		return 0, ErrUnreadable
+	}
+	const furthestWest, furthestEast = 12, 14 // hours, of any zone
+	if sign == '-' && hours > furthestWest || hours > furthestEast {
+		return 0, ErrSlot
 	}
 	minutes, text, _ := readDigits(bytes.TrimPrefix(text, []byte(":")), 0, 2)
 	// After an offset, a name adds nothing.
@@ -90,8 +134,8 @@ func isZoneName(text []byte) bool {
 }
 
 func skipSpaces(text []byte) []byte {
-	for len(text) > 0 && text[0] == ' ' {
-		text = text[1:]
+	if len(text) == 0 || text[0] > ' ' && text[0] < utf8.RuneSelf {
+		return text
 	}
-	return text
+	return bytes.TrimLeftFunc(text, unicode.IsSpace)
 }

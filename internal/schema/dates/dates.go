@@ -15,6 +15,7 @@ var (
 	ErrAmbiguous  = errors.New("day, month and year can't be told apart for certain")
 	ErrSwapped    = errors.New("that is a date only with day and month the other way round, so the format may be wrong")
 	ErrShortYear  = errors.New("the year has two digits, so the century is unknown; export years with four")
+	ErrSlot       = errors.New("what follows the time may be the end of an appointment and not an offset from UTC; export one time, with seconds before any offset")
 	ErrZoneName   = errors.New("the zone is an abbreviation, which can stand for several offsets; export an offset such as -05:00, or local time without a zone")
 )
 
@@ -47,38 +48,57 @@ func NewParser(declared string, zone *time.Location) (*Parser, error) {
 	return parser, nil
 }
 
-// Parse returns the day of text in the parser's zone. A time without an offset
-// is already local. The text has no surrounding space.
+// A Reading is what a date or a timestamp says.
+type Reading struct {
+	Day day.Day // in the parser's zone
+	// Zoned says that the text has an offset, and Midnight that its time there is 00:00:00.
+	// Programs that have no type for dates store one in that way, and mean Written.
+	Zoned, Midnight bool
+	Written         day.Day
+}
+
+// Parse returns the day of text in the parser's zone.
 func (p *Parser) Parse(text []byte) (day.Day, error) {
+	reading, err := p.Read(text)
+	return reading.Day, err
+}
+
+// Read reads text that has no surrounding space. A time without an offset is already local.
+func (p *Parser) Read(text []byte) (Reading, error) {
+	if len(text) > 0 && text[0] >= 'A' {
+		text = text[len(weekdayPattern.Find(text)):]
+	}
 	for _, format := range p.formats {
 		date, rest, ok := format.read(text)
 		if !ok {
 			continue
 		}
-		if len(rest) == 0 {
-			return date, nil
+		// A data frame with a gap writes 20261202 as 20261202.0.
+		if len(rest) == 0 || string(rest) == ".0" {
+			return Reading{Day: date}, nil
 		}
 		clock, err := readClock(rest)
 		switch {
 		case err == ErrUnreadable:
 			continue
 		case err != nil:
-			return 0, err
+			return Reading{}, err
 		case clock.zoned:
-			return p.Instant(int64(date)*secondsPerDay + int64(clock.seconds-clock.offsetSeconds)), nil
+			local := p.Instant(int64(date)*secondsPerDay + int64(clock.seconds-clock.offsetSeconds))
+			return Reading{Day: local, Zoned: true, Midnight: clock.seconds == 0, Written: date}, nil
 		}
-		return date + day.Day(clock.seconds/secondsPerDay), nil
+		return Reading{Day: date + day.Day(clock.seconds/secondsPerDay)}, nil
 	}
 	if shortYearPattern.Match(text) {
-		return 0, ErrShortYear
+		return Reading{}, ErrShortYear
 	}
 	if p.swapped == nil && ambiguousPattern.Match(text) {
-		return 0, ErrAmbiguous
+		return Reading{}, ErrAmbiguous
 	}
 	if _, _, ok := p.swapped.read(text); ok {
-		return 0, ErrSwapped
+		return Reading{}, ErrSwapped
 	}
-	return 0, ErrUnreadable
+	return Reading{}, ErrUnreadable
 }
 
 const secondsPerDay = 24 * 60 * 60

@@ -31,6 +31,7 @@ var evidentFormats = []format{
 var (
 	ambiguousPattern = regexp.MustCompile(`^\d{1,2}[-/. ]+\d{1,2}[-/. ]+\d{4}\b`)
 	shortYearPattern = regexp.MustCompile(`^\d{1,2}([-/.]\d{1,2}[-/.]|[-/ ]?[A-Za-z]{3}[-/ ]?)\d\d($|[ :])`)
+	weekdayPattern   = regexp.MustCompile(`^(?i:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*)\.?,? +`)
 	partPattern      = regexp.MustCompile(`^(?:(YYYY|%Y)|(MONTH|MON|MMMM?|%B)|(MM?|%M)|(DD?|%D)|([-/., ]+))`)
 	timePattern      = regexp.MustCompile(`[ :T]('T')?%?H.*$|'T'.*$`)
 )

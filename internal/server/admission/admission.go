@@ -4,8 +4,8 @@
 //
 // A node has three kinds of resource, and one rule for each:
 //
-//   - What is held for a while, such as memory, is a Pool. Nobody may hold more
-//     than they leave free, so there is always room for somebody who holds little.
+//   - What is held for a while, such as memory or a place in a window, is a Pool. Nobody
+//     may hold more than they leave free, so there is always room for somebody who holds little.
 //   - Cores are lent in short slices, to the user who has had the least.
 //   - What is used up, such as disk, is an allowance that refills with time.
 //
@@ -27,8 +27,9 @@ const (
 	LeastQueueing = time.Second
 	// WorkTimeout is how long a request may last beyond the wait that its caller offers.
 	WorkTimeout = 2 * time.Minute
-	// DefaultStoredBytesPerDay is Config.StoredBytesPerDay unless an operator sets it.
-	DefaultStoredBytesPerDay = 16 << 30
+	// DefaultStoredBytesPerDay is Config.StoredBytesPerDay unless an operator sets it. A dashboard
+	// server at 200 jobs a second stores about half of it.
+	DefaultStoredBytesPerDay = 64 << 30
 
 	// Each of the four pools of memory has this part of the node's.
 	memoryParts = 8
@@ -36,15 +37,10 @@ const (
 	connectionBytes = 32 << 10
 	mostConnections = 128 << 10
 
-	// Most jobs and reads meet at one shard's leader, so a node's part of them
-	// shrinks as the cluster grows.
-	clusterSlotsPerCore, leastSlotsPerCore, mostSlotsPerCore = 800, 4, 80
-	clusterReads, leastReads, mostReads                      = 24, 6, 16
-	clusterStalled, leastStalled                             = 16_000, 80
-
-	// exportsAtOnce lets one user run two.
-	exportsAtOnce    = 5
-	backgroundAtOnce = 80
+	// readsAtOnce lets one user run eight, and exportsAtOnce two.
+	readsAtOnce, exportsAtOnce = 16, 5
+	// Beyond leastBackground, jobs that nobody's request was admitted for get half of the cores.
+	leastBackground = 4
 )
 
 // Error is a refusal that a later retry may escape.
@@ -85,8 +81,8 @@ type Controller struct {
 	// Exports counts the long reads: of the whole ledger, or of a profile.
 	Exports *Pool
 	reads   *Pool // requests that are not about one job, while they are worked on
-	slots   *Pool // jobs that are worked on, and so the load on the ledger
-	stalled *Pool // jobs that wait for a shard's new leader
+	lookups *Pool // requests that find or cancel a job, while the ledger is asked
+	window  *Pool
 	// Memory is the bytes of results, uploads and replies.
 	Memory *Pool
 	// Patients is the bytes of the sets of distinct patients that this node gathers.
@@ -103,7 +99,7 @@ type Controller struct {
 	users             sync.Map                     // from a user's ID to its *account
 }
 
-// New returns a controller for a cluster of one node, until Follow says otherwise.
+// New returns a controller of which nothing is held.
 func New(config Config) *Controller {
 	memory := config.MemoryBytes / memoryParts
 	// A quarter of the descriptors are kept for files and for other nodes.
@@ -111,36 +107,23 @@ func New(config Config) *Controller {
 	// Open requests cannot take every connection, so there is always one to make way for a new one.
 	requests := connections - connections/8
 	c := &Controller{
-		background: NewPool(backgroundAtOnce), Exports: NewPool(exportsAtOnce),
-		reads: NewPool(0), slots: NewPool(0), stalled: NewPool(0),
+		background: NewPool(int64(leastBackground + config.Cores/2)), Exports: NewPool(exportsAtOnce),
+		window: NewPool(windowPlaces(config)), reads: NewPool(readsAtOnce), lookups: NewPool(windowPlaces(config)),
 		Memory: NewPool(memory), Patients: NewPool(memory), Serving: NewPool(memory), Cores: NewCores(config.Cores),
-		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections),
+		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections, config.Cores),
 	}
-	c.slots.sheds = true
 	c.storedBytesPerDay.Store(config.StoredBytesPerDay)
-	c.resize(1)
 	return c
 }
 
-// Follow adapts to the present number of nodes, and ends the requests whose
-// tokens have been revoked. Pass it to Catalog.Watch.
+// Follow ends the requests whose tokens have been revoked. Pass it to Catalog.Watch.
 func (c *Controller) Follow(view *catalog.View) {
 	previous := c.view.Swap(view)
-	if previous == nil || previous.Arranged != view.Arranged {
-		c.resize(max(1, len(view.NodesIn(catalog.Active))))
-	}
 	for id, user := range c.users.Range {
 		if previous == nil || previous.User(id.(uint32)) != view.User(id.(uint32)) {
 			user.(*account).endRevoked(view)
 		}
 	}
-}
-
-func (c *Controller) resize(nodes int) {
-	slotsPerCore := min(max(clusterSlotsPerCore/nodes, leastSlotsPerCore), mostSlotsPerCore)
-	c.stalled.resize(int64(max(clusterStalled/nodes, leastStalled)))
-	c.slots.resize(int64(c.config.Processors * slotsPerCore))
-	c.reads.resize(int64(min(max(clusterReads/nodes, leastReads), mostReads)))
 }
 
 // Usage is how much of one resource is in use.
@@ -149,12 +132,12 @@ type Usage struct {
 	Waiting        int
 }
 
-// Usage describes each resource, for operators.
+// Usage describes each resource, for operators. Patients is left out, since its use counts rows.
 func (c *Controller) Usage() map[string]Usage {
 	return map[string]Usage{
 		"background_jobs": c.background.Usage(), "exports": c.Exports.Usage(), "reads": c.reads.Usage(),
-		"job_slots": c.slots.Usage(), "result_bytes": c.Memory.Usage(), "patient_bytes": c.Patients.Usage(),
+		"job_slots": c.window.Usage(), "lookups": c.lookups.Usage(), "result_bytes": c.Memory.Usage(),
 		"serving_bytes": c.Serving.Usage(), "request_bytes": c.open.Usage(), "cores": c.Cores.Usage(),
-		"connections": c.connections.usage(), "stalled_jobs": c.stalled.Usage(),
+		"connections": c.connections.usage(),
 	}
 }

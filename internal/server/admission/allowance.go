@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/bits"
-	"sync"
 	"time"
 
 	"ration/internal/catalog"
@@ -20,19 +19,6 @@ const (
 	requestBytesPerPace, replyBytesPerPace, streamBytesPerPace = 2 << 10, 32 << 10, 16 << 10
 	// A faulty request counts as this many more, as it may have been planned first.
 	faultPace = 7
-	// For companyTime after another user's job, all of this counts companyFactor
-	// times. That keeps one user from forming a queue at the ledger, where nobody can
-	// pass, or from keeping the collector busy, which slows everybody.
-	companyFactor, companyTime = 4, time.Minute
-
-	// In company a user's reads of the ledger are spaced out to readsPerSecond. Each
-	// commits an entry, so a stream of them would put a sync ahead of every charge.
-	readsPerSecond = 200
-	// In company what a user stores is spaced out to writtenBytesPerSecond, beyond
-	// smallWriteBytes for each write. The log's syncs queue behind it on the disk.
-	writtenBytesPerSecond, smallWriteBytes = 2 << 20, 16 << 10
-	// The allowances for reads and writes have ledgerBurst's worth at once.
-	ledgerBurst = 250 * time.Millisecond
 
 	storagePeriod = 24 * time.Hour
 	// A user may store one of freeDiskParts of the free disk in a period, and at least leastStoredBytes.
@@ -52,16 +38,16 @@ func (a *allowance) spend(now time.Time, refill time.Duration) time.Duration {
 	return a.fullAt.Sub(now)
 }
 
-// await spends from one of the account's allowances, and waits until what was spent
+// awaitPace spends from the account's pace, and waits until what was spent
 // before is within the burst. If the context may not queue for so long it spends
 // nothing, and fails with ErrOverloaded when its time is up.
-func (a *account) await(ctx context.Context, from *allowance, used, burst time.Duration) error {
+func (a *account) awaitPace(ctx context.Context, used time.Duration) error {
 	now, until := time.Now(), callerOf(ctx).queueUntil
 	a.mutex.Lock()
-	delay := from.spend(now, 0) - burst
+	delay := a.pace.spend(now, 0) - paceBurst
 	late := delay > 0 && !until.IsZero() && delay > until.Sub(now)
 	if !late {
-		from.spend(now, used)
+		a.pace.spend(now, used)
 	}
 	a.mutex.Unlock()
 	if late {
@@ -74,48 +60,17 @@ func (a *account) await(ctx context.Context, from *allowance, used, burst time.D
 }
 
 // paceOf returns the time that this many requests use of a user's pace.
-func (c *Controller) paceOf(user uint32, requests int64) time.Duration {
-	if c.Cores.company.surrounds(user) {
-		requests *= companyFactor
-	}
+func (c *Controller) paceOf(requests int64) time.Duration {
 	return time.Duration(requests) * time.Second / time.Duration(requestsPerProcessor*c.config.Processors)
 }
 
-// slow counts this many more requests against the user, and returns how long their next one will wait.
+// slow counts this many more requests against the user, and returns how long they should wait for those before.
 func (r *Request) slow(requests int64) time.Duration {
-	used := r.controller.paceOf(r.caller.user, requests)
+	now, used := time.Now(), r.controller.paceOf(requests)
+	rest := r.account.share.spend(now, paceParts*used)
 	r.account.mutex.Lock()
 	defer r.account.mutex.Unlock()
-	return r.account.pace.spend(time.Now(), used) - paceBurst
-}
-
-// company knows whether more than one user has sent jobs of late.
-type company struct {
-	mutex   sync.Mutex
-	last    uint32
-	lastAt  time.Time
-	otherAt time.Time // of the last job that was not last's
-}
-
-// surrounds reports whether a user has company.
-func (c *company) surrounds(user uint32) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if user == c.last {
-		return time.Since(c.otherAt) < companyTime
-	}
-	return time.Since(c.lastAt) < companyTime
-}
-
-// join notes a user's job.
-func (c *company) join(user uint32) {
-	now := time.Now()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if user != c.last {
-		c.last, c.otherAt = user, c.lastAt
-	}
-	c.lastAt = now
+	return max(rest, r.account.pace.spend(now, used)-used-paceBurst)
 }
 
 // FollowDisk shrinks each user's allowance with the room that is left, so that a heavy
@@ -140,20 +95,17 @@ func (c *Controller) MayStore(ctx context.Context) error {
 // Stored counts bytes that the cluster keeps for the context's user.
 func (c *Controller) Stored(ctx context.Context, bytes int) {
 	refill := float64(storagePeriod) * float64(bytes) / float64(c.storedBytesPerDay.Load())
-	user, now := UserOf(ctx), time.Now()
-	a := c.accountOf(user)
+	a, now := c.accountOf(UserOf(ctx)), time.Now()
+	a.share.spend(now, time.Duration(bytes)*time.Second/storedBytesPerShare)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.storage.spend(now, time.Duration(refill))
-	if bytes > smallWriteBytes && c.Cores.company.surrounds(user) {
-		a.writes.spend(now, time.Duration(bytes-smallWriteBytes)*time.Second/writtenBytesPerSecond)
-	}
 }
 
 func (c *Controller) accountOf(user uint32) *account {
 	found, known := c.users.Load(user)
 	if !known {
-		found, _ = c.users.LoadOrStore(user, &account{writing: NewPool(writingBytes), open: map[*Request]struct{}{}})
+		found, _ = c.users.LoadOrStore(user, &account{share: &c.Cores.userOf(user).share, open: map[*Request]struct{}{}})
 	}
 	return found.(*account)
 }

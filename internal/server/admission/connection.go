@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"net"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,20 +26,23 @@ const mostDismissed = 128
 // belongs to the user of its last request, and is idle unless a request with a
 // valid token is open on it.
 type connections struct {
+	handshakes chan struct{} // has an element for each that has its turn
+
 	mutex       sync.Mutex
 	limit, open int
 	idle        map[uint32]*list.List // of *Connection, oldest first
 	dismissed   list.List             // likewise
 }
 
-func newConnections(limit int) *connections {
-	return &connections{limit: limit, idle: map[uint32]*list.List{}}
+func newConnections(limit, cores int) *connections {
+	return &connections{handshakes: make(chan struct{}, cores), limit: limit, idle: map[uint32]*list.List{}}
 }
 
 // Connection is a client's socket. Its writes fail if the client takes them too slowly.
 type Connection struct {
 	net.Conn
-	all *connections
+	all     *connections
+	shaking atomic.Bool // see BeginHandshake
 
 	// Guarded by the mutex of all.
 	user      uint32
@@ -53,7 +58,12 @@ type listener struct {
 
 // Listen bounds the connections of a TCP listener, together with those of all
 // the others. Accept returns a *Connection.
-func (c *Controller) Listen(inner net.Listener) net.Listener { return listener{inner, c.connections} }
+func (c *Controller) Listen(inner net.Listener) net.Listener {
+	if tcp, ok := inner.(*net.TCPListener); ok {
+		deferAccept(tcp)
+	}
+	return listener{inner, c.connections}
+}
 
 func (l listener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
@@ -70,15 +80,15 @@ func (l listener) Accept() (net.Conn, error) {
 
 // limitUnsent keeps the kernel from holding megabytes for a client that does not read.
 func limitUnsent(socket net.Conn) {
-	tcp, ok := socket.(*net.TCPConn)
-	if !ok {
-		return
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		setOption(tcp, unix.TCP_NOTSENT_LOWAT, ProgressBytes)
 	}
-	// These fail only on a socket that is closed, which its first read will show.
-	if raw, err := tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, ProgressBytes)
-		})
+}
+
+// setOption can fail only on a socket that is closed, which its next use will show.
+func setOption(socket syscall.Conn, option, value int) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) })
 	}
 }
 
@@ -108,6 +118,7 @@ func (all *connections) usage() Usage {
 
 // Write gives the client ProgressTimeout for each ProgressBytes.
 func (c *Connection) Write(data []byte) (written int, err error) {
+	c.endHandshake()
 	for written < len(data) && err == nil {
 		if err = c.SetWriteDeadline(time.Now().Add(ProgressTimeout)); err != nil {
 			break
@@ -129,6 +140,7 @@ func (c *Connection) CloseWrite() error {
 
 // Close may be called again.
 func (c *Connection) Close() error {
+	c.endHandshake()
 	c.all.mutex.Lock()
 	if !c.closed {
 		c.markBusy()

@@ -19,7 +19,7 @@ func (pipes) Accept() (net.Conn, error) {
 
 func TestWhoeverHasMostIdleConnectionsMakesWay(t *testing.T) {
 	const limit, hoarder = 20, 3
-	all := newConnections(limit)
+	all := newConnections(limit, 1)
 	accept := func(user uint32) *Connection {
 		accepted, _ := listener{pipes{}, all}.Accept()
 		c := accepted.(*Connection)
@@ -60,7 +60,7 @@ func TestAClientMustKeepReading(t *testing.T) {
 }
 
 func TestOnlyTheNewestDismissedConnectionsStayOpen(t *testing.T) {
-	all := newConnections(10 * mostDismissed)
+	all := newConnections(10*mostDismissed, 1)
 	accept := func() *Connection {
 		accepted, _ := listener{pipes{}, all}.Accept()
 		return accepted.(*Connection)

@@ -19,8 +19,6 @@ const (
 	trivialWork = 150 * time.Microsecond
 	// Work above longWork that cannot pause would be felt by whoever waits for its core.
 	longWork = time.Millisecond
-	// In company a user has one of coreParts of the cores' time, after a burst of coreBurst's worth.
-	coreParts, coreBurst = 2, 100 * time.Millisecond
 )
 
 // Cores lends a fixed number of turns on the processor to work that runs on its
@@ -30,9 +28,6 @@ const (
 // had and the time that their next piece of work needs, up to a horizon. So users
 // share the cores equally however many jobs each has, and a narrow job waits for
 // a slice or two whatever else is queued.
-//
-// Much of a job runs outside these turns, in Raft, the collector and the kernel, and
-// is slow on a full machine. So in company one user cannot keep every core busy.
 type Cores struct {
 	count     int
 	contended atomic.Bool // whether any turn waits
@@ -55,21 +50,7 @@ type coreUser struct {
 	id    uint32
 	had   time.Duration // while others were waiting
 	turns queue[*Turn]
-
-	mutex sync.Mutex // guards only time
-	time  allowance
-}
-
-// spend counts a user's time on one core, and returns how long they must then rest.
-func (c *Cores) spend(u *coreUser, now time.Time, used time.Duration) time.Duration {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	rest := u.time.spend(now, used*coreParts/time.Duration(c.count)) - coreBurst
-	if rest > 0 && !c.company.surrounds(u.id) {
-		u.time.fullAt = now.Add(coreBurst) // time that nobody else wanted is not owed
-		return 0
-	}
-	return rest
+	share share // not guarded by the cores' mutex
 }
 
 func (u *coreUser) rank() time.Duration         { return u.had + min(u.turns[0].left, horizon) }
@@ -85,6 +66,8 @@ type Turn struct {
 	left    time.Duration // an estimate of the work left
 	since   time.Time     // when its slice began, or zero if it has no core
 	granted chan struct{}
+	// unbroken is the estimate of work that cannot pause. Above longWork, the user's share has paid for it already.
+	unbroken time.Duration
 }
 
 func (t *Turn) due() time.Time          { return t.arrived.Add(overtakingFactor * t.left) }
@@ -111,15 +94,11 @@ func (t *Turn) Yield(left time.Duration) error {
 	}
 	c, now := t.cores, time.Now()
 	if t.user == nil {
-		t.user, t.arrived = c.userOf(t.ctx), now
+		t.user, t.arrived = c.userOf(UserOf(t.ctx)), now
 	}
-	var used time.Duration
-	if !t.since.IsZero() {
-		used = now.Sub(t.since)
-	}
-	if rest := c.spend(t.user, now, used); rest > 0 {
+	if rest := t.count(now); rest > 0 {
 		t.release(now)
-		if err := sleep(t.ctx, rest); err != nil {
+		if err := t.user.share.rest(t.ctx, rest); err != nil {
 			return err
 		}
 		now = time.Now()
@@ -175,18 +154,36 @@ func (t *Turn) await() error {
 
 // End gives the core back, if the turn has one. It may Yield again later.
 func (t *Turn) End() {
-	if t.since.IsZero() {
-		return
+	if !t.since.IsZero() {
+		now := time.Now()
+		t.count(now)
+		t.release(now)
 	}
-	now := time.Now()
-	t.cores.spend(t.user, now, now.Sub(t.since))
-	t.release(now)
+}
+
+// count spends the slice that has ended from the user's share, and returns how long they must rest.
+func (t *Turn) count(now time.Time) time.Duration {
+	if t.unbroken > longWork {
+		return 0
+	}
+	return t.user.share.spend(now, t.cores.shareOf(t.used(now)))
+}
+
+// used returns what the turn's slice counts as. One that outlasts what its work can take has waited
+// for the kernel, the disk or the machine's host, and its user must not be held back for that.
+func (t *Turn) used(now time.Time) time.Duration {
+	if t.since.IsZero() {
+		return 0
+	}
+	return min(now.Sub(t.since), max(longWork, t.unbroken))
+}
+
+// shareOf returns what this much time on one core uses of a share.
+func (c *Cores) shareOf(used time.Duration) time.Duration {
+	return used * coreParts / time.Duration(c.count)
 }
 
 func (t *Turn) release(now time.Time) {
-	if t.since.IsZero() {
-		return
-	}
 	c := t.cores
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -200,8 +197,8 @@ func (t *Turn) release(now time.Time) {
 // Borrow returns a turn that has a core which nobody wanted, or nil. It should
 // end as soon as the cores are Contended.
 func (c *Cores) Borrow(ctx context.Context) *Turn {
-	user, now := c.userOf(ctx), time.Now()
-	if c.spend(user, now, 0) > 0 {
+	user, now := c.userOf(UserOf(ctx)), time.Now()
+	if user.share.spend(now, 0) > 0 {
 		return nil
 	}
 	c.mutex.Lock()
@@ -223,7 +220,12 @@ func (c *Cores) Count() int { return c.count }
 // fails only with the context's cause, and the work has then not begun.
 func (c *Cores) Compute(ctx context.Context, estimate time.Duration, work func()) error {
 	if estimate > longWork {
-		long := c.long.Turn(ctx)
+		// It is counted beforehand, or many would begin before the first was counted.
+		share := &c.userOf(UserOf(ctx)).share
+		if err := share.rest(ctx, share.spend(time.Now(), c.shareOf(estimate))); err != nil {
+			return err
+		}
+		long := &Turn{cores: c.long, ctx: ctx, unbroken: estimate}
 		if err := long.Yield(estimate); err != nil {
 			return err
 		}
@@ -231,7 +233,7 @@ func (c *Cores) Compute(ctx context.Context, estimate time.Duration, work func()
 	}
 	// A single core stays with the work that can pause.
 	if estimate > trivialWork && (estimate <= longWork || c.count > 1) {
-		turn := c.Turn(ctx)
+		turn := &Turn{cores: c, ctx: ctx, unbroken: estimate}
 		if err := turn.Yield(estimate); err != nil {
 			return err
 		}
@@ -248,12 +250,11 @@ func (c *Cores) Usage() Usage {
 	return Usage{Used: int64(c.count - c.idle), Capacity: int64(c.count), Waiting: c.turns}
 }
 
-func (c *Cores) userOf(ctx context.Context) *coreUser {
-	id := UserOf(ctx)
+func (c *Cores) userOf(id uint32) *coreUser {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.users[id] == nil {
-		c.users[id] = &coreUser{id: id}
+		c.users[id] = &coreUser{id: id, share: share{company: &c.company, line: make(chan struct{}, 1)}}
 	}
 	return c.users[id]
 }
@@ -266,7 +267,7 @@ func (t *Turn) giveBack(now time.Time) {
 	}
 	c := t.cores
 	if c.turns > 0 {
-		t.user.had = max(t.user.had, c.floor) + now.Sub(t.since)
+		t.user.had = max(t.user.had, c.floor) + t.used(now)
 		c.ceiling = max(c.ceiling, t.user.had)
 		c.reorder(t.user)
 	}

@@ -1,50 +1,40 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 )
 
-const (
-	// largestTakeParts lets a user have two of the largest takes, and small ones beside them.
-	largestTakeParts = 5
-	// A user's queue of jobs that has lasted LeastQueueing is an overload, which waiting does
-	// not cure. A caller who offered no wait then has shedAfter to reach its front.
-	shedAfter = 50 * time.Millisecond
-)
+// largestTakeParts lets a user have two of the largest takes, and small ones beside them.
+const largestTakeParts = 5
 
 // Pool shares something that is held for a while and cannot be taken back.
 //
 // A user may take more only if they will then hold no more than is left free. So
 // one user can have half, two a third each, and n users leave 1/(n+1) for the
-// next. Of those who wait, the user who would then hold least goes first, and of
-// one user's takes the smallest.
+// next. Of those who wait, the user who holds least goes first, and then the one who was last
+// served longest ago. By the age of their takes, a light user would wait behind every backlog.
+// Size gives no priority, or a large take could wait for ever.
 type Pool struct {
-	sheds bool // see shedAfter
-
 	mutex          sync.Mutex
 	capacity, used int64
 	holders        map[uint32]*holder
 	waiting        queue[*holder] // those with takes
 	takes          int            // that wait
-	arrivals       uint64
+	events         uint64         // numbers the arrivals and the grants
 }
 
 type holder struct {
 	place
-	held        int64
-	takes       queue[*take]
-	queuedSince time.Time // when takes was last empty
+	held   int64
+	served uint64 // its last grant, among the events
+	takes  queue[*take]
 }
 
-// wants is what the holder will have once its next take is granted.
-func (h *holder) wants() int64 { return h.held + h.takes[0].amount }
 func (h *holder) before(other *holder) bool {
-	if h.wants() == other.wants() {
-		return h.takes[0].arrival < other.takes[0].arrival
-	}
-	return h.wants() < other.wants()
+	return cmp.Or(cmp.Compare(h.held, other.held), cmp.Compare(h.served, other.served), cmp.Compare(h.takes[0].arrival, other.takes[0].arrival)) < 0
 }
 
 type take struct {
@@ -54,9 +44,7 @@ type take struct {
 	granted chan struct{}
 }
 
-func (t *take) before(other *take) bool {
-	return t.amount < other.amount || t.amount == other.amount && t.arrival < other.arrival
-}
+func (t *take) before(other *take) bool { return t.arrival < other.arrival }
 
 // Hold is an amount that a user has of a pool. It is safe for concurrent use.
 type Hold struct {
@@ -79,14 +67,8 @@ func (p *Pool) Take(ctx context.Context, amount int64) (*Hold, error) {
 		p.mutex.Unlock()
 		return hold, nil
 	}
-	p.arrivals++
-	own := &take{amount: hold.amount, arrival: p.arrivals, granted: make(chan struct{})}
-	now := time.Now()
-	if len(hold.holder.takes) == 0 {
-		hold.holder.queuedSince = now
-	} else if p.sheds && caller.hurried && now.Sub(hold.holder.queuedSince) > LeastQueueing {
-		caller.queueUntil = now.Add(shedAfter)
-	}
+	p.events++
+	own := &take{amount: hold.amount, arrival: p.events, granted: make(chan struct{})}
 	hold.holder.takes.put(own)
 	p.takes++
 	p.reconsider(hold.holder)
@@ -162,11 +144,7 @@ func (h *Hold) Shrink(amount int64) {
 }
 
 // LargestTake returns the most that one take counts as.
-func (p *Pool) LargestTake() int64 {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.largestTake()
-}
+func (p *Pool) LargestTake() int64 { return max(1, p.capacity/largestTakeParts) }
 
 // Usage returns the pool's present state.
 func (p *Pool) Usage() Usage {
@@ -175,38 +153,30 @@ func (p *Pool) Usage() Usage {
 	return Usage{Used: p.used, Capacity: p.capacity, Waiting: p.takes}
 }
 
-func (p *Pool) capacityNow() int64 { return p.Usage().Capacity }
-
-func (p *Pool) resize(capacity int64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.capacity = capacity
-	p.grantWaiting()
-}
-
 // The methods below need the mutex.
 
 func (p *Pool) newHold(user uint32, amount int64) *Hold {
 	if p.holders[user] == nil {
 		p.holders[user] = new(holder)
 	}
-	return &Hold{pool: p, holder: p.holders[user], amount: min(amount, p.largestTake())}
+	return &Hold{pool: p, holder: p.holders[user], amount: min(amount, p.LargestTake())}
 }
 
-func (p *Pool) largestTake() int64 { return max(1, p.capacity/largestTakeParts) }
-
 func (p *Pool) fits(h *holder, amount int64) bool {
-	amount = min(amount, p.largestTake()) // the pool may have shrunk since it was asked for
 	return h.held+amount <= p.capacity-p.used-amount
 }
 
 func (p *Pool) add(h *holder, amount int64) {
+	if amount > 0 {
+		p.events++
+		h.served = p.events
+	}
 	h.held += amount
 	p.used += amount
 }
 
 func (p *Pool) grantAtOnce(hold *Hold) bool {
-	first := len(p.waiting) == 0 || hold.holder.held+hold.amount < p.waiting[0].wants()
+	first := len(p.waiting) == 0 || hold.holder.held < p.waiting[0].held
 	if !first || !p.fits(hold.holder, hold.amount) {
 		return false
 	}

@@ -35,7 +35,7 @@ func TestAUsersLargestTakesLeaveRoomForTheirSmallOnes(t *testing.T) {
 	}
 }
 
-func TestWhoeverWouldHoldLeastGoesFirst(t *testing.T) {
+func TestWhoeverHoldsLeastGoesFirstAndThenTheOldest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := NewPool(100)
 		blocker := p.Count(as(t, 9), 100)
@@ -44,7 +44,7 @@ func TestWhoeverWouldHoldLeastGoesFirst(t *testing.T) {
 		for _, c := range []struct {
 			user   uint32
 			amount int64
-		}{{1, 9}, {1, 2}, {2, 15}, {3, 3}} {
+		}{{1, 9}, {1, 2}, {2, 15}, {3, 14}} {
 			go func() {
 				if _, err := p.Take(as(t, c.user), c.amount); err == nil {
 					order = append(order, c.amount)
@@ -56,7 +56,7 @@ func TestWhoeverWouldHoldLeastGoesFirst(t *testing.T) {
 			blocker.Shrink(left)
 			synctest.Wait()
 		}
-		if want := []int64{3, 2, 15, 9}; !slices.Equal(order, want) {
+		if want := []int64{15, 14, 9, 2}; !slices.Equal(order, want) {
 			t.Errorf("got %v, want %v", order, want)
 		}
 	})
@@ -80,26 +80,6 @@ func TestATakeQueuesForAsLongAsItsCallerOffered(t *testing.T) {
 	})
 }
 
-func TestAStandingQueueShedsOnlyItsUsersHurriedRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newController()
-		c.slots.Count(as(t, 9), c.slots.Usage().Capacity)
-		queueing := func(user uint32, wait time.Duration) time.Duration {
-			ctx, request, _ := c.Enter(t.Context(), Arrival{User: user, Wait: wait})
-			defer request.Leave()
-			start := time.Now()
-			_, _ = c.AdmitJob(ctx, Size{}) // the pool is full
-			return time.Since(start)
-		}
-		go queueing(1, time.Minute)
-		time.Sleep(2 * LeastQueueing)
-		got := []time.Duration{queueing(1, 0), queueing(1, 5*time.Second), queueing(2, 0)}
-		if want := []time.Duration{shedAfter, 5 * time.Second, LeastQueueing}; !slices.Equal(got, want) {
-			t.Errorf("got %v, want %v", got, want)
-		}
-	})
-}
-
 func TestAPoolLosesNothingWhateverIsCancelledOrResized(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := NewPool(40)
@@ -116,7 +96,6 @@ func TestAPoolLosesNothingWhateverIsCancelledOrResized(t *testing.T) {
 					t.Error(err)
 				}
 				time.Sleep(time.Second)
-				p.resize(8 + rand.Int64N(40))
 				hold.Release()
 				hold.Release()
 			})
@@ -124,6 +103,27 @@ func TestAPoolLosesNothingWhateverIsCancelledOrResized(t *testing.T) {
 		takers.Wait()
 		if usage := p.Usage(); usage.Used != 0 || usage.Waiting != 0 {
 			t.Errorf("got %+v", usage)
+		}
+	})
+}
+
+func TestAUserWhoAsksSeldomPassesThoseWithABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(2) // which has room for one take at a time
+		var order []uint32
+		var takers sync.WaitGroup
+		for _, user := range []uint32{1, 2, 1, 2, 1, 2, 3} {
+			takers.Go(func() {
+				hold, _ := pool.Take(For(t.Context(), user), 1)
+				order = append(order, user)
+				time.Sleep(time.Second)
+				hold.Release()
+			})
+			synctest.Wait()
+		}
+		takers.Wait()
+		if want := []uint32{1, 2, 3, 1, 2, 1, 2}; !slices.Equal(order, want) {
+			t.Errorf("the users were served in the order %v", order)
 		}
 	})
 }

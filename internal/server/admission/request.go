@@ -12,6 +12,10 @@ import (
 // Strangers is the user that all callers without a valid token count as.
 const Strangers uint32 = 0
 
+// Absentees is the user that charged jobs count as once they have their turn in the Background. So
+// however many analysts they belong to, they have one share of the cores. No user has so high an ID.
+const Absentees uint32 = 1<<32 - 1
+
 // bodyCopies is how many times its size a body takes while it is decoded.
 const bodyCopies = 4
 
@@ -25,7 +29,6 @@ var ErrDeadline = &Error{"deadline_passed",
 type caller struct {
 	user       uint32
 	queueUntil time.Time // zero if it may queue for as long as the context lasts
-	hurried    bool      // its caller has offered no wait
 	request    *Request  // nil if no request is open for it
 }
 
@@ -48,11 +51,11 @@ func callerOf(ctx context.Context) caller {
 
 // account is what a node remembers of one user.
 type account struct {
-	writing *Pool // what the user's jobs in company may yet store
+	share *share
 
-	mutex                        sync.Mutex
-	pace, reads, writes, storage allowance
-	open                         map[*Request]struct{}
+	mutex         sync.Mutex
+	pace, storage allowance
+	open          map[*Request]struct{}
 }
 
 // Arrival describes a request, before its body is read.
@@ -94,7 +97,7 @@ func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Contex
 	}
 	now, queueing := time.Now(), max(arrival.Wait, LeastQueueing)
 	r := &Request{arrival: arrival, controller: c, account: c.accountOf(arrival.User), holds: []*Hold{hold}}
-	r.caller = caller{user: arrival.User, queueUntil: now.Add(queueing), hurried: arrival.Wait == 0, request: r}
+	r.caller = caller{user: arrival.User, queueUntil: now.Add(queueing), request: r}
 	ctx, r.cancel = context.WithCancelCause(context.WithValue(ctx, callerKey{}, &r.caller))
 	if arrival.Timeout == 0 {
 		arrival.Timeout = WorkTimeout
@@ -108,7 +111,10 @@ func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Contex
 
 	err := r.Revoked(c.view.Load()) // a revocation just before may have found no request to end
 	if err == nil {
-		err = r.account.await(ctx, &r.account.pace, c.paceOf(arrival.User, 1), paceBurst)
+		err = r.account.awaitPace(ctx, c.paceOf(1))
+	}
+	if err == nil {
+		err = r.account.share.admit(ctx, paceParts*c.paceOf(1))
 	}
 	if err != nil {
 		r.Leave()
@@ -218,7 +224,7 @@ func (c *Controller) Reserve(ctx context.Context, bytes int64) error {
 		return nil
 	}
 	r.prepaid += requests
-	if delay := r.slow(requests) - c.paceOf(r.caller.user, requests); delay > 0 {
+	if delay := r.slow(requests); delay > 0 {
 		return sleep(ctx, delay)
 	}
 	return nil

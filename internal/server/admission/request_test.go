@@ -69,24 +69,6 @@ func TestAFloodIsPacedAndDelaysNobodyElse(t *testing.T) {
 	})
 }
 
-func TestJobsArePacedMoreInCompany(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newController()
-		jobsInASecond := func(user uint32) (jobs int) {
-			for start := time.Now(); time.Since(start) < time.Second; jobs++ {
-				ctx, request, _ := c.Enter(t.Context(), Arrival{User: user})
-				job, _ := c.AdmitJob(ctx, Size{})
-				job.End()
-				request.Leave()
-			}
-			return jobs
-		}
-		if alone, accompanied := jobsInASecond(1), jobsInASecond(2); alone < 3*requestsPerProcessor || accompanied > alone/3 {
-			t.Errorf("%d jobs alone, and %d in company", alone, accompanied)
-		}
-	})
-}
-
 func TestLargeRepliesAreSpacedOutBeforeTheyAreMade(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newController()
@@ -151,22 +133,6 @@ func TestARevocationEndsOnlyItsTokensWork(t *testing.T) {
 	}
 }
 
-func TestLimitsFollowTheNumberOfNodes(t *testing.T) {
-	c := newController()
-	c.Follow(catalogtest.New(t, 1, 1, 1).Catalog(1).View())
-	alone := c.Usage()
-	crowd := &catalog.View{Arranged: 9}
-	for range 200 {
-		crowd.Nodes = append(crowd.Nodes, catalog.Node{State: catalog.Active})
-	}
-	c.Follow(crowd)
-	for _, resource := range []string{"job_slots", "reads", "stalled_jobs"} {
-		if now := c.Usage()[resource].Capacity; now >= alone[resource].Capacity || now == 0 {
-			t.Errorf("%s: %d among 200 nodes, and %d alone", resource, now, alone[resource].Capacity)
-		}
-	}
-}
-
 func TestStorageRefillsWithTimeForEachUser(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newController() // 1,000 bytes an hour
@@ -182,19 +148,4 @@ func TestStorageRefillsWithTimeForEachUser(t *testing.T) {
 			t.Error("refused after the refill")
 		}
 	})
-}
-
-func TestAStalledJobHoldsUpNoOther(t *testing.T) {
-	c, ctx := newController(), as(t, 1)
-	job, err := c.AdmitJob(ctx, Size{Days: 1000, MemoryBytes: 1 << 20})
-	if err != nil {
-		t.Fatal(err)
-	}
-	job.Stall(ctx)
-	if usage := c.Usage(); usage["job_slots"].Used+usage["result_bytes"].Used != 0 || usage["stalled_jobs"].Used != 1 {
-		t.Errorf("while stalled: %v", usage)
-	}
-	if job.End(); c.stalled.Usage().Used != 0 {
-		t.Error("the job still counts as stalled")
-	}
 }

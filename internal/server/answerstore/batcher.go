@@ -6,14 +6,37 @@ import (
 	"time"
 )
 
+// For hurryTime, which outlasts most jobs, a hurried batcher lingers for no more than hurriedLinger.
+const hurryTime, hurriedLinger = 500 * time.Millisecond, 5 * time.Millisecond
+
 // A batcher gathers items from many goroutines for one that handles them together.
 type batcher[T any] struct {
-	wake  chan struct{}
-	mutex sync.Mutex
-	items []T
+	wake, hurried chan struct{}
+
+	mutex     sync.Mutex
+	items     []T
+	hurriedAt time.Time
 }
 
-func newBatcher[T any]() *batcher[T] { return &batcher[T]{wake: make(chan struct{}, 1)} }
+func newBatcher[T any]() *batcher[T] {
+	return &batcher[T]{wake: make(chan struct{}, 1), hurried: make(chan struct{}, 1)}
+}
+
+func (b *batcher[T]) hurry() {
+	b.mutex.Lock()
+	b.hurriedAt = time.Now()
+	b.mutex.Unlock()
+	select {
+	case b.hurried <- struct{}{}:
+	default:
+	}
+}
+
+func (b *batcher[T]) isHurried() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return time.Since(b.hurriedAt) < hurryTime
+}
 
 func (b *batcher[T]) add(item T) {
 	b.mutex.Lock()
@@ -39,7 +62,14 @@ func (b *batcher[T]) run(ctx context.Context, linger time.Duration, handle func(
 		b.items = nil
 		b.mutex.Unlock()
 		handle(items)
-		sleep(ctx, linger-time.Since(began))
+		sleep(ctx, min(linger, hurriedLinger)-time.Since(began))
+		for !b.isHurried() && time.Since(began) < linger && ctx.Err() == nil {
+			select {
+			case <-time.After(linger - time.Since(began)):
+			case <-b.hurried:
+			case <-ctx.Done():
+			}
+		}
 	}
 }
 

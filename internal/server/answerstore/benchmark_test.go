@@ -47,7 +47,7 @@ func openOnDisk(b *testing.B, c *catalogtest.Cluster, node transport.NodeID, lin
 func BenchmarkPut(b *testing.B) {
 	for _, shape := range []struct{ nodes, replicas, perSecond int }{{3, 3, 4000}, {3, 3, 30_000}, {40, 5, 4000}} {
 		for _, size := range []int{300, 5000} {
-			for _, linger := range []time.Duration{0, DefaultLinger, 5 * DefaultLinger} {
+			for _, linger := range []time.Duration{DefaultLinger / 10, DefaultLinger} {
 				b.Run(fmt.Sprintf("%d-nodes/%d-a-second/%d-bytes/linger-%v", shape.nodes, shape.perSecond, size, linger), func(b *testing.B) {
 					c := catalogtest.New(b, shape.nodes, 1, shape.replicas)
 					var stores []*Store
@@ -76,7 +76,7 @@ func offer(b *testing.B, stores []*Store, perSecond, size, count int) []time.Dur
 		time.Sleep(time.Until(start.Add(time.Duration(i) * time.Second / time.Duration(perSecond))))
 		puts.Go(func() {
 			answer, began := fmt.Append(slices.Clip(template), rand.Uint64()), time.Now()
-			if _, err := stores[i%len(stores)].Put(b.Context(), Key{began.UnixMilli(), sha256.Sum256(answer)}, answer); err != nil {
+			if _, _, err := stores[i%len(stores)].Put(b.Context(), began.UnixMilli(), sha256.Sum256(answer), answer); err != nil {
 				b.Error(err)
 			}
 			waits[i] = time.Since(began)
@@ -92,7 +92,7 @@ func offer(b *testing.B, stores []*Store, perSecond, size, count int) []time.Dur
 // of an old answer, and the refilling of an empty disk.
 func BenchmarkHistory(b *testing.B) {
 	const (
-		writers    = 4096
+		writers    = 16384
 		yearMillis = 365 * 24 * 3600 * 1000
 		reads      = 10_000
 	)
@@ -100,9 +100,10 @@ func BenchmarkHistory(b *testing.B) {
 	stores := []*Store{openOnDisk(b, c, 1, DefaultLinger), openOnDisk(b, c, 2, DefaultLinger), openOnDisk(b, c, 3, DefaultLinger)}
 	_, template := testAnswer(rand.New(rand.NewPCG(1, 1)), 200)
 	count := int64(*historyAnswers)
+	stripeOf := make([]uint16, count)
 	answerNumber := func(i int64) (Key, []byte) {
 		answer := binary.BigEndian.AppendUint64(slices.Clip(template), uint64(i))
-		return Key{Millis: i * (yearMillis / count), SHA256: sha256.Sum256(answer)}, answer
+		return Key{Millis: i * (yearMillis / count), SHA256: sha256.Sum256(answer), Stripe: stripeOf[i]}, answer
 	}
 	timed := func(unit string, work func()) {
 		began := time.Now()
@@ -121,9 +122,11 @@ func BenchmarkHistory(b *testing.B) {
 			puts.Go(func() {
 				for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
 					key, answer := answerNumber(i)
-					if _, err := stores[writer%len(stores)].Put(b.Context(), key, answer); err != nil {
+					stored, _, err := stores[writer%len(stores)].Put(b.Context(), key.Millis, key.SHA256, answer)
+					if err != nil {
 						b.Error(err)
 					}
+					stripeOf[i] = stored.Stripe
 				}
 			})
 		}

@@ -16,11 +16,11 @@ type cursor struct {
 const answersIterator = levels
 
 // find returns where a key's record is, which may be nowhere.
-func (c *cursor) find(key Key) (location, error) {
+func (c *cursor) find(key recordKey) (location, error) {
 	x := c.index
 	x.mutex.Lock()
 	at, isRecent := x.recent[key]
-	isNew, commits := uint64(key.Millis) > x.newestMillis, x.commits
+	isNew, commits := uint64(key.millis) > x.newestMillis, x.commits
 	x.mutex.Unlock()
 	if isRecent || isNew {
 		return at, nil

@@ -3,6 +3,7 @@ package answerstore
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,9 @@ const (
 	formatSegments    = 1
 	formatNamePattern = "format.%d"
 )
+
+// idNamePattern names an empty file with a random number, which shows when a folder was emptied.
+const idNamePattern = "folder.%d"
 
 // CheckFormat returns format.ErrNewer if a later release has written the folder.
 // It changes nothing.
@@ -34,17 +38,30 @@ func CheckFormat(fs vfs.FS, dir string) error {
 	return database.CheckFormat(fs, fs.PathJoin(dir, indexName))
 }
 
-func makeFolder(fs vfs.FS, dir string) error {
+// makeFolder returns the folder's ID.
+func makeFolder(fs vfs.FS, dir string) (id uint64, err error) {
 	if err := CheckFormat(fs, dir); err != nil {
-		return err
+		return 0, err
 	}
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
-		return err
+		return 0, err
 	}
-	name := fmt.Sprintf(formatNamePattern, formatSegments)
-	file, err := fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+	names, err := fs.List(dir)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return errors.Join(file.Close(), syncDir(fs, dir), syncDir(fs, fs.PathDir(dir)))
+	id = rand.Uint64()
+	for _, name := range names {
+		_, _ = fmt.Sscanf(name, idNamePattern, &id) // any other name leaves it as it is
+	}
+	for _, name := range []string{fmt.Sprintf(formatNamePattern, formatSegments), fmt.Sprintf(idNamePattern, id)} {
+		file, err := fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return 0, err
+		}
+		if err := file.Close(); err != nil {
+			return 0, err
+		}
+	}
+	return id, errors.Join(syncDir(fs, dir), syncDir(fs, fs.PathDir(dir)))
 }

@@ -8,6 +8,7 @@ import (
 
 	"ration/internal/cluster/transport"
 	pb "ration/internal/server/answerstore/answerstorepb"
+	"ration/internal/server/layout"
 )
 
 const (
@@ -20,31 +21,50 @@ const (
 )
 
 // Get returns an answer, checked against the key's hash. It fails with the
-// context's error or with ErrUnavailable.
+// context's error, with ErrUnavailable, ErrDropped or ErrLost.
 func (s *Store) Get(ctx context.Context, key Key) ([]byte, error) {
-	l := s.layoutOf(s.config.Catalog.View())
-	ranking, keepers := l.Rankings[key.stripe()], l.Keepers(key.stripe())
+	view := s.config.Catalog.View()
+	l := s.layoutOf(view)
+	stripe := key.recordKey().stripe()
+	ranking, keepers := l.Rankings[stripe], l.Keepers(stripe)
 	if slices.Contains(keepers, s.self) {
 		isSelf := func(node transport.NodeID) bool { return node == s.self }
 		ranking = append([]transport.NodeID{s.self}, slices.DeleteFunc(slices.Clone(ranking), isSelf)...)
 	}
 	// A copy that is handed over during the search is with the keepers at its end.
-	for _, nodes := range [][]transport.NodeID{ranking, keepers} {
-		if answer, found := s.search(ctx, key, nodes, len(keepers)); found {
+	var unsure []transport.NodeID
+	searches, ended := [][]transport.NodeID{ranking, keepers}, key.hasEnded(view.Retention, 0)
+	if ended {
+		searches = searches[1:]
+	}
+	for _, nodes := range searches {
+		answer, found, silent := s.search(ctx, key, l, nodes)
+		if found {
 			return answer, nil
 		}
+		unsure = append(unsure, silent...)
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
+	mayHaveTheOnlyCopy := func(node transport.NodeID) bool { return !view.CustodyOf(node).Accounted }
+	unavailable := slices.ContainsFunc(unsure, mayHaveTheOnlyCopy)
+	if ended || !unavailable && key.hasEnded(view.Retention, clockSlack) {
+		return nil, ErrDropped
+	}
 	s.noteFailedRead(key, ranking)
-	return nil, fmt.Errorf("%w: none has a copy of this answer; retry, or use another node", ErrUnavailable)
+	if unavailable {
+		return nil, fmt.Errorf("%w: none has a copy of this answer; retry, or use another node", ErrUnavailable)
+	}
+	if s.config.OnLost != nil {
+		s.config.OnLost(key)
+	}
+	return nil, ErrLost
 }
 
 // FailedReads counts the calls of Get that found no copy on any reachable node.
 func (s *Store) FailedReads() uint64 { return s.failedReads.Load() }
 
-// noteFailedRead is the only sign that an answer has lost every copy, since no list of all answers exists.
 func (s *Store) noteFailedRead(key Key, asked []transport.NodeID) {
 	s.failedReads.Add(1)
 	s.readWarning.Do(func() {
@@ -54,53 +74,58 @@ func (s *Store) noteFailedRead(key Key, asked []transport.NodeID) {
 	})
 }
 
-// search asks the nodes in order, the first few of them one at a time. It ends
-// when all have answered or are down.
-func (s *Store) search(ctx context.Context, key Key, nodes []transport.NodeID, singly int) ([]byte, bool) {
+// A finding is what one node made of a read.
+type finding struct {
+	node   transport.NodeID
+	answer []byte
+	found  bool
+	denied bool // the node has no copy, and knows of no nodes that the reader doesn't
+}
+
+// search asks the nodes in order, the first few of them one at a time. It ends when
+// all have answered or are down. Then it returns those that may yet have the answer.
+func (s *Store) search(ctx context.Context, key Key, l *layout.Layout, nodes []transport.NodeID) (answer []byte, found bool, unsure []transport.NodeID) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type result struct {
-		node   transport.NodeID
-		answer []byte
-		found  bool
-	}
-	results := make(chan result, len(nodes))
+	findings := make(chan finding, len(nodes))
 	hedge := time.NewTicker(hedgeDelay)
 	defer hedge.Stop()
 	var flying []transport.NodeID
 	for asked := 0; asked < len(nodes) || slices.ContainsFunc(flying, s.config.Transport.Up); {
-		for more := asked < len(nodes); more; more = asked > singly && asked < len(nodes) && len(flying) < searchWidth {
+		for more := asked < len(nodes); more; more = asked > l.Durable && asked < len(nodes) && len(flying) < searchWidth {
 			node := nodes[asked]
 			asked, flying = asked+1, append(flying, node)
-			go func() {
-				answer, found := s.getFrom(ctx, node, key)
-				results <- result{node, answer, found}
-			}()
+			go func() { findings <- s.getFrom(ctx, node, key, l.Arranged) }()
 		}
 		select {
-		case r := <-results:
-			if r.found {
-				return r.answer, true
+		case f := <-findings:
+			if f.found {
+				return f.answer, true, nil
 			}
-			flying = slices.DeleteFunc(flying, func(node transport.NodeID) bool { return node == r.node })
+			if !f.denied {
+				unsure = append(unsure, f.node)
+			}
+			flying = slices.DeleteFunc(flying, func(node transport.NodeID) bool { return node == f.node })
 		case <-hedge.C:
 		case <-ctx.Done():
-			return nil, false
+			return nil, false, nodes
 		}
 	}
-	return nil, false
+	return nil, false, append(unsure, flying...)
 }
 
-func (s *Store) getFrom(ctx context.Context, node transport.NodeID, key Key) ([]byte, bool) {
-	reply, err := s.call(ctx, node, &pb.Request{Verb: pb.Request_FETCH, Keys: key.appendTo(nil)})
+func (s *Store) getFrom(ctx context.Context, node transport.NodeID, key Key, arranged uint64) finding {
+	f := finding{node: node}
+	reply, err := s.call(ctx, node, &pb.Request{Verb: pb.Request_FETCH, Keys: key.recordKey().appendTo(nil)})
 	if err != nil {
-		return nil, false
+		return f
 	}
 	r := firstRecord(reply.Records)
 	if r == nil {
-		return nil, false
+		f.denied = len(reply.Records) == 0 && !reply.Unreadable && reply.Arranged <= arranged
+		return f
 	}
-	var answer []byte
-	ended := s.config.Cores.Compute(ctx, time.Duration(r.answerBytes())*unpackTime, func() { answer, err = r.answer(key) })
-	return answer, ended == nil && err == nil
+	ended := s.config.Cores.Compute(ctx, time.Duration(r.answerBytes())*unpackTime, func() { f.answer, err = r.answer(key) })
+	f.found = ended == nil && err == nil
+	return f
 }

@@ -26,23 +26,14 @@ func (r *round) handOver(chosen selection, level int) {
 }
 
 func (r *round) handOverListed(chosen selection) {
-	// Nothing can be dropped from a stripe with a keeper that is down.
-	var reachable stripeSet
-	isDown := func(node transport.NodeID) bool { return !r.store.config.Transport.Up(node) }
-	for stripe := range stripes {
-		if chosen.stripes.has(stripe) && !slices.ContainsFunc(r.layout.Keepers(stripe), isDown) {
-			reachable.add(stripe)
-		}
-	}
-	chosen.stripes = reachable
-	var page []Key
-	for reachable != (stripeSet{}) && r.interrupted(0) == nil {
+	var page []recordKey
+	for r.interrupted(0) == nil {
 		var err error
 		page, _, err = r.shelf.index.page(chosen, page)
 		if r.shelf.checked(err) != nil {
 			return
 		}
-		offers := map[transport.NodeID][]Key{}
+		offers := map[transport.NodeID][]recordKey{}
 		for _, key := range page {
 			for _, node := range r.layout.Keepers(key.stripe()) {
 				offers[node] = append(offers[node], key)
@@ -60,7 +51,7 @@ func (r *round) handOverListed(chosen selection) {
 }
 
 // offer sends a keeper the answers that it lacks, and returns those that it does not vouch for.
-func (r *round) offer(node transport.NodeID, keys []Key) []Key {
+func (r *round) offer(node transport.NodeID, keys []recordKey) []recordKey {
 	lacking, err := r.unvouched(node, keys)
 	if err == nil && len(lacking) > 0 && r.push(node, lacking) {
 		lacking, _ = r.unvouched(node, lacking)
@@ -69,7 +60,7 @@ func (r *round) offer(node transport.NodeID, keys []Key) []Key {
 }
 
 // unvouched returns the keys that a keeper does not vouch for: after an error, all of them.
-func (r *round) unvouched(node transport.NodeID, keys []Key) ([]Key, error) {
+func (r *round) unvouched(node transport.NodeID, keys []recordKey) ([]recordKey, error) {
 	request := &pb.Request{Verb: pb.Request_VOUCH, Keys: encodeKeys(keys), CatalogVersion: r.layout.Arranged}
 	reply, err := r.call(node, request)
 	if err != nil {
@@ -79,7 +70,7 @@ func (r *round) unvouched(node transport.NodeID, keys []Key) ([]Key, error) {
 }
 
 // push stores answers on a node, and reports whether it took all that are readable.
-func (r *round) push(node transport.NodeID, keys []Key) bool {
+func (r *round) push(node transport.NodeID, keys []recordKey) bool {
 	var message []byte
 	var err error
 	send := func() {

@@ -2,7 +2,6 @@ package answerstore
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -14,7 +13,7 @@ import (
 
 // The first byte of a key in the index's database.
 const (
-	tagAnswer  = 'a' // then a Key; holds a location
+	tagAnswer  = 'a' // then a recordKey; holds a location
 	tagSegment = 's' // then a segment's number; holds its usage
 	tagTally   = 't' // then a period; holds its stripeTallies
 )
@@ -41,12 +40,14 @@ type index struct {
 	newestMillis uint64 // no key in db is later, so most new keys need no look there
 
 	// Changes that db lacks:
-	recent        map[Key]location // the zero location is a deletion
+	recent        map[recordKey]location // the zero location is a deletion
 	recentTallies map[period]stripeTallies
 	recentUsages  map[uint32]bool
 }
 
-func answerKey(key Key) []byte { return key.appendTo(append(make([]byte, 0, 1+keyBytes), tagAnswer)) }
+func answerKey(key recordKey) []byte {
+	return key.appendTo(append(make([]byte, 0, 1+keyBytes), tagAnswer))
+}
 
 func segmentKey(segment uint32) []byte {
 	return binary.BigEndian.AppendUint32([]byte{tagSegment}, segment)
@@ -87,14 +88,14 @@ func decodeLocation(data []byte) location {
 func newIndex(db *pebble.DB) (*index, error) {
 	x := &index{
 		db: db, usages: map[uint32]usage{},
-		recent: map[Key]location{}, recentTallies: map[period]stripeTallies{}, recentUsages: map[uint32]bool{},
+		recent: map[recordKey]location{}, recentTallies: map[period]stripeTallies{}, recentUsages: map[uint32]bool{},
 	}
 	answers, err := db.NewIter(&pebble.IterOptions{UpperBound: []byte{tagAnswer + 1}})
 	if err != nil {
 		return nil, err
 	}
 	if answers.Last() {
-		x.newestMillis = uint64(decodeKey(answers.Key()[1:]).Millis)
+		x.newestMillis = uint64(decodeKey(answers.Key()[1:]).millis)
 	}
 	err = x.each([]byte{tagSegment}, []byte{tagSegment + 1}, func(key, value []byte) bool {
 		x.usages[numberAt(key[1:], 0)] = usage{indexed: numberAt(value, 0), live: numberAt(value, 1)}
@@ -117,7 +118,7 @@ func (x *index) each(lower, upper []byte, visit func(key, value []byte) bool) er
 
 // move points a key from where find says that it is to another location. Either
 // may be nowhere. Calls must not overlap, and none may follow one that failed.
-func (x *index) move(c *cursor, key Key, from, to location) error {
+func (x *index) move(c *cursor, key recordKey, from, to location) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.recent[key] = to
@@ -132,7 +133,7 @@ func (x *index) move(c *cursor, key Key, from, to location) error {
 		x.setUsage(to.segment, usage{indexed: to.end(), live: x.usages[to.segment].live + to.length})
 	}
 	for level := range levels {
-		p := periodOf(level, uint64(key.Millis))
+		p := periodOf(level, uint64(key.millis))
 		tallies, isRecent := x.recentTallies[p]
 		if !isRecent && p.number <= periodOf(level, x.newestMillis).number {
 			value, err := c.get(level, tallyKey(p), x.commits)
@@ -193,7 +194,7 @@ func (x *index) commitLocked() error {
 	for _, key := range slices.SortedFunc(maps.Keys(x.recent), compareKeys) {
 		at := x.recent[key]
 		write(answerKey(key), encodeNumbers(at.segment, at.offset, at.length), at != location{})
-		x.newestMillis = max(x.newestMillis, uint64(key.Millis))
+		x.newestMillis = max(x.newestMillis, uint64(key.millis))
 	}
 	for segment := range x.recentUsages {
 		u, present := x.usages[segment]
@@ -213,13 +214,6 @@ func (x *index) commitLocked() error {
 	clear(x.recentTallies)
 	clear(x.recentUsages)
 	return nil
-}
-
-func compareKeys(a, b Key) int {
-	if a.Millis != b.Millis {
-		return cmp.Compare(uint64(a.Millis), uint64(b.Millis))
-	}
-	return bytes.Compare(a.SHA256[:], b.SHA256[:])
 }
 
 // tallies sums up a selection for each period of a level in which it has answers.
@@ -244,17 +238,17 @@ const pageKeys = 2048
 
 // page returns, in order, the first keys of a selection that follow a page
 // before, which may be empty. It returns their locations too.
-func (x *index) page(chosen selection, before []Key) (keys []Key, locations []location, err error) {
+func (x *index) page(chosen selection, before []recordKey) (keys []recordKey, locations []location, err error) {
 	if err := x.commit(); err != nil {
 		return nil, nil, err
 	}
-	lower := answerKey(Key{Millis: int64(chosen.firstMillis)})
+	lower := answerKey(recordKey{millis: int64(chosen.firstMillis)})
 	if len(before) > 0 {
 		lower = append(answerKey(before[len(before)-1]), 0)
 	}
 	err = x.each(lower, []byte{tagAnswer + 1}, func(encoded, value []byte) bool {
 		key := decodeKey(encoded[1:])
-		if uint64(key.Millis) > chosen.lastMillis {
+		if uint64(key.millis) > chosen.lastMillis {
 			return false
 		}
 		if chosen.stripes.has(key.stripe()) {

@@ -35,8 +35,9 @@ func (s *Store) maintain(shelf *shelf) {
 	case <-scrubbed:
 	case <-time.After(firstScrubWait):
 	}
+	compared := map[transport.NodeID]comparison{}
 	for shelf.ctx.Err() == nil {
-		s.report.Store(s.runRound(shelf))
+		s.report.Store(s.runRound(shelf, compared))
 		status := s.Status()
 		pause := s.limits.round
 		if status.Version == 0 || status.Missing+status.Surplus > 0 || status.Fault != nil {
@@ -60,23 +61,65 @@ func (s *Store) nudge() {
 
 // A round is one pass of maintenance, under one arrangement of the nodes.
 type round struct {
-	store  *Store
-	shelf  *shelf
-	layout *layout.Layout
-	began  time.Time
-	status Status
+	store   *Store
+	shelf   *shelf
+	layout  *layout.Layout
+	began   time.Time
+	expired selection
+	status  Status
 }
 
-func (s *Store) runRound(shelf *shelf) *report {
+// A comparison is when this node last found that it had all of another keeper's answers.
+type comparison struct {
+	arranged uint64
+	at       time.Time
+}
+
+// peersPerRound is how many keepers a node compares with in the time of one round, while
+// nothing changes. A large cluster therefore costs each node no more than a small one.
+const peersPerRound = 3
+
+// compare fetches what this node lacks of the stripes that it shares with each other
+// keeper, and reports whether it has heard from them all under this arrangement.
+func (r *round) compare(shared map[transport.NodeID]stripeSet, compared map[transport.NodeID]comparison) (complete bool) {
+	s := r.store
+	lifetime := s.limits.round * time.Duration(max(1, len(shared)/peersPerRound))
+	complete = true
+	// A map's order differs between nodes, which spreads the work.
+	for node, set := range shared {
+		_, changed := s.changed.LoadAndDelete(node)
+		last := compared[node]
+		if !changed && last.arranged == r.layout.Arranged && time.Since(last.at) < lifetime {
+			continue
+		}
+		delete(compared, node)
+		missing := r.status.Missing
+		if r.fetchLacking(node, allTime(set), topLevel) != nil {
+			complete = false
+		} else if r.status.Missing == missing {
+			compared[node] = comparison{r.layout.Arranged, r.began}
+		}
+	}
+	return complete
+}
+
+func (s *Store) runRound(shelf *shelf, compared map[transport.NodeID]comparison) *report {
+	confirmed := time.Now().Add(-s.config.Catalog.Age()) // before the view is taken, which is then at least as new
 	view := s.config.Catalog.View()
 	s.steering.Store(view)
-	r := &round{store: s, shelf: shelf, layout: s.layoutOf(view), began: time.Now()}
-	var kept, others stripeSet
+	r := &round{store: s, shelf: shelf, layout: s.layoutOf(view), began: time.Now(), status: Status{Folder: shelf.folder}}
+	r.expired = expiredBy(view, confirmed)
+	var kept, others, deliverable stripeSet
+	isDown := func(node transport.NodeID) bool { return !s.config.Transport.Up(node) }
 	shared := map[transport.NodeID]stripeSet{}
 	for stripe := range stripes {
 		keepers := r.layout.Keepers(stripe)
 		if !slices.Contains(keepers, s.self) {
 			others.add(stripe)
+			// Nothing can be dropped from a stripe with a keeper that is down.
+			if !slices.ContainsFunc(keepers, isDown) {
+				deliverable.add(stripe)
+			}
 			continue
 		}
 		kept.add(stripe)
@@ -89,22 +132,17 @@ func (s *Store) runRound(shelf *shelf) *report {
 	delete(shared, s.self)
 
 	r.retryRefused()
+	r.dropExpired()
 	r.repairDamage()
-	complete := true
-	// A map's order differs between nodes, which spreads the work.
-	for node, set := range shared {
-		if r.fetchLacking(node, allTime(set), topLevel) != nil {
-			complete = false
-		}
-	}
+	complete := r.compare(shared, compared)
 	standIns := s.standIns.Load()
 	r.status.Surplus = r.count(others)
 	if r.status.Surplus > 0 && r.layout.MayHandOver(s.self) {
-		r.handOver(allTime(others), topLevel)
+		r.handOver(allTime(deliverable), topLevel)
 		standIns = s.standIns.Load()
 		r.status.Surplus = r.count(others)
 	}
-	r.noteFault(shelf.reclaim())
+	r.noteFault(shelf.reclaim(r.isPurgeDue(view.Retention)))
 	r.status.Answers = r.count(kept) + r.status.Surplus
 	if complete && shelf.ctx.Err() == nil {
 		r.status.Version = view.Version

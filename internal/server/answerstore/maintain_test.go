@@ -157,13 +157,13 @@ func TestNodesNeverVouchForEachOther(t *testing.T) {
 	store, view := c.stores[1], c.Catalog(1).View()
 	c.isolate(2, true) // so that node 1 can hand nothing over
 	for key, answer := range c.answers {
-		keepers := newLayout(view).Keepers(key.stripe())
+		keepers := newLayout(view).Keepers(key.recordKey().stripe())
 		must(t, store.withShelf(func(s *shelf) error {
-			must(t, s.write([]record{newRecord(key, answer)}))
-			if _, err := store.vouch(s, []Key{key}, view.Version+1); err == nil {
+			must(t, s.write([]record{newRecord(key.recordKey(), answer)}))
+			if _, err := store.vouch(s, []recordKey{key.recordKey()}, view.Version+1); err == nil {
 				t.Error("a node vouched under a catalog that it has not seen")
 			}
-			vouched, err := store.vouch(s, []Key{key}, view.Arranged)
+			vouched, err := store.vouch(s, []recordKey{key.recordKey()}, view.Arranged)
 			if (len(vouched) == 1) != slices.Contains(keepers, 1) {
 				t.Errorf("node 1 vouched for %d answers that belong on %v", len(vouched), keepers)
 			}

@@ -11,6 +11,7 @@ import (
 )
 
 // stragglerTime is how long a write lacks its majority before one more node is asked.
+// It is well above what a busy node adds by gathering writes for a sync.
 const stragglerTime = 250 * time.Millisecond
 
 // What compressing an answer takes for each byte, and what expanding and checking it takes.
@@ -19,7 +20,7 @@ const packTime, unpackTime = 4 * time.Nanosecond, 2 * time.Nanosecond
 // A write is one answer on its way to its keepers.
 type write struct {
 	record record
-	result chan error // has room for the one result
+	end    func(error) // is called once, and must not block
 
 	// Only its batch uses these.
 	untried []transport.NodeID // the rest of its stripe's ranking
@@ -28,31 +29,70 @@ type write struct {
 	ended   bool
 }
 
-// Put stores an answer, whose hash must be the key's. It returns the size of one
-// stored copy once a majority of View.Replicas nodes have synced theirs. It may be
-// repeated, through any node, and should be after ErrUnavailable.
-func (s *Store) Put(ctx context.Context, key Key, answer []byte) (storedBytes int, err error) {
-	w := &write{result: make(chan error, 1)}
-	err = s.config.Cores.Compute(ctx, time.Duration(len(answer))*packTime, func() { w.record = newRecord(key, answer) })
+// Put stores an answer, given the time of its charge and its hash. It returns the key
+// and the size of one stored copy once a majority of View.Replicas nodes have synced
+// theirs. It may be repeated, through any node, and should be after ErrUnavailable.
+// A repeat may return another key, and every key that was returned stays valid.
+func (s *Store) Put(ctx context.Context, millis int64, sha256 [32]byte, answer []byte) (_ Key, storedBytes int, err error) {
+	return s.putUnder(ctx, Key{Millis: millis, SHA256: sha256, Stripe: 1 + s.nextStripe()}, answer)
+}
+
+// PutLasting is Put for an answer that no retention period may drop.
+func (s *Store) PutLasting(ctx context.Context, millis int64, sha256 [32]byte, answer []byte) (_ Key, storedBytes int, err error) {
+	return s.putUnder(ctx, Key{Millis: millis, SHA256: sha256, Stripe: lastingBit | (1 + s.nextStripe())}, answer)
+}
+
+// PutThen is Put for a caller who does not wait. It calls then once, unless the store closes first.
+// then must not block, since one goroutine reports on many answers.
+func (s *Store) PutThen(ctx context.Context, millis int64, sha256 [32]byte, answer []byte, then func(_ Key, storedBytes int, err error)) {
+	s.beginPut(ctx, Key{Millis: millis, SHA256: sha256, Stripe: 1 + s.nextStripe()}, answer, then)
+}
+
+func (s *Store) beginPut(ctx context.Context, key Key, answer []byte, then func(_ Key, storedBytes int, err error)) {
+	w := new(write)
+	w.end = func(err error) { then(key, len(w.record), err) }
+	err := s.config.Cores.Compute(ctx, time.Duration(len(answer))*packTime, func() { w.record = newRecord(key.recordKey(), answer) })
 	if err != nil {
-		return 0, err
-	}
-	if s.ctx.Err() == nil {
+		w.end(err)
+	} else if s.ctx.Err() == nil {
 		s.outgoing.add(w)
 	}
+}
+
+func (s *Store) putUnder(ctx context.Context, key Key, answer []byte) (_ Key, storedBytes int, err error) {
+	var size int
+	result := make(chan error, 1)
+	s.beginPut(ctx, key, answer, func(_ Key, storedBytes int, err error) {
+		size = storedBytes
+		result <- err
+	})
 	select {
-	case err := <-w.result:
-		return len(w.record), err
+	case err = <-result:
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		err = ctx.Err()
 	case <-s.ctx.Done():
-		return 0, fmt.Errorf("%w: %w", ErrUnavailable, errClosed)
+		err = fmt.Errorf("%w: %w", ErrUnavailable, errClosed)
 	}
+	if err != nil {
+		return Key{}, 0, err
+	}
+	return key, size, nil
+}
+
+// Hurry has the Puts of the next moments stored at once, here and by their keepers, since a
+// client waits for one of them. One that is with its keepers already still waits for their next sync.
+func (s *Store) Hurry() { s.outgoing.hurry() }
+
+// nextStripe gives a run of this node's answers the same stripe, so that they share
+// calls and syncs. The runs take all stripes in turn, so disks fill evenly even if one
+// node writes everything.
+func (s *Store) nextStripe() uint16 {
+	return uint16((s.firstStripe + (s.puts.Add(1)-1)/s.limits.stripeRun) % stripes)
 }
 
 func (s *Store) send(writes []*write) {
 	b := &batch{
-		store: s, layout: s.layoutOf(s.config.Catalog.View()), writes: writes,
+		store: s, layout: s.layoutOf(s.config.Catalog.View()), writes: writes, hurried: s.outgoing.isHurried(),
 		unsent: map[transport.NodeID][]*write{}, outcomes: make(chan outcome), cause: transport.ErrUnreachable,
 	}
 	s.sending.Add(1)
@@ -69,6 +109,7 @@ type batch struct {
 	store    *Store
 	layout   *layout.Layout
 	writes   []*write
+	hurried  bool
 	unsent   map[transport.NodeID][]*write
 	flying   int
 	outcomes chan outcome
@@ -135,7 +176,7 @@ func (b *batch) call() {
 				for _, w := range sent {
 					records = append(records, w.record...)
 				}
-				_, err := b.store.call(b.store.ctx, node, &pb.Request{Verb: pb.Request_STORE, Records: records})
+				_, err := b.store.call(b.store.ctx, node, &pb.Request{Verb: pb.Request_STORE, Records: records, Hurried: b.hurried})
 				b.outcomes <- outcome{node, sent, err}
 			}()
 		}
@@ -166,7 +207,7 @@ func (b *batch) judge(w *write) {
 	}
 	if b.layout.Survives(w.synced) {
 		w.ended = true
-		w.result <- nil
+		w.end(nil)
 		return
 	}
 	if w.flying == 0 {
@@ -174,7 +215,7 @@ func (b *batch) judge(w *write) {
 	}
 	if w.flying == 0 {
 		w.ended = true
-		w.result <- fmt.Errorf("%w: %d stored the answer, and %d in %d or more zones must: %w",
-			ErrUnavailable, len(w.synced), b.layout.Quorum, b.layout.QuorumZones, b.cause)
+		w.end(fmt.Errorf("%w: %d stored the answer, and %d in %d or more zones must: %w",
+			ErrUnavailable, len(w.synced), b.layout.Quorum, b.layout.QuorumZones, b.cause))
 	}
 }

@@ -12,39 +12,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// Key names an answer.
-type Key struct {
-	Millis int64    // the time of the charge
-	SHA256 [32]byte // of the answer's bytes
-}
-
-const keyBytes = 8 + sha256.Size
-
-// appendTo writes the key so that keys sort by time.
-func (k Key) appendTo(data []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(data, uint64(k.Millis)), k.SHA256[:]...)
-}
-
-func decodeKey(data []byte) Key {
-	return Key{Millis: int64(binary.BigEndian.Uint64(data)), SHA256: [sha256.Size]byte(data[8:keyBytes])}
-}
-
-func encodeKeys(keys []Key) []byte {
-	data := make([]byte, 0, len(keys)*keyBytes)
-	for _, key := range keys {
-		data = key.appendTo(data)
-	}
-	return data
-}
-
-func decodeKeys(data []byte) []Key {
-	keys := make([]Key, 0, len(data)/keyBytes)
-	for ; len(data) >= keyBytes; data = data[keyBytes:] {
-		keys = append(keys, decodeKey(data))
-	}
-	return keys
-}
-
 // A record is an answer as it is stored and as it travels, so its check is end to
 // end. It has a marker, a CRC-32C of all that follows, the record's length, the
 // key, an encoding and the answer. Numbers are big-endian.
@@ -81,7 +48,7 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
 )
 
-func newRecord(key Key, answer []byte) record {
+func newRecord(key recordKey, answer []byte) record {
 	header := func(room int, encoding byte) []byte {
 		return append(key.appendTo(make([]byte, keyAt, answerAt+room)), encoding)
 	}
@@ -97,7 +64,7 @@ func newRecord(key Key, answer []byte) record {
 	return r
 }
 
-func (r record) key() Key { return decodeKey(r[keyAt:]) }
+func (r record) key() recordKey { return decodeKey(r[keyAt:]) }
 
 // answer returns the answer's bytes, if they have the key's hash.
 func (r record) answer(key Key) ([]byte, error) {

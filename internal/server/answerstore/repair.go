@@ -52,7 +52,7 @@ func (r *round) fetchListed(node transport.NodeID, chosen selection, expected in
 			return err
 		}
 		page := decodeKeys(reply.Keys)
-		lacking, err := r.shelf.lacking(page)
+		lacking, err := r.shelf.lacking(slices.DeleteFunc(slices.Clone(page), r.isExpired))
 		if err != nil {
 			return err
 		}
@@ -67,7 +67,7 @@ func (r *round) fetchListed(node transport.NodeID, chosen selection, expected in
 }
 
 // fetch copies answers from a node, and returns the keys that it did not get.
-func (r *round) fetch(node transport.NodeID, keys []Key) []Key {
+func (r *round) fetch(node transport.NodeID, keys []recordKey) []recordKey {
 	for len(keys) > 0 && r.status.Fault == nil {
 		reply, err := r.call(node, &pb.Request{Verb: pb.Request_FETCH, Keys: encodeKeys(keys)})
 		if err != nil {
@@ -98,16 +98,16 @@ func (r *round) repairDamage() {
 	}
 }
 
-func keysOf(records []record) []Key {
-	keys := make([]Key, len(records))
+func keysOf(records []record) []recordKey {
+	keys := make([]recordKey, len(records))
 	for i, r := range records {
 		keys[i] = r.key()
 	}
 	return keys
 }
 
-func byStripe(keys []Key) map[int][]Key {
-	groups := map[int][]Key{}
+func byStripe(keys []recordKey) map[int][]recordKey {
+	groups := map[int][]recordKey{}
 	for _, key := range keys {
 		groups[key.stripe()] = append(groups[key.stripe()], key)
 	}
@@ -115,10 +115,10 @@ func byStripe(keys []Key) map[int][]Key {
 }
 
 // without returns the keys that are not in removed.
-func without(keys, removed []Key) []Key {
-	isRemoved := make(map[Key]bool, len(removed))
+func without(keys, removed []recordKey) []recordKey {
+	isRemoved := make(map[recordKey]bool, len(removed))
 	for _, key := range removed {
 		isRemoved[key] = true
 	}
-	return slices.DeleteFunc(slices.Clone(keys), func(key Key) bool { return isRemoved[key] })
+	return slices.DeleteFunc(slices.Clone(keys), func(key recordKey) bool { return isRemoved[key] })
 }

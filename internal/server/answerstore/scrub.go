@@ -1,6 +1,10 @@
 package answerstore
 
-import "time"
+import (
+	"time"
+
+	"ration/internal/pagecache"
+)
 
 const (
 	// firstScrubWait is how long a node that has just started is not counted as
@@ -13,7 +17,10 @@ const (
 // scrub reads every record, so that damage is repaired while other copies are sound.
 func (s *shelf) scrub() {
 	start := time.Now()
-	var page []Key
+	for segment := range s.index.segmentUsages() {
+		pagecache.Drop(s.segments.fs, s.segments.path(segment))
+	}
+	var page []recordKey
 	for s.ctx.Err() == nil {
 		began := time.Now()
 		var locations []location

@@ -91,21 +91,26 @@ func (s *segments) close() error {
 	return file.Close()
 }
 
-// readAll returns a whole segment. It syncs it first, since a process that was
-// killed may have left records that are readable and not yet durable.
+// readAll returns a whole segment.
 func (s *segments) readAll(segment uint32) ([]byte, error) {
-	file, err := s.fs.OpenReadWrite(s.path(segment), vfs.WriteCategoryUnspecified)
+	file, err := s.fs.Open(s.path(segment))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
+	return io.ReadAll(file)
+}
+
+// makeDurable writes again what was read at an offset, and syncs it. The end of a segment
+// may be readable and yet not on the disk. After a failed sync Linux even counts its pages
+// as clean, so another sync alone would do nothing.
+func (s *segments) makeDurable(segment uint32, offset int, data []byte) error {
+	file, err := s.fs.OpenReadWrite(s.path(segment), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	data := make([]byte, info.Size())
-	_, err = io.ReadFull(file, data)
-	return data, errors.Join(err, file.SyncData())
+	_, err = file.WriteAt(data, int64(offset))
+	return errors.Join(err, file.SyncData(), file.Close())
 }
 
 // A reader reads records, and keeps open the segment of the last one.
@@ -116,7 +121,7 @@ type reader struct {
 }
 
 // read returns the record at a location, if it is intact and has the key.
-func (r *reader) read(key Key, at location) (record, error) {
+func (r *reader) read(key recordKey, at location) (record, error) {
 	if r.file == nil || r.segment != at.segment {
 		r.close()
 		file, err := r.segments.fs.Open(r.segments.path(at.segment))

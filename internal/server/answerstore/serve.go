@@ -62,6 +62,9 @@ func (s *Store) serve(ctx context.Context, _ transport.NodeID, payload []byte) (
 func (s *Store) carryOut(ctx context.Context, request *pb.Request) (*pb.Reply, error) {
 	reply := new(pb.Reply)
 	if request.Verb == pb.Request_STORE {
+		if request.Hurried {
+			s.incoming.hurry()
+		}
 		return reply, s.accept(ctx, request.Records)
 	}
 	keys := decodeKeys(request.Keys)
@@ -71,7 +74,13 @@ func (s *Store) carryOut(ctx context.Context, request *pb.Request) (*pb.Reply, e
 		switch request.Verb {
 		case pb.Request_FETCH:
 			reply.Records = readMessage(shelf, keys)
-			return nil
+			reply.Arranged = s.config.Catalog.View().Arranged
+			if len(reply.Records) > 0 {
+				return nil
+			}
+			lacking, err := shelf.lacking(keys)
+			reply.Unreadable = len(lacking) < len(keys)
+			return err
 		case pb.Request_VOUCH:
 			vouched, err := s.vouch(shelf, keys, request.CatalogVersion)
 			reply.Keys = encodeKeys(vouched)
@@ -93,7 +102,7 @@ func (s *Store) carryOut(ctx context.Context, request *pb.Request) (*pb.Reply, e
 }
 
 // readMessage returns as many of the keys' records as fit one message.
-func readMessage(shelf *shelf, keys []Key) (records []byte) {
+func readMessage(shelf *shelf, keys []recordKey) (records []byte) {
 	shelf.readEach(keys, func(r record) bool {
 		if !hasRoom(len(records), r) {
 			return false
@@ -138,12 +147,12 @@ func (s *Store) accept(ctx context.Context, data []byte) error {
 	}
 }
 
-// checkStaying refuses writes on a draining node, which may be removed as soon as it is
-// found empty. It is asked after a write too, since the node may be found so meanwhile.
+// checkStaying refuses writes on a node that is out of service, which may be removed as soon
+// as it is found empty. It is asked after a write too, since the node may be found so meanwhile.
 func (s *Store) checkStaying() error {
 	self := s.config.Catalog.View().Node(s.self)
-	if self != nil && self.State == catalog.Draining {
-		return fmt.Errorf("node %d is draining", s.self)
+	if self != nil && self.State != catalog.Active {
+		return fmt.Errorf("node %d is %s", s.self, self.State)
 	}
 	return nil
 }
@@ -192,13 +201,13 @@ func (s *Store) countStandIns(records []record) {
 // keeps the stripe by that. So it can drop its own copy only under a newer one
 // still, on the word of other keepers: no two nodes ever drop an answer on each
 // other's word.
-func (s *Store) vouch(shelf *shelf, keys []Key, version uint64) (vouched []Key, err error) {
+func (s *Store) vouch(shelf *shelf, keys []recordKey, version uint64) (vouched []recordKey, err error) {
 	view := s.steering.Load()
 	if view.Version < version {
 		return nil, fmt.Errorf("node %d has yet to act on version %d of the catalog", s.self, version)
 	}
 	l := s.layoutOf(view)
-	keys = slices.DeleteFunc(keys, func(key Key) bool { return !slices.Contains(l.Keepers(key.stripe()), s.self) })
+	keys = slices.DeleteFunc(keys, func(key recordKey) bool { return !slices.Contains(l.Keepers(key.stripe()), s.self) })
 	shelf.readEach(keys, func(r record) bool {
 		vouched = append(vouched, r.key())
 		return true

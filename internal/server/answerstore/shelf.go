@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -33,6 +34,7 @@ const (
 // shelf is a node's own copies, from when they are opened until the index fails
 // or is closed. It is safe for concurrent use.
 type shelf struct {
+	folder   uint64 // its ID
 	segments *segments
 	db       *database.DB
 	index    *index
@@ -45,10 +47,12 @@ type shelf struct {
 	writing sync.Mutex // held to change the segments or the index
 	buffer  []byte     // for the writer
 
+	purgedAt time.Time // only maintenance uses it
+
 	refused atomic.Pointer[[]record] // the last arrivals that the disk did not take, until it does
 
 	mutex   sync.Mutex
-	damaged map[Key]bool // could not be read. They stay in the index, since the fault may pass.
+	damaged map[recordKey]bool // could not be read. They stay in the index, since the fault may pass.
 }
 
 // openShelf reads only the records that the index has not seen. An error that is
@@ -56,9 +60,11 @@ type shelf struct {
 func openShelf(ctx context.Context, config Config, segmentBytes uint32, nudge func()) (*shelf, error) {
 	s := &shelf{
 		segments: &segments{fs: config.FS, dir: config.Dir, maxBytes: segmentBytes},
-		logger:   config.Logger, nudge: nudge, damaged: map[Key]bool{},
+		logger:   config.Logger, nudge: nudge, damaged: map[recordKey]bool{},
 	}
-	if err := makeFolder(config.FS, config.Dir); err != nil {
+	var err error
+	s.folder, err = makeFolder(config.FS, config.Dir)
+	if err != nil {
 		return nil, err
 	}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
@@ -69,7 +75,6 @@ func openShelf(ctx context.Context, config Config, segmentBytes uint32, nudge fu
 	options.Experimental.SpanPolicyFunc = splitAtKinds
 	// Hashes don't compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	var err error
 	s.db, err = database.Open(config.FS, config.FS.PathJoin(config.Dir, indexName), options, config.Logger, s.fail)
 	if err != nil {
 		s.fail(err)
@@ -120,6 +125,9 @@ func (s *shelf) catchUpWith(segment uint32, indexed int) error {
 	if err != nil {
 		return err
 	}
+	if err := s.segments.makeDurable(segment, indexed, data[indexed:]); err != nil {
+		return err
+	}
 	v := s.visit()
 	defer v.close()
 	for offset, r := range intactRecords(data[indexed:]) {
@@ -142,7 +150,7 @@ func (s *shelf) checked(err error) error {
 }
 
 // point records where a key is now, which may be nowhere. The caller is the writer.
-func (s *shelf) point(v *visit, key Key, to location) error {
+func (s *shelf) point(v *visit, key recordKey, to location) error {
 	from, err := v.cursor.find(key)
 	if err == nil && from != to {
 		err = s.index.move(&v.cursor, key, from, to)
@@ -154,7 +162,7 @@ func (s *shelf) point(v *visit, key Key, to location) error {
 }
 
 // read returns a key's record, or nil if the shelf has no intact one.
-func (s *shelf) read(v *visit, key Key) record {
+func (s *shelf) read(v *visit, key recordKey) record {
 	at, err := v.cursor.find(key)
 	if s.checked(err) != nil || at == (location{}) {
 		return nil
@@ -183,7 +191,7 @@ func (s *shelf) read(v *visit, key Key) record {
 }
 
 // readEach passes on the intact records of the keys, until use returns false.
-func (s *shelf) readEach(keys []Key, use func(record) bool) {
+func (s *shelf) readEach(keys []recordKey, use func(record) bool) {
 	v := s.visit()
 	defer v.close()
 	for _, key := range keys {
@@ -195,7 +203,7 @@ func (s *shelf) readEach(keys []Key, use func(record) bool) {
 }
 
 // lacking returns the keys that are not in the index.
-func (s *shelf) lacking(keys []Key) (lacking []Key, err error) {
+func (s *shelf) lacking(keys []recordKey) (lacking []recordKey, err error) {
 	v := s.visit()
 	defer v.close()
 	for _, key := range keys {
@@ -211,8 +219,8 @@ func (s *shelf) lacking(keys []Key) (lacking []Key, err error) {
 }
 
 // stillDamaged returns the keys that could not be read, and still cannot.
-func (s *shelf) stillDamaged() []Key {
-	list := func() []Key {
+func (s *shelf) stillDamaged() []recordKey {
+	list := func() []recordKey {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return slices.SortedFunc(maps.Keys(s.damaged), compareKeys)
@@ -279,7 +287,7 @@ func (s *shelf) append(v *visit, records []record) error {
 
 // remove takes keys out of the index, and leaves their space to reclaim. A crash
 // may bring them back.
-func (s *shelf) remove(keys []Key) error {
+func (s *shelf) remove(keys []recordKey) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	v := s.visit()

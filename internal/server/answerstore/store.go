@@ -1,8 +1,8 @@
 // Package answerstore keeps copies of answers on the cluster's nodes.
 //
 // An answer never changes and its key holds its hash, so any copy may be read and
-// no leader is needed. The hash picks a stripe, and the catalog's nodes give each
-// stripe its keepers. A write goes to them, or to others that stand in. Keepers
+// no leader is needed. The node that writes it picks a stripe, and the catalog's nodes
+// give each stripe its keepers. A write goes to them, or to others that stand in. Keepers
 // compare tallies and fetch what they lack, and any other node hands its copies over.
 package answerstore
 
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,10 +28,19 @@ import (
 )
 
 // DefaultLinger suits a Put that no client waits for.
-const DefaultLinger = 10 * time.Millisecond
+const DefaultLinger = 100 * time.Millisecond
 
-// ErrUnavailable means that too few of the nodes that are needed can be reached.
-var ErrUnavailable = errors.New("too few of the nodes that store answers are reachable")
+// lingersPerBatch lets a batch have several answers even on one node of 200.
+const lingersPerBatch = 2
+
+var (
+	// ErrUnavailable means that too few of the nodes that are needed can be reached.
+	ErrUnavailable = errors.New("too few of the nodes that store answers are reachable")
+	// ErrLost means that every node that could have an answer has said that it doesn't.
+	ErrLost = errors.New("every copy of the answer is lost")
+	// ErrDropped means that an answer is gone because its retention period has run out.
+	ErrDropped = errors.New("the answer is no longer kept")
+)
 
 var (
 	errOpening = errors.New("the node is opening its answers")
@@ -46,9 +56,11 @@ type Config struct {
 	Transport *transport.Transport
 	Catalog   *catalog.Catalog
 	Logger    *slog.Logger
-	// Linger is the least time between two batches of Puts, and between two syncs.
-	// A busy Put waits for up to twice that. Zero adds no wait.
+	// Linger is the least time between two syncs, and half of that between two batches
+	// of Puts. A busy Put waits for up to three times that, and an idle node adds no wait.
 	Linger time.Duration
+	// OnLost, if set, is told of each read that fails with ErrLost.
+	OnLost func(Key)
 	FS     vfs.FS // nil is the real file system
 }
 
@@ -57,10 +69,15 @@ type limits struct {
 	round        time.Duration // between rounds of maintenance that find all well
 	retry        time.Duration // between other rounds, and between tries to open the shelf
 	scrub        time.Duration // between scrubs
+	purge        time.Duration // for which a dropped answer may stay in a file
 	segmentBytes uint32
+	stripeRun    uint64 // answers that a node writes to one stripe before it takes the next
 }
 
-var standardLimits = limits{round: 5 * time.Second, retry: time.Second / 2, scrub: 24 * time.Hour, segmentBytes: 32 << 20}
+var standardLimits = limits{
+	round: 5 * time.Second, retry: time.Second / 2, scrub: 24 * time.Hour, purge: 24 * time.Hour,
+	segmentBytes: 32 << 20, stripeRun: 1024,
+}
 
 // openWait is how long Open waits for the shelf. Only rebuilding the index takes longer.
 const openWait = time.Second
@@ -73,6 +90,10 @@ type Store struct {
 	outgoing *batcher[*write]
 	incoming *batcher[*arrival]
 	layout   atomic.Pointer[layout.Layout] // the last one computed
+
+	firstStripe uint64        // at random, so that nodes write to different ones
+	puts        atomic.Uint64 // since the node started
+	changed     sync.Map      // has the nodes that went up or down since they were last compared with
 
 	unsyncedBytes atomic.Int64 // of the arrivals
 	scrubbed      atomic.Bool  // every record has been read since the node started
@@ -105,13 +126,16 @@ func open(config Config, limits limits) (*Store, error) {
 	s := &Store{
 		config: config, self: config.Transport.Self(), limits: limits, closed: errOpening,
 		outgoing: newBatcher[*write](), incoming: newBatcher[*arrival](), wake: make(chan struct{}, 1),
-		readWarning: rate.Sometimes{Interval: readWarningGap},
+		readWarning: rate.Sometimes{Interval: readWarningGap}, firstStripe: rand.Uint64N(stripes),
 	}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.steering.Store(config.Catalog.View())
 	s.report.Store(new(report))
 	config.Transport.Serve(transport.Answer, s.serve)
-	config.Transport.OnChange(func(transport.NodeID, bool) { s.nudge() })
+	config.Transport.OnChange(func(node transport.NodeID, _ bool) {
+		s.changed.Store(node, true)
+		s.nudge()
+	})
 	config.Catalog.Watch(func(view *catalog.View) {
 		if view.Arranged != s.steering.Load().Arranged {
 			s.nudge()
@@ -119,7 +143,7 @@ func open(config Config, limits limits) (*Store, error) {
 	})
 	tried := make(chan struct{})
 	s.tasks.Go(func() { s.supervise(sync.OnceFunc(func() { close(tried) })) })
-	s.tasks.Go(func() { s.outgoing.run(s.ctx, config.Linger, s.send) })
+	s.tasks.Go(func() { s.outgoing.run(s.ctx, lingersPerBatch*config.Linger, s.send) })
 	s.tasks.Go(func() { s.incoming.run(s.ctx, config.Linger, s.sync) })
 	select {
 	case <-tried:
@@ -186,10 +210,11 @@ type Status struct {
 	// Version is that of the catalog by which the node last compared its answers with
 	// all who keep the same stripes. It is 0 at first, and while one does not answer.
 	Version uint64
-	Answers int   // copies held
-	Missing int   // wanted here, and absent or unreadable; an estimate while many are being fetched
-	Surplus int   // not wanted here, and not yet safe elsewhere
-	Fault   error // why the disk took no writes, if it didn't
+	Folder  uint64 // changes if the node's folder of answers is emptied
+	Answers int    // copies held
+	Missing int    // wanted here, and absent or unreadable; an estimate while many are being fetched
+	Surplus int    // not wanted here, and not yet safe elsewhere
+	Fault   error  // why the disk took no writes, if it didn't
 }
 
 // A report is what a round of maintenance found.

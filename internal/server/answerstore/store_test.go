@@ -28,7 +28,7 @@ import (
 
 const testDir = "/data/answers"
 
-var testLimits = limits{round: 100 * time.Millisecond, retry: 20 * time.Millisecond, scrub: time.Hour, segmentBytes: 64 << 10}
+var testLimits = limits{round: 100 * time.Millisecond, retry: 20 * time.Millisecond, scrub: time.Hour, purge: 200 * time.Millisecond, segmentBytes: 64 << 10, stripeRun: 1}
 
 // cluster is a set of stores over real sockets, with disks that can lose power.
 // Node 1 decides the catalog, so tests leave it connected.
@@ -142,12 +142,14 @@ func (c *cluster) despiteFalseAlarms(node transport.NodeID, call func() error) e
 	}
 }
 
-func (c *cluster) putOne(node transport.NodeID, key Key, answer []byte) (size int, err error) {
+// putOne repeats a write under the same stripe, so that a failed one leaves no spare copy to count.
+func (c *cluster) putOne(node transport.NodeID, key Key, answer []byte) (stored Key, size int, err error) {
+	key.Stripe = 1 + c.stores[node].nextStripe()
 	err = c.despiteFalseAlarms(node, func() (err error) {
-		size, err = c.stores[node].Put(c.t.Context(), key, answer)
+		stored, size, err = c.stores[node].putUnder(c.t.Context(), key, answer)
 		return err
 	})
-	return size, err
+	return stored, size, err
 }
 
 // put stores new answers through a node, many at once.
@@ -155,13 +157,17 @@ func (c *cluster) put(node transport.NodeID, count int) {
 	c.t.Helper()
 	random := rand.New(rand.NewPCG(uint64(len(c.answers)), 1))
 	var puts sync.WaitGroup
+	var mutex sync.Mutex
 	for range count {
 		key, answer := testAnswer(random, 100<<random.IntN(5))
-		c.answers[key] = answer
 		puts.Go(func() {
-			if _, err := c.putOne(node, key, answer); err != nil {
+			stored, _, err := c.putOne(node, key, answer)
+			if err != nil {
 				c.t.Error(err)
 			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			c.answers[stored] = answer
 		})
 	}
 	puts.Wait()
@@ -182,19 +188,21 @@ func (c *cluster) getAll(node transport.NodeID) {
 }
 
 func (c *cluster) has(node transport.NodeID, key Key) bool {
-	_, found := c.stores[node].getFrom(c.t.Context(), node, key)
-	return found
+	return c.stores[node].getFrom(c.t.Context(), node, key, 0).found
 }
 
 // intact returns the keys of the confirmed answers that a node can read.
 func (c *cluster) intact(node transport.NodeID) map[Key]bool {
 	keys := map[Key]bool{}
 	must(c.t, c.stores[node].withShelf(func(s *shelf) error {
-		s.readEach(slices.SortedFunc(maps.Keys(c.answers), compareKeys), func(r record) bool {
-			_, err := r.answer(r.key())
-			keys[r.key()] = err == nil
-			return true
-		})
+		v := s.visit()
+		defer v.close()
+		for _, key := range slices.SortedFunc(maps.Keys(c.answers), func(a, b Key) int { return compareKeys(a.recordKey(), b.recordKey()) }) {
+			if r := s.read(v, key.recordKey()); r != nil {
+				_, err := r.answer(key)
+				keys[key] = err == nil
+			}
+		}
 		return nil
 	}))
 	return keys
@@ -229,7 +237,7 @@ func (c *cluster) settle(except ...transport.NodeID) {
 		if slices.Contains(except, node) {
 			continue
 		}
-		keeps := func(key Key) bool { return slices.Contains(l.Keepers(key.stripe()), node) }
+		keeps := func(key Key) bool { return slices.Contains(l.Keepers(key.recordKey().stripe()), node) }
 		want := Status{}
 		for key := range c.answers {
 			if keeps(key) {
@@ -238,7 +246,7 @@ func (c *cluster) settle(except ...transport.NodeID) {
 		}
 		c.eventually(fmt.Sprintf("node %d has its %d answers", node, want.Answers), func() bool {
 			got := store.Status()
-			want.Version = max(got.Version, l.Arranged)
+			want.Version, want.Folder = max(got.Version, l.Arranged), got.Folder
 			return got == want
 		})
 		intact := c.intact(node)
@@ -278,22 +286,60 @@ func TestAnswersAreSpreadAndReadThroughAnyNode(t *testing.T) {
 		c.getAll(node)
 	}
 	c.settle()
-	if _, err := c.stores[2].Get(t.Context(), Key{Millis: 1}); !errors.Is(err, ErrUnavailable) {
-		t.Errorf("an answer that was never stored gave %v", err)
+	if _, err := c.stores[2].Get(t.Context(), Key{Millis: 1}); err == nil {
+		t.Error("an answer that was never stored was found")
 	}
 }
 
-func TestLargeAnswerIsCompressedAndStoredOnce(t *testing.T) {
+func TestAnAnswerIsLostOnlyWhenEveryNodeDeniesIt(t *testing.T) {
+	c := newCluster(t, 5, 3)
+	get := func() error {
+		_, err := c.stores[2].Get(t.Context(), Key{Millis: 1})
+		return err
+	}
+	c.isolate(5, true)
+	if err := get(); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("with a node cut off, got %v", err)
+	}
+	c.isolate(5, false)
+	c.eventually("the answer is known to be lost", func() bool { return errors.Is(get(), ErrLost) })
+}
+
+func TestARunOfAnswersSharesItsKeepers(t *testing.T) {
+	c := newCluster(t, 5, 3)
+	c.limits.stripeRun = 100
+	c.open(1, c.disks[1])
+	c.put(1, 300)
+	used := map[uint16]bool{}
+	for key := range c.answers {
+		used[key.Stripe] = true
+	}
+	if puts := c.stores[1].puts.Load(); uint64(len(used)) > (puts+99)/100 || len(used) < 2 || used[0] {
+		t.Errorf("%d answers went to the stripes %v", puts, used)
+	}
+	c.getAll(4)
+}
+
+func TestAnAnswerThatWasStripedByItsHashIsFoundAndMoved(t *testing.T) {
+	c := newCluster(t, 5, 3)
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 20 {
+		key, answer := testAnswer(random, 100)
+		c.answers[key] = answer
+		must(t, c.stores[1].accept(t.Context(), newRecord(recordKey{key.Millis, key.SHA256}, answer)))
+	}
+	c.getAll(3)
+	c.setState(catalog.Draining, 1)
+	c.settle()
+}
+
+func TestLargeAnswerIsCompressed(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	key, answer := testAnswer(rand.New(rand.NewPCG(1, 1)), 10<<20)
+	key, size, err := c.putOne(1, key, answer)
+	must(t, err)
 	c.answers[key] = answer
-	var size int
-	for node := range c.stores {
-		var err error
-		size, err = c.putOne(node, key, answer)
-		must(t, err)
-		c.getAll(node)
-	}
+	c.getAll(3)
 	c.settle()
 	if size > len(answer)/2 || c.segmentBytes(2) != int64(size) {
 		t.Errorf("%d bytes were reported as %d, and take %d", len(answer), size, c.segmentBytes(2))
@@ -317,7 +363,7 @@ func TestPutNeedsAMajority(t *testing.T) {
 	c.isolate(2, true)
 	c.full[3].Store(true)
 	key, answer := testAnswer(rand.New(rand.NewPCG(1, 1)), 100)
-	if _, err := c.stores[1].Put(t.Context(), key, answer); !errors.Is(err, ErrUnavailable) {
+	if _, _, err := c.stores[1].Put(t.Context(), key.Millis, key.SHA256, answer); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("with one working node, Put gave %v", err)
 	}
 }
@@ -345,7 +391,7 @@ func TestALoneNodeSaysThatItsDiskIsFullUntilItIsNot(t *testing.T) {
 	c.settle()
 	c.full[1].Store(true)
 	key, answer := testAnswer(rand.New(rand.NewPCG(7, 7)), 100)
-	if _, err := c.stores[1].Put(t.Context(), key, answer); !errors.Is(err, syscall.ENOSPC) {
+	if _, _, err := c.stores[1].Put(t.Context(), key.Millis, key.SHA256, answer); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("on a full disk, Put gave %v", err)
 	}
 	c.eventually("the node says why", func() bool { return errors.Is(c.stores[1].Status().Fault, syscall.ENOSPC) })
@@ -365,11 +411,11 @@ func TestAStandInReportsItsCopyOnceItHasConfirmedIt(t *testing.T) {
 	c.settle()
 	l, random := newLayout(c.Catalog(1).View()), rand.New(rand.NewPCG(1, 1))
 	key, answer := testAnswer(random, 100)
-	for slices.Contains(l.Keepers(key.stripe()), 4) {
+	for slices.Contains(l.Keepers(key.recordKey().stripe()), 4) {
 		key, answer = testAnswer(random, 100)
 	}
 	c.isolate(4, true) // so that it can hand nothing over
-	must(t, c.stores[4].accept(t.Context(), newRecord(key, answer)))
+	must(t, c.stores[4].accept(t.Context(), newRecord(key.recordKey(), answer)))
 	if status := c.stores[4].Status(); status.Surplus == 0 {
 		t.Errorf("the node with the only copy reports %+v", status)
 	}
@@ -389,7 +435,7 @@ func TestAReadThatFindsNoCopyIsCountedAndLogged(t *testing.T) {
 		_, err = emptied.Get(t.Context(), key)
 	}
 	emptied.Close()
-	if !errors.Is(err, ErrUnavailable) || emptied.FailedReads() != 1 || c.stores[1].FailedReads() != 0 ||
+	if !errors.Is(err, ErrLost) || emptied.FailedReads() != 1 || c.stores[1].FailedReads() != 0 ||
 		!bytes.Contains(log.Bytes(), []byte("no reachable node has a copy")) {
 		t.Errorf("got %v, a count of %d and the log %q", err, emptied.FailedReads(), &log)
 	}

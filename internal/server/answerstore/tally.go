@@ -10,11 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// Answers are dealt to stripes by the first byte of their hash.
-const stripes = 256
-
-func (k Key) stripe() int { return int(k.SHA256[0]) }
-
 // A stripeSet has a bit for each stripe.
 type stripeSet [stripes / 8]byte
 
@@ -61,7 +56,7 @@ func (s selection) within(p period) selection {
 // A tally sums up a set of keys. Sums wrap, so a key can be taken out again.
 type tally struct{ count, sum uint64 }
 
-func tallyOf(key Key) tally {
+func tallyOf(key recordKey) tally {
 	return tally{count: 1, sum: xxhash.Sum64(key.appendTo(make([]byte, 0, keyBytes)))}
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/schema"
 )
@@ -42,8 +43,10 @@ type check struct {
 // image is a checked file in memory. Its bytes are valid only while the image
 // itself is reachable, so a user ends with runtime.KeepAlive.
 type image struct {
-	file  []byte
-	block *column.Block
+	file    []byte
+	block   *column.Block
+	schema  *schema.Schema // that block is laid out by
+	recoded []*image       // see openAs; guarded by blockCopy.loading
 }
 
 func (c *blockCopy) path() string { return filepath.Join(c.shelf.dir, c.key.fileName()) }
@@ -112,8 +115,8 @@ func (c *blockCopy) file() ([]byte, error) {
 	return c.read(onHeap)
 }
 
-// open returns the block for a scan. It keeps it in memory if there is room.
-func (c *blockCopy) open(s *schema.Schema, memory *memory) (*image, error) {
+// open returns the block as it is stored. It keeps it in memory if there is room.
+func (c *blockCopy) open(dataset *catalog.Dataset, memory *memory) (*image, error) {
 	if kept := c.image.Load(); kept != nil {
 		return kept, nil
 	}
@@ -122,18 +125,21 @@ func (c *blockCopy) open(s *schema.Schema, memory *memory) (*image, error) {
 	if kept := c.image.Load(); kept != nil {
 		return kept, nil
 	}
-	opened, keep := new(image), false
-	var err error
+	built, err := builtWith(dataset, c.key)
+	if err != nil {
+		return nil, err
+	}
+	opened, keep := &image{schema: built}, false
 	opened.file, err = c.read(func(size int) ([]byte, error) {
 		if keep = memory.hasRoom(size); keep {
-			return memory.allocate(opened, size)
+			return allocate(memory, opened, size)
 		}
 		return onHeap(size)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if opened.block, err = column.Open(s, opened.file[:len(opened.file)-trailerBytes]); err != nil {
+	if opened.block, err = column.Open(built, opened.file[:len(opened.file)-trailerBytes]); err != nil {
 		err = errors.Join(errDamaged, err)
 		c.note(err)
 		return nil, err

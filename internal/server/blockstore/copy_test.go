@@ -43,7 +43,7 @@ func TestLastCopyIsKeptThoughUnreadable(t *testing.T) {
 	if err := c.scan(1, c.dataset(), days); !errors.Is(err, ErrUnavailable) {
 		t.Fatalf("got %v, want ErrUnavailable", err)
 	}
-	c.eventually("it is reported", func() bool { return c.stores[1].Status().Missing == 1 && c.stores[1].Status().Damaged == 1 })
+	c.eventually("it is reported", func() bool { return len(c.stores[1].Status().Lost) == 1 && c.stores[1].Status().Damaged == 1 })
 	c.corrupt(1, c.key(1, 2)) // flips the bit back
 	c.eventually("it is read again", func() bool { return c.scan(1, c.dataset(), days) == nil })
 }

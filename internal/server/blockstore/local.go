@@ -1,12 +1,17 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"runtime"
+	"slices"
+	"sync"
 	"time"
 
+	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/schema"
+	"ration/internal/server/admission"
 )
 
 const (
@@ -24,28 +29,33 @@ const (
 // ScanBytes estimates the memory of a scan, apart from its sets of patients, which
 // the store reserves by itself.
 func (s *Store) ScanBytes(cost column.Cost) int64 {
-	return cost.PartialBytes() * int64(partialCopies+s.mostHelpers(cost))
+	return cost.WorkerBytes + cost.PartialBytes()*int64(partialCopies+s.mostHelpers(cost.PartialBytes()))
 }
 
-func (s *Store) mostHelpers(cost column.Cost) int {
-	return min(s.admission.Cores.Count()-1, int(helpersBytes/max(1, cost.PartialBytes())))
+// mostHelpers returns how many cores a scan may borrow, if each needs this much memory.
+// A helper has working memory only while it has a core, so only its result is reserved.
+func (s *Store) mostHelpers(bytes int64) int {
+	return min(s.admission.Cores.Count()-1, int(helpersBytes/max(1, bytes)))
 }
 
-// compiled is a scan that is ready to run.
-type compiled struct {
-	*column.Program
-	cost column.Cost
+// checkedScan is a scan with its cost. It is compiled only on a node that reads rows for it.
+type checkedScan struct {
+	*column.Checked
+	cost   column.Cost
+	jitter time.Duration
 }
 
-func (s *Store) compile(ctx context.Context, table *schema.Schema, scan *column.Scan) (program compiled, err error) {
-	program.cost = scan.Cost()
-	ended := s.admission.Cores.Compute(ctx, program.cost.Compile, func() {
-		program.Program, err = column.Compile(table, scan)
-	})
-	if ended != nil {
-		return program, ended
+func checkScan(table *schema.Schema, scan *column.Scan) (checkedScan, error) {
+	checked, err := column.Check(table, scan)
+	if err != nil {
+		return checkedScan{}, err
 	}
-	return program, err
+	return checkedScan{checked, scan.Cost(table), scan.Jitter}, nil
+}
+
+func (s *Store) compile(ctx context.Context, scan checkedScan) (program *column.Program, err error) {
+	ended := s.admission.Cores.Compute(ctx, scan.cost.Compile, func() { program, err = scan.Compile() })
+	return program, cmp.Or(ended, err)
 }
 
 // overCells runs work that passes once over a result's cells.
@@ -53,39 +63,108 @@ func (s *Store) overCells(ctx context.Context, cost column.Cost, work func()) er
 	return s.admission.Cores.Compute(ctx, time.Duration(cost.Cells)*cellTime, work)
 }
 
-// scanLocal scans copies, and returns the keys of those that were unreadable.
-// The partial result counts each of the others exactly once.
-func (s *Store) scanLocal(
-	ctx context.Context, table *schema.Schema, program compiled, copies []*blockCopy,
-) (*column.Partial, []key, error) {
-	unreadable := make([]bool, len(copies))
+// scanHeld scans those of the blocks that this node has and can read, each exactly once.
+func (s *Store) scanHeld(ctx context.Context, dataset *catalog.Dataset, scan checkedScan, keys []key) (scanned, error) {
+	if !slices.IsSortedFunc(keys, compareKeys) {
+		keys = slices.SortedFunc(slices.Values(keys), compareKeys)
+	}
+	local := localScan{store: s, dataset: dataset, jitter: scan.jitter, division: s.totals.divide(scan.Totals(), dataset.Schema.Revision, keys)}
+	local.copies, local.skipped = s.shelf.find(local.rest)
+	if len(local.copies) >= leastSharingBlocks {
+		local.order = newReadingOrder(local.copies, !scan.GroupsByDay())
+	}
+	if local.building != nil {
+		if err := local.buildTotal(ctx); err != nil {
+			return scanned{}, err
+		}
+	}
 	pass := spread[*column.Partial]{
-		cores: s.admission.Cores, pieces: len(copies), typical: typicalBlock,
-		mostTotals: 1 + s.mostHelpers(program.cost), newTotal: program.NewPartial,
-		do: func(partial *column.Partial, i int, proceed func() bool) {
-			opened, err := copies[i].open(table, &s.memory)
-			if err != nil {
-				unreadable[i] = true
-				return
-			}
-			program.AddWhile(partial, copies[i].key.day, opened.block, proceed)
-			runtime.KeepAlive(opened)
-		},
+		cores: s.admission.Cores, pieces: 1 + len(local.copies), typical: typicalBlock, mostTotals: 1,
+		newTotal: scan.NewPartial, rest: (*column.Partial).Settle, do: local.do,
+	}
+	if len(local.copies) > 0 {
+		program, err := s.compile(ctx, scan)
+		if err != nil {
+			return scanned{}, err
+		}
+		local.program, pass.jitter = program, scan.jitter
+		pass.mostTotals += s.mostHelpers(scan.cost.PartialBytes() + program.WorkerBytes())
 	}
 	partials, err := pass.run(ctx)
 	if err != nil {
-		return nil, nil, err
+		return scanned{}, err
 	}
 	for _, other := range partials[1:] {
-		if err := s.overCells(ctx, program.cost, func() { partials[0].Merge(other) }); err != nil {
-			return nil, nil, err
+		if err := s.overCells(ctx, scan.cost, func() { partials[0].Merge(other) }); err != nil {
+			return scanned{}, err
 		}
 	}
-	var skipped []key
-	for i, c := range copies {
-		if unreadable[i] {
-			skipped = append(skipped, c.key)
+	slices.SortFunc(local.skipped, compareKeys)
+	return scanned{partials[0], local.skipped, pass.worked}, nil
+}
+
+// localScan is a scan's pieces of work: single blocks, and last of all the totals.
+type localScan struct {
+	division
+	store   *Store
+	dataset *catalog.Dataset
+	jitter  time.Duration
+	copies  []*blockCopy    // of the rest
+	order   *readingOrder   // nil if they are read in their own order
+	program *column.Program // nil if there are none
+
+	mutex   sync.Mutex
+	skipped []key
+}
+
+func (l *localScan) do(partial *column.Partial, piece int, proceed func() bool) {
+	if piece < len(l.copies) {
+		c := l.copies[piece]
+		if l.order != nil {
+			c = l.order.next()
 		}
+		l.read(c, func(block *column.Block) bool { return l.program.AddWhile(partial, c.key.day, block, proceed) })
+		return
 	}
-	return partials[0], skipped, nil
+	if len(l.kept) == 0 {
+		return
+	}
+	adder := l.plan.NewAdder(partial)
+	for _, t := range l.kept {
+		if !proceed() {
+			return
+		}
+		adder.Add(t.days, t.words)
+		runtime.KeepAlive(t)
+	}
+	adder.Flush()
+}
+
+// read reports whether add took all of a block. Otherwise the block is skipped, or the scan has ended.
+func (l *localScan) read(c *blockCopy, add func(*column.Block) bool) bool {
+	opened, err := c.openAs(l.dataset, &l.store.memory)
+	if err != nil {
+		l.skip(c.key)
+		return false
+	}
+	defer runtime.KeepAlive(opened)
+	return add(opened.block)
+}
+
+func (l *localScan) skip(keys ...key) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.skipped = append(l.skipped, keys...)
+}
+
+// spin keeps a core busy for a time, not counting its waits in proceed. A sleep
+// would not do, since another request would see the core fall idle.
+func spin(left time.Duration, proceed func() bool) {
+	for left > 0 && proceed() {
+		began := time.Now()
+		for time.Since(began) < min(left, admission.Slice/8) {
+			continue
+		}
+		left -= time.Since(began)
+	}
 }

@@ -9,8 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/pagecache"
 	"ration/internal/server/blockstore/blockstorepb"
 )
 
@@ -81,6 +84,10 @@ func (s *Store) round(view *catalog.View, scrubAll bool) Status {
 			sought, s.soughtAt = append(sought, k), time.Now()
 		}
 	}
+	// Waiting for a lost block would never end. A current one must be loaded again.
+	s.sightings.suspect(wanted)
+	lostKeys := s.sightings.lostAmong(wanted)
+	wanted, status.Lost = without(wanted, lostKeys), lostDays(view, lostKeys)
 	status.Missing = len(wanted) + len(sought)
 	s.report.Store(new(status))
 
@@ -104,12 +111,7 @@ func (s *Store) round(view *catalog.View, scrubAll bool) Status {
 // survey returns the current and retired blocks that are wanted here and absent,
 // and those that are here and unwanted.
 func (s *Store) survey(view *catalog.View, retired map[key]retirement, kept map[key]*blockCopy) (absent, unwanted []key) {
-	keys := slices.SortedFunc(maps.Keys(retired), compareKeys)
-	for _, dataset := range view.Datasets() {
-		for _, span := range dataset.Spans() {
-			keys = appendKeys(keys, dataset.ID, span.Load.ID, span.Days)
-		}
-	}
+	keys := append(slices.SortedFunc(maps.Keys(retired), compareKeys), allCurrentKeys(view)...)
 	p := s.placementOf(view)
 	for _, k := range keys {
 		c, wanted := kept[k], p.wants(s.self, view.DatasetByID(k.dataset), k)
@@ -123,13 +125,42 @@ func (s *Store) survey(view *catalog.View, retired map[key]retirement, kept map[
 	return absent, unwanted
 }
 
-func byDatasetAndStripe(keys []key) (groups [][]key) {
-	byDataset := map[uint32][]key{}
-	for _, k := range keys {
-		byDataset[k.dataset] = append(byDataset[k.dataset], k)
+func allCurrentKeys(view *catalog.View) (keys []key) {
+	for _, dataset := range view.Datasets() {
+		for _, span := range dataset.Spans() {
+			keys = appendKeys(keys, dataset.ID, span.Load.ID, span.Days)
+		}
 	}
-	for _, dataset := range slices.Sorted(maps.Keys(byDataset)) {
-		groups = append(groups, byStripe(byDataset[dataset])...)
+	return keys
+}
+
+// lostDays joins the days of those of the blocks that are current.
+func lostDays(view *catalog.View, keys []key) (runs []LostDays) {
+	for _, k := range keys {
+		dataset, last := view.DatasetByID(k.dataset), len(runs)-1
+		switch {
+		case !isCurrent(dataset, k):
+		case last >= 0 && runs[last].Dataset == dataset.Schema.Name && runs[last].Days.Last+1 == k.day:
+			runs[last].Days.Last = k.day
+		default:
+			runs = append(runs, LostDays{dataset.Schema.Name, day.Range{First: k.day, Last: k.day}})
+		}
+	}
+	return runs
+}
+
+func byDataset(keys []key) map[uint32][]key {
+	groups := map[uint32][]key{}
+	for _, k := range keys {
+		groups[k.dataset] = append(groups[k.dataset], k)
+	}
+	return groups
+}
+
+func byDatasetAndStripe(keys []key) (groups [][]key) {
+	datasets := byDataset(keys)
+	for _, dataset := range slices.Sorted(maps.Keys(datasets)) {
+		groups = append(groups, byStripe(datasets[dataset])...)
 	}
 	return groups
 }
@@ -182,7 +213,7 @@ func (s *Store) warm(view *catalog.View, kept map[key]*blockCopy) {
 	})
 	open := func(c *blockCopy) (size int) {
 		if s.ctx.Err() == nil && !c.damaged.Load() {
-			if opened, err := c.open(view.DatasetByID(c.key.dataset).Schema, &s.memory); err == nil {
+			if opened, err := c.open(view.DatasetByID(c.key.dataset), &s.memory); err == nil {
 				return len(opened.file)
 			}
 		}
@@ -224,6 +255,7 @@ func (s *Store) scrub(kept map[key]*blockCopy, all bool) (damaged int) {
 		}
 		if budget > 0 && last != nil && time.Since(last.at) > s.limits.scrubAge {
 			maxAge, budget = 0, budget-last.info.Size()
+			pagecache.Drop(vfs.Default, c.path())
 		}
 		if s.ctx.Err() != nil || c.sound(maxAge) {
 			continue
@@ -263,7 +295,6 @@ func (s *Store) fetch(view *catalog.View, keys []key) (fetched int) {
 			s.nudge() // to bring them into memory
 		}
 	}
-	s.sightings.noteUnfound(keys)
 	return fetched
 }
 

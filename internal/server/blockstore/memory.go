@@ -16,13 +16,16 @@ const (
 	// regionBytes is mapped at a time, so that blocks can share huge pages. Only
 	// the part that is used takes memory.
 	regionBytes = 256 << 20
+	// memoryStep is the unit in which the memory in use is reported: over three million rows.
+	memoryStep = 64 << 20
 )
 
 // memory holds blocks outside Go's heap, where they would let as much garbage
 // again pile up between collections. Each block is unmapped by itself.
 type memory struct {
-	limit int64
-	used  atomic.Int64
+	limit  int64
+	offset int64 // random, and added before the use is rounded down to a memoryStep
+	used   atomic.Int64
 
 	mutex sync.Mutex
 	free  []byte // the rest of the last region
@@ -31,7 +34,7 @@ type memory struct {
 func (m *memory) hasRoom(size int) bool { return m.used.Load()+int64(size) <= m.limit }
 
 // allocate returns bytes that are freed once owner is unreachable.
-func (m *memory) allocate(owner *image, size int) ([]byte, error) {
+func allocate[Owner any](m *memory, owner *Owner, size int) ([]byte, error) {
 	m.used.Add(int64(size))
 	runtime.AddCleanup(owner, func(size int64) { m.used.Add(-size) }, int64(size))
 	if size < smallBytes {

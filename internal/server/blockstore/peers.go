@@ -1,105 +1,107 @@
 package blockstore
 
 import (
-	"math/bits"
-	"slices"
+	"math"
 	"sync"
 	"time"
 
 	"ration/internal/cluster/transport"
 )
 
+// A holder's cost is the wait that a call to it can expect, with these added.
 const (
-	// shunTime is how long a node is asked last after it was slow, busy or short
-	// of blocks.
-	shunTime = 500 * time.Millisecond
-	// A call is hedged after this many times the usual time for its size.
-	hedgeFactor   = 4
-	minHedgeDelay = 10 * time.Millisecond
-	// Each call earns a tenth of a hedge, so that hedges cannot feed an overload.
-	callsPerHedge = 10
-	maxHedgeBurst = 32
+	// rankCost is for each place after this node's favourite. A node thus keeps to a few
+	// holders, whose waits it knows, and leaves them when they wait about a scan's time.
+	rankCost = 2 * time.Millisecond
+	// callCost is for each call that is under way, which steers new ones from a paused node.
+	// It is taken off for a node that the job calls anyway.
+	callCost = 3 * time.Millisecond
+	// failureWait stands for the wait of a node that failed or was short of blocks.
+	failureWait = time.Second
+	sparedCost  = time.Hour
+
+	// A wait is forgotten by half in this time, so that a node which was left is tried again.
+	waitHalfLife = 500 * time.Millisecond
 )
 
 // peers is what this node has learnt from its scan calls to others.
 type peers struct {
-	mutex   sync.Mutex
-	flying  map[transport.NodeID]int
-	shunned map[transport.NodeID]time.Time // until then
-	usual   [32]time.Duration              // a moving mean, by the bit length of a call's block count
-	debt    int                            // calls to be made before all hedges are paid for
-	calls   uint64
-	hedges  uint64
+	mutex  sync.Mutex
+	loads  map[transport.NodeID]peerLoad
+	calls  uint64
+	hedges uint64
 }
 
-// choose returns the node to ask for a stripe, or 0 if no usable one is left.
-//
-// Each node has a favourite among the holders, and leaves it only for one that
-// is clearly less loaded. Calls then share few streams, and batch on them.
-// A node that this job calls anyway is better still.
-func (p *peers) choose(ranking []transport.NodeID, holders, favourite int, usable func(transport.NodeID) bool, called []transport.NodeID) transport.NodeID {
-	const loadSlack, shunPenalty = 2, 1 << 20
-	now := time.Now()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	var best transport.NodeID
-	var bestCost int
-	for i := range holders {
-		node := ranking[(favourite+i)%holders]
-		cost := p.flying[node] / loadSlack
-		if now.Before(p.shunned[node]) {
-			cost += shunPenalty
+type peerLoad struct {
+	flying int
+	// wait is a moving mean of the time that calls took beyond the node's work on them.
+	wait time.Duration
+	at   time.Time
+}
+
+func (l peerLoad) waitAt(now time.Time) time.Duration {
+	if l.wait == 0 {
+		return 0
+	}
+	return time.Duration(float64(l.wait) * math.Exp2(-float64(now.Sub(l.at))/float64(waitHalfLife)))
+}
+
+// choice is what one job knows about the nodes.
+type choice struct {
+	holders, favourite     int
+	usable, spared, called func(transport.NodeID) bool
+}
+
+// choose returns the node to ask for a stripe, or 0 if no usable one is left. It is
+// willing if it is a holder and is not spared.
+func (p *peers) choose(ranking []transport.NodeID, c choice) (best transport.NodeID, willing bool) {
+	now, bestCost := time.Now(), time.Duration(math.MaxInt64)
+	for i := range c.holders {
+		node, cost := ranking[(c.favourite+i)%c.holders], time.Duration(i)*rankCost
+		if cost-callCost >= bestCost {
+			break
 		}
-		if slices.Contains(called, node) {
-			cost--
+		p.mutex.Lock()
+		load := p.loads[node]
+		p.mutex.Unlock()
+		cost += load.waitAt(now) + time.Duration(load.flying)*callCost
+		if c.called(node) {
+			cost -= callCost
 		}
-		if (best == 0 || cost < bestCost) && usable(node) {
+		if c.spared(node) {
+			cost += sparedCost
+		}
+		if cost < bestCost && c.usable(node) {
 			best, bestCost = node, cost
 		}
 	}
-	for i := holders; best == 0 && i < len(ranking); i++ {
-		if usable(ranking[i]) {
+	for i := c.holders; best == 0 && i < len(ranking); i++ {
+		if c.usable(ranking[i]) {
 			best = ranking[i]
 		}
 	}
-	return best
+	return best, bestCost < sparedCost-callCost
 }
 
-// begin notes a call, and returns how long it may take before it is hedged.
-func (p *peers) begin(node transport.NodeID, blocks int) time.Duration {
+// change updates what is known of a node.
+func (p *peers) change(node transport.NodeID, update func(*peerLoad)) {
+	now := time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.flying[node]++
-	p.calls++
-	p.debt = max(0, p.debt-1)
-	return max(minHedgeDelay, hedgeFactor*p.usual[bits.Len32(uint32(blocks))])
+	load := p.loads[node]
+	load.wait, load.at = load.waitAt(now), now
+	update(&load)
+	p.loads[node] = load
 }
 
-// end notes the end of a call. Its time counts even if it was cancelled, as the
-// mean would otherwise never learn that all calls have become slow.
-func (p *peers) end(node transport.NodeID, blocks int, took time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.flying[node]--
-	usual := &p.usual[bits.Len32(uint32(blocks))]
-	// The limit keeps one paused node from putting off the hedges that escape it.
-	*usual += (min(took, max(minHedgeDelay, hedgeFactor**usual)) - *usual) / 16
+func (p *peers) begin(node transport.NodeID) {
+	p.change(node, func(l *peerLoad) { l.flying, p.calls = l.flying+1, p.calls+1 })
 }
 
-func (p *peers) shun(node transport.NodeID) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.shunned[node] = time.Now().Add(shunTime)
+func (p *peers) end(node transport.NodeID, waited time.Duration) {
+	p.change(node, func(l *peerLoad) { l.flying, l.wait = l.flying-1, (l.wait+waited)/2 })
 }
 
-// allowHedge reports whether a hedge may be sent now, and if so counts it.
-func (p *peers) allowHedge() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.debt >= maxHedgeBurst*callsPerHedge {
-		return false
-	}
-	p.debt += callsPerHedge
-	p.hedges++
-	return true
+func (p *peers) failed(node transport.NodeID) {
+	p.change(node, func(l *peerLoad) { l.wait, p.hedges = max(l.wait, failureWait), p.hedges+1 })
 }

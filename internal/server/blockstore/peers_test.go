@@ -8,36 +8,38 @@ import (
 )
 
 func TestChoiceOfNode(t *testing.T) {
-	p := &peers{flying: map[transport.NodeID]int{}, shunned: map[transport.NodeID]time.Time{}}
-	lowest := transport.NodeID(1)
-	check := func(why string, want transport.NodeID, called ...transport.NodeID) {
+	p := &peers{loads: map[transport.NodeID]peerLoad{}}
+	var lowest, spared, called transport.NodeID
+	check := func(why string, want transport.NodeID, wantWilling bool) {
 		t.Helper()
-		if got := p.choose([]transport.NodeID{1, 2, 3, 4}, 3, 1, func(node transport.NodeID) bool { return node >= lowest }, called); got != want {
-			t.Errorf("chose %d, want %d, %s", got, want, why)
+		got, willing := p.choose([]transport.NodeID{1, 2, 3, 4}, choice{
+			holders: 3, favourite: 1,
+			usable: func(node transport.NodeID) bool { return node >= lowest },
+			spared: func(node transport.NodeID) bool { return node == spared },
+			called: func(node transport.NodeID) bool { return node == called },
+		})
+		if got != want || willing != wantWilling {
+			t.Errorf("chose %d (willing: %t), want %d, %s", got, willing, want, why)
 		}
 	}
-	check("the favourite", 2)
-	check("which is called anyway", 1, 1)
-	p.begin(2, 1)
-	p.begin(2, 1)
-	check("which is less loaded", 3)
-	p.shunned[3] = time.Now().Add(time.Hour)
-	check("which is not shunned", 1)
+	check("the favourite", 2, true)
+	called = 3
+	check("which is called anyway", 3, true)
+	called = 0
+	p.begin(2)
+	check("which has no call under way", 3, true)
+	p.end(2, 0)
+	check("the favourite again", 2, true)
+	p.loads[2] = peerLoad{wait: time.Minute, at: time.Now().Add(-time.Minute)}
+	check("whose long wait is forgotten", 2, true)
+	p.loads[2] = peerLoad{wait: time.Minute, at: time.Now()}
+	check("which has room", 3, true)
+	spared = 3
+	check("which is not spared", 1, true)
 	lowest = 3
-	check("the last holder", 3)
+	check("the last holder", 3, false)
 	lowest = 4
-	check("a possible substitute", 4)
+	check("a possible substitute", 4, false)
 	lowest = 5
-	check("for none", 0)
-}
-
-func TestHedgesAreATenthOfCalls(t *testing.T) {
-	p := &peers{flying: map[transport.NodeID]int{}}
-	for range 10_000 {
-		p.begin(1, 1)
-		p.allowHedge()
-	}
-	if p.hedges < 1000 || p.hedges > 1000+maxHedgeBurst {
-		t.Errorf("%d hedges for 10,000 calls", p.hedges)
-	}
+	check("for none", 0, false)
 }

@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -11,65 +10,120 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
-	"ration/internal/server/blockstore/blockstorepb"
 )
+
+// Nearly always every block is where it should be, and a node keeps no list. It lists a
+// block that it has a reason to doubt, and asks the other nodes until one has a copy.
+
+// A standing is what a node knows of a listed block.
+type standing int
 
 const (
-	searchTimeout = 2 * time.Second
-	// searchPause bounds the searches that refused jobs can set off.
-	searchPause = 100 * time.Millisecond
+	// suspected is for a block that has yet to be searched for. It counts as reachable.
+	suspected standing = iota
+	seen               // on some node
+	unfound            // on the nodes that could be asked
+	denied             // by every node, in the last search
+	// lost is denied twice in a row. One search could miss a copy that is being handed over.
+	lost
 )
 
-// sightings is what this node knows of blocks that are hard to find.
+type sighting struct {
+	standing standing
+	node     transport.NodeID // that has the copy, if one was seen
+	askedAt  time.Time        // when somebody last wanted to know
+}
+
+// sightings is the list. It is safe for concurrent use.
 type sightings struct {
 	// While both are 0, every block counts as reachable.
 	stripesDown atomic.Uint32 // a bit for each stripe whose holders are all down
-	count       atomic.Int64  // of where
+	count       atomic.Int64  // of blocks
 
-	mutex sync.Mutex
-	where map[key]transport.NodeID // the node last seen with a copy, or 0 if none was found
-	wake  chan struct{}
+	mutex  sync.Mutex
+	blocks map[key]sighting
+	wake   chan struct{}
 }
 
-// Reachable is false if some day's block in this Dataset value is known to have no
-// usable copy: its holders are all down, or the last scan or search found none, and
-// none has been seen since. While all is well it only reads two numbers.
+// Reachable reports whether a scan of some days can be expected to work now. The Dataset
+// value may be an earlier one. It is false if some block's holders are all down, or the
+// last scan or search found no copy, until one is seen. It sends no message, and while
+// all is well it only reads two numbers.
 func (s *Store) Reachable(dataset *catalog.Dataset, days day.Range) bool {
 	x := &s.sightings
 	stripesDown := x.stripesDown.Load()
 	if stripesDown == 0 && x.count.Load() == 0 {
 		return true
 	}
-	keys, _ := currentKeys(dataset, days) // a day that is not loaded is the caller's to refuse
-	_, absent := s.shelf.find(keys)
+	absent := s.absentKeys(dataset, days)
 	x.mutex.Lock()
-	unfound := slices.DeleteFunc(absent, func(k key) bool {
-		node, known := x.where[k]
+	outOfReach := slices.DeleteFunc(absent, func(k key) bool {
+		last := x.blocks[k]
 		if stripesDown&(1<<k.stripe()) == 0 {
-			return !known || node != 0
+			return last.standing < unfound
 		}
-		return node != 0 && s.transport.Up(node)
+		return last.standing == seen && s.transport.Up(last.node)
 	})
 	x.mutex.Unlock()
-	x.noteUnfound(unfound)
-	return len(unfound) == 0
+	x.noteUnfound(outOfReach)
+	return len(outOfReach) == 0
 }
 
-// noteUnfound starts a search for blocks of which no copy was found.
-func (x *sightings) noteUnfound(keys []key) {
-	if len(keys) > 0 {
-		x.note(keys, 0)
+// Lost reports whether every node has said that it has no sound copy of some day's block.
+// The Dataset value may be an earlier one. Lost sends no message, but starts a search, so
+// a later call may know more. A node that is silent may have a copy until it is removed.
+func (s *Store) Lost(dataset *catalog.Dataset, days day.Range) bool {
+	absent := s.absentKeys(dataset, days)
+	s.sightings.suspect(absent)
+	return len(s.sightings.lostAmong(absent)) > 0
+}
+
+// absentKeys returns the keys of the blocks that this node lacks. A day that is not
+// loaded is the caller's to refuse.
+func (s *Store) absentKeys(dataset *catalog.Dataset, days day.Range) []key {
+	keys, _ := currentKeys(dataset, days)
+	_, absent := s.shelf.find(keys)
+	return absent
+}
+
+// lostAmong keeps the order of the keys.
+func (x *sightings) lostAmong(keys []key) []key {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(keys), func(k key) bool { return x.blocks[k].standing != lost })
+}
+
+// suspect starts a search for those of the blocks that are not listed.
+func (x *sightings) suspect(keys []key) {
+	now, isNews := time.Now(), false
+	x.update(keys, func(last *sighting) {
+		isNews = isNews || last.standing == suspected
+		last.askedAt = now
+	})
+	if isNews {
 		signal(x.wake)
 	}
 }
 
-func (x *sightings) note(keys []key, node transport.NodeID) {
+// noteUnfound starts a search for blocks that count as out of reach until it finds them.
+func (x *sightings) noteUnfound(keys []key) {
+	if len(keys) == 0 {
+		return
+	}
+	now := time.Now()
+	x.update(keys, func(last *sighting) { last.standing, last.askedAt = max(last.standing, unfound), now })
+	signal(x.wake)
+}
+
+func (x *sightings) update(keys []key, change func(*sighting)) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for _, k := range keys {
-		x.where[k] = node
+		last := x.blocks[k]
+		change(&last)
+		x.blocks[k] = last
 	}
-	x.count.Store(int64(len(x.where)))
+	x.count.Store(int64(len(x.blocks)))
 }
 
 // noteStripesDown runs whenever a node goes up or down, or the nodes change.
@@ -87,55 +141,23 @@ func (s *Store) noteStripesDown() {
 	signal(s.sightings.wake)
 }
 
-// searchForUnfound asks every node for the blocks that were not found, until they
-// are found or no longer current.
-func (s *Store) searchForUnfound() {
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-s.sightings.wake:
-		case <-time.After(s.limits.round):
-		}
-		view := s.catalog.View()
-		unfound := s.sightings.unfound(view)
-		if len(unfound) == 0 {
-			continue
-		}
-		ctx, cancel := context.WithTimeout(s.ctx, searchTimeout)
-		var questions sync.WaitGroup
-		for node := range view.Peers() {
-			for _, keys := range unfound {
-				questions.Go(func() {
-					held, _ := s.request(ctx, node, blockstorepb.BlockRequest_RENEW, keys, 0)
-					s.sightings.note(held, node)
-				})
-			}
-		}
-		questions.Wait()
-		cancel()
-		select {
-		case <-s.ctx.Done():
-		case <-time.After(searchPause):
-		}
-	}
-}
-
-// unfound forgets what no longer matters, and returns the keys to search for, by dataset.
-func (x *sightings) unfound(view *catalog.View) map[uint32][]key {
+// sought forgets what no longer matters, and returns the keys to search for, in order.
+// A superseded block matters for a while after somebody has asked about it.
+func (x *sightings) sought(view *catalog.View, interest time.Duration) (keys []key) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	stripesDown := x.stripesDown.Load()
-	maps.DeleteFunc(x.where, func(k key, node transport.NodeID) bool {
+	maps.DeleteFunc(x.blocks, func(k key, last sighting) bool {
 		dataset := view.DatasetByID(k.dataset)
-		return dataset == nil || !isCurrent(dataset, k) || node != 0 && stripesDown&(1<<k.stripe()) == 0
+		isWanted := dataset != nil && isCurrent(dataset, k) || time.Since(last.askedAt) < interest
+		return !isWanted || last.standing == seen && stripesDown&(1<<k.stripe()) == 0
 	})
-	x.count.Store(int64(len(x.where)))
-	unfound := map[uint32][]key{}
-	for _, k := range slices.SortedFunc(maps.Keys(x.where), compareKeys) {
-		if x.where[k] == 0 {
-			unfound[k.dataset] = append(unfound[k.dataset], k)
+	x.count.Store(int64(len(x.blocks)))
+	for k, last := range x.blocks {
+		if last.standing != seen {
+			keys = append(keys, k)
 		}
 	}
-	return unfound
+	slices.SortFunc(keys, compareKeys)
+	return keys
 }

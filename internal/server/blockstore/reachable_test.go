@@ -50,3 +50,46 @@ func TestDayWithNoSoundCopyIsUnreachableUntilOneIsSeen(t *testing.T) {
 	c.must(os.WriteFile(c.path(holder, k), file, 0o600))
 	c.eventually("the copy is seen", func() bool { return store.Reachable(c.dataset(), allDays) })
 }
+
+func TestEveryNodeLearnsOfALostDayWithoutAScan(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	c.load(1, allDays)
+	c.settle(0)
+	pinned, d := c.dataset(), c.awayFromNode1()
+	oneDay, holder := day.Range{First: d, Last: d}, c.holders(d)[0]
+	c.empty(holder)
+	for _, store := range c.stores {
+		c.eventually("the day is out of reach", func() bool { return !store.Reachable(pinned, oneDay) })
+		c.eventually("the day is lost", func() bool { return store.Lost(pinned, oneDay) })
+	}
+	c.eventually("its keeper reports it", func() bool {
+		status := c.stores[holder].Status()
+		return status.Missing == 0 && len(status.Lost) > 0 && status.Lost[0].Days.First == d
+	})
+
+	c.load(2, allDays) // the test's ledger pins the first load for good
+	c.eventually("the keeper is content", func() bool {
+		status := c.stores[holder].Status()
+		return status.Version == c.Catalog(1).View().Version && status.Missing == 0 && len(status.Lost) == 0
+	})
+	store := c.stores[1]
+	if !store.Reachable(c.dataset(), allDays) || store.Lost(c.dataset(), allDays) {
+		t.Error("the new load is out of reach")
+	}
+	c.eventually("the pinned day is still lost", func() bool { return store.Lost(pinned, oneDay) && !store.Reachable(pinned, oneDay) })
+}
+
+func TestADayIsNotLostWhileANodeIsSilent(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	c.load(1, allDays)
+	c.settle(0)
+	store, k := c.stores[1], c.key(1, c.awayFromNode1())
+	c.Network.Isolate(c.holders(k.day)[0], true)
+	c.eventually("the day is out of reach", func() bool { return !store.Reachable(c.dataset(), allDays) })
+	for range 3 {
+		store.search(c.Catalog(1).View(), []key{k})
+	}
+	if store.Lost(c.dataset(), allDays) {
+		t.Error("a silent node was taken to have nothing")
+	}
+}

@@ -31,7 +31,7 @@ func TestScansMakeFewCalls(t *testing.T) {
 			t.Errorf("node %d made %d calls for the newest month", node, calls)
 		}
 		c.must(c.scan(node, c.dataset(), allDays))
-		if after := store.Status(); after.Hedges == before.Hedges && after.Calls-before.Calls >= stripes {
+		if after := store.Status(); after.Hedges == before.Hedges && after.Calls-before.Calls > 4 {
 			t.Errorf("node %d made %d calls for all days", node, after.Calls-before.Calls)
 		}
 	}
@@ -68,8 +68,8 @@ func TestScanFailsOverUntilNoCopyIsLeft(t *testing.T) {
 	}
 }
 
-func TestScanHedgesAndCancelsStuckCalls(t *testing.T) {
-	c := newCluster(t, 6, 3)
+func TestScanGivesUpStuckCalls(t *testing.T) {
+	c := newCluster(t, 6, 3, func(c *cluster) { c.limits.stuck = 50 * time.Millisecond })
 	c.load(1, allDays)
 	c.settle(0) // after a slow write, node 1 may hold a substitute's copy
 	d := c.awayFromNode1()
@@ -88,13 +88,13 @@ func TestScanHedgesAndCancelsStuckCalls(t *testing.T) {
 	c.eventually("the stuck calls are cancelled", func() bool { return released.Load() == 2 })
 }
 
-// Slow and failing calls make hedges overlap in every way, while copies move.
+// Slow and failing calls overlap in every way, while copies move.
 func TestEveryBlockIsCountedOnceUnderChurn(t *testing.T) {
 	c := newCluster(t, 7, 3)
 	c.load(1, allDays)
 	for node, store := range c.stores {
 		store.transport.Serve(transport.Scan, func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
-			time.Sleep(time.Duration(rand.IntN(4)/3) * rand.N(6*minHedgeDelay))
+			time.Sleep(time.Duration(rand.IntN(4)/3) * rand.N(60*time.Millisecond))
 			if node == 3 && rand.IntN(2) == 0 {
 				return nil, errors.New("failed")
 			}
@@ -119,6 +119,52 @@ func TestEveryBlockIsCountedOnceUnderChurn(t *testing.T) {
 		c.setState(state, 5, 6, 7)
 		c.settle(0)
 	}
+}
+
+// countScans makes every node count the blocks that it is asked for, and take this long over them.
+func (c *cluster) countScans(delay time.Duration) map[transport.NodeID]*atomic.Int64 {
+	counts := map[transport.NodeID]*atomic.Int64{}
+	for node, store := range c.stores {
+		count := new(atomic.Int64)
+		counts[node] = count
+		store.transport.Serve(transport.Scan, func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
+			request := new(blockstorepb.ScanRequest)
+			c.must(proto.Unmarshal(payload, request))
+			count.Add(int64(len(decodeKeys(request.Keys))))
+			time.Sleep(delay)
+			return store.serveScan(ctx, from, payload)
+		})
+	}
+	return counts
+}
+
+// A charge pays for the time of one scan, and an overload must not feed itself.
+func TestASlowCallIsNotRepeated(t *testing.T) {
+	c := newCluster(t, 6, 3)
+	c.load(1, allDays)
+	c.settle(0)
+	counts, d, asked := c.countScans(200*time.Millisecond), c.awayFromNode1(), int64(0)
+	c.must(c.scan(1, c.dataset(), day.Range{First: d, Last: d}))
+	for _, count := range counts {
+		asked += count.Load()
+	}
+	if asked != 1 {
+		t.Errorf("one block was asked for %d times", asked)
+	}
+}
+
+func TestSparedNodesScanOnlyWhatNobodyElseCan(t *testing.T) {
+	c := newCluster(t, 4, 3, func(c *cluster) { c.spared = func(node transport.NodeID) bool { return node <= 2 } })
+	c.load(1, allDays)
+	c.settle(0)
+	counts := c.countScans(0)
+	c.must(c.scan(1, c.dataset(), allDays))
+	if others := counts[3].Load() + counts[4].Load(); others != int64(allDays.Len()) {
+		t.Errorf("the other nodes scanned %d of %d days", others, allDays.Len())
+	}
+	c.Network.Isolate(3, true)
+	c.Network.Isolate(4, true)
+	c.must(c.scan(1, c.dataset(), allDays))
 }
 
 func TestLargeRepliesAreSplit(t *testing.T) {
@@ -153,4 +199,21 @@ func TestScansForOtherNodesCountAgainstTheirUser(t *testing.T) {
 	c.must(scanAs(admission.For(t.Context(), other)))
 	share.Release()
 	c.must(<-flooded)
+}
+
+func TestANodeThatScansForAnotherAddsTheJitter(t *testing.T) {
+	c := newCluster(t, 5, 3)
+	c.load(1, allDays)
+	away := c.awayFromNode1()
+	scan := sumByDay(day.Range{First: away, Last: away})
+	scan.Jitter = 5 * time.Millisecond
+	// Ten draws add up to 35 jitters, give or take 3.2. A busy machine only adds to that.
+	start := time.Now()
+	for range 10 {
+		_, err := c.stores[1].Scan(t.Context(), c.dataset(), scan)
+		c.must(err)
+	}
+	if took := time.Since(start); took < 10*scan.Jitter {
+		t.Errorf("ten scans took %v", took)
+	}
 }

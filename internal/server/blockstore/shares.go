@@ -18,13 +18,13 @@ const (
 	// At up to entryBytes each, they fit one reply.
 	entriesPerShare = 24 << 20
 	entryBytes      = 10
+	// blurBytes is a hundred thousand entries.
+	blurBytes = 1 << 20
 	// passesAtOnce lets one pass be counted while the next is scanned.
 	passesAtOnce = 2
 	mostCounters = 8
 	// entryTime is what counting takes for one row.
 	entryTime = 15 * time.Nanosecond
-	// patientHedgeDelay is added for them, as they are slow and dear to repeat.
-	patientHedgeDelay = time.Second
 )
 
 func patientSets(scan *column.Scan) (count uint32) {
@@ -39,18 +39,18 @@ func patientSets(scan *column.Scan) (count uint32) {
 // scanInShares bounds the memory of a scan for distinct patients, by running it
 // once for each such measure and share of the patients.
 func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, sets uint32) (*column.Partial, error) {
-	rows, err := s.scanOnce(ctx, dataset, &column.Scan{Days: scan.Days, Measures: []column.Measure{{Kind: column.Count}}}, 0)
+	rows, err := s.scanOnce(ctx, dataset, &column.Scan{Days: scan.Days, Measures: []column.Measure{{Kind: column.Count}}, Jitter: scan.Jitter}, 0)
 	if err != nil {
 		return nil, err
 	}
 	// With a fixed size, one row could decide between two numbers of passes.
 	entries := min(s.limits.entriesPerShare, uint64(s.admission.Patients.LargestTake()/entryBytes))
 	entries -= rand.Uint64N(entries / 4)
-	count, cost := rows.Cells(0)[0].Low, scan.Cost()
+	count, cost := rows.Cells(0)[0].Low, scan.Cost(dataset.Schema)
 	shares := 1 + uint32(count/entries)
-	// Nor may one row decide whether a pass waits for memory.
+	// Nor may one row decide whether a pass waits for memory, or show in a gauge of it.
 	patientBytes := int64(count) * entryBytes / int64(shares)
-	patientBytes += rand.Int64N(1 + patientBytes/4)
+	patientBytes += rand.Int64N(blurBytes+patientBytes/8) + rand.Int64N(blurBytes+patientBytes/8)
 	var total *column.Partial
 	var mutex sync.Mutex
 	passes, ctx := errgroup.WithContext(ctx)
@@ -97,7 +97,8 @@ func (s *Store) scanShare(
 		return nil, err
 	}
 	counting := spread[*column.PatientCounter]{
-		cores: s.admission.Cores, pieces: column.PatientParts, mostTotals: mostCounters, newTotal: newCounter,
+		cores: s.admission.Cores, pieces: column.PatientParts, mostTotals: mostCounters, newTotal: newCounter, jitter: scan.Jitter,
+		rest:    func(*column.PatientCounter) {},
 		typical: time.Duration(patientBytes/entryBytes) * entryTime / column.PatientParts,
 		do:      func(counter *column.PatientCounter, part int, _ func() bool) { counter.Count(part) },
 	}

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,6 +60,9 @@ type Config struct {
 	Admission *admission.Controller
 	// MemoryBytes bounds the blocks kept in memory.
 	MemoryBytes int64
+	// Spared, unless it is nil, names the nodes that should scan only what no other holder
+	// can. This node may be one. It is called for every scan, so it must be quick.
+	Spared func(transport.NodeID) bool
 }
 
 // limits are the same on every node. Only tests shorten them.
@@ -66,12 +70,13 @@ type limits struct {
 	round    time.Duration // between rounds of maintenance
 	scrubAge time.Duration // before a file is read again
 	lease    time.Duration // for which a load that shows no sign of life may still commit
+	stuck    time.Duration // before the first call for a block is taken to be stuck
 
 	entriesPerShare uint64
 }
 
 var standardLimits = limits{
-	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour,
+	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second,
 	entriesPerShare: entriesPerShare,
 }
 
@@ -85,6 +90,8 @@ type Store struct {
 	memory    memory
 	admission *admission.Controller
 	peers     peers
+	totals    totals
+	isSpared  func(transport.NodeID) bool
 	placement atomic.Pointer[placement] // the last one computed
 
 	oldestPin  func(context.Context, *catalog.Dataset, day.Range) (uint64, error)
@@ -111,14 +118,16 @@ func Open(config Config) (*Store, error) { return open(config, standardLimits) }
 func open(config Config, limits limits) (*Store, error) {
 	s := &Store{
 		self: config.Transport.Self(), transport: config.Transport, catalog: config.Catalog, limits: limits,
-		memory:    memory{limit: config.MemoryBytes},
+		memory:    memory{limit: config.MemoryBytes, offset: rand.Int64N(memoryStep)},
 		admission: config.Admission,
-		peers:     peers{flying: map[transport.NodeID]int{}, shunned: map[transport.NodeID]time.Time{}},
+		peers:     peers{loads: map[transport.NodeID]peerLoad{}},
+		totals:    totals{limit: config.MemoryBytes / totalsParts, kinds: map[totalKind]map[day.Range]*period{}},
+		isSpared:  config.Spared,
 		wake:      make(chan struct{}, 1),
 
 		oldestPin:  config.OldestPin,
 		superseded: superseded{blocks: map[key]retirement{}, histories: map[uint32]*history{}, wake: make(chan struct{}, 1)},
-		sightings:  sightings{where: map[key]transport.NodeID{}, wake: make(chan struct{}, 1)},
+		sightings:  sightings{blocks: map[key]sighting{}, wake: make(chan struct{}, 1)},
 	}
 	var err error
 	if s.shelf, err = openShelf(config.Dir, config.Logger, s.nudge); err != nil {
@@ -138,7 +147,8 @@ func open(config Config, limits limits) (*Store, error) {
 	})
 	s.transport.OnChange(func(transport.NodeID, bool) { s.noteStripesDown() })
 	s.loops.Go(s.followPins)
-	s.loops.Go(s.searchForUnfound)
+	s.loops.Go(s.searchForever)
+	s.loops.Go(s.sweepTotals)
 	s.loops.Go(s.maintain)
 	return s, nil
 }
@@ -155,15 +165,23 @@ type Status struct {
 	Version uint64 `json:"version"`
 
 	Blocks  int `json:"blocks"`  // copies held
-	Missing int `json:"missing"` // wanted here, and not here yet
+	Missing int `json:"missing"` // wanted here, and neither here nor lost
 	Surplus int `json:"surplus"` // not wanted here, but not yet safe elsewhere
 	Damaged int `json:"damaged"` // found unreadable by the last round of maintenance
 	Waiting int `json:"waiting"` // scans queued for a core
 
+	Lost []LostDays `json:"lost"` // of the current blocks that are wanted here
+
 	// Since the node started:
 	Fetched uint64 `json:"fetched"` // copies fetched or rebuilt
 	Calls   uint64 `json:"calls"`   // scan calls to other nodes
-	Hedges  uint64 `json:"hedges"`  // slow calls that were repeated elsewhere
+	Hedges  uint64 `json:"hedges"`  // failed calls whose blocks were asked for elsewhere
+}
+
+// LostDays are consecutive days of which no node has a sound copy.
+type LostDays struct {
+	Dataset string
+	Days    day.Range
 }
 
 // Status returns figures for operators.
@@ -176,8 +194,11 @@ func (s *Store) Status() Status {
 	return status
 }
 
-// MemoryBytes returns the size of the blocks that are in memory.
-func (s *Store) MemoryBytes() int64 { return s.memory.used.Load() }
+// MemoryBytes returns roughly the size of the blocks and totals in memory. It sets the
+// heap's limit, which is a metric, so it moves in large steps at places that are secret.
+func (s *Store) MemoryBytes() int64 {
+	return (s.memory.used.Load()+s.memory.offset)/memoryStep*memoryStep + s.totals.usedBytes()
+}
 
 // Drained reports whether this node is out of service and every block that it
 // held, and that a job may read, is on all the nodes that now keep it.
@@ -185,6 +206,8 @@ func (s *Store) Drained() bool {
 	view, last := s.catalog.View(), s.report.Load()
 	return !s.placementOf(view).IsActive(s.self) && last.Version >= view.Arranged && last.Surplus == 0
 }
+
+func (s *Store) spared(node transport.NodeID) bool { return s.isSpared != nil && s.isSpared(node) }
 
 func (s *Store) placementOf(view *catalog.View) *placement {
 	p := s.placement.Load()

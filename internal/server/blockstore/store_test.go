@@ -25,9 +25,9 @@ import (
 )
 
 var (
-	// allDays covers every stripe, on both sides of 1970.
+	// allDays covers four stripes, on both sides of 1970.
 	allDays    = day.Range{First: -40, Last: 299}
-	testLimits = limits{round: 100 * time.Millisecond, scrubAge: time.Hour, lease: time.Hour, entriesPerShare: entriesPerShare}
+	testLimits = limits{round: 100 * time.Millisecond, scrubAge: time.Hour, lease: time.Hour, stuck: time.Hour, entriesPerShare: entriesPerShare}
 )
 
 // cluster is a set of stores over real sockets and disks, with one dataset.
@@ -38,6 +38,7 @@ type cluster struct {
 	limits      limits
 	memoryBytes int64
 	cores       int
+	spared      func(transport.NodeID) bool
 	stores      map[transport.NodeID]*Store
 
 	pin       atomic.Pointer[func(day.Range) (uint64, error)] // nil keeps every superseded block
@@ -79,7 +80,7 @@ func (c *cluster) open(node transport.NodeID) {
 	}
 	store, err := open(Config{
 		Dir: filepath.Join(c.Dir(node), "blocks"), Transport: c.Transport(node), Catalog: c.Catalog(node),
-		Logger: slog.New(slog.DiscardHandler), MemoryBytes: cmp.Or(c.memoryBytes, 8<<30), OldestPin: c.oldestPin,
+		Logger: slog.New(slog.DiscardHandler), MemoryBytes: cmp.Or(c.memoryBytes, 8<<30), OldestPin: c.oldestPin, Spared: c.spared,
 		Admission: admissiontest.New(cmp.Or(c.cores, runtime.GOMAXPROCS(0))),
 	}, c.limits)
 	if err != nil {
@@ -145,7 +146,7 @@ func (c *cluster) put(load uint64, days day.Range) error {
 func (c *cluster) commit(load uint64, days day.Range) {
 	c.t.Helper()
 	c.must(c.stores[1].Confirm(c.t.Context(), c.dataset(), load, days))
-	_, err := c.Catalog(1).CommitLoad(c.t.Context(), "admin", "visits", catalog.Load{ID: load, Days: days}, 0)
+	_, err := c.Catalog(1).CommitLoad(c.t.Context(), "admin", "visits", catalog.Load{ID: load, Days: days}, catalog.LoadBase{})
 	c.must(err)
 }
 

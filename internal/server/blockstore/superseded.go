@@ -154,7 +154,8 @@ func (s *Store) askPins(dataset *catalog.Dataset, version uint64) bool {
 		if err != nil {
 			return doubtful
 		}
-		if s.superseded.release(dataset.ID, days, pin) {
+		// A later load may have added days, and so homes that were not asked.
+		if s.superseded.release(dataset.ID, days, min(pin, version)) {
 			s.nudge()
 		}
 		return needed

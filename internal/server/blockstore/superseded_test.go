@@ -85,3 +85,17 @@ func TestBlocksGoOnceThePinOnTheirDaysHasPassed(t *testing.T) {
 	c.empty(2)
 	c.awaitCopies("deleted blocks don't count as missing", 3*allDays.Len())
 }
+
+func TestAPinFreesNoBlockThatWasSupersededAfterTheViewThatAsked(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.load(1, allDays)
+	asking := c.Catalog(1).View()
+	c.load(2, allDays)
+	store := c.stores[1]
+	store.Close()
+	store.superseded.follow(c.Catalog(1).View())
+	c.setPin(func(day.Range) (uint64, error) { return c.Catalog(1).View().Version, nil })
+	if !store.askPins(asking.Dataset("visits"), asking.Version) {
+		t.Error("the blocks were freed")
+	}
+}

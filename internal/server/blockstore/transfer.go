@@ -29,7 +29,7 @@ func hasRoom(count, size, next int) bool {
 	return count == 0 || count < maxBatchBlocks && size+next <= maxBatchBytes
 }
 
-// Get returns a day's current block, from any node.
+// Get returns a day's current block from any node, laid out by the Dataset value's schema.
 func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, d day.Day) (*column.Block, error) {
 	keys, err := currentKeys(dataset, day.Range{First: d, Last: d})
 	if err != nil {
@@ -38,7 +38,7 @@ func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, d day.Day) (*
 	for _, node := range slices.Concat([]transport.NodeID{s.self}, s.placementOf(s.catalog.View()).ranking(keys)) {
 		if _, files := s.request(ctx, node, blockstorepb.BlockRequest_FETCH, keys, 0); len(files) > 0 {
 			if block, err := unseal(keys[0], files[0]); err == nil {
-				return column.Open(dataset.Schema, block)
+				return openFetched(dataset, keys[0], block)
 			}
 		}
 	}
@@ -94,15 +94,19 @@ func (s *Store) serveBlock(_ context.Context, _ transport.NodeID, payload []byte
 		}
 	case blockstorepb.BlockRequest_FETCH:
 		done, reply.Files = s.readBatch(keys)
+	case blockstorepb.BlockRequest_EVER_KEPT:
+		done, reply.Files = s.readEverKept(keys, request)
 	case blockstorepb.BlockRequest_RENEW:
 		s.shelf.renew(keys)
 		done = s.shelf.soundKeys(keys)
 	case blockstorepb.BlockRequest_VOUCH:
 		done = s.vouch(keys, request.CatalogVersion)
+	case blockstorepb.BlockRequest_SEEK, blockstorepb.BlockRequest_SEEK_STRAYS:
+		done = s.serveSeek(request.Verb, keys)
 	default:
 		return nil, fmt.Errorf("node %d does not know the request: upgrade it", s.self)
 	}
-	reply.Keys = encodeKeys(done)
+	reply.Keys, reply.Arranged = encodeKeys(done), s.catalog.View().Arranged
 	return proto.Marshal(reply)
 }
 

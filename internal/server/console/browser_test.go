@@ -110,6 +110,18 @@ func (b *tab) expect(selector string, texts ...string) {
 	})
 }
 
+// await waits until a JavaScript expression is true.
+func (b *tab) await(condition string) {
+	b.t.Helper()
+	clustertest.Await(b.t, func() error {
+		met, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+condition+")")) // false while the page reloads
+		if !met {
+			return fmt.Errorf("%s is false; the page shows:\n%s", condition, b.text("body"))
+		}
+		return nil
+	})
+}
+
 func (b *tab) click(selector string) {
 	b.t.Helper()
 	b.do(chromedp.Click(chromedp.CSS(selector + ":not(:disabled)")))

@@ -63,12 +63,22 @@ func TestPages(t *testing.T) {
 	b.signOut()
 
 	b.signIn(addUser("privacy-office", "auditor"))
-	b.expect("#budget", "2024-01-01 to 2026-12-31", "surveillance", "Runs out", "Unlocked and free")
+	b.expect("#budget", "2024-01-01 to 2026-12-31", "surveillance", "The first runs out", "Unlocked and free")
 	b.screenshot("budget")
+	checkDaysInView(b)
 	report, err := audit.Verify(strings.NewReader(b.download("#audit", "visits-audit.jsonl")), audit.Options{})
 	if clustertest.Must(t, err); !report.Valid || report.Jobs < 30 {
 		t.Errorf("the audit has %d jobs and the problems %v", report.Jobs, report.Problems)
 	}
+	b.signOut()
+
+	b.signIn(addUser("अनिल", "steward"))
+	checkStewardsControls(b, cluster)
+	checkTables(b)
+	b.signOut()
+
+	b.signIn(analyst)
+	checkFreeOffer(b, cluster.Through(1), days)
 	b.signOut()
 
 	b.signIn(addUser("on-call", "operator"))
@@ -76,6 +86,46 @@ func TestPages(t *testing.T) {
 	cluster.Kill(3)
 	b.expect("#cluster", "2 of 3", "3 down", "4 of 4")
 	b.screenshot("cluster")
+	cluster.Kill(2)
+	b.expect("#cluster", "No majority", "4 of 4 shards grant no budget")
+	cluster.Kill(1)
+	b.expect("#banner", "does not answer", cluster.Node(2).URL, cluster.Node(3).URL)
+	b.screenshot("silent")
+	cluster.Restart(1)
+	b.await(`document.querySelector("#banner").innerText === "" && document.querySelector("#cluster table")`)
+}
+
+func checkDaysInView(b *tab) {
+	b.set("#view-from", "2024-01-01")
+	b.set("#view-to", "2024-01-04")
+	b.expect("#budget", "Who spent 2024-01-01 to 2024-01-04", "As of")
+	b.await(`document.querySelector(".u-over")?.clientWidth > 0`)
+	// Of four days, the second has the part from a quarter to a half.
+	b.do(chromedp.Evaluate[chromedp.Void](`{ const over = document.querySelector(".u-over"), box = over.getBoundingClientRect();
+		for (const type of ["mouseenter", "mousemove"]) over.dispatchEvent(new MouseEvent(type, { clientX: box.left + 0.47 * box.width, clientY: box.top + 9 })); }`))
+	b.expect(".u-legend", "2024-01-02")
+	b.click("#days summary")
+	b.expect("#days", "2024-01-04", "Locked (ρ)")
+}
+
+func checkStewardsControls(b *tab, cluster *clustertest.Cluster) {
+	b.set("#shares [name=analyst]", "finance")
+	b.set("#shares [name=weight]", "2")
+	b.set("#shares [name=limit]", "0.02")
+	b.click("#shares button")
+	b.expect("#shares", "Saved for finance", "finance\t2\t0.02")
+	b.set("#unlock [name=from]", "2026-12-31")
+	b.set("#unlock [name=to]", "2026-12-31")
+	b.set("#unlock [name=percent]", "100")
+	b.click("#unlock button")
+	b.expect("#unlock", "At least 100% of the cap is open on 2026-12-31")
+	b.screenshot("steward")
+	last := client.Date(2026, 12, 31)
+	balances, err := cluster.Admin.Budget(b.t.Context(), "visits", client.Range{First: last, Last: last})
+	clustertest.Must(b.t, err)
+	if block := balances.Blocks[0]; block.Unlocked != block.Cap {
+		b.t.Errorf("the day is %+v", block)
+	}
 }
 
 func checkAnswers(b *tab) {
@@ -87,6 +137,7 @@ func checkAnswers(b *tab) {
 	b.click("#run")
 	b.expect("#answer", "95% interval", "medicare", markup, "Charged ρ = ")
 	b.do(chromedp.WaitVisible(chromedp.CSS("#answer canvas")))
+	b.expect("#price", "free: an earlier release")
 	b.screenshot("bars")
 	if file := b.download("#csv", "*.csv"); !strings.HasPrefix(file, `"payer","visits","visits_low","visits_high"`) || !strings.Contains(file, "\n\"'=<img") {
 		b.t.Errorf("the CSV is\n%s", file)
@@ -100,11 +151,31 @@ func checkAnswers(b *tab) {
 	b.click("#run")
 	b.expect("#answer .u-legend", "Day", "child", "senior")
 	b.screenshot("query")
+
+	for name, c := range map[string]struct{ sql, want string }{
+		"lines":      {"SELECT date_trunc('week', visit_date), region, COUNT(*) FROM visits GROUP BY 1, 2", "2 of 2: R07 to R12"},
+		"many-bars":  {"SELECT diagnosis, SUM(age) FROM visits GROUP BY 1", "9 of 9"},
+		"unselected": {"SELECT date_trunc('year', visit_date), COUNT(*) FROM visits GROUP BY 1, sex", "Select every column of GROUP BY"},
+	} {
+		b.set("#amount", "5000")
+		b.set("#sql", c.sql)
+		b.click("#run")
+		b.expect("#answer", c.sql, c.want)
+		b.screenshot(name)
+	}
 }
 
 func checkWaitsAndRefusals(b *tab) {
 	b.set("#sql", "SELECT * FROM visits")
-	b.expect("#price [role=alert]", "Show me where")
+	b.expect("#sql-problem", "Show me where")
+	b.set("#sql", "SELECT COUNT(*) FROM labs")
+	b.expect("#sql-problem", "FROM must name a dataset: visits")
+	b.set("#sql", "SELECT AVG(age) FROM visits")
+	b.expect("#amount-problem", "fill in Least group")
+	b.set("#size", "100000")
+	b.expect("#price", "avg: ± 5,000", "more like this one")
+	b.set("#amount", "")
+	b.expect("#amount-problem", "Amount must be a number above 0")
 
 	const large = "SELECT COUNT(*) FROM visits -- " + markup
 	b.set("#sql", large)
@@ -119,6 +190,9 @@ func checkWaitsAndRefusals(b *tab) {
 	b.click(`nav [href="#/jobs"]`)
 	b.expect("#jobs tbody tr:first-child", "waiting", large, "Cancel")
 	b.screenshot("jobs")
+	b.do(chromedp.EmulateViewport(400, 800))
+	b.await(`document.querySelector("#jobs td.wide").clientWidth > 150 && document.documentElement.scrollWidth <= innerWidth`)
+	b.do(chromedp.EmulateViewport(1280, 900))
 	b.click("#jobs tbody button")
 	b.expect("#jobs tbody tr:first-child", "cancelled")
 	b.click("#jobs tbody tr:last-child a")

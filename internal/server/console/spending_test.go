@@ -13,73 +13,211 @@ import (
 	"ration/internal/testing/clustertest"
 )
 
-func TestTheFormPaysOnceAndKeepsAQueryForItsOwner(t *testing.T) {
+const oldPatients = "SELECT COUNT(*) FROM visits WHERE age > 90"
+
+// form is a tab in which a new analyst has signed in.
+type form struct {
+	*tab
+	cluster     *clustertest.Cluster
+	name, token string
+}
+
+func (f *form) signInAs(name string) {
+	credential, err := f.cluster.Admin.AddUser(f.t.Context(), client.NewUser{Name: name, Roles: []string{"analyst"}})
+	clustertest.Must(f.t, err)
+	f.name, f.token = name, credential.Token
+	f.signIn(f.token)
+	f.expect("#price", "Cost")
+}
+
+// wantJobs compares the analyst's jobs, oldest first.
+func (f *form) wantJobs(want ...apitypes.State) {
+	f.t.Helper()
+	list, err := f.cluster.Admin.WithToken(f.token).Jobs(f.t.Context(), "", 10)
+	clustertest.Must(f.t, err)
+	var states []apitypes.State
+	for _, job := range slices.Backward(list.Jobs) {
+		states = append(states, job.State)
+	}
+	if !slices.Equal(states, want) {
+		f.t.Fatalf("the jobs are %v, want %v", states, want)
+	}
+}
+
+// askTooMuch fills in a job that has to wait.
+func (f *form) askTooMuch() {
+	f.set("#sql", oldPatients)
+	f.set("#kind", "rho")
+	f.set("#amount", "0.9")
+	f.expect("#price", "ρ = 0.9", "instead")
+}
+
+func (f *form) leaveAJobWaiting() {
+	f.askTooMuch()
+	f.click("#run")
+	f.expect("#waiting", "Cancel job")
+}
+
+func (f *form) replaceToken() {
+	credential, err := f.cluster.Admin.AddToken(f.t.Context(), f.name, client.NewToken{Replace: true})
+	clustertest.Must(f.t, err)
+	f.token = credential.Token
+}
+
+// everything returns all that the page shows, its fields and the tab's storage included.
+func (f *form) everything() string {
+	text, err := chromedp.Run(f.ctx, chromedp.Evaluate[string](
+		`document.body.textContent + document.querySelector("#sql")?.value + JSON.stringify(sessionStorage)`))
+	clustertest.Must(f.t, err)
+	return text
+}
+
+func TestTheForm(t *testing.T) {
 	chromium := findChromium(t)
 	cluster := clustertest.Start(t, clustertest.Options{})
 	cluster.LoadVisits(synth.Schema(), synth.Spec{From: client.Date(2024, 1, 1), Days: 10, Rows: 1000, Seed: 1})
 	_, err := cluster.Admin.ChangePolicy(t.Context(), "visits", client.PolicyChange{Reuse: new("off")})
 	clustertest.Must(t, err)
-	addAnalyst := func(name string) string {
-		credential, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: name, Roles: []string{"analyst"}})
-		clustertest.Must(t, err)
-		return credential.Token
+	url := cluster.Node(1).URL
+	run := func(name string, test func(*form)) {
+		t.Run(name, func(t *testing.T) {
+			f := &form{tab: openTab(t, chromium, url), cluster: cluster}
+			f.signInAs(name)
+			test(f)
+		})
 	}
-	token := addAnalyst("first")
-	wantJobs := func(want ...apitypes.State) {
-		t.Helper()
-		list, err := cluster.Admin.WithToken(token).Jobs(t.Context(), "", 10)
-		clustertest.Must(t, err)
-		var states []apitypes.State
-		for _, job := range slices.Backward(list.Jobs) {
-			states = append(states, job.State)
+
+	run("pays-once", func(f *form) {
+		f.click("#run")
+		for range 2 {
+			f.expect("#price", "Ask again") // by now the form has been priced again
+			f.do(chromedp.Evaluate[chromedp.Void](`document.querySelector("#run").click()`))
+			f.expect("#answer", "Charged")
+			f.wantJobs(client.Answered)
+			f.do(chromedp.Reload())
 		}
-		if !slices.Equal(states, want) {
-			t.Fatalf("the jobs are %v, want %v", states, want)
+	})
+
+	for name, meanwhile := range map[string]func(*form) []apitypes.State{
+		"nothing": func(*form) []apitypes.State { return nil },
+		"a-reload": func(f *form) []apitypes.State {
+			f.do(chromedp.Reload())
+			f.expect("#waiting", "Cancel job")
+			return nil
+		},
+		"a-respelling": func(f *form) []apitypes.State {
+			f.set("#sql", "select count( * )\nfrom visits where age>90; -- again\n")
+			return nil
+		},
+		"another-query": func(f *form) []apitypes.State {
+			f.set("#sql", "SELECT COUNT(*) FROM visits")
+			f.set("#amount", "0.0001")
+			f.click("#run")
+			f.expect("#answer", "Charged")
+			f.askTooMuch()
+			return []apitypes.State{client.Answered}
+		},
+		"signing-out": func(f *form) []apitypes.State {
+			f.signOut()
+			f.signIn(f.token)
+			f.askTooMuch()
+			return nil
+		},
+	} {
+		run("replaces-after-"+name, func(f *form) {
+			f.leaveAJobWaiting()
+			between := meanwhile(f)
+			f.set("#amount", "0.0001")
+			f.expect("#price", "runs now", "Cancel your earlier job")
+			f.click("#run")
+			f.expect("#answer", "90")
+			f.expect("#replaced", "Cancelled your earlier job")
+			f.wantJobs(slices.Concat([]apitypes.State{client.Cancelled}, between, []apitypes.State{client.Answered})...)
+		})
+	}
+
+	run("keeps-a-job-on-other-days-or-when-told", func(f *form) {
+		f.leaveAJobWaiting()
+		f.set("#from", "2024-01-09")
+		f.expect("#price", "2 days")
+		f.click("#run")
+		f.expect("#waiting", "2024-01-09")
+		f.set("#amount", "0.0001")
+		f.expect("#price", "runs now")
+		f.click("#replace")
+		f.click("#run")
+		f.expect("#answer", "Charged")
+		f.wantJobs(client.Waiting, client.Waiting, client.Answered)
+	})
+
+	run("sends-a-refused-run-only-when-told", func(f *form) {
+		f.set("#sql", oldPatients)
+		f.do(chromedp.WaitVisible(chromedp.CSS("#run:not(:disabled)")))
+		f.replaceToken()
+		f.click("#run")
+		f.expect("form", "Sign in", "revoked")
+		f.signIn(f.token)
+		f.expect("#result", "has not reached the cluster")
+		f.wantJobs()
+		f.click("#run")
+		f.expect("#answer", "age > 90")
+		f.wantJobs(client.Answered)
+
+		f.expect("#price", "Ask again")
+		f.replaceToken()
+		f.set("#amount", "50")
+		f.expect("form", "Sign in", "revoked")
+		f.signInAs("after-a-revocation")
+		if shown := f.everything(); strings.Contains(shown, "age > 90") {
+			f.t.Errorf("the next user is shown:\n%s", shown)
 		}
-	}
-	b := openTab(t, chromium, cluster.Node(1).URL)
-	b.signIn(token)
+	})
 
-	b.click("#run")
-	b.expect("#price", "Ask again") // by now the form has been priced again
-	b.do(chromedp.Evaluate[chromedp.Void](`document.querySelector("#run").click()`))
-	b.expect("#answer", "Charged")
-	wantJobs(client.Answered)
+	run("leaves-nothing-behind-the-back-button", func(f *form) {
+		f.set("#sql", oldPatients)
+		f.click("#run")
+		f.expect("#answer", "age > 90")
+		f.do(chromedp.Evaluate[chromedp.Void](`{ addEventListener("pageshow", (event) => { window.broughtBack = event.persisted; }); }`),
+			chromedp.Navigate(url+"/healthz"), chromedp.Navigate(url))
+		f.signOut()
+		f.signInAs("after-signing-out")
+		f.do(chromedp.Evaluate[chromedp.Void](`history.go(-2)`))
+		f.await(`window.broughtBack`)
+		f.expect("#account", f.name)
+		f.expect("#price", "Cost")
+		if shown := f.everything(); strings.Contains(shown, "age > 90") {
+			f.t.Errorf("the next user is shown:\n%s", shown)
+		}
+	})
 
-	const query = "SELECT COUNT(*) FROM visits WHERE age > 90"
-	b.set("#sql", query)
-	b.set("#kind", "rho")
-	b.set("#amount", "0.9")
-	b.expect("#price", "ρ = 0.9", "instead")
-	b.click("#run")
-	b.expect("#waiting", "Cancel job")
-	b.click("#price .notice button")
-	b.expect("#price", "runs now")
-	b.click("#run")
-	b.expect("#answer", "age > 90")
-	wantJobs(client.Answered, client.Cancelled, client.Answered)
+	run("takes-the-offer", func(f *form) {
+		f.leaveAJobWaiting()
+		f.do(chromedp.Reload())
+		f.click("#price .notice button")
+		f.expect("#price", "runs now", "most or all of what is open to you")
+		f.click("#run")
+		f.expect("#answer", "age > 90")
+		f.wantJobs(client.Cancelled, client.Answered)
+	})
+}
 
-	shownQuery := func() string {
-		b.expect("#price", "Cost")
-		text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](`document.querySelector("#sql").value`))
-		clustertest.Must(t, err)
-		return text + b.text("body")
-	}
-	replaceToken := func() {
-		credential, err := cluster.Admin.AddToken(t.Context(), "first", client.NewToken{Replace: true})
-		clustertest.Must(t, err)
-		token = credential.Token
-		b.set("#amount", "0.001")
-		b.expect("form", "Sign in", "revoked")
-	}
-	replaceToken()
-	b.signIn(token)
-	if shown := shownQuery(); !strings.HasPrefix(shown, query) {
-		t.Errorf("the owner is shown:\n%s", shown)
-	}
-	replaceToken()
-	b.signIn(addAnalyst("second"))
-	if shown := shownQuery(); strings.Contains(shown, "age > 90") {
-		t.Errorf("the next user is shown:\n%s", shown)
-	}
+func TestTheFormTakesAnEarlierAnswer(t *testing.T) {
+	chromium := findChromium(t)
+	cluster, visits := clustertest.Start(t, clustertest.Options{}), synth.Spec{From: client.Date(2024, 1, 1), Days: 10, Rows: 1000, Seed: 1}
+	days := cluster.LoadVisits(synth.Schema(), visits)
+	clustertest.Must(t, cluster.Admin.UnlockEarly(t.Context(), "visits", days, 1))
+	_, err := cluster.Admin.Query(t.Context(), client.JobRequest{SQL: oldPatients, From: days.Last - 6, To: days.Last, Rho: "0.9"})
+	clustertest.Must(t, err)
+	cluster.LoadMore("visits", visits)
+
+	f := &form{tab: openTab(t, chromium, cluster.Node(1).URL), cluster: cluster}
+	f.signInAs("late")
+	f.askTooMuch()
+	f.expect("#price .notice button", "Take the answer from the load of")
+	f.click("#price .notice button")
+	f.expect("#price", "free: an earlier release")
+	f.click("#run")
+	f.expect("#answer", "have been loaded again since", "An earlier release, free")
+	f.set("#amount", "0.1")
+	f.expect("#price", "ρ = 0.1", "more like this one")
 }

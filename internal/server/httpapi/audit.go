@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
 )
 
@@ -16,8 +17,36 @@ func (s *Server) addAuditRoutes() {
 	s.handle(route{
 		name: "exportAudit", method: http.MethodGet, path: "/v1/datasets/{name}/audit", roles: catalog.Steward | catalog.Auditor,
 		summary: "Export the dataset's ledger, signed, for ration audit verify", response: mediaType(jsonLines),
-		wait: bulkWait, timeout: exportTimeout,
+		query: []parameter{{"partial", "If true, a shard without a majority is marked absent, and does not fail the export.", false}},
+		wait:  bulkWait, timeout: exportTimeout,
 	}, s.exportAudit)
+	s.handle(route{
+		name: "auditReceipt", method: http.MethodGet, path: "/v1/users/{user}/receipts/{id}", roles: catalog.Auditor,
+		summary: "Read the receipt of an analyst's answer, without the answer", response: apitypes.Receipt{},
+	}, s.auditReceipt)
+}
+
+func (s *Server) auditReceipt(c *call) error {
+	id, err := c.jobID()
+	if err != nil {
+		return err
+	}
+	noAnswer := apitypes.Errorf(http.StatusNotFound, "no_answer", "That analyst has no answer under that ID.")
+	analyst := s.Catalog.View().UserNamed(c.request.PathValue("user"))
+	if c.request.PathValue("user") == catalog.SharedTables.Name {
+		analyst = catalog.SharedTables
+	}
+	if analyst == nil {
+		return noAnswer
+	}
+	receipt, err := s.Jobs.Receipt(c.context(), analyst, id)
+	switch {
+	case err != nil:
+		return err
+	case receipt == nil:
+		return noAnswer
+	}
+	return c.reply(apitypes.NewReply(http.StatusOK, apitypes.Receipt{Receipt: receipt}))
 }
 
 func (s *Server) exportAudit(c *call) error {
@@ -31,7 +60,7 @@ func (s *Server) exportAudit(c *call) error {
 	}
 	defer turn.Release()
 	body := &exportBody{call: c}
-	if err = s.Accounts.Export(c.context(), dataset, body); err != nil && body.started {
+	if err = s.Accounts.Export(c.context(), dataset, c.request.URL.Query().Get("partial") == "true", body); err != nil && body.started {
 		// It is too late for a 503. A broken connection is how HTTP says that a body is not whole.
 		s.Logger.Warn("audit export cut short", "dataset", dataset.Schema.Name, "error", err)
 		panic(http.ErrAbortHandler)

@@ -39,7 +39,7 @@ func BenchmarkSubmit(b *testing.B) {
 	defer cluster.Close()
 	job := client.JobRequest{
 		SQL:  "SELECT region, COUNT(*) FROM visits WHERE age BETWEEN 40 AND 65 GROUP BY region",
-		From: december.First, To: december.Last, Rho: "0.000001", Reuse: new(false),
+		From: december.First, To: december.Last, Rho: "0.001", Reuse: new(false),
 	}
 	b.SetParallelism(64)
 	b.ReportAllocs()

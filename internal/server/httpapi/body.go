@@ -52,6 +52,9 @@ func (b *steadyBody) Read(data []byte) (int, error) {
 
 // readBody counts a body's memory as it arrives, so that announcing one costs nothing.
 func (c *call) readBody(limitBytes int64) ([]byte, error) {
+	if c.body != nil {
+		return c.body, nil
+	}
 	if c.request.ContentLength > limitBytes {
 		return nil, &http.MaxBytesError{Limit: limitBytes}
 	}
@@ -87,6 +90,10 @@ func (c *call) decode(into any, limitBytes int64) error {
 	if err != nil {
 		return err
 	}
+	return c.decodeBytes(data, into)
+}
+
+func (c *call) decodeBytes(data []byte, into any) (err error) {
 	ended := c.server.Admission.Cores.Compute(c.ctx, time.Duration(len(data))*decodeTime, func() {
 		err = decodeObject(data, into)
 	})

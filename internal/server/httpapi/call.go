@@ -22,6 +22,8 @@ type call struct {
 	user     *catalog.User      // nil on a public route
 	wait     time.Duration      // that the caller offers
 	admitted *admission.Request // nil if admission refused it
+	body     []byte             // that readBody is to return, if it has been read already
+	part     *part              // takes the reply, if the call is for one job of a batch
 }
 
 func (c *call) context() context.Context { return c.ctx }
@@ -40,22 +42,10 @@ var (
 // a failed write means that the client has gone, and a retry gets the same reply.
 // The body goes on with rest, which spares a copy of something long.
 func (c *call) reply(reply apitypes.Reply, rest ...[]byte) error {
-	if c.admitted != nil {
-		if revoked := c.admitted.Revoked(c.server.Catalog.View()); revoked != nil {
-			reply, rest = c.server.explain(c, revoked).Reply(), nil
-		} else if reply.Status == http.StatusServiceUnavailable && c.ended() == admission.ErrDeadline {
-			reply = c.server.explain(c, admission.ErrDeadline).Reply()
-		}
-		if reply.Status == http.StatusBadRequest {
-			c.admitted.Faulty()
-		}
-	}
-	size := len(reply.Body)
-	for _, part := range rest {
-		size += len(part)
-	}
-	if c.admitted != nil {
-		c.admitted.Replying(c.ctx, size)
+	reply, rest, size := c.settle(reply, rest)
+	if c.part != nil {
+		c.part.reply, c.part.rest = reply, rest
+		return nil
 	}
 	header := c.writer.Header()
 	header["Content-Type"] = jsonType
@@ -74,6 +64,28 @@ func (c *call) reply(reply apitypes.Reply, rest ...[]byte) error {
 		_, _ = c.writer.Write(part)
 	}
 	return nil
+}
+
+// settle has admission's last word on a reply, and returns it with its size.
+func (c *call) settle(reply apitypes.Reply, rest [][]byte) (apitypes.Reply, [][]byte, int) {
+	if c.admitted != nil {
+		if revoked := c.admitted.Revoked(c.server.Catalog.View()); revoked != nil {
+			reply, rest = c.server.explain(c, revoked).Reply(), nil
+		} else if reply.Status == http.StatusServiceUnavailable && c.ended() == admission.ErrDeadline {
+			reply = c.server.explain(c, admission.ErrDeadline).Reply()
+		}
+		if reply.Status == http.StatusBadRequest {
+			c.admitted.Faulty()
+		}
+	}
+	size := len(reply.Body)
+	for _, part := range rest {
+		size += len(part)
+	}
+	if c.admitted != nil {
+		c.admitted.Replying(c.ctx, size)
+	}
+	return reply, rest, size
 }
 
 // dataset returns the dataset that the path's {name} names.

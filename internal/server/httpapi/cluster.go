@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/pprof"
+	"net/url"
 	"strconv"
 
 	"ration/internal/apitypes"
@@ -15,9 +16,11 @@ type Cluster interface {
 	Readiness() (apitypes.Readiness, error)
 	Status(ctx context.Context) apitypes.Status
 	AddNode(ctx context.Context, actor string, node apitypes.NewNode) (apitypes.NodeState, error)
-	SetNodeState(ctx context.Context, actor string, id uint32, state string) (apitypes.NodeState, error)
+	SetNodeState(ctx context.Context, actor string, id uint32, change apitypes.NodeChange) (apitypes.NodeState, error)
+	RaiseReplicas(ctx context.Context, actor string, replicas int) error
+	RestartShard(ctx context.Context, actor string, shard int) error
 	AcknowledgeRollbacks(ctx context.Context, actor string) (apitypes.Acknowledged, error)
-	ServeMetrics(w http.ResponseWriter, r *http.Request)
+	ServeMetrics(w http.ResponseWriter, r *http.Request, toOperator bool)
 }
 
 func (s *Server) addClusterRoutes() {
@@ -32,7 +35,7 @@ func (s *Server) addClusterRoutes() {
 	}, func(*call, none) (apitypes.Readiness, error) { return s.Cluster.Readiness() })
 
 	handleJSON(s, route{
-		name: "getStatus", method: http.MethodGet, path: "/v1/status", roles: catalog.Operator,
+		name: "getStatus", method: http.MethodGet, path: "/v1/status", roles: catalog.Operator | catalog.Monitor,
 		summary: "Describe the nodes, shards, leaders, lag and holds in doubt",
 	}, func(c *call, _ none) (apitypes.Status, error) { return s.Cluster.Status(c.context()), nil })
 
@@ -51,23 +54,40 @@ func (s *Server) addClusterRoutes() {
 		if err != nil {
 			return apitypes.NodeState{}, badRequest("bad_node_id", `a node's ID is a number, as "ration status" shows it`)
 		}
-		return s.Cluster.SetNodeState(c.context(), c.user.Name, uint32(id), change.State)
+		return s.Cluster.SetNodeState(c.context(), c.user.Name, uint32(id), change)
+	})
+
+	handleJSON(s, route{
+		name: "raiseReplicas", method: http.MethodPut, path: "/v1/replicas", roles: catalog.Operator,
+		summary: "Raise the number of replicas",
+	}, func(c *call, wanted apitypes.Replicas) (apitypes.Replicas, error) {
+		return wanted, s.Cluster.RaiseReplicas(c.context(), c.user.Name, wanted.Replicas)
+	})
+
+	handleJSON(s, route{
+		name: "restartShard", method: http.MethodPost, path: "/v1/restarts", roles: catalog.Operator,
+		summary: "Restart a frozen shard, with all of its loaded days spent",
+	}, func(c *call, restart apitypes.Restart) (apitypes.Restart, error) {
+		if !restart.Forfeit {
+			return restart, badRequest("forfeit_needed", "a restart forfeits all the budget of the shard's loaded days: confirm that with forfeit")
+		}
+		return restart, s.Cluster.RestartShard(c.context(), c.user.Name, restart.Shard)
 	})
 
 	handleJSON(s, route{
 		name: "acknowledgeRollbacks", method: http.MethodDelete, path: "/v1/rollbacks", roles: catalog.Steward,
-		summary: "Acknowledge the charges that were recovered after a rollback",
+		summary: "Acknowledge reported losses, and the charges that were recovered after a rollback",
 	}, func(c *call, _ none) (apitypes.Acknowledged, error) {
 		return s.Cluster.AcknowledgeRollbacks(c.context(), c.user.Name)
 	})
 
 	s.handle(route{
-		name: "getMetrics", method: http.MethodGet, path: "/metrics", roles: catalog.Operator,
+		name: "getMetrics", method: http.MethodGet, path: "/metrics", roles: catalog.Operator | catalog.Monitor,
 		summary: "Read this node's Prometheus metrics", response: mediaType("text/plain"),
 		servesStale: true, // it is how an operator hears that the copy is stale
 	}, func(c *call) error {
 		return c.read(func() error {
-			s.Cluster.ServeMetrics(c.writer, c.request)
+			s.Cluster.ServeMetrics(c.writer, c.request, c.user.Roles.Has(catalog.Operator))
 			return nil
 		})
 	})
@@ -85,6 +105,9 @@ func (s *Server) addClusterRoutes() {
 		}
 		defer turn.Release()
 		request := c.request.WithContext(c.context())
+		// Only seconds is passed on: with debug=2, a profile prints arguments, and a seed is one.
+		request.URL = &url.URL{RawQuery: url.Values{"seconds": c.request.URL.Query()["seconds"]}.Encode()}
+		request.Form = nil
 		switch name := c.request.PathValue("profile"); name {
 		case "profile":
 			pprof.Profile(c.writer, request)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -10,6 +11,8 @@ import (
 )
 
 func (s *Server) addDatasetRoutes() {
+	s.addReviseRoutes()
+	s.addRetentionRoutes()
 	handleJSON(s, route{
 		name: "createDataset", method: http.MethodPost, path: "/v1/datasets", roles: catalog.Steward,
 		summary: "Create a dataset",
@@ -41,7 +44,7 @@ func (s *Server) addDatasetRoutes() {
 }
 
 func (s *Server) createDataset(c *call, declared schema.Schema) (apitypes.Dataset, error) {
-	if err := declared.Validate(); err != nil {
+	if err := declared.ValidateNew(); err != nil {
 		return apitypes.Dataset{}, badRequest("bad_schema", "%v", err)
 	}
 	settings := budget.DefaultSettings()
@@ -56,7 +59,9 @@ func (s *Server) createDataset(c *call, declared schema.Schema) (apitypes.Datase
 func (s *Server) listDatasets(*call, none) (apitypes.DatasetList, error) {
 	list := apitypes.DatasetList{Datasets: []apitypes.Dataset{}}
 	for _, dataset := range s.Catalog.View().Datasets() {
-		list.Datasets = append(list.Datasets, describeDataset(dataset))
+		if !dataset.Deleted {
+			list.Datasets = append(list.Datasets, describeDataset(dataset))
+		}
 	}
 	return list, nil
 }
@@ -70,15 +75,14 @@ func (s *Server) getDataset(c *call, _ none) (apitypes.Dataset, error) {
 }
 
 func describeDataset(dataset *catalog.Dataset) apitypes.Dataset {
-	loaded := []apitypes.Span{}
-	for _, span := range dataset.Spans() {
-		if last := len(loaded) - 1; last >= 0 && loaded[last].To+1 == span.Days.First {
-			loaded[last].To = span.Days.Last
-		} else {
-			loaded = append(loaded, apitypes.Span{From: span.Days.First, To: span.Days.Last})
-		}
+	loaded := slices.DeleteFunc(dataset.Loaded(), func(span apitypes.Span) bool { return dataset.IsRetired(span.To) })
+	if len(loaded) > 0 && dataset.IsRetired(loaded[0].From) {
+		loaded[0].From = *dataset.RetiredThrough + 1
 	}
-	return apitypes.Dataset{Name: dataset.Schema.Name, Schema: dataset.Schema, Loaded: loaded}
+	return apitypes.Dataset{
+		Name: dataset.Schema.Name, Schema: dataset.Schema, Loaded: loaded,
+		RetiredThrough: dataset.RetiredThrough, Closed: dataset.IsClosed(), Unwritten: dataset.Unwritten(),
+	}
 }
 
 func (s *Server) getBudget(c *call, _ none) (balances apitypes.Budget, err error) {

@@ -25,6 +25,10 @@ func TestCreateDataset(t *testing.T) {
 		t.Error("the schema's unlock was not applied")
 	}
 
+	declared.Name, declared.Unit.Protect = "undecided", ""
+	f.refuse("steward", "POST /v1/datasets", body(), http.StatusBadRequest, "bad_schema")
+
+	declared.Unit.Protect = schema.ProtectDay
 	declared.Name, declared.Cap.Rho = "inflated", 2*declared.Cap.Rho
 	f.refuse("steward", "POST /v1/datasets", body(), http.StatusBadRequest, "bad_schema")
 }

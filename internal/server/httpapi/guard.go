@@ -39,6 +39,9 @@ func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
 		}
 		if c.user != nil {
 			arrival.User, c.ctx = c.user.ID, catalog.WithActor(c.ctx, c.user)
+			if s.isBusy() {
+				w.Header().Set(apitypes.BusyHeader, "1")
+			}
 		} else if request.ContentLength != 0 {
 			w.Header().Set("Connection", "close") // or the server would wait for the body before it replied
 			if refusal != nil {

@@ -21,7 +21,7 @@ func (s *Server) addJobRoutes() {
 	wait := []parameter{{"wait", "Seconds to wait for a turn, and for a final state. Default 0; cut to 600.", 0.0}}
 	statuses := map[int]string{
 		http.StatusAccepted: "Durably queued, and waiting for budget.",
-		http.StatusGone:     "Cancelled or expired. Nothing was charged.",
+		http.StatusGone:     "Cancelled or expired, and nothing was charged; or abandoned, because its data was lost; or dropped, at the end of the retention period.",
 	}
 	s.handle(route{
 		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: wait,
@@ -29,12 +29,17 @@ func (s *Server) addJobRoutes() {
 		request: apitypes.JobRequest{}, response: apitypes.Job{}, otherStatuses: statuses,
 	}, s.submitJob)
 	s.handle(route{
+		name: "submitJobs", method: http.MethodPost, path: "/v1/jobs", roles: catalog.Analyst, query: wait,
+		summary: "Submit up to 1,000 jobs, each on a line with its id. Each line of the reply has a job's index, status and reply.",
+		request: mediaType(jsonLines), response: mediaType(jsonLines),
+	}, s.submitJobs)
+	s.handle(route{
 		name: "getJob", method: http.MethodGet, path: jobPath, roles: catalog.Analyst, query: wait,
 		summary: "Read one of your jobs", response: apitypes.Job{}, otherStatuses: statuses,
 	}, s.getJob)
 	s.handle(route{
 		name: "cancelJob", method: http.MethodDelete, path: jobPath, roles: catalog.Analyst,
-		summary: "Cancel a waiting job, or get its answer if it is too late", response: apitypes.Job{},
+		summary: "Cancel a job that waits or has yet to arrive, or get its answer if it is too late", response: apitypes.Job{},
 	}, s.cancelJob)
 	handleJSON(s, route{
 		name: "listJobs", method: http.MethodGet, path: "/v1/jobs", roles: catalog.Analyst,
@@ -49,11 +54,29 @@ func (s *Server) addJobRoutes() {
 		name: "dryRunJob", method: http.MethodPost, path: "/v1/dry-run", roles: catalog.Analyst,
 		summary: "Run a job on dummy data, free", request: apitypes.JobRequest{}, response: apitypes.Job{},
 	}, s.dryRunJob)
+	handleJSON(s, route{
+		name: "listSlowJobs", method: http.MethodGet, path: "/v1/slow-jobs", roles: catalog.Operator,
+		summary: "List this node's slowest recent submissions, with their time by stage",
+	}, func(*call, none) (apitypes.SlowJobs, error) {
+		return apitypes.SlowJobs{Jobs: orEmpty(s.Jobs.SlowJobs())}, nil
+	})
+	handleJSON(s, route{
+		name: "listStrandedJobs", method: http.MethodGet, path: "/v1/stranded-jobs", roles: catalog.Steward,
+		summary: "List the charged jobs whose data is lost",
+	}, func(c *call, _ none) (apitypes.StrandedJobs, error) { return s.Jobs.Stranded(c.context()), nil })
+	handleJSON(s, route{
+		name: "abandonStrandedJobs", method: http.MethodDelete, path: "/v1/stranded-jobs", roles: catalog.Steward,
+		summary: "Give up the charged jobs whose data is lost. Their spend stays.",
+	}, func(c *call, _ none) (apitypes.StrandedJobs, error) { return s.Jobs.Abandon(c.context(), c.user) })
 }
 
 func (s *Server) submitJob(c *call) error {
 	id, err := c.jobID()
 	if err != nil {
+		return err
+	}
+	served, err := s.forward(c, id)
+	if served || err != nil {
 		return err
 	}
 	request, err := s.jobRequest(c)
@@ -122,13 +145,17 @@ func (c *call) jobID() (string, error) {
 	return id, apitypes.CheckID(id)
 }
 
-// jobRequest reads a job's body and checks all but its SQL and its cost, which
-// the planner does.
+// jobRequest reads and checks a job's body.
 func (s *Server) jobRequest(c *call) (apitypes.JobRequest, error) {
 	request := apitypes.JobRequest{From: apitypes.FromWhere, To: apitypes.FromWhere}
 	if err := c.decode(&request, maxJobBytes); err != nil {
 		return request, err
 	}
+	return s.checkJob(c.context(), request)
+}
+
+// checkJob completes a request, and checks all but its SQL and its cost, which the planner does.
+func (s *Server) checkJob(ctx context.Context, request apitypes.JobRequest) (apitypes.JobRequest, error) {
 	if request.SQL == "" {
 		return request, badRequest("no_sql", "give the query in the field sql")
 	}
@@ -136,7 +163,7 @@ func (s *Server) jobRequest(c *call) (apitypes.JobRequest, error) {
 		return request, badRequest("bad_patience", "patience must be from 0 to %.0f seconds", apitypes.MaxPatience.Seconds())
 	}
 	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
-		if err := s.takeRangeFromWhere(c.context(), &request); err != nil {
+		if err := s.takeRangeFromWhere(ctx, &request); err != nil {
 			return request, err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -46,6 +47,11 @@ func (s *Server) renewCertificate(c *call, renewal apitypes.Renewal) (struct{}, 
 	authority, authorityErr := x509.ParseCertificate(renewal.Authority)
 	if certificateErr != nil || authorityErr != nil || certificate.CheckSignatureFrom(authority) != nil {
 		return struct{}{}, badRequest("bad_certificate", "give a certificate and its authority, as DER in base64")
+	}
+	now := time.Now().UTC()
+	if now.Before(certificate.NotBefore) || now.After(certificate.NotAfter) {
+		return struct{}{}, badRequest("bad_certificate", "the certificate is valid from %s to %s, and the node's clock says %s: set the wrong clock, and renew again",
+			certificate.NotBefore.Format(time.RFC3339), certificate.NotAfter.Format(time.RFC3339), now.Format(time.RFC3339))
 	}
 	return struct{}{}, s.Catalog.RenewCertificate(c.context(), c.user.Name, &catalogpb.RenewCertificate{
 		Node: uint32(id), Certificate: renewal.Certificate, Authority: renewal.Authority,

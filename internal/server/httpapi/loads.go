@@ -14,6 +14,8 @@ const (
 	// bulkWait is how long an upload or an export may queue.
 	bulkWait      = time.Minute
 	uploadTimeout = 30 * time.Minute
+	// maxKeptRequestBytes has room for a filter, at two bytes a patient and in base 64.
+	maxKeptRequestBytes = 3 * apitypes.MaxFilterPatients
 )
 
 // Store is what loading needs of the block store.
@@ -31,6 +33,26 @@ func (s *Server) addLoadRoutes() {
 			return apitypes.LoadTicket{}, err
 		}
 		return loads.Begin(c.context(), dataset, request)
+	})
+
+	s.handle(route{
+		name: "keptPatients", method: http.MethodPost, path: "/v1/datasets/{name}/loads/{id}/kept", roles: catalog.Steward,
+		summary: "List who was ever kept on some days, so that a load can apply days_per_year.",
+		request: apitypes.KeptRequest{}, response: apitypes.Kept{}, wait: bulkWait, timeout: uploadTimeout,
+	}, func(c *call) error {
+		dataset, err := s.dataset(c)
+		if err != nil {
+			return err
+		}
+		var request apitypes.KeptRequest
+		if err := c.decode(&request, maxKeptRequestBytes); err != nil {
+			return err
+		}
+		kept, err := loads.Kept(c.context(), dataset, c.request.PathValue("id"), request)
+		if err != nil {
+			return err
+		}
+		return c.reply(apitypes.NewReply(http.StatusOK, kept))
 	})
 
 	s.handle(route{
@@ -56,12 +78,12 @@ func (s *Server) addLoadRoutes() {
 
 	handleJSON(s, route{
 		name: "commitLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads/{id}/commit", roles: catalog.Steward,
-		summary: "Publish all of a load's days at once. Safe to repeat.",
-	}, func(c *call, _ none) (apitypes.LoadCommit, error) {
+		summary: "Publish all of a load's days at once, unless a patient would pass days_per_year. Safe to repeat.", wait: bulkWait, timeout: uploadTimeout,
+	}, func(c *call, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
 		dataset, err := s.dataset(c)
 		if err != nil {
 			return apitypes.LoadCommit{}, err
 		}
-		return loads.Commit(c.context(), c.user.Name, dataset, c.request.PathValue("id"))
+		return loads.Commit(c.context(), c.user.Name, dataset, c.request.PathValue("id"), request)
 	})
 }

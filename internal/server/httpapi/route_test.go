@@ -20,9 +20,14 @@ var access = map[string]string{
 	"PUT /v1/jobs/{id}":    "analyst",
 	"GET /v1/jobs/{id}":    "analyst",
 	"DELETE /v1/jobs/{id}": "analyst",
+	"POST /v1/jobs":        "analyst",
 	"GET /v1/jobs":         "analyst",
 	"POST /v1/quote":       "analyst",
 	"POST /v1/dry-run":     "analyst",
+
+	"GET /v1/slow-jobs":        "operator",
+	"GET /v1/stranded-jobs":    "steward",
+	"DELETE /v1/stranded-jobs": "steward",
 
 	"POST /v1/datasets":                "steward",
 	"GET /v1/datasets":                 everyone,
@@ -35,15 +40,21 @@ var access = map[string]string{
 	"PATCH /v1/datasets/{name}/policy": "steward",
 	"POST /v1/datasets/{name}/unlock":  "steward",
 
-	"GET /v1/me":                     everyone,
-	"GET /v1/users":                  "steward auditor operator",
-	"POST /v1/users":                 "operator",
-	"POST /v1/users/{user}/tokens":   "operator",
-	"DELETE /v1/users/{user}/tokens": "operator",
+	"GET /v1/datasets/{name}/tables":     "steward auditor",
+	"PATCH /v1/datasets/{name}/tables":   "steward",
+	"GET /v1/me":                         everyone,
+	"GET /v1/node-urls":                  everyone,
+	"GET /v1/users/{user}/receipts/{id}": "auditor",
+	"GET /v1/users":                      "steward auditor operator",
+	"POST /v1/users":                     "operator",
+	"POST /v1/users/{user}/tokens":       "operator",
+	"DELETE /v1/users/{user}/tokens":     "operator",
 
 	"GET /healthz":               anyone,
 	"GET /readyz":                anyone,
 	"GET /v1/status":             "operator",
+	"PUT /v1/replicas":           "operator",
+	"POST /v1/restarts":          "operator",
 	"POST /v1/nodes":             "operator",
 	"PATCH /v1/nodes/{id}":       "operator",
 	"DELETE /v1/rollbacks":       "steward",
@@ -53,12 +64,20 @@ var access = map[string]string{
 	"POST /v1/receipt-keys":          "operator",
 	"PUT /v1/nodes/{id}/certificate": "operator",
 
+	"GET /v1/retention": everyone,
+	"PUT /v1/retention": "steward",
+
 	"GET /v1/holds":        "steward auditor operator",
 	"GET /v1/openapi.json": everyone,
 
+	"PUT /v1/datasets/{name}/schema":                  "steward",
+	"POST /v1/datasets/{name}/erasures":               "steward",
+	"POST /v1/datasets/{name}/retirements":            "steward",
+	"DELETE /v1/datasets/{name}":                      "steward",
 	"POST /v1/datasets/{name}/loads":                  "steward",
 	"PUT /v1/datasets/{name}/loads/{id}/days/{first}": "steward",
 	"POST /v1/datasets/{name}/loads/{id}/commit":      "steward",
+	"POST /v1/datasets/{name}/loads/{id}/kept":        "steward",
 }
 
 // anyone, in access, marks an endpoint that needs no token.

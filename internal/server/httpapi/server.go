@@ -26,9 +26,14 @@ type Jobs interface {
 	Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) (pipeline.Outcome, error)
 	Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) (pipeline.Outcome, error)
 	Cancel(ctx context.Context, user *catalog.User, id string) (pipeline.Outcome, error)
+	Receipt(ctx context.Context, user *catalog.User, id string) ([]byte, error)
 	DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (pipeline.Outcome, error)
 	List(ctx context.Context, user *catalog.User, before string, limit int) (apitypes.JobList, error)
 	Quote(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error)
+	Tables(ctx context.Context, dataset *catalog.Dataset) (apitypes.Tables, error)
+	SlowJobs() []apitypes.SlowJob
+	Stranded(ctx context.Context) apitypes.StrandedJobs
+	Abandon(ctx context.Context, steward *catalog.User) (apitypes.StrandedJobs, error)
 }
 
 // Accounts reads the ledger, and tells when a change binds. Its errors are as those of Jobs.
@@ -36,7 +41,7 @@ type Accounts interface {
 	Budget(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, days day.Range) (apitypes.Budget, error)
 	Usage(ctx context.Context, dataset *catalog.Dataset, days day.Range) (apitypes.Usage, error)
 	Holds(ctx context.Context) (apitypes.Holds, error)
-	Export(ctx context.Context, dataset *catalog.Dataset, w io.Writer) error
+	Export(ctx context.Context, dataset *catalog.Dataset, partial bool, w io.Writer) error
 	AwaitRevocation(ctx context.Context, user *catalog.User) error
 	AwaitRotation(ctx context.Context, version uint64) error
 	AwaitSettings(ctx context.Context, dataset *catalog.Dataset) error
@@ -52,6 +57,7 @@ type Config struct {
 	Jobs      Jobs
 	Accounts  Accounts
 	Cluster   Cluster
+	Forwarder Forwarder // nil keeps every job on this node
 	// Console serves the web console's static files, at / and under /console/.
 	Console http.Handler
 	Logger  *slog.Logger
@@ -72,6 +78,7 @@ func New(config Config) *Server {
 	s.addDatasetRoutes()
 	s.addPolicyRoutes()
 	s.addUserRoutes()
+	s.addURLRoutes()
 	s.addLoadRoutes()
 	s.addAuditRoutes()
 	s.addClusterRoutes()

@@ -25,6 +25,7 @@ import (
 
 // recordingJobs stands in for the job service, and keeps the last call's arguments.
 type recordingJobs struct {
+	Jobs    // for the methods that no test here calls
 	user    *catalog.User
 	id      string
 	request apitypes.JobRequest
@@ -78,11 +79,18 @@ func (j *recordingJobs) Usage(context.Context, *catalog.Dataset, day.Range) (api
 	return apitypes.Usage{}, j.err
 }
 
+func (j *recordingJobs) SlowJobs() []apitypes.SlowJob                          { return nil }
+func (j *recordingJobs) Stranded(context.Context) (list apitypes.StrandedJobs) { return list }
+
+func (j *recordingJobs) Abandon(context.Context, *catalog.User) (list apitypes.StrandedJobs, _ error) {
+	return list, j.err
+}
+
 func (j *recordingJobs) Holds(context.Context) (apitypes.Holds, error) {
 	return apitypes.Holds{}, j.err
 }
 
-func (j *recordingJobs) Export(_ context.Context, _ *catalog.Dataset, w io.Writer) error {
+func (j *recordingJobs) Export(_ context.Context, _ *catalog.Dataset, _ bool, w io.Writer) error {
 	if j.export != "" {
 		fmt.Fprint(w, j.export)
 	}
@@ -134,7 +142,7 @@ func newFixture(t testing.TB) *fixture {
 }
 
 func (f *fixture) markLoaded(days day.Range) {
-	if _, err := f.Catalog.CommitLoad(f.t.Context(), "admin", "visits", catalog.Load{ID: uint64(days.First), Days: days}, 0); err != nil {
+	if _, err := f.Catalog.CommitLoad(f.t.Context(), "admin", "visits", catalog.Load{ID: uint64(days.First), Days: days}, catalog.LoadBase{}); err != nil {
 		f.t.Fatal(err)
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 func (s *Server) addUserRoutes() {
 	handleJSON(s, route{
-		name: "getMe", method: http.MethodGet, path: "/v1/me", roles: catalog.AllRoles,
+		name: "getMe", method: http.MethodGet, path: "/v1/me", roles: catalog.AllRoles | catalog.Monitor,
 		summary: "Get the user whose token this is",
 	}, func(c *call, _ none) (apitypes.User, error) { return describeUser(c.user), nil })
 	handleJSON(s, route{

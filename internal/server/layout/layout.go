@@ -48,12 +48,7 @@ func New(view *catalog.View, shape Shape) *Layout {
 	l := &Layout{Arranged: view.Arranged, nodes: view.Nodes, Quorum: view.Replicas/2 + 1, QuorumZones: 1}
 	l.Durable = min(view.Replicas, len(active))
 	l.Holders = max(l.Durable, shape.Holders)
-	zones := map[string]bool{}
-	for _, node := range active {
-		zones[node.Zone] = true
-	}
-	// With two zones, one holds a ledger majority, and writes must go on without the other.
-	if len(zones) > 2 && l.Quorum > 1 {
+	if view.SpreadsOverZones() {
 		l.QuorumZones = 2
 	}
 

@@ -1,9 +1,14 @@
 package node
 
 import (
-	"fmt"
+	"context"
+	"errors"
+	"slices"
+	"time"
 
 	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/server/answerstore"
 )
 
 // answersReport is answerstore.Status as it travels.
@@ -11,46 +16,105 @@ type answersReport struct {
 	Version          uint64
 	Missing, Surplus int
 	Fault            string
+	// Disk changes if the node's answers, or all of its data, are emptied or rolled back.
+	Disk uint64
 }
 
-func (n *node) reportAnswers() *answersReport {
+func (n *node) reportAnswers() answersReport {
 	status := n.answers.Status()
-	r := &answersReport{Version: status.Version, Missing: status.Missing, Surplus: status.Surplus}
+	r := answersReport{Version: status.Version, Missing: status.Missing, Surplus: status.Surplus, Disk: status.Folder ^ n.host.Disk()}
 	if status.Fault != nil {
 		r.Fault = diskFault(status.Fault)
 	}
 	return r
 }
 
-// answerProblems says why some answer may be short of copies. No list of all answers
-// exists, so a node that is leaving must itself say that it has handed its own over.
-func answerProblems(view *catalog.View, reports []report) (problems []string) {
-	allUp := true
+// checkAnswers finds nothing only if every answer that any node has is on all of its keepers.
+func checkAnswers(view *catalog.View, reports []report) (found problems) {
+	allReady := true
 	for _, node := range view.NodesIn(catalog.Active) {
-		allUp = allUp && reports[node.ID-1].Node.Up
+		r := reports[node.ID-1]
+		allReady = allReady && r.isReady()
+		if r.Answers.Fault != "" {
+			found.add(answers, "node %d cannot store answers: %s", node.ID, r.Answers.Fault)
+		}
+	}
+	if !allReady || len(found) > 0 {
+		return found // the rest follows from that
 	}
 	for _, node := range view.NodesIn(catalog.Active, catalog.Draining) {
-		var problem string
-		answers := reports[node.ID-1].Answers
+		r := reports[node.ID-1]
 		switch {
-		case answers == nil:
-			continue
-		case answers.Fault != "" && node.State == catalog.Active:
-			problem = "cannot store answers: " + answers.Fault
-		case answers.Fault != "" && answers.Surplus == 0:
-			continue // as with one that is down, the other copies must do
-		case !allUp:
-			continue // the rest follows from that
-		case answers.Missing > 0:
-			problem = fmt.Sprintf("is fetching %d answers", answers.Missing)
-		case answers.Surplus > 0:
-			problem = fmt.Sprintf("is handing over %d answers", answers.Surplus)
-		case answers.Version < view.Arranged:
-			problem = "has yet to compare its answers with the other nodes'"
-		default:
-			continue
+		case view.CustodyOf(node.ID).Accounted || isSilent(node, r):
+		case r.Answers.Missing > 0:
+			found.add(answers, "node %d is fetching %d answers", node.ID, r.Answers.Missing)
+		case r.Answers.Surplus > 0:
+			found.add(answers, "node %d is handing over %d answers", node.ID, r.Answers.Surplus)
+		case r.Answers.Version < view.Arranged:
+			found.add(answers, "node %d has yet to compare its answers with the other nodes'", node.ID)
 		}
-		problems = append(problems, fmt.Sprint("node ", node.ID, " ", problem))
 	}
-	return problems
+	return append(found, checkSilentNodes(view, reports)...)
+}
+
+// isSilent reports whether a node is out of service, and cannot hand its answers over.
+func isSilent(node catalog.Node, r report) bool {
+	return node.State == catalog.Lost || node.State == catalog.Draining && (!r.Node.Up || r.Answers.Fault != "")
+}
+
+// checkSilentNodes applies the count that catalog.Custody explains.
+func checkSilentNodes(view *catalog.View, reports []report) (found problems) {
+	var silent, gone []transport.NodeID
+	for _, node := range view.Nodes {
+		custody, r := view.CustodyOf(node.ID), reports[node.ID-1]
+		hasNewDisk := r.isReady() && custody.Disk != 0 && custody.Disk != r.Answers.Disk
+		switch {
+		case custody.Accounted:
+		case isSilent(node, r):
+			silent = append(silent, node.ID)
+		case hasNewDisk || node.State == catalog.Removed:
+			gone = append(gone, node.ID)
+		}
+	}
+	// Without a silent node, waiting can save nothing.
+	if len(silent) == 0 || !couldHoldEveryCopy(view, slices.Concat(silent, gone)) {
+		return nil
+	}
+	if len(gone) == 0 {
+		found.add(answers, "nodes %v are silent, and may have the only copies of some answers", silent)
+	} else {
+		found.add(answers, "nodes %v are silent, and may have the only copies of some answers now that nodes %v have lost theirs", silent, gone)
+	}
+	return found
+}
+
+func couldHoldEveryCopy(view *catalog.View, nodes []transport.NodeID) bool {
+	return len(nodes) >= view.FewestCopies() && slices.ContainsFunc(nodes, func(id transport.NodeID) bool {
+		return view.CustodyOf(id).FewZones || view.Node(id).Zone != view.Node(nodes[0]).Zone
+	})
+}
+
+var errUnsettled = errors.New("some answers are not on all of their keepers")
+
+// settle records in the catalog that the reports show every answer on all of its keepers.
+func (n *node) settle(ctx context.Context, view *catalog.View, reports []report) error {
+	disks := map[uint32]uint64{}
+	for _, node := range view.NodesIn(catalog.Active) {
+		if !reports[node.ID-1].isReady() {
+			return errUnsettled
+		}
+		disks[uint32(node.ID)] = reports[node.ID-1].Answers.Disk
+	}
+	if len(checkAnswers(view, reports)) > 0 {
+		return errUnsettled
+	}
+	return n.catalog.Settle(ctx, view, disks)
+}
+
+// noteLostAnswer has reportLosses tell the cluster. A retry of an answer whose loss a
+// steward has acknowledged is no news.
+func (n *node) noteLostAnswer(key answerstore.Key) {
+	if time.UnixMilli(key.Millis).After(n.catalog.View().LostAnswersAcknowledged) {
+		n.answersLost.Store(true)
+	}
 }

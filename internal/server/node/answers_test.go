@@ -1,15 +1,18 @@
 package node
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/transport"
 )
 
 func TestHealthWaitsForAnswersOnActiveAndDrainingNodes(t *testing.T) {
-	view := &catalog.View{Arranged: 5, Nodes: []catalog.Node{{ID: 1}, {ID: 2, State: catalog.Draining}}}
+	view := &catalog.View{Replicas: 3, Arranged: 5, Nodes: []catalog.Node{{ID: 1}, {ID: 2, State: catalog.Draining}}}
 	settled := answersReport{Version: 5}
 	for want, states := range map[string][2]answersReport{
 		"":                                 {settled, settled},
@@ -19,9 +22,94 @@ func TestHealthWaitsForAnswersOnActiveAndDrainingNodes(t *testing.T) {
 		"node 1 cannot store answers: full":                           {{Fault: "full"}, {Fault: "full"}},
 	} {
 		up := apitypes.NodeStatus{Up: true}
-		problems := answerProblems(view, []report{{Node: up, Answers: &states[0]}, {Node: up, Answers: &states[1]}})
-		if got := strings.Join(problems, "; "); got != want {
+		found := checkAnswers(view, []report{{Node: up, Answers: states[0]}, {Node: up, Answers: states[1]}})
+		if got := strings.Join(found.texts(), "; "); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}
+}
+
+// TestSilentNodesAreNeededOnlyIfTheyCouldHoldEveryCopy runs scripts on nine nodes with three
+// replicas. A step is a verb and a node. Only the active nodes answer.
+func TestSilentNodesAreNeededOnlyIfTheyCouldHoldEveryCopy(t *testing.T) {
+	const noZones, threeZones = "aaaaaaaaa", "aaabbbccc"
+	for _, c := range []struct {
+		zones, script string
+		needed        bool
+	}{
+		{noZones, "drain1", false},
+		{noZones, "drain1 drain2", true},
+		{noZones, "lose1 lose2 lose3", true},
+		{noZones, "lose1 settle lose2 settle lose3", false},
+		{noZones, "lose1 settle resume1 lose1 lose2", true},
+		{noZones, "lose1 empty2", true},
+		{noZones, "empty2 settle lose1", false},
+		{noZones, "empty1 empty2", false},
+		{noZones, "lose1 lose2 force1", true},
+		{noZones, "lose1 lose2 force1 force2", false},
+		{noZones, "replicas5 lose1 lose2", true},
+		{noZones, "replicas5 settle lose1 lose2", false},
+		{noZones, "replicas5 settle lose1 lose2 lose3", true},
+		{threeZones, "lose1 lose2 lose3", false},
+		{threeZones, "lose1 lose4", true},
+		{threeZones, "drain7 drain8 drain9 settle lose1 lose2", true},
+		{threeZones, "drain7 drain8 drain9 settle resume7 lose1 lose2", true},
+		{threeZones, "drain7 drain8 drain9 settle resume7 settle lose1 lose2", false},
+	} {
+		view := playScript(t, c.zones, "settle "+c.script)
+		if found := checkSilentNodes(view.View, view.reports()); len(found) > 0 != c.needed {
+			t.Errorf("in zones %s, after %q: %v", c.zones, c.script, found.texts())
+		}
+	}
+}
+
+type scriptedView struct {
+	*catalog.View
+	disks map[uint32]uint64
+}
+
+func (v scriptedView) reports() []report {
+	reports := make([]report, len(v.Nodes))
+	for _, node := range v.NodesIn(catalog.Active) {
+		reports[node.ID-1] = report{Node: apitypes.NodeStatus{Up: true}, Answers: answersReport{Disk: v.disks[uint32(node.ID)]}}
+	}
+	return reports
+}
+
+func playScript(t *testing.T, zones, script string) scriptedView {
+	v := scriptedView{new(catalog.View), map[uint32]uint64{}}
+	apply := func(entry *catalogpb.Entry) {
+		var err error
+		v.View, err = v.Apply(entry)
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	var nodes []catalog.Node
+	for i, zone := range zones {
+		nodes = append(nodes, catalog.Node{ID: transport.NodeID(i + 1), Zone: string(zone), PeerAddress: fmt.Sprint(i)})
+		v.disks[uint32(i+1)] = 1
+	}
+	founding, _, err := catalog.Found(nodes, 1, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	apply(founding)
+	states := map[string]catalog.NodeState{"drain": catalog.Draining, "lose": catalog.Lost, "resume": catalog.Active, "force": catalog.Removed}
+	for step := range strings.FieldsSeq(script) {
+		verb, id := step[:len(step)-1], uint32(step[len(step)-1]-'0')
+		switch {
+		case step == "settle":
+			apply(&catalogpb.Entry{Change: &catalogpb.Entry_Settle{Settle: &catalogpb.Settle{BaseVersion: v.Arranged, Disks: v.disks}}})
+		case verb == "replicas":
+			apply(&catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: &catalogpb.Arrange{BaseVersion: v.Arranged, Replicas: id}}})
+		case verb == "empty":
+			v.disks[id]++
+		default:
+			node := &catalogpb.Node{Id: id, Zone: zones[id-1 : id], State: uint32(states[verb])}
+			change := &catalogpb.Arrange{BaseVersion: v.Arranged, Nodes: []*catalogpb.Node{node}, LosesAnswers: verb == "force"}
+			apply(&catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: change}})
+		}
+	}
+	return v
 }

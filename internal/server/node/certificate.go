@@ -51,22 +51,31 @@ func (n *node) certificate() *tls.Certificate {
 	}
 	choice := n.chosenCertificate.Load()
 	if choice == nil || choice.installed != installed || choice.renewal != renewal {
-		choice = &certificateChoice{installed, renewal, choose(installed, renewal)}
+		choice = &certificateChoice{installed, renewal, renew(installed, renewal)}
 		n.chosenCertificate.Store(choice)
 	}
-	return choice.chosen
+	return newestThatHasBegun(installed, choice.renewed, time.Now())
 }
 
-// certificateChoice spares each handshake the checks of choose.
+// newestThatHasBegun passes over a certificate that was made by a clock which was ahead.
+func newestThatHasBegun(installed, renewed *tls.Certificate, now time.Time) *tls.Certificate {
+	oldStart, newStart := installed.Leaf.NotBefore, renewed.Leaf.NotBefore
+	if newStart.After(now) || newStart.Before(oldStart) && !oldStart.After(now) {
+		return installed
+	}
+	return renewed
+}
+
+// certificateChoice spares each handshake the checks of renew.
 type certificateChoice struct {
 	installed *tls.Certificate
 	renewal   *catalogpb.RenewCertificate
-	chosen    *tls.Certificate
+	renewed   *tls.Certificate
 }
 
-// choose takes a renewal only if every client that accepts the installed certificate would
+// renew takes a renewal only if every client that accepts the installed certificate would
 // accept it too. Otherwise a wrong one would shut out even the command that could mend it.
-func choose(installed *tls.Certificate, renewal *catalogpb.RenewCertificate) *tls.Certificate {
+func renew(installed *tls.Certificate, renewal *catalogpb.RenewCertificate) *tls.Certificate {
 	renewed, renewedErr := x509.ParseCertificate(renewal.Certificate)
 	authority, authorityErr := x509.ParseCertificate(renewal.Authority)
 	if renewedErr != nil || authorityErr != nil {
@@ -77,7 +86,7 @@ func choose(installed *tls.Certificate, renewal *catalogpb.RenewCertificate) *tl
 	sameKey := bytes.Equal(renewed.RawSubjectPublicKeyInfo, old.RawSubjectPublicKeyInfo)
 	sameHost := slices.Equal(renewed.DNSNames, old.DNSNames) &&
 		slices.EqualFunc(renewed.IPAddresses, old.IPAddresses, net.IP.Equal)
-	if !sameAuthority || !sameKey || !sameHost || renewed.NotBefore.Before(old.NotBefore) {
+	if !sameAuthority || !sameKey || !sameHost {
 		return installed
 	}
 	chain := slices.Concat([][]byte{renewed.Raw}, installed.Certificate[1:])

@@ -9,7 +9,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/format"
-	"ration/internal/ledger"
+	"ration/internal/ledger/state"
 	"ration/internal/server/answerstore"
 	"ration/internal/server/blockstore"
 )
@@ -31,7 +31,7 @@ func checkFormats(dataDir string) error {
 		blockstore.CheckFormat(filepath.Join(dataDir, blocksFolder)),
 		answerstore.CheckFormat(vfs.Default, filepath.Join(dataDir, answersFolder)),
 		replica.CheckFormat(vfs.Default, filepath.Join(dataDir, replicaFolder), replica.FormatChecks{
-			Entry: checkEntry, State: ledger.CheckState, // the catalog's state has no key of the ledger's header
+			Entry: checkEntry, State: state.CheckState, // the catalog's state has no key of the ledger's header
 		}),
 	} {
 		if errors.Is(err, format.ErrNewer) {
@@ -46,5 +46,5 @@ func checkEntry(group replica.GroupID, data []byte) error {
 	if group == catalog.Group {
 		return nil
 	}
-	return ledger.CheckEntry(data)
+	return state.CheckEntry(data)
 }

@@ -43,44 +43,63 @@ func (n *node) AddNode(ctx context.Context, actor string, added apitypes.NewNode
 }
 
 // SetNodeState drains, resumes or removes a node.
-func (n *node) SetNodeState(ctx context.Context, actor string, id uint32, name string) (apitypes.NodeState, error) {
-	states := []catalog.NodeState{catalog.Active, catalog.Draining, catalog.Removed}
-	i := slices.IndexFunc(states, func(state catalog.NodeState) bool { return state.String() == name })
-	if i < 0 {
-		return apitypes.NodeState{}, apitypes.Errorf(http.StatusBadRequest, "bad_node_state", "the state must be active, draining or removed")
-	}
-	_, err := n.catalog.Arrange(ctx, actor, func(nodes []catalog.Node) ([]catalog.Node, error) {
-		if states[i] == catalog.Removed {
-			if err := checkDrained(n.Status(ctx), id); err != nil {
-				return nil, err
-			}
+func (n *node) SetNodeState(ctx context.Context, actor string, id uint32, change apitypes.NodeChange) (apitypes.NodeState, error) {
+	var err error
+	switch change.State {
+	case catalog.Removed.String():
+		err = n.remove(ctx, actor, id, change.Lose)
+	case catalog.Active.String(), catalog.Draining.String():
+		state := catalog.Active
+		if change.State == catalog.Draining.String() {
+			state = catalog.Draining
 		}
-		return nodes, setState(nodes, id, states[i])
-	})
-	return apitypes.NodeState{ID: id, State: name}, err
+		_, err = n.catalog.Arrange(ctx, actor, func(nodes []catalog.Node) ([]catalog.Node, error) {
+			return nodes, setState(nodes, id, state)
+		})
+	default:
+		err = apitypes.Errorf(http.StatusBadRequest, "bad_node_state", "the state must be active, draining or removed")
+	}
+	return apitypes.NodeState{ID: id, State: change.State}, err
+}
+
+// RaiseReplicas starts the copying, whose end the status shows.
+func (n *node) RaiseReplicas(ctx context.Context, actor string, replicas int) error {
+	_, err := n.catalog.RaiseReplicas(ctx, actor, replicas)
+	return err
 }
 
 func setState(nodes []catalog.Node, id uint32, state catalog.NodeState) error {
-	if id == 0 || int(id) > len(nodes) || nodes[id-1].State == catalog.Removed && state != catalog.Removed {
-		return apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownNode, `there is no node %d; "ration status" lists the nodes`, id)
+	if id == 0 || int(id) > len(nodes) || nodes[id-1].State == catalog.Removed {
+		return unknownNode(id)
 	}
 	nodes[id-1].State = state
 	return nil
 }
 
-// checkDrained refuses to remove a node that might hold the last copy of
-// anything. In a healthy cluster, the active nodes have all that they should.
-func checkDrained(status apitypes.Status, id uint32) error {
-	for _, node := range status.Nodes {
-		switch {
-		case node.ID != id:
-		case node.State == catalog.Active.String():
-			return apitypes.Errorf(http.StatusConflict, "node_active", `node %d is in service: run "ration cluster drain %[1]d" first`, id)
-		case !status.Healthy:
-			return apitypes.Errorf(http.StatusConflict, "not_drained", "node %d may still be needed, because %s: try again once the cluster is healthy", id, status.Problems[0])
-		}
+// remove refuses a node that might hold the last copy of anything but what is named in lose.
+func (n *node) remove(ctx context.Context, actor string, id uint32, lose []string) error {
+	accepted, err := parseStakes(lose)
+	if err != nil {
+		return err
 	}
-	return nil
+	return n.catalog.Remove(ctx, actor, transport.NodeID(id), func(view *catalog.View) (losesAnswers bool, err error) {
+		node := view.Node(transport.NodeID(id))
+		switch {
+		case node == nil:
+			return false, unknownNode(id)
+		case node.State == catalog.Removed:
+			return false, nil
+		case node.State == catalog.Active:
+			return false, apitypes.Errorf(http.StatusConflict, "node_active", `node %d is in service: run "ration cluster drain %[1]d" first`, id)
+		}
+		_, found := n.examine(ctx, view)
+		atStake, err := found.checkRemoval(id, accepted)
+		return atStake&answers != nothing && !view.CustodyOf(node.ID).Accounted, err
+	})
+}
+
+func unknownNode(id uint32) error {
+	return apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownNode, `there is no node %d; "ration status" lists the nodes`, id)
 }
 
 // replaceSilentNodes takes nodes out of service that stay silent, and puts them
@@ -102,13 +121,14 @@ func (n *node) replaceSilentNodes(ctx context.Context) {
 		asked := n.catalog.View()
 		reports := n.gather(ctx, asked)
 		n.recordRelease(ctx, asked, reports)
+		_ = n.settle(ctx, asked, reports) // the next look tries again
 		for i, report := range reports {
 			id := transport.NodeID(i + 1)
 			// A node whose disk has failed answers, and is of no more use than one that doesn't.
-			if _, seen := lastHeard[id]; !seen || report.Node.Up && report.Node.NotReady == "" {
+			if _, seen := lastHeard[id]; !seen || report.isReady() {
 				lastHeard[id] = time.Now()
 			}
-			if !report.Node.Up || report.Node.NotReady != "" {
+			if !report.isReady() {
 				silence[id] = time.Since(lastHeard[id])
 			}
 		}
@@ -117,7 +137,7 @@ func (n *node) replaceSilentNodes(ctx context.Context) {
 			return judgeSilence(nodes, silence, n.config.ReplaceAfter, view.Replicas), nil
 		}
 		if judged, _ := judge(slices.Clone(view.Nodes)); !slices.Equal(judged, view.Nodes) {
-			view, err := n.catalog.Arrange(ctx, repairActor, judge)
+			view, err := n.catalog.Arrange(ctx, catalog.ClusterActor, judge)
 			if err != nil {
 				n.logger.Warn("cannot record which nodes are lost", "error", err)
 				continue
@@ -130,7 +150,7 @@ func (n *node) replaceSilentNodes(ctx context.Context) {
 // recordRelease notes in the catalog that the last node has been upgraded.
 func (n *node) recordRelease(ctx context.Context, view *catalog.View, reports []report) {
 	if oldest := oldestRelease(view, reports); oldest > view.Release {
-		if err := n.catalog.RaiseRelease(ctx, repairActor, view, oldest); err != nil {
+		if err := n.catalog.RaiseRelease(ctx, catalog.ClusterActor, view, oldest); err != nil {
 			n.logger.Warn("cannot record that every node has been upgraded", "error", err)
 		}
 	}
@@ -144,9 +164,6 @@ func oldestRelease(view *catalog.View, reports []report) catalog.Release {
 	}
 	return oldest
 }
-
-// repairActor stands in the catalog for the cluster itself. No user can have this name.
-const repairActor = "(cluster)"
 
 // judgeSilence sets the states that follow from how long nodes have been silent.
 // Those not in silence have just answered.

@@ -51,6 +51,20 @@ func sizeOf(config Config, scanCores int) (admission.Config, error) {
 	return size, nil
 }
 
+// Ballast returns a size of untouched memory to keep, so that the collector runs seldom. A
+// node's live heap is small and its garbage plenty, and by default it would collect many times
+// a second. As much garbage as this can then pile up, so a node that shares its machine gets little.
+func Ballast(dir string, sharesMachine bool) int64 {
+	const bytesPerCore, mostCores, memoryParts, mostBytes = 12 << 20, 12, 16, 256 << 20
+	least := int64(min(runtime.GOMAXPROCS(0), mostCores)) * bytesPerCore
+	config, _ := ReadConfig(dir) // Run reports the errors of both
+	size, _ := sizeOf(config, 0)
+	if sharesMachine {
+		return least
+	}
+	return max(least, min(size.MemoryBytes/memoryParts, mostBytes))
+}
+
 func blockMemory(config Config, size admission.Config) int64 {
 	return cmp.Or(int64(config.BlockMemoryMiB)<<20, size.MemoryBytes/2)
 }

@@ -10,9 +10,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	model "github.com/prometheus/client_model/go"
 
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
+	"ration/internal/server/pipeline"
 )
 
 // metrics are about machines, requests and the ledger. None may depend on rows,
@@ -41,16 +43,24 @@ func newMetrics(n *node) *metrics {
 	return m
 }
 
-// ServeMetrics writes the metrics in Prometheus's format.
-func (n *node) ServeMetrics(w http.ResponseWriter, r *http.Request) {
-	promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+// ServeMetrics writes the metrics in Prometheus's format. Only an operator gets jobs' time by
+// stage, since on a quiet node it gives the time of one scan.
+func (n *node) ServeMetrics(w http.ResponseWriter, r *http.Request, toOperator bool) {
+	shown := prometheus.GathererFunc(func() ([]*model.MetricFamily, error) {
+		families, err := n.metrics.registry.Gather()
+		return slices.DeleteFunc(families, func(family *model.MetricFamily) bool {
+			return !toOperator && family.GetName() == pipeline.StageMetric
+		}), err
+	})
+	promhttp.HandlerFor(shown, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 }
 
-// measure times the requests of a handler that routes with an http.ServeMux.
-func (m *metrics) measure(handler http.Handler) http.Handler {
+// measure times and logs the requests of a handler that routes with an http.ServeMux.
+func (m *metrics) measure(handler http.Handler, log *accessLog) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		start, recorder := time.Now(), &statusRecorder{w, http.StatusOK}
 		handler.ServeHTTP(recorder, r)
+		log.note(r, recorder.status, time.Since(start))
 		kind := requestKind{r.Pattern, recorder.status}
 		series, found := m.series.Load(kind)
 		if !found {
@@ -85,7 +95,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	}
 	view := g.catalog.View()
 	_, notReady := g.Readiness()
-	gauge("build_info", "The binary's version.", 1, prometheus.Labels{"version": version()})
+	gauge("build_info", "The binary's version.", 1, prometheus.Labels{"version": Version()})
 	gauge("ready", "Whether this node serves clients.", oneIf(notReady == nil), nil)
 	gauge("catalog_version", "The newest change to the catalog that this node has.", float64(view.Version), nil)
 	gauge("catalog_age_seconds", "How long ago this node's catalog was known to be the newest.", g.catalog.Age().Seconds(), nil)
@@ -94,6 +104,14 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	blocks := g.store.Status()
 	gauge("blocks", "Days of which this node holds a copy, whatever their rows.", float64(blocks.Blocks), nil)
 	gauge("blocks_missing", "Blocks that this node should have a copy of, and lacks.", float64(blocks.Missing), nil)
+	gauge("blocks_lost", "Whether every copy of some day that this node should hold is lost.", oneIf(len(blocks.Lost) > 0), nil)
+	gauge("losses", "Reports of losses that no steward has acknowledged.", float64(len(view.Losses)), nil)
+	for _, dataset := range view.Datasets() {
+		if len(dataset.Spans()) > 0 {
+			gauge("newest_day_timestamp_seconds", "The start, in UTC, of the newest day that is loaded.",
+				float64(dataset.Newest.Time().Unix()), prometheus.Labels{"dataset": dataset.Schema.Name})
+		}
+	}
 	gauge("blocks_damaged", "Copies that the last check found unreadable.", float64(blocks.Damaged), nil)
 	gauge("scans_waiting", "Scans queued for a core.", float64(blocks.Waiting), nil)
 	answers := g.answers.Status()
@@ -117,11 +135,18 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	counter := func(name, help string, value uint64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ration_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
 	}
+	counter("share_wait_milliseconds_total", "Time that work has waited because its user was beyond their share.", uint64(g.admission.Rested().Milliseconds()))
+	frames, batches := g.transport.Sent()
+	counter("peer_batches_total", "Writes to other nodes, each of one or more frames.", batches)
+	for kind, count := range frames {
+		description := prometheus.NewDesc("ration_peer_frames_total", "Messages, calls and replies to other nodes.", nil, prometheus.Labels{"kind": kind})
+		out <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(count))
+	}
 	counter("blocks_fetched_total", "Copies of blocks fetched or rebuilt.", blocks.Fetched)
 	counter("answer_reads_failed_total", "Reads of a stored answer that found no copy on any reachable node.",
 		g.answers.FailedReads())
 	counter("scan_calls_total", "Calls to other nodes to scan their blocks.", blocks.Calls)
-	counter("scan_hedges_total", "Slow scan calls that were repeated elsewhere.", blocks.Hedges)
+	counter("scan_hedges_total", "Scan calls that failed, and were repeated elsewhere.", blocks.Hedges)
 	for _, state := range []catalog.NodeState{catalog.Active, catalog.Draining, catalog.Lost} {
 		gauge("nodes", "The cluster's nodes.", float64(len(view.NodesIn(state))), prometheus.Labels{"state": state.String()})
 	}
@@ -137,12 +162,16 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 			oneIf(slices.Contains(rollbacks, group)), shard)
 	}
 	for _, replica := range g.host.Status() {
+		if view.Placement[replica.Group] == nil {
+			continue // it has been replaced, or is newer than the view
+		}
 		shard := shardLabel(replica.Group)
 		var lag uint64
 		for _, member := range replica.Members {
 			lag = max(lag, member.Lag)
 		}
 		gauge("replica_leading", "Whether this node leads the shard.", oneIf(replica.Leading), shard)
+		gauge("replica_has_leader", "Whether this replica leads, or hears from a leader.", oneIf(replica.Leader != 0), shard)
 		gauge("replica_term", "Elections since this replica started.", float64(replica.Elections), shard)
 		gauge("replica_applied_index", "The newest log entry that this replica has applied.", float64(replica.Applied), shard)
 		gauge("replica_lag_entries", "On a leader, the entries that its slowest member has not confirmed.", float64(lag), shard)
@@ -153,7 +182,7 @@ func shardLabel(group replica.GroupID) prometheus.Labels {
 	if group == catalog.Group {
 		return prometheus.Labels{"shard": "catalog"}
 	}
-	return prometheus.Labels{"shard": strconv.Itoa(int(group) - 1)}
+	return prometheus.Labels{"shard": strconv.Itoa(catalog.ShardOf(group))}
 }
 
 func oneIf(condition bool) float64 {

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,7 +24,9 @@ import (
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
+	"ration/internal/day"
 	"ration/internal/kv"
+	"ration/internal/ledger/client"
 	"ration/internal/server/account"
 	"ration/internal/server/admission"
 	"ration/internal/server/answerstore"
@@ -31,7 +34,6 @@ import (
 	"ration/internal/server/console"
 	"ration/internal/server/httpapi"
 	"ration/internal/server/pipeline"
-	"ration/internal/server/shardrpc"
 )
 
 // ErrRemoved is why a node stops when it learns that it has left the cluster.
@@ -50,12 +52,13 @@ type node struct {
 	catalog   *catalog.Catalog
 	store     *blockstore.Store
 	answers   *answerstore.Store
-	shards    *shardrpc.Client
+	ledger    *client.Client
 	accounts  *account.Service
 	jobs      *pipeline.Service
 	host      *replica.Host
 
 	recoveries           recoveries
+	answersLost          atomic.Bool // and the catalog has yet to be told
 	frozenGroups         atomic.Pointer[[]replica.GroupID]
 	installedCertificate atomic.Pointer[tls.Certificate] // from the files
 	chosenCertificate    atomic.Pointer[certificateChoice]
@@ -64,7 +67,17 @@ type node struct {
 // Run runs the node of a configuration folder, and logs to standard error. When
 // ctx ends it finishes its requests, hands over its leaderships and returns nil.
 // scanCores bounds the threads that scan at once; 0 is all but one.
-func Run(ctx context.Context, dir string, scanCores int) (err error) {
+func Run(ctx context.Context, dir string, scanCores int) error {
+	for {
+		// Every part has acted on a forked catalog, so they all start again.
+		err := run(ctx, dir, scanCores)
+		if !errors.Is(err, catalog.ErrForked) {
+			return err
+		}
+	}
+}
+
+func run(ctx context.Context, dir string, scanCores int) (err error) {
 	config, err := ReadConfig(dir)
 	if err != nil {
 		return err
@@ -125,7 +138,7 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, n.catalog.Close()) }()
+	defer func() { err = cmp.Or(err, n.catalog.Close()) }()
 	n.setPeers(n.catalog.View())
 	n.catalog.CatchUp(ctx)
 	if outdated, ok := errors.AsType[catalog.OutdatedError](context.Cause(ctx)); ok {
@@ -138,15 +151,22 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	n.host = replica.New(replica.Config{
 		Dir: filepath.Join(n.config.DataDir, replicaFolder), MarkFile: n.config.MarkFile,
 		FirstNodes: len(first.Nodes), Founding: first.Placement,
+		Restarts:  func() replica.Restarts { return n.catalog.View().Restarts },
 		MayFound:  func() bool { return mayFound(dir, n.catalog.View()) },
 		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Logger: n.logger,
 	})
-	n.shards = shardrpc.New(n.transport, n.catalog, n.host)
-	defer n.shards.Close()
-	n.accounts = account.New(n.catalog, n.shards)
+	var stopCalls func()
+	n.ledger, stopCalls = client.Connect(n.transport, n.catalog, n.host)
+	defer stopCalls()
+	n.ledger.Frozen = n.frozenShards
+	n.accounts = account.New(n.catalog, n.ledger)
 	n.store, err = blockstore.Open(blockstore.Config{
 		Dir: filepath.Join(n.config.DataDir, blocksFolder), Transport: n.transport, Catalog: n.catalog,
-		OldestPin:   n.accounts.OldestPin,
+		Spared: n.ledger.Spared,
+		OldestPin: func(ctx context.Context, dataset *catalog.Dataset, days day.Range) (uint64, error) {
+			pin, err := n.ledger.OldestPin(ctx, dataset, days)
+			return dataset.KeepAppended(pin, days, time.Now()), err
+		},
 		MemoryBytes: blockMemory(n.config, size), Admission: n.admission, Logger: n.logger,
 	})
 	if err != nil {
@@ -155,7 +175,7 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	defer n.store.Close()
 	n.answers, err = answerstore.Open(answerstore.Config{
 		Cores: n.admission.Cores, Dir: filepath.Join(n.config.DataDir, answersFolder), Transport: n.transport, Catalog: n.catalog,
-		Linger: answerstore.DefaultLinger, Logger: n.logger,
+		Linger: answerstore.DefaultLinger, OnLost: n.noteLostAnswer, Logger: n.logger,
 	})
 	if err != nil {
 		return err
@@ -163,7 +183,7 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	defer n.answers.Close()
 	n.jobs = pipeline.New(pipeline.Config{
 		Admission: n.admission,
-		Catalog:   n.catalog, Blocks: n.store, Answers: n.answers, Shards: n.shards, Accounts: n.accounts,
+		Catalog:   n.catalog, Blocks: n.store, Answers: n.answers, Ledger: n.ledger, Accounts: n.accounts,
 		Registry: n.metrics.registry, Logger: n.logger,
 	})
 	defer n.jobs.Close()
@@ -181,19 +201,34 @@ func Run(ctx context.Context, dir string, scanCores int) (err error) {
 	n.followArrangement(stop)
 	loops.Go(func() { n.replaceSilentNodes(ctx) })
 	loops.Go(func() { n.watchForFrozenGroups(ctx) })
+	loops.Go(func() { n.reportLosses(ctx) })
+	leadsCatalog := func() bool { return n.host.Leader(catalog.Group) == n.transport.Self() }
+	loops.Go(func() { n.jobs.BuyTables(ctx, leadsCatalog) })
+	loops.Go(func() { n.jobs.ChooseTables(ctx, leadsCatalog) })
+	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
 	loops.Go(func() { n.followFreeDisk(ctx) })
 	loops.Go(func() { returnMemoryWhenIdle(ctx) })
 	loops.Go(func() { n.limitHeap(ctx, size.MemoryBytes) })
 
-	n.logger.Info("started", "url", n.config.URL, "version", version())
-	err = n.serve(ctx, clients, httpapi.New(httpapi.Config{
+	n.logger.Info("started", "url", n.config.URL, "version", Version())
+	api := httpapi.New(httpapi.Config{
 		Admission: n.admission,
 		Catalog:   n.catalog, Store: n.store, Jobs: n.jobs, Accounts: n.accounts, Cluster: n,
-		Console: console.Handler(), Logger: n.logger,
-	}))
+		Console: console.Handler(), Forwarder: forwarder{n}, Logger: n.logger,
+	})
+	n.transport.Serve(transport.Job, func(ctx context.Context, _ transport.NodeID, request []byte) ([]byte, error) {
+		if n.stopping.Load() {
+			return nil, errStopping
+		}
+		return api.ServeForwarded(ctx, request)
+	})
+	err = n.serve(ctx, clients, api)
 	if outdated, ok := errors.AsType[catalog.OutdatedError](context.Cause(ctx)); ok {
 		return outdated
+	}
+	if errors.Is(context.Cause(ctx), catalog.ErrForked) {
+		return context.Cause(ctx)
 	}
 	if errors.Is(context.Cause(ctx), ErrRemoved) {
 		return errors.Join(ErrRemoved, os.WriteFile(filepath.Join(dir, removedFile), nil, 0o600))
@@ -205,5 +240,5 @@ func (n *node) machine(group replica.GroupID, store kv.Store) replica.Machine {
 	if group == catalog.Group {
 		return n.catalog.Machine(store)
 	}
-	return n.shards.Machine(group, store)
+	return n.ledger.Machine(group, store)
 }

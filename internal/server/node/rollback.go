@@ -10,8 +10,6 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/kv"
-	"ration/internal/ledger"
-	"ration/internal/server/shardrpc"
 )
 
 // acknowledgement is the payload of a call for a node's report that also acknowledges
@@ -41,7 +39,7 @@ func (n *node) salvage(ctx context.Context, group replica.GroupID, kept kv.Store
 	if known, err := n.recoveries.settle(kept); known {
 		return err
 	}
-	differ, err := n.accounts.Recover(ctx, shardrpc.ShardOf(group), ledger.Kept{Store: kept})
+	differ, err := n.ledger.Recover(ctx, catalog.ShardOf(group), kept)
 	if err != nil || !differ {
 		return err
 	}
@@ -89,18 +87,25 @@ func (r *recoveries) groups(acknowledge bool) (groups []replica.GroupID) {
 	return groups
 }
 
-// AcknowledgeRollbacks ends the reports of recovered charges on the nodes that answer.
+// AcknowledgeRollbacks ends the reports of losses, and those of recovered charges on the nodes that answer.
 func (n *node) AcknowledgeRollbacks(ctx context.Context, actor string) (apitypes.Acknowledged, error) {
-	var done apitypes.Acknowledged
-	for _, report := range n.ask(ctx, n.catalog.View(), []byte(acknowledgement)) {
-		for _, group := range report.Recovered {
-			done.Shards = append(done.Shards, shardrpc.ShardOf(group))
+	n.catalog.Refresh(ctx)
+	view := n.catalog.View()
+	done := apitypes.Acknowledged{Shards: []int{}, Losses: append([]string{}, view.Losses...)}
+	if len(view.Losses) > 0 {
+		if err := n.catalog.AcknowledgeLosses(ctx, actor, view); err != nil {
+			return done, err
 		}
 	}
-	if len(done.Shards) == 0 {
-		return done, apitypes.Errorf(http.StatusNotFound, "no_rollback",
-			`no node that answered has recovered charges to acknowledge: see "ration status"`)
+	for _, report := range n.ask(ctx, view, []byte(acknowledgement)) {
+		for _, group := range report.Recovered {
+			done.Shards = append(done.Shards, catalog.ShardOf(group))
+		}
 	}
-	n.logger.Warn("recovered charges were acknowledged", "actor", actor, "shards", done.Shards)
+	if len(done.Shards)+len(done.Losses) == 0 {
+		return done, apitypes.Errorf(http.StatusNotFound, "no_rollback",
+			`no loss is reported, and no node that answered has recovered charges: see "ration status"`)
+	}
+	n.logger.Warn("losses or recovered charges were acknowledged", "actor", actor, "shards", done.Shards, "losses", done.Losses)
 	return done, nil
 }

@@ -38,7 +38,13 @@ func (n *node) listenForClients() (net.Listener, error) {
 		}
 		secured = &tls.Config{
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.certificate(), nil },
-			NextProtos:     []string{"http/1.1"},
+			GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+				hello.Conn.(*admission.Connection).BeginHandshake()
+				return nil, nil // which keeps this configuration
+			},
+			NextProtos: []string{"http/1.1"},
+			// Otherwise a young connection's answers leave in packets of 1 to 4 KB, each of which costs as much as a whole one.
+			DynamicRecordSizingDisabled: true,
 		}
 	}
 	sockets, err := net.Listen("tcp", n.config.Listen)
@@ -56,7 +62,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 	requests, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
 	server := &http.Server{
-		Handler:        n.metrics.measure(handler),
+		Handler:        n.metrics.measure(handler, newAccessLog(n.logger, n.catalog.View)),
 		BaseContext:    func(net.Listener) context.Context { return requests },
 		ConnContext:    httpapi.ConnectionContext,
 		ReadTimeout:    admission.ProgressTimeout, // a handler that reads a body extends it
@@ -98,11 +104,13 @@ func (h withoutHandshakes) Handle(ctx context.Context, record slog.Record) error
 	return h.Handler.Handle(ctx, record)
 }
 
+var errStopping = apitypes.Errorf(http.StatusServiceUnavailable, "node_stopping", "this node is stopping: use another")
+
 // Readiness fails while clients should use another node. A group without a
 // leader doesn't make it fail, because jobs on other shards still run.
 func (n *node) Readiness() (apitypes.Readiness, error) {
 	if n.stopping.Load() {
-		return apitypes.Readiness{}, apitypes.Errorf(http.StatusServiceUnavailable, "node_stopping", "this node is stopping: use another")
+		return apitypes.Readiness{}, errStopping
 	}
 	if err := n.catalog.Current(); err != nil {
 		return apitypes.Readiness{}, apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeStale, "%v", err)

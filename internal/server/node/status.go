@@ -4,8 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +14,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
+	"ration/internal/server/blockstore"
 )
 
 const (
@@ -30,6 +31,7 @@ const (
 type report struct {
 	Node     apitypes.NodeStatus
 	Replicas []replica.Status
+	Disk     uint64 // that the replicas are on
 	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
 	BlocksVersion uint64
 	Scrubbing     bool // it has just started, and not yet read all of its replicas' state
@@ -37,18 +39,16 @@ type report struct {
 	Rollbacks []replica.GroupID
 	// Recovered are those of them whose charges are back, and wait for a steward.
 	Recovered []replica.GroupID
-	Answers   *answersReport // nil from a release that has no answer store
+	Answers   answersReport
+	LostDays  []blockstore.LostDays
 }
 
-func version() string {
-	info, _ := debug.ReadBuildInfo()
-	return info.Main.Version
-}
+func (r report) isReady() bool { return r.Node.Up && r.Node.NotReady == "" }
 
 func (n *node) serveReport(_ context.Context, _ transport.NodeID, request []byte) ([]byte, error) {
 	blocks := n.store.Status()
 	r := report{BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
-		Up: true, URL: n.config.URL, Version: version(), Started: n.started.UTC().Truncate(time.Second),
+		Up: true, URL: n.config.URL, Version: Version(), Started: n.started.UTC().Truncate(time.Second),
 		CatalogVersion: n.catalog.View().Version, BlocksMissing: blocks.Missing,
 	}}
 	r.Rollbacks, r.Node.Slow, r.Node.Release = n.host.Rollbacks(), n.host.Slow(), uint32(catalog.ThisRelease)
@@ -58,7 +58,8 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, request []byte
 		r.Node.CertificateEnds = certificate.Leaf.NotAfter
 		r.Node.CertificateSHA256 = fmt.Sprintf("%x", sha256.Sum256(certificate.Leaf.Raw))
 	}
-	r.Answers = n.reportAnswers()
+	r.Disk = n.host.Disk()
+	r.Answers, r.LostDays = n.reportAnswers(), blocks.Lost
 	r.Node.AnswersMissing = r.Answers.Missing
 	r.Recovered = n.recoveries.groups(string(request) == acknowledgement)
 	if _, err := n.Readiness(); err != nil {
@@ -89,30 +90,56 @@ func (n *node) ask(ctx context.Context, view *catalog.View, request []byte) []re
 
 // Status describes the cluster as its nodes do right now.
 func (n *node) Status(ctx context.Context) apitypes.Status {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	view := n.catalog.View()
-	reports := make(chan []report)
-	go func() { reports <- n.gather(ctx, view) }()
-	holds, err := n.accounts.Holds(ctx)
-
-	status := summarize(view, n.peers(view), <-reports)
-	status.Cluster, status.InDoubt = n.clusterID, append([]apitypes.Hold{}, holds.Holds...)
+	var holds apitypes.Holds
+	var holdsErr error
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+		defer cancel()
+		holds, holdsErr = n.accounts.Holds(ctx)
+	})
+	var stranded apitypes.StrandedJobs
+	asking.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+		defer cancel()
+		stranded = n.jobs.Stranded(ctx)
+	})
+	status, found := n.examine(ctx, n.catalog.View())
+	asking.Wait()
 	switch {
 	case len(holds.Holds) > 0:
-		status.Problems = append(status.Problems, fmt.Sprintf("%d holds are in doubt until their home shards have a majority", len(holds.Holds)))
-	case err != nil || len(holds.Unreachable) > 0:
-		status.Problems = append(status.Problems, "some shards could not be asked for their holds in doubt")
+		found.add(nothing, "%d holds are in doubt until their home shards have a majority", len(holds.Holds))
+	case holdsErr != nil || len(holds.Unreachable) > 0:
+		found.add(nothing, "some shards could not be asked for their holds in doubt")
 	}
-	status.Healthy = len(status.Problems) == 0
+	if len(stranded.Jobs) > 0 {
+		found.add(nothing, `%d charged jobs can never be answered, as their rows are lost: a steward can give them up with "ration abandon"`, len(stranded.Jobs))
+	}
+	status.Cluster, status.InDoubt = n.clusterID, append([]apitypes.Hold{}, holds.Holds...)
+	status.Problems, status.Healthy = found.texts(), len(found) == 0
 	return status
 }
 
+// examine asks the nodes. If it finds the answers settled it records that first, because
+// an operator who sees health may empty the next disk at once.
+func (n *node) examine(ctx context.Context, view *catalog.View) (apitypes.Status, problems) {
+	reports := n.gather(ctx, view)
+	status, found := summarize(view, n.peers(view), reports)
+	if status.Catalog.Leader == 0 {
+		return status, found
+	}
+	if err := n.settle(ctx, view, reports); err != nil && !errors.Is(err, errUnsettled) {
+		found.add(answers, "the catalog has yet to record that every answer has its copies")
+	}
+	return status, found
+}
+
 // summarize joins the reports, of which reports[i] is from node i+1.
-func summarize(view *catalog.View, addresses map[transport.NodeID]string, reports []report) apitypes.Status {
-	status := apitypes.Status{Replicas: view.Replicas, Release: uint32(view.Release), Problems: []string{}}
-	problem := func(format string, arguments ...any) {
-		status.Problems = append(status.Problems, fmt.Sprintf(format, arguments...))
+func summarize(view *catalog.View, addresses map[transport.NodeID]string, reports []report) (apitypes.Status, problems) {
+	status := apitypes.Status{Replicas: view.Replicas, Release: uint32(view.Release), Survives: view.Survives(), Warnings: view.Warnings()}
+	var found problems
+	for _, loss := range view.Losses {
+		found.add(nothing, `%s: see docs/lost-disk.md, then run "ration cluster acknowledge"`, loss)
 	}
 	groups := bestKnown(view, reports)
 	for _, node := range view.NodesIn(catalog.Active, catalog.Draining, catalog.Lost) {
@@ -122,7 +149,7 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 			s.URL = node.URL
 		}
 		for _, group := range groups {
-			if slices.ContainsFunc(group.Members, func(m apitypes.MemberStatus) bool { return m.Node == s.ID }) {
+			if slices.Contains(memberNodes(group), s.ID) {
 				s.Replicas++
 			}
 			if group.Leader == s.ID {
@@ -130,48 +157,81 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 			}
 		}
 		status.Nodes = append(status.Nodes, s)
-		for _, group := range reports[node.ID-1].Rollbacks {
-			outcome := "has kept them"
-			if slices.Contains(reports[node.ID-1].Recovered, group) {
-				outcome = `has put their charges back: check the audit, then run "ration cluster acknowledge"`
-			}
-			problem("%s lost committed entries when a machine was rolled back, and node %d %s",
-				groupName(group), s.ID, outcome)
-		}
-		switch {
-		case node.State != catalog.Active: // what is still needed of it shows in the groups and the other nodes
-		case !s.Up:
-			problem("node %d is down", s.ID)
-		case s.NotReady != "":
-			problem("node %d is not ready: %s", s.ID, s.NotReady)
-		case s.Slow:
-			problem("node %d is slow: it is losing most of its time to pauses or to its disk", s.ID)
-		case reports[node.ID-1].Scrubbing:
-			problem("node %d is checking its ledger's files", s.ID)
-		case s.BlocksMissing > 0:
-			problem("node %d is fetching %d blocks", s.ID, s.BlocksMissing)
-		case reports[node.ID-1].BlocksVersion < view.Arranged:
-			problem("node %d has yet to check its blocks since the last change of nodes", s.ID)
-		}
+		found = append(found, checkNode(view, node, reports[node.ID-1])...)
 	}
-	status.Problems = append(status.Problems, answerProblems(view, reports)...)
+	found = slices.Concat(found, checkLostDays(reports), checkAnswers(view, reports))
 	for i, group := range groups {
-		id := replica.GroupID(i)
-		if group.Leader == 0 && frozen(view, id, reports) {
-			problem("%s has no leader, and is frozen: it has lost the disks of too many replicas", groupName(id))
-		} else if fault := groupFault(group); fault != "" {
-			problem("%s %s", groupName(id), fault)
+		id, fault := view.Current(replica.GroupID(i)), groupFault(group)
+		switch {
+		case group.Leader == 0 && frozen(view, id, reports):
+			// It never moves again, and what is left of it is the last record of its spend.
+			found.addOn(memberNodes(group), replicas, "%s has no leader, and is frozen: it has lost the disks of too many replicas", catalog.GroupName(id))
+		case fault != "":
+			found.add(replicas, "%s %s", catalog.GroupName(id), fault)
 		}
 	}
 	status.Catalog, status.Shards = groups[0], groups[1:]
-	return status
+	return status, found
 }
 
-func groupName(group replica.GroupID) string {
-	if group == catalog.Group {
-		return "the catalog"
+func checkNode(view *catalog.View, node catalog.Node, r report) (found problems) {
+	for _, group := range r.Rollbacks {
+		outcome := "has kept them"
+		if slices.Contains(r.Recovered, group) {
+			outcome = `has put their charges back: check the audit, then run "ration cluster acknowledge"`
+		}
+		found.addOn([]uint32{uint32(node.ID)}, replicas,
+			"%s lost committed entries when a machine was rolled back, and node %d %s", catalog.GroupName(group), node.ID, outcome)
 	}
-	return fmt.Sprint("shard ", group-1)
+	switch {
+	case node.State != catalog.Active: // what is still needed of it shows in the groups and the other nodes
+	case !r.Node.Up:
+		found.add(everything, "node %d is down", node.ID)
+	case r.Node.NotReady != "":
+		found.add(everything, "node %d is not ready: %s", node.ID, r.Node.NotReady)
+	case r.Node.BlocksMissing > 0:
+		found.add(blocks, "node %d is fetching %d blocks", node.ID, r.Node.BlocksMissing)
+	case r.BlocksVersion < max(view.Arranged, newestLoad(view)):
+		found.add(blocks, "node %d has yet to check its blocks since the last load or change of nodes", node.ID)
+	case r.Node.Slow:
+		found.add(replicas, "node %d is slow: it is losing most of its time to pauses or to its disk", node.ID)
+	case r.Scrubbing:
+		found.add(replicas, "node %d is checking its ledger's files", node.ID)
+	}
+	return found
+}
+
+// newestLoad returns the catalog version of the last load of any dataset.
+func newestLoad(view *catalog.View) (version uint64) {
+	for _, dataset := range view.Datasets() {
+		for _, span := range dataset.Spans() {
+			version = max(version, span.Load.Version)
+		}
+	}
+	return version
+}
+
+// checkLostDays has nothing at stake, since no node has a copy to lose.
+func checkLostDays(reports []report) (found problems) {
+	var known []blockstore.LostDays
+	for _, r := range reports {
+		for _, lost := range r.LostDays {
+			if !slices.Contains(known, lost) {
+				known = append(known, lost)
+				found.add(nothing, "every copy of %s from %s to %s is lost: load those days again", lost.Dataset, lost.Days.First, lost.Days.Last)
+			}
+		}
+	}
+	return found
+}
+
+// memberNodes is never nil.
+func memberNodes(group apitypes.GroupStatus) []uint32 {
+	nodes := []uint32{}
+	for _, member := range group.Members {
+		nodes = append(nodes, member.Node)
+	}
+	return nodes
 }
 
 // frozen reports whether a group would have no majority even if every node came back.
@@ -188,13 +248,13 @@ func frozen(view *catalog.View, group replica.GroupID, reports []report) bool {
 			}
 		}
 	}
-	// Only a node whose replicas are running can be said to lack one.
-	running := func(node transport.NodeID) bool {
-		return int(node) <= len(reports) && reports[node-1].Node.Up && reports[node-1].Node.NotReady == ""
+	// Only a node whose replicas are running, or that is gone for good, can be said to lack one.
+	accountedFor := func(node transport.NodeID) bool {
+		return int(node) <= len(reports) && (reports[node-1].isReady() || view.Node(node).State == catalog.Removed)
 	}
 	if newest.Applied == 0 {
 		return view.Version > 1 && !slices.ContainsFunc(view.Placement[group], func(node transport.NodeID) bool {
-			return !running(node)
+			return !accountedFor(node)
 		})
 	}
 	var voters, lost int
@@ -203,7 +263,7 @@ func frozen(view *catalog.View, group replica.GroupID, reports []report) bool {
 			continue
 		}
 		voters++
-		if running(member.Node) && !present[member.Replica] {
+		if accountedFor(member.Node) && !present[member.Replica] {
 			lost++
 		}
 	}
@@ -215,13 +275,16 @@ func bestKnown(view *catalog.View, reports []report) []apitypes.GroupStatus {
 	groups := make([]apitypes.GroupStatus, 1+view.Shards)
 	for i := range groups {
 		groups[i].Members = []apitypes.MemberStatus{}
-		for _, id := range view.Placement[replica.GroupID(i)] {
+		for _, id := range view.Placement[view.Current(replica.GroupID(i))] {
 			groups[i].Wanted = append(groups[i].Wanted, uint32(id))
 		}
 	}
 	for _, report := range reports {
 		for _, r := range report.Replicas {
-			group := &groups[r.Group]
+			if view.Current(r.Group.First()) != r.Group {
+				continue
+			}
+			group := &groups[r.Group.First()]
 			leaderKnown := group.Leader != 0
 			newer := r.Term > group.Term || r.Term == group.Term && r.Committed >= group.Committed
 			if r.Leading == leaderKnown && !newer || leaderKnown && !r.Leading {
@@ -258,14 +321,12 @@ func groupFault(group apitypes.GroupStatus) string {
 	if group.Leader == 0 {
 		return "has no leader"
 	}
-	var members []uint32
 	for _, member := range group.Members {
 		if member.Learner || member.Lag > laggingEntries {
 			return fmt.Sprintf("is waiting for node %d to catch up", member.Node)
 		}
-		members = append(members, member.Node)
 	}
-	slices.Sort(members)
+	members := slices.Sorted(slices.Values(memberNodes(group)))
 	if wanted := slices.Sorted(slices.Values(group.Wanted)); !slices.Equal(members, wanted) {
 		return fmt.Sprintf("is moving from nodes %v to %v", members, wanted)
 	}

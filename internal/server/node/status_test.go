@@ -31,11 +31,11 @@ func TestSummarize(t *testing.T) {
 		},
 		"node 2 is down":              func(r []report) { r[1].Node.Up = false },
 		"node 1 is fetching 4 blocks": func(r []report) { r[0].Node.BlocksMissing = 4 },
-		"node 1 has yet to check its blocks since the last change of nodes": func(r []report) { r[0].BlocksVersion = 6 },
+		"node 1 has yet to check its blocks since the last load or change of nodes": func(r []report) { r[0].BlocksVersion = 6 },
 	} {
 		reports := make([]report, 3)
 		for i := range 2 {
-			reports[i] = report{Node: apitypes.NodeStatus{Up: true}, BlocksVersion: 7}
+			reports[i] = report{Node: apitypes.NodeStatus{Up: true}, BlocksVersion: 7, Answers: answersReport{Version: 7}}
 			for group := range replica.GroupID(2) {
 				reports[i].Replicas = append(reports[i].Replicas, replica.Status{
 					Group: group, Leader: replica.NodeID(group + 1), Leading: int(group) == i, Term: 2, Members: []replica.Member{{Node: 1}, {Node: 2}},
@@ -43,7 +43,8 @@ func TestSummarize(t *testing.T) {
 			}
 		}
 		alter(reports)
-		if got := summarize(view, nil, reports).Problems; !slices.Equal(got, slices.DeleteFunc([]string{want}, func(s string) bool { return s == "" })) {
+		_, found := summarize(view, nil, reports)
+		if got := found.texts(); !slices.Equal(got, slices.DeleteFunc([]string{want}, func(s string) bool { return s == "" })) {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}

@@ -36,7 +36,7 @@ func TestTheUnitRestartsForEverUnlessTheNodeStoppedOnPurpose(t *testing.T) {
 	_, unit := readUnit(t)
 	for name, want := range map[string]string{
 		"[Unit]StartLimitIntervalSec":       "0",
-		"[Service]Restart":                  "on-failure",
+		"[Service]Restart":                  "always",
 		"[Service]RestartPreventExitStatus": fmt.Sprint(ExitRemoved, ExitOutdated),
 	} {
 		if unit[name] != want {

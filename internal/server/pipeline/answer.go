@@ -3,6 +3,7 @@ package pipeline
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"net/http"
 	"time"
 
@@ -11,9 +12,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/audit/receipt"
 	"ration/internal/catalog"
-	"ration/internal/ledger"
-	pb "ration/internal/ledger/ledgerpb"
-	"ration/internal/privacy"
+	"ration/internal/ledger/client"
 	"ration/internal/server/answerstore"
 )
 
@@ -29,8 +28,6 @@ const (
 )
 
 var (
-	errFinishing = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeFinishing,
-		"The job is paid for, and its answer is not ready yet. Retry with the same ID, which costs nothing more.")
 	errNoAnswer = apitypes.Errorf(http.StatusServiceUnavailable, "answer_unavailable",
 		"The job is answered, but no copy of its answer can be reached from this node. Retry with the same ID, which costs nothing more.")
 )
@@ -39,81 +36,100 @@ var (
 // format 1. It cannot fail with these options.
 var format1Answers, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
 
-// answerOf returns the answer of a job that is answered or reused, from wherever it is now.
-func (s *Service) answerOf(ctx context.Context, stored *storedJob, until time.Time) (answer, error) {
-	release := stored.paid.Release
+// answerLimit is how long a request that may last until a time waits for an answer that is paid for.
+func answerLimit(until time.Time) time.Duration { return max(time.Until(until), leastAnswerWait) }
+
+// answerOf returns the answer of a job that is charged or reused, from wherever it is now.
+func (s *Service) answerOf(ctx context.Context, stored job, until time.Time) (client.Answer, error) {
+	switch derived := stored.Derived; {
+	case derived == nil:
+	case derived.Stored != nil:
+		return s.readAnswer(ctx, *derived.Stored)
+	default:
+		return client.Answer{JSON: derived.Inline, SHA256: sha256.Sum256(derived.Inline)}, nil
+	}
+	release, computation := stored.Release, stored.computation
+	if computation == nil && release.Seed != nil {
+		computation, _ = s.Ledger.Finish(release, s.backgroundWork(release))
+	}
 	switch {
-	case release.Seed != nil:
-		return s.awaitComputation(ctx, stored, until)
-	case release.AnswerSha256 != nil:
-		if err := s.Admission.Reserve(ctx, readCopies*int64(release.AnswerBytes)); err != nil {
-			return answer{}, err
-		}
-		key := answerstore.Key{Millis: release.ChargedMillis, SHA256: [sha256.Size]byte(release.AnswerSha256)}
-		json, err := s.Answers.Get(ctx, key)
-		if err != nil {
-			return answer{}, errNoAnswer
-		}
-		return answer{json, key.SHA256}, nil
+	case release.Elsewhere():
+		return client.Answer{}, client.ErrFinishing
+	case release.Stored != nil:
+		return s.readAnswer(ctx, *release.Stored)
+	case computation == nil:
+		return s.inlineAnswer(ctx, release)
+	case computation.Stored != nil:
+		return s.readAnswer(ctx, *computation.Stored)
 	}
-	if err := s.Admission.Reserve(ctx, format1Growth*int64(len(release.Answer))); err != nil {
-		return answer{}, err
+	answer, err := computation.Wait(ctx, answerLimit(until))
+	if err == nil && stored.computation == nil {
+		err = s.Admission.Reserve(ctx, int64(len(answer.JSON))) // for this request's reply
 	}
-	if release.Compressed {
-		json, err := format1Answers.DecodeAll(release.Answer, nil)
-		return answer{json, sha256.Sum256(json)}, err
-	}
-	return answer{release.Answer, sha256.Sum256(release.Answer)}, nil
+	return answer, err
 }
 
-func (s *Service) awaitComputation(ctx context.Context, stored *storedJob, until time.Time) (answer, error) {
-	c := stored.computation
-	if c == nil {
-		c = s.computeInBackground(stored.paid)
+func (s *Service) readAnswer(ctx context.Context, stored client.StoredAnswer) (client.Answer, error) {
+	if err := s.Admission.Reserve(ctx, readCopies*int64(stored.Bytes)); err != nil {
+		return client.Answer{}, err
 	}
-	timer := time.NewTimer(max(time.Until(until), leastAnswerWait))
-	defer timer.Stop()
-	select {
-	case <-c.done:
-		if c.err == nil && stored.computation == nil {
-			return c.answer, s.Admission.Reserve(ctx, int64(len(c.json))) // for this request's reply
-		}
-		if c.err == nil {
-			return c.answer, nil
-		}
-	case <-timer.C:
-	case <-ctx.Done():
+	json, err := s.Answers.Get(ctx, keyOf(stored))
+	if errors.Is(err, answerstore.ErrDropped) {
+		return client.Answer{}, err
 	}
-	return answer{}, errFinishing
+	if err != nil {
+		return client.Answer{}, errNoAnswer
+	}
+	return client.Answer{JSON: json, SHA256: stored.SHA256}, nil
+}
+
+// lastsForReuse reports whether an answer has a tenth of the retention period left, so that a
+// job which reuses it can also be retried. Format 1 gives no time, and its answers stay in the ledger.
+func (s *Service) lastsForReuse(chargedMillis int64) bool {
+	retention := s.Catalog.View().Retention
+	return chargedMillis == 0 || !retention.HasEnded(time.UnixMilli(chargedMillis), time.Now().Add(retention.Period/10))
+}
+
+func (s *Service) inlineAnswer(ctx context.Context, release *client.Release) (client.Answer, error) {
+	json := release.Inline
+	err := s.Admission.Reserve(ctx, format1Growth*int64(len(json)))
+	if err == nil && release.Compressed {
+		json, err = format1Answers.DecodeAll(json, nil)
+	}
+	return client.Answer{JSON: json, SHA256: sha256.Sum256(json)}, err
 }
 
 // receiptFor signs for an answer. Every byte follows from the committed records,
 // so retries through any node are identical. That includes the key, which is the one
 // that was in force at the home when the job ended.
 func (s *Service) receiptFor(
-	ctx context.Context, user *catalog.User, dataset *catalog.Dataset, stored *storedJob, given answer,
+	ctx context.Context, user *catalog.User, dataset *catalog.Dataset, stored job, given client.Answer,
 ) ([]byte, error) {
-	if s.Catalog.View().Version < stored.CatalogVersion {
-		catchingUp, cancel := context.WithTimeout(ctx, catalogPatience)
-		defer cancel()
-		if s.Catalog.Await(catchingUp, stored.CatalogVersion) != nil {
-			return nil, errFinishing
+	if s.awaitCatalog(ctx, stored.CatalogVersion) != nil {
+		return nil, client.ErrFinishing
+	}
+	release := releaseOf(stored.Job)
+	release.AnswerSHA256, release.Dataset = given.SHA256, dataset.Schema.Name
+	signed := receipt.Receipt{Analyst: user.Name, Job: stored.ID, Release: release, Request: stored.Text}
+	if stored.State == client.Charged {
+		signed.Charge = &receipt.Charge{Chain: stored.Head.Chain, Charges: stored.Head.Charges, Shard: s.Ledger.Home(stored.Claim.Days)}
+	}
+	const otherFieldsBytes = 896
+	buffer := make([]byte, 0, len(signed.Request)+len(release.Noise)+len(release.Tables)+otherFieldsBytes)
+	return signed.AppendSigned(buffer, s.Catalog.ReceiptKey(stored.CatalogVersion)), nil
+}
+
+// releaseOf returns what a receipt says of a job's answer, but for its hash and its dataset.
+func releaseOf(stored *client.Job) receipt.Release {
+	if derived := stored.Derived; derived != nil {
+		return receipt.Release{
+			Days: stored.Claim.Days, DataVersion: derived.DataVersion, Noise: []byte("[]"), CatalogVersion: stored.CatalogVersion, Tables: derived.Sources,
 		}
 	}
-	paid := stored.paid
-	release := receipt.Release{
-		AnswerSHA256: given.sha256, Dataset: dataset.Schema.Name, Days: ledger.ClaimOf(paid.Job.Claim).Days,
-		Cost: privacy.Rho(paid.Job.Claim.Cost), DataVersion: paid.Release.DataVersion, Noise: paid.Job.Noise, Nonce: paid.Release.Nonce,
-		CatalogVersion: paid.CatalogVersion,
+	paid := stored.Release
+	return receipt.Release{
+		Days: paid.Request.Claim.Days, Cost: paid.Request.Claim.Cost,
+		DataVersion: paid.Data.Version, Noise: paid.Request.Noise, Nonce: paid.Nonce, CatalogVersion: paid.CatalogVersion,
+		Plan: paid.Request.Plan, RequestSHA256: sha256.Sum256(paid.Request.Text),
 	}
-	if release.Nonce == nil { // format 1
-		release.Cost, release.DataVersion, release.Noise = privacy.Rho(paid.Release.Cost), paid.Job.DataVersion, paid.Release.Noise
-	}
-	signed := receipt.Receipt{Analyst: user.Name, Job: stored.Job.Id, Release: release, Request: stored.Job.Request}
-	if stored.State == pb.State_STATE_ANSWERED {
-		signed.Charge = &receipt.Charge{Chain: stored.Head.Chain, Charges: stored.Head.Charges, Shard: s.homeOf(stored.Job)}
-	}
-	const otherFieldsBytes = 768
-	buffer := make([]byte, 0, len(signed.Request)+len(release.Noise)+otherFieldsBytes)
-	return signed.AppendSigned(buffer, s.Catalog.ReceiptKey(stored.CatalogVersion)), nil
 }

@@ -3,135 +3,100 @@ package pipeline
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"runtime"
-
-	"google.golang.org/protobuf/proto"
+	"time"
 
 	"ration/internal/column"
-	"ration/internal/ledger"
-	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/server/admission"
 	"ration/internal/server/answerstore"
-	"ration/internal/server/shardrpc/shardcore"
 )
-
-// An answer is released as soon as it is computed, and stored behind. Until it is
-// stored, any node that is asked computes it again, and gets the same bytes:
-//
-//   - the charge pins the seed, the noise's scales, the sampler and the data version;
-//   - the block store keeps that version until the home says that no charge needs it;
-//   - query.Sampler gives the same bytes on every processor.
 
 // stackBytes is a frame that makes the runtime choose a stack of 16 KiB.
 const stackBytes = 10 << 10
 
-// nonce names a charge.
-type nonce [ledger.NonceBytes]byte
-
-// computation is this node's one piece of work on a charge, from its scan until
-// its answer is stored.
-type computation struct {
-	done chan struct{} // closed once the fields below are set
-	answer
-	err error
-}
-
-// answer is a release's JSON.
-type answer struct {
-	json   []byte
-	sha256 [sha256.Size]byte
-}
-
-// finishOverdue computes and stores the answer of a charged job that its home reports overdue.
-func (s *Service) finishOverdue(encoded []byte) {
-	record := &pb.Record{}
-	if proto.Unmarshal(encoded, record) != nil {
-		return // the home asks again
-	}
-	s.mutex.Lock()
-	working := s.computations[nonce(record.Release.Nonce)] != nil
-	s.mutex.Unlock()
-	if working {
-		s.Shards.Notify(s.homeOf(record.Job), &pb.Request{Kind: &pb.Request_Working{Working: keyOf(record.Job)}})
-		return
-	}
-	s.computeInBackground(record)
-}
-
-// computeCharged starts on a job that the request in ctx was charged for, and ends
-// its turn. The work is put off at its deadline, or if the token is revoked.
-func (s *Service) computeCharged(ctx context.Context, record *pb.Record, plan *query.Plan, turn *admission.Job) *computation {
-	if turn.Stalled() {
-		turn.End()
-		return s.computeInBackground(record)
-	}
-	c, started := s.compute(record, func(c *computation) (*admission.Job, error) {
-		ctx, end := s.Admission.Outlive(ctx, s.ctx)
-		defer end()
-		return turn, s.release(ctx, c, record, plan, turn)
+// computeCharged starts on a job that this request was charged for, and ends its turn.
+// The work is put off at its deadline, or if the token is revoked.
+func (s *Service) computeCharged(release *client.Release, plan *query.Plan, t *turn) *client.Computation {
+	computation, started := s.Ledger.Finish(release, func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
+		growStack()
+		s.finish(release, plan, t, publish, end)
 	})
 	if !started {
-		turn.End()
+		t.end()
 	}
-	return c
+	return computation
 }
 
-// computeInBackground starts on a job that another request was charged for. The
-// work has no deadline, since the job must be finished, but little runs at once.
-func (s *Service) computeInBackground(record *pb.Record) *computation {
-	c, _ := s.compute(record, func(c *computation) (*admission.Job, error) {
-		job := record.Job
-		ctx := admission.For(s.ctx, job.Claim.Analyst)
-		place, err := s.Admission.Background(ctx, ledger.ClaimOf(job.Claim).Days.Len(), len(job.Request))
+// backgroundWork is for a job that another request was charged for. The work has no
+// deadline, since the job must be finished, but little runs at once.
+func (s *Service) backgroundWork(release *client.Release) client.Work {
+	return func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
+		t := &turn{ctx: admission.For(s.ctx, uint32(release.Request.Claim.Analyst)), clock: newStopwatch()}
+		plan, err := s.prepareCharged(release, t)
 		if err != nil {
-			return nil, err
+			t.end()
+			end(client.StoredAnswer{}, s.putOff(err))
+			return
 		}
-		defer place.Release()
-		plan, err := s.replan(ctx, job)
-		if err != nil {
-			return nil, err
-		}
-		turn, err := s.Admission.AdmitJob(ctx, s.sizeOf(plan, job))
-		if err != nil {
-			return nil, err
-		}
-		return turn, s.release(ctx, c, record, plan, turn)
-	})
-	return c
+		s.finish(release, plan, t, publish, end)
+	}
 }
 
-// compute has work set a charged job's answer and then stores that, unless this
-// node is doing so already. work returns the turn that it has, if any.
-func (s *Service) compute(record *pb.Record, work func(*computation) (*admission.Job, error)) (_ *computation, started bool) {
-	name := nonce(record.Release.Nonce)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if running := s.computations[name]; running != nil {
-		return running, false
+func (s *Service) prepareCharged(release *client.Release, t *turn) (plan *query.Plan, err error) {
+	t.place, err = s.Admission.Background(t.ctx)
+	if err == nil {
+		t.ctx = admission.For(s.ctx, admission.Absentees)
+		plan, err = s.replan(t.ctx, &release.Request)
 	}
-	c := &computation{done: make(chan struct{})}
-	s.computations[name] = c
-	go func() {
-		growStack()
-		turn, err := work(c)
-		c.err = err
-		close(c.done)
-		if err == nil {
-			err = s.store(admission.For(s.ctx, record.Job.Claim.Analyst), record, c.answer)
+	if err == nil {
+		err = s.reserveMemory(t.ctx, t, plan)
+	}
+	return plan, err
+}
+
+// finish computes and publishes a charge's answer, and begins to store it. It ends the turn.
+func (s *Service) finish(release *client.Release, plan *query.Plan, t *turn, publish func(client.Answer), end func(client.StoredAnswer, error)) {
+	answer, err := s.compute(release, plan, t)
+	if err != nil {
+		t.end()
+		end(client.StoredAnswer{}, s.putOff(err))
+		return
+	}
+	publish(answer)
+	t.computed(len(answer.JSON))
+	// An answer that is out is stored whatever becomes of its request or token.
+	ctx, start, size := admission.For(s.ctx, uint32(release.Request.Claim.Analyst)), time.Now(), len(answer.JSON)
+	stored := func(key answerstore.Key, storedBytes int, err error) {
+		t.end()
+		if err != nil {
+			end(client.StoredAnswer{}, s.putOff(err))
+			return
 		}
-		turn.End()
-		if err != nil && s.ctx.Err() == nil {
-			s.Logger.Debug("a charged job is put off", "error", err)
-			s.metrics.putOff.Inc()
-		}
-		s.mutex.Lock()
-		delete(s.computations, name)
-		s.mutex.Unlock()
-	}()
-	return c, true
+		s.metrics.stages[stageStore].Observe(time.Since(start).Seconds())
+		s.Admission.Stored(ctx, storedBytes)
+		end(client.StoredAnswer{Millis: key.Millis, SHA256: key.SHA256, Stripe: key.Stripe, Bytes: size}, nil)
+	}
+	if release.Request.Claim.Analyst == budget.SharedTables {
+		// Its day has paid for it once, and later jobs need it.
+		stored(s.Answers.PutLasting(ctx, release.ChargedMillis, answer.SHA256, answer.JSON))
+		return
+	}
+	s.Answers.PutThen(ctx, release.ChargedMillis, answer.SHA256, answer.JSON, stored)
+}
+
+// putOff notes why a try at a charged job failed. Its home will ask for another.
+func (s *Service) putOff(err error) error {
+	if s.ctx.Err() == nil {
+		s.Logger.Debug("a charged job is put off", "error", err)
+		s.metrics.putOff.Inc()
+	}
+	return err
 }
 
 // growStack gives a new goroutine the stack that a job needs. Growing it later, in
@@ -143,53 +108,46 @@ func growStack() {
 	runtime.KeepAlive(&frame)
 }
 
-// release is the only place where noise meets real rows, and it takes a committed charge.
-func (s *Service) release(ctx context.Context, c *computation, record *pb.Record, plan *query.Plan, turn *admission.Job) error {
-	pinned := record.Release.DataVersion
-	catchingUp, cancel := context.WithTimeout(ctx, catalogPatience)
-	defer cancel()
-	if err := s.Catalog.Await(catchingUp, pinned); err != nil {
-		return err
+// compute is the only place where noise meets real rows, and it takes a committed charge.
+func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (answer client.Answer, err error) {
+	if err := s.awaitCatalog(t.ctx, release.Data.Version); err != nil {
+		return answer, err
 	}
-	dataset, err := shardcore.PinnedData(s.Catalog.View(), record)
+	dataset, err := client.PinnedData(s.Catalog.View(), release.Request.Dataset, plan.Days, release.Data)
 	if err != nil {
-		return err
+		return answer, err
 	}
-	exact, err := s.Blocks.Scan(ctx, dataset, plan.Scan)
-	turn.Scanned()
+	exact, err := s.scan(t.ctx, dataset, &release.Request, plan)
+	t.clock.lap(stageScan)
 	if err != nil {
-		return err
+		return answer, err
 	}
+	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(release.Data.Version))
 	var failure error
-	err = s.Admission.Cores.Compute(ctx, plan.Work.ReleaseTime, func() {
-		c.answer, failure = s.evaluate(plan, exact, privacy.Seed(record.Release.Seed))
-	})
-	return errors.Join(err, failure)
+	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() { answer, failure = s.evaluate(plan, exact, *release.Seed, scanned) })
+	t.clock.lap(stageNoise)
+	return answer, errors.Join(err, failure)
+}
+
+// awaitCatalog waits a while for a version of the catalog that a home has.
+func (s *Service) awaitCatalog(ctx context.Context, version uint64) error {
+	if s.Catalog.View().Version >= version {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	return s.Catalog.Await(ctx, version)
 }
 
 // evaluate outlives a bug in an analyst's expressions. The home passes an unfinished
 // job to every node in turn, so a panic would end them all.
-func (s *Service) evaluate(plan *query.Plan, exact *column.Partial, seed privacy.Seed) (_ answer, err error) {
+func (s *Service) evaluate(plan *query.Plan, exact *column.Partial, seed privacy.Seed, scanned []byte) (_ client.Answer, err error) {
 	defer func() {
 		if recover() != nil { // its value may hold exact numbers, and so may a stack's arguments
 			s.Logger.Error("a charged job's answer cannot be computed: this is a bug in Ration")
 			err = errors.New("evaluating the answer failed")
 		}
 	}()
-	json := plan.Release(exact, seed)
-	return answer{json, sha256.Sum256(json)}, nil
-}
-
-// store makes an answer durable, and lets its home drop the seed.
-func (s *Service) store(ctx context.Context, record *pb.Record, computed answer) error {
-	key := answerstore.Key{Millis: record.Release.ChargedMillis, SHA256: computed.sha256}
-	storedBytes, err := s.Answers.Put(ctx, key, computed.json)
-	if err != nil {
-		return err
-	}
-	s.Admission.Stored(ctx, storedBytes)
-	s.Shards.Notify(s.homeOf(record.Job), &pb.Request{Kind: &pb.Request_Stored{Stored: &pb.Stored{
-		Job: keyOf(record.Job), Nonce: record.Release.Nonce, AnswerSha256: key.SHA256[:], AnswerBytes: uint32(len(computed.json)),
-	}}})
-	return nil
+	json := plan.Release(exact, seed, scanned)
+	return client.Answer{JSON: json, SHA256: sha256.Sum256(json)}, nil
 }

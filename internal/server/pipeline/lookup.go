@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -9,47 +10,82 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
-	"ration/internal/ledger"
-	pb "ration/internal/ledger/ledgerpb"
-	"ration/internal/server/shardrpc"
+	"ration/internal/ledger/client"
 )
-
-var errUnknownJob = apitypes.Errorf(http.StatusNotFound, "unknown_job", "You have no job with this ID.")
 
 // Get reads a job, and waits up to wait for a final state.
 func (s *Service) Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) (Outcome, error) {
-	until := time.Now().Add(wait)
-	stored, err := s.locate(ctx, user, id)
-	if err != nil {
-		return Outcome{}, known(err)
-	}
-	return s.outcomeBy(ctx, user, stored, until)
+	return s.report(ctx, user, id, time.Now().Add(wait), s.Ledger.Find)
 }
 
-// Cancel ends a waiting job. A job that has ended already is reported as it is.
-func (s *Service) Cancel(ctx context.Context, user *catalog.User, id string) (Outcome, error) {
-	stored, err := s.locate(ctx, user, id)
-	if err == nil && stored.State == pb.State_STATE_WAITING {
-		stored, err = s.cancel(ctx, user, stored.Job)
-	}
-	if err != nil {
-		return Outcome{}, known(err)
-	}
-	return s.outcomeBy(ctx, user, stored, time.Now())
-}
-
-func (s *Service) cancel(ctx context.Context, user *catalog.User, job *pb.Job) (*storedJob, error) {
-	end, err := s.Admission.Lookup(ctx)
+// Receipt returns the receipt of a job's answer, or nil if it has no answer. An answer that is
+// stored is not read, so its receipt outlives it.
+func (s *Service) Receipt(ctx context.Context, user *catalog.User, id string) ([]byte, error) {
+	stored, err := s.inTurn(ctx, user, id, s.Ledger.Find)
 	if err != nil {
 		return nil, err
 	}
-	defer end()
-	cancel := &pb.Request{Bearer: shardrpc.BearerOf(user), Kind: &pb.Request_Cancel{Cancel: keyOf(job)}}
-	stored, err := storedIn(s.Shards.Call(ctx, s.homeOf(job), shardrpc.Required, cancel))
-	if stored == nil && err == nil {
-		return nil, errUnknownJob // only a rollback can have lost it since it was found
+	var answer *client.StoredAnswer
+	if stored.Derived != nil {
+		answer = stored.Derived.Stored
+	} else if stored.Release != nil {
+		answer = stored.Release.Stored
+	}
+	if answer == nil {
+		outcome, err := s.outcomeBy(ctx, user, job{Job: stored}, time.Now())
+		return outcome.Receipt, err
+	}
+	dataset, err := s.datasetOf(ctx, &stored.Request)
+	if err != nil {
+		return nil, err
+	}
+	return s.receiptFor(ctx, user, dataset, job{Job: stored}, client.Answer{SHA256: answer.SHA256})
+}
+
+// Cancel ends a waiting job, or binds an ID whose job has not arrived. A job that has ended
+// already is reported as it is.
+func (s *Service) Cancel(ctx context.Context, user *catalog.User, id string) (Outcome, error) {
+	return s.report(ctx, user, id, time.Now(), s.cancel)
+}
+
+// cancel counts what every shard keeps of an ID that had no job.
+func (s *Service) cancel(ctx context.Context, user *catalog.User, id string) (*client.Job, error) {
+	if spent := s.Admission.MayStore(ctx); spent != nil {
+		if _, err := s.Ledger.Find(ctx, user, id); errors.Is(err, client.ErrUnknownJob) {
+			return nil, spent
+		}
+	}
+	stored, err := s.Ledger.Cancel(ctx, user, id)
+	if err == nil && stored.Unsent {
+		s.Admission.Stored(ctx, s.Ledger.Shards()*(recordBytes+len(id)))
 	}
 	return stored, err
+}
+
+// question is a call to the ledger about one ID.
+type question func(ctx context.Context, user *catalog.User, id string) (*client.Job, error)
+
+// report says where a job stands after a question.
+func (s *Service) report(ctx context.Context, user *catalog.User, id string, until time.Time, ask question) (Outcome, error) {
+	stored, err := s.inTurn(ctx, user, id, ask)
+	if err != nil {
+		return Outcome{}, err
+	}
+	return s.outcomeBy(ctx, user, job{Job: stored}, until)
+}
+
+// inTurn asks the ledger once the caller's turn has come.
+func (s *Service) inTurn(ctx context.Context, user *catalog.User, id string, ask question) (*client.Job, error) {
+	place, err := s.Admission.Lookup(ctx)
+	if err != nil {
+		return nil, known(err)
+	}
+	defer place.Release()
+	stored, err := ask(ctx, user, id)
+	if err != nil {
+		return nil, known(err)
+	}
+	return stored, nil
 }
 
 const (
@@ -60,125 +96,28 @@ const (
 )
 
 // List returns a page of the user's jobs, newest first.
-func (s *Service) List(ctx context.Context, user *catalog.User, before string, limit int) (apitypes.JobList, error) {
-	list := apitypes.JobList{Next: before}
+func (s *Service) List(ctx context.Context, user *catalog.User, before string, limit int) (list apitypes.JobList, err error) {
+	next, err := strconv.ParseUint(cmp.Or(before, "0"), 10, 64)
+	if err != nil {
+		return list, apitypes.Errorf(http.StatusBadRequest, "bad_cursor", "before must be the next of an earlier page")
+	}
 	for bytes := 0; limit > 0 && bytes < pageBytes; limit -= jobsPerStep {
-		step, err := s.listStep(ctx, user, list.Next, min(limit, jobsPerStep))
+		var step []client.Listed
+		step, next, err = s.Ledger.List(ctx, user, next, min(limit, jobsPerStep))
 		if err != nil {
-			return apitypes.JobList{}, err
+			return apitypes.JobList{}, known(err)
 		}
-		for _, job := range step.Jobs {
-			bytes += len(job.SQL)
-		}
-		list.Jobs, list.Next = append(list.Jobs, step.Jobs...), step.Next
-		if list.Next == "" {
-			break
-		}
-	}
-	return list, nil
-}
-
-func (s *Service) listStep(ctx context.Context, user *catalog.User, before string, limit int) (list apitypes.JobList, err error) {
-	page := &pb.Page{Analyst: user.ID, Limit: uint32(limit)}
-	if before != "" {
-		if page.Before, err = strconv.ParseUint(before, 10, 64); err != nil {
-			return list, apitypes.Errorf(http.StatusBadRequest, "bad_cursor", "before must be the next of an earlier page")
-		}
-	}
-	request := &pb.Request{Bearer: shardrpc.BearerOf(user), Kind: &pb.Request_Page{Page: page}}
-	index, err := s.Shards.Call(ctx, ledger.IndexShard(user.ID, s.Shards.Count()), shardrpc.Required, request)
-	if err != nil {
-		return list, err
-	}
-	if index.Next != 0 {
-		list.Next = strconv.FormatUint(index.Next, 10)
-	}
-	var calls []*shardrpc.Call
-	for _, listing := range index.Listings {
-		calls = append(calls, s.Shards.Begin(int(listing.Home), shardrpc.Required, lookupRequest(user, listing.Id, true)))
-	}
-	for i, pending := range calls {
-		stored, err := storedIn(pending.Wait(ctx))
-		if failure, ok := errors.AsType[*apitypes.Error](err); ok {
-			list.Jobs = append(list.Jobs, apitypes.JobSummary{ID: index.Listings[i].Id, State: apitypes.Unavailable, Reason: new(failure.Failure().Reason)})
-		} else if err != nil {
-			return list, known(err)
-		} else if stored != nil { // an ID may be claimed for a job that never reached its home
-			list.Jobs = append(list.Jobs, s.summary(stored.Record))
-		}
-	}
-	return list, nil
-}
-
-func lookupRequest(user *catalog.User, id string, brief bool) *pb.Request {
-	return &pb.Request{Bearer: shardrpc.BearerOf(user), Kind: &pb.Request_Lookup{Lookup: &pb.Lookup{Analyst: user.ID, Id: id, Brief: brief}}}
-}
-
-// locate finds a job from its ID alone. The index may be down or behind, so
-// errUnknownJob means that every shard has said that it has no such job.
-func (s *Service) locate(ctx context.Context, user *catalog.User, id string) (*storedJob, error) {
-	end, err := s.Admission.Lookup(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer end()
-	if shards := s.Shards.Count(); shards > 1 {
-		find := &pb.Request{Kind: &pb.Request_Find{Find: &pb.JobKey{Analyst: user.ID, Id: id}}}
-		index, _ := s.Shards.Call(ctx, ledger.IndexShard(user.ID, shards), shardrpc.Preferred, find)
-		for _, listing := range index.GetListings() {
-			stored, err := storedIn(s.Shards.Call(ctx, int(listing.Home), shardrpc.Required, lookupRequest(user, id, false)))
-			if stored != nil || err != nil {
-				return stored, err
+		for _, listed := range step {
+			if listed.Job == nil {
+				list.Jobs = append(list.Jobs, apitypes.JobSummary{ID: listed.ID, State: apitypes.Unavailable, Reason: new(listed.Err.Failure().Reason)})
+				continue
 			}
+			list.Jobs, bytes = append(list.Jobs, s.summary(listed.Job)), bytes+len(listed.Job.Text)
+		}
+		if next == 0 {
+			return list, nil
 		}
 	}
-	return s.search(ctx, user, id)
-}
-
-// search asks every shard for a job. One that went ahead without its index may
-// share its ID with another. Then the one that claimed the ID stands for it, or
-// else the earlier, so that reads do not switch between the two.
-func (s *Service) search(ctx context.Context, user *catalog.User, id string) (*storedJob, error) {
-	type finding struct {
-		stored *storedJob
-		err    error
-	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	findings := make(chan finding, s.Shards.Count())
-	for shard := range s.Shards.Count() {
-		go func() {
-			stored, err := storedIn(s.Shards.Call(ctx, shard, shardrpc.Required, lookupRequest(user, id, false)))
-			findings <- finding{stored, err}
-		}()
-	}
-	best := finding{err: errUnknownJob}
-	for range s.Shards.Count() {
-		switch next := <-findings; {
-		case next.err != nil && best.stored == nil:
-			best = next
-		case next.stored == nil:
-		case next.stored.Job.Indexing != pb.Indexing_INDEXING_LATER:
-			return next.stored, nil
-		case best.stored == nil || next.stored.SubmittedMillis < best.stored.SubmittedMillis:
-			best = next
-		}
-	}
-	return best.stored, best.err
-}
-
-// await returns a job's final record if it comes in time. Otherwise it returns
-// the waiting one, which was true during this request.
-func (s *Service) await(ctx context.Context, user *catalog.User, stored *storedJob, until time.Time) (*storedJob, error) {
-	if stored.State != pb.State_STATE_WAITING || !time.Now().Before(until) {
-		return stored, nil
-	}
-	ctx, cancel := context.WithDeadline(ctx, until)
-	defer cancel()
-	watch := &pb.Request{Bearer: shardrpc.BearerOf(user), Kind: &pb.Request_Watch{Watch: keyOf(stored.Job)}}
-	final, err := storedIn(s.Shards.Call(ctx, s.homeOf(stored.Job), shardrpc.Watching, watch))
-	if err == nil || errors.Is(err, catalog.ErrRevokedToken) {
-		return final, err
-	}
-	return stored, nil
+	list.Next = strconv.FormatUint(next, 10)
+	return list, nil
 }

@@ -6,37 +6,63 @@ import (
 	"strconv"
 	"time"
 
-	"ration/internal/apitypes"
-	"ration/internal/server/admission"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ration/internal/apitypes"
+	"ration/internal/ledger"
+	"ration/internal/ledger/client"
+	"ration/internal/server/admission"
 )
 
-// metrics count requests and their times. Nothing here depends on rows.
+// StageMetric names the histogram of jobs' time by stage.
+const StageMetric = "ration_job_stage_seconds"
+
+// metrics count requests and their times.
 type metrics struct {
-	submits   *prometheus.HistogramVec
-	unindexed prometheus.Counter
-	putOff    prometheus.Counter
+	submits    *prometheus.HistogramVec
+	stages     [stages]prometheus.Observer
+	mismatches prometheus.Counter
+	putOff     prometheus.Counter
 }
 
-func newMetrics(registry prometheus.Registerer) metrics {
+func newMetrics(registry prometheus.Registerer, shards *client.Client) metrics {
 	factory := promauto.With(registry)
+	gauge := func(name, help string, count func(ledger.Load) int) {
+		opts := prometheus.GaugeOpts{Name: name, Help: help + ", on the shards that this node leads."}
+		factory.NewGaugeFunc(opts, func() float64 { return float64(count(shards.Load())) })
+	}
+	gauge("ration_jobs_waiting", "Jobs that wait for budget", func(l ledger.Load) int { return l.Waiting })
+	gauge("ration_jobs_deciding", "Jobs that wait for holds or for their log entry", func(l ledger.Load) int { return l.Deciding })
+	gauge("ration_holds_open", "Holds for jobs of other homes", func(l ledger.Load) int { return l.Held })
+	gauge("ration_jobs_unfinished", "Charged jobs whose answers are not stored yet", func(l ledger.Load) int { return l.Unfinished })
+	gauge("ration_holds_in_doubt", "Holds whose home does not answer", func(l ledger.Load) int { return l.InDoubt })
+	gauge("ration_oldest_hold_seconds", "The age of the oldest hold that is not in doubt", func(l ledger.Load) int { return int(l.OldestHold.Seconds()) })
+	gauge("ration_jobs_granted", "Waiting jobs that fit, and have yet to start", func(l ledger.Load) int { return l.Granted })
+	gauge("ration_unscheduled_seconds", "How long waiting jobs have gone without a pass", func(l ledger.Load) int { return int(l.Unscheduled.Seconds()) })
+	byStage := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: StageMetric, Help: "Time that submissions spent in each stage.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+	}, []string{"stage"})
+	var observers [stages]prometheus.Observer
+	for each, name := range stageNames {
+		observers[each] = byStage.WithLabelValues(name)
+	}
 	return metrics{
+		stages: observers,
+		mismatches: factory.NewCounter(prometheus.CounterOpts{
+			Name: "ration_answer_mismatches_total", Help: "Charges for which two nodes computed different answers. It should never rise.",
+		}),
 		submits: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "ration_job_seconds", Help: "Time from a job's submission to its first durable state or refusal, by HTTP status.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 		}, []string{"status"}),
-		unindexed: factory.NewCounter(prometheus.CounterOpts{
-			Name: "ration_jobs_unindexed_total", Help: "Jobs that went ahead while their analyst's index could not be reached from this node.",
-		}),
 		putOff: factory.NewCounter(prometheus.CounterOpts{
 			Name: "ration_answers_put_off_total", Help: "Tries at computing and storing a charged job's answer that failed, and will be repeated.",
 		}),
 	}
 }
 
-func (m metrics) submitted(stored *storedJob, err error, since time.Time) {
+func (m metrics) submitted(stored job, err error, since time.Time) {
 	status := http.StatusUnauthorized
 	if err == nil {
 		status = states[stored.State].Status()

@@ -10,12 +10,11 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
-	"ration/internal/ledger"
 	"ration/internal/ledger/budget"
-	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/ledger/client"
 	"ration/internal/ledger/scheduler"
-	"ration/internal/privacy"
 	"ration/internal/server/admission"
+	"ration/internal/server/answerstore"
 )
 
 // catalogPatience bounds the wait for a version of the catalog that a home has.
@@ -29,14 +28,15 @@ type Outcome struct {
 	Answer []byte
 }
 
-// states gives each state of a record its name in the API.
-var states = [...]apitypes.State{
-	pb.State_STATE_WAITING:   apitypes.Waiting,
-	pb.State_STATE_ANSWERED:  apitypes.Answered,
-	pb.State_STATE_REUSED:    apitypes.Answered,
-	pb.State_STATE_REFUSED:   apitypes.Refused,
-	pb.State_STATE_CANCELLED: apitypes.Cancelled,
-	pb.State_STATE_EXPIRED:   apitypes.Expired,
+// states gives each state of a job its name in the API.
+var states = map[client.State]apitypes.State{
+	client.Waiting:   apitypes.Waiting,
+	client.Charged:   apitypes.Answered,
+	client.Reused:    apitypes.Answered,
+	client.Refused:   apitypes.Refused,
+	client.Cancelled: apitypes.Cancelled,
+	client.Expired:   apitypes.Expired,
+	client.Abandoned: apitypes.Abandoned,
 }
 
 // known treats any unforeseen error as leaving the outcome unknown.
@@ -50,92 +50,122 @@ func known(err error) error {
 }
 
 // outcomeBy waits for a job to end, and says where it stands then or at until.
-func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored *storedJob, until time.Time) (Outcome, error) {
-	stored, err := s.await(ctx, user, stored, until)
+func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job, until time.Time) (Outcome, error) {
+	var err error
+	stored.Job, err = s.Ledger.Await(ctx, user, stored.Job, time.Until(until))
 	if err != nil {
 		return Outcome{}, err
 	}
-	dataset, err := s.datasetOf(ctx, stored.Job)
+	if stored.Release.Elsewhere() {
+		stored.Job, err = s.Ledger.Await(ctx, user, stored.Job, answerLimit(until))
+	}
 	if err != nil {
 		return Outcome{}, err
 	}
-	claim := ledger.ClaimOf(stored.Job.Claim)
+	if stored.Unsent {
+		return Outcome{Job: apitypes.Job{ID: stored.ID, State: apitypes.Cancelled, Reason: reasonFor(stored.Job, nil)}}, nil
+	}
+	dataset, err := s.datasetOf(ctx, &stored.Request)
+	if err != nil {
+		return Outcome{}, err
+	}
+	claim := stored.Claim
 	outcome := Outcome{Job: apitypes.Job{
-		ID: stored.Job.Id, State: states[stored.State], From: &claim.Days.First, To: &claim.Days.Last,
-		Charged: chargedFor(stored.Record), Reused: stored.State == pb.State_STATE_REUSED, Reason: reasonFor(stored.Record, dataset.Settings),
+		ID: stored.ID, State: states[stored.State], From: &claim.Days.First, To: &claim.Days.Last,
+		Charged: stored.Cost(), Reused: stored.State == client.Reused, Reason: reasonFor(stored.Job, dataset.Settings),
 	}}
 	switch outcome.State {
 	case apitypes.Refused:
-		outcome.Offer = s.offerIfIdle(ctx, user, dataset, claim)
+		// A retry must not say that the job would run now: under this ID it never will.
+		if stored.Created && stored.EarlierLoad == 0 {
+			outcome.Offer = withEarlier(withFree(s.offerIfIdle(ctx, user, dataset, claim), stored.tables), stored.earlier)
+		}
+	case apitypes.Waiting:
+		outcome.Offer = withEarlier(withFree(nil, stored.tables), stored.earlier)
 	case apitypes.Answered:
 		given, err := s.answerOf(ctx, stored, until)
+		if errors.Is(err, answerstore.ErrDropped) {
+			outcome.State, outcome.Reason = apitypes.Dropped, &apitypes.Reason{Code: "answer_dropped", Message: "The job was answered, and its answer " +
+				"was dropped at the end of the retention period. Nothing more was charged. Under a new ID it is a new job, which may have to pay."}
+			return outcome, nil
+		}
 		if err != nil {
 			return Outcome{}, known(err)
 		}
-		outcome.Answer = given.json
+		outcome.Answer = given.JSON
 		outcome.Receipt, err = s.receiptFor(ctx, user, dataset, stored, given)
 		if err != nil {
 			return Outcome{}, err
+		}
+		if stored.EarlierLoad != 0 { // receiptFor has waited for a catalog that has it
+			outcome.Earlier = describeLoad(s.Catalog.View().DatasetByID(dataset.ID), stored.EarlierLoad)
 		}
 	}
 	return outcome, nil
 }
 
-func (s *Service) datasetOf(ctx context.Context, job *pb.Job) (*catalog.Dataset, error) {
-	if dataset := s.Catalog.View().DatasetByID(job.Claim.Dataset); dataset != nil {
+func (s *Service) datasetOf(ctx context.Context, job *client.Request) (*catalog.Dataset, error) {
+	if dataset := s.Catalog.View().DatasetByID(job.Dataset); dataset != nil {
 		return dataset, nil
 	}
 	s.Catalog.Refresh(ctx)
-	if dataset := s.Catalog.View().DatasetByID(job.Claim.Dataset); dataset != nil {
+	if dataset := s.Catalog.View().DatasetByID(job.Dataset); dataset != nil {
 		return dataset, nil
 	}
-	return nil, errBehind
+	return nil, client.ErrBehind
 }
 
-func chargedFor(record *pb.Record) privacy.Rho {
-	if record.State != pb.State_STATE_ANSWERED {
-		return 0
-	}
-	return privacy.Rho(record.Job.Claim.Cost)
-}
-
-func (s *Service) summary(record *pb.Record) apitypes.JobSummary {
+func (s *Service) summary(stored *client.Job) apitypes.JobSummary {
 	var request apitypes.JobRequest
-	_ = json.Unmarshal(record.Job.Request, &request) // identityOf wrote it
+	_ = json.Unmarshal(stored.Text, &request) // identityOf wrote it
 	var settings *budget.Settings
-	if dataset := s.Catalog.View().DatasetByID(record.Job.Claim.Dataset); dataset != nil {
+	if dataset := s.Catalog.View().DatasetByID(stored.Dataset); dataset != nil {
 		settings = dataset.Settings
 	}
 	return apitypes.JobSummary{
-		ID: record.Job.Id, SQL: request.SQL, From: request.From, To: request.To, State: states[record.State],
-		Charged: chargedFor(record), Reason: reasonFor(record, settings), Submitted: time.UnixMilli(record.SubmittedMillis).UTC(),
+		ID: stored.ID, SQL: request.SQL, From: request.From, To: request.To, State: states[stored.State],
+		Charged: stored.Cost(), Reason: reasonFor(stored, settings), Submitted: time.UnixMilli(stored.SubmittedMillis).UTC(),
 	}
 }
 
 // reasonFor says why a job has no answer, or returns nil if it has one.
-func reasonFor(record *pb.Record, settings *budget.Settings) *apitypes.Reason {
-	switch record.State {
-	case pb.State_STATE_ANSWERED, pb.State_STATE_REUSED:
+func reasonFor(stored *client.Job, settings *budget.Settings) *apitypes.Reason {
+	switch stored.State {
+	case client.Charged, client.Reused:
 		return nil
-	case pb.State_STATE_CANCELLED:
-		if record.Revoked {
+	case client.Abandoned:
+		return &apitypes.Reason{Code: "abandoned", Message: "The rows that the job was to read were lost before its answer was stored, and a steward " +
+			"gave it up. Any charge stays. Send it again with a new ID."}
+	case client.Cancelled:
+		if stored.Unsent {
+			return &apitypes.Reason{Code: "cancelled", Message: "The ID was cancelled before any job had it, so none ever will. Nothing was charged."}
+		}
+		if stored.Revoked {
 			return &apitypes.Reason{Code: "cancelled", Message: "The token that sent the job was revoked while it waited. Nothing was charged."}
 		}
 		return &apitypes.Reason{Code: "cancelled", Message: "The job was cancelled while it waited. Nothing was charged."}
 	}
-	reason := explain(record.Obstacle, ledger.ClaimOf(record.Job.Claim), time.Duration(record.Job.PatienceMillis)*time.Millisecond, settings)
-	if record.State == pb.State_STATE_EXPIRED {
+	if stored.EarlierLoad != 0 {
+		return noEarlierAnswer()
+	}
+	reason := explain(stored.Obstacle, stored.Claim, stored.Patience, settings)
+	if stored.State == client.Refused {
+		reason.Message += " This ID stays refused, so try again under a new one."
+	}
+	if stored.State == client.Expired {
 		return &apitypes.Reason{Code: "expired", Message: "The job's patience ran out, and nothing was charged. The last reason for its wait: " + reason.Message}
 	}
 	return reason
 }
 
-func explain(obstacle *pb.Obstacle, claim budget.Claim, patience time.Duration, settings *budget.Settings) *apitypes.Reason {
-	verdict, unreachable := obstacle.GetVerdict(), obstacle.GetUnreachable()
+func explain(obstacle client.Obstacle, claim budget.Claim, patience time.Duration, settings *budget.Settings) *apitypes.Reason {
+	verdict, unreachable := obstacle.Verdict, obstacle.Unreachable
 	switch {
 	case len(unreachable) > 0 && !verdict.Final():
 		return &apitypes.Reason{Code: "no_majority", Message: fmt.Sprintf(
 			"Some of the job's days are metered by ledger shards %v, which have no majority that can be reached. It runs once they are back, if it fits.", unreachable)}
+	case obstacle.NoData && verdict == nil:
+		return &apitypes.Reason{Code: "data_unavailable", Message: "No copy of some of the job's days can be reached. It runs once one can, if it fits."}
 	case verdict == nil:
 		return &apitypes.Reason{Code: "awaiting_pass", Message: "The job seems to fit, and waits for the scheduler's next pass.", WaitSeconds: 2}
 	}

@@ -1,11 +1,14 @@
 package pipeline
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
+	"strconv"
 
 	"ration/internal/apitypes"
 	"ration/internal/audit/receipt"
@@ -13,10 +16,11 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/ledger"
 	"ration/internal/ledger/budget"
-	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/ledger/client"
 	"ration/internal/ledger/scheduler"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/schema"
 )
 
 // prepared is a request that has been planned and priced against this node's
@@ -40,17 +44,10 @@ func (e notInCatalog) Unwrap() error { return e.refusal }
 // prepare plans a request. It asks its peers before it says that a dataset or a
 // day does not exist.
 func (s *Service) prepare(ctx context.Context, request apitypes.JobRequest) (prepared, error) {
-	planning := s.Admission.Cores.Planning(ctx)
-	statement, err := query.ParseSharing(request.SQL, planning)
-	if err != nil {
-		return prepared{}, refusal(err)
-	}
-	p, err := prepareWith(s.Catalog.View(), statement, request)
-	planning.End()
+	p, err := s.prepareWith(ctx, s.Catalog.View(), request)
 	if _, missing := errors.AsType[notInCatalog](err); missing {
 		s.Catalog.Refresh(ctx)
-		p, err = prepareWith(s.Catalog.View(), statement, request)
-		planning.End()
+		p, err = s.prepareWith(ctx, s.Catalog.View(), request)
 	}
 	if missing, ok := errors.AsType[notInCatalog](err); ok && missing.plan != nil {
 		p.Plan = missing.plan
@@ -63,24 +60,69 @@ func (s *Service) prepare(ctx context.Context, request apitypes.JobRequest) (pre
 	return p, err
 }
 
-func prepareWith(view *catalog.View, statement *query.Statement, request apitypes.JobRequest) (prepared, error) {
+// plan returns a request's plan under a view of the catalog, with its dataset.
+func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes.JobRequest) (*query.Plan, *catalog.Dataset, error) {
+	key := planKey{request.SQL, request.Days(), askOf(request)}
+	if kept := s.plans.find(key); kept != nil {
+		if dataset := view.Dataset(kept.table.Name); dataset != nil && schemaFor(dataset, request) == kept.table {
+			return kept.plan, dataset, nil
+		}
+	}
+	planning := s.Admission.Cores.Planning(ctx)
+	defer planning.End()
+	statement, err := query.ParseSharing(request.SQL, planning)
+	if err != nil {
+		return nil, nil, refusal(err)
+	}
 	dataset := view.Dataset(statement.Dataset())
 	if dataset == nil {
-		return prepared{}, notInCatalog{version: view.Version, refusal: apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset,
+		return nil, nil, notInCatalog{version: view.Version, refusal: apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset,
 			"There is no dataset %q. List them with: ration dataset list", statement.Dataset())}
 	}
-	plan, err := query.Prepare(statement, dataset.Schema, request.Days(), askOf(request))
+	table := schemaFor(dataset, request)
+	plan, err := query.Prepare(statement, table, key.days, key.ask)
 	if err != nil {
-		return prepared{}, refusal(err)
+		return nil, nil, refusal(err)
+	}
+	// A kept plan is quicker, which shows that somebody asked. A steward can forbid that.
+	if dataset.Settings.GetReuse() == budget.Reuse_REUSE_ANYONE {
+		s.plans.keep(key, table, plan)
+	}
+	return plan, dataset, nil
+}
+
+// schemaFor returns the schema that a request is planned under.
+func schemaFor(dataset *catalog.Dataset, request apitypes.JobRequest) *schema.Schema {
+	if earlier := dataset.LoadAt(request.EarlierLoad); earlier != nil {
+		return dataset.Under(earlier.Revision()).Schema
+	}
+	return dataset.Schema
+}
+
+func (s *Service) prepareWith(ctx context.Context, view *catalog.View, request apitypes.JobRequest) (prepared, error) {
+	plan, dataset, err := s.plan(ctx, view, request)
+	if err != nil {
+		return prepared{}, err
+	}
+	if dataset.IsRetired(plan.Days.First) {
+		message := fmt.Sprintf("The days of %s up to %s are retired, and their rows are gone. Ask for later days only.", dataset.Schema.Name, dataset.RetiredThrough)
+		if dataset.IsClosed() {
+			message = dataset.Schema.Name + " is closed, and its rows are gone."
+		}
+		return prepared{}, notInCatalog{apitypes.Errorf(http.StatusUnprocessableEntity, "day_retired", "%s", message), plan, view.Version}
 	}
 	version, missing := dataset.Version(plan.Days)
 	if missing != nil {
-		loaded := "No day of " + statement.Dataset() + " is loaded yet."
+		loaded := "No day of " + dataset.Schema.Name + " is loaded yet."
 		if spans := dataset.Spans(); len(spans) > 0 {
 			loaded = "The first loaded day is " + spans[0].Days.First.String() + " and the last is " + dataset.Newest.String() + "."
 		}
 		return prepared{}, notInCatalog{apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded,
 			"No data is loaded for %s. %s Ask for loaded days only.", missing, loaded), plan, view.Version}
+	}
+	if request.EarlierLoad != 0 && !isEarlierLoad(dataset, plan.Days, request.EarlierLoad) {
+		return prepared{}, notInCatalog{apitypes.Errorf(http.StatusUnprocessableEntity, codeNoEarlierAnswer,
+			"%d is not an earlier load of these days. Give the one that a quote of this job offers.", request.EarlierLoad), plan, view.Version}
 	}
 	return prepared{plan, dataset, version}, nil
 }
@@ -97,19 +139,23 @@ func (p prepared) claim(user *catalog.User) budget.Claim {
 	return budget.Claim{Analyst: budget.Analyst(user.ID), Days: p.Days, Cost: p.Cost}
 }
 
-// job returns the request as its home stores it.
-func (p prepared) job(user *catalog.User, id string, request apitypes.JobRequest) *pb.Job {
-	identity := identityOf(request)
-	return &pb.Job{
-		Id: id, Request: identity, Digest: digestOf(identity), DataVersion: p.dataVersion, RevokedAt: user.RevokedAt,
-		Claim:       &pb.Claim{Dataset: p.dataset.ID, Analyst: user.ID, First: int32(p.Days.First), Last: int32(p.Days.Last), Cost: int64(p.Cost)},
-		Fingerprint: p.Fingerprint[:], Reuse: request.MayReuse(), PatienceMillis: request.PatienceOrDefault().Milliseconds(),
-		Noise: receipt.AppendNoise(nil, p.Noises), NoiseSize: ledger.NoiseSize(p.Noises), Sampler: query.Sampler,
+// request returns the job as its home is to store it.
+func (p prepared) request(user *catalog.User, id string, request apitypes.JobRequest) *client.Request {
+	identity, plan := identityOf(request), p.Hash()
+	planned := &client.Request{
+		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identity,
+		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: plan[:],
+		Reuse: request.MayReuse() || request.EarlierLoad != 0, Patience: request.PatienceOrDefault(),
+		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: query.Sampler, EarlierLoad: request.EarlierLoad,
 	}
+	if p.dataset.Settings.GetReuse() != budget.Reuse_REUSE_OFF {
+		planned.Fingerprint, planned.NoiseSize = p.Fingerprint[:], ledger.NoiseSize(p.Noises)
+	}
+	return planned
 }
 
 // replan returns the plan of a stored job, with the noise that it was priced for.
-func (s *Service) replan(ctx context.Context, job *pb.Job) (*query.Plan, error) {
+func (s *Service) replan(ctx context.Context, job *client.Request) (*query.Plan, error) {
 	dataset, err := s.datasetOf(ctx, job)
 	if err != nil {
 		return nil, err
@@ -123,25 +169,43 @@ func (s *Service) replan(ctx context.Context, job *pb.Job) (*query.Plan, error) 
 	return plan, err
 }
 
-func planCharged(job *pb.Job, dataset *catalog.Dataset, sharer query.Sharer) (*query.Plan, error) {
+func planCharged(job *client.Request, dataset *catalog.Dataset, sharer query.Sharer) (*query.Plan, error) {
 	var request apitypes.JobRequest
 	var noises []privacy.Noise
-	if err := errors.Join(json.Unmarshal(job.Request, &request), json.Unmarshal(job.Noise, &noises)); err != nil {
+	if err := errors.Join(json.Unmarshal(job.Text, &request), json.Unmarshal(job.Noise, &noises)); err != nil {
 		return nil, err
+	}
+	charge := query.Charge{Sampler: job.Sampler, Days: job.Claim.Days, Noises: noises}
+	if job.Claim.Analyst == budget.SharedTables {
+		return planTable(job, dataset, charge)
 	}
 	statement, err := query.ParseSharing(request.SQL, sharer)
 	if err != nil {
 		return nil, err
 	}
-	plan, err := query.Prepare(statement.Accepted(), dataset.Schema, request.Days(), askOf(request))
-	if err != nil {
-		return nil, err
+	// Only the revision of the schema that the job was planned under gives its hash. A job
+	// without one is from before schemas could be updated.
+	newest := dataset.Schema.Revision
+	if job.Plan == nil {
+		newest = 0
 	}
-	return plan.AsCharged(job.Sampler, ledger.ClaimOf(job.Claim).Days, noises)
+	for revision := newest; revision >= 0; revision-- {
+		var plan *query.Plan
+		plan, err = query.PrepareCharged(statement, dataset.Under(revision).Schema, charge)
+		if err != nil {
+			continue
+		}
+		if hash := plan.Hash(); job.Plan == nil || bytes.Equal(job.Plan, hash[:]) {
+			return plan, nil
+		}
+	}
+	return nil, cmp.Or(err, errOtherPlan)
 }
 
+var errOtherPlan = errors.New("the job was charged for another plan than its request has now")
+
 func askOf(request apitypes.JobRequest) privacy.Ask {
-	return privacy.Ask{Rho: request.Rho, Epsilon: request.Epsilon, Error: request.Error}
+	return privacy.Ask{Rho: request.Rho, Epsilon: request.Epsilon, Error: request.Error, MinGroupSize: request.MinGroupSize}
 }
 
 // identityOf returns, as canonical JSON, all that makes two requests the same.
@@ -153,16 +217,16 @@ func identityOf(request apitypes.JobRequest) []byte {
 			text = append(canonical.AppendFloat(append(text, name...), value), ',')
 		}
 	}
+	if request.EarlierLoad != 0 {
+		text = append(strconv.AppendUint(append(text, `"earlier_load":`...), request.EarlierLoad, 10), ',')
+	}
 	cost(`"epsilon":`, request.Epsilon)
 	cost(`"error":`, request.Error)
 	text = append(request.From.Append(append(text, `"from":"`...)), `",`...)
+	if request.MinGroupSize != 0 {
+		text = append(canonical.AppendFloat(append(text, `"min_group_size":`...), float64(request.MinGroupSize)), ',')
+	}
 	cost(`"rho":`, request.Rho)
 	text = canonical.AppendString(append(text, `"sql":`...), request.SQL)
 	return append(request.To.Append(append(text, `,"to":"`...)), `"}`...)
-}
-
-// digestOf is short because it only tells one analyst's requests apart.
-func digestOf(identity []byte) []byte {
-	digest := sha256.Sum256(identity)
-	return digest[:16]
 }

@@ -7,7 +7,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger/budget"
-	pb "ration/internal/ledger/ledgerpb"
+	"ration/internal/ledger/client"
 	"ration/internal/query"
 )
 
@@ -22,21 +22,34 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 		return apitypes.Quote{}, err
 	}
 	defer end()
-	quote := apitypes.Quote{Cost: p.Cost, From: p.Days.First, To: p.Days.Last, Notes: p.Notes, Errors: []apitypes.ColumnError{}}
-	for _, column := range p.Errors() {
-		quote.Errors = append(quote.Errors, apitypes.ColumnError(column))
+	quote := apitypes.Quote{Cost: p.Cost, From: p.Days.First, To: p.Days.Last, Notes: p.Notes, Errors: columnErrors(p.Errors())}
+	match := s.matchTables(ctx, p, request)
+	if match != nil && match.Suffices() {
+		quote.RunsNow, quote.WaitSeconds, quote.Reused, quote.FromTables = true, new(0.0), true, true
+		quote.Errors = columnErrors(match.Errors())
+		return quote, nil
 	}
 	claim := p.claim(user)
-	verdict, err := s.Accounts.Check(ctx, user, p.dataset, claim)
+	prospect, err := s.Ledger.Check(ctx, user, p.dataset, p.request(user, "", request))
 	if err != nil {
 		return quote, err
 	}
-	if verdict == nil {
-		quote.RunsNow, quote.WaitSeconds = true, new(0.0)
+	quote.Reused = prospect.Reusable != nil && s.lastsForReuse(prospect.Reusable.ChargedMillis)
+	if request.EarlierLoad != 0 && !quote.Reused {
+		quote.Reason = noEarlierAnswer()
 		return quote, nil
 	}
-	quote.Reason = explain(&pb.Obstacle{Verdict: verdict}, claim, request.PatienceOrDefault(), p.dataset.Settings)
-	quote.Offer = s.Accounts.Offer(ctx, user, p.dataset, claim)
+	if quote.Reused || prospect.Verdict == nil {
+		quote.RunsNow, quote.WaitSeconds = true, new(0.0)
+		quote.MoreLikeThis = int64(prospect.Open / p.Cost)
+		if !quote.Reused {
+			quote.MoreLikeThis, quote.Offer = max(0, quote.MoreLikeThis-1), withFree(nil, match.offer(p, request))
+		}
+		return quote, nil
+	}
+	quote.Reason = explain(client.Obstacle{Verdict: prospect.Verdict}, claim, request.PatienceOrDefault(), p.dataset.Settings)
+	quote.Offer = withFree(s.Accounts.Offer(ctx, user, p.dataset, claim), match.offer(p, request))
+	quote.Offer = withEarlier(quote.Offer, s.earlier(ctx, user, p, request))
 	if quote.Reason.WaitSeconds > 0 {
 		quote.WaitSeconds = &quote.Reason.WaitSeconds
 	}

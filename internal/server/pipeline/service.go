@@ -9,18 +9,18 @@ package pipeline
 
 import (
 	"context"
+	"crypto/sha256"
 	"log/slog"
-	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/ledger/client"
 	"ration/internal/server/account"
 	"ration/internal/server/admission"
 	"ration/internal/server/answerstore"
-	"ration/internal/server/shardrpc"
 )
 
 // Blocks computes exact results, which must never leave the cluster.
@@ -29,6 +29,17 @@ type Blocks interface {
 	ScanBytes(cost column.Cost) int64
 	// Reachable is false if some day is known to have no copy that this node can use.
 	Reachable(dataset *catalog.Dataset, days day.Range) bool
+	// Lost is true once every node has said that it has no copy of some day.
+	Lost(dataset *catalog.Dataset, days day.Range) bool
+}
+
+// Answers keeps what has been released, as answerstore.Store does.
+type Answers interface {
+	Put(ctx context.Context, millis int64, sha256 [sha256.Size]byte, answer []byte) (_ answerstore.Key, storedBytes int, err error)
+	PutLasting(ctx context.Context, millis int64, sha256 [sha256.Size]byte, answer []byte) (_ answerstore.Key, storedBytes int, err error)
+	PutThen(ctx context.Context, millis int64, sha256 [sha256.Size]byte, answer []byte, then func(_ answerstore.Key, storedBytes int, err error))
+	Get(ctx context.Context, key answerstore.Key) ([]byte, error)
+	Hurry()
 }
 
 // Config holds the parts of a node that jobs use.
@@ -36,8 +47,8 @@ type Config struct {
 	Admission *admission.Controller
 	Catalog   *catalog.Catalog
 	Blocks    Blocks
-	Answers   *answerstore.Store
-	Shards    *shardrpc.Client
+	Answers   Answers
+	Ledger    *client.Client
 	Accounts  *account.Service
 	Registry  prometheus.Registerer // may be nil
 	Logger    *slog.Logger
@@ -47,22 +58,22 @@ type Config struct {
 type Service struct {
 	Config
 	metrics metrics
+	slow    slowJobs
+	stock   stock
+	plans   plans
 
 	// ctx ends at Close. Charged jobs are finished under it, not under their requests.
 	ctx  context.Context
 	stop context.CancelFunc
-
-	mutex        sync.Mutex
-	computations map[nonce]*computation
 }
 
 // New returns a service, which also finishes the jobs that homes pass to this node.
 func New(config Config) *Service {
 	s := &Service{
-		Config: config, metrics: newMetrics(config.Registry), computations: map[nonce]*computation{},
+		Config: config, metrics: newMetrics(config.Registry, config.Ledger),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.Shards.OnUnfinished(s.finishOverdue)
+	s.Ledger.Serve(worker{s})
 	return s
 }
 

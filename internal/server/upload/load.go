@@ -32,6 +32,10 @@ type Store interface {
 	Confirm(ctx context.Context, dataset *catalog.Dataset, loadID uint64, days day.Range) error
 	// Get returns the day's block as of that Dataset value.
 	Get(ctx context.Context, dataset *catalog.Dataset, of day.Day) (*column.Block, error)
+	// EverKept returns each day's column.Block.EverKept, and the loaded days that it could not read.
+	EverKept(ctx context.Context, dataset *catalog.Dataset, days day.Range, filter column.PatientFilter) (lists [][]byte, unread []day.Day)
+	// Lost reports whether some day is known to have no copy left.
+	Lost(dataset *catalog.Dataset, days day.Range) bool
 }
 
 // Ledger opens loaded days for jobs, whether or not anybody waits for it.
@@ -77,14 +81,18 @@ func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request a
 		return apitypes.LoadTicket{}, err
 	}
 	s.catalog.Refresh(ctx)
-	dataset = s.catalog.View().DatasetByID(dataset.ID)
+	view := s.catalog.View()
+	dataset = view.DatasetByID(dataset.ID)
+	if dataset.IsRetired(days.First) && !request.Rewrite {
+		return apitypes.LoadTicket{}, apitypes.Errorf(http.StatusConflict, "day_retired", "%s of %s is retired, and can't be loaded", days.First, dataset.Schema.Name)
+	}
 	spans, version, _ := dataset.Resolve(days)
-	reply := apitypes.LoadTicket{ID: newTicket(dataset.ID, days, request, version).String(), Schema: dataset.Schema, HashKey: dataset.HashKey}
+	reply := apitypes.LoadTicket{
+		ID: newTicket(dataset.ID, days, request, version, view.Version).String(), Schema: dataset.Schema,
+		HashKey: dataset.HashKey, IDForm: dataset.IDForm, Loaded: dataset.Loaded(),
+	}
 	for _, span := range spans {
 		reply.LoadedDays += span.Days.Len()
-	}
-	if dataset.Settings.Paced() {
-		reply.PacedFrom = new(max(day.Of(time.Now().UTC()), dataset.Newest))
 	}
 	return reply, nil
 }
@@ -138,18 +146,25 @@ func (s *Service) Upload(ctx context.Context, dataset *catalog.Dataset, id strin
 // base returns the dataset that a load builds on. Every node merges an append
 // with the same blocks, so a repeated upload stores the same bytes.
 func (s *Service) base(ctx context.Context, t ticket) (*catalog.Dataset, error) {
-	if err := s.catalog.Await(ctx, t.BaseVersion); err != nil {
+	if err := s.catalog.Await(ctx, t.Begun); err != nil {
 		return nil, err
 	}
 	dataset := s.catalog.View().DatasetByID(t.Dataset)
 	if published(dataset, t) != 0 {
 		return nil, apitypes.Errorf(http.StatusConflict, "load_published", "this load is already published; begin another")
 	}
-	if version, _ := dataset.Version(t.Days); t.Appends && version != t.BaseVersion {
-		return nil, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadConflict, "another load of %s finished first, so this one changed nothing; run it again", t.Days)
+	if dataset.Revised > t.Begun {
+		return nil, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadConflict, "%s was changed while this load ran, so it loaded nothing; run it again", dataset.Schema.Name)
+	}
+	if version, _ := dataset.Version(t.Days); t.Appends && version != t.BaseVersion || mustBeAlone(dataset) && dataset.LoadedSince(t.Begun) {
+		return nil, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadConflict, "another load of %s finished first, so this one changed nothing; run it again", dataset.Schema.Name)
 	}
 	return dataset, nil
 }
+
+// mustBeAlone reports whether any load that commits first spoils another. A limit on a
+// patient's days makes each day's rows depend on all the others.
+func mustBeAlone(dataset *catalog.Dataset) bool { return dataset.Schema.Unit.ProtectsPatient() }
 
 // published returns the version of a load, or 0 if it isn't committed.
 func published(dataset *catalog.Dataset, t ticket) uint64 {
@@ -164,19 +179,11 @@ func (s *Service) build(ctx context.Context, dataset *catalog.Dataset, t ticket,
 	if len(rows.Codes) != len(dataset.Schema.Columns) {
 		return nil, badRows(of, errors.New("they don't have the schema's columns"))
 	}
-	if _, missing := dataset.Version(day.Range{First: of, Last: of}); t.Appends && missing != nil {
-		counts.Added += len(rows.Patients)
-	} else if t.Appends {
-		stored, err := s.store.Get(ctx, dataset, of)
-		if err != nil {
-			return nil, explain(err)
-		}
-		var merged ingest.Merged
-		rows, merged = ingest.Merge(stored.Rows(), rows, dataset.Schema.Unit.RowsPerDay, of, t.KeepRepeats)
-		counts.Add(apitypes.Upload{Added: merged.Added, OverLimit: merged.Dropped, Repeats: merged.Repeats})
+	rows, err := s.combine(ctx, dataset, t, of, rows, counts)
+	if err != nil {
+		return nil, err
 	}
 	var block []byte
-	var err error
 	estimate := time.Duration(len(rows.Patients)*len(rows.Codes)) * codeTime
 	if ended := s.admission.Cores.Compute(ctx, estimate, func() { block, err = column.Build(dataset.Schema, rows) }); ended != nil {
 		return nil, ended
@@ -195,24 +202,39 @@ func badRows(of day.Day, cause error) error {
 }
 
 // Commit publishes a load, all of whose days must have been uploaded.
-func (s *Service) Commit(ctx context.Context, actor string, dataset *catalog.Dataset, id string) (apitypes.LoadCommit, error) {
+func (s *Service) Commit(ctx context.Context, actor string, dataset *catalog.Dataset, id string, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
 	t, err := parseTicket(id, dataset.ID)
 	if err != nil {
 		return apitypes.LoadCommit{}, err
 	}
 	s.catalog.Refresh(ctx)
+	if published(s.catalog.View().DatasetByID(t.Dataset), t) == 0 {
+		err = s.publish(ctx, actor, dataset, t, request)
+	}
+	// An earlier try may have got there meanwhile, and then this one's failure means nothing.
 	version := published(s.catalog.View().DatasetByID(t.Dataset), t)
 	if version == 0 {
-		if err := s.store.Confirm(ctx, dataset, t.loadID(), t.Days); err != nil {
-			return apitypes.LoadCommit{}, explain(err)
-		}
-		load := catalog.Load{ID: t.loadID(), Days: t.Days, Appends: t.Appends}
-		if version, err = s.catalog.CommitLoad(ctx, actor, dataset.Schema.Name, load, t.BaseVersion); err != nil {
-			return apitypes.LoadCommit{}, err
-		}
+		return apitypes.LoadCommit{}, err
 	}
 	err = s.ledger.AwaitLoad(ctx, s.catalog.View().DatasetByID(t.Dataset), t.Days, version)
 	return apitypes.LoadCommit{Version: version, Ready: err == nil}, err
+}
+
+func (s *Service) publish(ctx context.Context, actor string, dataset *catalog.Dataset, t ticket, request apitypes.CommitRequest) error {
+	load := catalog.Load{ID: t.loadID(), Days: t.Days, Appends: t.Appends, Rewrites: t.Rewrites}
+	err := s.store.Confirm(ctx, dataset, load.ID, t.Days)
+	if err == nil && dataset.Schema.Unit.ProtectsPatient() && !t.Rewrites {
+		err = s.checkLimit(ctx, t, load)
+	}
+	if err != nil {
+		return explain(err)
+	}
+	base := catalog.LoadBase{Begun: t.Begun, DaysVersion: t.BaseVersion, IDForm: request.IDForm}
+	if mustBeAlone(dataset) || len(request.IDForm) > 0 {
+		base.AloneSince = &t.Begun
+	}
+	_, err = s.catalog.CommitLoad(ctx, actor, dataset.Schema.Name, load, base)
+	return err
 }
 
 // explain gives the block store's failures their codes.

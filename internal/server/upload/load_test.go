@@ -33,7 +33,7 @@ import (
 	"ration/internal/server/upload"
 )
 
-var first = day.Date(2026, 12, 1)
+var first = day.Date(2020, 12, 1)
 
 // openLedger stands in for the job service, of which loading needs one method.
 type openLedger struct{ httpapi.Accounts }
@@ -46,12 +46,14 @@ type cluster struct {
 	catalogs *catalogtest.Cluster
 	stores   []*blockstore.Store
 	client   *client.Client
-	repeats  load.Repeats // for appends
+	options  load.Options // besides the days
 	// intercept, if set, runs in place of each request, and may serve it.
 	intercept atomic.Pointer[func(r *http.Request, serve func())]
 }
 
-func newCluster(t *testing.T) *cluster {
+func newCluster(t *testing.T) *cluster { return newClusterWith(t, "protect: day") }
+
+func newClusterWith(t *testing.T, unit string) *cluster {
 	c := &cluster{T: t, catalogs: catalogtest.New(t, 3, 1, 3)}
 	logger := slog.New(slog.DiscardHandler)
 	var urls []string
@@ -74,7 +76,7 @@ func newCluster(t *testing.T) *cluster {
 		t.Cleanup(server.Close)
 		c.stores, urls = append(c.stores, store), append(urls, server.URL)
 	}
-	visits, err := schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 99}}}`))
+	visits, err := schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, ` + unit + `}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 99}}}`))
 	c.check(err)
 	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", visits, budget.DefaultSettings())
 	c.check(err)
@@ -94,11 +96,17 @@ func (c *cluster) dataset() *catalog.Dataset { return c.catalogs.Catalog(1).View
 
 // load loads a number of days from rows written as "id,date,n".
 func (c *cluster) load(ctx context.Context, days int, appends bool, rows ...string) (*load.Report, error) {
+	return c.loadRange(ctx, day.Range{First: first, Last: first + day.Day(days-1)}, appends, rows...)
+}
+
+func (c *cluster) loadRange(ctx context.Context, days day.Range, appends bool, rows ...string) (*load.Report, error) {
 	path := filepath.Join(c.TempDir(), "visits.csv")
 	if err := os.WriteFile(path, []byte("id,date,n\n"+strings.Join(rows, "\n")), 0o600); err != nil {
 		return nil, err
 	}
-	return load.File(ctx, c.client, "visits", path, load.Options{From: first, To: first + day.Day(days-1), Append: appends, Repeats: c.repeats})
+	options := c.options
+	options.From, options.To, options.Append = days.First, days.Last, appends
+	return load.File(ctx, c.client, "visits", path, options)
 }
 
 // expect checks the values of n on each loaded day.
@@ -119,20 +127,25 @@ func (c *cluster) expect(want string) {
 
 func TestReplaceAndAppend(t *testing.T) {
 	c := newCluster(t)
-	_, err := c.load(t.Context(), 3, false, "a,2026-12-03,3", "a,2026-12-01,1", "b,2026-12-01,2", "c,2026-12-09,9")
+	_, err := c.load(t.Context(), 3, false, "a,2020-12-03,3", "a,2020-12-01,1", "b,2020-12-01,2", "c,2020-12-09,9")
 	c.check(err)
 	c.expect("[[1 2] [] [3]]")
 
-	c.repeats = load.SkipRepeats
+	c.options.Repeats = load.SkipRepeats
 	for _, added := range []int{3, 0} {
-		report, err := c.load(t.Context(), 4, true, "a,2026-12-01,1", "a,2026-12-01,5", "d,2026-12-02,6", "d,2026-12-04,7")
+		report, err := c.load(t.Context(), 4, true, "a,2020-12-01,1", "a,2020-12-01,5", "d,2020-12-02,6", "d,2020-12-04,7")
 		c.check(err)
 		if c.expect("[[1 2 5] [6] [3] [7]]"); report.Appended.Added != added {
 			t.Errorf("added %d rows, want %d", report.Appended.Added, added)
 		}
 	}
 
-	report, err := c.load(t.Context(), 2, false, "e,2026-12-02,8")
+	if _, err := c.load(t.Context(), 2, false, "e,2020-12-02,8"); !apitypes.HasCode(err, "fewer_rows") {
+		t.Errorf("a forgotten --append gave %v", err)
+	}
+	c.expect("[[1 2 5] [6] [3] [7]]")
+	c.options.AllowFewer = true
+	report, err := c.load(t.Context(), 2, false, "e,2020-12-02,8")
 	c.check(err)
 	if c.expect("[[] [8] [3] [7]]"); report.LoadedDays != 2 || report.EmptyDays != 1 || !report.Ready {
 		t.Errorf("got %+v", report)
@@ -141,23 +154,33 @@ func TestReplaceAndAppend(t *testing.T) {
 
 func TestALateRowThatEqualsAStoredOneIsNotGuessedAt(t *testing.T) {
 	c := newCluster(t)
-	_, err := c.load(t.Context(), 1, false, "a,2026-12-01,1")
+	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1")
 	c.check(err)
-	if report, err := c.load(t.Context(), 1, true, "a,2026-12-01,1"); err != nil || *report.Appended != (apitypes.Upload{Repeats: 1}) {
+	if report, err := c.load(t.Context(), 1, true, "a,2020-12-01,1"); err != nil || *report.Appended != (apitypes.Upload{Repeats: 1}) {
 		t.Errorf("the same file again gave %+v, %v", report, err)
 	}
-	late := []string{"a,2026-12-01,1", "b,2026-12-01,2"}
+	late := []string{"a,2020-12-01,1", "b,2020-12-01,2"}
 	if _, err := c.load(t.Context(), 1, true, late...); err == nil || !strings.Contains(err.Error(), "--repeats") {
 		t.Errorf("got %v", err)
 	}
 	c.expect("[[1]]")
-	c.repeats = load.KeepRepeats
+	c.options.Repeats = load.KeepRepeats
 	_, err = c.load(t.Context(), 1, true, late...)
 	c.check(err)
 	c.expect("[[1 1 2]]")
 }
 
-func TestAMistypedYearCannotAgeEveryBlock(t *testing.T) {
+func TestTheFirstLoadFixesTheFormOfIDs(t *testing.T) {
+	c := newCluster(t)
+	_, err := c.load(t.Context(), 1, false, "17,2020-12-01,1")
+	c.check(err)
+	if _, err := c.load(t.Context(), 1, true, "Patient/17,2020-12-01,2"); err == nil || !strings.Contains(err.Error(), "another form") {
+		t.Errorf("got %v", err)
+	}
+	c.expect("[[1]]")
+}
+
+func TestADayInTheFutureNeedsRows(t *testing.T) {
 	c := newCluster(t)
 	path := filepath.Join(t.TempDir(), "visits.csv")
 	c.check(os.WriteFile(path, []byte("id,date,n\na,2990-01-01,1\n"), 0o600))
@@ -168,8 +191,8 @@ func TestAMistypedYearCannotAgeEveryBlock(t *testing.T) {
 	}{
 		{rowDay, rowDay + 365, false},
 		{rowDay + 365, rowDay + 365, false},
-		{rowDay, rowDay + 1, true},
-		{rowDay + 200, rowDay + 200, true},
+		{rowDay, rowDay + 1, false},
+		{rowDay, rowDay, true},
 	} {
 		before := c.dataset().Newest
 		_, err := load.File(t.Context(), c.client, "visits", path, load.Options{From: try.from, To: try.to})
@@ -181,9 +204,9 @@ func TestAMistypedYearCannotAgeEveryBlock(t *testing.T) {
 
 func TestAnAppendKeepsTheLimitPerPatient(t *testing.T) {
 	c := newCluster(t)
-	_, err := c.load(t.Context(), 1, false, "a,2026-12-01,1", "a,2026-12-01,1")
+	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1", "a,2020-12-01,1")
 	c.check(err)
-	report, err := c.load(t.Context(), 1, true, "a,2026-12-01,2", "a,2026-12-01,3")
+	report, err := c.load(t.Context(), 1, true, "a,2020-12-01,2", "a,2020-12-01,3")
 	c.check(err)
 	block, err := c.stores[0].Get(t.Context(), c.dataset(), first)
 	if c.check(err); block.Len() != 2 || report.Appended.OverLimit != 2 {
@@ -191,10 +214,8 @@ func TestAnAppendKeepsTheLimitPerPatient(t *testing.T) {
 	}
 }
 
-func TestConcurrentAppendsLoseNoRows(t *testing.T) {
-	c := newCluster(t)
-	// No commit is served until all four loads have uploaded on the same base.
-	const loads = 4
+// holdCommits serves no commit until so many loads have uploaded on the same base.
+func (c *cluster) holdCommits(loads int32) {
 	var commits atomic.Int32
 	allUploaded := make(chan struct{})
 	c.intercept.Store(new(func(r *http.Request, serve func()) {
@@ -206,10 +227,16 @@ func TestConcurrentAppendsLoseNoRows(t *testing.T) {
 		}
 		serve()
 	}))
+}
+
+func TestConcurrentAppendsLoseNoRows(t *testing.T) {
+	c := newCluster(t)
+	const loads = 4
+	c.holdCommits(loads)
 	var stewards sync.WaitGroup
 	for i := range loads {
 		stewards.Go(func() {
-			if _, err := c.load(t.Context(), 1, true, fmt.Sprintf("p%d,2026-12-01,%[1]d", i)); err != nil {
+			if _, err := c.load(t.Context(), 1, true, fmt.Sprintf("p%d,2020-12-01,%[1]d", i)); err != nil {
 				t.Error(err)
 			}
 		})
@@ -227,7 +254,7 @@ func TestLostRepliesCostOnlyRetries(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		}
 	}))
-	_, err := c.load(t.Context(), 2, true, "a,2026-12-02,1")
+	_, err := c.load(t.Context(), 2, true, "a,2020-12-02,1")
 	c.check(err)
 	if c.expect("[[] [1]]"); len(c.dataset().Loads) != 1 {
 		t.Errorf("published %d times", len(c.dataset().Loads))
@@ -236,12 +263,12 @@ func TestLostRepliesCostOnlyRetries(t *testing.T) {
 
 func TestAFailedOrInterruptedLoadChangesNothing(t *testing.T) {
 	c := newCluster(t)
-	_, err := c.load(t.Context(), 1, false, "a,2026-12-01,1")
+	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1")
 	c.check(err)
-	if _, err := c.load(t.Context(), 2, false, "b,2026-12-01,2", "b,02/12/2026,2"); err == nil {
+	if _, err := c.load(t.Context(), 2, false, "b,2020-12-01,2", "b,02/12/2020,2"); err == nil {
 		t.Error("an ambiguous date was loaded")
 	}
-	if _, err := c.load(t.Context(), 2, false, "b,2025-12-01,2"); err == nil {
+	if _, err := c.load(t.Context(), 2, false, "b,2019-12-01,2"); err == nil {
 		t.Error("another year's file emptied the days")
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -251,7 +278,7 @@ func TestAFailedOrInterruptedLoadChangesNothing(t *testing.T) {
 			cancel()
 		}
 	}))
-	if _, err := c.load(ctx, 3*apitypes.MaxUploadDays, false, "b,2026-12-01,2"); !errors.Is(err, context.Canceled) {
+	if _, err := c.loadRange(ctx, day.Range{First: first - 2*apitypes.MaxUploadDays, Last: first}, false, "b,2020-12-01,2"); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
 	c.expect("[[1]]")
@@ -264,7 +291,7 @@ func TestANodeTrustsNoUpload(t *testing.T) {
 	if _, err := service.Begin(t.Context(), c.dataset(), request); !apitypes.HasCode(err, "old_loader") {
 		t.Errorf("a loader that would split patients got %v", err)
 	}
-	request.IDRules = schema.WideIDRules
+	request.IDRules = schema.OneFormIDRules
 	ticket, err := service.Begin(t.Context(), c.dataset(), request)
 	c.check(err)
 	upload := func(of day.Day, patients []uint64, codes ...uint32) error {
@@ -274,7 +301,7 @@ func TestANodeTrustsNoUpload(t *testing.T) {
 		return err
 	}
 	commit := func(id string) error {
-		_, err := service.Commit(t.Context(), "admin", c.dataset(), id)
+		_, err := service.Commit(t.Context(), "admin", c.dataset(), id, apitypes.CommitRequest{})
 		return err
 	}
 	refused := func(what, code string, err error) {

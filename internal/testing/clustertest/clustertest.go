@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -70,13 +71,33 @@ func Binary(t testing.TB) string {
 	return path
 }
 
+// Tests take their ports in blocks. These are below the ephemeral range, so no
+// outgoing connection takes a port while its node is down.
+const (
+	firstBlock    = 14000
+	portsPerBlock = 128
+	blocks        = 140
+)
+
 // FreePort returns the first of enough free ports for this many nodes. They are
-// below the ephemeral range, so no outgoing connection takes one while its node is down.
+// the test's until it ends, even those that it is not using: it listens on the
+// first port of their block, which keeps other tests and processes out.
 func FreePort(t testing.TB, nodes int) int {
 	t.Helper()
-	port, err := deploy.FreePort(nodes, 12000+rand.N(18000))
-	Must(t, err)
-	return port
+	for _, block := range rand.Perm(blocks) {
+		start := firstBlock + block*portsPerBlock
+		claim, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", start))
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { _ = claim.Close() })
+		port, err := deploy.FreePort(nodes, start+1)
+		if err == nil && port+2*nodes <= start+portsPerBlock {
+			return port
+		}
+	}
+	t.Fatalf("no block of ports has room for %d nodes", nodes)
+	return 0
 }
 
 // Must ends the test at an error.
@@ -326,13 +347,19 @@ func (c *Cluster) Run(args ...string) string {
 // and loads synthetic visits into it.
 func (c *Cluster) LoadVisits(s *schema.Schema, spec synth.Spec) day.Range {
 	c.t.Helper()
+	_, err := c.Admin.CreateDataset(c.t.Context(), s)
+	Must(c.t, err)
+	return c.LoadMore(s.Name, spec)
+}
+
+// LoadMore loads synthetic visits into a dataset that exists, in place of any on their days.
+func (c *Cluster) LoadMore(dataset string, spec synth.Spec) day.Range {
+	c.t.Helper()
 	generator, err := synth.New(spec)
 	Must(c.t, err)
 	days, path := generator.Days(), filepath.Join(c.t.TempDir(), "visits.csv")
 	Must(c.t, generator.WriteFile(path, nil))
-	_, err = c.Admin.CreateDataset(c.t.Context(), s)
-	Must(c.t, err)
-	_, err = load.File(c.t.Context(), c.Admin, s.Name, path, load.Options{From: days.First, To: days.Last})
+	_, err = load.File(c.t.Context(), c.Admin, dataset, path, load.Options{From: days.First, To: days.Last, AllowFewer: true})
 	Must(c.t, err)
 	return days
 }

@@ -21,11 +21,11 @@ class RationError(Exception):
 
 
 class RefusedError(RationError):
-    """The request was refused. Nothing was charged."""
+    """The request was refused. Nothing was charged for it."""
 
 
 class NotAnsweredError(RationError):
-    """The job has no answer: it is waiting, or was cancelled or expired. Nothing was charged."""
+    """The job has no answer: it is waiting, or has ended without one, or its answer is no longer kept."""
 
 
 class UnavailableError(RationError):

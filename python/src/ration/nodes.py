@@ -15,10 +15,10 @@ from collections.abc import Sequence
 from http import HTTPStatus
 from urllib.parse import SplitResult, urlsplit
 
+from ration.connections import Connections
 from ration.errors import RefusedError, UnavailableError
 from ration.replies import Offer, Reason, parse
 
-_CONNECT_SECONDS = 2.0
 _HEDGE_SECONDS = 1.0
 _REPLY_SECONDS = 60.0
 _FIRST_PAUSE_SECONDS = 0.02
@@ -57,15 +57,16 @@ class Nodes:
     """
 
     def __init__(self, urls: Sequence[str], token: str, ca_file: str | None, retry_seconds: float) -> None:
-        self._urls = [_check_url(url.strip()) for url in urls if url.strip()]
-        if not self._urls:
+        checked = [_check_url(url.strip()) for url in urls if url.strip()]
+        if not checked:
             raise ValueError("give a node's URL, or set RATION_URL")
-        self._current = random.randrange(len(self._urls))
-        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         try:
-            self._tls = ssl.create_default_context(cafile=ca_file)
+            tls = ssl.create_default_context(cafile=ca_file)
         except OSError as error:
             raise ValueError(f"{ca_file} (ca_file or RATION_CA) is not a PEM certificate: {error}") from None
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._nodes = [Connections(url, tls, headers) for url in checked]
+        self._current = random.randrange(len(checked))
         self._retry_seconds = retry_seconds
 
     def send(
@@ -83,16 +84,17 @@ class Nodes:
         A job that is finishing is asked for during finish_seconds, even beyond retry_seconds.
         """
         finish_by = time.monotonic() + finish_seconds
+        begin = (delivery or Delivery()).begin
         outcomes: queue.SimpleQueue[tuple[int, tuple[int, bytes] | Exception]] = queue.SimpleQueue()
 
         def ask(node: int) -> None:
             try:
-                reply = self._attempt(self._urls[node], method, path, body, wait_seconds, delivery)
+                reply = self._nodes[node].exchange(method, path, body, wait_seconds + _REPLY_SECONDS, begin)
                 outcomes.put((node, reply))
             except Exception as error:
                 outcomes.put((node, error))
 
-        count, first = len(self._urls), self._current
+        count, first = len(self._nodes), self._current
         turns = (turn % count for turn in itertools.count(first))
         asked: set[int] = set()  # and not yet heard from
         failures, pause = 0, _FIRST_PAUSE_SECONDS
@@ -112,9 +114,9 @@ class Nodes:
             asked.remove(node)
             if isinstance(outcome, OSError | http.client.HTTPException):
                 unreachable = Reason(
-                    "unreachable", f"no node answered: {self._urls[node].geturl()}: {outcome}"
+                    "unreachable", f"no node answered: {self._nodes[node].url.geturl()}: {outcome}"
                 )
-                hopeless = _hopeless(self._urls[node], outcome) or hopeless
+                hopeless = _hopeless(self._nodes[node].url, outcome) or hopeless
             elif isinstance(outcome, Exception):
                 raise outcome
             else:
@@ -141,29 +143,9 @@ class Nodes:
                 time.sleep(pause * random.uniform(0.5, 1.5))
                 pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
 
-    def _attempt(
-        self,
-        url: SplitResult,
-        method: str,
-        path: str,
-        body: bytes | None,
-        wait_seconds: float,
-        delivery: Delivery | None,
-    ) -> tuple[int, bytes]:
-        # http.client follows no redirect and uses no proxy, so the token goes to the configured nodes only.
-        connection = (
-            http.client.HTTPSConnection(url.netloc, timeout=_CONNECT_SECONDS, context=self._tls)
-            if url.scheme == "https"
-            else http.client.HTTPConnection(url.netloc, timeout=_CONNECT_SECONDS)
-        )
-        with contextlib.closing(connection):
-            connection.connect()
-            if delivery:
-                delivery.begin()
-            connection.sock.settimeout(wait_seconds + _REPLY_SECONDS)
-            connection.request(method, url.path.rstrip("/") + path, body, self._headers)
-            response = connection.getresponse()
-            return response.status, response.read()
+    def close(self) -> None:
+        for node in self._nodes:
+            node.close()
 
 
 def _hopeless(url: SplitResult, error: Exception) -> Reason | None:

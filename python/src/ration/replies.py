@@ -9,6 +9,7 @@ from datetime import date
 from decimal import Decimal
 from typing import Any, Literal
 
+import numpy as np
 import pandas as pd
 
 from ration.errors import NotAnsweredError
@@ -54,13 +55,23 @@ class Offer:
     rho: Decimal | None
     start: date | None
     end: date | None
+    free_error: float | None = None
+    """The error at which shared tables would answer the job, free."""
+    free_rho: Decimal | None = None
+    """The same, as a rho, for a job that did not ask for a plain error."""
+    earlier_load: int | None = None
+    """A load after which the same question was answered. Give it as earlier_load to take that, free."""
 
     @staticmethod
     def of(reply: dict[str, Any]) -> Offer | None:
         if (offer := reply.get("offer")) is None:
             return None
         rho = Decimal(offer["rho"]) if "rho" in offer else None
-        return Offer(rho, _date(offer.get("from")), _date(offer.get("to")))
+        free = offer.get("free", {})
+        free_error = float(free["error"]) if "error" in free else None
+        free_rho = Decimal(free["rho"]) if "rho" in free else None
+        start, end = _date(offer.get("from")), _date(offer.get("to"))
+        return Offer(rho, start, end, free_error, free_rho, offer.get("earlier", {}).get("load"))
 
 
 @dataclass(frozen=True)
@@ -72,8 +83,12 @@ class Quote:
     end: date
     errors: dict[str, float | None]
     """Each noisy column's 95% half-width, or None where that depends on the answer."""
+    reused: bool
+    """An earlier release would answer it, free. cost is then the price of a new one."""
     runs_now: bool
     wait_seconds: float | None
+    more_like_this: int
+    """How many more jobs of this cost on these days are open to you now, after this one."""
     notes: list[str]
     reason: Reason | None
     offer: Offer | None
@@ -85,8 +100,10 @@ class Quote:
             start=date.fromisoformat(reply["from"]),
             end=date.fromisoformat(reply["to"]),
             errors={column["column"]: _float(column["error"]) for column in reply["errors"]},
+            reused=reply.get("reused", False),
             runs_now=reply["runs_now"],
             wait_seconds=_float(reply["wait_seconds"]),
+            more_like_this=reply.get("more_like_this", 0),
             notes=reply.get("notes", []),
             reason=Reason.of(reply),
             offer=Offer.of(reply),
@@ -98,10 +115,12 @@ class Job:
     """A job as one reply described it."""
 
     id: str
-    state: Literal["answered", "waiting", "cancelled", "expired"]
+    state: Literal["answered", "waiting", "cancelled", "expired", "abandoned", "dropped"]
     charged: Decimal
     """The rho charged to each day; 0 if the answer was reused."""
     reused: bool
+    earlier_load: int | None
+    """The load that the answer is of, if it was taken from an earlier one."""
     unit: str
     notes: list[str]
     reason: Reason | None
@@ -112,13 +131,19 @@ class Job:
     @staticmethod
     def of(body: bytes) -> Job:
         reply = parse(body)
+        notes, earlier = reply.get("notes", []), reply.get("earlier", {})
+        if earlier:
+            notes.append(
+                f"This answer is of the rows as load {earlier['load']} left them at {earlier['loaded']}."
+            )
         return Job(
             id=reply.get("id", ""),
             state=reply["state"],
             charged=Decimal(reply.get("charged", 0)),
             reused=reply.get("reused", False),
+            earlier_load=earlier.get("load"),
             unit=reply.get("unit", ""),
-            notes=reply.get("notes", []),
+            notes=notes,
             reason=Reason.of(reply),
             offer=Offer.of(reply),
             raw=body,
@@ -129,33 +154,42 @@ class Job:
 
         They bound a 95% interval, and are infinite where it has no bound. If some rows cover only part
         of their week or month, a last column, partial_period, marks them. The frame's attrs hold the
-        job's id, charged, reused, unit and notes.
+        job's id, charged, reused, earlier_load, unit and notes, and as raw the reply with its receipt.
         """
         if self.state != "answered":
             raise NotAnsweredError(self.reason or Reason(self.state, f"the job is {self.state}"), self.offer)
         reply = json.loads(self.raw)
         rows, intervals = reply.get("rows", []), reply.get("intervals", [])
-        columns: list[pd.Series[Any]] = []
+        names: list[str] = []
+        columns: list[Any] = []
         for index, name in enumerate(reply["columns"]):
-            cells = [row[index] for row in rows]
-            bounds = [row[index] for row in intervals]
+            cells, bounds = [row[index] for row in rows], [row[index] for row in intervals]
             if not any(bounds):
-                columns.append(pd.Series(cells, name=name))
+                names.append(name)
+                columns.append(cells)
                 continue
-            columns.append(pd.Series(cells, name=name, dtype=float if None in cells else None))
-            for end, (suffix, unbounded) in enumerate([("low", -math.inf), ("high", math.inf)]):
-                ends = [_bound(pair, end, unbounded) for pair in bounds]
-                columns.append(pd.Series(ends, name=f"{name}_{suffix}"))
+            names += [name, f"{name}_low", f"{name}_high"]
+            columns.append(np.array(cells, dtype=float if None in cells else None))
+            for end, unbounded in enumerate([-math.inf, math.inf]):
+                columns.append(np.array([_bound(pair, end, unbounded) for pair in bounds]))
         if partial := set(reply.get("partial", [])):
-            columns.append(pd.Series([row in partial for row in range(len(rows))], name="partial_period"))
-        frame = pd.concat(columns, axis="columns")
+            names.append("partial_period")
+            columns.append([row in partial for row in range(len(rows))])
+        # One call for the whole frame is several times faster than a series for each column.
+        named = dict(zip(names, columns, strict=True))
+        if len(named) == len(names):
+            frame = pd.DataFrame(named, copy=False)
+        else:
+            frame = pd.DataFrame(dict(enumerate(columns))).set_axis(names, axis="columns")
         # Plain values only, because DataFrame.to_parquet writes attrs as JSON.
         frame.attrs = {
             "id": self.id,
             "charged": float(self.charged),
             "reused": self.reused,
+            "earlier_load": self.earlier_load,
             "unit": self.unit,
             "notes": self.notes,
+            "raw": self.raw.decode(),
         }
         return frame
 

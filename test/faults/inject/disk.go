@@ -16,6 +16,14 @@ const blockSuffix = ".block"
 // Empty deletes a stopped node's data.
 func (c *Cluster) Empty(node int) { c.log.Fail(os.RemoveAll(c.path("data", node))) }
 
+// RefuseAnswers keeps a node that has yet to start from taking answers, until mend is called.
+// It puts a folder in the place of the node's first file of them.
+func (c *Cluster) RefuseAnswers(node int) (mend func()) {
+	obstacle := filepath.Join(c.path("data", node), "answers", "0000000001.answers")
+	c.log.Fail(os.MkdirAll(obstacle, 0o700))
+	return func() { c.log.Fail(os.Remove(obstacle)) }
+}
+
 // folder is the content of files, by name.
 type folder map[string][]byte
 

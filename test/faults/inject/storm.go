@@ -160,7 +160,7 @@ func (s *storm) episode(status client.Status, beside undertaking) (err error) {
 			f.inject(s, node, &event)
 			if running.Done(); f.losesData {
 				<-calm
-				_, err = s.crowd.AwaitHealthy(context.Background())
+				err = s.awaitRecovery(event.Nodes[0])
 				s.excused[event.Nodes[0]] = s.timesSetAside(event.Nodes[0])
 			}
 			s.log.Add(event)
@@ -173,6 +173,25 @@ func (s *storm) episode(status client.Status, beside undertaking) (err error) {
 	running.Wait()
 	close(calm)
 	recovering.Wait()
+	return err
+}
+
+// awaitRecovery waits until a node has judged its disk, and the cluster is healthy. Health
+// alone does not show the first, since a node that is draining need not even run.
+func (s *storm) awaitRecovery(node int) error {
+	ctx := context.Background()
+	err := traffic.Persist(ctx, func() error {
+		status, err := s.crowd.Admin.Status(ctx)
+		for _, listed := range status.Nodes {
+			if int(listed.ID) == node && !listed.Up {
+				return fmt.Errorf("node %d is down", node)
+			}
+		}
+		return err
+	})
+	if err == nil {
+		_, err = s.crowd.AwaitHealthy(ctx)
+	}
 	return err
 }
 

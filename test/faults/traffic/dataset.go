@@ -17,7 +17,7 @@ import (
 const schemaText = `name: %s
 cap: {rho: %s}
 unlock: %s
-unit: {column: patient, rows_per_day: 1}
+unit: {column: patient, rows_per_day: 1, protect: day}
 day: {column: day, zone: UTC}
 columns:
   kind: {type: category, values: [a, b, c]}
@@ -45,18 +45,23 @@ func (s *Session) NewDataset(ctx context.Context, limit client.Rho, unlock strin
 	return s.create(ctx, &Dataset{days: days}, limit, unlock)
 }
 
-func (s *Session) create(ctx context.Context, d *Dataset, limit client.Rho, unlock string) (*Dataset, error) {
+// declare names a dataset and creates it.
+func (s *Session) declare(ctx context.Context, d *Dataset, limit client.Rho, unlock string) error {
 	d.Name = fmt.Sprint(s.prefix, "_", s.log.Now().Nanoseconds())
 	path := filepath.Join(s.dir, d.Name+".yaml")
 	defer os.Remove(path)
 	if err := os.WriteFile(path, fmt.Appendf(nil, schemaText, d.Name, limit, unlock, record.MaxAmount), 0o600); err != nil {
-		return nil, err
+		return err
 	}
 	schema, err := client.ReadSchema(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := Persist(ctx, func() error { _, err := s.Admin.CreateDataset(ctx, schema); return err }); err != nil {
+	return Persist(ctx, func() error { _, err := s.Admin.CreateDataset(ctx, schema); return err })
+}
+
+func (s *Session) create(ctx context.Context, d *Dataset, limit client.Rho, unlock string) (*Dataset, error) {
+	if err := s.declare(ctx, d, limit, unlock); err != nil {
 		return nil, err
 	}
 	if err := s.load(ctx, d, d.days, 0, &record.Event{Kind: record.Dataset, Dataset: d.Name, Cap: limit}); err != nil {
@@ -83,7 +88,7 @@ func (s *Session) load(ctx context.Context, d *Dataset, days client.Range, gener
 	event := record.Event{Kind: record.Load, Start: s.log.Now(), Dataset: d.Name, Days: days, Generation: generation}
 	failed := false
 	err := Persist(ctx, func() error {
-		report, err := load.File(ctx, s.Admin, d.Name, path, load.Options{From: days.First, To: days.Last})
+		report, err := load.File(ctx, s.Admin, d.Name, path, load.Options{From: days.First, To: days.Last, AllowFewer: true})
 		event.Ready, failed = err == nil && report.Ready, failed || err != nil
 		return err
 	})

@@ -26,9 +26,10 @@ const (
 
 type election struct {
 	lastLeader  uint64
-	silentTicks int // since the leader was heard
-	countdown   int // to the next campaign
-	campaigns   int // that reached a vote since a leader was heard
+	silentTicks int    // since the leader was heard
+	countdown   int    // to the next campaign
+	campaigns   int    // that reached a vote since a leader was heard
+	votersClock uint64 // the latest that was shown since the last campaign began
 }
 
 // noteForElection sees each message before Raft does.
@@ -42,6 +43,8 @@ func (r *replica) noteForElection(m *pb.Message) {
 		if m.GetTerm() > r.term {
 			r.countdown = max(r.countdown, r.retryDelay())
 		}
+	case pb.MsgPreVoteResp:
+		r.votersClock = max(r.votersClock, m.GetRejectHint())
 	case pb.MsgPreVote:
 		// A leader that asks for votes has restarted or stepped down.
 		if r.leader != 0 && r.leader != r.id && (m.GetFrom() == r.leader && m.GetTerm() > r.term || !r.node.Network.Up(nodeOf(r.leader))) {
@@ -97,7 +100,7 @@ func (r *replica) campaign() {
 	if r.role == raft.StateCandidate {
 		r.campaigns++
 	}
-	r.countdown = r.retryDelay()
+	r.countdown, r.votersClock = r.retryDelay(), 0
 	if !r.node.retiring.Load() && r.divergence == nil {
 		_ = r.raft.Campaign() // it never fails, and does nothing on a learner
 	}
@@ -113,20 +116,22 @@ func (r *replica) rank() int {
 	if r.node.slowness.strained.Load() {
 		return len(r.members.Voters)
 	}
-	order := r.node.wanted(r.group.id)
-	preference := func(id uint64) int {
-		if i := slices.Index(order, nodeOf(id)); i >= 0 {
-			return i
-		}
-		return len(order) + slices.Index(r.members.Voters, id)
-	}
 	rank := 0
 	for _, id := range r.members.Voters {
-		if id != r.lastLeader && preference(id) < preference(r.id) {
+		if id != r.lastLeader && r.preference(id) < r.preference(r.id) {
 			rank++
 		}
 	}
 	return rank
+}
+
+// preference is lower for a voter that should lead sooner.
+func (r *replica) preference(voter uint64) int {
+	order := r.node.wanted(r.group.id)
+	if i := slices.Index(order, nodeOf(voter)); i >= 0 {
+		return i
+	}
+	return len(order) + slices.Index(r.members.Voters, voter)
 }
 
 // fitness is what a follower says of itself in answer to a heartbeat.

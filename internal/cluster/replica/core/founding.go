@@ -3,7 +3,6 @@ package core
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -26,7 +25,7 @@ import (
 
 const (
 	founder NodeID = 1
-	// foundingIndex is the entry, of term 1, that a group's empty state stands for.
+	// foundingIndex is the entry that a group's empty state stands for.
 	// Being compacted from the start, it makes every later replica begin with a
 	// snapshot, which tells it the members.
 	foundingIndex = 1
@@ -174,22 +173,18 @@ func (n *Node) adopt(charter *raftlog.Charter) {
 	})
 }
 
-// foundIfDue creates the group's first replica on this node, if the charter names
+// foundIfDue creates the group's first replica on this node, if the charter or a Restart names
 // this disk and the disk has never had one.
 func (g *group) foundIfDue() {
 	if g.replica != nil || g.recreating || g.log.Origin() != nil {
 		return
 	}
 	n := g.node
-	disks, members := n.Log.Standing().GetCharter().GetDisks(), n.Founding[g.id]
-	if len(disks) == 0 || !slices.Contains(members, n.Self) || disks[n.Self-1] != n.Log.Mark().Disk {
+	disks, term := g.firstMembers()
+	if n.Log.Lineage() == 0 || disks[n.Self] == 0 || disks[n.Self] != n.Log.Mark().Disk {
 		return
 	}
-	origin := &raftlog.Origin{
-		Replica: newReplicaID(n.Self, disks[n.Self-1]), Store: n.Random(), Index: foundingIndex, Term: 1,
-	}
-	for _, node := range slices.Sorted(slices.Values(members)) {
-		origin.Founders = append(origin.Founders, newReplicaID(node, disks[node-1]))
-	}
-	g.recreate(origin, nil, func() {})
+	g.recreate(&raftlog.Origin{
+		Replica: newReplicaID(n.Self, disks[n.Self]), Store: n.Random(), Index: foundingIndex, Term: term, Founders: foundersOf(disks),
+	}, nil, func() {})
 }

@@ -81,6 +81,7 @@ func (g *group) takeRequests() []request {
 func (g *group) run(now time.Time) {
 	g.now = now
 	g.foundIfDue()
+	g.endIfReplaced()
 	g.mutex.Lock()
 	events := g.events
 	g.events = g.spareEvents[:0]
@@ -103,13 +104,16 @@ func (g *group) run(now time.Time) {
 
 func (g *group) receive(from NodeID, m message) {
 	switch r := g.replica; {
+	case g.isReplaced():
 	case m.verb == verbRaft:
-		if body := g.addressed(m); body != nil && body.GetType() != pb.MsgSnap {
+		if body := g.addressed(m); body != nil && body.GetType() != pb.MsgSnap && g.trustsAuthor(from, body) {
 			r.receive(body, fitness(m.number))
 		}
 	case m.verb == verbInvite:
 		g.answerInvitation(from)
 	case r == nil:
+	case m.verb == verbCopy:
+		r.sendCopy(m.body)
 	case m.verb == verbRemoved:
 		r.receiveRemoval(from, m)
 	case m.verb == verbAskMember:
@@ -119,11 +123,20 @@ func (g *group) receive(from NodeID, m message) {
 	}
 }
 
+// trustsAuthor keeps a copy from carrying the word of a leader whose disk this node would not trust.
+func (g *group) trustsAuthor(from NodeID, m *pb.Message) bool {
+	author := nodeOf(m.GetFrom())
+	return author == from || g.node.testimony.trusts(author)
+}
+
 // addressed returns the Raft message in m if it is for this node's replica.
 func (g *group) addressed(m message) *pb.Message {
 	body := new(pb.Message)
 	if proto.Unmarshal(m.body, body) != nil || g.recreating {
 		return nil
+	}
+	if m.replica != 0 {
+		body.To = new(m.replica)
 	}
 	if g.replica == nil || g.replica.id != body.GetTo() {
 		g.node.send(nodeOf(body.GetFrom()), message{verb: verbGone, group: g.id, replica: body.GetTo()})

@@ -9,12 +9,14 @@ import (
 )
 
 const (
-	activeTicks       = 10  // a follower heard within these is active
-	settleTicks       = 30  // a follower must be fit for these before it is preferred
-	failedHandOver    = 200 // more, after a hand-over to it has failed
-	inviteTicks       = 4
-	changeRetryTicks  = 40
-	catchUpGraceTicks = 200 // of silence, before the log is no longer kept for a follower
+	activeTicks      = 10  // a follower heard within these is active
+	settleTicks      = 30  // a follower must be fit for these before it is preferred
+	failedHandOver   = 200 // more, after a hand-over to it has failed
+	inviteTicks      = 4
+	changeRetryTicks = 40
+	// A group that has logged hotBytes in hotTicks stays where it is, even if another node is preferred.
+	hotBytes, hotTicks = 100 << 10, 20
+	catchUpGraceTicks  = 200 // of silence, before the log is no longer kept for a follower
 )
 
 // leadership is what a leader knows beside Raft, for one term.
@@ -25,6 +27,11 @@ type leadership struct {
 	changeTicks int    // until a change of members counts as lost; 0 if none is under way
 	lastCommit  uint64 // at the previous tick
 	handingOver bool
+	// proposedBytes are since the last of every hotTicks, when isHot was judged.
+	proposedBytes int
+	isHot         bool
+	reserves      reserves
+	chain         chain
 }
 
 type follower struct {
@@ -35,6 +42,7 @@ type follower struct {
 	probe       bool // it has answered a heartbeat since the last empty append
 	gone        bool
 	lag         uint64
+	copying     copying
 }
 
 func newLeadership() *leadership {
@@ -89,7 +97,12 @@ func (r *replica) receiveAsLeader(from NodeID, m message) {
 func (r *replica) tickLeadership() {
 	l := r.leadership
 	l.ticks++
+	if l.ticks%hotTicks == 0 {
+		l.isHot, l.proposedBytes = l.proposedBytes >= hotBytes, 0
+	}
 	r.assessFollowers()
+	l.chain.ticks, l.chain.barredTicks = l.chain.ticks+1, max(0, l.chain.barredTicks-1)
+	r.tickReserves()
 	if l.handingOver = r.raft.BasicStatus().LeadTransferee != 0; l.handingOver {
 		return
 	}
@@ -131,6 +144,9 @@ func (r *replica) tickLeadership() {
 		}
 	}
 	if !r.unwanted() {
+		if l.isHot {
+			return // a hand-over would make thousands of jobs wait
+		}
 		seats = unstrained(seats)
 	}
 	r.handOver(successor(r.id, seats, wanted, false))
@@ -150,6 +166,7 @@ func (r *replica) assessFollowers() {
 		}
 		f := l.follower(id)
 		f.silentTicks++
+		f.copying.directTicks = max(0, f.copying.directTicks-1)
 		f.lag = last - min(last, progress.Match)
 		f.caughtUp = f.silentTicks < activeTicks && progress.State == tracker.StateReplicate && progress.Match+fitLagEntries >= l.lastCommit
 		if f.fitTicks < 0 || f.caughtUp && f.fitness != unfit {

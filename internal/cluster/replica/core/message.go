@@ -22,6 +22,7 @@ type verb uint8
 // Messages between nodes' replicas. The numbers are on the wire.
 const (
 	// verbRaft has a Raft message as its body. number: the sender's fitness.
+	// replica: whom it is for, if that is not the one that the body names.
 	verbRaft verb = iota + 1
 	// verbHello shows the sender's mark and ancestry, and asks for a challenge.
 	verbHello
@@ -53,6 +54,10 @@ const (
 	verbCharter
 	// verbConfess says that the sender has run since it was rolled back. It lists confessions.
 	verbConfess
+	// verbCopy has a stripped append, for the receiver to fill and pass on.
+	verbCopy
+	// verbPassOn has an append for replica. flag: it is for the receiver too.
+	verbPassOn
 )
 
 // Messages between routers.

@@ -31,8 +31,10 @@ type Config struct {
 	MayFound func() bool
 	// Placement is where the groups should be now, or nil if that is not known.
 	Placement Placement
-	Random    func() uint64 // safe for concurrent use
-	Logger    *slog.Logger
+	// Restarts may be nil. It is called often.
+	Restarts func() Restarts
+	Random   func() uint64 // safe for concurrent use
+	Logger   *slog.Logger
 	// CheckpointBytes of applied entries are reason for a checkpoint.
 	CheckpointBytes int
 }
@@ -59,6 +61,9 @@ func NewNode(config Config) (n *Node, err error) {
 	defer CatchFailure(func(cause error) { n, err = nil, cause })
 	n = &Node{Config: config, groups: map[GroupID]*group{}}
 	n.testimony.trusted, n.testimony.confessed = map[NodeID]bool{}, map[GroupID]uint64{}
+	if n.Restarts == nil {
+		n.Restarts = func() Restarts { return nil }
+	}
 	n.SetPlacement(config.Placement)
 	n.Router.setLineage(n.Log.Lineage())
 	var stores []uint64
@@ -79,6 +84,7 @@ func NewNode(config Config) (n *Node, err error) {
 			n.group(id)
 		}
 	}
+	n.tickRestarts()
 	n.witnesses.unheard = n.neighbours()
 	n.witnesses.pending.Store(true)
 	return n, nil
@@ -105,7 +111,12 @@ func (n *Node) wanted(group GroupID) []NodeID {
 
 // Receive takes a message of the kind transport.Raft.
 func (n *Node) Receive(from NodeID, payload []byte) {
-	if m, ok := decodeMessage(payload); ok && n.admit(from, m) {
+	m, isForGroup := decodeMessage(payload)
+	isForGroup = isForGroup && n.admit(from, m)
+	if isForGroup && m.verb == verbPassOn {
+		m, isForGroup = n.passOn(m)
+	}
+	if isForGroup {
 		n.group(m.group).post(event{from: from, message: m})
 	}
 }
@@ -125,6 +136,7 @@ func (n *Node) Tick(now time.Time) {
 	n.slowness.tick(now, n.Log.Awaited())
 	n.tickWitnesses()
 	n.tickFounding(now)
+	n.tickRestarts()
 	n.tickGroups()
 }
 
@@ -148,6 +160,12 @@ func (n *Node) NodeUp(node NodeID) { n.hello(node) }
 func (n *Node) NodeDown(node NodeID) {
 	n.testimony.hear(node, false)
 	n.excuse(node)
+	n.NodeQuiet(node)
+}
+
+// NodeQuiet does the same for a node that does not even answer a ping. A leader whose
+// process does answer has electionTicks, since its group may only be busy.
+func (n *Node) NodeQuiet(node NodeID) {
 	for _, g := range n.all() {
 		g.post(event{action: func() {
 			if g.replica != nil {

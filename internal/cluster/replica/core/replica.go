@@ -125,6 +125,9 @@ func (r *replica) advance(now time.Time, ticked bool) {
 	r.handleReady()
 	r.turnDue = r.turnDue || ticked
 	r.turn(now, ticked)
+	if r.leadership != nil {
+		r.releaseIfLate(now)
+	}
 	r.checkpointIfDue(ticked)
 	if r.divergence != nil {
 		r.keepState()
@@ -179,6 +182,9 @@ func (r *replica) turn(now time.Time, ticked bool) {
 		panic(fmt.Sprintf("the leader of group %d could not propose: %v", r.group.id, err))
 	}
 	r.proposals++
+	r.leadership.chain.bytes += len(proposal)
+	r.leadership.proposedBytes += len(proposal)
+	r.leadership.reserves.entryBytes = len(proposal)
 	r.handleReady()
 }
 
@@ -197,10 +203,11 @@ func (r *replica) handleReady() {
 			case m.GetType() == pb.MsgVote && m.GetTerm() < r.term: // see standInLaterTerm
 			case m.GetType() == pb.MsgHeartbeatResp:
 				r.sendRaft(m, r.fitness())
-			case !r.onlyAnnouncesCommit(m):
+			case !r.onlyAnnouncesCommit(m) && !r.holdBack(m) && !r.joinChain(m):
 				r.sendRaft(m, unfit)
 			}
 		}
+		r.sendChained()
 	}
 }
 
@@ -228,7 +235,7 @@ func (r *replica) observe(ready raft.Ready) {
 		r.stopLeading()
 	}
 	if r.role == raft.StateLeader {
-		r.node.Logger.Debug("won an election", "group", r.group.id, "term", r.term)
+		r.node.Logger.Info("won an election", "group", r.group.id, "term", r.term)
 		r.leadership, r.campaigns = newLeadership(), 0
 		r.node.Router.lead(r.group.id, r.term, r.request)
 	} else {
@@ -258,6 +265,9 @@ func (r *replica) write(m *pb.Message, mustSync bool) {
 	// A commit index alone is not worth a write, since it can be learned again.
 	if mustSync || write.Origin != nil {
 		write.HardState = r.hardState()
+	}
+	for _, response := range m.Responses {
+		r.showClock(response)
 	}
 	sendResponses := func() {
 		for _, response := range m.Responses {

@@ -158,6 +158,16 @@ func (r *Router) NodeDown(node NodeID) {
 	}
 }
 
+// NodeQuiet asks the members of each group that the node leads, so that any successor
+// announces itself here at once. Until one does, messages still go to the node.
+func (r *Router) NodeQuiet(node NodeID) {
+	r.mutex.Lock()
+	defer r.unlock()
+	for _, route := range r.routesTo(func(leader NodeID) bool { return leader == node }) {
+		r.ask(route)
+	}
+}
+
 // Lineage names the founding that this node's data comes from, or is 0.
 func (r *Router) Lineage() uint64 { return r.lineage.Load() }
 

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -68,18 +67,21 @@ func Open(fs vfs.FS, path string, logger *slog.Logger, fail func(error)) (*DB, e
 		CacheSize:                   memtables*memtableBytes + blockCacheBytes,
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: memtables,
-		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       64,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
+		// Jobs' keys are random, so each compaction rewrites the whole next level. Letting a dozen
+		// flushes gather cuts that work, and a read of an old record then asks as many filters.
+		L0CompactionThreshold:      24,
+		L0StopWritesThreshold:      64,
+		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	// Records of jobs never change, so compactions move only their keys.
+	// Earlier releases kept large values in blob files. Those are still read, but no more are
+	// made. Pebble panics at a bad bit in one that it rewrites, and a ratio of 1 forbids that.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 1000, RewriteMinimumAge: time.Hour, TargetGarbageRatio: 0.3}
+		return pebble.ValueSeparationPolicy{TargetGarbageRatio: 1}
 	}
 	var err error
-	db.pebble, err = database.Open(fs, path, options, logger, db.fail)
+	db.pebble, err = database.Open(newPacedFS(fs, &db.closing), path, options, logger, db.fail)
 	if err != nil {
 		return nil, classify(err)
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"ration/internal/pagecache"
 )
 
 const (
@@ -32,6 +34,13 @@ func (db *DB) Scrub(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 		return ctx.Err()
+	}
+	names, err := db.options.FS.List(db.path)
+	if err != nil {
+		return classify(err)
+	}
+	for _, name := range names {
+		pagecache.Drop(db.options.FS, db.options.FS.PathJoin(db.path, name))
 	}
 	levels, err := db.pebble.SSTables()
 	for _, table := range slices.Concat(levels...) {
@@ -65,7 +74,7 @@ func (db *DB) scrubTable(ctx context.Context, name string) error {
 	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }
 
-// scrubValues reads the values from a key on, most of which are in blob files,
+// scrubValues reads the values from a key on, which an earlier release may have put in blob files,
 // and returns the key at which to go on, or nil.
 func (db *DB) scrubValues(from []byte) (next []byte, err error) {
 	iterator, err := db.pebble.NewIter(&pebble.IterOptions{})

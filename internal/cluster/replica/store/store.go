@@ -32,8 +32,8 @@ type Store struct {
 	frozen      atomic.Pointer[overlay] // not nil during a commit, and never changed
 	committing  sync.WaitGroup
 
-	// Most keys that are looked up are new job IDs. Two filters keep those from
-	// Pebble, where a miss costs more the more has been stored.
+	// Most keys that are looked up are new job IDs. Two filters keep those from the
+	// overlays and from Pebble, where a miss costs more the more has been stored.
 	written filter                 // keys set since the store was opened
 	found   atomic.Pointer[filter] // keys that it had then; nil until they are read
 }
@@ -59,6 +59,9 @@ func (s *Store) findKeys() error {
 }
 
 func (s *Store) Get(key []byte) []byte {
+	if found, hash := s.found.Load(), hashKey(key); found != nil && !s.written.mayHave(hash) && !found.mayHave(hash) {
+		return nil
+	}
 	if value, ok := s.recent[string(key)]; ok {
 		return value
 	}
@@ -66,9 +69,6 @@ func (s *Store) Get(key []byte) []byte {
 		if value, ok := (*frozen)[string(key)]; ok {
 			return value
 		}
-	}
-	if found, hash := s.found.Load(), hashKey(key); found != nil && !s.written.mayHave(hash) && !found.mayHave(hash) {
-		return nil
 	}
 	// Pebble's own Get would skip the filters of the last level.
 	iterator, err := s.db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: true})

@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"ration/internal/cluster/pki"
 	"ration/internal/cluster/transport"
@@ -24,6 +25,7 @@ type Network struct {
 	silenced    map[transport.NodeID]bool
 	isolated    map[transport.NodeID]bool
 	connections map[transport.NodeID][]net.Conn // by either end
+	greeting    time.Duration
 }
 
 // New starts nodes 1 to count, and closes them when the test ends.
@@ -116,8 +118,16 @@ func (n *Network) Silence(node transport.NodeID, silenced bool) {
 	n.silenced[node] = silenced
 }
 
+// DelayGreetings makes each new connection bring nothing for a while, as one to a swamped node does.
+func (n *Network) DelayGreetings(delay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.greeting = delay
+}
+
 type silenceable struct {
 	net.Conn
+	readable time.Time
 	silenced func() bool
 }
 
@@ -129,6 +139,7 @@ func (c silenceable) Write(data []byte) (int, error) {
 }
 
 func (c silenceable) Read(buffer []byte) (int, error) {
+	time.Sleep(time.Until(c.readable))
 	for {
 		if count, err := c.Conn.Read(buffer); err != nil || !c.silenced() {
 			return count, err
@@ -146,7 +157,7 @@ func (n *Network) dial(ctx context.Context, from transport.NodeID, address strin
 				n.connections[from] = append(n.connections[from], connection)
 				n.connections[to] = append(n.connections[to], connection)
 			}
-			return silenceable{connection, func() bool {
+			return silenceable{connection, time.Now().Add(n.greeting), func() bool {
 				n.mutex.Lock()
 				defer n.mutex.Unlock()
 				return n.silenced[from] || n.silenced[to]

@@ -80,7 +80,7 @@ func (Request_Verb) EnumDescriptor() ([]byte, []int) {
 }
 
 // Request is any call between two nodes' answer stores. Keys and records are
-// written end to end, in the forms that record.go gives.
+// written end to end, in the forms that key.go and record.go give.
 type Request struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Verb           Request_Verb           `protobuf:"varint,1,opt,name=verb,proto3,enum=ration.answerstore.Request_Verb" json:"verb,omitempty"`
@@ -88,10 +88,12 @@ type Request struct {
 	Records        []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
 	CatalogVersion uint64                 `protobuf:"varint,4,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// The selection: the answers of some stripes between two times, both included.
-	Stripes       []byte `protobuf:"bytes,5,opt,name=stripes,proto3" json:"stripes,omitempty"` // a bit for each
-	FirstMillis   uint64 `protobuf:"varint,6,opt,name=first_millis,json=firstMillis,proto3" json:"first_millis,omitempty"`
-	LastMillis    uint64 `protobuf:"varint,7,opt,name=last_millis,json=lastMillis,proto3" json:"last_millis,omitempty"`
-	Level         uint32 `protobuf:"varint,8,opt,name=level,proto3" json:"level,omitempty"`
+	Stripes     []byte `protobuf:"bytes,5,opt,name=stripes,proto3" json:"stripes,omitempty"` // a bit for each
+	FirstMillis uint64 `protobuf:"varint,6,opt,name=first_millis,json=firstMillis,proto3" json:"first_millis,omitempty"`
+	LastMillis  uint64 `protobuf:"varint,7,opt,name=last_millis,json=lastMillis,proto3" json:"last_millis,omitempty"`
+	Level       uint32 `protobuf:"varint,8,opt,name=level,proto3" json:"level,omitempty"`
+	// For a STORE: a client may be waiting for one of the records.
+	Hurried       bool `protobuf:"varint,9,opt,name=hurried,proto3" json:"hurried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,11 +184,22 @@ func (x *Request) GetLevel() uint32 {
 	return 0
 }
 
+func (x *Request) GetHurried() bool {
+	if x != nil {
+		return x.Hurried
+	}
+	return false
+}
+
 type Reply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []byte                 `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
-	Records       []byte                 `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
-	Tallies       []*Reply_Tally         `protobuf:"bytes,3,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Keys    []byte                 `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	Records []byte                 `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	Tallies []*Reply_Tally         `protobuf:"bytes,3,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	// For a FETCH that returns nothing: the node has one of the keys, and cannot read it.
+	Unreadable bool `protobuf:"varint,4,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// For a FETCH: the version of the arrangement of nodes that the node knew afterwards.
+	Arranged      uint64 `protobuf:"varint,5,opt,name=arranged,proto3" json:"arranged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +253,20 @@ func (x *Reply) GetTallies() []*Reply_Tally {
 		return x.Tallies
 	}
 	return nil
+}
+
+func (x *Reply) GetUnreadable() bool {
+	if x != nil {
+		return x.Unreadable
+	}
+	return false
+}
+
+func (x *Reply) GetArranged() uint64 {
+	if x != nil {
+		return x.Arranged
+	}
+	return 0
 }
 
 // Tally sums up the selected answers of one period.
@@ -307,7 +334,7 @@ var File_internal_server_answerstore_answerstorepb_answerstore_proto protoreflec
 
 const file_internal_server_answerstore_answerstorepb_answerstore_proto_rawDesc = "" +
 	"\n" +
-	";internal/server/answerstore/answerstorepb/answerstore.proto\x12\x12ration.answerstore\"\xd5\x02\n" +
+	";internal/server/answerstore/answerstorepb/answerstore.proto\x12\x12ration.answerstore\"\xef\x02\n" +
 	"\aRequest\x124\n" +
 	"\x04verb\x18\x01 \x01(\x0e2 .ration.answerstore.Request.VerbR\x04verb\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x18\n" +
@@ -317,18 +344,23 @@ const file_internal_server_answerstore_answerstorepb_answerstore_proto_rawDesc =
 	"\ffirst_millis\x18\x06 \x01(\x04R\vfirstMillis\x12\x1f\n" +
 	"\vlast_millis\x18\a \x01(\x04R\n" +
 	"lastMillis\x12\x14\n" +
-	"\x05level\x18\b \x01(\rR\x05level\"I\n" +
+	"\x05level\x18\b \x01(\rR\x05level\x12\x18\n" +
+	"\ahurried\x18\t \x01(\bR\ahurried\"I\n" +
 	"\x04Verb\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +
 	"\x05FETCH\x10\x02\x12\t\n" +
 	"\x05VOUCH\x10\x03\x12\t\n" +
 	"\x05TALLY\x10\x04\x12\b\n" +
-	"\x04LIST\x10\x05\"\xb9\x01\n" +
+	"\x04LIST\x10\x05\"\xf5\x01\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x129\n" +
-	"\atallies\x18\x03 \x03(\v2\x1f.ration.answerstore.Reply.TallyR\atallies\x1aG\n" +
+	"\atallies\x18\x03 \x03(\v2\x1f.ration.answerstore.Reply.TallyR\atallies\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\x04 \x01(\bR\n" +
+	"unreadable\x12\x1a\n" +
+	"\barranged\x18\x05 \x01(\x04R\barranged\x1aG\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06period\x18\x01 \x01(\x04R\x06period\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x10\n" +

@@ -1,7 +1,7 @@
 // One job: its answer, or why it has none.
 
-import { call, jobPath, sleep } from "./api.js";
-import { badge, button, download, el, fill, notice, select, showFailure, table } from "./dom.js";
+import { call, jobPath, replySeconds, sleep } from "./api.js";
+import { badge, button, download, el, fill, notice, refill, select, showFailure, table } from "./dom.js";
 import { count, dayCount, estimate, number, range, rho } from "./format.js";
 import { plot } from "./plot.js";
 
@@ -16,8 +16,8 @@ export const describeCharge = (cost, days) => `ρ = ${rho(cost)} on ${days.from 
 export async function follow(place, id, body, signal) {
   for (let wait = 0; ; wait = 10) {
     try {
-      const job = await call(body ? "PUT" : "GET", `${jobPath(id)}?wait=${wait}`, { body, signal });
-      fill(place, job.state === "answered" ? answerCard(job) : unansweredCard(job));
+      const job = await call(body ? "PUT" : "GET", `${jobPath(id)}?wait=${wait}`, { body, signal, seconds: wait + replySeconds });
+      refill(place, job.state === "answered" ? answerCard(job) : unansweredCard(job));
       if (job.state !== "waiting") return job;
     } catch (error) {
       if (!error.retryable) throw error;
@@ -34,10 +34,11 @@ function unansweredCard(job) {
   return el("section.card", { id: job.state },
     el("div.row", el("h2", `Job ${job.id} `, stateBadge(job.state)), waiting && button("Cancel job", cancel, { id: "cancel" })),
     reason,
-    el("p.muted.small", waiting ? "It holds no budget while it waits, and stays queued if you leave this page." : "Nothing was charged."));
+    waiting && el("p.muted.small", "It holds no budget while it waits, and stays queued if you leave this page."));
 }
 
-export function answerCard(job, dummy = false) {
+// answerCard shows an answer. A dry run has no receipt to name its query, so that is given as dummy.
+export function answerCard(job, dummy) {
   const indexes = job.columns.map((_, index) => index);
   const measures = indexes.filter((index) => job.intervals.some((row) => row[index]));
   const keys = indexes.filter((index) => !measures.includes(index));
@@ -54,12 +55,14 @@ export function answerCard(job, dummy = false) {
       measures.length > 1 && choice,
       !dummy && button("CSV", () => download(`${job.id}.csv`, toCSV(job, measures)), { id: "csv" }),
       !dummy && button("JSON with receipt", () => download(`${job.id}.json`, job.raw))),
-    job.receipt && el("pre.sql.muted", job.receipt.request.sql),
+    el("pre.sql.muted", dummy ?? job.receipt.request.sql),
+    el("p.muted.small", range(job)),
+    job.earlier && notice("warn", `This answer is of the rows as load ${job.earlier.load} left them on ${job.earlier.loaded.slice(0, 10)}. Some of its days have been loaded again since.`),
     (job.notes ?? []).map((note) => notice("info", note)),
     picture,
     answerTable(job, measures),
     job.rows.length > mostRows && el("p.muted.small", `The first ${number(mostRows)} of ${count(job.rows.length, "row")}. The CSV has them all.`),
-    !dummy && el("p.muted.small", `${cost}, ${range(job)}. Protected unit: ${job.unit}. Job `, el("a", { href: `#/jobs/${encodeURIComponent(job.id)}` }, job.id)));
+    !dummy && el("p.muted.small", `${cost}. Protected unit: ${job.unit}. Job `, el("a", { href: `#/jobs/${encodeURIComponent(job.id)}` }, job.id)));
 }
 
 function answerTable(job, measures) {

@@ -10,6 +10,10 @@ export const signOut = () => sessionStorage.removeItem(tokenKey);
 let refusalWatcher;
 export const onRefusedToken = (watcher) => (refusalWatcher = watcher);
 
+// onSilence names the function to tell, after each request, whether the node failed to answer it.
+let silenceWatcher;
+export const onSilence = (watcher) => (silenceWatcher = watcher);
+
 // Failure is a refusal, or a cluster that is unavailable. Its status is 0 if the node didn't answer.
 export class Failure extends Error {
   constructor(status, { reason, offer }) {
@@ -22,19 +26,29 @@ export class Failure extends Error {
   }
 }
 
+// A node that is well begins every reply within this time, apart from any wait that was asked for.
+export const replySeconds = 12;
+export const retryPauseMillis = 2000;
+
 // send returns the body, as a Blob, of a success or of a job that is gone.
-export async function send(method, path, { body, signal } = {}) {
+export async function send(method, path, { body, signal, seconds = replySeconds } = {}) {
+  const silence = new AbortController();
+  const timer = setTimeout(() => silence.abort(), seconds * 1000);
   try {
     const token = sessionStorage.getItem(tokenKey);
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
-    const response = await fetch(path, { method, headers, signal, body: body && JSON.stringify(body) });
+    const either = AbortSignal.any(signal ? [signal, silence.signal] : [silence.signal]);
+    const response = await fetch(path, { method, headers, signal: either, body: body && JSON.stringify(body) });
+    clearTimeout(timer);
+    silenceWatcher(false);
     if (response.ok || response.status === 410) return await response.blob();
     const failure = new Failure(response.status, await response.json());
     if (failure.status === 401 && token === sessionStorage.getItem(tokenKey)) refusalWatcher(failure);
     throw failure;
   } catch (error) {
     if (error instanceof Failure || signal?.aborted) throw error;
-    throw new Failure(0, { reason: { message: "This node does not answer. Every other node serves the console too." } });
+    if (seconds >= replySeconds) silenceWatcher(true); // a shorter wait says nothing of the node
+    throw new Failure(0, { reason: { message: "This node does not answer." } });
   }
 }
 
@@ -46,7 +60,7 @@ export async function call(method, path, options) {
   return { ...reply, raw };
 }
 
-export const get = (path, signal) => call("GET", path, { signal });
+export const get = (path, signal, seconds) => call("GET", path, { signal, seconds });
 export const jobPath = (id) => `/v1/jobs/${encodeURIComponent(id)}`;
 
 export function newJobID() {

@@ -1,12 +1,14 @@
 // Signing in, and the choice of page. A page is an async function of
 // { user, argument, signal } that returns its content; signal aborts when the user leaves it.
 
-import { get, onRefusedToken, signedIn, signIn, signOut } from "./api.js";
+import { get, onRefusedToken, retryPauseMillis, signedIn, signIn, signOut } from "./api.js";
 import { budgetPage } from "./budget.js";
 import { clusterPage } from "./cluster.js";
 import { button, el, fill, notice, showFailure } from "./dom.js";
 import { jobsPage } from "./jobs.js";
+import { learnNodes, warnOfSilence } from "./nodes.js";
 import { queryPage } from "./query.js";
+import { forget, keepOnlyFor } from "./work.js";
 
 const pages = [
   { name: "query", title: "Query", roles: ["analyst"], render: queryPage },
@@ -17,8 +19,12 @@ const pages = [
 
 const [nav, account, main] = ["pages", "account", "page"].map((id) => document.getElementById(id));
 let visit = new AbortController();
-// owner is the user whose work the pages remember, also while their token is refused.
-let owner;
+
+// clear stops the page's requests, and leaves nothing of its user on it.
+function clear() {
+  visit.abort();
+  for (const part of [nav, account, main]) fill(part);
+}
 
 async function show() {
   visit.abort();
@@ -26,8 +32,8 @@ async function show() {
   if (!signedIn()) return showSignIn();
   try {
     const user = await get("/v1/me", signal);
-    owner ??= user.name;
-    if (owner !== user.name) return forget();
+    keepOnlyFor(user.name);
+    learnNodes(signal);
     user.is = (...roles) => roles.some((role) => user.roles.includes(role));
     const allowed = pages.filter((page) => user.is(...page.roles));
     const [, name, argument] = location.hash.split("/").map(decodeURIComponent);
@@ -39,16 +45,17 @@ async function show() {
     fill(main, el("p.muted", "Loading…"));
     fill(main, el("div.stack", { id: page.name }, await page.render({ user, argument, signal })));
   } catch (error) {
-    if (!signal.aborted) showFailure(main)(error);
+    if (signal.aborted) return;
+    showFailure(main)(error);
+    if (error.retryable) setTimeout(() => signal.aborted || show(), retryPauseMillis);
   }
 }
-
-// forget reloads the page, so that nothing of one user's stays for the next.
-const forget = () => location.replace("/");
 
 function leave() {
   signOut();
   forget();
+  history.replaceState(null, "", "/");
+  showSignIn();
 }
 
 function showSignIn(problem) {
@@ -58,8 +65,7 @@ function showSignIn(problem) {
     signIn(token.value.trim());
     show();
   };
-  fill(nav);
-  fill(account);
+  clear();
   fill(main, el("form.card.sign-in", { onsubmit },
     el("h1", "Sign in"),
     el("p.muted", "Paste the token that an operator gave you. It is kept in this tab only."),
@@ -69,10 +75,12 @@ function showSignIn(problem) {
   token.focus();
 }
 
+warnOfSilence(document.getElementById("banner"));
 onRefusedToken((failure) => {
-  visit.abort();
   signOut();
   showSignIn(failure.message);
 });
 addEventListener("hashchange", show);
-show();
+// The browser may keep a page that was left, and bring it back when somebody else has signed in.
+addEventListener("pagehide", clear);
+addEventListener("pageshow", show);

@@ -2,54 +2,107 @@
 
 import { get, send } from "./api.js";
 import { axis, chart, color, dayAxis, daySeries } from "./chart.js";
-import { badge, button, card, download, el, figure, meter, select, showFailure, table } from "./dom.js";
-import { count, dateOf, daySeconds, duration, number, percent, range, rho, rough, secondsOf } from "./format.js";
+import { badge, button, card, download, el, figure, fill, meter, refill, select, showFailure, table } from "./dom.js";
+import { count, dateOf, daySeconds, duration, moment, number, percent, range, rho, rough, secondsOf } from "./format.js";
+import { stewardCards } from "./steward.js";
+import { tablesCards } from "./tables.js";
 
 const mostRows = 200;
 
 export async function budgetPage({ user, argument, signal }) {
   const { datasets } = await get("/v1/datasets", signal);
   if (datasets.length === 0) return card("Budget", el("p.muted", "There is no dataset yet. A steward makes one with ", el("code", "ration dataset create"), "."));
-  const { name, schema } = datasets.find((dataset) => dataset.name === argument) ?? datasets[0];
+  const { name, schema, loaded } = datasets.find((dataset) => dataset.name === argument) ?? datasets[0];
   const path = `/v1/datasets/${encodeURIComponent(name)}`;
   const oversees = user.is("steward", "auditor");
-  const [{ blocks, equal_share: share }, usage, forecast] = await Promise.all(
-    ["budget", ...(oversees ? ["usage", "forecast"] : [])].map((part) => get(`${path}/${part}`, signal)));
 
   const choice = select(datasets.map((dataset) => dataset.name), () => (location.hash = `#/budget/${encodeURIComponent(choice.value)}`), { ariaLabel: "Dataset" });
   choice.value = name;
   const problem = el("div");
   const audit = button("Download audit", async () => {
     audit.disabled = true;
-    await send("GET", `${path}/audit`, { signal }).then((blob) => download(`${name}-audit.jsonl`, blob), (error) => {
+    await wholeExport(path, signal).then((blob) => download(`${name}-audit.jsonl`, blob), (error) => {
       showFailure(problem)(error);
       heading.after(problem);
     });
     audit.disabled = false;
   }, { id: "audit", title: "Check it offline with: ration audit verify" });
   const heading = el("div.row", el("h1", `Budget of ${name}`), datasets.length > 1 && choice, oversees && audit);
-  if (blocks.length === 0) return [heading, card("No days are loaded", el("p.muted", "A steward loads them with ", el("code", "ration load"), "."))];
+  if (loaded.length === 0) return [heading, card("No days are loaded", el("p.muted", "A steward loads them with ", el("code", "ration load"), "."))];
 
+  const whole = { from: loaded[0].from, to: loaded.at(-1).to };
+  const [from, to] = ["from", "to"].map((end) => el("input", { id: `view-${end}`, type: "date", min: whole.from, max: whole.to, value: whole[end], oninput: () => refresh() }));
+  const [asOf, view] = [el("span.muted.small", { id: "as-of" }), el("div.stack")];
+  let reading = new AbortController();
+
+  // Every figure on the page is for the days in view, and as of one moment.
+  async function read() {
+    reading.abort();
+    const current = AbortSignal.any([signal, (reading = new AbortController()).signal]);
+    const days = { from: from.value || whole.from, to: to.value || whole.to };
+    if (days.from > days.to) return fill(view, el("p.muted", "To is before From."));
+    const [{ blocks, equal_share: share }, usage, forecast] = await Promise.all(
+      ["budget", ...(oversees ? ["usage", "forecast"] : [])].map((part) => get(`${path}/${part}?${new URLSearchParams(days)}`, current, 60)));
+    fill(asOf, `As of ${moment(Date.now())}`);
+    if (blocks.length === 0) return fill(view, el("p.muted", "None of these days is loaded."));
+    refill(view,
+      figures(blocks, schema, user.is("analyst") && share),
+      card("Each day's budget", blocksChart(blocks, zoomTo), daysTable(blocks),
+        el("p.muted.small", "Under the default policy, a job within its analyst's fair share can draw ahead on locked budget. Drag to look at fewer days.")),
+      oversees && el("div.halves", usageCard(usage, blocks[0].cap, days), forecastCard(forecast)));
+  }
+  const refresh = () => read().catch(showFailure(view));
+  function zoomTo(days) {
+    [from.value, to.value] = [days.from, days.to];
+    refresh();
+  }
+
+  await read();
+  return [
+    heading,
+    el("div.row.fields", el("label", "From", from), el("label", "To", to), button("All days", () => zoomTo(whole)), button("Refresh", refresh), asOf),
+    view,
+    oversees && (await tablesCards(path, user.is("steward"), signal)),
+    user.is("steward") && (await stewardCards(path, whole, refresh, signal)),
+  ];
+}
+
+// figures sums up the days. share is an equal share, if the user has one.
+function figures(blocks, { cap: declared, unit }, share) {
   const cap = blocks[0].cap;
   const mean = (read) => blocks.reduce((sum, block) => sum + read(block), 0) / blocks.length / cap;
   const most = (field) => blocks.reduce((best, block) => (block[field] > best[field] ? block : best));
-  return [
-    heading,
-    el("div.figures",
-      figure("Days loaded", number(blocks.length), range({ from: blocks[0].day, to: blocks.at(-1).day })),
-      figure("Cap on each day", `ρ = ${rough(cap)}`, schema.cap.epsilon ? `ε = ${schema.cap.epsilon}, δ = ${schema.cap.delta}` : "as zero-concentrated DP"),
-      figure("Spent", percent(mean((block) => block.spent)), `at most ${percent(most("spent").spent / cap)}, on ${most("spent").day}`),
-      figure("Free now", percent(mean(free)), `${percent(mean(locked))} is still locked`),
-      user.is("analyst") && figure("Your share used", percent(most("mine").mine / share), `of an equal share, ρ = ${rough(share)}`)),
-    card("Each day's budget", blocksChart(blocks, cap), el("p.muted.small", "Under the default policy, a job within its analyst's fair share can draw ahead on locked budget. Drag to zoom in, and double-click to zoom out.")),
-    oversees && el("div.halves", usageCard(usage, cap), forecastCard(forecast)),
-  ];
+  const stated = declared.epsilon ? `ε = ${declared.epsilon}, δ = ${declared.delta}` : `ρ = ${declared.rho}`;
+  return el("div.figures",
+    figure("Days in view", number(blocks.length), range({ from: blocks[0].day, to: blocks.at(-1).day })),
+    figure("Cap on each day", `ρ = ${rough(cap)}`, `${stated} for ${unit.days_per_year ? "a year of a patient's history" : "one patient-day"}`),
+    figure("Left", percent(1 - mean((block) => block.spent + block.held)), `on average; ${percent(mean(locked))} of the cap unlocks later`),
+    figure("Most spent", percent(most("spent").spent / cap), `on ${most("spent").day}; ${percent(mean((block) => block.spent))} on average`),
+    share && figure("Your share used", percent(most("mine").mine / share), `of an equal share, ρ = ${rough(share)}, on the day where you spent most`));
+}
+
+// daysTable has the chart's numbers, for the keyboard and for narrow windows.
+function daysTable(blocks) {
+  const details = el("details", { id: "days" }, el("summary", "Each day's numbers"));
+  const headers = ["Day", ...["Spent", "Held", "Free", "Locked", "Open to you"].map((title) => [`${title} (ρ)`, "number"])];
+  const row = (block) => [block.day, ...[block.spent, block.held, free(block), locked(block), block.available].map(rho)];
+  details.addEventListener("toggle", () => details.append(table(headers, blocks.map(row))), { once: true });
+  return details;
+}
+
+// wholeExport requires the end line, since a proxy can pass on a broken connection as a finished reply.
+async function wholeExport(path, signal) {
+  const blob = await send("GET", `${path}/audit`, { signal, seconds: 120 });
+  const tail = await blob.slice(-1024).text();
+  if (!/\n\{"type":"end",[^\n]*\}\n$/.test(tail)) throw new Error("The export was cut short, so nothing was saved. Try again.");
+  return blob;
 }
 
 const free = (block) => Math.max(0, block.unlocked - block.held - block.spent);
 const locked = (block) => block.cap - block.unlocked;
 
-function blocksChart(blocks, cap) {
+function blocksChart(blocks, zoomTo) {
+  const cap = blocks[0].cap;
   // Each layer is filled from 0 to its top, and the later ones cover the earlier.
   const layers = [
     { label: "Locked", fill: color("locked"), size: locked, top: (block) => block.cap },
@@ -68,22 +121,45 @@ function blocksChart(blocks, cap) {
     value: (_plot, _value, _series, index) => (points[index]?.block ? rho(size(points[index].block)) : "–"),
   }));
   const options = {
-    series: [daySeries, ...series],
+    series: [{ ...daySeries, value: (_plot, _value, _series, index) => points[index]?.block?.day ?? "–" }, ...series],
     scales: { y: { range: [0, 1] } },
     axes: [dayAxis(), axis({ size: 52, values: (_, ticks) => ticks.map(percent) })],
-    cursor: { points: { show: false }, y: false },
+    // A day's step reaches to the next point, so the day under the pointer is not always the nearest point.
+    cursor: { points: { show: false }, y: false, drag: { setScale: false }, dataIdx: (_plot, _series, nearest, seconds) => (points[nearest]?.seconds > seconds ? Math.max(0, nearest - 1) : nearest) },
+    hooks: {
+      draw: [(plot) => drawNarrowDays(plot, blocks)],
+      setSelect: [(plot) => {
+        const { left, width } = plot.select;
+        const dayAt = (x) => dateOf(Math.min(plot.posToVal(x, "x"), secondsOf(blocks.at(-1).day)));
+        if (width > 0) zoomTo({ from: dayAt(left), to: dayAt(left + width) });
+      }],
+    },
   };
   const data = [points.map((point) => point.seconds), ...layers.map(({ top }) => points.map(({ block }) => (block ? top(block) / cap : 0)))];
   return chart("The spent, held, free and locked part of each day's cap", options, data);
 }
 
-function usageCard({ analysts }, cap) {
+// drawNarrowDays keeps a day's spend in sight when the day is narrower than a pixel or two.
+function drawNarrowDays(plot, blocks) {
+  const { ctx: canvas, bbox, scales } = plot;
+  const leastWidth = Math.ceil(2 * devicePixelRatio);
+  if ((bbox.width * daySeconds) / (scales.x.max - scales.x.min) >= leastWidth) return;
+  canvas.save();
+  canvas.fillStyle = color("spent");
+  for (const { day, spent, cap } of blocks) {
+    const height = (bbox.height * spent) / cap;
+    canvas.fillRect(Math.round(plot.valToPos(secondsOf(day), "x", true)) - 1, bbox.top + bbox.height - height, leastWidth, height);
+  }
+  canvas.restore();
+}
+
+function usageCard({ analysts }, cap, days) {
   const total = analysts.reduce((sum, analyst) => sum + analyst.total, 0);
   const rows = analysts.toSorted((a, b) => b.total - a.total).slice(0, mostRows).map((analyst) => [
     analyst.name, meter(analyst.total / total), percent(analyst.total / total), percent(analyst.largest / cap), number(analyst.blocks),
   ]);
-  return card("Who is using it",
-    table(["Analyst", ["Of all spend", "wide"], ["", "number"], ["Most of one cap", "number"], ["Days", "number"]], rows, "Nobody has spent anything yet."),
+  return card(`Who spent ${range(days)}`,
+    table(["Analyst", ["Of all spend", "wide"], ["", "number"], ["Most of one cap", "number"], ["Days", "number"]], rows, "Nobody has spent anything on these days."),
     analysts.length > mostRows && el("p.muted.small", `The top ${mostRows} of ${count(analysts.length, "analyst")}.`));
 }
 
@@ -93,6 +169,6 @@ function forecastCard({ runs }) {
     run.days_left === 0 ? badge("bad", "spent") : badge(run.days_left < 30 ? "warn" : "", `in ${duration(run.days_left * daySeconds)}`),
   ]);
   return card("When days will run out",
-    table(["Days", ["Spent", "number"], "Runs out"], rows, "At the present rate, none will within ten years."),
+    table(["Days", ["Most spent on one", "number"], "The first runs out"], rows, "At the present rate, none will within ten years."),
     el("p.muted.small", "If each day goes on being spent at its average rate since it was loaded."));
 }

@@ -29,8 +29,9 @@ export function chart(description, options, data) {
   const observer = new ResizeObserver(() => requestAnimationFrame(() => {
     const width = holder.clientWidth;
     if (!holder.isConnected) {
+      if (!plot) return; // its page is still waiting for other replies
       observer.disconnect();
-      plot?.destroy();
+      plot.destroy();
     } else if (plot) {
       plot.setSize({ width, height });
     } else {

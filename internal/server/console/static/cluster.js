@@ -1,7 +1,7 @@
 // Nodes, shards, leaders, lag and holds in doubt.
 
 import { get, sleep } from "./api.js";
-import { badge, card, el, figure, fill, notice, showFailure, table } from "./dom.js";
+import { badge, card, el, figure, notice, refill, showFailure, table } from "./dom.js";
 import { count, duration, moment, number, range, rho } from "./format.js";
 
 const refreshMillis = 3000;
@@ -10,7 +10,7 @@ export async function clusterPage({ signal }) {
   const place = el("div.stack");
   async function keepFresh() {
     for (;;) {
-      await get("/v1/status", signal).then((status) => fill(place, describe(status)), showFailure(place));
+      await get("/v1/status", signal).then((status) => refill(place, describe(status)), showFailure(place));
       await sleep(refreshMillis, signal);
     }
   }
@@ -23,15 +23,24 @@ function describe(status) {
   const holds = status.holds_in_doubt ?? [];
   const up = new Set(nodes.filter((node) => node.up).map((node) => node.id));
   const lag = (group) => Math.max(0, ...(group.members ?? []).filter((member) => up.has(member.node)).map((member) => member.lag));
+  // A group without a leader reports no members, so those that it should have stand in.
+  const voters = (group) => (group.members?.length > 0 ? group.members.filter((member) => !member.learner).map((member) => member.node) : (group.wanted ?? []));
+  const lacksMajority = (group) => !group.leader && 2 * voters(group).filter((id) => up.has(id)).length <= voters(group).length;
+  const stopped = shards.filter(lacksMajority).length;
   const groupRow = (name, group) => [
     name,
-    group.leader ? `node ${group.leader}` : badge("bad", "no leader"),
+    group.leader ? `node ${group.leader}` : lacksMajority(group) ? badge("bad", "no majority") : badge("warn", "electing"),
     (group.members ?? []).map((member) => memberBadge(member, group, up)),
     number(group.term), number(group.committed), number(lag(group)),
   ];
   return [
     el("div.row", el("h1", "Cluster ", status.healthy ? badge("good", "healthy") : badge("bad", count(problems.length, "problem"))),
       el("span.muted.small", `As of ${moment(Date.now())}`)),
+    (stopped > 0 || lacksMajority(catalog)) && notice("bad",
+      el("strong", "No majority: too few nodes are up."),
+      stopped > 0 && el("p", `${stopped} of ${count(shards.length, "shard")} grant no budget, so jobs on their days are neither charged nor answered.`),
+      lacksMajority(catalog) && el("p", "Users, datasets, loads and nodes cannot be changed."),
+      el("p", "Start the nodes that are down, or restore the network. Work then goes on by itself.")),
     !status.healthy && notice("warn", problems.map((problem) => el("p", problem))),
     el("div.figures",
       figure("Nodes up", `${up.size} of ${nodes.length}`, count(new Set(nodes.map((node) => node.zone)).size, "zone")),

@@ -15,12 +15,26 @@ export function fill(element, ...children) {
   return element;
 }
 
+// refill is fill for content that is drawn anew in the same shape. It keeps the focus, and how far tables are scrolled.
+export function refill(element, ...children) {
+  const stops = () => [...element.querySelectorAll("a, button, input, select, .scroll")];
+  const scrollers = () => [...element.querySelectorAll(".scroll")];
+  const [focused, offsets] = [stops().indexOf(document.activeElement), scrollers().map(({ scrollLeft, scrollTop }) => [scrollLeft, scrollTop])];
+  const was = stops()[focused];
+  fill(element, children);
+  scrollers().forEach((scroller, index) => scroller.scrollTo(...(offsets[index] ?? [0, 0])));
+  const now = stops()[focused];
+  // The focus must not move to a button that does something else.
+  if (was && (was.matches(".scroll") ? now?.matches(".scroll") : was.isEqualNode(now))) now.focus({ preventScroll: true });
+  return element;
+}
+
 // A header is a title, or [title, class for its column].
 export function table(headers, rows, empty) {
   if (rows.length === 0) return el("p.muted", empty);
   const columns = headers.map((header) => [header].flat());
   const cell = (tag, index, content) => el(`${tag}.${columns[index][1] ?? ""}`, content);
-  return el("div.scroll", el("table",
+  return el("div.scroll", { tabIndex: 0 }, el("table",
     el("thead", el("tr", columns.map(([title], index) => cell("th", index, title)))),
     el("tbody", rows.map((row) => el("tr", row.map((content, index) => cell("td", index, content)))))));
 }

@@ -2,7 +2,7 @@
 
 import { follow, stateBadge } from "./answer.js";
 import { call, get, jobPath } from "./api.js";
-import { button, el, fill, showFailure, table } from "./dom.js";
+import { button, el, refill, showFailure, table } from "./dom.js";
 import { moment, range, rho } from "./format.js";
 
 export async function jobsPage({ argument: id, signal }) {
@@ -16,7 +16,7 @@ export async function jobsPage({ argument: id, signal }) {
   async function load(before) {
     const page = await get(`/v1/jobs?${new URLSearchParams({ before })}`, signal);
     jobs = before ? [...jobs, ...page.jobs] : page.jobs;
-    fill(place, el("section.card.tall",
+    refill(place, el("section.card.tall",
       table(["Submitted", "State", ["Query", "wide"], "Days", ["Charged (ρ)", "number"], ""], jobs.map(row), "You have run no jobs yet."),
       page.next && el("div", button("Older jobs", () => load(page.next).catch(showFailure(place))))));
   }

@@ -1,11 +1,12 @@
 // An answer's chart: lines with bands if it is grouped by date, and otherwise bars with whiskers.
 
 import { axis, chart, color, dayAxis, daySeries, numberAxis } from "./chart.js";
-import { el } from "./dom.js";
+import { el, fill, select } from "./dom.js";
 import { estimate, secondsOf } from "./format.js";
 
 const lineColors = ["#2f74d9", "#d9730d", "#1a9a6c", "#c2418f", "#7d5bd6", "#8a8f1c", "#1b9cb5", "#d14343"];
-const mostBars = 1000;
+// Past this, bars and their whiskers run together, so groups are shown a page at a time.
+const barsPerPage = 60;
 
 // plot charts the noisy column measure against the key columns. All are indexes.
 export function plot(job, keys, measure) {
@@ -19,9 +20,26 @@ export function plot(job, keys, measure) {
   }));
   const name = job.columns[measure];
   const groups = Map.groupBy(points, (point) => point.label);
-  if (dateKey !== undefined && groups.size < points.length && groups.size <= lineColors.length) return lines(name, points, groups);
-  if (points.length > mostBars) return el("p.muted", "There are too many groups to chart.");
-  return bars(name, points.map((point) => ({ ...point, label: [point.date, point.label].filter(Boolean).join(" · ") })));
+  // A key that is grouped but not selected gives a line two values on one day, so such rows stay bars.
+  const distinct = new Set(points.map((point) => JSON.stringify([point.date, point.label]))).size === points.length;
+  const unlabelled = !distinct && el("p.muted.small", "Some rows have the same label. Select every column of GROUP BY to tell them apart.");
+  if (dateKey !== undefined && distinct && groups.size < points.length) {
+    return paged([...groups], lineColors.length, ([label]) => label, (page) => lines(name, points, page));
+  }
+  const labelled = points.map((point) => ({ ...point, label: [point.date, point.label].filter(Boolean).join(" · ") }));
+  return [unlabelled, paged(labelled, barsPerPage, (point) => point.label, (page) => bars(name, page))];
+}
+
+// paged draws at most size items at a time, in pages of equal length, with a choice of page.
+function paged(items, size, labelOf, draw) {
+  const pageCount = Math.ceil(items.length / size);
+  if (pageCount <= 1) return draw(items);
+  const length = Math.ceil(items.length / pageCount);
+  const pages = Array.from({ length: Math.ceil(items.length / length) }, (_, index) => items.slice(index * length, (index + 1) * length));
+  const picture = el("div", draw(pages[0]));
+  const titles = pages.map((page, index) => `${index + 1} of ${pages.length}: ${labelOf(page[0])} to ${labelOf(page.at(-1))}`);
+  const choice = select(titles, () => fill(picture, draw(pages[choice.selectedIndex])), { className: "page", ariaLabel: "Groups to chart" });
+  return [choice, picture];
 }
 
 function describe(point) {

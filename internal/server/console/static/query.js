@@ -1,22 +1,21 @@
 // Write a query, see its price, and run it.
 
 import { answerCard, describeCharge, follow } from "./answer.js";
-import { call, get, jobPath, newJobID, sleep } from "./api.js";
+import { call, get, newJobID, retryPauseMillis, sleep } from "./api.js";
 import { badge, button, card, el, facts, fill, notice, showFailure, table } from "./dom.js";
 import { count, dateOf, daySeconds, number, range, rho, secondsOf } from "./format.js";
+import { blame, mistakeIn } from "./mistakes.js";
+import { asking, sameBody, unendedJobs, withdraw } from "./replace.js";
+import { closed, opened, recall, remember } from "./work.js";
 
 const costKinds = { error: "Error (±, 95%)", rho: "Cost as ρ", epsilon: "Cost as ε" };
 const patiences = { 600: "10 minutes", 86400: "1 day", 2592000: "30 days" };
 const typingPauseMillis = 250;
 
-// draft keeps the form while the user looks at other pages.
-let draft;
-// latest is the last job that the form sent, as { id, body, answered }, unless it ended uncharged.
-let latest;
-
+// Only a click on Run ever submits a job. A page that is opened again reads how its job stands.
 export async function queryPage({ signal }) {
   const { datasets } = await get("/v1/datasets", signal);
-  draft ??= firstDraft(datasets.find((dataset) => dataset.loaded.length > 0));
+  const draft = recall().draft ?? firstDraft(datasets.find((dataset) => dataset.loaded.length > 0));
   const inputs = {
     sql: el("textarea", { id: "sql", rows: 4, spellcheck: false, ariaLabel: "SQL" }),
     from: el("input", { id: "from", type: "date" }),
@@ -24,130 +23,179 @@ export async function queryPage({ signal }) {
     kind: choice("kind", costKinds),
     patience: choice("patience", patiences),
     amount: el("input", { id: "amount", type: "number", step: "any", min: 0 }),
+    size: el("input.short", { id: "size", type: "number", step: 1, min: 1, placeholder: "rows", title: "The error is then that of the means and rates, in groups of at least so many rows" }),
   };
+  const problems = Object.fromEntries(Object.keys(inputs).map((name) => [name, el("div.problem", { id: `${name}-problem` })]));
   const price = el("div.stack", { id: "price", ariaLive: "polite" });
-  const result = el("div.stack", { id: "result" });
+  const [replaced, dummy, result] = ["replaced", "dry-result", "result"].map((id) => el("div.stack", { id }));
   const runButton = el("button.primary", { id: "run", type: "button", onclick: run, title: "Ctrl+Enter" }, "Run");
+  const replace = el("input", { id: "replace", type: "checkbox" });
   let pricing = new AbortController();
   let running = new AbortController();
+  // priced is what the price on show is for, and so what Run sends: { body, days, again, earlier }.
+  let priced;
+  // undelivered is set while the cluster doesn't know the latest job.
+  let undelivered = false;
 
   function edit(changes) {
-    Object.assign(draft, changes);
-    for (const name in changes) inputs[name].value = draft[name];
+    // An earlier load was offered for the form as it stood, so any other change drops it.
+    remember({ draft: Object.assign(draft, { earlierLoad: changes.earlierLoad }, changes) });
+    for (const name in changes) {
+      if (name in inputs && inputs[name].value !== draft[name]) inputs[name].value = draft[name];
+    }
+    inputs.size.disabled = draft.kind !== "error";
     requote();
   }
 
   // Run works only while the price on show is that of the form as it stands, and the
   // form has not been sent as it stands. So a second click buys nothing.
-  async function requote() {
+  async function requote(pauseMillis = typingPauseMillis) {
     pricing.abort();
     const current = AbortSignal.any([signal, (pricing = new AbortController()).signal]);
     runButton.disabled = true;
     try {
-      await sleep(typingPauseMillis, current);
-      const quote = await call("POST", "/v1/quote", { body: request(), signal: current });
-      const sent = JSON.stringify(latest?.body) === JSON.stringify(request());
-      fill(price, describeQuote(quote, edit), sent && latest.answered && el("div", button("Ask again", askAgain, { id: "again" })));
+      await sleep(pauseMillis, current);
+      const mistake = mistakeIn(draft, inputs);
+      if (mistake) return showMistake(mistake);
+      const body = request(draft);
+      const [quote, unended] = await Promise.all([call("POST", "/v1/quote", { body, signal: current }), unendedJobs(current)]);
+      const { latest } = recall();
+      const sent = latest !== undefined && sameBody(latest.body, body) && !undelivered;
+      const days = { from: quote.from, to: quote.to };
+      const same = sent ? [] : asking(unended.jobs, body.sql, [days, body, draft.insteadOf]);
+      const again = same.find((job) => job.body && sameBody(job.body, body));
+      priced = { body, days, again, earlier: same.filter((job) => job !== again) };
+      replace.checked = true;
+      showMistake();
+      fill(price,
+        describeQuote(quote, (changes) => edit({ insteadOf: draft.insteadOf ?? days, ...changes })),
+        priced.earlier.length > 0 && notice("warn", el("label.check", replace, `Cancel ${describeJobs(priced.earlier)} first, so that this question is paid for once.`)),
+        !unended.complete && notice("warn", "Your jobs can't be listed now, so one from another tab may be waiting with the same question."),
+        sent && latest.answered && el("div", button("Ask again", askAgain, { id: "again" })));
       runButton.disabled = sent;
     } catch (error) {
       if (current.aborted) return;
-      fill(price, notice("bad", error.message, showPlace(inputs.sql, error.reason?.position), offerButtons(error.offer, edit)));
+      const mistake = blame(error.reason, datasets);
+      showMistake(mistake, showPlace(inputs.sql, error.reason?.position));
+      if (!mistake) fill(price, notice("bad", error.message, offerButtons(error.offer, edit)));
+      if (error.retryable) requote(retryPauseMillis);
     }
+  }
+
+  // showMistake puts a message at its field, and clears the others.
+  function showMistake(mistake, ...buttons) {
+    for (const [name, input] of Object.entries(inputs)) {
+      const wrong = name === mistake?.field;
+      input.ariaInvalid = wrong;
+      input.setAttribute("aria-describedby", problems[name].id);
+      fill(problems[name], wrong && notice("bad", mistake.message, buttons));
+    }
+    if (mistake) fill(price, el("p.muted", "Correct the form to see its price."));
   }
 
   // takeResult stops following the last job, which stays queued if it waits.
   function takeResult() {
     running.abort();
+    fill(replaced);
+    fill(dummy);
     fill(result, el("p.muted", "Running…"));
     return AbortSignal.any([signal, (running = new AbortController()).signal]);
   }
 
   function askAgain() {
-    latest = undefined;
+    remember({ latest: undefined });
     requote();
   }
 
   async function run() {
     pricing.abort();
     runButton.disabled = true;
-    const [current, body] = [takeResult(), request()];
+    const [current, { body, days, again, earlier }] = [takeResult(), priced];
     try {
-      // The same query at another cost, or on other days, takes the place of one that waits.
-      const replaces = latest && !latest.answered && latest.body.sql === body.sql;
-      if (!replaces || (await withdraw(latest, current))) latest = { id: newJobID(), body };
+      const { answered, cancelled } = await withdraw(replace.checked ? earlier : [], current);
+      fill(replaced,
+        cancelled.length > 0 && notice("info", `Cancelled ${describeJobs(cancelled)}, at no charge.`),
+        answered && notice("info", "Your earlier job had been answered already, so nothing more was bought. Here is its answer."));
+      const job = answered ?? again ?? { id: newJobID(), body, sql: body.sql, ...days };
+      if (!answered) opened(job);
+      remember({ latest: { id: job.id, body }, draft: Object.assign(draft, { insteadOf: undefined }) });
+      showLatest(current, answered ? undefined : job.body);
     } catch (error) {
       showFailure(result)(error);
       if (!current.aborted) requote();
-      return;
     }
-    showLatest(current);
   }
 
-  async function showLatest(current) {
-    const job = latest;
+  // showLatest follows the latest job to its end. With a body, it submits the job.
+  async function showLatest(current, body) {
+    const { latest } = recall();
+    undelivered = false;
+    let ended = true;
     try {
-      job.answered = (await follow(result, job.id, job.body, current)).state === "answered";
+      const job = await follow(result, latest.id, body, current);
+      latest.answered = job.state === "answered";
+      if (body) result.scrollIntoView({ block: "nearest" });
     } catch (error) {
-      showFailure(result)(error);
+      if (current.aborted) return;
+      undelivered = error.status === 404 && !body;
+      ended = !undelivered;
+      showFailure(result)(undelivered ? new Error("Your last job has not reached the cluster, and nothing was charged. Run sends it.") : error);
     }
-    if (current.aborted) return;
-    if (!job.answered) latest = undefined;
+    if (ended) {
+      closed(latest.id);
+      remember({ latest: latest.answered ? latest : undefined });
+    }
     requote();
   }
 
   function dryRun() {
-    call("POST", "/v1/dry-run", { body: request(), signal: takeResult() })
-      .then((job) => fill(result, answerCard(job, true)), showFailure(result));
+    const body = request(draft);
+    call("POST", "/v1/dry-run", { body, signal })
+      .then((job) => fill(dummy, answerCard(job, body.sql)), showFailure(dummy))
+      .then(() => dummy.scrollIntoView({ block: "nearest" }));
   }
 
   for (const [name, input] of Object.entries(inputs)) {
-    input.oninput = () => {
-      draft[name] = input.value;
-      requote();
-    };
+    // Days that the analyst chose are a new question. Days that were offered stand for the old one.
+    input.oninput = () => edit({ [name]: input.value, ...(input.type === "date" && { insteadOf: undefined }) });
   }
   inputs.sql.onkeydown = (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) runButton.click();
   };
   edit(draft);
-  if (latest) showLatest(takeResult());
+  if (recall().latest) showLatest(takeResult());
 
   return [
     el("div.split",
       el("section.card",
         el("div.row", el("h2", "Query"), button("Dry run", dryRun, { id: "dry-run", title: "Free, on dummy data" }), runButton),
         inputs.sql,
+        problems.sql,
         el("div.row.fields",
           el("label", "From", inputs.from), el("label", "To", inputs.to),
-          el("label", "Pay by", inputs.kind), el("label", "Amount", inputs.amount), el("label", "Wait up to", inputs.patience)),
+          el("label", "Pay by", inputs.kind), el("label", "Amount", inputs.amount), el("label", "Least group", inputs.size), el("label", "Wait up to", inputs.patience)),
+        problems.from, problems.to, problems.amount, problems.size,
         datasets.map(describeDataset)),
       card("Before you pay", price)),
+    replaced,
+    dummy,
     result,
   ];
 }
 
-// withdraw cancels a job, and reports false if it was charged first. It submits the
-// job once more, since a request that is still on its way could not be cancelled.
-async function withdraw({ id, body }, signal) {
-  const unlessRefused = (error) => {
-    if (error.status !== 422) throw error;
-  };
-  await call("PUT", jobPath(id), { body, signal }).catch(unlessRefused);
-  const ended = await call("DELETE", jobPath(id), { signal }).catch(unlessRefused);
-  return ended?.state !== "answered";
-}
+const describeJobs = (jobs) => jobs.map((job) => `your earlier job ${job.id} (${range(job)})`).join(" and ");
 
 function choice(id, titles) {
   return el("select", { id }, Object.entries(titles).map(([value, title]) => el("option", { value }, title)));
 }
 
-function request() {
-  const { sql, from, to, kind, amount, patience } = draft;
-  return { sql, from: from || undefined, to: to || undefined, [kind]: amount === "" ? undefined : Number(amount), patience: Number(patience) };
+function request({ sql, from, to, kind, amount, size, patience, earlierLoad }) {
+  const least = kind === "error" && size ? Number(size) : undefined;
+  return { sql, from: from || undefined, to: to || undefined, [kind]: amount === "" ? undefined : Number(amount), min_group_size: least, earlier_load: earlierLoad, patience: Number(patience) };
 }
 
 function firstDraft(dataset) {
-  const blank = { sql: "", from: "", to: "", kind: "error", amount: "100", patience: "86400" };
+  const blank = { sql: "", from: "", to: "", kind: "error", amount: "100", size: "", patience: "86400" };
   if (!dataset) return blank;
   const { from, to } = dataset.loaded.at(-1);
   const key = dataset.schema.columns.find((column) => column.values?.length <= 20)?.name;
@@ -163,18 +211,24 @@ function describeQuote(quote, edit) {
   const errors = quote.errors.map(({ column, error }) => el("div", `${column}: `, error === null ? "depends on group size" : `± ${number(error)}`));
   return [
     facts([
-      ["Cost", describeCharge(quote.cost, quote)],
+      ["Cost", quote.reused ? `free: ${quote.from_tables ? "shared tables answer" : "an earlier release answers"} it. A new one would cost ${describeCharge(quote.cost, quote)}` : describeCharge(quote.cost, quote)],
       ["Days", range(quote)],
       ["Error", errors],
       ["Wait", quote.runs_now ? badge("good", "runs now") : badge("warn", "not now")],
+      ...(quote.more_like_this > 0 && !quote.reused ? [["Left", `about ${number(quote.more_like_this)} more like this one`]] : []),
     ]),
+    quote.runs_now && !quote.reused && quote.more_like_this === 0 && notice("warn", "This takes most or all of what is open to you on these days now. Another job like it would not run."),
     quote.reason && notice("warn", quote.reason.message, offerButtons(quote.offer, edit)),
+    !quote.reason && quote.offer?.free && notice("info", "Shared tables would answer it, less accurately.", offerButtons(quote.offer, edit)),
     (quote.notes ?? []).map((note) => notice("info", note)),
   ];
 }
 
 function offerButtons(offer, edit) {
   return [
+    offer?.earlier && button(`Take the answer from the load of ${offer.earlier.loaded.slice(0, 10)}, free`, () => edit({ earlierLoad: offer.earlier.load })),
+    offer?.free?.error > 0 && button(`Take it free, to within ${offer.free.error}`, () => edit({ kind: "error", amount: String(offer.free.error) })),
+    offer?.free?.rho > 0 && button("Take it free, less accurately", () => edit({ kind: "rho", amount: String(offer.free.rho) })),
     offer?.rho > 0 && button(`Pay ρ = ${rho(offer.rho)} instead`, () => edit({ kind: "rho", amount: rho(offer.rho) })),
     offer?.from && button(`Ask ${range(offer)} instead`, () => edit({ from: offer.from, to: offer.to })),
   ];

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"ration/client"
+	"ration/internal/audit"
+)
+
+func newAuditReceipts() *cobra.Command {
+	command := &cobra.Command{
+		Use: "receipts DATASET", Short: "Print the receipts of every analyst's paid answers", Args: cobra.ExactArgs(1),
+		Long: "Print the receipt of every job that the ledger has charged, one to a line, without its answer. It needs the role auditor.\n" +
+			"They show that each job paid for its noise. Only analysts' own copies can show a job that the ledger lost.",
+		Example: "  ration audit receipts visits > receipts.jsonl",
+	}
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		// The export names the jobs. It is saved first, as a node would not keep it open for so long.
+		export, err := os.CreateTemp("", "ration-export")
+		if err != nil {
+			return err
+		}
+		defer os.Remove(export.Name())
+		defer export.Close()
+		if err := cluster.ExportAudit(command.Context(), args[0], export); err != nil {
+			return err
+		}
+		if _, err := export.Seek(0, io.SeekStart); err != nil {
+			return err
+		}
+		return collectReceipts(command.Context(), cluster, export, command.OutOrStdout(), command.ErrOrStderr())
+	})
+}
+
+func collectReceipts(ctx context.Context, cluster *client.Client, export io.Reader, receipts, notes io.Writer) error {
+	const atOnce = 8
+	var writing sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	collect := func(name audit.JobName) error {
+		receipt, err := cluster.AuditReceipt(ctx, name.Analyst, name.ID)
+		writing.Lock()
+		defer writing.Unlock()
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusNotFound {
+			_, err = fmt.Fprintf(notes, "%s was charged, and has no answer.\n", printable(name.String()))
+			return err
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		_, err = fmt.Fprintf(receipts, "{\"receipt\":%s}\n", receipt)
+		return err
+	}
+	err := audit.ChargedJobs(export, func(name audit.JobName) error {
+		group.Go(func() error { return collect(name) })
+		return ctx.Err()
+	})
+	if failed := group.Wait(); failed != nil {
+		return failed
+	}
+	return err
+}

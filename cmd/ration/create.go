@@ -1,0 +1,158 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"ration/client"
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/query"
+	"ration/internal/schema"
+)
+
+func newDatasetCreate() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create FILE",
+		Short: "Create a dataset from a schema file",
+		Long: "Create a dataset from a schema file, and say what its cap means and buys.\n" +
+			"Its cap and its unit can never be changed, so try them with --dry-run first.",
+		Args: cobra.ExactArgs(1),
+	}
+	dryRun := command.Flags().Bool("dry-run", false, "check the schema and say what its cap means and buys, without a cluster")
+	analysts := command.Flags().Int("analysts", 0, "say what the cap buys for this `number` of analysts (default several numbers)")
+	withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		declared, err := client.ReadSchema(args[0])
+		if err != nil {
+			return err
+		}
+		dataset, err := cluster.CreateDataset(command.Context(), declared)
+		if err != nil {
+			return err
+		}
+		return printResult(command, dataset, func(w io.Writer) {
+			fmt.Fprintf(w, "Created %s.\n\n", dataset.Name)
+			printMeaning(w, dataset.Schema, buysOf(dataset.Schema, *analysts))
+			fmt.Fprintf(w, "\nNext: ration load %s FILE --from DATE --to DATE\n", dataset.Name)
+		})
+	})
+	create := command.RunE
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if *analysts < 0 {
+			return errors.New("--analysts takes a number from 1")
+		}
+		if !*dryRun {
+			return create(command, args)
+		}
+		declared, err := client.ReadSchema(args[0])
+		if err != nil {
+			return err
+		}
+		if err := declared.ValidateNew(); err != nil {
+			return err
+		}
+		buys := buysOf(declared, *analysts)
+		result := map[string]any{"dry_run": true, "schema": declared, "day_cap": declared.DayCap(), "buys": buys}
+		return printResult(command, result, func(w io.Writer) {
+			printMeaning(w, declared, buys)
+			fmt.Fprintln(w, "\nThis was a dry run: nothing was created.")
+		})
+	}
+	return command
+}
+
+// describeCap gives a cap, and says what it is the cap of.
+func describeCap(declared *schema.Schema) string {
+	limit := declared.Cap
+	text := "ρ = " + limit.Rho.String()
+	if limit.Epsilon != 0 {
+		text = fmt.Sprintf("ε = %g, δ = %g (%s)", limit.Epsilon, limit.Delta, text)
+	}
+	if !declared.Unit.ProtectsPatient() {
+		return text + " on each day, for one patient-day"
+	}
+	return fmt.Sprintf("%s for a year of a patient's history, so ρ = %s on each day", text, declared.DayCap())
+}
+
+// describeWorstLoss says what a whole patient can lose once every day is spent.
+func describeWorstLoss(declared *schema.Schema) string {
+	unit := declared.Unit
+	epsilon := func(days int) string {
+		bound, _ := declared.Cap.Guarantee(declared.DayCap(), unit.Exposure(days))
+		return roundedUpTo(bound, 1)
+	}
+	_, delta := declared.Cap.Guarantee(0, 1)
+	if !unit.ProtectsPatient() {
+		return fmt.Sprintf("ε = %s for a patient seen on 1 day, %s on 3 days and %s on 150, at δ = %g: a frequent patient is not protected",
+			epsilon(1), epsilon(3), epsilon(150), delta)
+	}
+	return fmt.Sprintf("ε = %s for a patient seen on 1 day, %s for any patient over 1 year and %s over 3 years, at δ = %g",
+		epsilon(1), epsilon(unit.DaysPerYear), epsilon(unit.MostDays(3*schema.YearDays)), delta)
+}
+
+// purchase is how many counts of one kind an equal share of a day's cap pays for.
+type purchase struct {
+	Analysts int   `json:"analysts"`
+	Days     int   `json:"days"` // that one count adds together
+	Error    int   `json:"error"`
+	Counts   int64 `json:"counts"`
+}
+
+// The counts that a cap is measured in: of a day, a week and a year, each at two errors.
+var (
+	exampleDays   = []int{1, 7, schema.YearDays}
+	exampleErrors = []int{100, 1000}
+)
+
+// buysOf prices the example counts for so many analysts, or for several numbers if that is 0.
+func buysOf(declared *schema.Schema, analysts int) (buys []purchase) {
+	numbers := []int{1, 10, 100, 1000}
+	if analysts > 0 {
+		numbers = []int{analysts}
+	}
+	for _, number := range numbers {
+		for _, days := range exampleDays {
+			for _, halfWidth := range exampleErrors {
+				counts := declared.DayCap() / privacy.Rho(number) / countPrice(declared, days, halfWidth)
+				buys = append(buys, purchase{number, days, halfWidth, int64(counts)})
+			}
+		}
+	}
+	return buys
+}
+
+// countPrice returns more than any cap if the count cannot be had.
+func countPrice(declared *schema.Schema, days, halfWidth int) privacy.Rho {
+	statement, err := query.Parse(`SELECT COUNT(*) FROM "` + declared.Name + `"`)
+	if err != nil {
+		return privacy.MaxRho + 1
+	}
+	plan, err := query.Prepare(statement, declared, day.Range{Last: day.Day(days - 1)}, privacy.Ask{Error: json.Number(strconv.Itoa(halfWidth))})
+	if err != nil {
+		return privacy.MaxRho + 1
+	}
+	return plan.Cost
+}
+
+func printMeaning(w io.Writer, declared *schema.Schema, buys []purchase) {
+	printTable(w, []string{"Cap", describeCap(declared)}, [][]string{{"Protects", declared.Unit.String()}, {"At most", describeWorstLoss(declared)}})
+	fmt.Fprintln(w, "\nWith an equal share, each analyst can ask for about so many counts that include any one day, ever:")
+	heading, perRow := []string{"ANALYSTS"}, len(exampleDays)*len(exampleErrors)
+	var rows [][]string
+	for i, buy := range buys {
+		if i < perRow {
+			heading = append(heading, fmt.Sprintf("%s ± %d", count(buy.Days, "day"), buy.Error))
+		}
+		if i%perRow == 0 {
+			rows = append(rows, []string{strconv.Itoa(buy.Analysts)})
+		}
+		rows[i/perRow] = append(rows[i/perRow], strconv.FormatInt(buy.Counts, 10))
+	}
+	printTable(w, heading, rows)
+	fmt.Fprintln(w, "A column gives the days that a count adds together, and its 95% error. GROUP BY gives a whole table for about the price of one count.")
+}

@@ -1,0 +1,26 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+)
+
+// ChargedJobs calls each for every job that an export charges, until it returns an error.
+// It checks nothing.
+func ChargedJobs(export io.Reader, each func(JobName) error) (err error) {
+	users := newVerifier(standardSortLimits)
+	defer users.close()
+	readErr := eachLine(export, parseLine, func(number int, text []byte, l *line) bool {
+		switch analyst := users.userName(l.charge.Analyst); {
+		case l.err != nil:
+			err = fmt.Errorf("line %d of the export: %w", number, l.err)
+		case l.kind == "header" || l.kind == "change":
+			err = users.take(number, text, l)
+		case l.kind == "charge" && l.charge.Seal != nil && analyst != "":
+			err = each(JobName{analyst, l.charge.ID})
+		}
+		return err == nil
+	})
+	return cmp.Or(err, readErr)
+}

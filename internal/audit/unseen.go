@@ -1,0 +1,96 @@
+package audit
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"ration/internal/day"
+)
+
+// unseen is what an export admits that it lacks. The report counts each such day as spent to
+// its cap, so an exporter gains nothing by leaving a shard out.
+type unseen struct {
+	days      map[day.Day]bool
+	forfeited map[day.Day]bool // those of days that are from before a restart
+	absent    []int            // shards
+}
+
+// skipShard takes the line of a shard that could not be read.
+func (v *verifier) skipShard() {
+	shard := len(v.heads)
+	v.heads, v.shard = append(v.heads, mark{}), nil
+	v.unseen.absent = append(v.unseen.absent, shard)
+	v.hideDays(shard)
+}
+
+// restartShard takes the change by which a shard began a new log, and forfeited its days.
+func (v *verifier) restartShard(shard int) {
+	v.hideDays(shard)
+	maps.Copy(v.unseen.forfeited, v.unseen.days) // changes come before any absent shard
+	v.report.Restarts = append(v.report.Restarts, Restart{shard, v.changes.length})
+	if v.earlier != nil && v.changes.length > v.earlier.changes.length {
+		v.earlier.heads[shard] = mark{}
+	}
+}
+
+// hideDays makes all of a shard's days unseen that have been loaded so far.
+func (v *verifier) hideDays(shard int) {
+	for _, days := range v.loads {
+		for d := days.First; d <= days.Last; d++ {
+			if d.Run().Shard(v.shards) == shard {
+				v.unseen.days[d] = true
+			}
+		}
+	}
+}
+
+// unseenShards returns the shards whose part of a job on these days cannot be in the export.
+func (v *verifier) unseenShards(days day.Range) map[int]bool {
+	if len(v.unseen.days) == 0 {
+		return nil
+	}
+	shards := map[int]bool{}
+	for d := days.First; d <= days.Last; d++ {
+		if v.unseen.days[d] {
+			shards[d.Run().Shard(v.shards)] = true
+		}
+	}
+	return shards
+}
+
+// closeForfeited counts an attempt whose home was restarted on the shards that show it. Each of those
+// made its hold spend without knowing the outcome, and another may have been told of an abort.
+func (v *verifier) closeForfeited(a attempt) {
+	v.report.Jobs++
+	v.report.JobsOfUnseenHomes++
+	for run, days := range a.first.days.Runs() {
+		if slices.Contains(a.shards, uint32(run.Shard(v.shards))) {
+			v.committed.add(days, a.first.cost)
+		}
+	}
+}
+
+// listNotSeen says what a valid report has had to take on trust.
+func (v *verifier) listNotSeen(options Options) {
+	note := func(format string, args ...any) {
+		v.report.NotSeen = append(v.report.NotSeen, fmt.Sprintf(format, args...))
+		if options.Strict {
+			v.fail(CodeNotSeen, format, args...)
+		}
+	}
+	if len(v.unseen.absent) > 0 {
+		note("shards %v are absent from the export, so their days count as spent to the cap", v.unseen.absent)
+	}
+	without := v.report.Jobs - v.report.JobsOfUnseenHomes
+	if v.report.Answers != nil {
+		without -= v.report.Answers.Charged
+		v.report.Answers.JobsWithout = without
+	}
+	if without > 0 {
+		note("%d charged jobs have no answer or receipt in --answers", without)
+	}
+	if options.PublicKey == nil && options.Earlier == nil {
+		note("nothing shows that this cluster signed the export: give --key or --earlier")
+	}
+}

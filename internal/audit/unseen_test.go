@@ -1,0 +1,82 @@
+package audit
+
+import (
+	"strings"
+	"testing"
+
+	"ration/internal/apitypes"
+	"ration/internal/privacy"
+)
+
+func TestAStrictAuditFailsOnWhatItDidNotSee(t *testing.T) {
+	b := usualBooks(t)
+	verifyBoth(t, evidence{export: b.export(), answers: b.answers, key: publicOf(key), strict: true})
+	for _, lacking := range []evidence{{answers: b.answers}, {answers: b.answers[1:], key: publicOf(key)}, {key: publicOf(key)}} {
+		lacking.export = b.export()
+		if report := verifyBoth(t, lacking); len(report.NotSeen) != 1 {
+			t.Errorf("not seen: %q", report.NotSeen)
+		}
+		lacking.strict = true
+		verifyBoth(t, lacking, CodeNotSeen)
+	}
+}
+
+func (b *books) exportWithout(shard int) string {
+	var text strings.Builder
+	export := b.build()
+	export.Shards[shard] = Empty(true)
+	must(b.t, export.Write(&text, b.key))
+	return text.String()
+}
+
+func TestAnAbsentShardsDaysCountAsSpentAndTheRestIsChecked(t *testing.T) {
+	for absent := range shardCount {
+		b := usualBooks(t)
+		partial := evidence{export: b.exportWithout(absent), earlier: b.export(), answers: b.answers}
+		report := verifyBoth(t, partial)
+		if len(report.NotSeen) != 1 || report.Answers.Unseen == 0 || len(report.Blocks) != loaded.Len() {
+			t.Errorf("without shard %d: %q and %+v", absent, report.NotSeen, report.Answers)
+		}
+		for _, block := range report.Blocks {
+			if isAbsent := block.Day.Run().Shard(shardCount) == absent; isAbsent != (block.Spent == b.dayCap()) {
+				t.Fatalf("without shard %d: %+v", absent, block)
+			}
+		}
+		verifyBoth(t, evidence{export: b.export(), earlier: partial.export})
+		partial.strict = true
+		verifyBoth(t, partial, CodeNotSeen)
+
+		other := (absent + 1) % shardCount
+		b.remove(other, wideAt[other])
+		verifyBoth(t, evidence{export: b.exportWithout(absent)}, CodeMissingCharge)
+	}
+}
+
+func TestARestartedShardMustHaveForfeitedItsDays(t *testing.T) {
+	for dead := range shardCount {
+		b := usualBooks(t)
+		before := b.export()
+		b.changes = append(b.changes, apitypes.Change{Version: 6, Kind: "restart_shard", Shard: new(uint32(dead))})
+		if dead == 2 {
+			// Shard 0 heard that this attempt was aborted, and shard 1 did not.
+			chain := b.chains[0]
+			b.charge("aborted", b.release(loaded, privacy.Ask{Rho: "0.5"}))
+			b.remove(0, len(b.logs[0])-1)
+			b.chains[0] = chain
+			b.answer("in its place", weekOn(0), privacy.Ask{Rho: "0.6"})
+		}
+		b.logs[dead] = nil
+		verifyBoth(t, evidence{export: b.export()}, CodeWrongTotal)
+
+		var text strings.Builder
+		export := b.build()
+		for i := range export.Shards[dead].Blocks {
+			export.Shards[dead].Blocks[i].Spent = b.dayCap()
+		}
+		must(t, export.Write(&text, b.key))
+		report := verifyBoth(t, evidence{export: text.String(), earlier: before, answers: b.answers, strict: true})
+		if len(report.Restarts) != 1 || report.Answers.Unseen == 0 {
+			t.Errorf("with shard %d restarted: %+v and %+v", dead, report.Restarts, report.Answers)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/transport"
+)
+
+// No list of all answers exists, so nobody can check that the other nodes have what a
+// silent node had. It follows by counting instead. Every answer is on a majority of the
+// replica count, so while fewer nodes than that are silent or have lost their disks, each
+// answer is on one of the rest. Once those have copied all they have to its keepers, the
+// cluster is *settled*, and the count starts again. The catalog records those moments.
+
+// Custody is what the catalog knows of one node's answers.
+type Custody struct {
+	// Disk names the disk that the node had when the cluster last settled, or is 0.
+	Disk uint64
+	// Accounted is true if the node is out of service, and the others have all that it had.
+	Accounted bool
+	// FewZones is true if the node has served since then in a cluster of under three zones.
+	// Only then can one of its answers have all of its copies in the node's zone.
+	FewZones bool
+}
+
+// CustodyOf returns the zero Custody for a node that the View does not list.
+func (v *View) CustodyOf(id transport.NodeID) Custody {
+	if id == 0 || int(id) > len(v.custody) {
+		return Custody{}
+	}
+	return v.custody[id-1]
+}
+
+// FewestCopies is how many nodes each answer is known to have reached. After the number of
+// replicas is raised, that stays a majority of the old number until the cluster has settled.
+func (v *View) FewestCopies() int { return v.settledReplicas/2 + 1 }
+
+// SpreadsOverZones reports whether a write must reach two zones. With two zones in all,
+// one holds a ledger majority, and writes must go on without the other.
+func (v *View) SpreadsOverZones() bool {
+	zones := map[string]bool{}
+	for _, node := range v.NodesIn(Active) {
+		zones[node.Zone] = true
+	}
+	return len(zones) > 2 && v.Replicas > 1
+}
+
+// followArrangement brings the custody in line with nodes that have just been arranged.
+func (v *View) followArrangement(change *catalogpb.Arrange) {
+	v.custody = slices.Concat(v.custody, make([]Custody, len(v.Nodes)-len(v.custody)))
+	for _, node := range change.Nodes {
+		if NodeState(node.State) == Removed && !change.LosesAnswers {
+			v.custody[node.Id-1].Accounted = true
+		}
+	}
+	fewZones := !v.SpreadsOverZones()
+	for _, node := range v.NodesIn(Active) {
+		c := &v.custody[node.ID-1]
+		c.Accounted, c.FewZones = false, c.FewZones || fewZones
+	}
+}
+
+// settled returns the custody after the cluster has settled with these disks.
+func (v *View) settled(disks map[uint32]uint64) []Custody {
+	custody, fewZones := make([]Custody, len(v.Nodes)), !v.SpreadsOverZones()
+	for i, node := range v.Nodes {
+		custody[i] = Custody{Accounted: true}
+		if node.State == Active {
+			custody[i] = Custody{Disk: disks[uint32(node.ID)], FewZones: fewZones}
+		}
+	}
+	return custody
+}
+
+// Settle records, unless it is no news, that under a view's nodes every answer is on all
+// of its keepers. disks names the disk of each active node.
+func (c *Catalog) Settle(ctx context.Context, view *View, disks map[uint32]uint64) error {
+	if slices.Equal(view.custody, view.settled(disks)) && view.settledReplicas == view.Replicas {
+		return nil
+	}
+	change := &catalogpb.Settle{BaseVersion: view.Arranged, Disks: disks}
+	_, err := c.commit(ctx, ClusterActor, &catalogpb.Entry{Change: &catalogpb.Entry_Settle{Settle: change}})
+	return err
+}
+
+func (v *View) settle(change *catalogpb.Settle) error {
+	if change.BaseVersion != v.Arranged {
+		return errNodesChanged
+	}
+	v.custody, v.settledReplicas = v.settled(change.Disks), v.Replicas
+	return nil
+}

@@ -1,0 +1,39 @@
+package catalog
+
+import (
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/replica/raftlog"
+)
+
+type fullFile struct{ raftlog.File }
+
+func (fullFile) WriteAt([]byte, int64) (int, error) { return 0, syscall.ENOSPC }
+
+func TestAFailedWriteLeavesNoHole(t *testing.T) {
+	config := Config{Dir: t.TempDir(), MarkFile: filepath.Join(t.TempDir(), "mark"), Release: ThisRelease}
+	f, _, err := openFile(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	add := func(version uint64) error {
+		entry := &catalogpb.Entry{Version: version, Change: &catalogpb.Entry_Settle{}}
+		return f.append([][]byte{encode(entry)}, version)
+	}
+	sound := f.entries
+	f.entries = fullFile{sound}
+	if add(2) == nil {
+		t.Fatal("a full disk took an entry")
+	}
+	f.entries = sound
+	if err := add(3); err != nil || f.close() != nil {
+		t.Fatal(err)
+	}
+	f, entries, err := openFile(config)
+	if err != nil || len(entries) != 2 || f.close() != nil {
+		t.Errorf("the file has %d entries: %v", len(entries), err)
+	}
+}

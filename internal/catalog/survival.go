@@ -1,0 +1,81 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+
+	"ration/internal/apitypes"
+	"ration/internal/cluster/replica"
+)
+
+// GroupName names a Raft group for people.
+func GroupName(group replica.GroupID) string {
+	if group == Group {
+		return "the catalog"
+	}
+	return fmt.Sprint("shard ", ShardOf(group))
+}
+
+// Survives says which failures leave every group a majority, and every block and answer a copy.
+func (v *View) Survives() apitypes.Survives {
+	s := apitypes.Survives{Nodes: (v.Replicas - 1) / 2, Zone: len(v.endangeredByZone()) == 0}
+	// Placement knows nothing of machines, so the fullest ones may hold a replica on each node.
+	onMachine := map[string]int{}
+	for _, node := range v.NodesIn(Active) {
+		host, _, _ := net.SplitHostPort(node.PeerAddress) // checked when the node was added
+		onMachine[host]++
+	}
+	lost := 0
+	for _, nodes := range slices.Backward(slices.Sorted(maps.Values(onMachine))) {
+		lost += nodes
+		if lost <= s.Nodes {
+			s.Machines++
+		}
+	}
+	return s
+}
+
+// endangeredByZone lists, for each zone, the groups that its loss would leave without a majority.
+func (v *View) endangeredByZone() map[string][]string {
+	endangered := map[string][]string{}
+	for _, group := range slices.Sorted(maps.Keys(v.Placement)) {
+		members := map[string]int{}
+		for _, id := range v.Placement[group] {
+			members[v.Node(id).Zone]++
+		}
+		for zone, count := range members {
+			if 2*count >= len(v.Placement[group]) {
+				endangered[zone] = append(endangered[zone], GroupName(group))
+			}
+		}
+	}
+	return endangered
+}
+
+// twoFailures is the fewest replicas of which a majority outlives two.
+const twoFailures = 5
+
+// Warnings names the risks of the layout that an operator may not expect.
+func (v *View) Warnings() []string {
+	warnings, active := []string{}, v.NodesIn(Active)
+	if len(active) >= twoFailures && v.Replicas < twoFailures {
+		warnings = append(warnings, fmt.Sprintf(
+			`two lost disks could end a shard, although there are %d nodes: run "ration cluster replicas %d"`, len(active), twoFailures))
+	}
+	// A cluster that was given no zones makes no claim to survive one.
+	if !slices.ContainsFunc(active, func(node Node) bool { return node.Zone != "" }) {
+		return warnings
+	}
+	endangered := v.endangeredByZone()
+	for _, zone := range slices.Sorted(maps.Keys(endangered)) {
+		groups := strings.Join(endangered[zone], ", ")
+		if len(endangered[zone]) == len(v.Placement) {
+			groups = "the catalog and every shard"
+		}
+		warnings = append(warnings, fmt.Sprintf("losing zone %q would leave %s without a majority: add nodes in other zones", zone, groups))
+	}
+	return warnings
+}

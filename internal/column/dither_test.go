@@ -1,0 +1,103 @@
+package column
+
+import (
+	"math"
+	"testing"
+)
+
+// meanWork adds up what the kernels are given for a block, over every draw of
+// a tile's and a chunk's rounding, and returns the mean of each kind of work.
+func meanWork(k kernels, scan *Scan, block *Block) (mean [4]float64) {
+	const draws = 64
+	k.execute = func([]instruction, []*vector, []*vector) { mean[0] += 1.0 / draws }
+	k.countPairs = func(_ []quad, _ []*vector, chunks int, _ []uint64, _ []*vector) {
+		mean[1] += float64(chunks) / tileChunks / draws
+	}
+	k.weighRows = func(_ []*vector, _ *vector, lastRows []uint32, _ []uint64, _ []*vector) {
+		mean[2] += float64(len(lastRows)) / tileChunks / draws
+	}
+	k.decode = func(_ []*vector, _ *vector, _ int, lanes []uint32) {
+		clear(lanes)
+		mean[3] += float64(len(lanes)) / tileRows / draws
+	}
+	k.deal = func(_ *maskedPlanes, _ int, lanes []uint32) { k.decode(nil, nil, 0, lanes) }
+	program := must(compile(stepTable, scan, &k))
+	for draw := range draws {
+		calls := 0
+		program.dither = func(limit int) int {
+			calls++
+			if calls == 1 {
+				return 0 // the other draw alone covers every case evenly
+			}
+			return limit / draws * draw
+		}
+		program.Add(program.NewPartial(), 0, block)
+	}
+	return mean
+}
+
+var stepTable = tableOf(-520, 111, 1000)
+
+func TestOneMoreRowTakesNoStepOfWork(t *testing.T) {
+	for _, count := range []int{0, chunkRows - 1, chunkRows, stepRows, tileRows - 1, tileRows} {
+		// The last row has an outlying code.
+		code := func(row, column int) uint32 { return uint32([]int{200 + row/count*300, 5, 7}[column]) }
+		if count == 0 {
+			code = func(int, int) uint32 { return 0 }
+		}
+		without, with := mustBlock(stepTable, rowsOf(stepTable, count, code)), mustBlock(stepTable, rowsOf(stepTable, count+1, code))
+		for _, k := range everyPlan()[:5] {
+			for _, key := range []Key{{Column: 0, Groups: 520}, {Column: 1, Groups: 8}} {
+				scan := &Scan{Keys: []Key{key}, Measures: moments(2)[:2]}
+				before, after := meanWork(*k, scan, without), meanWork(*k, scan, with)
+				for kind := range before {
+					// With 64 draws, one of them may fall on the other side of the row.
+					if math.Abs(after[kind]-before[kind]) > 2.1/64 {
+						t.Errorf("row %d, costs %v: the work in tiles goes from %v to %v", count+1, k.costs, before, after)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAWorkerNeedsNoMoreMemoryThanItsCostSays(t *testing.T) {
+	for seed := range 5 * *seeds {
+		m := newMaker(seed)
+		scan := m.scan()
+		for _, k := range everyPlan() {
+			if got, bound := must(compile(m.schema, scan, k)).WorkerBytes(), scan.Cost(m.schema).WorkerBytes; got > bound {
+				t.Errorf("seed %d, costs %v: %d bytes, above the bound of %d", seed, k.costs, got, bound)
+			}
+		}
+	}
+}
+
+func TestEveryPlaneStartsACacheLine(t *testing.T) {
+	for _, count := range []int{0, 1, 65, chunkRows - 64, chunkRows - 1, chunkRows, tileRows + 1} {
+		for _, v := range mustBlock(stepTable, randomRows(stepTable, count)).views {
+			for c, place := range v.columns {
+				for bit := range place.planes {
+					if at := v.planeOffset(c, bit, v.wholeTiles); at%chunkBytes != 0 {
+						t.Errorf("with %d rows, plane %d of column %d starts at byte %d", count, bit, c, at)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestTheSizeOfASetOfPatientsIsNotItsRows(t *testing.T) {
+	block := mustBlock(stepTable, randomRows(stepTable, 100))
+	program := must(Compile(stepTable, &Scan{Measures: []Measure{{Kind: Distinct}}}))
+	sizes, counts := map[int]bool{}, map[Cell]bool{}
+	for _, draw := range []int{0, 1, chunkRows - 1} {
+		program.dither = func(int) int { return draw }
+		partial := program.NewPartial()
+		program.Add(partial, 0, block)
+		sizes[len(must(partial.MarshalBinary()))], counts[partial.Cells(0)[0]] = true, true
+	}
+	if len(sizes) != 3 || len(counts) != 1 {
+		t.Errorf("three draws gave the sizes %v and the counts %v", sizes, counts)
+	}
+}

@@ -1,0 +1,151 @@
+package column
+
+import (
+	"math/bits"
+	"time"
+
+	"ration/internal/schema"
+)
+
+// What one more row can add to a scan's time, once its steps are evened out.
+// They are estimates, from the speed and the latency of memory.
+const (
+	// rowShift is the row's own share of the gates and counts.
+	rowShift = 10 * time.Nanosecond
+	// planeShift is a cache line at 12 GB/s: every 512th row starts one in each plane.
+	planeShift = 5 * time.Nanosecond
+	// Such a row also moves the planes apart, and so among the cache's sets. These two
+	// cover the most that bench/rowtime has shown for that.
+	chunkShift, spansPerNanosecond = 70 * time.Nanosecond, 4
+	// warmShift and coldShift are one access to a table, in the core's cache or in memory.
+	warmShift, coldShift = 5 * time.Nanosecond, 160 * time.Nanosecond
+	// patientShift is an entry in a set of patients: stored, sent, sorted and counted.
+	patientShift = 3 * coldShift
+
+	// A scan keeps its tables in the core's cache if they have at most mostWarmSlots.
+	mostWarmSlots = 2048
+)
+
+// Shift bounds how far the rows of one patient-day can move the mean time of a
+// scan. It follows from the scan and the schema, and is the same on every processor.
+func (s *Scan) Shift(table *schema.Schema) time.Duration {
+	r := reads{domains: domains{table, s.Days.Len()}, columns: make([]bool, len(table.Columns))}
+	r.scan(s)
+	planes := 0
+	for column, read := range r.columns {
+		if read {
+			planes += bits.Len32(r.null(column))
+		}
+	}
+	row, warm := rowShift+time.Duration(r.lookups)*coldShift, r.keepsWarm(s)
+	for i := range s.Measures {
+		switch {
+		case s.Measures[i].Kind == Distinct:
+			row += patientShift
+		case warm && !r.isWide(&s.Measures[i]):
+			row += warmShift
+		default:
+			row += coldShift
+		}
+	}
+	rows := table.Unit.RowsPerDay
+	chunk := time.Duration(min(1, planes))*chunkShift + time.Duration(planes)*planeShift + time.Duration(r.spans/spansPerNanosecond)
+	return time.Duration(rows)*row + time.Duration(ceilingDivide(rows, chunkRows))*chunk
+}
+
+// isWide reports whether a measure may go straight to its cells, which are not kept warm.
+func (d domains) isWide(m *Measure) bool {
+	return (m.Kind == Sum || m.Kind == SumOfSquares) && spareBits(bits.Len32(d.null(m.Column)), true) < leastSpareBits
+}
+
+func (d domains) keepsWarm(s *Scan) bool {
+	slots := 0
+	for i := range s.Measures {
+		slots += d.mostSlots(s, &s.Measures[i])
+	}
+	return slots <= mostWarmSlots
+}
+
+// mostSlots bounds the slots of a measure's table.
+func (d domains) mostSlots(s *Scan, m *Measure) int {
+	cells, slotBits := 1, 0
+	add := func(k *Key) {
+		if k != nil && !k.reads(DayColumn) {
+			cells, slotBits = cells*k.Groups, slotBits+d.slotBits(k)
+		}
+	}
+	for i := range s.Keys {
+		add(&s.Keys[i])
+	}
+	add(m.Buckets)
+	if fitsSideBySide(slotBits, cells, len(s.Measures)) {
+		return 1 << slotBits
+	}
+	return 2 * cells
+}
+
+// reads finds what a scan reads of each row.
+type reads struct {
+	domains
+	columns []bool
+	day     bool
+	tests   int
+	spans   int // that stored columns are tested for
+	lookups int // tests that look a code up in a table
+}
+
+func (r *reads) scan(s *Scan) {
+	r.filter(s.Where)
+	for i := range s.Keys {
+		r.key(&s.Keys[i])
+	}
+	for _, m := range s.Measures {
+		r.filter(m.Where)
+		if m.Kind == Sum || m.Kind == SumOfSquares {
+			r.column(m.Column, 0)
+		}
+		if m.Buckets != nil {
+			r.key(m.Buckets)
+		}
+	}
+}
+
+func (r *reads) column(column, spans int) {
+	if column == DayColumn {
+		r.day = true
+	} else {
+		r.columns[column], r.spans = true, r.spans+spans
+	}
+}
+
+func (r *reads) key(k *Key) {
+	for _, kase := range k.Cases {
+		r.filter(kase.When)
+	}
+	if len(k.Cases) > 0 {
+		return
+	}
+	r.column(k.Column, len(k.Bands))
+	if r.looksUp(k.Column, len(k.Bands)) {
+		r.lookups += 1 + bits.Len(uint(k.Groups-1)) // whether a row has a group, and each bit of it
+	}
+}
+
+func (r *reads) filter(f *Filter) {
+	if f == nil {
+		return
+	}
+	r.tests++
+	if f.Op == OpIn {
+		r.column(f.Column, len(f.Spans))
+		if r.looksUp(f.Column, len(f.Spans)) {
+			r.lookups++
+		}
+	}
+	for _, term := range f.Terms {
+		r.column(term.Column, 0)
+	}
+	for _, child := range f.Children {
+		r.filter(child)
+	}
+}

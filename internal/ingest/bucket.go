@@ -1,0 +1,83 @@
+package ingest
+
+import (
+	"math/bits"
+
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+// A patientDay is a day on which one patient has rows in a file, or was ever kept, or both.
+type patientDay struct {
+	day    day.Day
+	rows   int32 // in the file
+	kept   bool  // by an earlier load
+	passes bool  // the verdict of bucket.admit
+
+	laterDebt int64 // admit's working
+}
+
+// A bucket limits one patient's days, so that any L consecutive days hold at most
+// schema.Unit.MostDays(L) of those that were ever kept. Every price relies on that.
+//
+// Let each kept day cost `cost` and each passing day repay `refill`. The rule is then that no
+// interval [s, t] has cost·count − refill·(t − s) above size. The simple check of a new day d
+// tries every s ≤ d and t ≥ d. But the two sides add, so it is enough to know the worst of each:
+// the debt that earlier days leave at d, and the debt that later days would pass back to it.
+type bucket struct {
+	size, cost, refill int64
+	pause              day.Range // days that repay nothing, which only makes the rule stricter
+}
+
+func newBucket(unit schema.Unit) bucket {
+	const cost = schema.YearDays - 1 // which makes the refill a whole number
+	return bucket{size: int64(unit.Burst) * cost, cost: cost, refill: int64(unit.DaysPerYear - unit.Burst), pause: day.Range{First: 1}}
+}
+
+// staggered returns one patient's bucket, in a dataset that begins on a day.
+//
+// All who come often use up their burst in its first days, and then keep each day as they earn
+// it. They would do so in step for years, and counts would rise and fall with them. So each
+// begins to earn after a delay that their hash picks, of less than the time to earn one day.
+// With a burst of 1 they fall out of step by themselves, and a delay does harm
+// (journal/days-per-year.md).
+func (b bucket) staggered(patient uint64, begins day.Day) bucket {
+	if b.size > b.cost && b.refill > 0 {
+		owed, _ := bits.Mul64(patient, uint64(b.cost))
+		b.pause = day.Range{First: begins, Last: begins + day.Day(int64(owed)/b.refill) - 1}
+	}
+	return b
+}
+
+// earning counts the days that repay, from one day until a later one.
+func (b bucket) earning(from, until day.Day) day.Day {
+	return until - from - day.Day(b.pause.Intersect(day.Range{First: from, Last: until - 1}).Len())
+}
+
+// carry returns what is left of a debt after so many days.
+func (b bucket) carry(debt int64, days day.Day) int64 { return max(0, debt-b.refill*int64(days)) }
+
+// admit decides on a patient's days, which are in order and distinct. One that was kept before
+// always passes, since it is counted already. The others pass, earliest first, while they fit.
+func (b bucket) admit(days []patientDay) {
+	var debt int64
+	for i := len(days) - 1; i >= 0; i-- {
+		days[i].laterDebt = debt
+		if days[i].kept {
+			debt += b.cost
+		}
+		if i > 0 {
+			debt = b.carry(debt, b.earning(days[i-1].day, days[i].day))
+		}
+	}
+	debt = 0
+	for i := range days {
+		if i > 0 {
+			debt = b.carry(debt, b.earning(days[i-1].day, days[i].day))
+		}
+		days[i].passes = days[i].kept || debt+b.cost+days[i].laterDebt <= b.size
+		if days[i].passes {
+			debt += b.cost
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package ingest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"unicode"
+	"unicode/utf8"
+)
+
+// An IDForm is what a dataset's IDs look like. Its first load fixes it, and every later ID must
+// agree with it, since Patient/17 or 123-45-6789 beside 17 or 123456789 would be a second
+// patient. It comes from the rows, so only stewards see it.
+type IDForm struct {
+	// Exact says that case and leading zeros tell patients apart. It never changes.
+	Exact  bool      `json:"exact,omitempty"`
+	Shapes []idShape `json:"shapes,omitempty"` // sorted; none until a row is loaded
+}
+
+// An idShape is what is left of an ID without its particular letters and digits.
+type idShape struct {
+	Marks   uint64     `json:"marks,omitempty"` // a bit for each kind of punctuation
+	Letters letterCase `json:"letters,omitempty"`
+	Length  uint8      `json:"length,omitempty"`
+	UUID    bool       `json:"uuid,omitempty"`   // 32 hexadecimal digits, bare or with a UUID's hyphens
+	Padded  bool       `json:"padded,omitempty"` // its only digits end it, and start with a needless zero
+
+	beyondASCII bool // never set in a shape that is kept
+}
+
+type letterCase uint8
+
+const (
+	lowerCase letterCase = 1 << iota
+	upperCase
+)
+
+// maxShapes keeps the form small enough for the catalog. Text that has more is no ID.
+const maxShapes = 2000
+
+// A byte's traits are its case, its being beyond ASCII or no hexadecimal digit, or its bit in Marks.
+const (
+	traitBeyondASCII = 1 << 2
+	traitNotHex      = 1 << 3
+	traitOtherMark   = 1 << 4 // a control character, or punctuation beyond ASCII
+	traitFirstMark   = 1 << 5
+	traitMarks       = ^uint64(traitOtherMark - 1)
+)
+
+var traits = func() (of [256]uint64) {
+	mark := uint64(traitFirstMark)
+	for b := range of {
+		switch r := rune(b); {
+		case r >= utf8.RuneSelf:
+			of[b] = traitBeyondASCII
+		case unicode.IsLower(r):
+			of[b] = uint64(lowerCase)
+		case unicode.IsUpper(r):
+			of[b] = uint64(upperCase)
+		case unicode.IsControl(r):
+			of[b] = traitOtherMark
+		case !unicode.IsDigit(r):
+			of[b], mark = mark, mark<<1
+		}
+		if charsets[b]&^(hexLetters|hyphens) != 0 {
+			of[b] |= traitNotHex
+		}
+	}
+	return of
+}()
+
+func shapeOf(id []byte) idShape {
+	if len(id) > 1 && id[0] == '-' && allDigits(id[1:]) {
+		id = id[1:] // IDs that are hashes are often signed
+	}
+	var all uint64
+	for _, b := range id {
+		all |= traits[b]
+	}
+	shape := idShape{
+		Marks: all & traitMarks, Letters: letterCase(all) & (lowerCase | upperCase),
+		Length: uint8(min(len(id), math.MaxUint8)), beyondASCII: all&traitBeyondASCII != 0,
+	}
+	if shape.beyondASCII {
+		for _, r := range string(id) {
+			switch {
+			case r < utf8.RuneSelf:
+			case unicode.IsUpper(r):
+				shape.Letters |= upperCase
+			case unicode.IsLower(r):
+				shape.Letters |= lowerCase
+			case !unicode.IsLetter(r):
+				shape.Marks |= traitOtherMark
+			}
+		}
+	}
+	hyphenated := len(id) == uuidBytes && id[8] == '-' && id[13] == '-' && id[18] == '-' && id[23] == '-'
+	shape.UUID = all&traitNotHex == 0 && (hyphenated || len(id) == uuidDigits && shape.Marks == 0)
+	first := 0
+	for first < len(id) && id[first]-'0' > 9 {
+		first++
+	}
+	shape.Padded = first < len(id)-1 && id[first] == '0' && allDigits(id[first:])
+	return shape
+}
+
+// agrees reports whether IDs of two shapes that differ are surely different people's.
+func (a idShape) agrees(b idShape) bool {
+	sameLength := a.Length == b.Length
+	// Among hexadecimal IDs of one length, some have no letter.
+	sameLetters := a.Letters == b.Letters || sameLength && min(a.Letters, b.Letters) == 0
+	return a.UUID == b.UUID && a.Marks == b.Marks && sameLetters && (sameLength || !a.Padded && !b.Padded)
+}
+
+func (a idShape) compare(b idShape) int {
+	flags := func(s idShape) int {
+		return slices.Index([][2]bool{{false, false}, {false, true}, {true, false}, {true, true}}, [2]bool{s.UUID, s.Padded})
+	}
+	return cmp.Or(cmp.Compare(a.Marks, b.Marks), cmp.Compare(a.Letters, b.Letters), cmp.Compare(a.Length, b.Length), flags(a)-flags(b))
+}
+
+// A sighting is the first ID of some shape.
+type sighting struct {
+	id   string
+	line int64
+	in   *layout
+}
+
+func (s sighting) String() string {
+	return fmt.Sprintf("%.60q on %s", s.id, s.in.where(s.line))
+}
+
+// sightings are the shapes that some rows have.
+type sightings struct {
+	first map[idShape]sighting
+	last  idShape // most IDs have the shape of the one before
+	// cases holds, if the steward vouches for the IDs, the first in each case as it was written.
+	cases  map[letterCase]sighting
+	folded bool // some ID's case was changed
+}
+
+func newSightings() sightings {
+	return sightings{first: map[idShape]sighting{}, cases: map[letterCase]sighting{}}
+}
+
+func (s *sightings) note(shape idShape, id []byte, line int64, in *layout) {
+	shape.beyondASCII = false
+	if shape == s.last && len(s.first) > 0 {
+		return
+	}
+	s.last = shape
+	if _, seen := s.first[shape]; !seen && len(s.first) <= maxShapes {
+		s.first[shape] = sighting{string(id), line, in}
+	}
+}
+
+// noteCase is called for each ID if the steward vouches that those that differ are different people.
+func (s *sightings) noteCase(id, spelled []byte, line int64, in *layout) {
+	written := shapeOf(id).Letters
+	s.folded = s.folded || written&upperCase != 0 && shapeOf(spelled).Letters == lowerCase
+	if _, seen := s.cases[written]; !seen && written != 0 {
+		s.cases[written] = sighting{string(id), line, in}
+	}
+}
+
+func (s *sightings) merge(other *sightings) {
+	keepEarliest(s.first, other.first)
+	keepEarliest(s.cases, other.cases)
+	s.folded = s.folded || other.folded
+}
+
+func keepEarliest[Key comparable](into, from map[Key]sighting) {
+	for key, seen := range from {
+		if mine, found := into[key]; !found || seen.in == mine.in && seen.line < mine.line {
+			into[key] = seen
+		}
+	}
+}
+
+// extend returns a dataset's form with these IDs in it. Unless they are vouched for, it
+// refuses a new shape that disagrees with any other.
+func (s *sightings) extend(form IDForm, vouched bool) (IDForm, error) {
+	if s.folded && len(s.cases) > 1 {
+		seen := slices.SortedFunc(maps.Values(s.cases), func(a, b sighting) int { return cmp.Compare(a.line, b.line) })
+		return form, fmt.Errorf("%v and %v differ in case, and --exact-ids says that case tells patients apart, but this "+
+			"dataset's earlier loads have settled that it doesn't; write all IDs in one case, or load them into a new dataset", seen[0], seen[1])
+	}
+	const advice = "so one person could be stored as two patients. Write every ID in one form, " +
+		"or give --exact-ids if IDs that differ in any way are different people"
+	fresh := slices.SortedFunc(maps.Keys(s.first), func(a, b idShape) int { return cmp.Compare(s.first[a].line, s.first[b].line) })
+	fresh = slices.DeleteFunc(fresh, func(shape idShape) bool { return slices.Contains(form.Shapes, shape) })
+	if len(form.Shapes)+len(fresh) > maxShapes {
+		return form, errors.New("the IDs have too many forms to be identifiers; check the unit's column in the schema")
+	}
+	for i := 0; i < len(fresh) && !vouched; i++ {
+		disagrees := func(other idShape) bool { return !fresh[i].agrees(other) }
+		if slices.ContainsFunc(form.Shapes, disagrees) {
+			return form, fmt.Errorf("the ID %v has another form than those of earlier loads, %s", s.first[fresh[i]], advice)
+		}
+		if at := slices.IndexFunc(fresh[:i], disagrees); at >= 0 {
+			return form, fmt.Errorf("the IDs %v and %v have different forms, %s", s.first[fresh[at]], s.first[fresh[i]], advice)
+		}
+	}
+	form.Shapes = slices.Concat(form.Shapes, fresh)
+	slices.SortFunc(form.Shapes, idShape.compare)
+	return form, nil
+}

@@ -1,0 +1,184 @@
+package ingest
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// fewRows is the least that shows a pattern.
+const fewRows = 5
+
+// isMuch reports whether a problem has too many of a file's rows to be dirt in it, and so is a
+// mistake about the file: all of them, or more than one in a hundred and at least five.
+func isMuch(count, rows int64) bool {
+	return count > 0 && count == rows || count >= fewRows && count*100 > rows
+}
+
+const confirmBadValues = "or give --allow-bad-values to load the file as it is"
+
+// checkValues refuses a file that would lose values or rows without the steward's having said so.
+// Of its rows, those that were selected had their fields read.
+func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces bool) error {
+	nulls := map[string]int64{}
+	for _, finding := range findings {
+		what, advice, among := "", "", selected
+		switch finding.Problem {
+		case NoDay:
+			what, advice, among = "no readable date", "check the day's column in the schema, give --date-format", rows
+		case NoPatient:
+			what, advice, among = "no patient ID", "check the unit's column in the schema", rows
+		case UnknownPatient:
+			what, advice = "a patient who is not in the patient file", "check that file and its key"
+		case Unreadable:
+			what, advice = "an unreadable "+finding.Column, "correct the file, say in the schema where such values go (missing, map or other)"
+		case MissingCode:
+			what = "a " + finding.Column + " that is out of bounds and looks like a code for no value"
+			advice = "list it in the schema under missing or map"
+		case Undeclared:
+			what = "a " + finding.Column + " that the schema doesn't declare"
+			advice = `add it with "ration dataset update", say there where it goes (missing, map, other or ignore_case)`
+			among = finding.Count // a single one stops the load
+		default:
+		}
+		if what != "" && isMuch(finding.Count, among) {
+			return fmt.Errorf("%d of %d rows, such as %s, have %s; %s, %s",
+				finding.Count, rows, finding.firstExample(), what, advice, confirmBadValues)
+		}
+		if finding.Problem.MakesNull() {
+			nulls[finding.Column] += finding.Count
+		}
+	}
+	// A column may be empty in a few new rows, or wherever the schema expects NULL in it.
+	lost := slices.IndexFunc(l.fields, func(f field) bool {
+		return nulls[f.header] >= selected && selected >= fewRows && (replaces || !f.nullable)
+	})
+	if lost >= 0 {
+		return fmt.Errorf("%s has no value in any of the %d rows; check the export, %s", l.fields[lost].header, selected, confirmBadValues)
+	}
+	return nil
+}
+
+func (f Finding) firstExample() string {
+	example := f.Examples[0]
+	place := fmt.Sprintf("line %d", example.Line)
+	if example.File != "" {
+		place += " of " + example.File
+	}
+	if example.Value != "" {
+		place += fmt.Sprintf(" with %q", example.Value)
+	}
+	return place
+}
+
+// midnights counts a date column's timestamps that have an offset.
+type midnights struct {
+	zoned int64
+	moved int64 // those at midnight that fall on another day in the schema's zone
+	first doubt
+}
+
+// checkMidnights refuses timestamps that may be dates. Programs without a type for dates store
+// one as midnight UTC, and in America that instant is the evening before. Each of a folder's
+// files may be from another program, so each is judged alone.
+func checkMidnights(coders []*coder) error {
+	type column struct {
+		file  string
+		field int
+	}
+	totals := map[column]midnights{}
+	for _, coder := range coders {
+		for file, fields := range coder.midnightsByFile {
+			for field, counted := range fields {
+				total := totals[column{file, field}]
+				total.zoned, total.moved = total.zoned+counted.zoned, total.moved+counted.moved
+				total.first.merge(counted.first)
+				totals[column{file, field}] = total
+			}
+		}
+	}
+	var first doubt
+	for _, total := range totals {
+		if 2*total.moved > total.zoned {
+			first.merge(total.first)
+		}
+	}
+	if first.line == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s: %s is %q, and most of that column is at midnight, which is on another day in %s; "+
+		"give --midnight date if these stand for the dates as written, or --midnight instant if they are real times",
+		coders[0].layout.file.Where(first.line), first.header, first.text, coders[0].plan.schema.Day.Zone)
+}
+
+// checkRepeatedParts refuses a part most of whose rows are in an earlier one too, as when an export
+// was written twice into one folder or file. A part starts on each of the lines given.
+func (d *Days) checkRepeatedParts(starts []int64) error {
+	if len(starts) == 1 {
+		return nil
+	}
+	type part struct {
+		rows, repeats    int64
+		original, repeat int64 // the lines of an example
+	}
+	parts := make([]part, len(starts))
+	for of := d.spill.days.First; of <= d.spill.days.Last; of++ {
+		rows, lines, err := d.spill.read(of)
+		if err != nil {
+			return err
+		}
+		compare := compareRows(rows, of)
+		order := sortRows(rows, func(a, b entry) int { return cmp.Or(compare(a, b), cmp.Compare(lines[a.number], lines[b.number])) })
+		var first entry // of the equal rows
+		var partOfFirst *part
+		for i, row := range order {
+			after, _ := slices.BinarySearch(starts, lines[row.number]+1)
+			own := &parts[after-1]
+			own.rows++
+			if i == 0 || first.patient != row.patient || compare(first, row) != 0 {
+				first, partOfFirst = row, own
+			} else if own != partOfFirst {
+				own.repeats, own.original, own.repeat = own.repeats+1, lines[first.number], lines[row.number]
+			}
+		}
+	}
+	file := d.plan.visits.file
+	for i, own := range parts {
+		if own.repeats >= fewRows && 2*own.repeats > own.rows {
+			return fmt.Errorf("most rows of the part that starts at %s are in an earlier part too, as %s repeats %s, so this may be "+
+				"one export twice; export again to an empty folder or a new file, or give --repeats keep if they are further visits",
+				file.Where(starts[i]), file.Where(own.repeat), file.Where(own.original))
+		}
+	}
+	return nil
+}
+
+// checkSomeRowIsAlone refuses a file in which every row has a twin, as when an export was appended
+// to itself without its header. In any other file, the first day usually ends the search.
+func (d *Days) checkSomeRowIsAlone() error {
+	var count, original, repeat int64
+	for of := d.spill.days.First; of <= d.spill.days.Last; of++ {
+		rows, lines, err := d.spill.read(of)
+		if err != nil {
+			return err
+		}
+		compare := compareRows(rows, of)
+		order := sortRows(rows, compare)
+		twins := func(i int) bool {
+			return i > 0 && i < len(order) && order[i-1].patient == order[i].patient && compare(order[i-1], order[i]) == 0
+		}
+		for i := range order {
+			if twins(i) {
+				count, original, repeat = count+1, lines[order[i-1].number], lines[order[i].number]
+			} else if !twins(i + 1) {
+				return nil
+			}
+		}
+	}
+	if count < fewRows {
+		return nil
+	}
+	file := d.plan.visits.file
+	return fmt.Errorf("every row is there more than once, as %s repeats %s, so this may be one export twice; "+
+		"export again to a new file, or give --repeats keep if they are further visits", file.Where(max(original, repeat)), file.Where(min(original, repeat)))
+}

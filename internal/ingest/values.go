@@ -1,0 +1,171 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"ration/internal/ingest/table"
+	"ration/internal/schema"
+)
+
+// A vocabulary is what the schema says that a column's texts mean.
+type vocabulary struct {
+	// named holds a category's values, and any column's missing and map.
+	named map[string]uint32
+	// loose holds the same by their looseKey, or ambiguous where several have one key.
+	loose map[string]uint32
+	other *uint32 // the code of every further text
+	// sameNumber holds two of a category's values that are one number, such as 414 and 0414.
+	sameNumber []string
+	hasPoints  bool // some value is a number with a point, so 250.0 may not be 250
+}
+
+const ambiguous = ^uint32(0)
+
+func newVocabulary(column *schema.Column) vocabulary {
+	v, codeOf := vocabulary{named: map[string]uint32{}, loose: map[string]uint32{}}, column.Coder()
+	byNumber := map[float64]string{}
+	for code, value := range column.Values {
+		v.named[value] = uint32(code)
+		v.hasPoints = v.hasPoints || strings.Contains(value, ".") && charsetOf([]byte(value))&letters == 0
+		if number, err := strconv.ParseFloat(value, 64); err == nil && charsetOf([]byte(value))&letters == 0 {
+			if earlier, taken := byNumber[number]; taken && len(value) <= spreadsheetDigits {
+				v.sameNumber = []string{earlier, value}
+			}
+			byNumber[number] = value
+		}
+	}
+	for _, text := range column.Missing {
+		v.named[text] = column.Null()
+	}
+	for text, value := range column.Map {
+		v.named[text], _ = codeOf(value)
+	}
+	for text, code := range v.named {
+		key := looseKey([]byte(text), column.IgnoreCase)
+		if earlier, taken := v.loose[key]; taken && earlier != code {
+			code = ambiguous
+		}
+		v.loose[key] = code
+	}
+	if column.Other != nil {
+		code, _ := codeOf(*column.Other)
+		v.other = &code
+	}
+	return v
+}
+
+// checkKind refuses a type of Parquet that has lost what the column needs.
+func (f *field) checkKind(kind table.Kind) error {
+	isCategory := f.column != nil && f.column.Type == schema.Category
+	switch {
+	case kind == table.FixedBytes && !isCategory:
+		return fmt.Errorf("column %s holds raw bytes, such as 128-bit integers; export it as text or as 64-bit numbers", f.header)
+	case kind >= table.ExactNumber && f.sameNumber != nil:
+		return fmt.Errorf("column %s holds numbers, in which the declared values %s and %s are the same; export it as text, from the original source",
+			f.header, f.sameNumber[0], f.sameNumber[1])
+	}
+	return nil
+}
+
+// respelled looks for a text that the schema names in another typography, or that has been
+// through a number, as 8507.0 and 1e+05 have.
+func (f *field) respelled(text []byte) (code uint32, found bool) {
+	text = plainText(text)
+	if !f.hasPoints && charsetOf(text)&numberMarks != 0 {
+		if _, named := f.loose[looseKey(text, f.column.IgnoreCase)]; !named {
+			text = bytes.TrimSuffix(cutZeroFraction(text), []byte(",0"))
+			if number, isNumber := readScientific(text); isNumber && !number.doubtful && !number.rounded {
+				text = number.full
+			}
+		}
+	}
+	code, found = f.loose[looseKey(text, f.column.IgnoreCase)]
+	return code, found && code != ambiguous
+}
+
+func (f *field) category(text []byte) (uint32, Problem) {
+	if code, ok := f.named[string(text)]; ok {
+		return code, 0
+	}
+	if isBlank(text) {
+		return f.column.Null(), Empty
+	}
+	if code, ok := f.respelled(text); ok {
+		return code, Respelled
+	}
+	return f.column.Null(), Undeclared
+}
+
+// mapped returns what missing or map makes of a number or a boolean.
+func (f *field) mapped(text []byte) (code uint32, found bool) {
+	if code, found = f.named[string(text)]; found || charsetOf(text)&(numberMarks|unusualBytes) == 0 {
+		return code, found
+	}
+	code, found = f.named[string(cutZeroFraction(plainText(text)))]
+	return code, found
+}
+
+// isBlank reports whether text is empty, or one of the words that databases
+// and statistics packages write for a missing value.
+func isBlank(text []byte) bool {
+	switch string(text) {
+	case "", ".", `\N`, "NA", "N/A", "n/a", "#N/A", "<NA>", "NULL", "null", "NaN", "nan", "NaT", "None":
+		return true
+	}
+	return false
+}
+
+// whyNull names the problem of a text that could not be read.
+func whyNull(text []byte) Problem {
+	if isBlank(text) {
+		return Empty
+	}
+	return Unreadable
+}
+
+func boolean(text []byte) (uint32, Problem) {
+	switch string(text) {
+	case "false", "False", "FALSE", "f", "F", "no", "No", "NO", "n", "N", "0", "0.0", "0,0":
+		return 0, 0
+	case "true", "True", "TRUE", "t", "T", "yes", "Yes", "YES", "y", "Y", "1", "1.0", "1,0":
+		return 1, 0
+	}
+	if plain := plainText(text); !bytes.Equal(plain, text) {
+		return boolean(plain)
+	}
+	return 2, whyNull(text)
+}
+
+func (r *numberReader) code(f *field, text []byte, line int64) (uint32, Problem) {
+	value, ok := r.read(text, f, line)
+	if !ok {
+		value, ok = r.read(plainText(text), f, line)
+	}
+	if !ok {
+		return f.column.Null(), whyNull(text)
+	}
+	code, problem := clamp(f.column, value)
+	if problem == BelowMin && value < 0 && f.column.Min >= 0 || problem == AboveMax && isNines(text) {
+		problem = MissingCode
+	}
+	return code, problem
+}
+
+// isNines reports whether a number is 99, 999, 999.9 or the like.
+func isNines(text []byte) bool {
+	text = cutZeroFraction(text)
+	return len(text) > 1 && len(bytes.Trim(text, "9.")) == 0
+}
+
+func clamp(column *schema.Column, value int64) (uint32, Problem) {
+	switch {
+	case value < column.Min:
+		return 0, BelowMin
+	case value > column.Max:
+		return uint32(column.Max - column.Min), AboveMax
+	}
+	return uint32(value - column.Min), 0
+}

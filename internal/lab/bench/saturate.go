@@ -1,0 +1,48 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// saturate sends jobs from clients that never pause, so that nothing need be refused and the
+// answered jobs are the trace's own mix. A job is due when it is sent, and the rest are dropped.
+func (r *replay) saturate(ctx context.Context) error {
+	if r.Grow || !r.StartAt.IsZero() {
+		return errors.New("--clients works with neither --grow nor --start-at")
+	}
+	batches, seconds := r.batches(), r.outcomes[len(r.outcomes)-1].At
+	for i := range r.outcomes {
+		r.outcomes[i].At = math.Inf(1)
+	}
+	var taken atomic.Int64
+	var clients sync.WaitGroup
+	start := time.Now()
+	for range r.Clients {
+		clients.Go(func() {
+			for at := 0.0; at < seconds && ctx.Err() == nil; at = time.Since(start).Seconds() {
+				next := int(taken.Add(1)) - 1
+				if next >= len(batches) {
+					return
+				}
+				for _, o := range batches[next] {
+					o.At = at
+				}
+				r.sendBatch(ctx, batches[next], start, func() {})
+			}
+		})
+	}
+	clients.Wait()
+	if int(taken.Load()) > len(batches) {
+		return errors.New("the trace ran out of jobs before its end: write it with a higher --rate")
+	}
+	r.outcomes = slices.DeleteFunc(r.outcomes, func(o outcome) bool { return math.IsInf(o.At, 1) })
+	slices.SortStableFunc(r.outcomes, func(a, b outcome) int { return cmp.Compare(a.At, b.At) })
+	return ctx.Err()
+}

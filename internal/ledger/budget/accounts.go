@@ -1,0 +1,147 @@
+package budget
+
+import (
+	"ration/internal/day"
+	"ration/internal/privacy"
+)
+
+// The simple version adds each claim to its analyst's account on every run that it touches. For
+// three years that is 40 accounts, far apart in memory, and 40 records at the next checkpoint.
+// But while budget is plentiful nobody reads them. So a claim is only noted, and notes are
+// posted to the accounts when those are next read, or when the analyst has many.
+
+// mostNotes is how many ranges an analyst may have unposted. Dashboards repeat a few.
+const mostNotes = 32
+
+// account is one analyst's record on a run.
+type account struct {
+	used     amounts  // held + spent; a run's accounts add up to its own used
+	asked    amounts  // granted or not, as far as steps have told; at most the cap
+	proposed *amounts // see Propose; nil is none
+	changed  bool
+}
+
+// taken returns what the analyst has in use on a block, or is proposed to.
+func (a *account) taken(i int) privacy.Rho {
+	if a.proposed == nil {
+		return a.used[i]
+	}
+	return a.used[i] + a.proposed[i]
+}
+
+// note is what has still to be added to an analyst's accounts, on each of some days.
+type note struct {
+	days           day.Range
+	used, proposed privacy.Rho
+}
+
+type notes struct {
+	list    []note
+	changed bool // since the last checkpoint
+	// The analyst has taken no more of any one day than the sum of these: the largest amount
+	// in the accounts that the book was given, and the costs of all claims since, and of those proposed.
+	restored, claimed, proposed privacy.Rho
+}
+
+func (b *Book) notesOf(analyst Analyst) *notes {
+	own := b.notes[analyst]
+	if own == nil {
+		own = &notes{}
+		b.notes[analyst] = own
+	}
+	return own
+}
+
+// mostTaken is at least what an analyst has in use or proposed on any day. It reads no account.
+func (b *Book) mostTaken(analyst Analyst) privacy.Rho {
+	own := b.notes[analyst]
+	if own == nil {
+		return 0
+	}
+	return own.restored + own.claimed + own.proposed
+}
+
+// postedAccounts is the only way to read an analyst's accounts. It lasts until the book next changes.
+type postedAccounts struct{ analyst Analyst }
+
+var emptyAccount account
+
+// on returns the account on a run, for reading only.
+func (p postedAccounts) on(r *run) *account {
+	if found := r.accounts[p.analyst]; found != nil {
+		return found
+	}
+	return &emptyAccount
+}
+
+// accountsOf posts an analyst's notes.
+func (b *Book) accountsOf(analyst Analyst) postedAccounts {
+	if own := b.notes[analyst]; own != nil && len(own.list) > 0 {
+		for _, n := range own.list {
+			b.post(analyst, n)
+		}
+		own.list = own.list[:0]
+		b.changeNotes(analyst, own)
+	}
+	return postedAccounts{analyst}
+}
+
+func (b *Book) post(analyst Analyst, n note) {
+	for _, r := range b.overlapping(n.days) {
+		from, to := offsets(r.number, n.days)
+		if n.used != 0 {
+			r.changeAccount(analyst).used.add(from, to, n.used)
+		}
+		if n.proposed != 0 {
+			own := r.ensureAccount(analyst)
+			if own.proposed == nil {
+				own.proposed = new(amounts)
+			}
+			own.proposed.add(from, to, n.proposed)
+		}
+	}
+}
+
+// note takes only days that are loaded, so the runs that they touch are the same when it is posted.
+func (b *Book) note(analyst Analyst, added note) {
+	own := b.notesOf(analyst)
+	own.claimed, own.proposed = min(b.cap, own.claimed+max(0, added.used)), own.proposed+added.proposed
+	if added.used != 0 {
+		b.changeNotes(analyst, own)
+	}
+	for i := range own.list {
+		if n := &own.list[i]; n.days == added.days {
+			n.used, n.proposed = n.used+added.used, n.proposed+added.proposed
+			return
+		}
+	}
+	if len(own.list) == mostNotes {
+		b.accountsOf(analyst)
+	}
+	own.list = append(own.list, added)
+}
+
+func (b *Book) changeNotes(analyst Analyst, own *notes) {
+	if !own.changed {
+		own.changed, b.changedNotes = true, append(b.changedNotes, analyst)
+	}
+}
+
+// changeAccount returns an analyst's account, marked for the next checkpoint.
+func (r *run) changeAccount(analyst Analyst) *account {
+	own := r.ensureAccount(analyst)
+	if !own.changed {
+		own.changed = true
+		r.changedAccounts = append(r.changedAccounts, analyst)
+	}
+	return own
+}
+
+func (r *run) ensureAccount(analyst Analyst) *account {
+	own := r.accounts[analyst]
+	if own == nil {
+		own = &account{}
+		r.accounts[analyst] = own
+	}
+	return own
+}

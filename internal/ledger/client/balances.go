@@ -1,0 +1,160 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/privacy"
+)
+
+// readOf asks for a dataset's balances as of at least the last change to it
+// that this node knows of.
+func readOf(dataset *catalog.Dataset, days day.Range, freshness pb.Freshness) *pb.Read {
+	version := dataset.SettingsVersion
+	if n := len(dataset.Loads); n > 0 {
+		version = max(version, dataset.Loads[n-1].Version)
+	}
+	if n := len(dataset.EarlyUnlocks); n > 0 {
+		version = max(version, dataset.EarlyUnlocks[n-1].Version)
+	}
+	return &pb.Read{Dataset: dataset.ID, First: int32(days.First), Last: int32(days.Last), Freshness: freshness, CatalogVersion: version}
+}
+
+func readRequest(read *pb.Read) *pb.Request { return &pb.Request{Kind: &pb.Request_Read{Read: read}} }
+
+func assemble(replies []*pb.Reply) *budget.Book {
+	snapshots := make([]*budget.Snapshot, len(replies))
+	for i, reply := range replies {
+		snapshots[i] = reply.GetSnapshot()
+	}
+	return budget.Assemble(snapshots...)
+}
+
+// LoadedDays returns the range from a dataset's first loaded day to its last.
+func LoadedDays(dataset *catalog.Dataset) day.Range {
+	spans := dataset.Spans()
+	if len(spans) == 0 {
+		return day.Range{First: 1}
+	}
+	return day.Range{First: spans[0].Days.First, Last: dataset.Newest}
+}
+
+// readBook joins the shards' balances for days, with one user's spend. After an
+// error the book has the days of the shards that answered.
+func (c *Client) readBook(ctx context.Context, user *catalog.User, read *pb.Read, patience patience) (*budget.Book, []*pb.Reply, error) {
+	read.Analysts = []uint32{user.ID}
+	request := readRequest(read)
+	request.Bearer = bearerOf(user)
+	replies, err := c.askEach(ctx, ledger.ShardsOf(ledger.Days(read.First, read.Last), c.Shards()), patience, request)
+	return assemble(replies), replies, err
+}
+
+// Prospect is what would become of a request now.
+type Prospect struct {
+	// Reusable is the release that would answer it, whatever the Verdict, or nil.
+	Reusable *Reusable
+	// Verdict says why it could not be charged, or is nil.
+	Verdict *budget.Verdict
+	// Open is the largest cost that its days would take from its analyst.
+	Open privacy.Rho
+}
+
+// Check says what would become of a user's request, and changes nothing.
+func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, request *Request) (Prospect, error) {
+	claim := request.Claim
+	read := readOf(dataset, claim.Days, pb.Freshness_FRESHNESS_LOOSE)
+	if request.Reuse && request.Fingerprint != nil {
+		read.Reuse = []*pb.Job{request.question()}
+	}
+	book, replies, err := c.readBook(ctx, user, read, required)
+	if err != nil {
+		return Prospect{}, err
+	}
+	prospect := Prospect{Verdict: book.Check(claim)}
+	for _, reply := range replies {
+		pb.NoteDoubt(prospect.Verdict, dataset.ID, reply.GetHolds())
+		prospect.Reusable = cmp.Or(prospect.Reusable, reusableIn(reply))
+	}
+	if open := book.Available(claim.Analyst, claim.Days); len(open) > 0 {
+		prospect.Open = slices.Min(open)
+	}
+	return prospect, nil
+}
+
+// Settled returns the balances of days, with one user's spend. They include the charge of
+// every answer released before the call.
+func (c *Client) Settled(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, days day.Range) (*budget.Book, error) {
+	book, _, err := c.readBook(ctx, user, readOf(dataset, days, pb.Freshness_FRESHNESS_SETTLED), required)
+	return book, err
+}
+
+// Glance returns the balances of all loaded days, with one user's spend, as far as the
+// shards that answer before ctx ends can tell.
+func (c *Client) Glance(ctx context.Context, user *catalog.User, dataset *catalog.Dataset) *budget.Book {
+	book, _, _ := c.readBook(ctx, user, readOf(dataset, LoadedDays(dataset), pb.Freshness_FRESHNESS_LOOSE), optional)
+	return book
+}
+
+// A read of at most analystsPerRead, with spendsPerRead days between them on one
+// shard, takes about a millisecond of its leader's time.
+const analystsPerRead, spendsPerRead = 256, 256 << 10
+
+// Usage is what one analyst has spent on a range.
+type Usage struct {
+	Largest privacy.Rho // on one day
+	Total   float64     // in rho
+	Days    int         // with any spend
+}
+
+// Usage returns the spend of those analysts who have any, by their IDs. It includes the
+// charge of every answer released before the call.
+func (c *Client) Usage(ctx context.Context, dataset *catalog.Dataset, days day.Range, analysts []uint32) (map[uint32]Usage, error) {
+	shards := ledger.ShardsOf(days, c.Shards())
+	if _, err := c.askEach(ctx, shards, required, readRequest(readOf(dataset, days, pb.Freshness_FRESHNESS_SETTLED))); err != nil {
+		return nil, err
+	}
+	sums := map[uint32]Usage{}
+	perRead := min(analystsPerRead, 1+spendsPerRead*len(shards)/max(1, days.Len()))
+	for page := range slices.Chunk(analysts, perRead) {
+		read := &pb.ReadUsage{Dataset: dataset.ID, First: int32(days.First), Last: int32(days.Last), Analysts: page}
+		replies, err := c.askEach(ctx, shards, required, &pb.Request{Kind: &pb.Request_Usage{Usage: read}})
+		if err != nil {
+			return nil, err
+		}
+		for _, reply := range replies {
+			for _, part := range reply.Usage {
+				sum := sums[part.Analyst]
+				sums[part.Analyst] = Usage{max(sum.Largest, privacy.Rho(part.Largest)), sum.Total + part.Total, sum.Days + int(part.Days)}
+			}
+		}
+	}
+	return sums, nil
+}
+
+// Hold is budget that a shard has set aside for an attempt. Its Charge is what the attempt would log.
+type Hold struct {
+	Shard   int
+	Dataset uint32
+	ledger.Charge
+}
+
+// HoldsInDoubt lists the holds whose home cannot be asked how their attempt ended, and the
+// shards that did not say.
+func (c *Client) HoldsInDoubt(ctx context.Context) (holds []Hold, unreachable []int) {
+	replies, _ := c.askEach(ctx, c.everyShard(), optional, readRequest(&pb.Read{}))
+	for shard, reply := range replies {
+		if reply == nil {
+			unreachable = append(unreachable, shard)
+		}
+		for _, hold := range reply.GetHolds() {
+			holds = append(holds, Hold{shard, hold.Claim.Dataset, hold.Charge()})
+		}
+	}
+	return holds, unreachable
+}

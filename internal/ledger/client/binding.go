@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+)
+
+// The catalog decides a change, but the shards decide charges. So a change binds
+// only once every shard that could charge under the old state has logged it. The
+// Await methods return nil from then on. Their error says where it is not in
+// force yet; those shards log it by themselves as soon as they can.
+
+// AwaitRevocation waits for a change to a user's tokens, which this node has seen.
+func (c *Client) AwaitRevocation(ctx context.Context, user *catalog.User) error {
+	return c.awaitLiving(ctx, "The revocation", user.RevokedAt)
+}
+
+// AwaitRotation waits for the receipt key that is in force from this version.
+func (c *Client) AwaitRotation(ctx context.Context, version uint64) error {
+	return c.awaitLiving(ctx, "The new key", version)
+}
+
+// AwaitSettings waits for a dataset's settings.
+func (c *Client) AwaitSettings(ctx context.Context, dataset *catalog.Dataset) error {
+	// A shard that has none of the days yet will log the settings before its first load.
+	return c.await(ctx, "The change", c.homesOf(dataset, LoadedDays(dataset)), dataset.SettingsVersion)
+}
+
+// AwaitUnlock waits for the early unlock of days that has this version.
+func (c *Client) AwaitUnlock(ctx context.Context, days day.Range, version uint64) error {
+	return c.await(ctx, "The unlock", ledger.ShardsOf(days, c.Shards()), version)
+}
+
+// AwaitLoad waits for the load of days that has this version.
+func (c *Client) AwaitLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, version uint64) error {
+	shards := ledger.ShardsOf(days, c.Shards())
+	if replaced, _ := dataset.AsOf(version - 1).Version(days); replaced > 0 {
+		shards = c.homesOf(dataset, days)
+	}
+	return c.await(ctx, "The load", shards, version)
+}
+
+// homesOf lists the shards that can be home to a job on any of days.
+func (c *Client) homesOf(dataset *catalog.Dataset, days day.Range) []int {
+	if days.Len() == 0 {
+		return nil
+	}
+	return ledger.ShardsOf(day.Range{First: days.First, Last: max(days.Last, dataset.Newest)}, c.Shards())
+}
+
+func (c *Client) await(ctx context.Context, change string, shards []int, version uint64) error {
+	return errNotInForce(change, c.lacking(ctx, shards, version))
+}
+
+// awaitLiving waits for every shard but the frozen ones, which can charge nothing under any state.
+func (c *Client) awaitLiving(ctx context.Context, change string, version uint64) error {
+	lacking := c.lacking(ctx, c.everyShard(), version)
+	if len(lacking) > 0 && c.Frozen != nil {
+		frozen := c.Frozen(ctx)
+		lacking = slices.DeleteFunc(lacking, func(shard int) bool { return slices.Contains(frozen, shard) })
+	}
+	return errNotInForce(change, lacking)
+}
+
+func (c *Client) lacking(ctx context.Context, shards []int, version uint64) (lacking []int) {
+	replies, _ := c.askEach(ctx, shards, required, readRequest(&pb.Read{CatalogVersion: version}))
+	for i, reply := range replies {
+		if reply == nil {
+			lacking = append(lacking, shards[i])
+		}
+	}
+	return lacking
+}
+
+func errNotInForce(change string, lacking []int) error {
+	if len(lacking) == 0 {
+		return nil
+	}
+	return &apitypes.Error{Status: http.StatusServiceUnavailable, Code: apitypes.CodeNotInForce, Message: fmt.Sprintf(
+		"%s is recorded, but is not yet in force on ledger shards %v, which may still charge jobs as before. "+
+			`It takes effect there once they can reach the catalog: see "ration status", and repeat this command to be sure.`,
+		change, lacking)}
+}
+
+// OldestPin returns a catalog version that no job on any of days, whose answer is
+// still to be stored, was or will be charged under less than.
+func (c *Client) OldestPin(ctx context.Context, dataset *catalog.Dataset, days day.Range) (uint64, error) {
+	read := &pb.Read{Dataset: dataset.ID, First: int32(days.First), Last: int32(days.Last), OldestPin: true}
+	replies, err := c.askEach(ctx, c.homesOf(dataset, days), optional, readRequest(read))
+	oldest := uint64(math.MaxUint64)
+	for _, reply := range replies {
+		oldest = min(oldest, reply.GetCatalogVersion())
+	}
+	return oldest, err
+}

@@ -1,0 +1,209 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+)
+
+// A notice waits noticeDelay for a request to travel with, or busyNoticeDelay if its shard is busy.
+const noticeDelay, busyNoticeDelay = 30 * time.Millisecond, 150 * time.Millisecond
+
+// shardCalls is what a node has under way with one shard. Times are by Host.Elapsed.
+type shardCalls struct {
+	// epoch changes when what was sent before may have been lost.
+	epoch   atomic.Uint64
+	heardAt atomic.Int64
+	// load is that of this node's replica, while it leads.
+	load atomic.Pointer[ledger.Load]
+
+	mutex sync.Mutex
+	calls map[uint64]*call
+	// lastCall is the newest that should be answered at once.
+	lastCall uint64
+	// downSince is when a sweep first found the shard unreachable, or zero.
+	downSince time.Duration
+	// notices are encoded requests that need no reply, and leave by noticesDue.
+	notices    []byte
+	noticesDue time.Duration
+}
+
+// call is a request under way. Every request is safe to repeat, so it is resent
+// until there is a reply.
+type call struct {
+	number   uint64 // its remainder by the number of shards is its shard
+	message  []byte
+	patience patience
+
+	// The reply or the error is set before ended is raised.
+	ended Signal
+	reply *pb.Reply
+	err   error
+
+	// Guarded by the shard's mutex.
+	epoch                      uint64
+	sentAt, resendAt, deadline time.Duration
+	resends                    int
+	behind                     bool // its shard has replied that it lacks a version of the catalog
+}
+
+// firstCall is short, since every call carries its number there and back. It is still
+// out of reach of the few replies that may be on their way to this node's previous run.
+func (c *Client) firstCall() uint64 {
+	var random [8]byte
+	c.host.Random(random[:5])
+	return binary.LittleEndian.Uint64(random[:])
+}
+
+func (c *Client) shardOfCall(number uint64) *shardCalls {
+	return &c.shards[number%uint64(len(c.shards))]
+}
+
+// begin sends a request to a shard's leader. A call that nobody waits for ends with its patience.
+func (c *Client) begin(shard int, patience patience, request *pb.Request) *call {
+	now, state := c.host.Elapsed(), &c.shards[shard]
+	number := c.calls.Add(1)*uint64(len(c.shards)) + uint64(shard)
+	numbered := &pb.Request{Call: number, Bearer: request.Bearer, Kind: request.Kind}
+	message := pb.Encode(&pb.Message{Requests: []*pb.Request{numbered}})
+	pending := &call{
+		number: number, message: message, patience: patience, ended: c.host.NewSignal(),
+		epoch: state.epoch.Load(), sentAt: now, resendAt: now + firstResend, deadline: now + patience.total,
+	}
+	state.mutex.Lock()
+	unanswered := state.calls[state.lastCall] != nil
+	state.calls[number] = pending
+	if patience != watching {
+		state.lastCall = number
+	}
+	if state.notices != nil {
+		message, state.notices = append(state.notices, message...), nil // messages join by concatenation
+	}
+	state.mutex.Unlock()
+	c.sweepSoon()
+	c.relays.Send(shard, message, unanswered)
+	return pending
+}
+
+// abandon stops resending a call. Its request may still be carried out.
+func (c *Client) abandon(number uint64) {
+	state := c.shardOfCall(number)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	delete(state.calls, number)
+}
+
+// notify sends a request that needs no reply, soon and once. It may be lost.
+func (c *Client) notify(shard int, request *pb.Request) {
+	message, state := pb.Encode(&pb.Message{Requests: []*pb.Request{request}}), &c.shards[shard]
+	state.mutex.Lock()
+	if state.notices == nil {
+		state.noticesDue = c.host.Elapsed() + noticeDelay
+		if c.relays.Busy(shard) {
+			state.noticesDue += busyNoticeDelay - noticeDelay
+		}
+	}
+	state.notices = append(state.notices, message...)
+	state.mutex.Unlock()
+	c.sweepSoon()
+}
+
+// LeaderChanged says that a shard's leader has been found anew, so that what was sent before may be lost.
+func (c *Client) LeaderChanged(shard int) {
+	receiver{c}.Resend(shard)
+	c.relays.LeaderChanged(shard)
+}
+
+// deliver ends the calls that a leader's message replies to.
+func (c *Client) deliver(payload []byte) {
+	var message pb.Message
+	if message.UnmarshalVTUnsafe(payload) != nil {
+		return
+	}
+	shard := int(message.GetShard())
+	c.shards[shard].heardAt.Store(int64(c.host.Elapsed()))
+	for _, request := range message.Requests {
+		c.check(shard, request)
+	}
+	for _, record := range message.Unfinished {
+		c.finishOverdue(pb.Decode[pb.Record](record))
+	}
+	if worker := c.worker(); worker != nil && message.Awaited {
+		worker.Hurry()
+	}
+	for _, reply := range message.Replies {
+		switch answered := c.takeCall(reply); {
+		case answered == nil:
+		case reply.Status == pb.Status_STATUS_REVOKED:
+			answered.end(nil, catalog.ErrRevokedToken)
+		default:
+			answered.end(reply, nil)
+		}
+	}
+}
+
+// takeCall returns the call that a reply ends, or nil. A shard that is behind the
+// catalog is asked again at the next sweep.
+func (c *Client) takeCall(reply *pb.Reply) *call {
+	state := c.shardOfCall(reply.Call)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	pending := state.calls[reply.Call]
+	if pending != nil && reply.Status == pb.Status_STATUS_BEHIND {
+		pending.resendAt, pending.behind = 0, true
+		return nil
+	}
+	delete(state.calls, reply.Call)
+	return pending
+}
+
+func (c *call) end(reply *pb.Reply, err error) {
+	c.reply, c.err = reply, err
+	c.ended.Raise()
+}
+
+// wait returns a call's reply. It fails with errTimeUp if a limit other than zero passes first.
+func (c *Client) wait(ctx context.Context, pending *call, limit time.Duration) (*pb.Reply, error) {
+	if pending.ended.Wait(ctx, limit) {
+		return pending.reply, pending.err
+	}
+	c.abandon(pending.number)
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case limit > 0:
+		return nil, errTimeUp
+	}
+	return nil, errStopping
+}
+
+// ask calls a shard's leader and waits for the reply.
+func (c *Client) ask(ctx context.Context, shard int, patience patience, request *pb.Request) (*pb.Reply, error) {
+	return c.wait(ctx, c.begin(shard, patience, request), 0)
+}
+
+// askEach asks several shards at once. Replies are in the order of shards,
+// with nil for one that failed, and the error is the first failure.
+func (c *Client) askEach(ctx context.Context, shards []int, patience patience, request *pb.Request) (replies []*pb.Reply, err error) {
+	calls := make([]*call, len(shards))
+	for i, shard := range shards {
+		calls[i] = c.begin(shard, patience, request)
+	}
+	for _, pending := range calls {
+		reply, failure := c.wait(ctx, pending, 0)
+		replies, err = append(replies, reply), cmp.Or(err, failure)
+	}
+	return replies, err
+}
+
+// bearerOf names a user, as their token was accepted, in a request made for them.
+// A shard that knows of a later revocation fails the call with catalog.ErrRevokedToken.
+func bearerOf(user *catalog.User) *pb.Bearer {
+	return &pb.Bearer{User: user.ID, RevokedAt: user.RevokedAt}
+}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/internal/pb"
+)
+
+// ErrOtherData means that this node's catalog does not have the loads that a charge pins, though
+// it has their version. Only a rollback of the catalog does that.
+var ErrOtherData = errors.New("the catalog no longer has the loads that the charge pins")
+
+// PinnedData returns the data that a pin names, from a view that has its version.
+// One draw of noise on two contents of the data would reveal their exact difference.
+func PinnedData(view *catalog.View, datasetID uint32, days day.Range, pin Pin) (*catalog.Dataset, error) {
+	dataset := view.DatasetByID(datasetID)
+	if dataset == nil {
+		return nil, ErrOtherData
+	}
+	version, missing := dataset.Version(days)
+	if version > pin.Version { // these very days were loaded again
+		dataset = dataset.AsOf(pin.Version)
+		version, missing = dataset.Version(days)
+	}
+	if version != pin.Version || missing != nil || pin.History != 0 && pin.History != dataset.History(version) {
+		return nil, ErrOtherData
+	}
+	return dataset, nil
+}
+
+// changesAfter returns what a shard must log to get from a catalog version to a view, or nil.
+func changesAfter(view *catalog.View, shard int, after uint64) *pb.Configure {
+	if view.Version <= after {
+		return nil
+	}
+	configure := &pb.Configure{CatalogVersion: view.Version}
+	for _, dataset := range view.Datasets() {
+		settings := proto.CloneOf(cmp.Or(dataset.Settings, &budget.Settings{}))
+		settings.Analysts = uint32(view.Analysts)
+		configure.Datasets = append(configure.Datasets, &pb.DatasetChange{
+			Id: dataset.ID, Cap: int64(dataset.Schema.DayCap()), Newest: int32(dataset.Newest),
+			Settings: pb.EncodeOrdered(settings), SettingsVersion: dataset.SettingsVersion, Changes: dayChanges(view, shard, dataset, after),
+		})
+	}
+	for _, user := range view.Users() {
+		if user.RevokedAt > after {
+			configure.Revocations = append(configure.Revocations, &pb.Revocation{
+				User: user.ID, Version: user.RevokedAt, Reissued: len(user.Tokens) > 0,
+			})
+		}
+	}
+	return configure
+}
+
+func dayChanges(view *catalog.View, shard int, dataset *catalog.Dataset, after uint64) (changes []*pb.DayChange) {
+	for _, load := range dataset.Loads {
+		if load.Version <= after {
+			continue
+		}
+		change := &pb.DayChange{First: int32(load.Days.First), Last: int32(load.Days.Last), Version: load.Version}
+		if view.IsForfeit(shard, load) {
+			change.Forfeit = int64(dataset.Schema.DayCap())
+		}
+		changes = append(changes, change)
+	}
+	for _, unlock := range dataset.EarlyUnlocks {
+		if unlock.Version > after && unlock.PartsPerMillion > 0 {
+			changes = append(changes, &pb.DayChange{
+				First: int32(unlock.Days.First), Last: int32(unlock.Days.Last),
+				Version: unlock.Version, PartsPerMillion: unlock.PartsPerMillion,
+			})
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b *pb.DayChange) int { return cmp.Compare(a.Version, b.Version) })
+	return changes
+}

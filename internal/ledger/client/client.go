@@ -1,0 +1,117 @@
+// Package client is the ledger's one door. It submits, finds, cancels and finishes jobs, and
+// reads balances, by calling the shards' leaders. It also gives this node's own replicas
+// their view of the network and the catalog.
+//
+// It has no clock, goroutine or randomness but its Host's, so the simulation runs the same
+// code as a real node.
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/day"
+	"ration/internal/ledger"
+	"ration/internal/ledger/client/relay"
+)
+
+// Host gives a Client its network, time and catalog. No method blocks, and any
+// message may be lost.
+type Host interface {
+	relay.Network
+	relay.Clock
+	// Reachable reports whether a shard seems to have a leader that can be reached.
+	Reachable(shard int) bool
+	// View returns the node's copy of the catalog.
+	View() *catalog.View
+	// Random fills secret with bytes that nobody can guess.
+	Random(secret []byte)
+	// Go runs work beside its caller. The work may wait for a Signal.
+	Go(work func())
+	NewSignal() Signal
+}
+
+// A Signal lets callers wait for something that happens once.
+type Signal interface {
+	// Raise is called at most once, and does not block.
+	Raise()
+	// Wait reports whether the signal was raised before limit passed, ctx ended or the
+	// node stopped. A limit of zero is none.
+	Wait(ctx context.Context, limit time.Duration) bool
+}
+
+// Client is safe for concurrent use if its Host is. Its errors are *apitypes.Error,
+// catalog.ErrRevokedToken, or those of a context.
+type Client struct {
+	// Frozen, if it is set before any call, lists the shards that have lost most of their disks.
+	Frozen func(context.Context) []int
+
+	self   transport.NodeID
+	host   Host
+	relays *relay.Node
+	shards []shardCalls
+	// calls counts on from a random number, so that a reply to this node's previous
+	// run matches no call of this one.
+	calls    atomic.Uint64
+	sweepDue atomic.Bool
+
+	finishing
+}
+
+// New returns a Client, which uses no relays until it has learned a view.
+func New(self transport.NodeID, host Host, thresholds relay.Thresholds) *Client {
+	c := &Client{self: self, host: host, shards: make([]shardCalls, host.View().Shards)}
+	for i := range c.shards {
+		c.shards[i].calls = map[uint64]*call{}
+	}
+	c.computations = map[nonce]*Computation{}
+	c.calls.Store(c.firstCall())
+	c.relays = relay.NewNode(relay.Config{
+		Self: self, Shards: len(c.shards), Network: host, Clock: host, Client: receiver{c}, Thresholds: thresholds,
+	})
+	return c
+}
+
+// Shards returns the number of shards.
+func (c *Client) Shards() int { return len(c.shards) }
+
+func (c *Client) everyShard() []int {
+	shards := make([]int, len(c.shards))
+	for i := range shards {
+		shards[i] = i
+	}
+	return shards
+}
+
+// ArrangeRelays chooses the relays from a view of the catalog.
+func (c *Client) ArrangeRelays(view *catalog.View) {
+	var nodes []transport.NodeID
+	for _, node := range view.NodesIn(catalog.Active) {
+		nodes = append(nodes, node.ID)
+	}
+	c.relays.Arrange(nodes, func(shard int) []transport.NodeID { return view.Placement[view.ShardGroup(shard)] })
+}
+
+// Receive takes what another node gave to its Host's SendNode.
+func (c *Client) Receive(bundle []byte) { c.relays.Receive(bundle) }
+
+// Home returns the shard that stores and decides a job that pays for days.
+func (c *Client) Home(days day.Range) int { return ledger.Home(days, c.Shards()) }
+
+// receiver is a relay.Client.
+type receiver struct{ *Client }
+
+func (r receiver) Deliver(payload []byte) { r.deliver(payload) }
+
+// Resend makes the next sweep resend a shard's calls, and this node's leaders' too.
+func (r receiver) Resend(shard int) { r.shards[shard].epoch.Add(1) }
+
+// Spared reports whether a node has its hands full with a busy shard, as its leader, a relay
+// or a follower. It should be given no work that another can do. It is quick.
+func (c *Client) Spared(node transport.NodeID) bool { return c.relays.Spared(node) }
+
+// Busy reports whether this node is one of those.
+func (c *Client) Busy() bool { return c.Spared(c.self) }

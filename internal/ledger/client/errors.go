@@ -1,0 +1,36 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+
+	"ration/internal/apitypes"
+	"ration/internal/ledger"
+)
+
+// The refusals that callers tell apart.
+var (
+	ErrConflict = apitypes.Errorf(http.StatusConflict, "id_reused",
+		"This job ID already names a different request. Send the same request to get its answer, or use a new ID.")
+	ErrUnknownJob = apitypes.Errorf(http.StatusNotFound, "unknown_job", "You have no job with this ID.")
+	ErrFinishing  = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeFinishing,
+		"The job is paid for, and its answer is not ready yet. Retry with the same ID, which costs nothing more.")
+	ErrBehind = apitypes.Errorf(http.StatusServiceUnavailable, "data_changed",
+		"Data was loaded that this node has not caught up with. Retry with the same ID.")
+)
+
+var (
+	errQueueFull = apitypes.Errorf(http.StatusTooManyRequests, "too_many_waiting",
+		"You have %d jobs or %d MiB of requests waiting for budget, which is the limit. Cancel some, or retry later.",
+		ledger.MaxWaitingJobs, ledger.MaxWaitingBytes>>20)
+	errStopping = apitypes.Errorf(http.StatusServiceUnavailable, "node_stopping",
+		"This node is stopping. Retry with the same ID through another node.")
+	errTimeUp = errors.New("no reply came in time")
+)
+
+// errNoMajority is how a call fails whose shard does not answer.
+func errNoMajority(shard int) error {
+	return apitypes.Errorf(http.StatusServiceUnavailable, "no_majority",
+		"This node cannot reach a majority of the replicas of ledger shard %d. "+
+			"Retry with the same ID, through another node if you can. If this lasts, tell an operator: the shard may need repair.", shard)
+}

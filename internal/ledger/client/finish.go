@@ -1,0 +1,178 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+)
+
+// An answer is released as soon as it is computed, and stored behind. Until it is stored, a
+// node can compute it again and get the same bytes, since the charge pins all that decides them.
+
+// Answer is a release's JSON.
+type Answer struct {
+	JSON   []byte
+	SHA256 [sha256.Size]byte
+}
+
+// Work computes a charge's answer, gives it to publish, and then makes it durable. It calls
+// end once, and may do so after it has returned, so that no goroutine need wait for the disks.
+type Work func(publish func(Answer), end func(StoredAnswer, error))
+
+// Worker is the rest of a node, as the ledger needs it.
+type Worker interface {
+	// WorkOn returns the work for a release that a home has passed to this node.
+	WorkOn(release *Release) Work
+	// CanRead reports whether a stored answer can be read from here. It may block.
+	CanRead(answer StoredAnswer) bool
+	// CanScan reports, without blocking, whether each of some days has a copy within reach.
+	CanScan(dataset *catalog.Dataset, days day.Range) bool
+	// Hurry says that another node waits for an answer that this one is to store. It must not block.
+	Hurry()
+	// Alarm says that two nodes have computed different answers for one job.
+	Alarm(analyst uint32, id string)
+}
+
+// storedMemory is the least time that a node remembers an answer that it has stored. Its
+// home may not have heard yet, and would have it scan again.
+const storedMemory = 4 * time.Second
+
+// storedNonceBytes tell a charge from another of the same job, which only a rollback can make.
+const storedNonceBytes = 8
+
+// finishing is a node's work on charged jobs.
+type finishing struct {
+	served atomic.Pointer[Worker]
+
+	mutex        sync.Mutex
+	computations map[nonce]*Computation
+	// stored has the answers since storedSince, and then those of the period before.
+	stored      [2]map[nonce]StoredAnswer
+	storedSince time.Duration
+}
+
+// nonce names a charge.
+type nonce [ledger.NonceBytes]byte
+
+// Computation is this node's one piece of work on a charge.
+type Computation struct {
+	// Stored is set if the work was over already. Then there is nothing to wait for.
+	Stored *StoredAnswer
+
+	ended  Signal
+	answer Answer // set before ended is raised, unless the work failed
+}
+
+// Serve names the node's Worker. Until then it finishes no job that it did not submit.
+func (c *Client) Serve(worker Worker) { c.served.Store(&worker) }
+
+func (c *Client) worker() Worker {
+	if worker := c.served.Load(); worker != nil {
+		return *worker
+	}
+	return nil
+}
+
+// Finish starts work on a release that has its seed, unless this node has done so already.
+func (c *Client) Finish(release *Release, work Work) (_ *Computation, started bool) {
+	name := nonce(release.Nonce)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if running := c.computations[name]; running != nil {
+		return running, false
+	}
+	for _, period := range c.stored {
+		if stored, found := period[name]; found {
+			return &Computation{Stored: new(stored)}, false
+		}
+	}
+	computation := &Computation{ended: c.host.NewSignal()}
+	c.computations[name] = computation
+	c.host.Go(func() { c.run(computation, release, work) })
+	return computation, true
+}
+
+func (c *Client) run(computation *Computation, release *Release, work Work) {
+	work(func(answer Answer) {
+		computation.answer = answer
+		computation.ended.Raise()
+	}, func(stored StoredAnswer, err error) { c.endWork(computation, release, stored, err) })
+}
+
+func (c *Client) endWork(computation *Computation, release *Release, stored StoredAnswer, err error) {
+	if computation.answer.JSON == nil {
+		computation.ended.Raise()
+	}
+	c.mutex.Lock()
+	delete(c.computations, nonce(release.Nonce))
+	if err == nil {
+		c.remember(nonce(release.Nonce), stored)
+	}
+	c.mutex.Unlock()
+	if err != nil {
+		c.tellHome(release, &pb.Request{Kind: &pb.Request_Unable{Unable: release.Request.key()}})
+		return
+	}
+	c.reportStored(release, stored)
+}
+
+// remember needs the mutex.
+func (c *Client) remember(name nonce, stored StoredAnswer) {
+	if now := c.host.Elapsed(); c.stored[0] == nil || now-c.storedSince > storedMemory {
+		c.stored, c.storedSince = [2]map[nonce]StoredAnswer{make(map[nonce]StoredAnswer, len(c.stored[0])), c.stored[0]}, now
+	}
+	c.stored[0][name] = stored
+}
+
+// Wait returns the answer, or ErrFinishing if it does not come within limit.
+func (c *Computation) Wait(ctx context.Context, limit time.Duration) (Answer, error) {
+	if !c.ended.Wait(ctx, limit) || c.answer.JSON == nil {
+		return Answer{}, ErrFinishing
+	}
+	return c.answer, nil
+}
+
+func (c *Client) tellHome(release *Release, notice *pb.Request) {
+	c.notify(c.Home(release.Request.Claim.Days), notice)
+}
+
+// reportStored lets a charge's home drop its seed.
+func (c *Client) reportStored(release *Release, stored StoredAnswer) {
+	c.tellHome(release, &pb.Request{Kind: &pb.Request_Stored{Stored: pb.Encode(&pb.Stored{
+		Job: release.Request.key(), Nonce: release.Nonce[:storedNonceBytes],
+		AnswerSha256: stored.SHA256[:], AnswerStripe: uint32(stored.Stripe), AnswerBytes: uint32(stored.Bytes),
+	})}})
+}
+
+// finishOverdue takes a charged job that its home wants this node to finish, or to report on.
+func (c *Client) finishOverdue(record *pb.Record) {
+	worker := c.worker()
+	if worker == nil {
+		return // the home asks again
+	}
+	release := releaseOf(record)
+	switch computation, started := c.Finish(release, worker.WorkOn(release)); {
+	case computation.Stored != nil:
+		c.reportStored(release, *computation.Stored)
+	case !started:
+		c.tellHome(release, &pb.Request{Kind: &pb.Request_Working{Working: release.Request.key()}})
+	}
+}
+
+// check tells a home whether this node can read a stored answer.
+func (c *Client) check(home int, request *pb.Request) {
+	c.host.Go(func() {
+		reply := &pb.Reply{Call: request.Call}
+		if worker := c.worker(); worker == nil || !worker.CanRead(*storedIn(request.GetCheck())) {
+			reply.Status = pb.Status_STATUS_UNREADABLE
+		}
+		c.relays.Send(home, pb.Encode(&pb.Message{Replies: []*pb.Reply{reply}}), false)
+	})
+}

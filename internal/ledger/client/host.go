@@ -1,0 +1,45 @@
+package client
+
+import (
+	"runtime"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
+	"ration/internal/ledger/client/relay"
+)
+
+// Connect returns the client of a real node, whose replicas must not have started yet.
+// Calling stop fails the calls that are under way.
+func Connect(network *transport.Transport, cat *catalog.Catalog, replicas *replica.Host) (c *Client, stop func()) {
+	h := &host{network: network, catalog: cat, replicas: replicas, Runtime: NewRuntime()}
+	c = New(network.Self(), h, relay.ThresholdsFor(runtime.GOMAXPROCS(0)))
+	cat.Watch(c.ArrangeRelays)
+	network.Handle(transport.JobReply, func(_ transport.NodeID, bundle []byte) { c.Receive(bundle) })
+	replicas.OnLeader(func(group replica.GroupID) {
+		if group != catalog.Group {
+			c.LeaderChanged(catalog.ShardOf(group))
+		}
+	})
+	return c, h.Stop
+}
+
+// host is the Host of a real node.
+type host struct {
+	network  *transport.Transport
+	catalog  *catalog.Catalog
+	replicas *replica.Host
+	*Runtime
+}
+
+func (h *host) SendShard(shard int, bundle []byte) {
+	h.replicas.Send(h.View().ShardGroup(shard), bundle)
+}
+
+func (h *host) SendNode(node transport.NodeID, bundle []byte) {
+	h.network.Send(node, transport.JobReply, bundle)
+}
+
+func (h *host) Up(node transport.NodeID) bool { return h.network.Up(node) }
+func (h *host) Reachable(shard int) bool      { return h.replicas.Reachable(h.View().ShardGroup(shard)) }
+func (h *host) View() *catalog.View           { return h.catalog.View() }

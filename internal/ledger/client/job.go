@@ -1,0 +1,219 @@
+package client
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/privacy"
+)
+
+// Request is a job as the node that took it has planned and priced it. Nothing in it depends on a row.
+type Request struct {
+	ID      string
+	Dataset uint32
+	Claim   budget.Claim
+	// Text is the request as the analyst made it. A retry must have the same bytes.
+	Text []byte
+	// Fingerprint is equal for jobs that one release can answer, if it is accurate enough.
+	Fingerprint []byte
+	Reuse       bool
+	Patience    time.Duration
+	// Noise is what the cost pays for, as a receipt gives it. NoiseSize is ledger.NoiseSize of that.
+	Noise     []byte
+	NoiseSize float64
+	Sampler   uint32
+	// Data is the newest of the job's days that the node knows of.
+	Data Pin
+	// Plan is the hash of the logical plan. It is nil for a job from before format 3.
+	Plan []byte
+	// Derived is set if shared tables answer the job. It is then Reused, and has no Release.
+	Derived *Derived
+	// EarlierLoad, if it is not zero, has the job reuse a release of that version of its days, or be refused.
+	EarlierLoad uint64
+}
+
+// Pin names the data of some days by its content.
+type Pin struct {
+	Version uint64 // of the newest load of any of the days
+	History uint64 // see catalog.Load; zero before format 3
+}
+
+// State is where a job stands in the ledger. All but Waiting are final, though a charge can be Abandoned.
+type State int
+
+// The states.
+const (
+	Waiting   = State(pb.State_STATE_WAITING)
+	Charged   = State(pb.State_STATE_ANSWERED)
+	Reused    = State(pb.State_STATE_REUSED)
+	Refused   = State(pb.State_STATE_REFUSED)
+	Cancelled = State(pb.State_STATE_CANCELLED)
+	Expired   = State(pb.State_STATE_EXPIRED)
+	// Abandoned is a job that was charged, or reuses one that was, and whose data is lost.
+	Abandoned = State(pb.State_STATE_ABANDONED)
+)
+
+// Job is a request as its home has committed it.
+type Job struct {
+	Request
+	State           State
+	SubmittedMillis int64
+	// CatalogVersion is how much of the catalog the home had applied when the job ended.
+	CatalogVersion uint64
+	// Revoked says that it was cancelled because its token was revoked.
+	Revoked bool
+	// Obstacle is why it waits, or why it did not run.
+	Obstacle Obstacle
+	// Head is the home's charge log just after the job's charge, if it had one.
+	Head Head
+	// Release is what answers a job that is Charged or Reused. A listing leaves it out.
+	Release *Release
+	// Created says that the call which returned the job is the one that logged it.
+	Created bool
+	// Unsent is a cancellation that came before any request. Of its Request it has only the ID.
+	Unsent bool
+
+	// Unlisted says that it went ahead without its analyst's index. It is not known if Created.
+	Unlisted bool
+}
+
+// Obstacle is empty for a job that has not been tried since it last could have run.
+type Obstacle struct {
+	Verdict     *budget.Verdict
+	Unreachable []uint32 // shards
+	NoData      bool     // no copy of some of its days is within reach
+}
+
+// Head identifies all of one shard's charges on one dataset up to a point.
+type Head struct {
+	Charges uint64
+	Chain   []byte
+}
+
+// Release is what one charge paid for: one draw of noise on one version of the data.
+// Its answer is in one of Seed, Stored and Inline, or in none while another node computes it.
+type Release struct {
+	// Request is that of the job that paid.
+	Request Request
+	// CatalogVersion is how much of the catalog the home had applied at the charge.
+	CatalogVersion uint64
+	Data           Pin
+	// Nonce names the charge. It is nil in format 1.
+	Nonce         []byte
+	ChargedMillis int64
+
+	// Seed decides the noise of an answer that is still to be stored.
+	Seed   *privacy.Seed
+	Stored *StoredAnswer
+	// Inline is the answer itself, which format 1 kept in the ledger.
+	Inline     []byte
+	Compressed bool
+}
+
+// StoredAnswer says where the answer store has an answer.
+type StoredAnswer struct {
+	Millis int64 // of the charge
+	SHA256 [sha256.Size]byte
+	Stripe uint16
+	Bytes  int
+}
+
+func (r *Request) message(user *catalog.User) *pb.Job {
+	return &pb.Job{
+		Id: r.ID, Claim: pb.NewClaim(r.Dataset, r.Claim), Request: r.Text, RevokedAt: user.RevokedAt,
+		Fingerprint: r.Fingerprint, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
+		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
+		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Derived: r.Derived.message(), EarlierLoad: r.EarlierLoad,
+	}
+}
+
+func (r *Request) key() *pb.JobKey { return &pb.JobKey{Analyst: uint32(r.Claim.Analyst), Id: r.ID} }
+
+// requestOf leaves out what only a waiting job's record has.
+func requestOf(job *pb.Job) Request {
+	return Request{
+		ID: job.Id, Dataset: job.Claim.Dataset, Claim: job.Claim.Budget(), Text: job.Request,
+		Reuse: job.Reuse, Patience: time.Duration(job.PatienceMillis) * time.Millisecond,
+		Noise: job.Noise, Sampler: job.Sampler, Plan: job.Plan, Derived: derivedOf(job.Derived), EarlierLoad: job.EarlierLoad,
+	}
+}
+
+// JobOf returns a record as callers see it. source is the record that a reused one refers to.
+func JobOf(record, source *pb.Record) *Job {
+	job := &Job{
+		Request: requestOf(record.Job), State: State(record.State), SubmittedMillis: record.SubmittedMillis,
+		CatalogVersion: record.CatalogVersion, Revoked: record.Revoked, Obstacle: obstacleOf(record.Obstacle),
+		Head: Head{record.Head.GetCharges(), record.Head.GetChain()}, Unsent: record.Unsent(),
+		Unlisted: record.Job.Indexing == pb.Indexing_INDEXING_LATER,
+	}
+	if paid := cmp.Or(source, record); paid.State == pb.State_STATE_ABANDONED {
+		job.State = Abandoned
+	} else {
+		job.Release = releaseOf(paid)
+	}
+	return job
+}
+
+// Cost returns what the job itself was charged on each of its days.
+func (j *Job) Cost() privacy.Rho {
+	if j.Head.Charges == 0 {
+		return 0
+	}
+	return j.Claim.Cost
+}
+
+// Elsewhere reports whether another node is computing the answer.
+func (r *Release) Elsewhere() bool {
+	return r != nil && r.Nonce != nil && r.Seed == nil && r.Stored == nil
+}
+
+func storedIn(release *pb.Release) *StoredAnswer {
+	return &StoredAnswer{release.ChargedMillis, [sha256.Size]byte(release.AnswerSha256), uint16(release.AnswerStripe), int(release.AnswerBytes)}
+}
+
+func obstacleOf(obstacle *pb.Obstacle) Obstacle {
+	return Obstacle{obstacle.GetVerdict(), obstacle.GetUnreachable(), obstacle.GetNoData()}
+}
+
+func releaseOf(paid *pb.Record) *Release {
+	logged := paid.Release
+	if logged == nil {
+		return nil
+	}
+	release := &Release{
+		Request: requestOf(paid.Job), CatalogVersion: paid.CatalogVersion, Data: Pin{logged.DataVersion, logged.DataHistory},
+		Nonce: logged.Nonce, ChargedMillis: logged.ChargedMillis, Inline: logged.Answer, Compressed: logged.Compressed,
+	}
+	switch {
+	case logged.Nonce == nil: // format 1 has these in other places
+		release.Request.Claim.Cost, release.Request.Noise = privacy.Rho(logged.Cost), logged.Noise
+		release.Data.Version = paid.Job.DataVersion
+	case logged.Seed != nil:
+		release.Seed = (*privacy.Seed)(logged.Seed)
+	case logged.AnswerSha256 != nil:
+		release.Stored = storedIn(logged)
+	}
+	return release
+}
+
+// jobIn returns the job in a home's reply, or nil if it has none. A reply to the
+// submission that was charged leaves out the request, so submitted stands in.
+func jobIn(reply *pb.Reply, submitted *pb.Job) *Job {
+	record := pb.Decode[pb.Record](reply.GetRecord())
+	if record == nil {
+		return nil
+	}
+	if record.Job == nil {
+		record.Job = submitted
+	}
+	if reply.Obstacle != nil && record.State == pb.State_STATE_WAITING {
+		record.Obstacle = reply.Obstacle
+	}
+	job := JobOf(record, pb.Decode[pb.Record](reply.Source))
+	job.Created = reply.Created
+	return job
+}

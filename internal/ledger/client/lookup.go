@@ -1,0 +1,129 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+)
+
+func lookupRequest(user *catalog.User, id string, brief bool) *pb.Request {
+	return &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Lookup{Lookup: &pb.Lookup{Analyst: user.ID, Id: id, Brief: brief}}}
+}
+
+func cancelRequest(user *catalog.User, id string) *pb.Request {
+	return &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Cancel{Cancel: &pb.JobKey{Analyst: user.ID, Id: id}}}
+}
+
+// errPartlyCancelled says that no shard has a job under an ID, and only some have its cancellation.
+var errPartlyCancelled = errors.New("the cancellation has not reached every shard")
+
+// lookUp returns the job that one shard has under an ID, or nil.
+func (c *Client) lookUp(ctx context.Context, user *catalog.User, shard int, id string) (*Job, error) {
+	reply, err := c.ask(ctx, shard, required, lookupRequest(user, id, false))
+	return jobIn(reply, nil), err
+}
+
+// Find returns a job from its ID alone. The index may be down or behind, so
+// ErrUnknownJob means that every shard has said that it has no such job.
+func (c *Client) Find(ctx context.Context, user *catalog.User, id string) (*Job, error) {
+	if c.Shards() > 1 {
+		find := &pb.Request{Kind: &pb.Request_Find{Find: &pb.JobKey{Analyst: user.ID, Id: id}}}
+		index, _ := c.ask(ctx, ledger.IndexShard(user.ID, c.Shards()), preferred, find)
+		for _, listing := range index.GetListings() {
+			if job, err := c.lookUp(ctx, user, int(listing.Home), id); job != nil && !job.Unsent || err != nil {
+				return job, err
+			}
+		}
+	}
+	job, err := c.askEveryHome(ctx, lookupRequest(user, id, false))
+	if errors.Is(err, errPartlyCancelled) {
+		// A fault cut it short. Its job may have been told that it is cancelled, and that must stay true.
+		return c.askEveryHome(ctx, cancelRequest(user, id))
+	}
+	return job, err
+}
+
+// askEveryHome sends every shard a request about one ID.
+//
+// A job that went ahead without its index may share its ID with another. Then the one that
+// claimed the ID stands for it, or else the earlier, so that reads do not switch between the
+// two. A cancellation with no job counts only once every shard has it.
+func (c *Client) askEveryHome(ctx context.Context, request *pb.Request) (*Job, error) {
+	replies, err := c.askEach(ctx, c.everyShard(), required, request)
+	var best *Job
+	var unsent []*Job
+	for _, reply := range replies {
+		switch job := jobIn(reply, nil); {
+		case job == nil:
+		case job.Unsent:
+			unsent = append(unsent, job)
+		case !job.Unlisted:
+			return job, nil
+		case best == nil || job.SubmittedMillis < best.SubmittedMillis:
+			best = job
+		}
+	}
+	switch {
+	case best != nil:
+		return best, nil
+	case len(unsent) == len(replies):
+		return unsent[0], nil
+	case len(unsent) > 0:
+		return nil, cmp.Or(err, errPartlyCancelled)
+	}
+	return nil, cmp.Or(err, error(ErrUnknownJob))
+}
+
+// Cancel ends a waiting job. A job that has ended already is returned as it is. If there
+// is no job, one may be on its way to any shard, so all of them bind the ID.
+func (c *Client) Cancel(ctx context.Context, user *catalog.User, id string) (*Job, error) {
+	cancel := cancelRequest(user, id)
+	job, err := c.Find(ctx, user, id)
+	switch {
+	case errors.Is(err, ErrUnknownJob):
+		return c.askEveryHome(ctx, cancel)
+	case err != nil || job.State != Waiting:
+		return job, err
+	}
+	reply, err := c.ask(ctx, c.Home(job.Claim.Days), required, cancel)
+	return jobIn(reply, nil), err
+}
+
+// Listed is one job in a listing. Err says why its home could not be asked, if Job is nil.
+type Listed struct {
+	ID  string
+	Job *Job
+	Err *apitypes.Error
+}
+
+// List returns up to limit of a user's jobs, newest first. before is zero, or the next of
+// an earlier call, which is zero at the end.
+func (c *Client) List(ctx context.Context, user *catalog.User, before uint64, limit int) (jobs []Listed, next uint64, err error) {
+	page := &pb.Page{Analyst: user.ID, Before: before, Limit: uint32(limit)}
+	request := &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Page{Page: page}}
+	index, err := c.ask(ctx, ledger.IndexShard(user.ID, c.Shards()), required, request)
+	if err != nil {
+		return nil, 0, err
+	}
+	var calls []*call
+	for _, listing := range index.Listings {
+		calls = append(calls, c.begin(int(listing.Home), required, lookupRequest(user, listing.Id, true)))
+	}
+	for i, pending := range calls {
+		reply, err := c.wait(ctx, pending, 0)
+		failure, unavailable := errors.AsType[*apitypes.Error](err)
+		if err != nil && !unavailable {
+			return nil, 0, err
+		}
+		// An ID may be claimed for a job that never reached its home's log.
+		if job := jobIn(reply, nil); job != nil && !job.Unsent || unavailable {
+			jobs = append(jobs, Listed{index.Listings[i].Id, job, failure})
+		}
+	}
+	return jobs, index.Next, nil
+}

@@ -1,0 +1,165 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica/core"
+	"ration/internal/cluster/transport"
+	"ration/internal/kv"
+	"ration/internal/ledger"
+	"ration/internal/ledger/client/relay"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/leader"
+)
+
+// Machine returns the state machine of one of this node's ledger replicas.
+func (c *Client) Machine(group core.GroupID, store kv.Store) core.Machine {
+	shard := catalog.ShardOf(group)
+	e := &environment{client: c, group: group, shard: shard, relay: c.relays.NewLeader(shard)}
+	return machine{leader.NewMachine(shard, c.Shards(), store, e), e}
+}
+
+type machine struct {
+	*leader.Machine
+	environment *environment
+}
+
+func (m machine) Receive(_ transport.NodeID, bundle []byte) {
+	if m.environment.view() == nil {
+		return
+	}
+	defer m.environment.relay.Worked(m.now())
+	m.environment.relay.Receive(bundle, m.Machine.Receive)
+}
+
+func (m machine) now() time.Duration { return m.environment.client.host.Elapsed() }
+
+func (m machine) Apply(term, index uint64, data []byte) {
+	defer m.environment.relay.Worked(m.now())
+	m.Machine.Apply(term, index, data)
+}
+
+func (m machine) Follow() {
+	m.Machine.Follow()
+	m.environment.relay.Resign()
+}
+
+func (m machine) Turn(now time.Time) []byte {
+	if m.environment.view() == nil {
+		return nil
+	}
+	if rest := m.environment.relay.Rest(); rest > 0 {
+		m.environment.Wake(rest)
+		return nil
+	}
+	defer m.environment.relay.Worked(m.now())
+	proposal := m.Machine.Turn(now)
+	m.environment.relay.Flush()
+	return proposal
+}
+
+// environment is the leader.Env of one replica.
+type environment struct {
+	client *Client
+	group  core.GroupID
+	shard  int
+	relay  *relay.Leader
+	waking atomic.Bool // a timer for Wake is running
+}
+
+func (e *environment) SendShard(shard int, message []byte) { e.relay.SendShard(shard, message) }
+
+func (e *environment) SendNode(node uint32, message []byte) {
+	e.relay.SendNode(transport.NodeID(node), message)
+}
+
+func (e *environment) Route(shard int) (epoch uint64, reachable bool) {
+	return e.client.shards[shard].epoch.Load(), e.client.host.Reachable(shard)
+}
+
+func (e *environment) Catalog(after uint64) *pb.Configure {
+	view := e.view()
+	if view == nil {
+		return nil
+	}
+	return changesAfter(view, e.shard, after)
+}
+
+// view is nil unless the node's catalog names this replica's group for the shard. So a group that has been
+// replaced never learns of a later load, and its successor never opens a day without forfeiting it.
+func (e *environment) view() *catalog.View {
+	view := e.client.host.View()
+	if view.ShardGroup(e.shard) != e.group {
+		return nil
+	}
+	return view
+}
+
+func (e *environment) HasForfeited(claim *pb.Claim) bool {
+	// A replaced group that is asked in the middle of its last turn still knows its own attempts.
+	view := e.view()
+	return view != nil && claim != nil && view.HasForfeited(e.shard, claim.Dataset, claim.Days())
+}
+
+func (e *environment) Nodes() (nodes []uint32) {
+	for _, node := range e.client.host.View().NodesIn(catalog.Active) {
+		if e.Up(uint32(node.ID)) {
+			nodes = append(nodes, uint32(node.ID))
+		}
+	}
+	return nodes
+}
+
+func (e *environment) Up(node uint32) bool {
+	return transport.NodeID(node) == e.client.self || e.client.host.Up(transport.NodeID(node))
+}
+
+func (e *environment) Pin(claim *pb.Claim, version uint64) *pb.Pin {
+	dataset, err := PinnedData(e.client.host.View(), claim.Dataset, claim.Days(), Pin{Version: version})
+	if worker := e.client.worker(); err != nil || worker == nil || dataset.IsRetired(claim.Days().First) || !worker.CanScan(dataset, claim.Days()) {
+		return nil
+	}
+	return &pb.Pin{Version: version, History: dataset.History(version)}
+}
+
+func (e *environment) Alarm(job pb.Key) {
+	if worker := e.client.worker(); worker != nil {
+		worker.Alarm(job.Analyst, job.ID)
+	}
+}
+
+func (e *environment) Report(load ledger.Load) { e.client.shards[e.shard].load.Store(&load) }
+
+func (e *environment) EntryGap() time.Duration { return e.relay.EntryGap() }
+
+func (e *environment) Random(secret []byte) { e.client.host.Random(secret) }
+
+func (e *environment) Go(work func()) { e.client.host.Go(work) }
+
+// Wake sends the shard an empty bundle, since a turn follows every message.
+func (e *environment) Wake(after time.Duration) {
+	if e.waking.CompareAndSwap(false, true) {
+		e.client.host.After(after, func() {
+			e.waking.Store(false)
+			e.client.host.SendShard(e.shard, []byte{})
+		})
+	}
+}
+
+// Load sums what the leaders on this node have in hand.
+func (c *Client) Load() (sum ledger.Load) {
+	for i := range c.shards {
+		if load := c.shards[i].load.Load(); load != nil {
+			sum.Waiting += load.Waiting
+			sum.Deciding += load.Deciding
+			sum.Held += load.Held
+			sum.Unfinished += load.Unfinished
+			sum.InDoubt += load.InDoubt
+			sum.Granted += load.Granted
+			sum.OldestHold, sum.Unscheduled = max(sum.OldestHold, load.OldestHold), max(sum.Unscheduled, load.Unscheduled)
+		}
+	}
+	return sum
+}

@@ -1,0 +1,88 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger/internal/pb"
+)
+
+// Submit has a job's home decide it. It returns the job's first durable state or, on a
+// retry, its present one.
+func (c *Client) Submit(ctx context.Context, user *catalog.User, request *Request) (*Job, error) {
+	job, home := request.message(user), c.Home(request.Claim.Days)
+	job.Indexing = job.IndexingAt(home, c.Shards())
+	reply, err := c.ask(ctx, home, required, &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Submit{Submit: pb.Encode(job)}})
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.Status == pb.Status_STATUS_CONFLICT:
+		return nil, ErrConflict
+	case reply.Status == pb.Status_STATUS_QUEUE_FULL:
+		return nil, errQueueFull
+	case reply.Status == pb.Status_STATUS_NO_ROOM:
+		return nil, ErrNoRoom
+	case reply.Status == pb.Status_STATUS_STALE:
+		return nil, ErrBehind
+	}
+	return request.own(jobIn(reply, job))
+}
+
+// own returns a job that has the request's ID, unless it is another request.
+func (r *Request) own(job *Job) (*Job, error) {
+	if !job.Unsent && !bytes.Equal(job.Text, r.Text) {
+		return nil, ErrConflict
+	}
+	return job, nil
+}
+
+// Earlier is for a request that cannot be submitted now. It returns the job if its
+// home has it from an earlier try, and otherwise refusal.
+func (c *Client) Earlier(ctx context.Context, user *catalog.User, request *Request, refusal error) (*Job, error) {
+	job, err := c.lookUp(ctx, user, c.Home(request.Claim.Days), request.ID)
+	if job == nil {
+		return nil, cmp.Or(err, refusal)
+	}
+	return request.own(job)
+}
+
+// Unplanned is Earlier for a request about data that a version of the catalog lacks. It
+// returns refusal only once every shard that could be the job's home has no such job, and
+// no newer catalog. days is nil if even they are not known.
+func (c *Client) Unplanned(
+	ctx context.Context, user *catalog.User, request *Request, days *day.Range, catalogVersion uint64, refusal error,
+) (*Job, error) {
+	homes := c.everyShard()
+	if days != nil {
+		homes = []int{c.Home(*days)}
+	}
+	replies, err := c.askEach(ctx, homes, required, lookupRequest(user, request.ID, false))
+	for _, reply := range replies {
+		if job := jobIn(reply, nil); job != nil && (bytes.Equal(job.Text, request.Text) || job.Unsent && days != nil) {
+			return job, nil
+		}
+		if reply.GetCatalogVersion() > catalogVersion {
+			err = ErrBehind
+		}
+	}
+	return nil, cmp.Or(err, refusal)
+}
+
+// Await waits for a job to end, and for an answer that another node is computing to be stored.
+// If limit passes first it returns the job that it was given, which was true during this request.
+func (c *Client) Await(ctx context.Context, user *catalog.User, job *Job, limit time.Duration) (*Job, error) {
+	if job.State != Waiting && !job.Release.Elsewhere() || limit <= 0 {
+		return job, nil
+	}
+	watch := &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Watch{Watch: job.key()}}
+	reply, err := c.wait(ctx, c.begin(c.Home(job.Claim.Days), watching, watch), limit)
+	if errors.Is(err, catalog.ErrRevokedToken) {
+		return nil, err
+	}
+	return cmp.Or(jobIn(reply, nil), job), nil
+}

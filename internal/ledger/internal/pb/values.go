@@ -1,0 +1,107 @@
+package pb
+
+import (
+	"crypto/sha256"
+
+	"ration/internal/day"
+	"ration/internal/ledger"
+	"ration/internal/ledger/budget"
+	"ration/internal/privacy"
+)
+
+// Key names a job. IDs belong to the analyst.
+type Key struct {
+	Analyst uint32
+	ID      string
+}
+
+// Message returns the key as a message carries it.
+func (k Key) Message() *JobKey { return &JobKey{Analyst: k.Analyst, Id: k.ID} }
+
+// Key returns the name of the job.
+func (j *Job) Key() Key { return Key{j.Claim.Analyst, j.Id} }
+
+// Key returns the name of the job.
+func (k *JobKey) Key() Key { return Key{k.GetAnalyst(), k.GetId()} }
+
+// Key returns the name of the job.
+func (w *Waiter) Key() Key { return Key{w.Claim.Analyst, w.Id} }
+
+// Key returns the name of the job.
+func (l *Listing) Key() Key { return Key{l.Analyst, l.Id} }
+
+// Key returns the name of the job.
+func (s *Source) Key() Key { return Key{s.Analyst, s.Id} }
+
+// Digest stands for the request in an index. It is short, as it only tells one analyst's requests apart.
+func (j *Job) Digest() []byte {
+	digest := sha256.Sum256(j.Request)
+	return digest[:16]
+}
+
+// IndexingAt says how a new job is indexed if nothing fails, given its home.
+func (j *Job) IndexingAt(home, shards int) Indexing {
+	if ledger.IndexShard(j.Claim.Analyst, shards) == home && j.Claim.Analyst != SharedTables {
+		return Indexing_INDEXING_HERE
+	}
+	return Indexing_INDEXING_DONE
+}
+
+// Listing returns a job's entry in its analyst's index.
+func (j *Job) Listing(shards int) *Listing {
+	return &Listing{Analyst: j.Claim.Analyst, Id: j.Id, Digest: j.Digest(), Home: uint32(ledger.Home(j.Claim.Days(), shards))}
+}
+
+// AttemptID is an Attempt as a map key. The zero value is no attempt.
+type AttemptID struct {
+	Home           uint32
+	Term, Sequence uint64
+}
+
+// ID may be called on nil.
+func (a *Attempt) ID() AttemptID { return AttemptID{a.GetHome(), a.GetTerm(), a.GetSequence()} }
+
+// AttemptOf returns the attempt that made a charge.
+func AttemptOf(charge ledger.Charge) *Attempt {
+	return &Attempt{Home: charge.Home, Term: charge.Term, Sequence: charge.Sequence}
+}
+
+// NewClaim returns a claim as a message carries it.
+func NewClaim(dataset uint32, claim budget.Claim) *Claim {
+	return &Claim{
+		Dataset: dataset, Analyst: uint32(claim.Analyst), Cost: int64(claim.Cost),
+		First: int32(claim.Days.First), Last: int32(claim.Days.Last),
+	}
+}
+
+// Days returns the days that pay.
+func (c *Claim) Days() day.Range { return ledger.Days(c.First, c.Last) }
+
+// Budget returns the claim as a budget.Book takes it.
+func (c *Claim) Budget() budget.Claim {
+	return budget.Claim{Analyst: budget.Analyst(c.Analyst), Days: c.Days(), Cost: privacy.Rho(c.Cost)}
+}
+
+// Charge returns what the hold would add to its shard's charge log.
+func (h *Hold) Charge() ledger.Charge {
+	return ledger.Charge{
+		Millis: h.SinceMillis, Analyst: h.Claim.Analyst, Days: h.Claim.Days(), Cost: privacy.Rho(h.Claim.Cost),
+		Home: h.Attempt.Home, Term: h.Attempt.Term, Sequence: h.Attempt.Sequence,
+	}
+}
+
+// NoteDoubt marks a verdict, which may be nil, if a hold in doubt is on its tightest day.
+func NoteDoubt(verdict *budget.Verdict, dataset uint32, inDoubt []*Hold) {
+	for _, hold := range inDoubt {
+		claim := hold.Claim
+		if verdict != nil && claim.Dataset == dataset && claim.First <= verdict.Tightest && verdict.Tightest <= claim.Last {
+			verdict.InDoubt = true
+		}
+	}
+}
+
+// Unsent reports whether a record is a cancellation that came before any request.
+func (r *Record) Unsent() bool { return r.Job.Request == nil }
+
+// SharedTables is budget.SharedTables, as messages give an analyst.
+const SharedTables = uint32(budget.SharedTables)

@@ -1,0 +1,285 @@
+package leader
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"ration/internal/ledger"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
+)
+
+// attempt is the home's side of one try at running a job.
+type attempt struct {
+	encoded []byte // the Job
+	// Of that job.
+	key         pb.Key
+	claim       *pb.Claim
+	dataVersion uint64
+
+	submitter *caller // only on arrival
+	// probe asks the shards what stands in the job's way, and holds nothing.
+	probe bool
+	// ordered takes holds one shard at a time, the home's among them. Of two
+	// jobs that do so, the one that gets further cannot be stopped by the other.
+	ordered bool
+
+	startedAt time.Time
+	// awaited counts the replies that must come before the attempt is concluded.
+	awaited int
+
+	reserve *pb.Reserve // its Attempt is set once it may hold
+	asked   []int       // the shards that were asked to hold
+	unasked []int       // those that come next, if it is ordered
+	// settingsVersion is what the other shards must have before they hold.
+	settingsVersion uint64
+
+	obstacle *pb.Obstacle
+	conflict bool // its ID names another request
+	// What became of the release that it could reuse.
+	readable   *pb.JobKey
+	unreadable bool
+
+	after []func()
+}
+
+// then calls next once the attempt has ended.
+func (a *attempt) then(next func()) { a.after = append(a.after, next) }
+
+func (a *attempt) holdsAt(shard int) bool { return slices.Contains(a.asked, shard) }
+
+// block records that the job must not be charged, and returns the reason to
+// add to.
+func (a *attempt) block() *pb.Obstacle {
+	if a.obstacle == nil {
+		a.obstacle = &pb.Obstacle{}
+	}
+	return a.obstacle
+}
+
+// refuse takes a shard's no. The verdict is nil if the shard has no reason that lasts.
+func (a *attempt) refuse(verdict *budget.Verdict) {
+	a.block().Verdict = budget.Merge(a.block().Verdict, verdict)
+}
+
+func (a *attempt) missShard(shard int) {
+	a.block().Unreachable = append(a.block().Unreachable, uint32(shard))
+}
+
+// retry starts an attempt on a waiting job that has none. It returns the
+// attempt if that is still under way.
+func (l *leader) retry(key pb.Key, probe bool) *attempt {
+	job := l.Record(key).Job
+	l.start(&attempt{encoded: pb.Encode(job), probe: probe, ordered: l.noteOn(key).clashed}, job)
+	return l.attempts[key]
+}
+
+// start takes the attempt's job decoded, and keeps no hold of that.
+func (l *leader) start(a *attempt, job *pb.Job) {
+	a.key, a.claim, a.dataVersion = job.Key(), job.Claim, job.DataVersion
+	l.attempts[a.key] = a
+	a.startedAt, a.awaited = l.now, 1
+	// A table's ID names its day, and so its home.
+	if a.submitter != nil && job.Indexing != pb.Indexing_INDEXING_HERE && a.key.Analyst != pb.SharedTables {
+		l.claimID(a, job)
+	}
+	if job.Derived != nil || job.EarlierLoad != 0 {
+		a.block() // it needs no budget
+	}
+	if job.Derived == nil {
+		if source := l.SourceFor(job); source != nil {
+			l.checkSource(a, source.Key())
+			return
+		}
+	}
+	l.takeHolds(a)
+	l.heard(a)
+}
+
+// takeHolds asks a job's other shards to hold it, unless it needs no budget. A job that cannot run still asks
+// them whether it fits, since one of them may know that it never will.
+func (l *leader) takeHolds(a *attempt) {
+	claim := a.claim
+	if a.obstacle != nil || !ledger.SpansShards(claim.Days(), l.shards) {
+		return
+	}
+	if verdict := l.advise(claim); verdict != nil {
+		a.refuse(verdict)
+	}
+	shards := slices.DeleteFunc(ledger.ShardsOf(claim.Days(), l.shards), func(shard int) bool {
+		if l.isDown(shard) {
+			a.missShard(shard)
+		}
+		return l.isDown(shard)
+	})
+	a.settingsVersion = l.Dataset(claim.Dataset).SettingsVersion()
+	a.reserve = &pb.Reserve{Claim: claim, CatalogVersion: max(a.dataVersion, a.settingsVersion)}
+	if a.obstacle == nil && !a.probe {
+		l.sequence++
+		l.undecided[l.sequence] = struct{}{}
+		a.reserve.Attempt = &pb.Attempt{Home: uint32(l.index), Term: l.leadTerm, Sequence: l.sequence}
+	}
+	if a.reserve.Attempt != nil && a.ordered {
+		a.unasked = shards
+		return
+	}
+	a.asked = slices.DeleteFunc(shards, func(shard int) bool { return shard == l.index })
+	a.awaited += len(a.asked)
+	for _, shard := range a.asked {
+		l.askShard(a, shard)
+	}
+}
+
+// heard counts one of the replies that an attempt awaits, and goes on after the last.
+func (l *leader) heard(a *attempt) {
+	a.awaited--
+	switch {
+	case a.awaited > 0:
+	case len(a.unasked) > 0 && a.obstacle == nil:
+		next := a.unasked[0]
+		a.asked, a.unasked, a.awaited = append(a.asked, next), a.unasked[1:], 1
+		l.askShard(a, next)
+	default:
+		l.conclude(a)
+	}
+}
+
+// conclude acts on the votes. An abort needs no log entry: only this leader
+// could commit the attempt, and it never will.
+func (l *leader) conclude(a *attempt) {
+	if a.conflict {
+		l.resolveAttempt(a, false)
+		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_CONFLICT})
+		return
+	}
+	if a.obstacle == nil && !a.holdsAt(l.index) {
+		if verdict := l.advise(a.claim); verdict != nil {
+			a.refuse(verdict)
+		}
+	}
+	pin := l.pinFor(a)
+	if a.probe {
+		a.block()
+	}
+	if a.obstacle != nil {
+		l.resolveAttempt(a, false)
+	}
+	if a.obstacle == nil || a.submitter != nil || a.readable != nil || a.obstacle.Verdict.Final() {
+		l.proposeDecision(a, pin)
+	} else {
+		l.endAttempt(a, state.Result{}) // it waited before and still does
+	}
+}
+
+// pinFor names the data of a job that nothing else blocks, and blocks one that could not be
+// finished. It returns nil for a job whose own node has just done both.
+func (l *leader) pinFor(a *attempt) *pb.Pin {
+	version := l.DataVersion(a.claim)
+	if a.obstacle != nil || a.submitter != nil && a.dataVersion == version {
+		return nil
+	}
+	pin := l.env.Pin(a.claim, version)
+	if pin == nil {
+		a.block().NoData = true
+	}
+	return pin
+}
+
+func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {
+	decide := &pb.Decide{
+		Attempt: a.reserve.GetAttempt(), Obstacle: a.obstacle, SettingsVersion: a.settingsVersion,
+		Pin: pin, Readable: a.readable, Unreadable: a.unreadable,
+	}
+	book, counted := l.Dataset(a.claim.Dataset).Book(), a.obstacle == nil && !a.holdsAt(l.index)
+	if counted {
+		book.Propose(a.claim.Budget())
+	}
+	if a.obstacle == nil {
+		l.env.Random(l.secrets[:])
+		decide.Nonce, decide.Seed = l.secrets[:ledger.NonceBytes], l.secrets[ledger.NonceBytes:]
+	}
+	l.openEntry(0).add(pb.DecideCommand(decide, a.encoded), func(r state.Result) {
+		if counted {
+			book.Withdraw(a.claim.Budget())
+		}
+		l.resolveAttempt(a, r.Charged != nil)
+		if a.obstacle == nil && r.Charged == nil {
+			a.refuse(r.Verdict)
+		}
+		l.endAttempt(a, r)
+	})
+}
+
+// resolveAttempt tells the shards an attempt's outcome, if it had any holds.
+// Nothing waits for a commit to arrive, since held budget is as good as spent.
+func (l *leader) resolveAttempt(a *attempt, committed bool) {
+	name := a.reserve.GetAttempt()
+	if name == nil {
+		return
+	}
+	resolve := &pb.Resolve{Attempt: name, Committed: committed}
+	for _, shard := range a.asked {
+		r := l.roundFor(shard, !committed)
+		r.message.Resolves = append(r.message.Resolves, resolve)
+	}
+	delete(l.undecided, name.Sequence)
+	a.reserve = nil
+}
+
+func (l *leader) endAttempt(a *attempt, r state.Result) {
+	key := a.key
+	delete(l.attempts, key)
+	switch waiter := l.Waiter(key); {
+	case waiter != nil:
+		l.noteWait(a, waiter)
+	case r.Charged != nil && a.submitter != nil:
+		l.give(l.newLease(r.Charged), a.submitter.node)
+		// The entry has just checked the caller's token.
+		l.replyToNode(a.submitter.node, &pb.Reply{Call: a.submitter.call, Created: true, Record: pb.WithoutJob(r.Charged.NewRecord())})
+	case r.Charged != nil:
+		l.rest(l.newLease(r.Charged))
+		l.announce(key)
+	case r.Record != nil:
+		l.announce(key)
+	}
+	switch {
+	case a.submitter == nil || r.Charged != nil:
+	case r.Status != pb.Status_STATUS_OK:
+		l.reply(*a.submitter, &pb.Reply{Status: r.Status})
+	default:
+		submitter := *a.submitter
+		submitter.creating = true
+		l.replyRecord(submitter, key, false)
+	}
+	for _, next := range a.after {
+		next()
+	}
+}
+
+// noteWait remembers why a job waits after an attempt.
+func (l *leader) noteWait(a *attempt, waiter *pb.Waiter) {
+	note := l.noteOn(a.key)
+	note.obstacle, note.checkedAt = a.obstacle, l.now
+	note.clashed = note.clashed || a.submitter == nil && !a.probe
+	if a.submitter != nil {
+		heap.Push(&l.expiries, expiryOf(l.Shard, waiter))
+	}
+	// Unless only unlocking can help, the next pass may find that it fits.
+	if verdict := a.obstacle.Verdict; verdict.GetSteps() == 0 && len(a.obstacle.Unreachable) == 0 && !a.obstacle.NoData {
+		l.planFor(a.claim.Dataset).urgent = true
+	}
+}
+
+// outcomeAtHome tells how one of this shard's attempts ended. The log has every
+// commit of an earlier term, and of this term all but the undecided ones.
+func (l *leader) outcomeAtHome(id pb.AttemptID) pb.Outcome {
+	if l.Outcome(id) == pb.Outcome_OUTCOME_COMMITTED {
+		return pb.Outcome_OUTCOME_COMMITTED
+	}
+	if _, undecided := l.undecided[id.Sequence]; id.Term > l.leadTerm || id.Term == l.leadTerm && undecided {
+		return pb.Outcome_OUTCOME_UNKNOWN
+	}
+	return pb.Outcome_OUTCOME_ABORTED
+}

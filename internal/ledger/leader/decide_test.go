@@ -1,0 +1,151 @@
+package leader
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
+)
+
+func TestReuseNeedsTheSameQuestionAtLeastAsAccurately(t *testing.T) {
+	const answered, reused = pb.State_STATE_ANSWERED, pb.State_STATE_REUSED
+	for scope, byOthers := range map[budget.Reuse]pb.State{budget.Reuse_REUSE_ANYONE: reused, budget.Reuse_REUSE_OWN: answered} {
+		c := newCluster(t, 2, &budget.Settings{Immediate: true, Reuse: scope})
+		ask := func(id string, analyst uint32, cost int64, reuse bool, want pb.State) *pb.Record {
+			job := newJob(id, 0, 40, cost)
+			job.Fingerprint, job.Claim.Analyst, job.Reuse = []byte("question"), analyst, reuse
+			record := c.submit(job)
+			c.wantState(record, want)
+			return record
+		}
+		ask("first", 1, 10, false, answered)
+		ask("fresh", 1, 5, false, answered)
+		if got := ask("again", 1, 7, true, reused); got.Source.Id != "first" {
+			t.Fatalf("reused %v", got.Source)
+		}
+		ask("finer", 1, 11, true, answered)
+		c.run(time.Second)
+		c.wantBalance(0, 40, 0, 26)
+		ask("other", 2, 1, true, byOthers)
+	}
+}
+
+func TestAnAttemptOfAnotherTermCannotCommit(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	home := c.members[1]
+	decide := &pb.Decide{Job: newJob("job", 0, 40, 10), Attempt: &pb.Attempt{Home: 1, Term: home.term, Sequence: 1}}
+	home.machine.Apply(home.term+1, 0, pb.Encode(&pb.Batch{Format: state.FormatV2, Commands: [][]byte{pb.DecideCommand(decide, nil)}}))
+	c.wantState(pb.Decode[pb.Record](home.machine.shard.Stored(pb.Key{Analyst: 1, ID: "job"})), pb.State_STATE_WAITING)
+	c.wantBalance(0, 40, 0, 0)
+}
+
+func TestAtTheLeastCostOnlyLessNoiseIsReused(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	for i, step := range []struct {
+		noise float64
+		want  pb.State
+	}{{1e15, pb.State_STATE_ANSWERED}, {2e6, pb.State_STATE_ANSWERED}, {3e6, pb.State_STATE_REUSED}} {
+		job := newJob(fmt.Sprint(i), 0, 6, 1)
+		job.Fingerprint, job.NoiseSize, job.Reuse = []byte("question"), step.noise, true
+		c.wantState(c.submit(job), step.want)
+	}
+}
+
+func TestAChargePinsTheDataOfItsOwnMomentOnEveryShard(t *testing.T) {
+	c := newCluster(t, 4, locked())
+	job := newJob("wide", 0, 100, 10)
+	c.wantState(c.submit(job), pb.State_STATE_WAITING)
+	c.reload(3, 3)
+	c.reload(105, 105)
+	c.unlockEarly(1_000_000)
+	c.run(5 * time.Second)
+	if release := c.lookup(job).Release; release.GetDataVersion() != 2 || release.DataHistory != 1002 {
+		t.Fatalf("the release is %v", release)
+	}
+}
+
+func TestAReloadOnAnotherShardEndsReuse(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	ask := func(id string, want pb.State) {
+		job := newJob(id, 0, 40, 10)
+		job.Fingerprint, job.Reuse = []byte("question"), true
+		c.wantState(c.submit(job), want)
+	}
+	ask("first", pb.State_STATE_ANSWERED)
+	ask("again", pb.State_STATE_REUSED)
+	c.reload(3, 3)
+	c.members[1].restart()
+	ask("after", pb.State_STATE_ANSWERED)
+}
+
+func TestARevokedTokenSpendsAndReadsNothing(t *testing.T) {
+	c := newCluster(t, 2, locked())
+	waiting := newJob("waiting", 0, 40, 10)
+	c.wantState(c.submit(waiting), pb.State_STATE_WAITING)
+	watch := c.send(1, &pb.Request{Bearer: &pb.Bearer{User: 1}, Kind: &pb.Request_Watch{Watch: &pb.JobKey{Analyst: 1, Id: "waiting"}}})
+	c.run(50 * time.Millisecond)
+	c.revoke(1)
+	c.members[0].restart()
+	c.unlockEarly(1_000_000)
+	c.run(5 * time.Second)
+	for _, call := range []uint64{watch, c.begin(newJob("late", 0, 6, 10))} {
+		if reply := c.await(call); reply.Status != pb.Status_STATUS_REVOKED || reply.Record != nil {
+			t.Errorf("the reply is %v", reply)
+		}
+	}
+	c.wantState(c.lookup(waiting), pb.State_STATE_CANCELLED)
+	c.wantBalance(0, 40, 0, 0)
+
+	reissued := newJob("reissued", 0, 40, 10)
+	reissued.RevokedAt = 2
+	c.wantState(c.submit(reissued), pb.State_STATE_ANSWERED)
+}
+
+// The leader would never propose this, and the state must not ask the policy.
+func TestAnEntryIsAppliedWhateverThePolicySays(t *testing.T) {
+	c := newCluster(t, 1, locked())
+	for i, want := range []pb.State{pb.State_STATE_ANSWERED, pb.State_STATE_REFUSED} {
+		decide := &pb.Decide{Job: newJob(fmt.Sprint(i), 0, 6, testCap-1), Seed: []byte("seed"), Nonce: []byte("nonce")}
+		home := c.members[0]
+		home.machine.Apply(home.term+1, 0, pb.Encode(&pb.Batch{Format: state.FormatV2, Commands: [][]byte{pb.DecideCommand(decide, nil)}}))
+		c.wantState(home.machine.Record(1, decide.Job.Id), want)
+	}
+}
+
+func TestAnAnswerThatCannotBeReadIsPaidForAgainAndReplaced(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	ask := func(id string, cost int64, want pb.State) *pb.Record {
+		job := newJob(id, 0, 40, cost)
+		job.Fingerprint, job.Reuse = []byte("question"), true
+		record := c.submit(job)
+		c.wantState(record, want)
+		c.notifyStored(job, record.Release.GetNonce())
+		return record
+	}
+	ask("first", 20, pb.State_STATE_ANSWERED)
+	ask("again", 10, pb.State_STATE_REUSED)
+	c.unreadable = true
+	ask("cut off", 10, pb.State_STATE_ANSWERED)
+	c.unreadable = false
+	if source := ask("later", 10, pb.State_STATE_REUSED).Source; source.Id != "cut off" {
+		t.Fatalf("reused %v", source)
+	}
+}
+
+func TestAWaitingJobIsNotChargedWhileItsDataIsOutOfReach(t *testing.T) {
+	c := newCluster(t, 2, locked())
+	job := newJob("job", 0, 40, 10)
+	c.wantState(c.submit(job), pb.State_STATE_WAITING)
+	c.noData = true
+	c.unlockEarly(1_000_000)
+	c.run(time.Minute)
+	if reply := c.await(c.begin(job)); !reply.Obstacle.GetNoData() {
+		t.Fatalf("the reply is %v", reply)
+	}
+	c.noData = false
+	c.run(2 * obstacleLife)
+	c.wantBalance(0, 40, 0, 10)
+}

@@ -1,0 +1,113 @@
+package leader
+
+import (
+	"container/heap"
+	"time"
+
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
+)
+
+// Patience runs on the shard's own clock, which is the sum of the time that its
+// leaders have seen pass. So no machine's wrong time of day ends a job early, and
+// a spell without a leader does not count against it.
+const (
+	// longestTurnGap is the most that the time between two turns counts for.
+	longestTurnGap = 250 * time.Millisecond
+	// clockInterval bounds the time that a new leader does not know to have passed.
+	clockInterval = 10 * time.Second
+	// These keep a long queue from holding up a turn for more than a few milliseconds.
+	expiriesPerTick, sweptPerTick = 256, 4096
+)
+
+func (l *leader) advanceClock(now time.Time) {
+	switch {
+	case l.Format() == state.FormatV1:
+		l.clock = time.Duration(now.UnixMilli()) * time.Millisecond // its expiries are times of day
+	case !l.now.IsZero():
+		l.clock += min(max(now.Sub(l.now), 0), longestTurnGap)
+	}
+	l.now = now
+}
+
+// expiry names its job by ticket, so that a job that has left is not kept alive.
+type expiry struct {
+	millis int64
+	ticket uint64
+}
+
+// expiryOf makes a job due at once if its token is revoked. Ending it then cancels it.
+func expiryOf(s *state.Shard, waiter *pb.Waiter) expiry {
+	if s.IsRevoked(waiter.Claim.Analyst, waiter.RevokedAt) {
+		return expiry{0, waiter.Ticket}
+	}
+	return expiry{waiter.ExpiryMillis, waiter.Ticket}
+}
+
+func allExpiries(s *state.Shard) (all expiries) {
+	for waiter := range s.WaitersFrom(0) {
+		all = append(all, expiryOf(s, waiter))
+	}
+	heap.Init(&all)
+	return all
+}
+
+func (l *leader) expireJobs() {
+	unlogged := l.clock - time.Duration(l.ClockMillis())*time.Millisecond
+	if l.Waiting() > 0 && unlogged > clockInterval && len(l.entries) == 0 {
+		l.openEntry(0)
+	}
+	l.sweepRevoked()
+	for range expiriesPerTick {
+		if len(l.expiries) == 0 || l.expiries[0].millis > l.clock.Milliseconds() {
+			return
+		}
+		if waiter := l.WaiterWithTicket(heap.Pop(&l.expiries).(expiry).ticket); waiter != nil {
+			l.expire(waiter.Key())
+		}
+	}
+}
+
+// sweepRevoked goes on through the queue after a revocation, and makes the jobs that it ends due.
+func (l *leader) sweepRevoked() {
+	if l.unsweptTicket == 0 {
+		return
+	}
+	swept := 0
+	for waiter := range l.WaitersFrom(l.unsweptTicket) {
+		if swept == sweptPerTick {
+			l.unsweptTicket = waiter.Ticket
+			return
+		}
+		if l.IsRevoked(waiter.Claim.Analyst, waiter.RevokedAt) {
+			heap.Push(&l.expiries, expiryOf(l.Shard, waiter))
+		}
+		swept++
+	}
+	l.unsweptTicket = 0
+}
+
+// expire ends a waiting job, after a last look for an answer that it can reuse.
+func (l *leader) expire(key pb.Key) {
+	end := func() { l.proposeEnd(key, pb.State_STATE_EXPIRED, func() {}) }
+	if l.attempts[key] == nil && l.SourceFor(l.Record(key).Job) != nil {
+		if running := l.retry(key, true); running != nil {
+			running.then(end)
+			return
+		}
+	}
+	end()
+}
+
+// expiries is a heap, soonest first.
+type expiries []expiry
+
+func (e expiries) Len() int           { return len(e) }
+func (e expiries) Less(i, j int) bool { return e[i].millis < e[j].millis }
+func (e expiries) Swap(i, j int)      { e[i], e[j] = e[j], e[i] }
+func (e *expiries) Push(item any)     { *e = append(*e, item.(expiry)) }
+func (e *expiries) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}

@@ -1,0 +1,297 @@
+package leader
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
+)
+
+// The finisher sees that every charged job gets its answer stored, even if its client and its
+// node have gone. Any node can compute an answer, and all get the same bytes. But a scan's time
+// tells a little about rows, and a charge pays for one. So each job is leased to one node at a
+// time, everybody else waits for the stored answer, and only a fault moves the lease.
+//
+// A job that nobody waits for rests until a node has room. So a long queue that is unlocked
+// at once is charged at once, and computed at the pace that the nodes can keep.
+
+const (
+	// leaseLife is how long a node has to store an answer, or to say that it is still working.
+	leaseLife = 2 * time.Second
+	// After each failure a job waits twice as long for its next node, up to 2^maxDoublings leases.
+	maxDoublings = 4
+	// leaseInterval is how often a leader looks for leases that have run out.
+	leaseInterval = 250 * time.Millisecond
+	// A node is given handedPerNode resting jobs at once, and as many more as it has lately finished.
+	// A job counts until its answer is stored, so a fixed number would leave a quick node idle.
+	handedPerNode = 24
+	// handedPerTick keeps a long queue from holding up a turn.
+	handedPerTick = 256
+)
+
+type finisher struct {
+	// Each unfinished job has a lease, which is in one of these at least, and may linger in others.
+	timed   []*lease // those that a node has, or that wait out a failure
+	resting []*lease // oldest first
+	// dormant jobs are left until somebody reads them or the catalog changes: see canSleep.
+	dormant []*lease
+
+	handed map[uint32]int // by node, the resting jobs that it was given and still has
+	// lately counts those that a node has stored, and loses a third each leaseInterval.
+	// So it is what the node does in 0.5 to 0.75 s.
+	lately    map[uint32]int
+	checkedAt time.Time
+	nextNode  int // takes the nodes in turn
+}
+
+type lease struct {
+	job      *state.UnfinishedJob
+	node     uint32 // zero if none has it
+	handed   bool   // it counts in finisher.handed
+	timed    bool   // it is in finisher.timed
+	dueAt    time.Time
+	reminded bool // the node was asked for a sign of life
+	failures int
+	stored   []byte // an encoded Stored that is proposed, and not yet applied
+	watchers []watcher
+}
+
+func (e *lease) patience() time.Duration { return leaseLife << min(e.failures, maxDoublings) }
+
+// isIdle reports whether the job needs a node.
+func (e *lease) isIdle() bool { return e.node == 0 && e.stored == nil && !e.job.Finished() }
+
+// newFinisher cannot know who had each job. So those nodes get one lease's time to report.
+func newFinisher(s *state.Shard) finisher {
+	f := finisher{handed: map[uint32]int{}, lately: map[uint32]int{}}
+	for _, job := range slices.SortedFunc(s.AllUnfinished(), func(a, b *state.UnfinishedJob) int {
+		return cmp.Or(cmp.Compare(a.Place, b.Place), cmp.Compare(a.Claim.Analyst, b.Claim.Analyst), cmp.Compare(a.ID, b.ID))
+	}) {
+		f.rest(f.newLease(job))
+	}
+	return f
+}
+
+func (f *finisher) newLease(job *state.UnfinishedJob) *lease {
+	e := &lease{job: job}
+	job.Lease = e
+	return e
+}
+
+func (f *finisher) rest(e *lease) { f.resting = append(f.resting, e) }
+
+// leaseOf returns nil unless the job is unfinished.
+func (l *leader) leaseOf(key pb.Key) *lease {
+	job := l.Unfinished(key)
+	if job == nil {
+		return nil
+	}
+	return job.Lease.(*lease)
+}
+
+// give leases a job to a node, or with zero to none, from now until its patience ends.
+func (l *leader) give(e *lease, node uint32) {
+	if e.handed && node != e.node {
+		e.handed = false
+		l.handed[e.node]--
+	}
+	e.node, e.reminded, e.dueAt = node, false, l.now.Add(leaseLife)
+	if node == 0 {
+		e.dueAt = l.now.Add(e.patience() - 2*leaseLife) // at once, the first time
+	}
+	if !e.timed {
+		e.timed, l.timed = true, append(l.timed, e)
+	}
+}
+
+// lend reports whether a caller's node has an unfinished job's lease, or can take it. If not,
+// a watcher is told of its own job once the answer is stored or the lease is free.
+func (l *leader) lend(paid pb.Key, to caller, own pb.Key) bool {
+	e := l.leaseOf(paid)
+	if e.node != to.node && e.stored == nil && (e.node == 0 || !l.env.Up(e.node)) {
+		l.give(e, to.node)
+	}
+	if e.node != to.node && to.watching {
+		if len(e.watchers) == 0 && e.node != 0 && e.stored == nil {
+			l.tellNode(e.node, &pb.Message{Awaited: true})
+		}
+		e.watchers = l.withWatcher(e.watchers, to, own)
+	}
+	return e.node == to.node
+}
+
+// wakeWatchers gives each watcher the stored answer, or the lease, or a place to wait again.
+func (l *leader) wakeWatchers(e *lease) {
+	watchers := e.watchers
+	e.watchers = nil
+	for _, w := range watchers {
+		if l.pending(w.until, ledger.WatchLife) {
+			l.replyRecord(w.caller, w.job, false)
+		}
+	}
+}
+
+func (l *leader) noteWorking(from caller, key pb.Key) {
+	if e := l.leaseOf(key); e != nil && (e.node == from.node || e.node == 0) {
+		l.give(e, from.node)
+	}
+}
+
+func (l *leader) noteUnable(from caller, key pb.Key) {
+	if e := l.leaseOf(key); e != nil && e.node == from.node && e.stored == nil {
+		l.fail(e)
+	}
+}
+
+func (l *leader) fail(e *lease) {
+	e.failures++
+	l.give(e, 0)
+	l.wakeWatchers(e)
+}
+
+// noteStored logs the first report of a charge's answer, and compares any later one with it.
+func (l *leader) noteStored(encoded []byte) {
+	stored := pb.Stored{Job: &pb.JobKey{}}
+	pb.Must(stored.UnmarshalVTUnsafe(encoded))
+	e := l.leaseOf(stored.Job.Key())
+	if e == nil || e.stored != nil {
+		l.compareAnswers(e, pb.Decode[pb.Stored](encoded))
+		return
+	}
+	e.stored = encoded
+	delay := lazyDelay
+	if len(e.watchers) > 0 {
+		delay = 0
+	}
+	l.openEntry(delay).add(pb.StoredCommand(encoded), func(state.Result) {
+		e.stored = nil // it may have been for another charge, which a rollback lost
+		l.endLease(e)
+	})
+}
+
+func (l *leader) compareAnswers(e *lease, second *pb.Stored) {
+	release := l.Record(second.Job.Key()).GetRelease()
+	nonce, hash := release.GetNonce(), release.GetAnswerSha256()
+	if e != nil {
+		first := pb.Decode[pb.Stored](e.stored)
+		nonce, hash = first.Nonce, first.AnswerSha256
+	}
+	if hash != nil && bytes.HasPrefix(nonce, second.Nonce) && !bytes.Equal(hash, second.AnswerSha256) {
+		l.env.Alarm(second.Job.Key())
+	}
+}
+
+// abandon gives up a job whose data a steward has found to be lost.
+func (l *leader) abandon(from caller, key pb.Key) {
+	e := l.leaseOf(key)
+	l.proposeEnd(key, pb.State_STATE_ABANDONED, func() {
+		if e != nil {
+			l.endLease(e)
+		}
+		l.replyRecord(from, key, true)
+	})
+}
+
+// endLease follows an entry that may have finished a job.
+func (l *leader) endLease(e *lease) {
+	if e.job.Finished() {
+		if e.handed {
+			l.lately[e.node]++
+		}
+		l.give(e, 0)
+	}
+	l.wakeWatchers(e)
+}
+
+func (l *leader) tickLeases() {
+	if !l.recently(l.checkedAt, leaseInterval) {
+		l.checkedAt = l.now
+		l.checkLeases()
+		for node, jobs := range l.lately {
+			l.lately[node] = 2 * jobs / 3
+		}
+	}
+	if !l.recently(l.ledAt, leaseLife) {
+		l.handOut()
+	}
+}
+
+// checkLeases asks a node whose time is up for a sign of life, and takes the job from one that gives none.
+func (l *leader) checkLeases() {
+	timed := l.timed
+	l.timed = nil
+	for _, e := range timed {
+		switch {
+		case e.job.Finished():
+			e.timed = false
+			continue
+		case e.stored != nil || l.pending(e.dueAt, e.patience()):
+		case e.node == 0:
+			e.timed = false
+			l.rest(e)
+			continue
+		case e.reminded || !l.env.Up(e.node) || l.canSleep(e.job):
+			l.fail(e)
+		default:
+			l.send(e, e.node)
+			e.reminded = true
+		}
+		l.timed = append(l.timed, e)
+	}
+}
+
+// send leases a job to a node that has not asked for it.
+func (l *leader) send(e *lease, node uint32) {
+	l.give(e, node)
+	l.tellNode(node, &pb.Message{Unfinished: [][]byte{l.Stored(e.job.Key())}})
+}
+
+// handOut gives resting jobs to the nodes that have room, one to each in turn.
+func (l *leader) handOut() {
+	if len(l.resting) == 0 {
+		return
+	}
+	nodes := l.env.Nodes()
+	for full, left := 0, handedPerTick; len(l.resting) > 0 && full < len(nodes) && left > 0; {
+		l.nextNode++
+		node := nodes[l.nextNode%len(nodes)]
+		if l.handed[node] >= handedPerNode+l.lately[node] {
+			full++
+			continue
+		}
+		e := l.resting[0]
+		l.resting[0], l.resting, full, left = nil, l.resting[1:], 0, left-1
+		switch {
+		case !e.isIdle() || e.timed:
+		case l.canSleep(e.job):
+			l.dormant = append(l.dormant, e)
+		default:
+			l.send(e, node)
+			e.handed = true
+			l.handed[node]++
+		}
+	}
+}
+
+// canSleep reports whether a job can be left until somebody reads it: its token is
+// revoked, and it keeps no replaced block alive.
+func (l *leader) canSleep(job *state.UnfinishedJob) bool {
+	return l.IsRevoked(job.Claim.Analyst, job.RevokedAt) && !l.PinsReplacedData(job)
+}
+
+func (f *finisher) wakeDormant() { f.resting, f.dormant = append(f.resting, f.dormant...), nil }
+
+// stuck lists up to limit of the jobs that a node has failed to finish.
+func (f *finisher) stuck(limit int) (jobs []*pb.Unfinished) {
+	listed := map[*lease]bool{}
+	for _, e := range slices.Concat(f.timed, f.resting, f.dormant) {
+		if e.failures > 0 && !e.job.Finished() && !listed[e] && len(jobs) < limit {
+			listed[e], jobs = true, append(jobs, e.job.Message())
+		}
+	}
+	return jobs
+}

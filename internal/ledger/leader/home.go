@@ -1,0 +1,216 @@
+package leader
+
+import (
+	"bytes"
+	"strings"
+	"time"
+
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
+	"ration/internal/privacy"
+)
+
+const (
+	// obstacleLife is how old a waiting job's stated reason may be.
+	obstacleLife = 5 * time.Second
+)
+
+// home is a leader's soft state about the jobs that its shard stores.
+type home struct {
+	// attempts has at most one for each job, from its start until its decision
+	// is applied. undecided has the sequence numbers of those that may hold.
+	attempts  map[pb.Key]*attempt
+	undecided map[uint64]struct{}
+	sequence  uint64
+	// secrets are the last decision's nonce and seed.
+	secrets [ledger.NonceBytes + len(privacy.Seed{})]byte
+
+	notes    map[pb.Key]*note // on waiting jobs only
+	expiries expiries
+	// unsweptTicket is where the search for revoked jobs goes on, or zero.
+	unsweptTicket uint64
+}
+
+// note is what this leader has learned about a waiting job.
+type note struct {
+	obstacle  *pb.Obstacle
+	checkedAt time.Time
+	clashed   bool // a granted attempt lost to another job
+	granted   bool // it is in planner.granted
+	watchers  []watcher
+}
+
+type watcher struct {
+	caller
+	job   pb.Key // which may reuse the release that it waits for
+	until time.Time
+}
+
+func newHome(s *state.Shard) home {
+	return home{
+		attempts: map[pb.Key]*attempt{}, undecided: map[uint64]struct{}{}, notes: map[pb.Key]*note{}, expiries: allExpiries(s),
+	}
+}
+
+func (l *leader) noteOn(key pb.Key) *note {
+	if l.notes[key] == nil {
+		l.notes[pb.Key{Analyst: key.Analyst, ID: strings.Clone(key.ID)}] = &note{}
+	}
+	return l.notes[key]
+}
+
+// submit replies with the job's first durable state, or its present one. A repeat is never logged.
+func (l *leader) submit(from caller, encoded []byte) {
+	var job pb.Job
+	pb.Must(job.UnmarshalVTUnsafe(encoded))
+	key := job.Key()
+	switch running := l.attempts[key]; {
+	case running != nil && running.submitter != nil:
+		if *running.submitter != from {
+			running.then(func() { l.submit(from, encoded) })
+		}
+	case job.Derived != nil && l.Waiter(key) != nil:
+		l.deriveWaiting(from, key, encoded)
+	case l.Stored(key) != nil:
+		l.lookup(from, key, false)
+	case l.IsBehind(job.Claim.Dataset, job.DataVersion):
+		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
+	case job.Derived == nil && l.QueueIsFull(key.Analyst):
+		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_QUEUE_FULL})
+	case l.isMisused(&job):
+		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
+	default:
+		l.start(&attempt{encoded: encoded, submitter: new(from)}, &job)
+	}
+}
+
+// deriveWaiting ends a waiting job with an answer from tables. As with a cancellation, an
+// attempt that is under way finds it ended.
+func (l *leader) deriveWaiting(from caller, key pb.Key, encoded []byte) {
+	l.openEntry(0).add(pb.DecideCommand(&pb.Decide{}, encoded), func(r state.Result) {
+		if r.Status == pb.Status_STATUS_STALE {
+			l.reply(from, &pb.Reply{Status: r.Status})
+			return
+		}
+		l.announce(key)
+		l.replyRecord(from, key, false)
+	})
+}
+
+// isMisused reports whether this shard's own index has a new job's ID for another request.
+// Its entry would say so too, but meanwhile it would count against others at no cost.
+func (l *leader) isMisused(job *pb.Job) bool {
+	if l.shards == 1 || ledger.IndexShard(job.Claim.Analyst, l.shards) != l.index {
+		return false
+	}
+	listing := l.Find(job.Key())
+	return listing != nil && !bytes.Equal(listing.Digest, job.Digest())
+}
+
+// lookup replies with a job's record, once this replica is shown still to lead.
+// Otherwise it could call a job unknown, or miss a revocation.
+func (l *leader) lookup(from caller, key pb.Key, brief bool) {
+	reply := func() { l.barrier(func() { l.replyRecord(from, key, brief) }) }
+	running := l.attempts[key]
+	if running == nil && !brief && l.Waiter(key) != nil && !l.pending(l.noteOn(key).checkedAt.Add(obstacleLife), obstacleLife) {
+		running = l.retry(key, true)
+	}
+	if running != nil && !brief {
+		running.then(reply)
+	} else {
+		reply()
+	}
+}
+
+// replyRecord shows a job as it is now. A seed goes only to the node that is to finish its job.
+func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
+	record := l.Record(key)
+	if record == nil {
+		l.reply(to, &pb.Reply{CatalogVersion: l.CatalogVersion()})
+		return
+	}
+	reply, paid := &pb.Reply{Created: to.creating, CatalogVersion: l.CatalogVersion()}, record
+	if brief {
+		record.Release, record.Job.Noise, record.Job.Derived = nil, nil, nil
+	} else if record.Source != nil {
+		paid = l.Record(record.Source.Key())
+	}
+	if paid.Release.GetSeed() != nil && !l.lend(paid.Job.Key(), to, key) {
+		if to.watching {
+			return
+		}
+		paid.Release.Seed = nil
+	}
+	reply.Record = pb.Encode(record)
+	if paid != record {
+		reply.Source = pb.Encode(paid)
+	}
+	if note := l.notes[key]; note != nil {
+		reply.Obstacle = note.obstacle
+	}
+	l.reply(to, reply)
+}
+
+// watch replies once the job is final. The watcher repeats it within WatchLife.
+func (l *leader) watch(from caller, key pb.Key) {
+	stored := l.Stored(key)
+	if l.Waiter(key) == nil {
+		if stored != nil {
+			l.lookup(from, key, false)
+		}
+		return
+	}
+	note := l.noteOn(key)
+	note.watchers = l.withWatcher(note.watchers, from, key)
+	if l.attempts[key] == nil && l.SourceFor(pb.Decode[pb.Record](stored).Job) != nil {
+		l.retry(key, true)
+	}
+}
+
+// withWatcher puts a caller first, and leaves out those who have stopped asking.
+func (l *leader) withWatcher(others []watcher, from caller, job pb.Key) []watcher {
+	watchers := []watcher{{from, job, l.now.Add(ledger.WatchLife)}}
+	for _, other := range others {
+		if other.caller != from && l.pending(other.until, ledger.WatchLife) {
+			watchers = append(watchers, other)
+		}
+	}
+	return watchers
+}
+
+// cancel also binds an ID whose job has not arrived, since it may have overtaken that.
+func (l *leader) cancel(from caller, key pb.Key) {
+	if running := l.attempts[key]; running != nil && running.submitter != nil {
+		running.then(func() { l.cancel(from, key) })
+		return
+	}
+	if l.Waiter(key) == nil && l.Stored(key) != nil {
+		l.lookup(from, key, false)
+		return
+	}
+	l.proposeEnd(key, pb.State_STATE_CANCELLED, func() { l.replyRecord(from, key, false) })
+}
+
+func (l *leader) proposeEnd(key pb.Key, final pb.State, then func()) {
+	end := &pb.End{Analyst: key.Analyst, Id: key.ID, State: final}
+	if note := l.notes[key]; note != nil {
+		end.Obstacle = note.obstacle
+	}
+	l.propose(&pb.Command{Kind: &pb.Command_End{End: end}}, func(state.Result) {
+		l.announce(key)
+		then()
+	})
+}
+
+// announce gives the record of a job that no longer waits to its watchers.
+func (l *leader) announce(key pb.Key) {
+	note := l.notes[key]
+	if note == nil || l.Waiter(key) != nil {
+		return
+	}
+	delete(l.notes, key)
+	for _, watcher := range note.watchers {
+		l.replyRecord(watcher.caller, key, false)
+	}
+}

@@ -1,0 +1,234 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
+)
+
+const (
+	// tickInterval is how often a leader looks at its timers.
+	tickInterval = 20 * time.Millisecond
+	// maxInboxBytes bounds what piles up, mostly resends, while a backed-up log
+	// denies the leader its turns. The rest is dropped, and sent again.
+	maxInboxBytes = 64 << 20
+	// turnBytes ends a turn after about 1,500 jobs, or 10 ms, so that Raft gets its own. It must not
+	// be what limits a leader that takes only 25 turns a second.
+	turnBytes = 768 << 10
+)
+
+// leader is a shard's soft state for one term. It reads the shard freely, and
+// changes it only by proposing. Losing it costs time and nothing else.
+type leader struct {
+	*state.Shard
+	index, shards int
+	leadTerm      uint64
+	env           Env
+	now           time.Time
+	ledAt         time.Time // the first turn
+	tickedAt      time.Time
+
+	inbox      []envelope
+	inboxBytes int
+	requests   [][]byte // the memory that the last message's were listed in
+	// finished brings back what follows work given to Env.Go.
+	finished    chan func()
+	configuring bool
+	// clock is the shard's own, moved on by the time that this leader has seen pass.
+	clock      time.Duration
+	listing    map[int]int // by index shard, listings that it is being told of
+	forwarding int         // recovered charges on their way to other shards
+
+	proposals
+	mail
+	home
+	rounds
+	finisher
+	recovery
+	reader
+	planner
+}
+
+type envelope struct {
+	from    uint32
+	message []byte
+}
+
+func newLeader(s *state.Shard, term uint64, env Env) *leader {
+	return &leader{
+		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, env: env, finished: make(chan func(), maxPasses), listing: map[int]int{},
+		clock: time.Duration(s.ClockMillis()) * time.Millisecond, rounds: newRounds(s.Shards()), finisher: newFinisher(s),
+		mail: newMail(term, s.Index(), s.Shards()), home: newHome(s), recovery: newRecovery(s), planner: planner{plans: map[uint32]*plan{}},
+	}
+}
+
+func (l *leader) turn(now time.Time) []byte {
+	if l.ledAt.IsZero() {
+		l.ledAt = now
+	}
+	l.advanceClock(now)
+	l.followCatalog()
+	if l.Format() == state.FormatV1 {
+		return l.nextEntry() // the inbox waits for the entry that leaves that format
+	}
+	l.readInbox()
+	for len(l.finished) > 0 {
+		(<-l.finished)()
+	}
+	l.startGranted()
+	l.answerSettledReads()
+	l.answerLongRead()
+	if now.Sub(l.tickedAt).Abs() >= tickInterval {
+		l.tickedAt = now
+		l.tickCalls()
+		l.chaseHolds()
+		l.expireJobs()
+		l.askAgain()
+		l.tickLeases()
+		l.catchUpIndexes()
+		l.forwardCharges()
+		l.tickPlans()
+		l.env.Report(l.load())
+	}
+	l.flushMail()
+	return l.nextEntry()
+}
+
+func (l *leader) readInbox() {
+	read, bytes := 0, 0
+	for ; read < len(l.inbox) && bytes < turnBytes; read++ {
+		bytes += len(l.inbox[read].message)
+		l.readMessage(l.inbox[read])
+	}
+	l.inbox, l.inboxBytes = slices.Delete(l.inbox, 0, read), l.inboxBytes-bytes
+	if len(l.inbox) > 0 {
+		l.env.Wake(0)
+	}
+}
+
+// readMessage treats what it cannot decode as lost.
+func (l *leader) readMessage(received envelope) {
+	message := pb.Received{Requests: l.requests[:0]}
+	if message.UnmarshalVTUnsafe(received.message) != nil {
+		return
+	}
+	l.requests = message.Requests
+	if message.Shard != nil {
+		l.links[*message.Shard].heardAt = l.now
+	}
+	for _, reply := range message.Replies {
+		l.finishCall(reply.Call, reply)
+	}
+	for _, encoded := range message.Requests {
+		var bearer pb.Bearer
+		request := pb.Request{Bearer: &bearer}
+		if request.UnmarshalVTUnsafe(encoded) == nil {
+			l.handle(caller{
+				node: received.from, shard: message.Shard, call: request.Call,
+				user: bearer.User, revokedAt: bearer.RevokedAt, watching: request.GetWatch() != nil,
+			}, &request)
+		}
+	}
+}
+
+func (l *leader) handle(from caller, request *pb.Request) {
+	if l.IsRevoked(from.user, from.revokedAt) {
+		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_REVOKED})
+		return
+	}
+	claim := request.Claim
+	switch request := request.Kind.(type) {
+	case *pb.Request_Submit:
+		l.submit(from, request.Submit)
+	case *pb.Request_Lookup:
+		l.lookup(from, pb.Key{Analyst: request.Lookup.Analyst, ID: request.Lookup.Id}, request.Lookup.Brief)
+	case *pb.Request_Watch:
+		l.watch(from, request.Watch.Key())
+	case *pb.Request_Cancel:
+		l.cancel(from, request.Cancel.Key())
+	case *pb.Request_Stored:
+		l.noteStored(request.Stored)
+	case *pb.Request_Working:
+		l.noteWorking(from, request.Working.Key())
+	case *pb.Request_Unable:
+		l.noteUnable(from, request.Unable.Key())
+	case *pb.Request_Abandon:
+		l.abandon(from, request.Abandon.Key())
+	case *pb.Request_Find:
+		l.findJob(from, request.Find.Key())
+	case *pb.Request_Page:
+		l.barrier(func() {
+			listings, next := l.Page(request.Page)
+			l.reply(from, &pb.Reply{Listings: listings, Next: next})
+		})
+	case *pb.Request_Round:
+		l.vote(from, request.Round)
+	case *pb.Request_Inquire:
+		l.inquireFor(from, request.Inquire, claim)
+	case *pb.Request_Fence:
+		l.fenceFor(from, request.Fence, claim)
+	case *pb.Request_Read:
+		l.read(from, request.Read)
+	case *pb.Request_Charges:
+		l.queueLongRead(from, func() *pb.Reply { return l.chargesFor(request.Charges) })
+	case *pb.Request_Usage:
+		l.queueLongRead(from, func() *pb.Reply { return l.usageFor(request.Usage) })
+	case *pb.Request_Tables:
+		l.readTables(from, request.Tables)
+	case *pb.Request_Nudge:
+		l.planFor(request.Nudge).wanted = true
+	case *pb.Request_Survey:
+		l.survey(from, request.Survey)
+	case *pb.Request_Unlock:
+		l.propose(&pb.Command{Kind: &pb.Command_Unlock{Unlock: request.Unlock}}, func(state.Result) { l.reply(from, &pb.Reply{}) })
+	case *pb.Request_Recover:
+		l.recoverFor(from, request.Recover)
+	case *pb.Request_Grant:
+		l.acceptGrant(request.Grant)
+	}
+}
+
+// followCatalog logs what the catalog has that the shard lacks.
+func (l *leader) followCatalog() {
+	if l.configuring {
+		return
+	}
+	after := l.CatalogVersion()
+	if l.Format() == state.FormatV1 {
+		after = 0 // format 1 kept neither revocations nor other shards' loads
+	}
+	configure := l.env.Catalog(after)
+	if configure == nil || configure.CatalogVersion < l.CatalogVersion() {
+		return
+	}
+	l.configuring = true
+	l.propose(&pb.Command{Kind: &pb.Command_Configure{Configure: configure}}, func(state.Result) {
+		l.configuring = false
+		if after == 0 {
+			l.expiries = allExpiries(l.Shard)
+		}
+		if len(configure.Revocations) > 0 {
+			l.unsweptTicket = 1
+		}
+		l.wakeDormant()
+	})
+}
+
+// findJob trusts a listing at once, since none ever changes.
+func (l *leader) findJob(from caller, key pb.Key) {
+	if listing := l.Find(key); listing != nil {
+		l.replyListing(from, listing)
+		return
+	}
+	l.barrier(func() { l.replyListing(from, l.Find(key)) })
+}
+
+func (l *leader) replyListing(to caller, listing *pb.Listing) {
+	reply := &pb.Reply{}
+	if listing != nil {
+		reply.Listings = []*pb.Listing{listing}
+	}
+	l.reply(to, reply)
+}

@@ -1,0 +1,27 @@
+package leader
+
+import (
+	"time"
+
+	"ration/internal/ledger"
+)
+
+// load is what operators are told, to see that holds end and that jobs which fit run.
+func (l *leader) load() ledger.Load {
+	load := ledger.Load{
+		Waiting: l.Waiting(), Deciding: len(l.attempts), Held: l.Held(), Unfinished: l.UnfinishedCount(),
+		InDoubt: len(l.inDoubt), Granted: len(l.granted),
+	}
+	for _, c := range l.chased {
+		if !c.inDoubt {
+			load.OldestHold = max(load.OldestHold, l.now.Sub(time.UnixMilli(c.hold.SinceMillis)))
+		}
+	}
+	for id, p := range l.plans {
+		if l.WaitingOn(id) == 0 || p.owedSince.IsZero() {
+			p.owedSince = l.now
+		}
+		load.Unscheduled = max(load.Unscheduled, min(l.now.Sub(p.owedSince), l.now.Sub(p.servedAt)))
+	}
+	return load
+}

@@ -1,0 +1,121 @@
+// Package leader is what a shard's leader does between log entries: it batches commands,
+// takes holds on other shards, has charged jobs finished, and runs the scheduler's passes.
+// All of its state can be lost, which costs time and nothing else.
+package leader
+
+import (
+	"time"
+
+	"ration/internal/kv"
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/scheduler"
+	"ration/internal/ledger/state"
+)
+
+// Env is the world as a shard's leader sees it. No method blocks or calls back
+// into the Machine, and any message may be lost.
+type Env interface {
+	// SendShard sends an encoded Message to a shard's leader, even this one's.
+	SendShard(shard int, message []byte)
+	// SendNode sends an encoded Message to a node.
+	SendNode(node uint32, message []byte)
+	// Route reports whether a shard seems to have a leader that can be reached.
+	// The epoch changes when another node is believed to lead it.
+	Route(shard int) (epoch uint64, reachable bool)
+	// Catalog returns what changed after a catalog version, or nil if nothing did.
+	Catalog(after uint64) *pb.Configure
+	// HasForfeited reports whether a claim has a day from before this shard was restarted.
+	HasForfeited(claim *pb.Claim) bool
+	// Nodes lists the nodes that seem able to finish a job.
+	Nodes() []uint32
+	// Up reports whether one node seems to be running.
+	Up(node uint32) bool
+	// Pin names the content of a claim's days at a version of the data. It returns nil if this
+	// node's catalog does not have that version, or some day has no copy within reach.
+	Pin(claim *pb.Claim, version uint64) *pb.Pin
+	// Alarm reports that two nodes have computed different answers for one charge.
+	Alarm(job pb.Key)
+	// Report tells operators of the leader's load.
+	Report(load ledger.Load)
+	// EntryGap is the least time between entries that are not full.
+	EntryGap() time.Duration
+	// Random fills secret with bytes that nobody can guess.
+	Random(secret []byte)
+	// Go runs slow work that touches nothing of the Machine's, now or later.
+	Go(work func())
+	// Wake asks for a Turn after a delay. Work given to Go may call it.
+	Wake(after time.Duration)
+}
+
+// Machine is one replica of a shard. Its methods are called one at a time.
+type Machine struct {
+	shard  *state.Shard
+	env    Env
+	leader *leader // nil unless this replica leads
+}
+
+// NewMachine opens a replica on what its last checkpoint left in store.
+func NewMachine(shard, shards int, store kv.Store, env Env) *Machine {
+	return &Machine{shard: state.Open(shard, shards, store, env.Random), env: env}
+}
+
+// Apply runs a committed log entry.
+func (m *Machine) Apply(term, _ uint64, data []byte) {
+	switch {
+	case len(data) == 0:
+	case m.leader != nil && m.leader.leadTerm == term:
+		m.leader.applyOwn(data)
+	default:
+		m.Follow()
+		m.shard.Apply(term, pb.DecodeEntry(data), func(int, state.Result) {})
+	}
+}
+
+// Checkpoint writes to the store all state that is only in memory.
+func (m *Machine) Checkpoint() { m.shard.Checkpoint() }
+
+// Lead starts a term as leader. An entry of that term must have been applied,
+// so that every earlier attempt's outcome is in the state.
+func (m *Machine) Lead(term uint64) {
+	m.Follow()
+	// Demand that this replica saw as a follower was the last leader's to report.
+	for _, id := range m.shard.DatasetIDs() {
+		*m.shard.Dataset(id).Demand() = scheduler.Demand{}
+	}
+	m.leader = newLeader(m.shard, term, m.env)
+}
+
+// Follow drops all that the leader had under way. Senders try again elsewhere.
+func (m *Machine) Follow() {
+	if m.leader == nil {
+		return
+	}
+	m.leader = nil
+	m.env.Report(ledger.Load{})
+	for _, id := range m.shard.DatasetIDs() {
+		m.shard.Dataset(id).Book().WithdrawAll()
+	}
+}
+
+// Record returns a job as this replica has applied it, which may be out of date, or nil.
+func (m *Machine) Record(analyst uint32, id string) *pb.Record {
+	return m.shard.Record(pb.Key{Analyst: analyst, ID: id})
+}
+
+// Receive takes an encoded Message, to be handled at the next Turn.
+func (m *Machine) Receive(from uint32, payload []byte) {
+	if m.leader != nil && m.leader.inboxBytes < maxInboxBytes {
+		m.leader.inboxBytes += len(payload)
+		m.leader.inbox = append(m.leader.inbox, envelope{from, payload})
+	}
+}
+
+// Turn lets a leader act, and returns an entry to append to the log, or nil.
+// It is due after every Receive or Apply, and otherwise every 50 ms.
+func (m *Machine) Turn(now time.Time) []byte {
+	if m.leader == nil {
+		return nil
+	}
+	return m.leader.turn(now)
+}

@@ -1,0 +1,205 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/scheduler"
+)
+
+const (
+	analystsPerRead = 64
+	// sweepInterval spaces the search for waiting jobs that can no longer ever
+	// fit, which costs more than finding those that fit now.
+	sweepInterval  = 5 * time.Second
+	doomedPerGrant = 4096
+	// grantsPerPass is more than a home charges between two passes, and takes its loop a few milliseconds to accept.
+	grantsPerPass = 16384
+)
+
+// pass is one round of scheduling: it reads the shards, runs the policy off the
+// leader's loop, and advises the homes. Shards that do not answer are left out,
+// so their jobs wait and all others go on.
+type pass struct {
+	*leader
+	dataset   uint32
+	central   bool // it orders every home's jobs, and not only this one's
+	startedAt time.Time
+
+	seen      []int // the shards that have answered every time
+	blind     []uint32
+	snapshots []*budget.Snapshot
+	jobs      []scheduler.Job
+	places    []place // of each of jobs
+}
+
+type place struct {
+	home   int
+	ticket uint64
+}
+
+func (l *leader) newPass(dataset uint32, central bool) *pass {
+	timers := l.planFor(dataset)
+	timers.running, timers.wanted, timers.alone = true, false, false
+	l.passes++
+	p := &pass{leader: l, dataset: dataset, central: central, startedAt: l.now}
+	for shard := range l.shards {
+		if l.reachable(shard) {
+			p.seen = append(p.seen, shard)
+		} else {
+			p.blind = append(p.blind, uint32(shard))
+		}
+	}
+	return p
+}
+
+// collect asks each shard for pages until next returns no further request.
+// next is first called with a nil reply.
+func (p *pass) collect(next func(shard int, reply *pb.Reply) *pb.Request, done func()) {
+	shards := slices.Clone(p.seen)
+	finishOne := countdown(len(shards), done)
+	var ask func(shard int, request *pb.Request)
+	ask = func(shard int, request *pb.Request) {
+		if request == nil {
+			finishOne()
+			return
+		}
+		p.call(shard, request, func(reply *pb.Reply) {
+			if reply == nil {
+				p.seen = slices.DeleteFunc(p.seen, func(other int) bool { return other == shard })
+				p.blind = append(p.blind, uint32(shard))
+				finishOne()
+				return
+			}
+			if reply.Snapshot != nil {
+				p.snapshots = append(p.snapshots, reply.Snapshot)
+			}
+			ask(shard, next(shard, reply))
+		})
+	}
+	for _, shard := range shards {
+		ask(shard, next(shard, nil))
+	}
+}
+
+// compute runs work off the leader's loop, and then back on it. The pass does
+// nothing else meanwhile, so work may use the pass's own fields.
+func (p *pass) compute(work, then func()) {
+	env, finished := p.env, p.finished
+	env.Go(func() {
+		work()
+		finished <- then
+		env.Wake(0)
+	})
+}
+
+func surveyRequest(survey *pb.Survey) *pb.Request {
+	return &pb.Request{Kind: &pb.Request_Survey{Survey: survey}}
+}
+
+// unlock makes one step of unlocking, and then schedules what it made room for.
+func (p *pass) unlock(steppedMillis int64) {
+	var demand scheduler.Demand
+	unlock := &pb.Unlock{Dataset: p.dataset, SteppedMillis: steppedMillis}
+	request := func(int) *pb.Request { return &pb.Request{Kind: &pb.Request_Unlock{Unlock: unlock}} }
+	p.collect(func(_ int, reply *pb.Reply) *pb.Request {
+		if reply == nil {
+			return surveyRequest(&pb.Survey{Dataset: p.dataset, Blocks: true, Demand: true})
+		}
+		demand.Merge(reply.Demand)
+		return nil
+	}, func() {
+		p.compute(func() { unlock.Step = scheduler.Step(budget.Assemble(p.snapshots...), &demand) }, func() {
+			p.snapshots = nil
+			p.callEach(p.seen, request, func(int, *pb.Reply) {}, p.schedule)
+		})
+	})
+}
+
+func (p *pass) schedule() {
+	p.collect(func(shard int, reply *pb.Reply) *pb.Request {
+		if reply == nil {
+			return surveyRequest(&pb.Survey{Dataset: p.dataset, Blocks: true, Waiters: p.central || shard == p.index})
+		}
+		for _, waiter := range reply.Waiters {
+			p.jobs = append(p.jobs, scheduler.Job{Claim: waiter.Claim.Budget(), ArrivalMillis: waiter.ArrivalMillis})
+			p.places = append(p.places, place{shard, waiter.Ticket})
+		}
+		if reply.Next == 0 {
+			return nil
+		}
+		return surveyRequest(&pb.Survey{Dataset: p.dataset, Waiters: true, AfterTicket: reply.Next})
+	}, p.readSpend)
+}
+
+// readSpend fetches the spend of only those analysts who have a job that may
+// fit. Everyone's spend on every block would be tens of megabytes.
+func (p *pass) readSpend() {
+	var analysts []uint32
+	read := &pb.Read{Dataset: p.dataset}
+	p.compute(func() {
+		book := budget.Assemble(p.snapshots...)
+		read.First, read.Last = int32(book.Span().First), int32(book.Span().Last)
+		for _, analyst := range scheduler.Candidates(book, p.jobs) {
+			analysts = append(analysts, uint32(analyst))
+		}
+	}, func() {
+		asked := map[int]int{}
+		p.collect(func(shard int, _ *pb.Reply) *pb.Request {
+			page := analysts[asked[shard]:min(len(analysts), asked[shard]+analystsPerRead)]
+			if asked[shard] += len(page); len(page) == 0 {
+				return nil
+			}
+			return &pb.Request{Kind: &pb.Request_Read{Read: &pb.Read{Dataset: read.Dataset, First: read.First, Last: read.Last, Analysts: page}}}
+		}, p.grant)
+	})
+}
+
+func (p *pass) grant() {
+	timers := p.planFor(p.dataset)
+	sweep := !p.pending(timers.sweptAt.Add(sweepInterval), sweepInterval)
+	if sweep {
+		timers.sweptAt = p.now
+	}
+	grants := make([]*pb.Grant, p.shards)
+	p.compute(func() { p.rank(grants, sweep) }, func() {
+		for home, grant := range grants {
+			if grant != nil {
+				p.tell(home, &pb.Request{Kind: &pb.Request_Grant{Grant: grant}}, true)
+			}
+		}
+		timers.running = false
+		timers.restUntil = p.now.Add(min(restFactor*p.now.Sub(p.startedAt), nudgeInterval))
+		p.passes--
+	})
+}
+
+// rank fills in a grant for each home that has jobs waiting.
+func (p *pass) rank(grants []*pb.Grant, sweep bool) {
+	book := budget.Assemble(p.snapshots...)
+	for i, place := range p.places {
+		if grants[place.home] == nil {
+			grants[place.home] = &pb.Grant{Dataset: p.dataset}
+			if p.central {
+				grants[place.home].Blind = p.blind
+			}
+		}
+		if grant := grants[place.home]; sweep && len(grant.Doomed) < doomedPerGrant {
+			// Days are missing only because their shard did not answer.
+			if verdict := book.Bar(p.jobs[i].Claim); verdict.Final() && verdict.Obstacle != budget.Obstacle_OBSTACLE_MISSING_DAY {
+				grant.Doomed = append(grant.Doomed, place.ticket)
+			}
+		}
+	}
+	granted := 0
+	for i := range scheduler.Pass(book, p.jobs) {
+		grant := grants[p.places[i].home]
+		grant.Tickets = append(grant.Tickets, p.places[i].ticket)
+		granted++
+		if granted == grantsPerPass {
+			return
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/scheduler"
+	"ration/internal/ledger/state"
+)
+
+const (
+	// A home with waiting jobs asks for a pass this often, or sooner for a job
+	// that only lost a race.
+	nudgeInterval = 2 * time.Second
+	urgentGap     = 40 * time.Millisecond
+	// nudgePatience is how long a home waits for the dataset's scheduler before
+	// it makes a pass over its own jobs.
+	nudgePatience = 4 * time.Second
+	// Passes rest restFactor times as long as they ran, up to nudgeInterval.
+	restFactor = 4
+
+	maxPasses = 16 // at once on one leader, each for its own dataset
+	// maxGrantedRunning keeps a long queue that is unlocked from delaying new jobs by more than a few entries.
+	maxGrantedRunning = 128
+	waitersPerPage    = 1000
+)
+
+// planner decides when passes run, and acts on their advice. The leader of the
+// shard with a dataset's newest day schedules it, since most jobs wait there.
+type planner struct {
+	plans   map[uint32]*plan
+	passes  int
+	granted []*pb.Waiter // in the order that they should start
+}
+
+// plan is a leader's timers for one dataset.
+type plan struct {
+	// As a scheduler.
+	wanted, running    bool
+	restUntil          time.Time
+	steppedAt, sweptAt time.Time
+	// As a home.
+	urgent     bool
+	nudgedAt   time.Time
+	servedAt   time.Time // when a grant last came
+	owedSince  time.Time // when it last had no waiting job
+	unanswered time.Time // when to stop waiting for one; zero if none is awaited
+	alone      bool      // it needs a pass of its own
+}
+
+func (l *leader) planFor(dataset uint32) *plan {
+	if l.plans[dataset] == nil {
+		l.plans[dataset] = &plan{}
+	}
+	return l.plans[dataset]
+}
+
+func (l *leader) tickPlans() {
+	for _, id := range l.DatasetIDs() {
+		d, p := l.Dataset(id), l.planFor(id)
+		central := d.Book().Newest().Run().Shard(l.shards)
+		l.nudge(id, p, central)
+		if p.running || l.passes == maxPasses {
+			continue
+		}
+		if steppedMillis, due := l.stepDue(d, p); due && central == l.index {
+			p.steppedAt = l.now
+			l.newPass(id, true).unlock(steppedMillis)
+		} else if (p.wanted || p.alone) && !l.pending(p.restUntil, nudgeInterval) {
+			l.newPass(id, p.wanted).schedule()
+		}
+	}
+}
+
+// nudge asks the dataset's scheduler for a pass, without depending on it.
+func (l *leader) nudge(id uint32, p *plan, central int) {
+	if l.WaitingOn(id) == 0 {
+		p.unanswered = time.Time{}
+		return
+	}
+	if !p.unanswered.IsZero() && !l.pending(p.unanswered, nudgePatience) {
+		p.alone, p.unanswered = true, time.Time{}
+	}
+	if l.recently(p.nudgedAt, urgentGap) || !p.urgent && (l.recently(p.nudgedAt, nudgeInterval) || l.recently(p.servedAt, nudgeInterval)) {
+		return
+	}
+	p.urgent, p.nudgedAt = false, l.now
+	if !l.reachable(central) {
+		p.alone = true
+		return
+	}
+	if p.unanswered.IsZero() {
+		p.unanswered = l.now.Add(nudgePatience)
+	}
+	l.tell(central, &pb.Request{Kind: &pb.Request_Nudge{Nudge: id}}, true)
+}
+
+// stepDue reports whether it is time to unlock, and what time to record for
+// it. However far a clock jumps, that is worth one step.
+func (l *leader) stepDue(d *state.Dataset, p *plan) (steppedMillis int64, due bool) {
+	settings, nowMillis := d.Book().Settings(), l.now.UnixMilli()
+	between := scheduler.StepMillis(settings)
+	least := time.Duration(between) * time.Millisecond / 2
+	elapsed := nowMillis - d.SteppedMillis()
+	if !settings.Paced() || d.Book().Span().Len() == 0 || -between < elapsed && elapsed < between || l.pending(p.steppedAt.Add(least), least) {
+		return 0, false
+	}
+	if 0 < elapsed && elapsed < 2*between {
+		return d.SteppedMillis() + between, true // so that lateness does not add up
+	}
+	return nowMillis, true
+}
+
+// survey shows a pass this shard's blocks, demand or waiting jobs.
+func (l *leader) survey(from caller, survey *pb.Survey) {
+	reply := &pb.Reply{}
+	defer l.reply(from, reply)
+	d := l.Dataset(survey.Dataset)
+	if d == nil {
+		reply.Status = pb.Status_STATUS_BEHIND
+		return
+	}
+	if survey.Blocks {
+		reply.Snapshot = d.Book().Survey(survey.Demand)
+	}
+	if survey.Demand {
+		reply.Demand = d.Demand().Export()
+	}
+	if !survey.Waiters {
+		return
+	}
+	seen := 0
+	for waiter := range l.WaitersFrom(survey.AfterTicket + 1) {
+		if waiter.Claim.Dataset == survey.Dataset && l.competes(waiter.Key()) {
+			reply.Waiters = append(reply.Waiters, &pb.Waiter{Ticket: waiter.Ticket, Claim: waiter.Claim, ArrivalMillis: waiter.ArrivalMillis})
+		}
+		if seen++; seen == waitersPerPage {
+			reply.Next = waiter.Ticket
+			return
+		}
+	}
+}
+
+// competes reports whether a pass should find room for a waiting job. One that
+// may hold budget must not be counted twice, and one without data must not keep others out.
+func (l *leader) competes(key pb.Key) bool {
+	if running := l.attempts[key]; running != nil && !running.probe {
+		return false
+	}
+	note := l.notes[key]
+	return note == nil || !note.obstacle.GetNoData() || !l.recently(note.checkedAt, obstacleLife)
+}
+
+func (l *leader) acceptGrant(grant *pb.Grant) {
+	p := l.planFor(grant.Dataset)
+	p.servedAt, p.unanswered = l.now, time.Time{}
+	if slices.ContainsFunc(grant.Blind, func(shard uint32) bool { return l.reachable(int(shard)) }) {
+		p.alone = true
+	}
+	for _, ticket := range grant.Tickets {
+		if waiter := l.WaiterWithTicket(ticket); waiter != nil && !l.noteOn(waiter.Key()).granted {
+			l.noteOn(waiter.Key()).granted = true
+			l.granted = append(l.granted, waiter)
+		}
+	}
+	for _, ticket := range grant.Doomed {
+		if waiter := l.WaiterWithTicket(ticket); waiter != nil && l.attempts[waiter.Key()] == nil {
+			l.retry(waiter.Key(), true)
+		}
+	}
+}
+
+// startGranted starts granted jobs, a bounded number at a time. New arrivals
+// count against the bound, but cannot shut granted jobs out.
+func (l *leader) startGranted() {
+	for started := 0; len(l.granted) > 0 && (started == 0 || len(l.attempts) < maxGrantedRunning); started++ {
+		waiter := l.granted[0]
+		l.granted = l.granted[1:]
+		if l.Waiter(waiter.Key()) == nil {
+			continue
+		}
+		key := waiter.Key()
+		if running := l.attempts[key]; running == nil {
+			l.noteOn(key).granted = false
+			l.retry(key, false)
+		} else {
+			running.then(func() { l.granted = append(l.granted, waiter) })
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package leader
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/kv"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
+)
+
+// loseToRollback runs a job on every shard, and then takes them back to before it. It
+// returns the job's record, and the states that a replica of each would have kept.
+func (c *cluster) loseToRollback(job *pb.Job) (record *pb.Record, kept []state.Kept) {
+	save := func() (states []state.Kept) {
+		for _, m := range c.members {
+			m.machine.Checkpoint()
+			states = append(states, state.OpenKept(maps.Clone(m.store)))
+		}
+		return states
+	}
+	before := save()
+	c.wantState(c.submit(job), pb.State_STATE_ANSWERED)
+	c.run(time.Second)
+	record, kept = c.lookup(job), save()
+	for i, m := range c.members {
+		m.store = before[i].Store.(kv.Memory)
+		m.machine = nil
+		m.restart()
+	}
+	c.run(50 * time.Millisecond)
+	return record, kept
+}
+
+func (c *cluster) recover(kept []state.Kept) {
+	c.t.Helper()
+	for shard, state := range kept {
+		recovery := &pb.Recover{Dataset: 1}
+		for charge := range state.Charges(1) {
+			recovery.Charges = append(recovery.Charges, state.Lost(charge))
+		}
+		reply := c.ask(shard, &pb.Request{Kind: &pb.Request_Recover{Recover: recovery}})
+		if reply.Status != pb.Status_STATUS_OK {
+			c.t.Fatalf("shard %d replied %v", shard, reply.Status)
+		}
+	}
+}
+
+func TestALostChargeIsRecoveredOnceWithItsRecord(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	job := newJob("lost", 20, 40, 10)
+	record, kept := c.loseToRollback(job)
+	c.wantBalance(20, 40, 0, 0)
+	for range 2 {
+		c.recover(kept)
+		c.wantBalance(20, 40, 0, 10)
+	}
+	if got := c.lookup(job); !proto.Equal(got, record) {
+		t.Errorf("the record was %v, and is %v", record, got)
+	}
+	clear(c.reminded)
+	c.run(10 * time.Second)
+	if len(c.reminded) == 0 {
+		t.Error("no node is asked to store the recovered job's answer")
+	}
+}
+
+func TestARecoveredChargeStopsAtTheCap(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	_, kept := c.loseToRollback(newJob("lost", 0, 1, testCap/2))
+	c.wantState(c.submit(newJob("again", 1, 1, testCap*3/4)), pb.State_STATE_ANSWERED)
+	c.recover(kept)
+	c.wantBalance(0, 0, 0, testCap/2)
+	c.wantBalance(1, 1, 0, testCap)
+	c.wantState(c.submit(newJob("more", 1, 1, 1)), pb.State_STATE_REFUSED)
+}
+
+func TestAHomeGivesARecoveredChargeToItsOtherShardsOnce(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	job := newJob("lost", 20, 40, 10)
+	_, kept := c.loseToRollback(job)
+	onlyHome := []state.Kept{state.OpenKept(kv.Memory{}), state.OpenKept(kv.Memory{})}
+	onlyHome[c.homeOf(job)] = kept[c.homeOf(job)]
+	for _, states := range [][]state.Kept{onlyHome, kept} {
+		c.recover(states)
+		c.run(time.Second)
+		c.wantBalance(20, 40, 0, 10)
+	}
+	if owed := c.members[c.homeOf(job)].machine.shard.Forwards(); len(owed) > 0 {
+		t.Errorf("the home still owes %v", owed)
+	}
+}
+
+func TestAKeptHoldIsSpentOnlyIfItsHomeCommittedIt(t *testing.T) {
+	c := newCluster(t, 3, immediate())
+	voter := c.members[0]
+	voter.machine.Checkpoint()
+	before := maps.Clone(voter.store)
+	c.lose = func(to int, request *pb.Request) bool {
+		return resolves(request) || request.GetInquire() != nil || to == 1 && reserves(request) != nil
+	}
+	c.wantState(c.submit(newJob("committed", 20, 40, 10)), pb.State_STATE_ANSWERED)
+	aborted := newJob("aborted", 20, 60, 100)
+	aborted.PatienceMillis = 0
+	c.begin(aborted)
+	c.run(100 * time.Millisecond)
+	c.wantBalance(20, 27, 110, 0)
+	voter.machine.Checkpoint()
+	kept := state.OpenKept(maps.Clone(voter.store))
+
+	voter.store, voter.machine = before, nil
+	voter.down = true
+	c.run(10 * time.Second)
+	voter.restart()
+	c.lose = nil
+	c.run(time.Second)
+	c.wantBalance(20, 27, 0, 0)
+	for range 2 {
+		c.recover([]state.Kept{kept})
+		c.wantBalance(20, 27, 0, 10)
+	}
+}

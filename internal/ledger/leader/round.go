@@ -1,0 +1,105 @@
+package leader
+
+import (
+	"slices"
+
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+)
+
+// The simple protocol makes a call for each job to each of its shards, and one to its
+// analyst's index. A job of the usual mix has four other shards, so the home would spend most
+// of its time on those. Here all that a home wants of one shard goes in one Round, and the
+// reply names only what was refused. A job goes on as soon as its own shards have replied.
+
+// rounds is a home's side of that.
+type rounds struct {
+	open []*round // by shard: what has yet to be sent, or nil
+	// behind has the reservations that met a shard without their version of the catalog.
+	behind []reservation
+}
+
+type round struct {
+	message  pb.Round
+	reserved []*attempt                           // one for each of message.Reserves
+	listed   []func(status pb.Status, heard bool) // one for each of message.Listings
+}
+
+type reservation struct {
+	attempt *attempt
+	shard   int
+}
+
+func newRounds(shards int) rounds { return rounds{open: make([]*round, shards)} }
+
+// roundFor returns the round that goes with the next message to a shard. Unless something
+// in it is urgent, it waits a little for that.
+func (l *leader) roundFor(shard int, urgent bool) *round {
+	if l.open[shard] == nil {
+		l.open[shard] = &round{}
+	}
+	l.toShards[shard].urgent = l.toShards[shard].urgent || urgent
+	return l.open[shard]
+}
+
+// askShard has a shard vote on an attempt, which must already be awaiting that.
+func (l *leader) askShard(a *attempt, shard int) {
+	r := l.roundFor(shard, true)
+	r.message.Reserves, r.reserved = append(r.message.Reserves, a.reserve), append(r.reserved, a)
+}
+
+// askIndex claims an ID in its analyst's index, and later calls done once.
+func (l *leader) askIndex(listing *pb.Listing, done func(status pb.Status, heard bool)) {
+	r := l.roundFor(ledger.IndexShard(listing.Analyst, l.shards), true)
+	r.message.Listings, r.listed = append(r.message.Listings, listing), append(r.listed, done)
+}
+
+// closeRound puts a shard's open round, if it has one, into the message that is about to leave.
+func (l *leader) closeRound(shard int) {
+	r := l.open[shard]
+	if r == nil {
+		return
+	}
+	l.open[shard] = nil
+	request := &pb.Request{Kind: &pb.Request_Round{Round: &r.message}}
+	if len(r.reserved)+len(r.listed) == 0 {
+		l.tell(shard, request, true) // a shard that misses an outcome asks for it
+		return
+	}
+	l.call(shard, request, func(reply *pb.Reply) { l.countVotes(shard, r, reply) })
+}
+
+// countVotes takes a round's reply, which is nil if its shard gave none.
+func (l *leader) countVotes(shard int, r *round, reply *pb.Reply) {
+	refusals := map[int]*pb.Refusal{}
+	for _, refusal := range reply.GetRefusals() {
+		refusals[int(refusal.Reserve)] = refusal
+	}
+	for i, a := range r.reserved {
+		switch refusal := refusals[i]; {
+		case refusal.GetBehind() && l.recently(a.startedAt, silence):
+			l.behind = append(l.behind, reservation{a, shard})
+			continue
+		case reply == nil || refusal.GetBehind():
+			a.missShard(shard)
+		case refusal != nil:
+			a.refuse(refusal.Verdict)
+		}
+		l.heard(a)
+	}
+	for i, done := range r.listed {
+		status := pb.Status_STATUS_OK
+		if slices.Contains(reply.GetConflicts(), uint32(i)) {
+			status = pb.Status_STATUS_CONFLICT
+		}
+		done(status, reply != nil)
+	}
+}
+
+// askAgain repeats the reservations that came too early for their shard.
+func (l *leader) askAgain() {
+	for _, early := range l.behind {
+		l.askShard(early.attempt, early.shard)
+	}
+	l.behind = nil
+}

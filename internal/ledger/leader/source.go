@@ -1,0 +1,60 @@
+package leader
+
+import (
+	"cmp"
+
+	"ration/internal/ledger/internal/pb"
+)
+
+// checkSource finds out whether a job can reuse another's release, and then goes on with its attempt.
+// A stored answer may be lost or cut off, so a node must read it first: the job's own, if it has one.
+func (l *leader) checkSource(a *attempt, source pb.Key) {
+	conclude := func(readable bool) {
+		if readable {
+			a.readable = source.Message()
+			a.block() // it needs no budget
+		}
+		a.unreadable = !readable
+		l.takeHolds(a)
+		l.heard(a)
+	}
+	paid := l.Record(source)
+	if paid.Release.AnswerSha256 == nil {
+		conclude(paid.State == pb.State_STATE_ANSWERED)
+		return
+	}
+	l.callNode(l.nodeFor(a), &pb.Request{Kind: &pb.Request_Check{Check: paid.Release}}, func(reply *pb.Reply) {
+		conclude(reply != nil && reply.Status == pb.Status_STATUS_OK)
+	})
+}
+
+// nodeFor returns the node that waits for a job, or else any. It returns zero if none is up.
+func (l *leader) nodeFor(a *attempt) uint32 {
+	if a.submitter != nil {
+		return a.submitter.node
+	}
+	if watchers := l.noteOn(a.key).watchers; len(watchers) > 0 {
+		return watchers[0].node
+	}
+	nodes := l.env.Nodes()
+	if len(nodes) == 0 {
+		return 0
+	}
+	l.nextNode++
+	return nodes[l.nextNode%len(nodes)]
+}
+
+// firstRelease answers Read.Reuse.
+func (l *leader) firstRelease(jobs []*pb.Job) *pb.Release {
+	for _, job := range jobs {
+		source := l.SourceFor(job)
+		if source == nil {
+			continue
+		}
+		paid := l.Record(source.Key())
+		if paid.State == pb.State_STATE_ANSWERED {
+			return &pb.Release{DataVersion: cmp.Or(job.EarlierLoad, l.DataVersion(job.Claim)), ChargedMillis: paid.Release.ChargedMillis}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package leader
+
+import (
+	"bytes"
+
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
+)
+
+// vote is a shard's side of a round. Every yes is durable before the reply leaves, and a
+// repeat of the round logs nothing.
+func (l *leader) vote(from caller, round *pb.Round) {
+	for _, resolve := range round.Resolves {
+		l.learnOutcome(resolve, !resolve.Committed)
+	}
+	if from.call == 0 {
+		return
+	}
+	reply, logged := &pb.Reply{}, len(round.Listings) > 0
+	var holding []uint32
+	for i, reserve := range round.Reserves {
+		if refusal := l.reserve(reserve); refusal != nil {
+			refusal.Reserve = uint32(i)
+			reply.Refusals = append(reply.Refusals, refusal)
+		} else if reserve.Attempt != nil {
+			holding, logged = append(holding, uint32(i)), true
+		}
+	}
+	for i, listing := range round.Listings {
+		l.claim(listing, func() { reply.Conflicts = append(reply.Conflicts, uint32(i)) })
+	}
+	if !logged {
+		l.reply(from, reply)
+		return
+	}
+	l.barrier(func() {
+		for _, i := range holding {
+			if reserve := round.Reserves[i]; l.Hold(reserve.Attempt.ID()) == nil {
+				verdict := l.Dataset(reserve.Claim.Dataset).Book().Bar(reserve.Claim.Budget())
+				reply.Refusals = append(reply.Refusals, &pb.Refusal{Reserve: i, Verdict: verdict})
+			}
+		}
+		l.reply(from, reply)
+	})
+}
+
+// reserve proposes a hold, unless it is refused, made already, or only a question.
+func (l *leader) reserve(reserve *pb.Reserve) *pb.Refusal {
+	claim, id := reserve.Claim, reserve.Attempt.ID()
+	switch {
+	case l.IsBehind(claim.Dataset, reserve.CatalogVersion):
+		return &pb.Refusal{Behind: true}
+	case l.Hold(id) != nil || l.proposedHolds[id]:
+		return nil
+	case reserve.Attempt != nil && l.Outcome(id) != pb.Outcome_OUTCOME_UNKNOWN:
+		return &pb.Refusal{} // a late copy, of an attempt that has ended
+	}
+	if verdict := l.advise(claim); verdict != nil {
+		return &pb.Refusal{Verdict: verdict}
+	}
+	if reserve.Attempt == nil {
+		return nil
+	}
+	book := l.Dataset(claim.Dataset).Book()
+	l.proposedHolds[id] = true
+	book.Propose(claim.Budget())
+	l.propose(&pb.Command{Kind: &pb.Command_Hold{Hold: &pb.Hold{Attempt: reserve.Attempt, Claim: claim}}}, func(state.Result) {
+		delete(l.proposedHolds, id)
+		book.Withdraw(claim.Budget())
+		if held := l.Hold(id); held != nil {
+			l.chased = append(l.chased, &chase{hold: held, askAt: l.now.Add(overdueAfter)})
+		}
+	})
+	return nil
+}
+
+// claim logs an ID in this shard's index, unless it is there. If it names another
+// request, conflict is called before the next barrier.
+func (l *leader) claim(listing *pb.Listing, conflict func()) {
+	if earlier := l.Find(listing.Key()); earlier != nil {
+		if !bytes.Equal(earlier.Digest, listing.Digest) {
+			conflict()
+		}
+		return
+	}
+	l.propose(&pb.Command{Kind: &pb.Command_List{List: listing}}, func(r state.Result) {
+		if r.Status == pb.Status_STATUS_CONFLICT {
+			conflict()
+		}
+	})
+}
+
+// advise returns nil if the policy lets a claim have this shard's days now. The book counts what
+// this leader has proposed and not yet applied, or a burst would be judged on one old balance.
+func (l *leader) advise(claim *pb.Claim) *budget.Verdict {
+	book := l.Dataset(claim.Dataset).Book()
+	if book.Fits(claim.Budget()) {
+		return nil
+	}
+	verdict := book.Check(claim.Budget())
+	pb.NoteDoubt(verdict, claim.Dataset, l.inDoubt)
+	return verdict
+}

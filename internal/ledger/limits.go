@@ -1,0 +1,25 @@
+package ledger
+
+import "time"
+
+const (
+	// MaxWaitingJobs and MaxWaitingBytes bound one analyst's queue at one home.
+	MaxWaitingJobs  = 250_000
+	MaxWaitingBytes = 256 << 20
+	// WatchLife is how long a home remembers that a node waits for a job.
+	WatchLife = 15 * time.Second
+)
+
+// Load counts what a shard's leader has in hand.
+type Load struct {
+	Waiting    int // jobs that wait for budget
+	Deciding   int // jobs between their arrival or grant and their entry
+	Held       int // open holds
+	Unfinished int // charged jobs whose answers are not stored
+	InDoubt    int // open holds whose home does not answer
+	Granted    int // waiting jobs that a pass has found room for, and that have yet to start
+	// OldestHold is the age of the oldest open hold that is not in doubt.
+	OldestHold time.Duration
+	// Unscheduled is the longest that some dataset's waiting jobs have gone without a pass.
+	Unscheduled time.Duration
+}

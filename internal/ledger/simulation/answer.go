@@ -1,0 +1,116 @@
+package simulation
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger/client"
+	"ration/internal/ledger/internal/pb"
+)
+
+// This file stands in for the scans, the noise and the answer store.
+// An answer is the hash of a seed and of the loads that it was added to.
+
+const (
+	catalogPatience = 5 * time.Second
+	answerWait      = 8 * time.Second
+)
+
+// releaseAnswer gives an analyst the answer of a job, from wherever it is now.
+func (r *request) releaseAnswer(stored *client.Job) error {
+	release := stored.Release
+	computation := &client.Computation{Stored: release.Stored}
+	if release.Elsewhere() {
+		return client.ErrFinishing
+	}
+	if release.Seed != nil {
+		computation, _ = r.client.Finish(release, r.workOn(release))
+	}
+	if computation.Stored != nil {
+		r.model.released(release, computation.Stored.SHA256[:])
+		return nil
+	}
+	answer, err := computation.Wait(context.Background(), answerWait)
+	if err == nil {
+		r.model.released(release, answer.SHA256[:])
+	}
+	return err
+}
+
+// worker is a client.Worker.
+type worker struct{ *process }
+
+func (w worker) WorkOn(release *client.Release) client.Work {
+	w.model.shownRelease(release)
+	w.count("recovery: charged job passed on")
+	return w.workOn(release)
+}
+
+// isUnreadable picks a quarter of all answers, which no node can read for a job that would reuse them.
+func isUnreadable(hash []byte) bool { return hash[0]%4 == 0 }
+
+func (w worker) CanRead(answer client.StoredAnswer) bool {
+	w.count("job: stored answer checked for reuse")
+	return !isUnreadable(answer.SHA256[:])
+}
+
+func (worker) CanScan(*catalog.Dataset, day.Range) bool { return true }
+
+func (worker) Hurry() {}
+
+func (worker) Alarm(_ uint32, id string) {
+	failf("job %s has two answers, and its home has noticed", id)
+}
+
+func (p *process) workOn(release *client.Release) client.Work {
+	return func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
+		t := p.running
+		p.springOnCharge(p.node)
+		answer := t.draw(release)
+		if answer == nil {
+			end(client.StoredAnswer{}, client.ErrFinishing)
+			return
+		}
+		hash := sha256.Sum256(answer)
+		publish(client.Answer{JSON: answer, SHA256: hash})
+		t.sleep(t.diskDelay())
+		t.model.answerStore[string(hash[:])] = true
+		end(client.StoredAnswer{Millis: release.ChargedMillis, SHA256: hash, Bytes: len(answer)}, nil)
+	}
+}
+
+// draw returns nil if the node's catalog stays behind the charge, or its data is gone.
+func (t *task) draw(release *client.Release) []byte {
+	for deadline := t.now + catalogPatience; t.view.Version < release.Data.Version; t.sleep(checkInterval) {
+		if t.now > deadline {
+			return nil
+		}
+	}
+	claim := pb.NewClaim(datasetID, release.Request.Claim)
+	dataset, err := client.PinnedData(t.view, datasetID, claim.Days(), release.Data)
+	if err != nil && t.twins == 0 {
+		failf("node %d cannot find the data of %v: %v", t.id, release, err)
+	}
+	if err != nil {
+		return nil
+	}
+	spans, version, _ := dataset.Resolve(claim.Days())
+	rows := fmt.Sprint(version)
+	for _, span := range spans {
+		rows += fmt.Sprint(" ", span.Load.ID)
+	}
+	slowest := pick(t.world, 10*time.Millisecond, 300*time.Millisecond)
+	if t.chance(0.03) {
+		slowest = 4 * time.Second
+	}
+	t.sleep(t.between(0, slowest))
+	if t.model.dropped(claim, version) {
+		return nil
+	}
+	t.model.drew(release, version, rows)
+	return fmt.Append(nil, *release.Seed, rows)
+}

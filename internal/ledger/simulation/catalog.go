@@ -1,0 +1,205 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/day"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/privacy"
+	"ration/internal/schema"
+)
+
+const (
+	datasetID   = 1
+	datasetName = "visits"
+	blockCap    = 1_000_000
+	analysts    = 4
+	lastUser    = 1 + analysts // the operator is the first
+	stepSeconds = 3            // between steps of unlocking
+)
+
+// catalogLog stands in for the catalog's Raft group: a change commits at once, and
+// each node learns of it in its own time. The views are the production ones.
+type catalogLog struct {
+	views []*catalog.View // views[i] has version i+1
+	users []*analyst
+	// twins counts the loads that some nodes have seen in place of the true ones.
+	twins int
+	days  int32 // how many can ever be loaded, numbered from 0
+}
+
+type analyst struct {
+	id     uint32
+	name   string
+	tokens []*token // oldest first
+}
+
+type token struct {
+	text    string
+	analyst *analyst
+	// revokedAt is the version that revoked it, or 0. It is void once a command
+	// that revokes it has been confirmed.
+	revokedAt uint64
+	void      bool
+}
+
+func (c *catalogLog) latest() *catalog.View     { return c.views[len(c.views)-1] }
+func (c *catalogLog) dataset() *catalog.Dataset { return c.latest().DatasetByID(datasetID) }
+func (c *catalogLog) newestDay() int32          { return int32(c.dataset().Newest) }
+
+// foundCatalog makes the analysts and the dataset, and loads most of its days.
+func (w *world) foundCatalog() {
+	w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_Found{Found: &catalogpb.Found{
+		Shards: uint32(w.shards), Replicas: uint32(w.replicas), Arrange: w.arrangement(0),
+		Admin: &catalogpb.AddUser{Name: "admin", Roles: uint32(catalog.Operator), Token: storedToken("admin")},
+	}}})
+	for i := range analysts {
+		user := &analyst{name: fmt.Sprint("analyst", i)}
+		added := &catalogpb.AddUser{Name: user.name, Roles: uint32(catalog.Analyst), Token: user.newToken()}
+		w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_AddUser{AddUser: added}})
+		user.id = w.latest().UserNamed(user.name).ID
+		w.users = append(w.users, user)
+	}
+	settings := &budget.Settings{
+		Policy:    pick(w, budget.PolicyFair, budget.PolicyFair, budget.PolicyFair, budget.PolicyDPFT),
+		Parameter: 3, Immediate: w.chance(0.4), HorizonDays: pick[uint32](w, 3, 30, 200),
+		DaySeconds: stepSeconds * budget.StepsPerDay,
+	}
+	schemaJSON, err := json.Marshal(schema.Schema{Name: datasetName, Cap: privacy.Cap{Rho: blockCap}})
+	if err != nil {
+		failf("encoding the schema: %v", err)
+	}
+	created := &catalogpb.CreateDataset{SchemaJson: schemaJSON, Settings: pb.EncodeOrdered(settings)}
+	version := w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: created}})
+	w.model.noteSettings(version, settings)
+	// Sometimes the last run is still to be begun, on a shard that has no days yet.
+	w.commitLoad(0, max(day.RunDays/2, w.days-1-pick[int32](w, 0, 10, day.RunDays+1)))
+	for _, n := range w.nodes {
+		n.view = w.latest()
+	}
+}
+
+func (a *analyst) newToken() *catalogpb.Token {
+	issued := &token{text: fmt.Sprint(a.name, "-", len(a.tokens)), analyst: a}
+	a.tokens = append(a.tokens, issued)
+	return storedToken(issued.text)
+}
+
+func storedToken(text string) *catalogpb.Token {
+	hash := sha256.Sum256([]byte(text))
+	return &catalogpb.Token{Hash: hash[:]}
+}
+
+func (w *world) commitLoad(first, last int32) (version uint64) {
+	load := &catalogpb.CommitLoad{Dataset: datasetName, LoadId: w.drawID(), FirstDay: first, LastDay: last}
+	version = w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CommitLoad{CommitLoad: load}})
+	w.model.noteLoad(version, first, last)
+	return version
+}
+
+// arrangement describes the nodes and the placement as they now are.
+func (w *world) arrangement(baseVersion uint64) *catalogpb.Arrange {
+	arranged := &catalogpb.Arrange{BaseVersion: baseVersion, Placement: []*catalogpb.Members{catalog.Group: {}}}
+	for _, n := range w.nodes {
+		state := catalog.Active
+		if n.spare || n.drained {
+			state = catalog.Draining
+		}
+		arranged.Nodes = append(arranged.Nodes, &catalogpb.Node{Id: uint32(n.id), State: uint32(state)})
+	}
+	for shard := range w.shards {
+		members := &catalogpb.Members{}
+		for _, id := range w.placement[groupOf(shard)] {
+			members.Nodes = append(members.Nodes, uint32(id))
+		}
+		arranged.Placement = append(arranged.Placement, members)
+	}
+	return arranged
+}
+
+// commit makes a change, and lets it spread.
+func (w *world) commit(entry *catalogpb.Entry) (version uint64) {
+	previous := &catalog.View{}
+	if len(w.views) > 0 {
+		previous = w.latest()
+	}
+	view, err := previous.Apply(entry)
+	if err != nil {
+		failf("the catalog refuses %v: %v", entry, err)
+	}
+	w.logf("catalog version %d: %v", view.Version, entry)
+	w.views = append(w.views, view)
+	slowest := pick(w, 10*time.Millisecond, 2*time.Second)
+	for _, n := range w.nodes {
+		w.after(w.between(0, slowest), func() { n.learn(view) })
+	}
+	return view.Version
+}
+
+// learn gives the node a view, unless it is cut off from the catalog or has a later one.
+func (n *node) learn(view *catalog.View) {
+	if n.catalogCuts > 0 || view.Version <= n.view.Version {
+		return
+	}
+	n.view = view
+	n.learnPlacement(n.placement) // a restart gives it to another group
+	if n.process != nil {
+		n.process.client.ArrangeRelays(view)
+	}
+}
+
+// forgetCatalog leaves a harmed node with any earlier view, until it has caught up.
+func (n *node) forgetCatalog() {
+	n.view = pick(n.world, n.views[:n.view.Version]...)
+	n.after(n.between(0, 2*time.Second), func() { n.learn(n.latest()) })
+}
+
+// cutCatalog keeps changes from a node and from some others, though they reach their shards.
+func (w *world) cutCatalog(victim *node) {
+	for _, n := range w.nodes {
+		if n != victim && w.chance(0.5) {
+			continue
+		}
+		n.catalogCuts++
+		w.undoLater(func() {
+			n.catalogCuts--
+			n.learn(w.latest())
+		})
+	}
+}
+
+// plotTwinLoad gives one version to two loads, as a catalog does that has been rolled back. For
+// a while some nodes believe in the one that is lost, and analysts ask about its days.
+func (w *world) plotTwinLoad(victim *node) {
+	before, last := w.latest(), w.newestDay()
+	lost := &catalogpb.CommitLoad{Dataset: datasetName, LoadId: w.drawID(), FirstDay: last, LastDay: last}
+	twin, err := before.Apply(&catalogpb.Entry{Change: &catalogpb.Entry_CommitLoad{CommitLoad: lost}})
+	if err != nil {
+		failf("the catalog refuses %v: %v", lost, err)
+	}
+	// A view shares its lists with the next, so each twin needs its own.
+	twin.DatasetByID(datasetID).Loads = slices.Clone(twin.DatasetByID(datasetID).Loads)
+	w.twins++
+	w.load(last, last)
+	for _, n := range w.nodes {
+		if n != victim && w.chance(0.5) {
+			continue
+		}
+		n.view = twin
+		n.catalogCuts++
+		w.undoLater(func() {
+			n.catalogCuts--
+			n.view = w.latest()
+		})
+	}
+	for range 4 {
+		w.undoAfter(w.between(0, time.Second), func() { w.submit(w.newJob(w.newID(), last, last)) })
+	}
+}

@@ -1,0 +1,171 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"ration/internal/cluster/replica/core"
+	"ration/internal/cluster/replica/raftlog"
+	"ration/internal/ledger/client"
+	"ration/internal/ledger/internal/pb"
+)
+
+// A fork is the last phase of some runs. A machine is rolled back while nobody can expose
+// it, so a shard loses charges whose answers were released, and must get them back from a
+// replica that kept them. No single log is the truth meanwhile, so the model follows none.
+type fork struct {
+	// By nonce: the charges that either history may have made, and those that were released.
+	proposed map[string]*pb.Claim
+	released map[string]*client.Release
+	order    []string // the keys of released
+
+	// provable has the charges that a node besides the victim knows to be committed. What a
+	// leader committed just before it was rolled back leaves no proof.
+	victim   core.NodeID
+	provable map[string]bool
+
+	entries   map[entryName]bool
+	restored  bool
+	usedAgain map[string]bool // the IDs that the second history has logged something about
+}
+
+type entryName struct {
+	shard       int
+	term, index uint64
+}
+
+func newFork() *fork {
+	return &fork{
+		proposed: map[string]*pb.Claim{}, released: map[string]*client.Release{},
+		entries: map[entryName]bool{}, usedAgain: map[string]bool{}, provable: map[string]bool{},
+	}
+}
+
+const untrimmedBytes = 1 << 20
+
+func (w *world) forkHistory() {
+	// Nothing can prove a loss once the log has been trimmed past it.
+	w.segmentBytes = untrimmedBytes
+	w.model.fork = newFork()
+	w.restartAll(nil)
+	w.awaitHealth()
+	shard := w.random.IntN(w.shards)
+	knowing := []*node{w.leader(shard)}
+	for _, id := range w.placement[groupOf(shard)] {
+		if n := w.node(id); n != knowing[0] && 2*len(knowing) < w.replicas {
+			knowing = append(knowing, n)
+		}
+	}
+	ignorant := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return slices.Contains(knowing, n) })
+	victim, witnesses := knowing[len(knowing)-1], knowing[:len(knowing)-1]
+	w.note("fault: whole machine rolled back unnoticed", victim)
+	w.model.fork.victim, w.commandChance = victim.id, 0
+
+	mend := w.cut(knowing, ignorant, true)
+	w.run(3 * time.Second) // for elections
+	w.takeBackup(victim)
+	w.work(3 * time.Second)
+	w.run(3 * time.Second)
+	mend()
+
+	mend = w.cut(witnesses, append(ignorant, victim), true)
+	w.restore(victim, victim.backups[len(victim.backups)-1])
+	w.model.fork.restored = true
+	lost := slices.Clone(w.model.fork.order)
+	w.work(4 * time.Second)
+	w.run(4 * time.Second)
+	mend()
+
+	w.awaitHealth()
+	w.awaitBalances("spend that covers both histories", w.model.coversFork)
+	for _, nonce := range lost {
+		paid := w.model.fork.released[nonce]
+		if j := w.jobOf(paid.Request.Text); len(j.id.jobs) == 1 && w.model.fork.provable[nonce] {
+			w.demandRelease(j, paid)
+		}
+	}
+	w.await("the return of the lost answers", time.Minute, func() bool { return len(w.errands) == 0 })
+}
+
+// demandRelease looks a job up until it shows its first charge, unless its ID was used again.
+func (w *world) demandRelease(j *job, release *client.Release) {
+	w.ask(&errand{name: "look-up of " + j.String(), shard: everyShard}, func(t *task) error {
+		tokens := j.id.analyst.tokens
+		return t.serve(tokens[len(tokens)-1], j.id, 0, func(r *request) (*client.Job, error) {
+			stored, err := r.locate()
+			usedAgain := w.model.fork.usedAgain[j.id.text]
+			if err == nil && !usedAgain && (stored.Release == nil || !bytes.Equal(stored.Release.Nonce, release.Nonce)) {
+				err = fmt.Errorf("%v is given as %v", j, stored)
+			}
+			return stored, err
+		})
+	})
+}
+
+// salvage has the production code log again what a kept state has and its shard lacks.
+func (p *process) salvage(kept *raftlog.KeptState) {
+	if p.model.fork == nil {
+		failf("node %d has kept entries that it takes its group to have lost", p.id)
+	}
+	if slices.Contains(p.salvaging, kept.Store) {
+		return
+	}
+	p.salvaging = append(p.salvaging, kept.Store)
+	p.spawn(func(t *task) {
+		shard := shardOf(core.GroupID(kept.Group))
+		store, _, _ := p.stores.Open(kept.Store)
+		for {
+			t.sleep(time.Second)
+			differ, err := t.client.Recover(context.Background(), shard, store)
+			if err != nil {
+				continue
+			}
+			if differ {
+				p.count("recovery: lost charges logged again")
+			}
+			p.replicas.Discard(kept.Store, func() {})
+			return
+		}
+	})
+}
+
+func (f *fork) noteEntry(node core.NodeID, name entryName, batch *pb.Batch) {
+	secondHistory := f.restored && !f.entries[name]
+	f.entries[name] = true
+	for _, command := range batch.Decoded() {
+		if secondHistory && command.GetStored() == nil {
+			f.usedAgain[keyIn(command).GetId()] = true
+		}
+		if decide := command.GetDecide(); decide.GetNonce() != nil {
+			nonce := string(decide.Nonce)
+			f.proposed[nonce] = decide.Job.Claim
+			f.provable[nonce] = f.provable[nonce] || node != f.victim
+		}
+	}
+}
+
+func (f *fork) noteRelease(paid *client.Release) {
+	nonce := string(paid.Nonce)
+	if f.proposed[nonce] != nil && f.released[nonce] == nil {
+		f.released[nonce], f.order = paid, append(f.order, nonce)
+	}
+}
+
+// coversFork reports whether a day's spend has every released answer, as far as the cap
+// goes, and no charge twice.
+func (m *model) coversFork(d int, used int64) bool {
+	least, most := m.blocks[d].answered, m.blocks[d].answered
+	for nonce, claim := range m.fork.proposed {
+		if d < int(claim.First) || d > int(claim.Last) {
+			continue
+		}
+		most += claim.Cost
+		if m.fork.released[nonce] != nil && m.fork.provable[nonce] {
+			least += claim.Cost
+		}
+	}
+	return min(least, blockCap) <= used && used <= min(most, blockCap)
+}

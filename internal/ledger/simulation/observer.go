@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	"math"
+	"time"
+
+	"ration/internal/kv"
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/leader"
+)
+
+// An observer is a replica of a shard that is given every committed entry at once
+// and never restarts. The model reads the ledger's state through it, with the
+// requests that any client may make.
+type observer struct {
+	machine *leader.Machine
+	replies []*pb.Reply
+}
+
+func newObserver(shard, shards int) *observer {
+	o := &observer{}
+	o.machine = leader.NewMachine(shard, shards, kv.Memory{}, o)
+	return o
+}
+
+// ask returns the replies that need no log entry. It leads for one turn, and
+// whatever it would have proposed or sent to other shards is dropped.
+func (o *observer) ask(requests []*pb.Request) []*pb.Reply {
+	o.replies = nil
+	o.machine.Lead(math.MaxUint16)
+	o.machine.Receive(1, pb.Encode(&pb.Message{Requests: requests}))
+	o.machine.Turn(time.Time{})
+	o.machine.Follow()
+	return o.replies
+}
+
+func (o *observer) SendNode(_ uint32, message []byte) {
+	o.replies = decode(message, &pb.Message{}).Replies
+}
+
+func (*observer) SendShard(int, []byte)         {}
+func (*observer) Route(int) (uint64, bool)      { return 0, false }
+func (*observer) Catalog(uint64) *pb.Configure  { return nil }
+func (*observer) HasForfeited(*pb.Claim) bool   { return false }
+func (*observer) EntryGap() time.Duration       { return 0 }
+func (*observer) Nodes() []uint32               { return nil }
+func (*observer) Up(uint32) bool                { return false }
+func (*observer) Pin(*pb.Claim, uint64) *pb.Pin { return nil }
+func (*observer) Alarm(pb.Key)                  {}
+func (*observer) Report(ledger.Load)            {}
+func (*observer) Random([]byte)                 {}
+func (*observer) Go(func())                     {}
+func (*observer) Wake(time.Duration)            {}

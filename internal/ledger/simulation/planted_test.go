@@ -1,0 +1,248 @@
+package simulation
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("plant", false, "build the simulation with each planted bug, and require a violation")
+
+// A patch replaces text that occurs once in a file under internal/.
+type patch struct{ file, right, wrong string }
+
+// plantedBugs exist only in the compiler's overlay, never in the product.
+var plantedBugs = map[string][]patch{
+	"release before commit": {{
+		"ledger/leader/attempt.go", "func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {",
+		`func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {
+		if a.submitter != nil && a.reserve.GetAttempt() != nil {
+			early := &pb.Record{Job: pb.Decode[pb.Job](a.encoded), State: pb.State_STATE_ANSWERED, Release: &pb.Release{}}
+			l.reply(*a.submitter, &pb.Reply{Record: pb.Encode(early)})
+		}`,
+	}},
+	"hold freed by a timer": {{
+		"ledger/leader/recovery.go", "		if !l.pending(c.askAt,",
+		`		if l.now.UnixMilli() > c.hold.SinceMillis+5000 {
+			l.learnOutcome(&pb.Resolve{Attempt: c.hold.Attempt}, true)
+		}
+		if !l.pending(c.askAt,`,
+	}},
+	"attempt number reused after an abort": {{
+		"ledger/leader/attempt.go", "delete(l.undecided, name.Sequence)",
+		"delete(l.undecided, name.Sequence)\nif !committed { l.sequence = name.Sequence - 1 }",
+	}},
+	"a shard's no is not logged": {{
+		"ledger/leader/recovery.go",
+		"l.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, " +
+			"func(r state.Result) { l.reply(from, &pb.Reply{Outcome: r.Outcome}) })",
+		"l.reply(from, &pb.Reply{Outcome: pb.Outcome_OUTCOME_ABORTED})",
+	}},
+	"a deposed leader answers look-ups": {{
+		"ledger/leader/proposals.go", "open.barriers = append(open.barriers, then)", "_ = open\nthen()",
+	}},
+	"only the home is asked about a hold": {{
+		"ledger/leader/recovery.go", "return shard == home || shard == l.index", "return true",
+	}},
+	"a home depends on the scheduler": {{
+		"ledger/leader/planner.go", "(p.wanted || p.alone)", "p.wanted",
+	}},
+	"vote from an empty disk": {{
+		"cluster/replica/core/group.go", "	if g.replica == nil || g.replica.id != body.GetTo() {",
+		`	if g.replica == nil && body.GetType() == pb.MsgPreVote {
+			g.recreate(&raftlog.Origin{Replica: body.GetTo()}, nil, func() {})
+			return nil
+		}
+		if g.replica == nil || g.replica.id != body.GetTo() {`,
+	}},
+	"old disk trusted": {{
+		"cluster/replica/raftlog/mark.go", "func (l *Log) Covers(mark Mark) bool {",
+		"func (l *Log) Covers(mark Mark) bool {\nif mark.Disk == l.identity.Disk { return true }",
+	}},
+	"high-water mark not synced": {{
+		"cluster/replica/raftlog/mark.go", "err = file.SyncData()", "",
+	}},
+	"empty disks found a group again": {{
+		"cluster/replica/raftlog/open.go", "Original: mark == Mark{}", "Original: true",
+	}},
+	"reinstalled machines found their groups again": {{
+		"cluster/replica/core/founding.go", " || disks[n.Self] != n.Log.Mark().Disk", "",
+	}},
+	"a founding that does not ask every first node": {{
+		"cluster/replica/core/founding.go", "if disk := f.disks[node]; disk != 0 {",
+		"if disk := f.disks[node]; disk != 0 || f.ticks%canvassTicks == canvassTicks/2 {",
+	}},
+	"acknowledgement before the sync": {{
+		"cluster/replica/core/replica.go", "r.append(write, sendResponses, func() {",
+		"sendResponses()\nr.append(write, func() {}, func() {",
+	}},
+	"leader serves before it has applied its own term": {{
+		"cluster/replica/core/apply.go", "if ownTerm && !r.serving {", "if r.leadership != nil && !r.serving {",
+	}},
+	"log trimmed past the durable state": {{
+		"cluster/replica/raftlog/trim.go", "min(end, durable[g.origin.Store])", "min(end, g.released)",
+	}},
+	"a revoked token spends on arrival": {
+		{"ledger/leader/leader.go", "if l.IsRevoked(from.user, from.revokedAt) {", "if false {"},
+		{"ledger/state/decide.go", "case s.IsRevoked(job.Claim.Analyst, job.RevokedAt):", "case false:"},
+	},
+	"a revoked token spends after waiting": {
+		{"ledger/leader/expiry.go", "if s.IsRevoked(waiter.Claim.Analyst, waiter.RevokedAt) {", "if false {"},
+		{"ledger/state/decide.go", "case !arrives && s.IsRevoked(job.Claim.Analyst, record.Job.RevokedAt):", "case false:"},
+		{"ledger/state/decide.go", "case s.IsRevoked(job.Claim.Analyst, job.RevokedAt):",
+			"case arrives && s.IsRevoked(job.Claim.Analyst, job.RevokedAt):"},
+	},
+	"one seed on two data versions": {
+		{"ledger/client/catalog.go", ".AsOf(pin.Version)", ""},
+		{"ledger/client/catalog.go", "version != pin.Version", "version < pin.Version"},
+		{"ledger/client/catalog.go", "dataset.History(version)", "dataset.History(pin.Version)"},
+	},
+	"data pinned by its version number": {{
+		"ledger/client/catalog.go", " || pin.History != 0 && pin.History != dataset.History(version)", "",
+	}},
+	"reuse of an answer that nobody has read": {{
+		"ledger/state/reuse.go", "s.format >= FormatV3 && key != readable.Key()", "false",
+	}},
+	"a cancellation that overtakes its job binds only the first shard": {{
+		"ledger/state/decide.go", "case !arrives && (record.State", "case !arrives && record.Unsent() && s.index > 0:\n" +
+			"arrives, record = true, &pb.Record{Job: job}\ncase !arrives && (record.State",
+	}, {
+		"ledger/leader/home.go", "case l.Stored(key) != nil:", "case l.Stored(key) != nil && !l.Record(key).Unsent():",
+	}},
+	"a cancellation that was cut short is forgotten": {{
+		"ledger/client/lookup.go", "cmp.Or(err, errPartlyCancelled)", "cmp.Or(err, error(ErrUnknownJob))",
+	}},
+	"a round's yes is sent before it is logged": {{
+		"ledger/leader/vote.go", "if !logged {", "if true || logged {",
+	}},
+	"holds committed under an old limit": {{
+		"ledger/state/decide.go", "decide.SettingsVersion != d.settingsVersion", "false",
+	}},
+	"a load confirmed before a home has logged it": {{
+		"ledger/client/binding.go", "replaced > 0 {", "replaced > version {",
+	}},
+	"reuse of replaced rows": {{
+		"ledger/state/reuse.go", "AppendUint64(text, version)", "AppendUint64(text, 0)",
+	}},
+	"a pinned block is dropped": {{
+		"ledger/state/unfinished.go", "oldest = job.catalogVersion", "",
+	}},
+	"a resting job keeps other days' blocks": {{
+		"ledger/state/unfinished.go", " && s.PinsReplacedData(job)", "",
+	}},
+	"a home without the index asks no other shard": {{
+		"ledger/leader/index.go", "others = append(others, shard)", "",
+	}},
+	"a recovered charge stays at its home": {{
+		"ledger/state/rollback.go", "s.oweCharge(dataset, charge)", "",
+	}},
+	"a witness forgets what led to a mark": {{
+		"cluster/replica/core/witness.go", "n.Log.PeerAncestry(remembered)", "nil",
+	}},
+	"patience follows the time of day": {{
+		"ledger/leader/expiry.go", "min(max(now.Sub(l.now), 0), longestTurnGap)", "max(now.Sub(l.now), 0)",
+	}},
+	"an index forgets that an ID is taken": {{
+		"ledger/state/index.go", "case bytes.Equal(earlier.Digest, listing.Digest):", "case bytes.Equal(nil, nil):",
+	}, {
+		"ledger/leader/vote.go", "if !bytes.Equal(earlier.Digest, listing.Digest) {", "if !bytes.Equal(nil, nil) {",
+	}},
+	"a restart from the survivor's balance": {{
+		"ledger/leader/machine.go", "// Checkpoint writes",
+		`func (m *Machine) Spent(id uint32, d int32) int64 {
+			for _, block := range m.shard.Dataset(id).Book().Blocks(ledger.Days(d, d)) { return int64(block.Spent + block.Held) }
+			return 0
+		}
+		// Checkpoint writes`,
+	}, {
+		"ledger/client/client.go", "type Client struct {", "type Client struct {\nsurvivors [4]interface{ Spent(uint32, int32) int64 }",
+	}, {
+		"ledger/client/machine.go", "return machine{leader.NewMachine(shard, c.Shards(), store, e), e}",
+		"m := leader.NewMachine(shard, c.Shards(), store, e)\nif group == group.First() { c.survivors[shard] = m }\nreturn machine{m, e}",
+	}, {
+		"ledger/client/machine.go", "return changesAfter(view, e.shard, after)",
+		`configure := changesAfter(view, e.shard, after)
+		for _, dataset := range configure.GetDatasets() {
+			for _, change := range dataset.Changes {
+				if survivor := e.client.survivors[e.shard]; survivor != nil && change.Forfeit > 0 {
+					change.Forfeit = 0
+					for d := change.First; d <= change.Last; d++ {
+						dataset.Changes = append(dataset.Changes, &pb.DayChange{First: d, Last: d, Version: change.Version, Forfeit: survivor.Spent(dataset.Id, d)})
+					}
+				}
+			}
+		}
+		return configure`,
+	}},
+	"a restarted shard calls its old attempts aborted": {{
+		"ledger/client/machine.go", "return view != nil && claim != nil", "return false && view != nil && claim != nil",
+	}},
+	"a new leader forgets the unfinished jobs": {{
+		"ledger/leader/finisher.go", "		f.rest(f.newLease(job))", "f.newLease(job)",
+	}},
+}
+
+// overlayFor writes the patched files, and returns the path of an overlay with them.
+func overlayFor(t *testing.T, patches []patch) string {
+	folder, replacements := t.TempDir(), map[string]string{}
+	for i, p := range patches {
+		original, err := filepath.Abs(filepath.Join("../..", p.file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		source, err := os.ReadFile(cmp.Or(replacements[original], original))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if count := strings.Count(string(source), p.right); count != 1 {
+			t.Fatalf("%s has %q %d times: fit this planted bug to the code as it is now", p.file, p.right, count)
+		}
+		replacements[original] = filepath.Join(folder, fmt.Sprint(i, ".go"))
+		patched := strings.Replace(string(source), p.right, p.wrong, 1)
+		if err := os.WriteFile(replacements[original], []byte(patched), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	overlay := filepath.Join(folder, "overlay.json")
+	list, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err := errors.Join(err, os.WriteFile(overlay, list, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return overlay
+}
+
+var violationLine = regexp.MustCompile(`seed \d+: at .*`)
+
+// Without -plant this checks only that the bugs still fit the code, since each
+// needs a build of its own.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	const runsAtOnce = 4 // each uses every core, except while it builds
+	running := make(chan struct{}, runsAtOnce)
+	for name, bug := range plantedBugs {
+		t.Run(name, func(t *testing.T) {
+			overlay := overlayFor(t, bug)
+			if !*plant {
+				return
+			}
+			t.Parallel()
+			running <- struct{}{}
+			defer func() { <-running }()
+			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
+				"-run=^TestSeeds$", ".", "-seeds=20000"}
+			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+			found := violationLine.Find(output)
+			if found == nil {
+				t.Fatalf("not caught:\n%s", output)
+			}
+			t.Logf("%.200s", found)
+		})
+	}
+}

@@ -1,0 +1,212 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"ration/internal/cluster/replica/core"
+	"ration/internal/ledger"
+	"ration/internal/ledger/client"
+	"ration/internal/ledger/internal/pb"
+)
+
+const (
+	holdPromise = 30 * time.Second
+	jobPromise  = 5 * time.Minute
+)
+
+// demandProgress runs until the shards that have a majority owe nothing: no hold
+// that they can end, no waiting job that fits, no analyst without a reply. With
+// every node up, the groups must also be whole again.
+func (w *world) demandProgress() {
+	began := w.now
+	healthy := w.healthyShards()
+	allUp := !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.keptDown > 0 })
+	fittingSince := map[*job]time.Duration{}
+	for ; ; w.run(checkInterval) {
+		owed := w.owedHold(began, healthy)
+		if job := w.owedJob(fittingSince, healthy); job != "" {
+			owed = job
+		}
+		for _, e := range w.errands {
+			if allUp || e.shard != everyShard && healthy[e.shard] {
+				owed = "a reply to the " + e.name
+			}
+		}
+		if allUp && len(w.model.superseded(w.latest().Version)) > 0 {
+			owed = fmt.Sprint("leave to drop the replaced blocks of ", w.model.superseded(w.latest().Version))
+		}
+		if allUp && !w.whole() {
+			owed = "groups with all their wanted members"
+		}
+		if owed == "" && w.now >= w.busyUntil {
+			return
+		}
+		if w.now > began+2*jobPromise {
+			failf("the cluster still owes %s\n%s", owed, w.describe())
+		}
+	}
+}
+
+// healthyShards says of each shard whether most of its nodes may run.
+func (w *world) healthyShards() []bool {
+	healthy := make([]bool, w.shards)
+	for shard := range healthy {
+		keptDown := func(id core.NodeID) bool { return w.node(id).keptDown > 0 }
+		up := slices.DeleteFunc(slices.Clone(w.placement[groupOf(shard)]), keptDown)
+		healthy[shard] = 2*len(up) > w.replicas
+	}
+	return healthy
+}
+
+// owedHold is promise 2. Its one exception is a hold whose home has no majority,
+// and which every other shard of the job that has one holds too.
+func (w *world) owedHold(began time.Duration, healthy []bool) (owed string) {
+	for _, h := range w.model.holds {
+		shards := ledger.ShardsOf(ledger.Days(h.Claim.First, h.Claim.Last), w.shards)
+		canTell := func(shard int) bool { return healthy[shard] && !w.model.holding(shard, h.Hold) }
+		inDoubt := !healthy[h.Attempt.Home] && !slices.ContainsFunc(shards, canTell)
+		if !healthy[h.shard] || inDoubt {
+			continue
+		}
+		owed = fmt.Sprintf("the end of %v on shard %d", h.Hold, h.shard)
+		overdue := w.now - max(began, h.since)
+		w.report.LongestOverdue = max(w.report.LongestOverdue, overdue)
+		if overdue > holdPromise {
+			failf("after %v the cluster still owes %s\n%s", holdPromise, owed, w.describe())
+		}
+	}
+	return owed
+}
+
+// owedJob is promise 5.
+func (w *world) owedJob(fittingSince map[*job]time.Duration, healthy []bool) (owed string) {
+	for _, j := range w.jobs {
+		if j.final.GetRelease() != nil && !j.stored && !j.abandoned && healthy[j.home] && !w.model.mayRest(j) {
+			owed = "the stored answer of the charged " + j.String()
+		}
+		stopped := func(shard int) bool { return !healthy[shard] }
+		if j.logged == nil || j.final != nil || slices.ContainsFunc(j.shards, stopped) || !w.model.fits(j.claim) {
+			delete(fittingSince, j)
+			continue
+		}
+		if _, known := fittingSince[j]; !known {
+			fittingSince[j] = w.now
+		}
+		owed = fmt.Sprintf("an answer to %v, which fits", j)
+		waited := w.now - fittingSince[j]
+		w.report.LongestFitting = max(w.report.LongestFitting, waited)
+		if waited > jobPromise {
+			failf("after %v the cluster still owes %s\n%s", jobPromise, owed, w.describe())
+		}
+	}
+	return owed
+}
+
+// fits reports whether a claim is within the unlocked budget and its analyst's newest limit.
+func (m *model) fits(claim *pb.Claim) bool {
+	limit, _ := m.limitsSince(m.dataset().SettingsVersion, claim.Analyst)
+	return !slices.ContainsFunc(m.blocksOf(claim), func(b block) bool {
+		return b.spent+b.held+claim.Cost > b.unlocked || b.answeredBy[claim.Analyst]+b.held+claim.Cost > limit
+	})
+}
+
+// whole reports whether each wanted node has a replica, and all of those know
+// that they are the group's only members and all vote.
+func (w *world) whole() bool {
+	for shard := range w.shards {
+		nodes := slices.Sorted(slices.Values(w.placement[groupOf(shard)]))
+		current := func(member core.Member, id core.NodeID) bool {
+			own, _ := w.node(id).status(shard)
+			return !member.Learner && member.Replica == own.Replica
+		}
+		for _, id := range nodes {
+			if status, _ := w.node(id).status(shard); !slices.EqualFunc(status.Members, nodes, current) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// outage takes a majority from one shard, at best between a job's holds and its
+// decision, and demands progress of the others.
+func (w *world) outage() {
+	var victims []*node
+	strike := func(shard int) {
+		if victims != nil {
+			return
+		}
+		w.count("fault: shard without a majority")
+		nodes := w.placement[groupOf(shard)]
+		for _, i := range w.random.Perm(len(nodes))[:len(nodes)/2+1] {
+			victims = append(victims, w.node(nodes[i]))
+			w.node(nodes[i]).keptDown++
+			w.node(nodes[i]).kill(w.chance(0.5))
+		}
+	}
+	w.weather.loss = pick(w, 0, 0.2)
+	w.trap = strike
+	w.work(4 * time.Second)
+	w.run(1500 * time.Millisecond)
+	strike(w.random.IntN(w.shards))
+	w.trap, w.weather = nil, weather{}
+	w.demandProgress()
+	w.misuseUnindexedID()
+	w.demandProgress()
+	for _, n := range victims {
+		n.keptDown--
+		n.start()
+	}
+	w.demandProgress()
+}
+
+// misuseUnindexedID sends a used ID to another home while its index has no majority and
+// both homes have. The second home must find the first. A table's ID names its day, so it has no other home.
+func (w *world) misuseUnindexedID() {
+	healthy := w.healthyShards()
+	for _, first := range w.jobs {
+		d := w.random.Int32N(w.newestDay() + 1)
+		index, home := ledger.IndexShard(first.claim.Analyst, w.shards), ledger.Home(ledger.Days(d, d), w.shards)
+		if first.logged != nil && len(first.id.jobs) == 1 && !first.buysTable() &&
+			!healthy[index] && healthy[first.home] && healthy[home] && home != first.home {
+			w.count("job: ID misused while only its index was away")
+			second := w.newJob(first.id, d, d)
+			second.reachesFirst = true
+			w.submit(second)
+			return
+		}
+	}
+}
+
+// audit asks the leaders for every job and balance. The model sees the replies.
+func (w *world) audit() {
+	for _, id := range w.ids {
+		w.lookUp(id)
+	}
+	w.demandProgress()
+	w.awaitBalances("balances that are exactly the answers' cost", func(d int, used int64) bool {
+		return used == w.model.blocks[d].answered
+	})
+}
+
+// awaitBalances reads the shards until they hold nothing, and each day's spend is right.
+func (w *world) awaitBalances(name string, right func(day int, used int64) bool) {
+	w.ask(&errand{name: name, shard: everyShard}, func(t *task) error {
+		dataset := t.view.DatasetByID(datasetID)
+		if dataset == nil {
+			return client.ErrBehind
+		}
+		days := ledger.Days(0, w.days-1)
+		book, err := t.client.Settled(context.Background(), t.view.User(1), dataset, days)
+		for _, block := range book.Blocks(days) {
+			if block.Held != 0 || !right(int(block.Day), int64(block.Spent)) {
+				return fmt.Errorf("a day is %+v", block)
+			}
+		}
+		return err
+	})
+	w.await("the wait for "+name, time.Minute, func() bool { return len(w.errands) == 0 })
+}

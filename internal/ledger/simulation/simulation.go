@@ -1,0 +1,256 @@
+// Package simulation runs the production Raft log, replicas, router, ledger, scheduler,
+// the ledger's client and relays one step at a time, in virtual time, with every choice drawn
+// from a seed. The network, the files, Pebble, the catalog's group and the scans are stand-ins.
+//
+// A run has a storm of faults. It may then have maintenance, an outage in which one shard
+// has no majority, and a rollback that loses charges or a shard's restart. A model checks safety at every committed
+// entry and every reply. After each phase the cluster must keep its promises of progress.
+package simulation
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica/core"
+	"ration/internal/day"
+	"ration/internal/ledger/client/relay"
+)
+
+// Report is what a run did. The same seed always gives the same one.
+type Report struct {
+	Violation string         // empty if every check held
+	Counts    map[string]int // of faults, outcomes and recoveries, by name
+	Events    int
+	Elapsed   time.Duration
+	// LongestHold is the longest life of a hold, faults included. LongestOverdue
+	// is the longest that one lasted once the promise to return it applied.
+	LongestHold, LongestOverdue time.Duration
+	// LongestFitting is the longest that a job waited while it fitted and the
+	// promise to schedule it applied.
+	LongestFitting time.Duration
+}
+
+// Run plays one seed. If trace is not nil it is told what happens.
+func Run(seed uint64, trace io.Writer) (report Report) {
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, report: &report}
+	report.Counts = map[string]int{}
+	defer func() {
+		defer w.endTasks()
+		report.Elapsed = w.now
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			report.Violation = fmt.Sprintf("at %v: %s", w.now, cause)
+		default:
+			report.Violation = fmt.Sprintf("at %v: panic: %v\n%s", w.now, cause, debug.Stack())
+		}
+	}()
+	w.found()
+	w.storm()
+	if w.reckless {
+		w.run(5 * time.Second)
+		return report
+	}
+	w.demandProgress()
+	if w.chance(0.3) {
+		w.maintain()
+	}
+	if w.chance(0.5) {
+		w.outage()
+	}
+	w.audit()
+	if w.chance(0.15) {
+		w.forkHistory()
+	} else if w.chance(0.15) {
+		w.restartShard()
+	}
+	return report
+}
+
+func (w *world) endTasks() {
+	for _, stop := range w.stopTasks {
+		stop()
+	}
+}
+
+// violation is the panic that ends a run.
+type violation string
+
+func failf(format string, args ...any) { panic(violation(fmt.Sprintf(format, args...))) }
+
+type world struct {
+	random *rand.Rand
+	trace  io.Writer
+	report *Report
+
+	now       time.Duration
+	agenda    agenda
+	running   *task // the last to have been resumed
+	stopTasks []func()
+
+	shape
+	nodes     []*node // nodes[i] has the ID i+1
+	placement core.Placement
+	catalogLog
+	network
+	nemesis
+	workload
+	model *model
+}
+
+// shape is what stays the same through a run.
+type shape struct {
+	shards, replicas int
+	firstNodes       int
+	founding         core.Placement
+	segmentBytes     int64
+	relays           relay.Thresholds
+	// reckless runs destroy disks even if that ends a majority for good. They
+	// are checked for safety alone.
+	reckless bool
+}
+
+// groupOf is a shard's first group, under which the world keeps its placement.
+func groupOf(shard int) core.GroupID { return new(catalog.View).ShardGroup(shard) }
+func shardOf(group core.GroupID) int { return catalog.ShardOf(group) }
+
+// found draws a cluster and starts it. A node may crash meanwhile.
+func (w *world) found() {
+	w.shards, w.replicas = pick(w, 1, 2, 3, 3, 4), pick(w, 3, 3, 3, 5)
+	w.segmentBytes, w.reckless = pick[int64](w, 1<<10, 4<<10, 16<<10), w.chance(0.1)
+	w.firstNodes = w.replicas + pick(w, 0, 1, 2, 3)
+	for i := range w.firstNodes + pick(w, 0, 0, 1, 2) {
+		w.nodes = append(w.nodes, &node{world: w, id: core.NodeID(i + 1), disk: newDisk(), mark: &file{atomic: true}})
+		w.nodes[i].spare = i >= w.firstNodes
+	}
+	w.spared = pick(w, w.nodes[:w.firstNodes]...)
+	w.placement = core.Placement{}
+	for shard := range w.shards {
+		w.placement[groupOf(shard)] = w.drawPlacement()
+	}
+	w.founding = w.placement
+	w.network = newNetwork(len(w.nodes))
+	w.relays = relay.ThresholdsFor(1)
+	if w.chance(0.4) {
+		w.relays = relay.Thresholds{BusyMessages: pick(w, 0, 2, 6)}
+	}
+	w.days = int32(day.RunDays * (w.shards + pick(w, 0, 1)))
+	w.meanCost = pick[int64](w, blockCap/100, blockCap/30, blockCap/10)
+	w.commandChance = pick(w, 0, 0.05, 0.1, 0.25)
+	w.model = newModel(w)
+	w.logf("%d nodes, %+v", len(w.nodes), w.shape)
+	w.foundCatalog()
+	w.followPins()
+	w.followStuck()
+	for _, n := range w.nodes {
+		n.placement = w.placement
+		w.after(w.between(0, 300*time.Millisecond), n.start)
+	}
+	for range pick(w, 0, 0, 1, 3) {
+		pick(w, w.nodes[0], pick(w, w.nodes...)).fuse = 1 + w.random.IntN(pick(w, 30, 100))
+	}
+	w.await("the founding", time.Minute, func() bool {
+		return w.whole() && w.spared.process != nil && w.spared.process.router.Lineage() != 0
+	})
+}
+
+func (w *world) drawPlacement() (nodes []core.NodeID) {
+	candidates := w.inService()
+	for _, i := range w.random.Perm(len(candidates))[:w.replicas] {
+		nodes = append(nodes, candidates[i].id)
+	}
+	return nodes
+}
+
+func (w *world) node(id core.NodeID) *node { return w.nodes[id-1] }
+
+func (w *world) chance(probability float64) bool {
+	return probability > 0 && w.random.Float64() < probability
+}
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.random.Int64N(int64(most-least)+1))
+}
+
+func pick[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
+
+func (w *world) logf(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%10.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) count(name string) { w.report.Counts[name]++ }
+
+// after schedules something that happens whatever the nodes do.
+func (w *world) after(delay time.Duration, action func()) { w.schedule(delay, nil, action) }
+
+// mostPending ends a run in which two nodes answer each other for ever, while the network
+// repeats their messages. It would otherwise use all of the machine's memory.
+const mostPending = 50_000
+
+func (w *world) schedule(delay time.Duration, owner *process, action func()) {
+	if len(w.agenda) == mostPending {
+		failf("messages multiply without end")
+	}
+	w.report.Events++
+	heap.Push(&w.agenda, &event{w.now + delay, w.report.Events, owner, action})
+}
+
+func (w *world) run(duration time.Duration) {
+	end := w.now + duration
+	for len(w.agenda) > 0 && w.agenda[0].at <= end {
+		next := heap.Pop(&w.agenda).(*event)
+		w.now = next.at
+		if next.owner == nil {
+			next.action()
+		} else {
+			next.owner.step(next.action)
+		}
+	}
+	w.now = end
+}
+
+const checkInterval = 100 * time.Millisecond
+
+func (w *world) await(what string, limit time.Duration, done func() bool) {
+	for deadline := w.now + limit; !done(); w.run(checkInterval) {
+		if w.now > deadline {
+			failf("%s did not end within %v\n%s", what, limit, w.describe())
+		}
+	}
+}
+
+func (w *world) describe() (text string) {
+	for _, n := range w.nodes {
+		text += fmt.Sprintf("node %d, running %v: %+v\n", n.id, n.process != nil, n.statuses)
+	}
+	return text + fmt.Sprint("placement ", w.placement)
+}
+
+type event struct {
+	at     time.Duration
+	order  int
+	owner  *process
+	action func()
+}
+
+// agenda is a heap, soonest first.
+type agenda []*event
+
+func (a agenda) Len() int { return len(a) }
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
+}
+func (a agenda) Swap(i, j int)  { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(item any) { *a = append(*a, item.(*event)) }
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}

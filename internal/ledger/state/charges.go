@@ -1,0 +1,99 @@
+package state
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"ration/internal/kv"
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/privacy"
+)
+
+func (s *Shard) chargeOf(claim *pb.Claim, attempt *pb.Attempt, id string, seal []byte) ledger.Charge {
+	days := ledger.Days(claim.First, claim.Last)
+	return ledger.Charge{
+		Millis: s.nowMillis, Analyst: claim.Analyst, Days: days, Cost: privacy.Rho(claim.Cost),
+		Home: uint32(ledger.Home(days, s.shards)), Term: attempt.GetTerm(), Sequence: attempt.GetSequence(), Seal: seal, ID: id,
+	}
+}
+
+// chargeLog only grows. Receipts quote its head, so an analyst's receipt
+// commits the shard to every charge before theirs.
+type chargeLog struct {
+	store   kv.Store
+	dataset uint32
+	length  uint64
+	chain   [sha256.Size]byte
+	tail    []byte // the page that is not full yet
+	changed bool
+	// marks has, by page, those that were written to since the last checkpoint.
+	marks map[uint64][]byte
+}
+
+func openChargeLog(store kv.Store, dataset uint32, head *pb.Head) chargeLog {
+	log := chargeLog{store: store, dataset: dataset, length: head.GetCharges(), marks: map[uint64][]byte{}}
+	copy(log.chain[:], head.GetChain())
+	log.tail = slices.Clone(store.Get(log.key(log.tailPage())))
+	return log
+}
+
+func (c *chargeLog) key(page uint64) []byte { return numberedKey(prefixCharges, c.dataset, page) }
+func (c *chargeLog) tailPage() uint64       { return c.length / ledger.ChargesPerPage }
+func (c *chargeLog) head() *pb.Head {
+	return &pb.Head{Charges: c.length, Chain: slices.Clone(c.chain[:])}
+}
+
+func (c *chargeLog) append(charge ledger.Charge) {
+	start, page := len(c.tail), c.tailPage()
+	c.tail = charge.Append(c.tail)
+	c.chain = ledger.Chain(c.chain, c.tail[start:])
+	c.length++
+	c.changed = c.tailPage() == page
+	if !c.changed {
+		c.store.Set(c.key(page), c.tail)
+		c.tail = make([]byte, 0, len(c.tail))
+	}
+}
+
+func (c *chargeLog) checkpoint() {
+	if c.changed {
+		c.store.Set(c.key(c.tailPage()), slices.Clone(c.tail))
+		c.changed = false
+	}
+	for page, marks := range c.marks {
+		c.store.Set(numberedKey(prefixMarks, c.dataset, page), marks)
+	}
+	clear(c.marks)
+}
+
+// pages returns up to limit pages from the first on.
+func (c *chargeLog) pages(first uint64, limit int) (pages [][]byte) {
+	for page := first; page < c.tailPage() && len(pages) < limit; page++ {
+		pages = append(pages, c.store.Get(c.key(page)))
+	}
+	if first+uint64(len(pages)) == c.tailPage() && len(c.tail) > 0 {
+		pages = append(pages, slices.Clone(c.tail))
+	}
+	return pages
+}
+
+// marksOf returns a copy of a page's marks, which are zero for charges that have none.
+func (c *chargeLog) marksOf(page uint64) []byte {
+	marks, written := c.marks[page]
+	if !written {
+		marks = c.store.Get(numberedKey(prefixMarks, c.dataset, page))
+	}
+	whole := make([]byte, ledger.ChargesPerPage*ledger.MarkBytes)
+	copy(whole, marks)
+	return whole
+}
+
+// mark notes the answer of the charge at a place, counted from 1.
+func (c *chargeLog) mark(place uint64, mark [ledger.MarkBytes]byte) {
+	page, within := (place-1)/ledger.ChargesPerPage, (place-1)%ledger.ChargesPerPage
+	if c.marks[page] == nil {
+		c.marks[page] = c.marksOf(page)
+	}
+	copy(c.marks[page][within*ledger.MarkBytes:], mark[:])
+}

@@ -1,0 +1,180 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+
+	"ration/internal/ledger"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/internal/pb"
+)
+
+// Stored returns a job's encoded Record, or nil.
+func (s *Shard) Stored(key pb.Key) []byte {
+	if job := s.unfinished.byKey[key]; job != nil && job.record != nil {
+		return job.record
+	}
+	return s.records.get(key)
+}
+
+// decide is the only way to a release. It checks what must never fail, at the
+// moment of the charge: the job's ID, revocation, the cap and the analyst's limit.
+func (s *Shard) decide(decide *pb.Decide) Result {
+	job, d := decide.Job, s.datasets[decide.Job.Claim.Dataset]
+	stored := s.Stored(job.Key())
+	record := pb.Decode[pb.Record](stored)
+	arrives := record == nil
+	switch {
+	case !arrives && (record.State != pb.State_STATE_WAITING || !bytes.Equal(record.Job.Request, job.Request)):
+		return Result{Record: stored}
+	case !arrives && s.IsRevoked(job.Claim.Analyst, record.Job.RevokedAt):
+		return Result{Record: s.finishRevoked(record)}
+	case s.IsRevoked(job.Claim.Analyst, job.RevokedAt):
+		return Result{Status: pb.Status_STATUS_REVOKED}
+	case arrives && job.Claim.Analyst == pb.SharedTables:
+		return s.decideTable(decide)
+	case job.Derived != nil:
+		return s.decideDerived(job, record)
+	case decide.Attempt != nil && decide.SettingsVersion != d.settingsVersion:
+		// The other shards held it under a limit that may no longer allow it.
+		return Result{Status: pb.Status_STATUS_BEHIND}
+	case s.format >= FormatV3 && decide.Obstacle == nil && pinOf(decide).Version != s.DataVersion(job.Claim):
+		// A load has come between, and only a node can name its content.
+		return Result{Status: pb.Status_STATUS_BEHIND}
+	case arrives && !s.listNewJob(job):
+		return Result{Status: pb.Status_STATUS_CONFLICT}
+	case arrives:
+		record = &pb.Record{Job: job, SubmittedMillis: s.nowMillis}
+	}
+	if s.reuse(record, decide.Readable) {
+		return Result{Record: s.finish(record, pb.State_STATE_REUSED)}
+	}
+	if job.EarlierLoad != 0 {
+		return Result{Record: s.finish(record, pb.State_STATE_REFUSED)}
+	}
+
+	record.Obstacle = decide.Obstacle
+	if record.Obstacle == nil {
+		record.Obstacle = s.charge(job.Claim, decide.Attempt, (*budget.Book).Charge)
+	} else if bar := d.book.Bar(job.Claim.Budget()); bar.Final() && !record.Obstacle.Verdict.Final() {
+		record.Obstacle = &pb.Obstacle{Verdict: bar} // the entries that were ahead of it have spent its room
+	}
+	if arrives && !record.Obstacle.GetVerdict().Final() {
+		d.demand.Observe(job.Claim.Budget())
+	}
+	switch {
+	case record.Obstacle == nil:
+		return Result{Charged: s.pin(record, decide)}
+	case record.Obstacle.Verdict.Final():
+		return Result{Record: s.finish(record, pb.State_STATE_REFUSED)}
+	case arrives:
+		stored = s.enqueue(record)
+	}
+	return Result{Record: stored, Verdict: record.Obstacle.Verdict}
+}
+
+// charge spends a claim on this shard's blocks, or says why not.
+func (s *Shard) charge(claim *pb.Claim, attempt *pb.Attempt, take func(*budget.Book, budget.Claim) *budget.Verdict) *pb.Obstacle {
+	id, crosses := attempt.ID(), ledger.SpansShards(ledger.Days(claim.First, claim.Last), s.shards)
+	if crosses && (id.Home != uint32(s.index) || id.Term != s.term || s.outcomes.get(id) != pb.Outcome_OUTCOME_UNKNOWN) {
+		return &pb.Obstacle{} // the other shards may have let their holds go
+	}
+	book := s.datasets[claim.Dataset].book
+	if s.holds[id] != nil {
+		delete(s.holds, id)
+		book.Settle(claim.Budget())
+	} else if verdict := take(book, claim.Budget()); verdict != nil {
+		return &pb.Obstacle{Verdict: verdict}
+	}
+	if crosses {
+		s.outcomes.set(id, pb.Outcome_OUTCOME_COMMITTED)
+	}
+	return nil
+}
+
+// pinOf returns the data that a Decide of format 3 would charge for.
+func pinOf(decide *pb.Decide) *pb.Pin {
+	if decide.Pin != nil {
+		return decide.Pin
+	}
+	return &pb.Pin{Version: decide.Job.DataVersion, History: decide.Job.DataHistory}
+}
+
+// pin fixes all that decides the answer of a job that has just been charged.
+func (s *Shard) pin(pending *pb.Record, decide *pb.Decide) *UnfinishedJob {
+	job, d := pending.Job, s.datasets[pending.Job.Claim.Dataset]
+	version, history := s.DataVersion(job.Claim), pinOf(decide).History
+	var seal []byte
+	if job.Plan == nil { // it arrived in an earlier format
+		seal = ledger.Seal(s.catalogVersion, version, job.Noise, decide.Nonce)
+	} else {
+		terms := ledger.Terms(job.Noise, job.Plan, sha256.Sum256(job.Request))
+		seal = ledger.SealTerms(s.catalogVersion, version, decide.Nonce, terms[:])
+	}
+	d.charges.append(s.chargeOf(job.Claim, decide.Attempt, job.Id, seal))
+	s.offerForReuse(job, decide.Unreadable)
+	s.leaveQueue(pending, pb.State_STATE_ANSWERED)
+	return s.unfinished.add(&pb.Record{
+		Job: job, State: pending.State, SubmittedMillis: pending.SubmittedMillis, CatalogVersion: pending.CatalogVersion,
+		Head:    &pb.Head{Charges: d.charges.length, Chain: d.charges.chain[:]},
+		Release: &pb.Release{DataVersion: version, DataHistory: history, Nonce: decide.Nonce, Seed: decide.Seed, ChargedMillis: s.nowMillis},
+	}, d.charges.length)
+}
+
+// end carries out an End if the job is in a state for that, and returns its record.
+func (s *Shard) end(end *pb.End) []byte {
+	key := pb.Key{Analyst: end.Analyst, ID: end.Id}
+	stored := s.Stored(key)
+	record := pb.Decode[pb.Record](stored)
+	switch {
+	case end.State == pb.State_STATE_ABANDONED:
+		return s.abandon(key)
+	case record == nil && end.State == pb.State_STATE_CANCELLED && s.format >= FormatV3:
+		unsent := &pb.Job{Id: end.Id, Claim: &pb.Claim{Analyst: end.Analyst}}
+		return s.finish(&pb.Record{Job: unsent, SubmittedMillis: s.nowMillis}, end.State)
+	case record == nil || record.State != pb.State_STATE_WAITING:
+		return stored
+	case s.IsRevoked(end.Analyst, record.Job.RevokedAt):
+		return s.finishRevoked(record)
+	case end.State == pb.State_STATE_EXPIRED && s.reuse(record, nil):
+		return s.finish(record, pb.State_STATE_REUSED)
+	}
+	if end.Obstacle != nil {
+		record.Obstacle = end.Obstacle
+	}
+	return s.finish(record, end.State)
+}
+
+func (s *Shard) finishRevoked(record *pb.Record) []byte {
+	record.Revoked = true
+	return s.finish(record, pb.State_STATE_CANCELLED)
+}
+
+// finish stores the final state of a job that needs no answer computed.
+func (s *Shard) finish(record *pb.Record, state pb.State) []byte {
+	s.leaveQueue(record, state)
+	record.Job.Noise, record.Job.Plan = nil, nil
+	stored := record.Append(nil)
+	if s.format == FormatV1 {
+		s.records.set(record.Job.Key(), stored) // its answer is in it, and may be too large for a page
+	} else {
+		s.records.setFinal(record)
+	}
+	return stored
+}
+
+// leaveQueue makes a record final, and drops what only a waiting job needs.
+func (s *Shard) leaveQueue(record *pb.Record, state pb.State) {
+	key := record.Job.Key()
+	if s.waiting.remove(key) {
+		s.records.unset(key)
+		if s.format == FormatV1 {
+			s.store.Delete(storageKey(key, prefixCandidate))
+		}
+	}
+	record.State, record.Job.Fingerprint, record.Job.NoiseSize = state, nil, 0
+	record.Job.DataHistory = 0
+	if s.format != FormatV1 {
+		record.CatalogVersion = s.catalogVersion
+	}
+}

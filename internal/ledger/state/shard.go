@@ -1,0 +1,223 @@
+// Package state is all that a ledger shard replicates, and the one function that changes
+// it. The leader reads it through the methods in view.go, and can write only by proposing.
+package state
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"ration/internal/kv"
+	"ration/internal/ledger"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/scheduler"
+	"ration/internal/privacy"
+)
+
+// Shard is the replicated state. It changes only in apply, the same way on
+// every replica. What grows with history is in the store; the rest is here.
+type Shard struct {
+	index, shards int
+	store         kv.Store
+
+	format         uint32
+	catalogVersion uint64
+	revocations    map[uint32]*pb.Revocation // by user
+	datasets       map[uint32]*Dataset
+	holds          map[pb.AttemptID]*pb.Hold
+	outcomes       outcomes
+	waiting        waitingJobs
+	records        *records
+	unfinished     unfinishedJobs
+	listings       listings
+	unlisted       map[int]int            // by index shard, the jobs here that it has not heard of
+	forwards       map[string]*pb.Forward // by key
+	// knownSources has, by key, accuracies that the best Source has at least.
+	knownSources map[sourceName]accuracy
+
+	// Of the entry being applied.
+	term        uint64
+	nowMillis   int64
+	clockMillis int64
+	decoded     decoded
+}
+
+// decoded is where the two commands that every job has are decoded, so that they leave no
+// garbage. The next command overwrites it, so nothing may keep a pointer into it.
+type decoded struct {
+	job     pb.Job
+	release pb.Release
+	head    pb.Head
+	key     pb.JobKey
+}
+
+// Dataset is a shard's part of one dataset.
+type Dataset struct {
+	book            *budget.Book
+	charges         chargeLog
+	steppedMillis   int64
+	settingsVersion uint64
+	// loads are of every shard's days, oldest first, since a home pins them all.
+	loads []load
+	// tableUses counts, by table, the jobs here that it has helped to answer.
+	tableUses map[uint64]uint64
+	// demand is advice for unlocking. It is not stored, and nothing here reads it.
+	demand scheduler.Demand
+}
+
+// Result is what applying one command tells the leader that proposed it.
+type Result struct {
+	Status  pb.Status
+	Record  []byte // the job's encoded Record, if it has one and this command did not charge it
+	Outcome pb.Outcome
+	Charged *UnfinishedJob // only if this command charged the job
+	Verdict *budget.Verdict
+}
+
+// Open returns the state that the last checkpoint left in store. Nothing that is
+// replicated depends on random.
+func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
+	s := &Shard{
+		index: index, shards: shards, store: store, format: FormatV1, revocations: openRevocations(store),
+		datasets: map[uint32]*Dataset{}, holds: map[pb.AttemptID]*pb.Hold{}, unlisted: map[int]int{}, knownSources: map[sourceName]accuracy{},
+		outcomes: newOutcomes(store), waiting: openWaitingJobs(store),
+		forwards: openForwards(store), records: openRecords(store, random),
+	}
+	header := pb.Decode[pb.Header](store.Get([]byte{prefixHeader}))
+	s.listings, s.unfinished = newListings(s.records), openUnfinishedJobs(s.records)
+	if header == nil {
+		return s
+	}
+	requireFormat(header.Format)
+	s.format, s.clockMillis = header.Format, header.ClockMillis
+	s.catalogVersion, s.waiting.tickets, s.listings.old = header.CatalogVersion, header.Tickets, header.Listings
+	for _, stored := range header.Datasets {
+		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
+		d.steppedMillis, d.settingsVersion, d.loads = stored.SteppedMillis, stored.SettingsVersion, openLoads(store, stored.Id)
+		for _, use := range stored.TableUses {
+			d.tableUses[use.Table] = use.Jobs
+		}
+		prefix := numberedKey(prefixBook, stored.Id)
+		for key, value := range store.Range(prefix, numberedKey(prefixBook, stored.Id+1)) {
+			if err := d.book.Restore(key[len(prefix):], value); err != nil {
+				panic(fmt.Sprintf("ledger: shard %d: %v", index, err))
+			}
+		}
+	}
+	for _, hold := range header.Holds {
+		s.holds[hold.Attempt.ID()] = hold
+	}
+	for _, value := range store.Range([]byte{prefixUnlisted}, []byte{prefixUnlisted + 1}) {
+		s.unlisted[ledger.IndexShard(pb.Decode[pb.Listing](value).Analyst, shards)]++
+	}
+	return s
+}
+
+func requireFormat(format uint32) {
+	if format < FormatV1 || format > NewestFormat {
+		panic(fmt.Sprintf("ledger: format %d is from a later version of Ration; upgrade this node", format))
+	}
+}
+
+func (s *Shard) addDataset(id uint32, limit int64, head *pb.Head) *Dataset {
+	s.datasets[id] = &Dataset{
+		book: budget.NewBook(privacy.Rho(limit), s.index, s.shards), charges: openChargeLog(s.store, id, head), tableUses: map[uint64]uint64{},
+	}
+	return s.datasets[id]
+}
+
+// DatasetIDs lists the datasets in order.
+func (s *Shard) DatasetIDs() []uint32 { return slices.Sorted(maps.Keys(s.datasets)) }
+
+// Checkpoint writes to the store all state that is only in memory.
+func (s *Shard) Checkpoint() {
+	header := &pb.Header{
+		Format: s.format, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis,
+		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(),
+	}
+	for _, id := range s.DatasetIDs() {
+		d := s.datasets[id]
+		d.book.Checkpoint(func(key, value []byte) { s.store.Set(append(numberedKey(prefixBook, id), key...), value) })
+		d.charges.checkpoint()
+		header.Datasets = append(header.Datasets, &pb.DatasetHeader{
+			Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(),
+			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, TableUses: d.listTableUses(),
+		})
+	}
+	s.outcomes.checkpoint()
+	s.unfinished.checkpoint()
+	s.listings.checkpoint()
+	s.records.archive.Checkpoint()
+	s.store.Set([]byte{prefixHeader}, pb.Encode(header))
+}
+
+// Apply runs a committed batch and reports each command's result, in order.
+func (s *Shard) Apply(term uint64, batch *pb.Batch, report func(command int, r Result)) {
+	requireFormat(batch.Format)
+	s.term, s.nowMillis, s.clockMillis = term, batch.NowMillis, batch.ClockMillis
+	for i, command := range batch.Commands {
+		switch {
+		case batch.Format == FormatV1:
+			s.applyFormat1(pb.Decode[pb.Command](command))
+		case s.format == FormatV1:
+			s.leaveFormat1(pb.Decode[pb.Command](command).GetConfigure())
+			report(i, Result{})
+		default:
+			s.format = batch.Format
+			report(i, s.applyEncoded(command))
+		}
+	}
+}
+
+func (s *Shard) applyEncoded(command []byte) Result {
+	s.decoded = decoded{}
+	if encoded := pb.DecideIn(command); encoded != nil {
+		decide := pb.Decide{Job: &s.decoded.job}
+		pb.Must(decide.UnmarshalVTUnsafe(encoded))
+		return s.decide(&decide)
+	}
+	if encoded := pb.StoredIn(command); encoded != nil {
+		stored := pb.Stored{Job: &s.decoded.key}
+		pb.Must(stored.UnmarshalVTUnsafe(encoded))
+		s.markStored(&stored)
+		return Result{}
+	}
+	return s.applyCommand(pb.Decode[pb.Command](command))
+}
+
+func (s *Shard) applyCommand(command *pb.Command) (r Result) {
+	switch command := command.Kind.(type) {
+	case *pb.Command_End:
+		r.Record = s.end(command.End)
+	case *pb.Command_Hold:
+		r = s.hold(command.Hold, (*budget.Book).Hold)
+	case *pb.Command_Resolve:
+		s.resolve(command.Resolve.Attempt.ID(), command.Resolve.Committed)
+	case *pb.Command_Fence:
+		r.Outcome = s.fence(command.Fence.ID())
+	case *pb.Command_List:
+		r.Status = s.list(command.List)
+	case *pb.Command_Listed:
+		s.markListed(command.Listed)
+	case *pb.Command_Configure:
+		if command.Configure.CatalogVersion > s.catalogVersion {
+			s.configure(command.Configure)
+		}
+	case *pb.Command_Recover:
+		r = s.recoverCharges(command.Recover)
+	case *pb.Command_Forwarded:
+		s.markForwarded(command.Forwarded)
+	case *pb.Command_Unlock:
+		s.unlock(command.Unlock)
+	default:
+		panic("ledger: a command is from a later version of Ration; upgrade this node")
+	}
+	return r
+}
+
+func (s *Shard) unlock(unlock *pb.Unlock) {
+	if d := s.datasets[unlock.Dataset]; d != nil && d.book.Unlock(unlock.Step) {
+		d.steppedMillis = unlock.SteppedMillis
+	}
+}

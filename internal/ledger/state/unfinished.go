@@ -1,0 +1,182 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"ration/internal/day"
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+)
+
+// unfinishedJobs are the jobs that this home has charged, and whose answers are
+// not known to be stored. Their records hold seeds, and pin old blocks.
+//
+// Under load a checkpoint finds thousands of them, nearly all of which are finished a moment
+// later. So it writes them together, under one key. Only a job that is still there at the
+// next checkpoint gets keys of its own, and leaves memory.
+type unfinishedJobs struct {
+	records *records
+	byKey   map[pb.Key]*UnfinishedJob
+	// newer were charged since the last checkpoint, and young in the time before. Some are finished.
+	newer, young []*UnfinishedJob
+}
+
+// UnfinishedJob is a job that is charged, and whose answer is not known to be stored.
+type UnfinishedJob struct {
+	ID    string
+	Claim *pb.Claim
+	// Place is where its charge is in the charge log, counted from 1. It is zero before format 3.
+	Place     uint64
+	RevokedAt uint64
+	// Lease is the leader's. It is no part of the replicated state.
+	Lease any
+
+	catalogVersion, dataVersion, dataHistory uint64
+
+	record   []byte // encoded; nil once it has a key of its own
+	finished bool
+}
+
+// Key returns the name of the job.
+func (j *UnfinishedJob) Key() pb.Key { return pb.Key{Analyst: j.Claim.Analyst, ID: j.ID} }
+
+// Message returns the job as it is stored and sent.
+func (j *UnfinishedJob) Message() *pb.Unfinished {
+	return &pb.Unfinished{
+		Id: j.ID, Claim: j.Claim, CatalogVersion: j.catalogVersion, RevokedAt: j.RevokedAt,
+		Pin: &pb.Pin{Version: j.dataVersion, History: j.dataHistory}, Place: j.Place,
+	}
+}
+
+func openUnfinishedJobs(records *records) unfinishedJobs {
+	u := unfinishedJobs{records: records, byKey: map[pb.Key]*UnfinishedJob{}}
+	for _, value := range records.store.Range([]byte{prefixUnfinished}, []byte{prefixUnfinished + 1}) {
+		stored := pb.Decode[pb.Unfinished](slices.Clone(value))
+		job := &UnfinishedJob{
+			ID: stored.Id, Claim: stored.Claim, Place: stored.Place, RevokedAt: stored.RevokedAt,
+			catalogVersion: stored.CatalogVersion, dataVersion: stored.Pin.GetVersion(), dataHistory: stored.Pin.GetHistory(),
+		}
+		if stored.Pin == nil { // before format 3
+			job.dataVersion = pb.Decode[pb.Record](u.recordOf(job)).Release.DataVersion
+		}
+		u.byKey[job.Key()] = job
+	}
+	young := pb.Decode[pb.YoungJobs](records.store.Get([]byte{prefixYoung}))
+	for i, record := range young.GetRecords() {
+		u.add(pb.Decode[pb.Record](record), young.Places[i])
+	}
+	u.newer, u.young = nil, u.newer
+	return u
+}
+
+func (u *unfinishedJobs) add(record *pb.Record, place uint64) *UnfinishedJob {
+	job := &UnfinishedJob{
+		ID: strings.Clone(record.Job.Id), Claim: record.Job.Claim, Place: place, RevokedAt: record.Job.RevokedAt, record: record.Append(nil),
+		catalogVersion: record.CatalogVersion, dataVersion: record.Release.DataVersion, dataHistory: record.Release.DataHistory,
+	}
+	u.byKey[job.Key()], u.newer = job, append(u.newer, job)
+	return job
+}
+
+// recordOf returns the job's encoded Record.
+func (u *unfinishedJobs) recordOf(job *UnfinishedJob) []byte {
+	if job.record != nil {
+		return job.record
+	}
+	return u.records.get(job.Key())
+}
+
+// end stores a job's record without its seed, and forgets the job.
+func (u *unfinishedJobs) end(job *UnfinishedJob, record *pb.Record) {
+	record.Release.Seed = nil
+	u.records.setFinal(record)
+	if job.record == nil {
+		u.records.unset(job.Key())
+		u.records.store.Delete(storageKey(job.Key(), prefixUnfinished))
+	}
+	job.record, job.finished = nil, true
+	delete(u.byKey, job.Key())
+}
+
+// markStored trades a job's seed for its answer's key. The first word stands.
+func (s *Shard) markStored(stored *pb.Stored) {
+	job := s.unfinished.byKey[stored.Job.Key()]
+	if job == nil {
+		return
+	}
+	release := &s.decoded.release
+	record := pb.Record{Job: &s.decoded.job, Release: release, Head: &s.decoded.head}
+	pb.Must(record.UnmarshalVTUnsafe(s.unfinished.recordOf(job)))
+	if !bytes.HasPrefix(release.Nonce, stored.Nonce) {
+		return
+	}
+	release.AnswerSha256, release.AnswerBytes, release.AnswerStripe = stored.AnswerSha256, stored.AnswerBytes, stored.AnswerStripe
+	s.markAnswer(&record, job.Place)
+	s.unfinished.end(job, &record)
+}
+
+// markAnswer notes a stored answer beside its charge, if that is sealed as format 3 does it.
+// A table can be read from then on.
+func (s *Shard) markAnswer(record *pb.Record, place uint64) {
+	if record.Job.Plan != nil && record.Release.AnswerSha256 != nil {
+		s.datasets[record.Job.Claim.Dataset].charges.mark(place, ledger.AnswerMark(record.Release.Nonce, record.Release.AnswerSha256))
+		if record.Job.Claim.Analyst == pb.SharedTables {
+			s.listTable(record.Job)
+		}
+	}
+}
+
+// abandon gives up an unfinished job, and returns its record. Its spend stays.
+func (s *Shard) abandon(key pb.Key) []byte {
+	if job := s.unfinished.byKey[key]; job != nil {
+		record := pb.Decode[pb.Record](s.unfinished.recordOf(job))
+		record.State = pb.State_STATE_ABANDONED
+		s.unfinished.end(job, record)
+	}
+	return s.Stored(key)
+}
+
+func (u *unfinishedJobs) checkpoint() {
+	store, young := u.records.store, &pb.YoungJobs{}
+	for _, job := range u.young {
+		if !job.finished {
+			u.records.set(job.Key(), job.record)
+			store.Set(storageKey(job.Key(), prefixUnfinished), pb.Encode(job.Message()))
+			job.record = nil
+		}
+	}
+	hadYoung := len(u.young) > 0
+	u.newer, u.young = nil, slices.DeleteFunc(u.newer, (*UnfinishedJob).Finished)
+	for _, job := range u.young {
+		young.Records, young.Places = append(young.Records, job.record), append(young.Places, job.Place)
+	}
+	if len(u.young) > 0 {
+		store.Set([]byte{prefixYoung}, pb.Encode(young))
+	} else if hadYoung {
+		store.Delete([]byte{prefixYoung})
+	}
+}
+
+// OldestPin returns a catalog version such that no job on any of days, charged now or
+// later, needs a block that was replaced by then. A job whose own blocks are all current
+// does not count: it may rest for good, and would keep other days' old rows alive.
+func (s *Shard) OldestPin(dataset uint32, days day.Range) uint64 {
+	oldest := s.catalogVersion
+	for _, job := range s.unfinished.byKey {
+		overlaps := job.Claim.Dataset == dataset && days.Intersect(job.Claim.Days()).Len() > 0
+		if overlaps && isIncrement(job) {
+			return 0 // it also reads an earlier block, and only its request says which
+		}
+		if overlaps && job.catalogVersion < oldest && s.PinsReplacedData(job) {
+			oldest = job.catalogVersion
+		}
+	}
+	return oldest
+}
+
+// PinsReplacedData reports whether any of a job's days has been loaded again since its charge.
+func (s *Shard) PinsReplacedData(job *UnfinishedJob) bool {
+	return s.DataVersion(job.Claim) > job.catalogVersion
+}

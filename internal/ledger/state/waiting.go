@@ -1,0 +1,114 @@
+package state
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+
+	"ration/internal/kv"
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+)
+
+// waitingJobs are the jobs queued at this home. They hold no budget. Each has
+// a ticket, which rises with arrival and is never given twice.
+type waitingJobs struct {
+	store   kv.Store
+	tickets uint64
+	byKey   map[pb.Key]*pb.Waiter
+	// queue is in ticket order. It keeps jobs that have left until they are
+	// the greater part, so byKey has the last word.
+	queue      []*pb.Waiter
+	perAnalyst map[uint32]queueSize
+	perDataset map[uint32]int
+}
+
+type queueSize struct{ jobs, bytes int }
+
+// conflictGraceMillis lets a job with no patience outlast a clash with another
+// job's holds, which says nothing about whether it fits.
+const conflictGraceMillis = 1000
+
+func openWaitingJobs(store kv.Store) waitingJobs {
+	w := waitingJobs{store: store, byKey: map[pb.Key]*pb.Waiter{}, perAnalyst: map[uint32]queueSize{}, perDataset: map[uint32]int{}}
+	for _, value := range store.Range([]byte{prefixWaiter}, []byte{prefixWaiter + 1}) {
+		w.insert(pb.Decode[pb.Waiter](slices.Clone(value)))
+	}
+	return w
+}
+
+func (w *waitingJobs) insert(waiter *pb.Waiter) {
+	w.byKey[waiter.Key()] = waiter
+	w.queue = append(w.queue, waiter)
+	w.count(waiter, 1)
+}
+
+func (w *waitingJobs) count(waiter *pb.Waiter, sign int) {
+	size := w.perAnalyst[waiter.Claim.Analyst]
+	w.perAnalyst[waiter.Claim.Analyst] = queueSize{size.jobs + sign, size.bytes + sign*int(waiter.Bytes)}
+	w.perDataset[waiter.Claim.Dataset] += sign
+}
+
+// enqueue stores a new job as waiting, and returns its encoded record.
+func (s *Shard) enqueue(record *pb.Record) []byte {
+	job, stored := record.Job, record.Append(nil)
+	patience := job.PatienceMillis
+	if ledger.SpansShards(job.Claim.Days(), s.shards) {
+		patience = max(patience, conflictGraceMillis)
+	}
+	s.waiting.tickets++
+	waiter := &pb.Waiter{
+		Ticket: s.waiting.tickets, Id: strings.Clone(job.Id), Claim: job.Claim, RevokedAt: job.RevokedAt, Bytes: uint32(len(stored)),
+		ArrivalMillis: s.nowMillis, ExpiryMillis: s.clockMillis + patience,
+	}
+	s.records.set(job.Key(), stored)
+	s.waiting.save(waiter)
+	s.waiting.insert(waiter)
+	return stored
+}
+
+func (w *waitingJobs) save(waiter *pb.Waiter) {
+	w.store.Set(numberedKey(prefixWaiter, 0, waiter.Ticket), pb.Encode(waiter))
+}
+
+// remove reports whether the job was waiting.
+func (w *waitingJobs) remove(key pb.Key) bool {
+	waiter := w.byKey[key]
+	if waiter == nil {
+		return false
+	}
+	delete(w.byKey, key)
+	w.store.Delete(numberedKey(prefixWaiter, 0, waiter.Ticket))
+	w.count(waiter, -1)
+	if len(w.queue) > 2*len(w.byKey) {
+		w.queue = slices.DeleteFunc(w.queue, func(other *pb.Waiter) bool { return !w.has(other) })
+	}
+	return true
+}
+
+func (w *waitingJobs) has(waiter *pb.Waiter) bool { return w.byKey[waiter.Key()] != nil }
+
+// from yields the waiting jobs with this ticket or a later one, in order.
+func (w *waitingJobs) from(ticket uint64) iter.Seq[*pb.Waiter] {
+	return func(yield func(*pb.Waiter) bool) {
+		for _, waiter := range w.queue[w.position(ticket):] {
+			if w.has(waiter) && !yield(waiter) {
+				return
+			}
+		}
+	}
+}
+
+// withTicket returns a job that still waits, or nil.
+func (w *waitingJobs) withTicket(ticket uint64) *pb.Waiter {
+	if at := w.position(ticket); at < len(w.queue) && w.queue[at].Ticket == ticket && w.has(w.queue[at]) {
+		return w.queue[at]
+	}
+	return nil
+}
+
+func (w *waitingJobs) position(ticket uint64) int {
+	at, _ := slices.BinarySearchFunc(w.queue, ticket, func(waiter *pb.Waiter, ticket uint64) int { return cmp.Compare(waiter.Ticket, ticket) })
+	return at
+}

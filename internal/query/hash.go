@@ -1,0 +1,102 @@
+package query
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"runtime"
+	"sync"
+	"weak"
+
+	"ration/internal/column"
+	"ration/internal/privacy"
+	"ration/internal/schema"
+)
+
+// hashFormat numbers what Hash covers. Stored charges hold such hashes, so a
+// change takes the next number and the next Sampler.
+const hashFormat = 1
+
+// Hash names what a plan asks: the statement's words, the days that pay, and the
+// declarations that give the words their meaning. It covers nothing that the
+// planner or the compiler chose, and not the cost.
+func (p *Plan) Hash() [16]byte {
+	meaning := meaningOf(p.table)
+	text := append(make([]byte, 0, 80), hashFormat)
+	text = append(append(text, p.digest[:]...), meaning[:]...)
+	text = binary.BigEndian.AppendUint32(text, uint32(p.Days.First))
+	text = binary.BigEndian.AppendUint32(text, uint32(p.Days.Last))
+	sum := sha256.Sum256(text)
+	return [16]byte(sum[:])
+}
+
+// meanings holds the digest of each schema in use, since a list of codes can run to megabytes.
+var meanings sync.Map
+
+// meaningOf hashes the parts of a schema that a query sees. How files are read is not among them.
+func meaningOf(table *schema.Schema) [sha256.Size]byte {
+	key := weak.Make(table)
+	if known, ok := meanings.Load(key); ok {
+		return known.([sha256.Size]byte)
+	}
+	text := appendTexts(nil, table.Name, table.Day.Column, table.Unit.Column)
+	text = binary.AppendVarint(text, int64(table.Unit.RowsPerDay))
+	for _, c := range table.Columns {
+		nullable := int64(0)
+		if c.Nullable {
+			nullable = 1
+		}
+		text = appendTexts(appendTexts(text, c.Name, string(c.Type)), c.Values...)
+		for _, number := range []int64{c.Min, c.Max, int64(c.Places), nullable} {
+			text = binary.AppendVarint(text, number)
+		}
+	}
+	if table.Revision > 0 {
+		text = binary.AppendVarint(text, int64(table.Revision))
+	}
+	meaning := sha256.Sum256(text)
+	meanings.Store(key, meaning)
+	runtime.AddCleanup(table, meanings.Delete, any(key))
+	return meaning
+}
+
+func appendTexts(text []byte, values ...string) []byte {
+	text = binary.AppendUvarint(text, uint64(len(values)))
+	for _, value := range values {
+		text = append(binary.AppendUvarint(text, uint64(len(value))), value...)
+	}
+	return text
+}
+
+// noiseKey binds a charge's seed to all that its noise is added to. If a mistake
+// ever gives one seed two inputs, the draws are independent, and the answers do
+// not differ by the exact difference. It hashes as many bytes whatever the rows are.
+func (p *Plan) noiseKey(seed privacy.Seed, scanned []byte, totals [][]privacy.Int128, exact *column.Partial) privacy.Seed {
+	const chunkBytes = 4 << 10
+	hash, planHash := sha256.New(), p.Hash()
+	text := append(append(make([]byte, 0, 256), seed[:]...), planHash[:]...)
+	text = append(binary.AppendUvarint(text, uint64(len(scanned))), scanned...)
+	for _, noise := range p.Noises {
+		text = appendTexts(text, string(noise.Mechanism))
+		text = binary.LittleEndian.AppendUint64(text, math.Float64bits(noise.Scale))
+	}
+	put := func(word uint64) {
+		if text = binary.LittleEndian.AppendUint64(text, word); len(text) >= chunkBytes {
+			hash.Write(text)
+			text = text[:0]
+		}
+	}
+	for _, statistic := range totals {
+		for _, total := range statistic {
+			put(total.Low)
+			put(uint64(total.High))
+		}
+	}
+	for i := range p.trees {
+		for _, count := range exact.Cells(p.trees[i].measure) {
+			put(count.Low)
+		}
+	}
+	hash.Write(text)
+	return privacy.Seed(hash.Sum(text[:0]))
+}

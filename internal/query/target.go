@@ -1,0 +1,120 @@
+package query
+
+import (
+	"math"
+	"slices"
+
+	"ration/internal/privacy"
+	"ration/internal/query/syntax"
+)
+
+// An error is promised before any row is read. That of a count or a sum is its noise's own.
+// That of a mean or a rate falls as its group grows, so the analyst states the least group
+// that it must hold for. A smaller group gets a wider interval, which is just as honest.
+
+// maxGroupSize is far above any dataset's rows, and exact as a JSON number.
+const maxGroupSize = 1_000_000_000_000
+
+// aimAtError refuses a query whose error cannot be known in advance. If the ask has a
+// least group size, it gives each of the statistics' sensitivities its HalfWidth.
+func (p *planner) aimAtError(ask privacy.Ask, sensitivities []privacy.Sensitivity) {
+	const instead = "give the cost as rho or epsilon instead"
+	if ask.MinGroupSize < 0 || ask.MinGroupSize > maxGroupSize || ask.MinGroupSize > 0 && ask.Error == "" {
+		syntax.Refuse(syntax.BadCost, syntax.Nowhere, "min_group_size is a number of rows from 1 to %d, and goes only with error", maxGroupSize)
+	}
+	if ask.Error == "" {
+		return
+	}
+	for _, a := range p.aggregates {
+		if a.kind == spread || a.kind == ranked {
+			syntax.Refuse(syntax.ErrorTarget, a.offset, "an error can be promised for counts, sums, means and rates only, because this one's depends on the data: %s", instead)
+		}
+	}
+	var quotients []quotientOfTotals
+	for _, o := range p.outputs {
+		if _, plain := p.plainTotal(o); plain || !o.noisy {
+			continue
+		}
+		q, ok := p.asQuotient(o)
+		if !ok {
+			syntax.Refuse(syntax.ErrorTarget, o.value.Offset, "an error can be promised for plain counts and sums, means, and rates such as "+
+				"100.0 * COUNT(*) FILTER (WHERE ...) / COUNT(*): select those and do other arithmetic afterwards, or %s", instead)
+		}
+		if ask.MinGroupSize == 0 {
+			syntax.Refuse(syntax.ErrorTarget, o.value.Offset, "the error of a mean or a rate depends on the size of its group: "+
+				"give min_group_size, the fewest rows of a group that the error must hold for, or %s", instead)
+		}
+		quotients = append(quotients, q)
+	}
+	target, err := ask.Error.Float64()
+	if ask.MinGroupSize == 0 || err != nil || !(target > 0) { // Calibrate refuses a bad error
+		return
+	}
+	if quotients == nil {
+		syntax.Refuse(syntax.ErrorTarget, syntax.Nowhere, "min_group_size is for means and rates, and the query selects none: leave it out")
+	}
+	setHalfWidths(sensitivities, quotients, target, float64(ask.MinGroupSize))
+	p.quotientError = target
+}
+
+// quotientOfTotals is a mean or a rate: one statistic over another that counts rows.
+type quotientOfTotals struct {
+	sum, rows int     // indexes of statistics
+	reach     float64 // the most that a row adds to sum, in size
+	unit      float64 // what 1 in the result comes to in sum/rows
+	// combined says how two equal margins add up in the result's interval: as squares
+	// for a mean (see centredMeans), and plainly for a rate (see appendDerived).
+	combined float64
+}
+
+func (p *Plan) asQuotient(o output) (q quotientOfTotals, ok bool) {
+	m, ok := o.value.AsMonomial()
+	isKey := func(slot int) bool { return slot >= p.keySlot(0) }
+	if !ok || len(m.Above) != 1 || len(m.Below) > 1 || slices.ContainsFunc(slices.Concat(m.Above, m.Below), isKey) {
+		return q, false
+	}
+	above := &p.aggregates[m.Above[0]-p.firstSlot()]
+	unit := float64(above.scale) / math.Abs(m.Factor)
+	if !(unit > 0 && unit < math.Inf(1)) {
+		return q, false
+	}
+	if len(m.Below) == 0 {
+		return quotientOfTotals{above.sum, above.rows, float64(above.high - above.low), 2 * unit, math.Sqrt2}, above.kind == averaged
+	}
+	below := &p.aggregates[m.Below[0]-p.firstSlot()]
+	q = quotientOfTotals{above.sum, below.sum, float64(max(1, -above.low, above.high)), unit, 2}
+	// Rows for each patient have no bound, so they make no rate.
+	return q, below.kind == counted && !above.centred && (above.patients || !below.patients)
+}
+
+// setHalfWidths makes the interval of each quotient reach at most target to either side, in groups
+// of so many rows. Totals that no quotient reads get the widest noise that any other has for its size.
+//
+// If rows has a margin of m and sum one of reach·m, the interval reaches at most
+// combined·reach·m / (size − 2m), as long as the noises stay within those margins.
+func setHalfWidths(sensitivities []privacy.Sensitivity, quotients []quotientOfTotals, target, size float64) {
+	narrow := func(statistic int, margin float64) {
+		halfWidth := math.Floor(margin) - 1 // the function margin adds up to 1
+		if s := &sensitivities[statistic]; s.HalfWidth == 0 || halfWidth < s.HalfWidth {
+			s.HalfWidth = halfWidth
+		}
+	}
+	for _, q := range quotients {
+		allowed := float64(target * q.unit)
+		margin := allowed * size / (float64(q.combined*q.reach) + float64(2*allowed))
+		if !(margin >= 2) {
+			syntax.Refuse(syntax.ErrorTarget, syntax.Nowhere, "groups of %.0f rows are too small for this error, which would need exact counts: raise the error or min_group_size", size)
+		}
+		narrow(q.rows, margin)
+		narrow(q.sum, max(1, q.reach)*margin)
+	}
+	widest := 0.0
+	for _, s := range sensitivities {
+		widest = max(widest, s.HalfWidth/s.Bound(privacy.Gaussian))
+	}
+	for i := range sensitivities {
+		if s := &sensitivities[i]; s.HalfWidth == 0 {
+			s.HalfWidth = math.Ceil(widest * s.Bound(privacy.Gaussian))
+		}
+	}
+}

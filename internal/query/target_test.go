@@ -1,0 +1,63 @@
+package query
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/query/syntax"
+)
+
+// The interval of a quotient is widest where the quotient is at an end of its range.
+func TestMeansAndRatesMeetTheirErrorInGroupsOfTheLeastSize(t *testing.T) {
+	const size, draws = 4000, 400
+	random := rand.New(rand.NewPCG(1, 2))
+	data := newDataset(clinic, day.Range{First: clinicDays.First, Last: clinicDays.First}, func(day.Day) column.Rows {
+		rows := column.Rows{Codes: make([][]uint32, len(clinic.Columns))}
+		for patient := range uint64(size) {
+			codes := randomCodes(random)
+			codes[clinic.Index("age")], codes[clinic.Index("readmitted")] = 100, min(1, uint32(patient%10))
+			appendRow(&rows, patient, codes)
+		}
+		return rows
+	})
+	for item, truth := range map[string]float64{
+		"AVG(age)": 100, "ROUND(AVG(age), 3)": 100, "100 * AVG(readmitted::int)": 90, "SUM(age)::float / COUNT(*)": 100,
+		"100.0 * COUNT(*) FILTER (WHERE readmitted) / NULLIF(COUNT(*), 0)": 90,
+	} {
+		plan := data.plan(t, "SELECT "+item+", SUM(stay) FROM visits", privacy.Ask{Error: "2", MinGroupSize: size})
+		exact, met, covered, reach := data.scan(plan), 0, 0, 0.0
+		for i := range draws {
+			interval := decodeAnswer(plan.Release(exact, privacy.Seed{byte(i), byte(i >> 8)}, nil)).Intervals[0][0]
+			halfWidth := (*interval[1] - *interval[0]) / 2
+			reach += halfWidth / draws
+			if halfWidth <= 2 {
+				met++
+			}
+			if covers(interval, truth) {
+				covered++
+			}
+		}
+		if met < draws*95/100 || covered < draws*92/100 || reach < 1.5 || *plan.Errors()[0].Error != 2 {
+			t.Errorf("%s: of %d intervals, %d meet the error and %d cover; they reach %v on average", item, draws, met, covered, reach)
+		}
+	}
+}
+
+func TestAnErrorThatCannotBePromisedIsRefused(t *testing.T) {
+	for _, item := range []string{
+		"COUNT(*)", "MEDIAN(age)", "AVG(age) + AVG(stay)", "COUNT(*) * 1.0 / COUNT(DISTINCT patient_id)", "AVG(age) / COUNT(*)",
+		"COUNT(*) * 1.0 / SUM(age)", "AVG(cost)", "AVG(age) * 0", "COUNT(*) * 1.0 / stay",
+	} {
+		_, err := prepare("SELECT "+item+" FROM visits GROUP BY stay", clinic, clinicDays, privacy.Ask{Error: "1", MinGroupSize: 1000})
+		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != syntax.ErrorTarget {
+			t.Errorf("%s: got %v", item, err)
+		}
+	}
+	if _, err := prepare("SELECT AVG(age) FROM visits", clinic, clinicDays, privacy.Ask{Rho: "1", MinGroupSize: 1000}); err == nil {
+		t.Error("a group size went with rho")
+	}
+}

@@ -1,0 +1,101 @@
+package blockstore
+
+import (
+	"context"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/server/blockstore/blockstorepb"
+)
+
+// EverKept returns column.Block.EverKept for each day of a range. A day has nil if it isn't
+// loaded, and is also among the unread if no node that can be reached has its block.
+func (s *Store) EverKept(ctx context.Context, dataset *catalog.Dataset, days day.Range, filter column.PatientFilter) (lists [][]byte, unread []day.Day) {
+	spans, _, _ := dataset.Resolve(days)
+	var keys []key
+	var unpublished *blockstorepb.Unpublished
+	for _, span := range spans {
+		if span.Load.Version == catalog.Unpublished {
+			unpublished = &blockstorepb.Unpublished{Load: span.Load.ID, Revision: uint32(span.Load.Revision())}
+		}
+		keys = appendKeys(keys, dataset.ID, span.Load.ID, span.Days)
+	}
+	lists = make([][]byte, days.Len())
+	placement, groups := s.placementOf(s.catalog.View()), byStripe(keys)
+	var readers errgroup.Group
+	readers.SetLimit(parallelBatches)
+	for i, group := range groups {
+		readers.Go(func() error {
+			for _, node := range slices.Concat([]transport.NodeID{s.self}, placement.ranking(group)) {
+				for len(group) > 0 {
+					found, listed := s.askEverKept(ctx, node, group, filter, unpublished)
+					if len(found) == 0 {
+						break
+					}
+					for j, k := range found {
+						lists[k.day-days.First] = listed[j]
+					}
+					group = without(group, found)
+				}
+			}
+			groups[i] = group
+			return nil
+		})
+	}
+	_ = readers.Wait() // none fails
+	for _, k := range slices.Concat(groups...) {
+		unread = append(unread, k.day)
+	}
+	return lists, unread
+}
+
+func (s *Store) askEverKept(
+	ctx context.Context, node transport.NodeID, keys []key, filter column.PatientFilter, unpublished *blockstorepb.Unpublished,
+) ([]key, [][]byte) {
+	request := &blockstorepb.BlockRequest{Verb: blockstorepb.BlockRequest_EVER_KEPT, Keys: encodeKeys(keys), PatientFilter: filter, Unpublished: unpublished}
+	if node == s.self {
+		return s.readEverKept(keys, request)
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	reply := new(blockstorepb.BlockReply)
+	if !s.transport.Up(node) || s.call(ctx, node, transport.Block, request, reply) != nil {
+		return nil, nil
+	}
+	return decodeKeys(reply.Keys), reply.Files
+}
+
+// readEverKept returns one batch of the lists that this node has blocks for.
+func (s *Store) readEverKept(keys []key, request *blockstorepb.BlockRequest) (found []key, lists [][]byte) {
+	dataset := s.catalog.View().DatasetByID(request.Keys.GetDataset())
+	if dataset != nil && request.Unpublished != nil {
+		dataset = dataset.Under(int(request.Unpublished.Revision))
+	}
+	if dataset == nil {
+		return nil, nil // this node's catalog is behind
+	}
+	if request.Unpublished != nil {
+		dataset = dataset.With(catalog.Load{ID: request.Unpublished.Load}) // only its schema is looked up
+	}
+	copies, _ := s.shelf.find(keys)
+	size := 0
+	for _, c := range copies {
+		opened, err := c.open(dataset, &s.memory)
+		if err != nil {
+			continue
+		}
+		list := opened.block.EverKept(request.PatientFilter)
+		runtime.KeepAlive(opened)
+		if !hasRoom(len(lists), size, len(list)) {
+			break
+		}
+		found, lists, size = append(found, c.key), append(lists, list), size+len(list)
+	}
+	return found, lists
+}

@@ -1,0 +1,135 @@
+package blockstore
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/server/blockstore/blockstorepb"
+)
+
+const (
+	searchTimeout = 2 * time.Second
+	// pausePerCall spaces out the searches that refused jobs set off, to 100 calls a second.
+	pausePerCall = 10 * time.Millisecond
+)
+
+// searchForever looks for the listed blocks, whenever there is news and once in a round.
+func (s *Store) searchForever() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.sightings.wake:
+		case <-time.After(s.limits.round):
+		}
+		view := s.catalog.View()
+		s.doubtStripesDown(view)
+		calls := 0
+		for _, keys := range byDataset(s.sightings.sought(view, roundsPerSearch*s.limits.round)) {
+			calls += s.search(view, keys)
+		}
+		s.sightings.sought(view, roundsPerSearch*s.limits.round) // so that Reachable is quick again
+		select {
+		case <-s.ctx.Done():
+		case <-time.After(time.Duration(calls) * pausePerCall):
+		}
+	}
+}
+
+// doubtStripesDown lists the blocks whose holders are all down. They then stay out of
+// reach until a copy is seen, since the holders may return with empty disks.
+func (s *Store) doubtStripesDown(view *catalog.View) {
+	stripesDown := s.sightings.stripesDown.Load()
+	if stripesDown == 0 {
+		return
+	}
+	keys := slices.DeleteFunc(allCurrentKeys(view), func(k key) bool { return stripesDown&(1<<k.stripe()) == 0 })
+	_, absent := s.shelf.find(keys)
+	s.sightings.update(absent, func(last *sighting) {
+		if last.standing == suspected {
+			last.standing = unfound
+		}
+	})
+}
+
+// search asks the keepers for some blocks of one dataset, and then all nodes for those
+// that are left. It returns the number of calls.
+func (s *Store) search(view *catalog.View, keys []key) (calls int) {
+	keepers := map[transport.NodeID]bool{s.self: true}
+	for _, group := range byStripe(keys) {
+		for _, node := range s.placementOf(view).Keepers(group[0].stripe()) {
+			keepers[node] = true
+		}
+	}
+	keys, _ = s.seek(view, slices.Collect(maps.Keys(keepers)), blockstorepb.BlockRequest_SEEK, keys)
+	if len(keys) == 0 {
+		return len(keepers)
+	}
+	everyone := slices.Collect(maps.Keys(view.Peers()))
+	keys, allReplied := s.seek(view, everyone, blockstorepb.BlockRequest_SEEK_STRAYS, keys)
+	isNews := false
+	s.sightings.update(keys, func(last *sighting) {
+		isNews = isNews || allReplied && last.standing != lost
+		switch {
+		case !allReplied:
+			last.standing = unfound
+		case last.standing < denied:
+			last.standing = denied
+		default:
+			last.standing = lost
+		}
+	})
+	if isNews {
+		signal(s.sightings.wake)
+		s.nudge()
+	}
+	return len(keepers) + len(everyone)
+}
+
+// seek notes which blocks some nodes have, and returns the others. A node that knows of
+// a later arrangement counts as silent, since a copy may be on a node that was not asked.
+func (s *Store) seek(view *catalog.View, nodes []transport.NodeID, verb blockstorepb.BlockRequest_Verb, keys []key) (left []key, allReplied bool) {
+	ctx, cancel := context.WithTimeout(s.ctx, searchTimeout)
+	defer cancel()
+	request := &blockstorepb.BlockRequest{Verb: verb, Keys: encodeKeys(keys)}
+	replies := make([]*blockstorepb.BlockReply, len(nodes))
+	var questions sync.WaitGroup
+	for i, node := range nodes {
+		questions.Go(func() {
+			reply := new(blockstorepb.BlockReply)
+			if s.transport.Up(node) && s.call(ctx, node, transport.Block, request, reply) == nil {
+				replies[i] = reply
+				s.sightings.update(decodeKeys(reply.Keys), func(last *sighting) { last.standing, last.node = seen, node })
+			}
+		})
+	}
+	questions.Wait()
+	found := map[key]bool{}
+	allReplied = true
+	for _, reply := range replies {
+		allReplied = allReplied && reply != nil && reply.Arranged <= view.Arranged
+		for _, k := range decodeKeys(reply.GetKeys()) {
+			found[k] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(keys), func(k key) bool { return found[k] }), allReplied
+}
+
+// serveSeek returns the blocks that this node has. A search for strays means that their
+// keepers lack them, so this node searches too, before it charges a job on them.
+func (s *Store) serveSeek(verb blockstorepb.BlockRequest_Verb, keys []key) []key {
+	_, absent := s.shelf.find(keys)
+	if verb == blockstorepb.BlockRequest_SEEK_STRAYS {
+		view := s.catalog.View()
+		s.sightings.suspect(slices.DeleteFunc(slices.Clone(absent), func(k key) bool {
+			dataset := view.DatasetByID(k.dataset)
+			return dataset == nil || !isCurrent(dataset, k) // or nodes would keep each other's interest alive
+		}))
+	}
+	return without(keys, absent)
+}

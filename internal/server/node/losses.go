@@ -1,0 +1,25 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"ration/internal/catalog"
+)
+
+const lossReportInterval = 250 * time.Millisecond
+
+// reportLosses puts in the catalog what this node has found to be lost for good, so that
+// the cluster is not healthy until a steward has seen it, whichever nodes restart.
+func (n *node) reportLosses(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(lossReportInterval):
+		}
+		if n.answersLost.Load() && n.catalog.ReportLoss(ctx, catalog.LostAnswers) == nil {
+			n.answersLost.Store(false)
+		}
+	}
+}

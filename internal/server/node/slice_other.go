@@ -1,0 +1,6 @@
+//go:build !linux
+
+package node
+
+// ShortenSlices does nothing but on Linux.
+func ShortenSlices() {}

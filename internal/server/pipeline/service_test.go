@@ -1,0 +1,179 @@
+package pipeline
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogtest"
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/client/clienttest"
+	"ration/internal/schema"
+	"ration/internal/server/account"
+	"ration/internal/server/admission/admissiontest"
+	"ration/internal/server/answerstore"
+)
+
+const visits = `
+name: visits
+cap: {rho: 1000}
+unit: {column: patient, rows_per_day: 1, protect: day}
+day: {column: day, zone: UTC}
+columns:
+  sex: {type: category, values: [F, M]}
+`
+
+var loaded = day.Range{First: 0, Last: 99}
+
+// fixture is three nodes' services on a real ledger and catalog. Their days are empty,
+// and their answers are kept in memory.
+type fixture struct {
+	t       *testing.T
+	catalog *catalog.Catalog
+	nodes   []*Service
+	user    *catalog.User
+
+	scans, reachable, lost atomic.Int32
+	// A test that locks one of these holds up all scans, or all writes of answers.
+	scanning, storing sync.RWMutex
+	answers           sync.Map
+}
+
+func newFixture(t *testing.T, shards int, settings *budget.Settings) *fixture {
+	f := &fixture{t: t, catalog: catalogtest.New(t, 1, shards, 1).Catalog(1)}
+	f.reachable.Store(1)
+	table, err := schema.Parse([]byte(visits))
+	f.must(err)
+	_, err = f.catalog.CreateDataset(t.Context(), "admin", table, settings)
+	f.must(err)
+	f.must(f.catalog.AddUser(t.Context(), "admin", "ada", catalog.Analyst, apitypes.NewTokenText(), time.Time{}))
+	f.user = f.catalog.View().UserNamed("ada")
+	f.load(1)
+	shared := clienttest.New(t, f.catalog.View, 3)
+	for node := 1; node <= 3; node++ {
+		service := New(Config{
+			Admission: admissiontest.New(2), Catalog: f.catalog, Blocks: f, Answers: f, Ledger: shared.Client(node),
+			Accounts: account.New(f.catalog, shared.Client(node)), Logger: slog.New(slog.DiscardHandler),
+		})
+		t.Cleanup(service.Close)
+		f.nodes = append(f.nodes, service)
+	}
+	return f
+}
+
+func immediate() *budget.Settings { return &budget.Settings{Immediate: true} }
+
+func (f *fixture) must(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) load(id uint64) {
+	_, err := f.catalog.CommitLoad(f.t.Context(), "admin", "visits", catalog.Load{ID: id, Days: loaded}, catalog.LoadBase{})
+	f.must(err)
+}
+
+func (f *fixture) Scan(_ context.Context, dataset *catalog.Dataset, scan *column.Scan) (*column.Partial, error) {
+	f.scans.Add(1)
+	f.scanning.RLock()
+	defer f.scanning.RUnlock()
+	program, err := column.Compile(dataset.Schema, scan)
+	if err != nil || f.lost.Load() > 0 {
+		return nil, errors.New("the scan failed")
+	}
+	return program.NewPartial(), nil
+}
+
+func (*fixture) ScanBytes(column.Cost) int64                  { return 1 << 10 }
+func (f *fixture) Reachable(*catalog.Dataset, day.Range) bool { return f.reachable.Load() > 0 }
+func (f *fixture) Lost(*catalog.Dataset, day.Range) bool      { return f.lost.Load() > 0 }
+
+func (f *fixture) Put(_ context.Context, millis int64, hash [sha256.Size]byte, answer []byte) (answerstore.Key, int, error) {
+	f.storing.RLock()
+	defer f.storing.RUnlock()
+	key := answerstore.Key{Millis: millis, SHA256: hash, Stripe: 7}
+	f.answers.Store(key, answer)
+	return key, len(answer), nil
+}
+
+func (f *fixture) PutLasting(ctx context.Context, millis int64, hash [sha256.Size]byte, answer []byte) (answerstore.Key, int, error) {
+	return f.Put(ctx, millis, hash, answer)
+}
+
+func (f *fixture) PutThen(ctx context.Context, millis int64, hash [sha256.Size]byte, answer []byte, then func(answerstore.Key, int, error)) {
+	go func() { then(f.Put(ctx, millis, hash, answer)) }()
+}
+
+func (*fixture) Hurry() {}
+
+func (f *fixture) Get(_ context.Context, key answerstore.Key) ([]byte, error) {
+	answer, found := f.answers.Load(key)
+	if !found {
+		return nil, answerstore.ErrLost
+	}
+	return answer.([]byte), nil
+}
+
+func count() apitypes.JobRequest {
+	return apitypes.JobRequest{SQL: "SELECT sex, COUNT(*) FROM visits GROUP BY sex", From: 0, To: loaded.Last, Rho: json.Number("0.5")}
+}
+
+func (f *fixture) submit(node int, id string, request apitypes.JobRequest) (Outcome, error) {
+	return f.nodes[node].Submit(f.t.Context(), f.user, id, request, 0)
+}
+
+func (f *fixture) answered(node int, id string, request apitypes.JobRequest) Outcome {
+	f.t.Helper()
+	outcome, err := f.nodes[node].Submit(f.t.Context(), f.user, id, request, time.Minute)
+	if err != nil || outcome.State != apitypes.Answered {
+		f.t.Errorf("job %s is %+v, with %v", id, outcome.Job, err)
+	}
+	return outcome
+}
+
+func (f *fixture) await(what string, done func() bool) {
+	f.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+// awaitStored waits until the ledger has the key of a job's answer.
+func (f *fixture) awaitStored(id string) {
+	f.await("a stored answer", func() bool {
+		stored, err := f.nodes[0].Ledger.Find(f.t.Context(), f.user, id)
+		return err == nil && stored.Release.Stored != nil
+	})
+}
+
+func (f *fixture) wantSpent(want string) {
+	f.t.Helper()
+	balances, err := f.nodes[0].Accounts.Budget(f.t.Context(), f.user, f.catalog.View().Dataset("visits"), loaded)
+	f.must(err)
+	for _, block := range balances.Blocks {
+		if block.Spent.String() != want || block.Held != 0 {
+			f.t.Fatalf("a day is %+v, and should have spent %s", block, want)
+		}
+	}
+}
+
+func codeOf(err error) string {
+	if failure, ok := errors.AsType[*apitypes.Error](err); ok {
+		return failure.Code
+	}
+	return ""
+}

@@ -1,0 +1,68 @@
+package pipeline
+
+import (
+	"context"
+	"slices"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/client"
+)
+
+// Stranded lists the charged jobs whose data is known to be lost.
+func (s *Service) Stranded(ctx context.Context) apitypes.StrandedJobs {
+	return s.describe(s.stranded(ctx))
+}
+
+// Abandon gives those jobs up, and lists them.
+func (s *Service) Abandon(ctx context.Context, steward *catalog.User) (apitypes.StrandedJobs, error) {
+	abandoned, err := s.Ledger.Abandon(ctx, steward, s.stranded(ctx))
+	if len(abandoned) > 0 {
+		s.Logger.Warn("charged jobs whose data is lost were abandoned", "actor", steward.Name, "jobs", len(abandoned))
+	}
+	return s.describe(abandoned), err
+}
+
+func (s *Service) stranded(ctx context.Context) []client.Stuck {
+	stuck := s.Ledger.Stuck(ctx)
+	if len(stuck) > 0 {
+		s.Catalog.Refresh(ctx)
+	}
+	view := s.Catalog.View()
+	return slices.DeleteFunc(stuck, func(job client.Stuck) bool {
+		if view.Version < job.Data.Version {
+			return true // this node is behind, and cannot tell
+		}
+		dataset, err := client.PinnedData(view, job.Dataset, job.Claim.Days, job.Data)
+		return err == nil && !s.Blocks.Lost(dataset, job.Claim.Days) && !s.lostEarlierBlock(ctx, dataset, job)
+	})
+}
+
+// lostEarlierBlock reports whether a job is an increment, and the block that it starts from is lost.
+func (s *Service) lostEarlierBlock(ctx context.Context, dataset *catalog.Dataset, job client.Stuck) bool {
+	if job.Claim.Analyst != budget.SharedTables {
+		return false
+	}
+	stored, err := s.Ledger.Find(ctx, catalog.SharedTables, job.ID)
+	if err != nil {
+		return false
+	}
+	since, _ := sinceOf(&stored.Request) // 0 after an error
+	return since != 0 && s.Blocks.Lost(dataset.AsOf(since), job.Claim.Days)
+}
+
+func (s *Service) describe(jobs []client.Stuck) apitypes.StrandedJobs {
+	view, list := s.Catalog.View(), apitypes.StrandedJobs{Jobs: []apitypes.StrandedJob{}}
+	for _, job := range jobs {
+		shown := apitypes.StrandedJob{ID: job.ID, From: job.Claim.Days.First, To: job.Claim.Days.Last, Charged: job.Claim.Cost}
+		if user := view.User(uint32(job.Claim.Analyst)); user != nil {
+			shown.Analyst = user.Name
+		}
+		if dataset := view.DatasetByID(job.Dataset); dataset != nil {
+			shown.Dataset = dataset.Schema.Name
+		}
+		list.Jobs = append(list.Jobs, shown)
+	}
+	return list
+}

@@ -1,0 +1,186 @@
+package pipeline
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/client"
+)
+
+func TestOneIDThroughEveryNodeAtOnceIsChargedAndScannedOnce(t *testing.T) {
+	for _, shards := range []int{1, 4} {
+		f := newFixture(t, shards, immediate())
+		outcomes := make([]Outcome, 30)
+		var requests sync.WaitGroup
+		for i := range outcomes {
+			requests.Go(func() {
+				time.Sleep(time.Duration(i) * 4 * time.Millisecond) // so that some meet each step of the first
+				outcomes[i] = f.answered(i%3, "job", count())
+			})
+		}
+		requests.Wait()
+		for _, outcome := range outcomes {
+			if !bytes.Equal(outcome.Answer, outcomes[0].Answer) || !bytes.Equal(outcome.Receipt, outcomes[0].Receipt) {
+				t.Fatalf("one job has the replies %s %s and %s %s", outcome.Answer, outcome.Receipt, outcomes[0].Answer, outcomes[0].Receipt)
+			}
+		}
+		if f.scans.Load() != 1 {
+			t.Errorf("with %d shards there were %d scans", shards, f.scans.Load())
+		}
+		f.wantSpent("0.5")
+	}
+}
+
+func TestAnIDNamesOneRequestWhateverItsHome(t *testing.T) {
+	f, other := newFixture(t, 4, immediate()), count()
+	f.answered(0, "job", count())
+	for other.To = 0; other.To < loaded.Last; other.To += 20 {
+		if _, err := f.submit(1, "job", other); err != client.ErrConflict {
+			t.Errorf("up to day %d, another request got %v", other.To, err)
+		}
+	}
+	f.wantSpent("0.5")
+}
+
+func TestAQuestionWhoseAnswerIsLostIsAnsweredAgain(t *testing.T) {
+	f := newFixture(t, 2, immediate())
+	f.answered(0, "first", count())
+	f.awaitStored("first")
+	if !f.answered(1, "again", count()).Reused {
+		t.Error("a stored answer is not reused")
+	}
+	f.answers.Clear()
+	if f.answered(2, "after", count()).Reused {
+		t.Error("a lost answer is reused")
+	}
+	f.wantSpent("1")
+}
+
+func TestNothingIsChargedWhileItsDataIsOutOfReach(t *testing.T) {
+	f := newFixture(t, 2, immediate())
+	f.reachable.Store(0)
+	if _, err := f.submit(0, "job", count()); codeOf(err) != "data_unavailable" {
+		t.Errorf("got %v", err)
+	}
+	f.wantSpent("0")
+}
+
+func TestAChargeWhoseDataIsLostCanBeAbandoned(t *testing.T) {
+	f := newFixture(t, 2, immediate())
+	f.lost.Store(1)
+	if _, err := f.submit(0, "job", count()); err != client.ErrFinishing {
+		t.Fatalf("got %v", err)
+	}
+	f.await("a stranded job", func() bool { return len(f.nodes[1].Stranded(t.Context()).Jobs) == 1 })
+	abandoned, err := f.nodes[1].Abandon(t.Context(), f.catalog.View().UserNamed("admin"))
+	if err != nil || len(abandoned.Jobs) != 1 {
+		t.Fatalf("abandoned %v, with %v", abandoned, err)
+	}
+	f.lost.Store(0)
+	if outcome, err := f.submit(2, "job", count()); outcome.State != apitypes.Abandoned || outcome.Charged == 0 {
+		t.Errorf("a retry is %+v, with %v", outcome.Job, err)
+	}
+	f.wantSpent("0.5")
+	if f.answered(2, "anew", count()).Reused {
+		t.Error("an abandoned job is reused")
+	}
+}
+
+func TestAWaitingJobIsAnsweredAtThePriceThatItWasGiven(t *testing.T) {
+	f := newFixture(t, 1, &budget.Settings{Policy: budget.PolicyDPFT, Parameter: 30_000_000})
+	request := count()
+	request.Rho, request.Error = "", "2.99999999999999999999"
+	if outcome, err := f.submit(0, "job", request); outcome.State != apitypes.Waiting {
+		t.Fatalf("the job is %+v, with %v", outcome.Job, err)
+	}
+	_, err := f.catalog.UnlockEarly(t.Context(), "admin", "visits", loaded, 1_000_000)
+	f.must(err)
+	f.answered(1, "job", request)
+}
+
+func TestAChargeIsComputedOnlyForItsOwnPlanAndLoads(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	f.storing.Lock()
+	defer f.storing.Unlock()
+	f.answered(0, "job", count())
+	stored, err := f.nodes[0].Ledger.Find(t.Context(), f.user, "job")
+	f.must(err)
+	for name, change := range map[string]func(*client.Release){
+		"loads": func(release *client.Release) { release.Data.History++ },
+		"plan":  func(release *client.Release) { release.Request.Plan = make([]byte, 16) },
+	} {
+		release := *stored.Release
+		change(&release)
+		ended := make(chan error, 1)
+		publish := func(client.Answer) { t.Errorf("an answer on other %s", name) }
+		f.nodes[1].backgroundWork(&release)(publish, func(_ client.StoredAnswer, err error) { ended <- err })
+		if <-ended == nil {
+			t.Errorf("no error for other %s", name)
+		}
+	}
+}
+
+func TestACancellationBindsBeforeItsJobArrives(t *testing.T) {
+	f := newFixture(t, 4, immediate())
+	for _, ask := range []func() (Outcome, error){
+		func() (Outcome, error) { return f.nodes[0].Cancel(t.Context(), f.user, "job") },
+		func() (Outcome, error) { return f.submit(1, "job", count()) },
+		func() (Outcome, error) { return f.nodes[2].Get(t.Context(), f.user, "job", 0) },
+	} {
+		if outcome, err := ask(); outcome.State != apitypes.Cancelled {
+			t.Fatalf("the job is %+v, with %v", outcome.Job, err)
+		}
+	}
+	f.wantSpent("0")
+}
+
+func fresh() apitypes.JobRequest {
+	request := count()
+	request.Reuse = new(false)
+	return request
+}
+
+func TestSlowWritesOfAnswersKeepNoJobOut(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	f.storing.Lock()
+	defer f.storing.Unlock()
+	for i := range 3 * f.nodes[0].Admission.Usage()["job_slots"].Capacity {
+		f.answered(0, fmt.Sprint(i), fresh())
+	}
+}
+
+func TestCallersWhoLeaveDoNotWidenTheWindow(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	f.scanning.Lock()
+	defer f.scanning.Unlock()
+	usersPart := f.nodes[0].Admission.Usage()["job_slots"].Capacity / 2
+	for i := range 2 * usersPart {
+		ctx, leave := context.WithTimeout(t.Context(), 5*time.Millisecond)
+		_, _ = f.nodes[0].Submit(ctx, f.user, fmt.Sprint(i), fresh(), 0) // it cannot be answered
+		leave()
+	}
+	if scans := int64(f.scans.Load()); scans == 0 || scans > usersPart {
+		t.Errorf("%d jobs went in through a window with room for %d", scans, usersPart)
+	}
+}
+
+func TestAnOperatorSeesWhereASlowJobSpentItsTime(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	for i := range 2 * slowJobsKept {
+		f.answered(0, fmt.Sprint(i), fresh())
+	}
+	slow := f.nodes[0].SlowJobs()
+	sum := 0.0
+	for _, seconds := range slow[0].Stages {
+		sum += seconds
+	}
+	if len(slow) != slowJobsKept || slow[0].Seconds < slow[1].Seconds || slow[0].Stages["ledger"] == 0 || sum < 0.99*slow[0].Seconds {
+		t.Errorf("the slow jobs are %+v", slow)
+	}
+}

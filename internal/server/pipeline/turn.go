@@ -1,0 +1,38 @@
+package pipeline
+
+import (
+	"context"
+
+	"ration/internal/query"
+	"ration/internal/server/admission"
+)
+
+// turn is what one job holds of its node while it is worked on. One goroutine has it at a time.
+type turn struct {
+	place  *admission.Hold // in the window, or among the background jobs
+	memory *admission.Hold
+	clock  *stopwatch
+	// ctx is for the work that follows the charge. leave ends it.
+	ctx   context.Context
+	leave func()
+}
+
+func (s *Service) reserveMemory(ctx context.Context, t *turn, plan *query.Plan) (err error) {
+	t.memory, err = s.Admission.Memory.Take(ctx, s.Blocks.ScanBytes(plan.Work.Scan)+plan.Work.ReleaseBytes)
+	t.clock.lap(stageQueue)
+	return err
+}
+
+// computed gives back all but the memory of an answer that is still to be stored. So a slow
+// disk lets fewer jobs in only once their answers fill the memory.
+func (t *turn) computed(answerBytes int) {
+	t.place.Release()
+	t.memory.Shrink(int64(answerBytes))
+	if t.leave != nil {
+		t.leave()
+		t.leave = nil
+	}
+}
+
+// end may be called again.
+func (t *turn) end() { t.computed(0) }

@@ -1,0 +1,44 @@
+package pipeline
+
+import (
+	"context"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger/client"
+	"ration/internal/server/answerstore"
+)
+
+// checkPatience is a little less than a home waits to hear whether an answer can be read.
+const checkPatience = 1500 * time.Millisecond
+
+// worker is a client.Worker.
+type worker struct{ *Service }
+
+func (w worker) WorkOn(release *client.Release) client.Work { return w.backgroundWork(release) }
+
+func (w worker) CanScan(dataset *catalog.Dataset, days day.Range) bool {
+	return w.Blocks.Reachable(dataset, days)
+}
+
+func (w worker) CanRead(answer client.StoredAnswer) bool {
+	if !w.lastsForReuse(answer.Millis) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(w.ctx, checkPatience)
+	defer cancel()
+	_, err := w.Answers.Get(ctx, keyOf(answer))
+	return err == nil
+}
+
+func (w worker) Hurry() { w.Answers.Hurry() }
+
+func (w worker) Alarm(analyst uint32, id string) {
+	w.metrics.mismatches.Inc()
+	w.Logger.Error("two nodes computed different answers for one charge: this is a bug in Ration, or a damaged machine", "analyst", analyst, "job", id)
+}
+
+func keyOf(answer client.StoredAnswer) answerstore.Key {
+	return answerstore.Key{Millis: answer.Millis, SHA256: answer.SHA256, Stripe: answer.Stripe}
+}

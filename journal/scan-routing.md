@@ -1,0 +1,34 @@
+# Sending scans to holders that have room
+
+## The problem
+
+On 200 one-core machines, wide jobs were the first to fall behind. A node always asked its favourite holder unless it had two calls
+open there, though machines differ twofold. A call that took four times the usual time was hedged, which added work when nodes were
+slow, and scanned twice for one charge.
+
+## Options
+
+These were weighed on paper, at 20,000 jobs a second, where a job has about 8 ms of the cluster's cores and a call takes 220 µs.
+
+| Option | Verdict |
+|---|---|
+| A busy holder refuses, and the asker tries another | In an overload every call is made several times. |
+| Choose between two random holders, by their last report | A pair of nodes talks about once a second, so the report is stale, and every node needs 200 connections. |
+| **Keep to a few holders, and measure the wait** (kept) | A reply says how long its holder worked, and the rest of the call was waiting. The favourite is heard from many times a second. |
+| Fewer stripes, or 92 days on every node | They save 140 µs and 60 µs a job, and move stored data. |
+| Keep totals on the node that asks | Wide counts would need no call. But each node would fetch each total once, which at a low rate is most of its wide jobs. |
+
+Without hedges a block is in one call at a time, so replies cannot overlap, and the code that sorted that out is gone. The price is that
+a job which meets a paused holder waits until the transport calls it silent, where a hedge took 10 ms.
+
+## Measured
+
+Fifty nodes and 40 shards of 5 replicas, as processes on 16 cores of a busy machine, with 2 million rows. Every answer was checked.
+
+| Workload | Calls a job | Calls repeated | p99 for a week; three years |
+|---|---|---|---|
+| Standard mix, 500 jobs/s | 1.67 | 0 | 40 ms; 77 ms |
+| The same, after 150 nightly appends of three days | 1.66 | 0 | 54 ms; 113 ms |
+| Varied queries, 300 jobs/s | 1.25 | 0 | 50 ms; 286 ms |
+
+Those nodes were all equally fast, so this does not show what the choice of holder gains.

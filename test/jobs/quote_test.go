@@ -1,0 +1,62 @@
+package jobs
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"ration/client"
+	"ration/internal/schema"
+	"ration/internal/testing/clustertest"
+)
+
+func TestAQuoteCountsDownWhatIsLeftAndKnowsWhatIsFree(t *testing.T) {
+	cluster, days := start(t, 3, 90, schema.Immediate)
+	request := count(days, "0.3")
+	for left := int64(2); left >= 0; left-- {
+		quote, err := cluster.Admin.Quote(t.Context(), request)
+		if err != nil || !quote.RunsNow || quote.Reused || quote.MoreLikeThis != left {
+			t.Fatalf("want %d more, got %+v, %v", left, quote, err)
+		}
+		submit(t, cluster.Admin, fmt.Sprint(left), request, http.StatusOK)
+	}
+	for _, reuse := range []bool{false, true} {
+		request.Reuse = &reuse
+		quote, err := cluster.Admin.Quote(t.Context(), request)
+		if err != nil || quote.RunsNow != reuse || quote.Reused != reuse {
+			t.Errorf("with reuse %v, got %+v, %v", reuse, quote, err)
+		}
+	}
+}
+
+func TestARetryOfARefusedIDSaysToUseANewOne(t *testing.T) {
+	cluster, days := start(t, 1, 3, schema.Immediate)
+	refusalUnder := func(limit string) *client.Error {
+		cluster.Run("dataset", "policy", "visits", "--limit", "admin="+limit)
+		refusal, ok := errors.AsType[*client.Error](submit(t, cluster.Admin, "weekly", count(days, "0.1"), http.StatusUnprocessableEntity).Err())
+		if !ok {
+			t.Fatal("the refusal is not an Error")
+		}
+		return refusal
+	}
+	first, retry := refusalUnder("0.01"), refusalUnder("0.9")
+	if first.Offer == nil || retry.Offer != nil || retry.Message != first.Message || !strings.Contains(retry.Message, "under a new one") {
+		t.Errorf("got %+v, and then %+v", first, retry)
+	}
+}
+
+func TestAMeanMeetsItsErrorInGroupsOfTheStatedSize(t *testing.T) {
+	cluster, days := start(t, 1, 90, schema.Immediate)
+	request := client.JobRequest{SQL: "SELECT AVG(age) FROM visits", From: days.First, To: days.Last, Error: "5", MinGroupSize: 4000}
+	job, err := cluster.Admin.Run(t.Context(), "mean", request, nil)
+	clustertest.Must(t, err)
+	low, _ := job.Intervals[0][0][0].Float64()
+	high, _ := job.Intervals[0][0][1].Float64()
+	if width := high - low; width <= 0 || width > 10 {
+		t.Errorf("the interval is %v to %v", low, high)
+	}
+	request.MinGroupSize++
+	submit(t, cluster.Admin, "mean", request, http.StatusConflict)
+}
