@@ -18,10 +18,6 @@ type (
 	Dataset = apitypes.Dataset
 	// Span is a range of days, both ends included.
 	Span = apitypes.Span
-	// Erasure names patients by their hashes.
-	Erasure = apitypes.Erasure
-	// Retirement names the days to retire.
-	Retirement = apitypes.Retirement
 	// Policy holds a steward's choices for a dataset.
 	Policy = apitypes.Policy
 	// PolicyChange alters the fields of a Policy that it names.

@@ -59,25 +59,4 @@ func (c *Client) CommitLoad(ctx context.Context, dataset, loadID string, commit 
 	return call[LoadCommit](ctx, c, request{method: http.MethodPost, path: path, body: commit, timeout: historyTimeout})
 }
 
-// UpdateSchema is the first step of load.Update.
-func (c *Client) UpdateSchema(ctx context.Context, newer *Schema) (Dataset, error) {
-	return call[Dataset](ctx, c, request{method: http.MethodPut, path: "/v1/datasets/" + newer.Name + "/schema", body: newer})
-}
-
-// ErasePatients is the first step of load.Erase.
-func (c *Client) ErasePatients(ctx context.Context, dataset string, erasure Erasure) (Dataset, error) {
-	return call[Dataset](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/erasures", body: erasure})
-}
-
-// RetireDays is the first step of load.Retire.
-func (c *Client) RetireDays(ctx context.Context, dataset string, retirement Retirement) (Dataset, error) {
-	return call[Dataset](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/retirements", body: retirement})
-}
-
-// DeleteDataset is the last step of load.Delete.
-func (c *Client) DeleteDataset(ctx context.Context, dataset string) error {
-	_, err := call[Dataset](ctx, c, request{method: http.MethodDelete, path: "/v1/datasets/" + dataset})
-	return err
-}
-
 func loadsPath(dataset string) string { return "/v1/datasets/" + dataset + "/loads" }

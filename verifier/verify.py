@@ -479,10 +479,6 @@ class Ledger:
             self.restart(index(change["shard"]))
         elif ours and kind == "create_dataset":
             self.create(change["schema"]["cap"], change["schema"]["unit"])
-        elif ours and kind == "delete_dataset":  # the export is of a later dataset with its name
-            if self.forfeited:
-                raise ValueError("it deletes a dataset that has forfeited days")
-            self.unit, self.loads, self.loaded = "", {}, range(0)
         elif ours and kind in ("load", "append"):
             days = self.loads[change["version"]] = to_days(change)
             if kind == "append":

@@ -3,7 +3,6 @@
 package load
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,7 +17,6 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
 	"ration/internal/ingest/table"
@@ -121,7 +119,6 @@ type Report struct {
 	To         client.Day `json:"to"`
 	LoadedDays int        `json:"days_loaded_before"`
 	ingest.Report
-	Erased   int       `json:"erased,omitempty"` // the dropped rows that are of erased patients
 	Appended *Appended `json:"appended,omitempty"`
 	apitypes.LoadCommit
 }
@@ -153,7 +150,6 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 	if err != nil {
 		return nil, err
 	}
-	l.schema, l.hashKey = ticket.Schema, ticket.HashKey
 	l.rows, err = ingest.Read(ctx, ticket.Schema, ticket.HashKey, path, reading)
 	if err != nil {
 		return nil, unchanged(ctx, err)
@@ -215,15 +211,7 @@ type loader struct {
 	dataset string
 	options Options
 	days    day.Range
-	schema  *schema.Schema // that the rows are coded by
-	hashKey []byte
 	rows    *ingest.Days
-}
-
-// A source gives each day's rows, and the most that they take when encoded.
-type source interface {
-	Rows(of day.Day) (column.Rows, error)
-	Bytes(of day.Day) int
 }
 
 func (l *loader) begin(ctx context.Context) (apitypes.LoadTicket, error) {
@@ -239,9 +227,6 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, unchanged(ctx, err)
 	}
-	if ticket.Schema.Revision != l.schema.Revision || !bytes.Equal(ticket.HashKey, l.hashKey) {
-		return nil, unchanged(ctx, errors.New("the dataset's schema was changed while the file was read; load it again"))
-	}
 	commit, err := l.checkIDs(ticket)
 	if err != nil {
 		return nil, unchanged(ctx, err)
@@ -249,7 +234,7 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 	if err := l.limitDays(ctx, ticket); err != nil {
 		return nil, unchanged(ctx, err)
 	}
-	counts, err := l.uploadAll(ctx, ticket.ID, l.rows, apitypes.MaxUploadDays)
+	counts, err := l.uploadAll(ctx, ticket.ID)
 	if err != nil {
 		return nil, unchanged(ctx, err)
 	}
@@ -259,8 +244,6 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 			"or --repeats keep if they are further visits", counts.Added, counts.Repeats))
 	}
 	report := &Report{Dataset: ticket.Schema.Name, From: l.days.First, To: l.days.Last, LoadedDays: ticket.LoadedDays, Report: l.rows.Report()}
-	report.Erased = counts.Erased
-	report.Kept, report.Dropped = report.Kept-int64(counts.Erased), report.Dropped+int64(counts.Erased)
 	if l.options.DryRun {
 		return report, nil
 	}
@@ -300,7 +283,7 @@ func (l *loader) checkIDs(ticket apitypes.LoadTicket) (commit apitypes.CommitReq
 
 func parallelRequests() int { return min(max(runtime.GOMAXPROCS(0), 4), 16) }
 
-func (l *loader) uploadAll(ctx context.Context, id string, rows source, mostDays int) (counts apitypes.Upload, err error) {
+func (l *loader) uploadAll(ctx context.Context, id string) (counts apitypes.Upload, err error) {
 	var mutex sync.Mutex
 	var doneDays int64
 	flyingBytes := flyingBytesEach * parallelRequests()
@@ -308,12 +291,12 @@ func (l *loader) uploadAll(ctx context.Context, id string, rows source, mostDays
 	uploads, running := errgroup.WithContext(ctx)
 	uploads.SetLimit(parallelRequests())
 	for next := l.days.First; next <= l.days.Last; {
-		days, size := day.Range{First: next, Last: next}, rows.Bytes(next)
+		days, size := day.Range{First: next, Last: next}, l.rows.Bytes(next)
 		for next++; next <= l.days.Last; next++ {
-			if days.Len() >= mostDays || size+rows.Bytes(next) > uploadBytes {
+			if days.Len() >= apitypes.MaxUploadDays || size+l.rows.Bytes(next) > uploadBytes {
 				break
 			}
-			days.Last, size = next, size+rows.Bytes(next)
+			days.Last, size = next, size+l.rows.Bytes(next)
 		}
 		weight := int64(min(size, flyingBytes))
 		if memory.Acquire(running, weight) != nil {
@@ -321,7 +304,7 @@ func (l *loader) uploadAll(ctx context.Context, id string, rows source, mostDays
 		}
 		uploads.Go(func() error {
 			defer memory.Release(weight)
-			reply, err := l.upload(running, id, rows, days, size)
+			reply, err := l.upload(running, id, days, size)
 			mutex.Lock()
 			defer mutex.Unlock()
 			counts.Add(reply)
@@ -336,10 +319,10 @@ func (l *loader) uploadAll(ctx context.Context, id string, rows source, mostDays
 	return counts, ctx.Err()
 }
 
-func (l *loader) upload(ctx context.Context, id string, from source, days day.Range, size int) (apitypes.Upload, error) {
+func (l *loader) upload(ctx context.Context, id string, days day.Range, size int) (apitypes.Upload, error) {
 	body := make([]byte, 0, size+days.Len()*64)
 	for of := days.First; of <= days.Last; of++ {
-		rows, err := from.Rows(of)
+		rows, err := l.rows.Rows(of)
 		if err == nil {
 			body, err = ingest.AppendDay(body, rows)
 		}

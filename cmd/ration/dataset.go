@@ -35,7 +35,7 @@ func newDatasetList() *cobra.Command {
 		return printResult(command, map[string]any{"datasets": datasets}, func(w io.Writer) {
 			var rows [][]string
 			for _, dataset := range datasets {
-				rows = append(rows, []string{dataset.Name, describeCap(dataset.Schema), describeDays(dataset)})
+				rows = append(rows, []string{dataset.Name, describeCap(dataset.Schema), describeLoaded(dataset.Loaded)})
 			}
 			printTable(w, []string{"NAME", "CAP", "LOADED"}, rows)
 		})
@@ -52,7 +52,7 @@ func newDatasetShow() *cobra.Command {
 		return printResult(command, dataset, func(w io.Writer) {
 			declared := dataset.Schema
 			printTable(w, []string{"Dataset", dataset.Name}, [][]string{
-				{"Loaded", describeDays(dataset)},
+				{"Loaded", describeLoaded(dataset.Loaded)},
 				{"Cap", describeCap(declared)},
 				{"Protects", declared.Unit.String()},
 				{"At most", describeWorstLoss(declared)},

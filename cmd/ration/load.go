@@ -120,9 +120,6 @@ func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
 	if report.Kept != report.Rows {
 		fmt.Fprintf(w, "The file has %s: %d on other days, and %d dropped.\n", counted(report.Rows, "row"), report.OtherDays, report.Dropped)
 	}
-	if report.Erased > 0 {
-		fmt.Fprintf(w, "Dropped because their patients were erased: %d.\n", report.Erased)
-	}
 	if report.EmptyDays > 0 {
 		fmt.Fprintf(w, "The file has no rows on %d of these days.\n", report.EmptyDays)
 	}

@@ -16,7 +16,7 @@ type Change struct {
 	Time    time.Time `json:"time"` // by the proposer's clock
 	Actor   string    `json:"actor"`
 	// Kind is found, add_user, add_token, replace_tokens, revoke_tokens,
-	// create_dataset, update_schema, erase, retire, delete_dataset, set_retention,
+	// create_dataset, set_retention,
 	// configure, load, append, unlock_early, arrange, raise_release,
 	// settle, report_loss, acknowledge_losses, rotate_key or renew_certificate.
 	Kind string `json:"kind"`

@@ -1,8 +1,6 @@
 package apitypes
 
 import (
-	"encoding/json"
-
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/schema"
@@ -11,27 +9,9 @@ import (
 // Dataset is what every user may know of a dataset. None of it comes from the
 // rows: the steward declares the schema and says which days exist.
 type Dataset struct {
-	Name           string         `json:"name"`
-	Schema         *schema.Schema `json:"schema"`
-	Loaded         []Span         `json:"loaded" doc:"The loaded days, oldest first, with a span for each unbroken run. Retired days are left out."`
-	RetiredThrough *day.Day       `json:"retired_through,omitempty" doc:"The last of the days that have been ended for jobs and loads."`
-	Closed         bool           `json:"closed,omitempty" doc:"Every day is retired."`
-	Unwritten      []Span         `json:"unwritten,omitempty" doc:"The days that an update, an erasure or a retirement has yet to rewrite."`
-}
-
-// MaxErasedPatients keeps one erasure within a megabyte of the catalog.
-const MaxErasedPatients = 100_000
-
-// Erasure names patients to erase.
-type Erasure struct {
-	Patients []byte          `json:"patients" doc:"The keyed hashes of their IDs, as little-endian 64-bit words."`
-	IDForm   json.RawMessage `json:"id_form,omitempty" doc:"The form of those IDs, if the dataset has none yet."`
-}
-
-// Retirement names the days to retire.
-type Retirement struct {
-	Through *day.Day `json:"through,omitempty" doc:"The last day to retire."`
-	Close   bool     `json:"close,omitempty" doc:"Retire every day, future ones too."`
+	Name   string         `json:"name"`
+	Schema *schema.Schema `json:"schema"`
+	Loaded []Span         `json:"loaded" doc:"The loaded days, oldest first, with a span for each unbroken run."`
 }
 
 // Retention says how long a cluster keeps stored answers.

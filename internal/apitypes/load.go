@@ -31,7 +31,6 @@ type LoadRequest struct {
 	Append      bool           `json:"append,omitempty" doc:"Keep the rows that the days already have, in place of replacing them."`
 	KeepRepeats bool           `json:"keep_repeats,omitempty" doc:"Append a row even if it equals a stored one in every column."`
 	AllowFewer  bool           `json:"allow_fewer,omitempty" doc:"Let the load leave a loaded day with under half of its rows."`
-	Rewrite     bool           `json:"rewrite,omitempty" doc:"Append no rows, so that the days are built again. Only this is allowed on retired days."`
 	IDRules     schema.IDRules `json:"id_rules,omitempty" doc:"The newest rules for spelling patients' IDs that the loader knows."`
 }
 
@@ -45,18 +44,16 @@ type LoadTicket struct {
 	LoadedDays int             `json:"loaded_days" doc:"How many of the days are already loaded."`
 }
 
-// Upload counts what became of uploaded rows. All but Erased is zero unless they are appended.
+// Upload counts what became of uploaded rows. All is zero unless they are appended.
 type Upload struct {
 	Added     int `json:"added" doc:"Rows that the days did not have, and now do."`
 	OverLimit int `json:"over_limit" doc:"New rows dropped because, with the stored ones, they passed rows_per_day."`
 	Repeats   int `json:"repeats" doc:"Rows left out because they equal a stored one in every column, though rows_per_day had room."`
-	Erased    int `json:"erased,omitempty" doc:"Rows of erased patients that were left out: the uploaded ones, or in a rewrite the stored ones."`
 }
 
 // Add includes another upload's counts.
 func (u *Upload) Add(other Upload) {
 	u.Added, u.OverLimit, u.Repeats = u.Added+other.Added, u.OverLimit+other.OverLimit, u.Repeats+other.Repeats
-	u.Erased += other.Erased
 }
 
 // KeptRequest asks who was ever kept on some days.

@@ -65,12 +65,6 @@ func (v *verifier) change(text []byte) error {
 			return fmt.Errorf("its limit on a patient's days is out of range")
 		}
 		return v.checkCap(v.schema.Cap)
-	case ours && change.Kind == "delete_dataset":
-		if len(v.unseen.forfeited) > 0 {
-			return fmt.Errorf("it deletes a dataset that has forfeited days")
-		}
-		// Nothing was charged on it, and the export is of a later dataset with its name.
-		v.schema, v.loads, v.loaded = nil, map[uint64]day.Range{}, day.Range{First: 1}
 	case ours && (change.Kind == "load" || change.Kind == "append"):
 		if change.From == nil || change.To == nil {
 			return fmt.Errorf("it loads no days")

@@ -115,8 +115,6 @@ func (c *Catalog) Configure(ctx context.Context, actor, name string, edit func(*
 type LoadBase struct {
 	// DaysVersion is Dataset.Version of the load's days. It matters only to a load that appends.
 	DaysVersion uint64
-	// Begun is the catalog's version when the load began, or 0 if its blocks are sure to suit the dataset.
-	Begun uint64
 	// AloneSince, if set, is a version of the catalog after which no other load may have come.
 	AloneSince *uint64
 	// IDForm, if not empty, replaces the dataset's.
@@ -128,7 +126,7 @@ type LoadBase struct {
 func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Load, base LoadBase) (version uint64, err error) {
 	change := &catalogpb.CommitLoad{
 		Dataset: dataset, LoadId: load.ID, FirstDay: int32(load.Days.First), LastDay: int32(load.Days.Last),
-		Begun: base.Begun, AloneSince: base.AloneSince, IdForm: base.IDForm, Rewrites: load.Rewrites,
+		AloneSince: base.AloneSince, IdForm: base.IDForm,
 	}
 	if load.Appends {
 		change.BaseVersion = &base.DaysVersion

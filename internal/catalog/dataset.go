@@ -13,8 +13,8 @@ import (
 	"ration/internal/schema"
 )
 
-// Dataset is a table as of one version of the catalog. No change alters its cap or
-// its unit, or deletes it once a job was charged, so its spend is never reset.
+// Dataset is a table as of one version of the catalog. No change alters its schema
+// or deletes it, so its spend is never reset.
 type Dataset struct {
 	ID              uint32 // counts from 1
 	Schema          *schema.Schema
@@ -26,40 +26,24 @@ type Dataset struct {
 	EarlyUnlocks    []EarlyUnlock // in order of version
 	Newest          day.Day       // meaningless while Loads is empty
 
-	// Revised is the version of the last update, erasure or retirement, and SchemaVersion that
-	// of the newest revision of the schema. Each is 0 if there was none.
-	Revised, SchemaVersion uint64
-	RetiredThrough         *day.Day
-	Deleted                bool
+	Revised uint64
 
-	spans   []Span           // sorted and disjoint
-	schemas []*schema.Schema // by revision
-	created uint64           // the version
-	erased  []uint64         // sorted
-	// The blocks of loads before rewriteBefore must be rewritten, and so must those of
-	// retired days before retiredAt.
-	rewriteBefore, retiredAt uint64
+	spans []Span // sorted and disjoint
 }
 
 // Load is a committed upload, with a block for each of its days.
 type Load struct {
-	Version uint64 // the catalog version of the commit
-	ID      uint64 // names the blocks in the block store
-	Days    day.Range
-	Appends bool // its blocks include the rows of those that they supersede
-	// Rewrites says that it adds no row: see Unwritten.
+	Version  uint64 // the catalog version of the commit
+	ID       uint64 // names the blocks in the block store
+	Days     day.Range
+	Appends  bool // its blocks include the rows of those that they supersede
 	Rewrites bool
 	// History is a hash of this load's random ID and of every earlier one's. A catalog that
 	// was rolled back gives a version out again, and never a history.
 	History uint64
 	// Millis is when it was committed, by the clock of the node that proposed it.
 	Millis int64
-
-	revision int // of the schema that its blocks are laid out by
 }
-
-// Revision returns that of the schema when the load was committed.
-func (l Load) Revision() int { return l.revision }
 
 // EarlyUnlock is a steward's order to unlock part of each block's cap.
 type EarlyUnlock struct {
@@ -131,14 +115,11 @@ func (d *Dataset) AsOf(version uint64) *Dataset {
 	return &earlier
 }
 
-// Unpublished is the Version of the load that With adds.
-const Unpublished = math.MaxUint64
-
-// With returns the dataset as it would be if a load, laid out by its Schema, were committed.
+// With returns the dataset as it would be if a load were committed.
 func (d *Dataset) With(load Load) *Dataset {
 	later := *d
 	later.Loads, later.spans = slices.Clip(d.Loads), slices.Clip(d.spans) // see View
-	load.Version, load.revision = Unpublished, d.Schema.Revision
+	load.Version = math.MaxUint64
 	later.add(load)
 	return &later
 }
@@ -209,7 +190,7 @@ func (d *Dataset) add(load Load) {
 // Dataset returns the dataset with this name, or nil.
 func (v *View) Dataset(name string) *Dataset {
 	for _, dataset := range v.datasets {
-		if dataset.Schema.Name == name && !dataset.Deleted {
+		if dataset.Schema.Name == name {
 			return dataset
 		}
 	}
@@ -224,5 +205,5 @@ func (v *View) DatasetByID(id uint32) *Dataset {
 	return v.datasets[id-1]
 }
 
-// Datasets returns every dataset, deleted ones too, in order of ID.
+// Datasets returns every dataset, in order of ID.
 func (v *View) Datasets() []*Dataset { return slices.Clip(v.datasets) }

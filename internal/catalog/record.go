@@ -49,14 +49,6 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		if load.BaseVersion != nil {
 			r.Kind = "append"
 		}
-	case *catalogpb.Entry_UpdateSchema:
-		r.Kind, r.Dataset, r.Schema = "update_schema", change.UpdateSchema.Dataset, change.UpdateSchema.SchemaJson
-	case *catalogpb.Entry_Erase:
-		r.Kind, r.Dataset = "erase", change.Erase.Dataset
-	case *catalogpb.Entry_Retire:
-		r.Kind, r.Dataset, r.To = "retire", change.Retire.Dataset, new(day.Day(change.Retire.LastDay))
-	case *catalogpb.Entry_DeleteDataset:
-		r.Kind, r.Dataset = "delete_dataset", change.DeleteDataset.Dataset
 	case *catalogpb.Entry_UnlockEarly:
 		unlock := change.UnlockEarly
 		r.Kind, r.Dataset, r.From, r.To = "unlock_early", unlock.Dataset, new(day.Day(unlock.FirstDay)), new(day.Day(unlock.LastDay))
@@ -91,18 +83,13 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 func (d *Dataset) Loaded() []apitypes.Span {
 	loaded := []apitypes.Span{}
 	for _, span := range d.spans {
-		loaded = appendRun(loaded, span.Days)
+		if last := len(loaded) - 1; last >= 0 && loaded[last].To+1 == span.Days.First {
+			loaded[last].To = span.Days.Last
+		} else {
+			loaded = append(loaded, apitypes.Span{From: span.Days.First, To: span.Days.Last})
+		}
 	}
 	return loaded
-}
-
-// appendRun adds later days to a list of runs.
-func appendRun(runs []apitypes.Span, days day.Range) []apitypes.Span {
-	if last := len(runs) - 1; last >= 0 && runs[last].To+1 == days.First {
-		runs[last].To = days.Last
-		return runs
-	}
-	return append(runs, apitypes.Span{From: days.First, To: days.Last})
 }
 
 // settingsJSON has unstable spacing, which encoding/json removes when it writes a change.

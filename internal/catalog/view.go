@@ -90,14 +90,6 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.alterDataset(change.Configure.Dataset, func(d *Dataset) error { return d.configure(next.Version, change.Configure) })
 	case *catalogpb.Entry_CommitLoad:
 		err = next.alterDataset(change.CommitLoad.Dataset, func(d *Dataset) error { return d.commitLoad(next.Version, entry.UnixMillis, change.CommitLoad) })
-	case *catalogpb.Entry_UpdateSchema:
-		err = next.alterDataset(change.UpdateSchema.Dataset, func(d *Dataset) error { return d.updateSchema(next.Version, change.UpdateSchema) })
-	case *catalogpb.Entry_Erase:
-		err = next.alterDataset(change.Erase.Dataset, func(d *Dataset) error { return d.erase(next.Version, change.Erase) })
-	case *catalogpb.Entry_Retire:
-		err = next.alterDataset(change.Retire.Dataset, func(d *Dataset) error { return d.retire(next.Version, change.Retire) })
-	case *catalogpb.Entry_DeleteDataset:
-		err = next.alterDataset(change.DeleteDataset.Dataset, func(d *Dataset) error { return d.delete(change.DeleteDataset) })
 	case *catalogpb.Entry_UnlockEarly:
 		err = next.alterDataset(change.UnlockEarly.Dataset, func(d *Dataset) error { return d.unlockEarly(next.Version, change.UnlockEarly) })
 	case *catalogpb.Entry_SetRetention:
@@ -232,7 +224,7 @@ func unknownUser(name string) error {
 }
 
 func (v *View) createDataset(change *catalogpb.CreateDataset) error {
-	dataset := &Dataset{ID: uint32(len(v.datasets) + 1), Schema: new(schema.Schema), HashKey: change.HashKey, created: v.Version}
+	dataset := &Dataset{ID: uint32(len(v.datasets) + 1), Schema: new(schema.Schema), HashKey: change.HashKey}
 	if err := json.Unmarshal(change.SchemaJson, dataset.Schema); err != nil {
 		return refuse(CodeInvalid, "the schema is unreadable: %v", err)
 	}
@@ -242,7 +234,6 @@ func (v *View) createDataset(change *catalogpb.CreateDataset) error {
 	if err := dataset.configure(v.Version, &catalogpb.Configure{Settings: change.Settings}); err != nil {
 		return err
 	}
-	dataset.schemas = []*schema.Schema{dataset.Schema}
 	v.datasets = append(v.datasets, dataset)
 	return nil
 }
@@ -292,13 +283,10 @@ func (d *Dataset) commitLoad(version uint64, millis int64, change *catalogpb.Com
 	if change.AloneSince != nil && d.LoadedSince(*change.AloneSince) {
 		return refuse(CodeConflict, "another load of %s finished first, so this one changed nothing: run it again", d.Schema.Name)
 	}
-	if change.Begun != 0 && max(d.Revised, d.created) > change.Begun {
-		return refuse(CodeConflict, "%s was changed while this load ran, so it loaded nothing: run it again", d.Schema.Name)
-	}
 	if len(change.IdForm) > 0 {
 		d.IDForm = change.IdForm
 	}
-	d.add(Load{Version: version, ID: change.LoadId, Days: days, Appends: change.BaseVersion != nil, Rewrites: change.Rewrites, Millis: millis, revision: d.Schema.Revision})
+	d.add(Load{Version: version, ID: change.LoadId, Days: days, Appends: change.BaseVersion != nil, Millis: millis})
 	return nil
 }
 

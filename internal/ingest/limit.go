@@ -27,22 +27,16 @@ type Merged struct {
 // Merge adds late rows to a day's stored ones, as far as the limit per patient has room.
 // A stored row always stays, so an append changes no answer about the rows before it. Unless keepRepeats is set, a late row that equals a stored one in every column
 // is that row again, so merging the same rows twice changes nothing.
-//
-// A column that has been updated since the day was first loaded is left out of that comparison,
-// as the stored row may lack the value.
 func Merge(s *schema.Schema, stored, late column.Rows, of day.Day, keepRepeats bool) (column.Rows, Merged) {
 	all := column.Rows{Patients: slices.Concat(stored.Patients, late.Patients), Codes: make([][]uint32, len(late.Codes))}
-	compared, rowsPerDay := column.Rows{Patients: all.Patients}, s.Unit.RowsPerDay
+	rowsPerDay := s.Unit.RowsPerDay
 	for c := range all.Codes {
 		all.Codes[c] = slices.Concat(stored.Codes[c], late.Codes[c])
-		if s.Columns[c].AddedAfter(of) == nil {
-			compared.Codes = append(compared.Codes, all.Codes[c])
-		}
 	}
-	kept, beyond := choose(compared, len(stored.Patients), rowsPerDay, of, false)
+	kept, beyond := choose(all, len(stored.Patients), rowsPerDay, of, false)
 	withRepeats := len(kept)
 	if !keepRepeats {
-		kept, beyond = choose(compared, len(stored.Patients), rowsPerDay, of, true)
+		kept, beyond = choose(all, len(stored.Patients), rowsPerDay, of, true)
 	}
 	counts := Merged{Dropped: len(beyond), Repeats: withRepeats - len(kept)}
 	for _, row := range kept {
@@ -130,20 +124,6 @@ func newRows(count, columns int) column.Rows {
 		rows.Codes[c] = make([]uint32, count)
 	}
 	return rows
-}
-
-// Without returns the rows of all patients but some.
-func Without(rows column.Rows, isLeftOut func(patient uint64) bool) column.Rows {
-	if !slices.ContainsFunc(rows.Patients, isLeftOut) {
-		return rows
-	}
-	var kept []int32
-	for row, patient := range rows.Patients {
-		if !isLeftOut(patient) {
-			kept = append(kept, int32(row))
-		}
-	}
-	return pick(rows, kept)
 }
 
 func pick(rows column.Rows, positions []int32) column.Rows {

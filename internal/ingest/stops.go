@@ -31,13 +31,13 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 		case UnknownPatient:
 			what, advice = "a patient who is not in the patient file", "check that file and its key"
 		case Unreadable:
-			what, advice = "an unreadable "+finding.Column, "correct the file, say in the schema where such values go (missing, map or other)"
+			what, advice = "an unreadable "+finding.Column, "correct the file"
 		case MissingCode:
 			what = "a " + finding.Column + " that is out of bounds and looks like a code for no value"
-			advice = "list it in the schema under missing or map"
+			advice = "leave such fields empty in the file"
 		case Undeclared:
 			what = "a " + finding.Column + " that the schema doesn't declare"
-			advice = `add it with "ration dataset update", say there where it goes (missing, map, other or ignore_case)`
+			advice = "put a declared value in its place in the file"
 			among = finding.Count // a single one stops the load
 		default:
 		}

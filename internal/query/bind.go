@@ -64,9 +64,6 @@ func (p *planner) column(e *syntax.Expr) *expr.Node {
 	}
 	if i := p.table.Index(e.Text); i >= 0 {
 		c := &p.table.Columns[i]
-		if c.Added != nil && !slices.Contains(p.updated, c) {
-			p.updated = append(p.updated, c)
-		}
 		if c.Type == schema.Category {
 			return expr.NewTextVariable(i+1, p.widthOf(i), e.Offset)
 		}

@@ -51,9 +51,6 @@ func meaningOf(table *schema.Schema) [sha256.Size]byte {
 			text = binary.AppendVarint(text, number)
 		}
 	}
-	if table.Revision > 0 {
-		text = binary.AppendVarint(text, int64(table.Revision))
-	}
 	meaning := sha256.Sum256(text)
 	meanings.Store(key, meaning)
 	runtime.AddCleanup(table, meanings.Delete, any(key))

@@ -118,9 +118,8 @@ type planner struct {
 	bindSteps, steps int // left
 	values           []expr.Value
 	ranges           []expr.Range
-	updated          []*schema.Column // those that the query names, and that updates have added to
-	widths           []int            // by column, once widthOf has been asked
-	bound            int              // steps of binding so far
+	widths           []int // by column, once widthOf has been asked
+	bound            int   // steps of binding so far
 	accepted         bool
 	pauser           pauser
 }
@@ -190,7 +189,6 @@ func (p *planner) plan() {
 	p.checkLimits(keys)
 	p.joinPasses()
 	p.weigh()
-	p.noteAdditions()
 }
 
 func (p *planner) price(ask privacy.Ask) {
@@ -221,9 +219,6 @@ func (p *planner) price(ask privacy.Ask) {
 		for _, s := range sensitivities {
 			question = binary.BigEndian.AppendUint64(question, math.Float64bits(s.HalfWidth))
 		}
-	}
-	if p.table.Revision > 0 {
-		question = binary.BigEndian.AppendUint32(append(question, 'r'), uint32(p.table.Revision))
 	}
 	p.Fingerprint = sha256.Sum256(question)
 }

@@ -3,8 +3,6 @@ package schema
 import (
 	"strconv"
 	"strings"
-
-	"ration/internal/day"
 )
 
 // Type is the kind of value that a column holds.
@@ -35,9 +33,6 @@ type Column struct {
 	// Nullable gives the column a NULL group in GROUP BY.
 	Nullable bool `json:"nullable,omitempty"`
 
-	// Added lists what updates have given the column since days were loaded, oldest first.
-	Added []Addition `json:"added,omitempty"`
-
 	// The remaining fields matter only to loading. At most one of Source,
 	// YearsBetween and DaysBetween is set; with none, the header is Name.
 	Source       string   `json:"source,omitempty"`
@@ -52,12 +47,6 @@ type Column struct {
 	Map        map[string]string `json:"map,omitempty"`
 	Other      *string           `json:"other,omitempty"`
 	IgnoreCase bool              `json:"ignore_case,omitempty"` // of a category's values
-}
-
-// An Addition is some values of a category, or with none the whole column.
-type Addition struct {
-	After  day.Day  `json:"after"` // the newest day that was loaded then
-	Values []string `json:"values,omitempty"`
 }
 
 // Numeric reports whether c holds integers or decimals.

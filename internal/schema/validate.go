@@ -69,9 +69,6 @@ func (s *Schema) Validate() error {
 
 // ValidateNew is Validate for a dataset that is about to be created.
 func (s *Schema) ValidateNew() error {
-	if s.Revision != 0 || slices.ContainsFunc(s.Columns, func(c Column) bool { return c.Added != nil }) {
-		return errors.New("revision and added are set by updates; leave them out of a new schema")
-	}
 	if !s.Unit.ProtectsPatient() && s.Unit.Protect == "" {
 		return errors.New(`the unit must say what the cap protects. With "days_per_year: 24", the cap is for a whole year of a ` +
 			`patient's history, and at most that many of their days in a year are kept. With "protect: day", it is only for a ` +

@@ -98,12 +98,8 @@ func TestAPatientSeen150DaysAYearIsHiddenAsTheCapSays(t *testing.T) {
 
 func TestANodeChecksTheLimitOnBlocksThatOthersHold(t *testing.T) {
 	c := &clinic{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 4, Replicas: 1}), t: t}
-	declare := func(columns string) string {
-		return c.file(strings.Replace(schemaOf("immediate", columns), "protect: day", "days_per_year: 2, burst: 2", 1))
-	}
-	c.Run("dataset", "create", declare(firstColumns))
+	c.Run("dataset", "create", c.file(strings.Replace(schemaOf("immediate", firstColumns), "protect: day", "days_per_year: 2, burst: 2", 1)))
 	c.Run(c.load("id,date,code\nP01,2025-01-01,A\nP02,2025-06-01,A\n", year)...)
-	c.Run("dataset", "update", declare(firstColumns+"\n  cost: {type: integer, min: 0, max: 999, nullable: true}"))
 	for node := 1; node <= 4; node++ {
 		// Each block has one copy, so most nodes must ask others for the three days of this patient.
 		loader := c.Through(node)
@@ -112,9 +108,9 @@ func TestANodeChecksTheLimitOnBlocksThatOthersHold(t *testing.T) {
 		for first := year.First; first <= year.Last; first += apitypes.MaxUploadDays {
 			var body []byte
 			for of := first; of <= min(first+apitypes.MaxUploadDays-1, year.Last); of++ {
-				rows := column.Rows{Codes: make([][]uint32, 2)}
+				rows := column.Rows{Codes: make([][]uint32, 1)}
 				if (of-year.First)%180 == 0 {
-					rows = column.Rows{Patients: []uint64{7}, Codes: [][]uint32{{0}, {0}}}
+					rows = column.Rows{Patients: []uint64{7}, Codes: [][]uint32{{0}}}
 				}
 				body, err = ingest.AppendDay(body, rows)
 				clustertest.Must(t, err)

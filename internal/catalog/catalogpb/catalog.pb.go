@@ -55,10 +55,6 @@ type Entry struct {
 	//	*Entry_Settle
 	//	*Entry_ReportLoss
 	//	*Entry_AcknowledgeLosses
-	//	*Entry_UpdateSchema
-	//	*Entry_Erase
-	//	*Entry_Retire
-	//	*Entry_DeleteDataset
 	//	*Entry_SetRetention
 	//	*Entry_RestartShard
 	Change        isEntry_Change `protobuf_oneof:"change"`
@@ -289,42 +285,6 @@ func (x *Entry) GetAcknowledgeLosses() *AcknowledgeLosses {
 	return nil
 }
 
-func (x *Entry) GetUpdateSchema() *UpdateSchema {
-	if x != nil {
-		if x, ok := x.Change.(*Entry_UpdateSchema); ok {
-			return x.UpdateSchema
-		}
-	}
-	return nil
-}
-
-func (x *Entry) GetErase() *Erase {
-	if x != nil {
-		if x, ok := x.Change.(*Entry_Erase); ok {
-			return x.Erase
-		}
-	}
-	return nil
-}
-
-func (x *Entry) GetRetire() *Retire {
-	if x != nil {
-		if x, ok := x.Change.(*Entry_Retire); ok {
-			return x.Retire
-		}
-	}
-	return nil
-}
-
-func (x *Entry) GetDeleteDataset() *DeleteDataset {
-	if x != nil {
-		if x, ok := x.Change.(*Entry_DeleteDataset); ok {
-			return x.DeleteDataset
-		}
-	}
-	return nil
-}
-
 func (x *Entry) GetSetRetention() *SetRetention {
 	if x != nil {
 		if x, ok := x.Change.(*Entry_SetRetention); ok {
@@ -411,22 +371,6 @@ type Entry_AcknowledgeLosses struct {
 	AcknowledgeLosses *AcknowledgeLosses `protobuf:"bytes,22,opt,name=acknowledge_losses,json=acknowledgeLosses,proto3,oneof"`
 }
 
-type Entry_UpdateSchema struct {
-	UpdateSchema *UpdateSchema `protobuf:"bytes,25,opt,name=update_schema,json=updateSchema,proto3,oneof"`
-}
-
-type Entry_Erase struct {
-	Erase *Erase `protobuf:"bytes,26,opt,name=erase,proto3,oneof"`
-}
-
-type Entry_Retire struct {
-	Retire *Retire `protobuf:"bytes,27,opt,name=retire,proto3,oneof"`
-}
-
-type Entry_DeleteDataset struct {
-	DeleteDataset *DeleteDataset `protobuf:"bytes,28,opt,name=delete_dataset,json=deleteDataset,proto3,oneof"`
-}
-
 type Entry_SetRetention struct {
 	SetRetention *SetRetention `protobuf:"bytes,29,opt,name=set_retention,json=setRetention,proto3,oneof"`
 }
@@ -466,14 +410,6 @@ func (*Entry_Settle) isEntry_Change() {}
 func (*Entry_ReportLoss) isEntry_Change() {}
 
 func (*Entry_AcknowledgeLosses) isEntry_Change() {}
-
-func (*Entry_UpdateSchema) isEntry_Change() {}
-
-func (*Entry_Erase) isEntry_Change() {}
-
-func (*Entry_Retire) isEntry_Change() {}
-
-func (*Entry_DeleteDataset) isEntry_Change() {}
 
 func (*Entry_SetRetention) isEntry_Change() {}
 
@@ -901,11 +837,7 @@ type CommitLoad struct {
 	// Set when the rows were chosen by what any earlier load did: the catalog's version as it was read.
 	AloneSince *uint64 `protobuf:"varint,6,opt,name=alone_since,json=aloneSince,proto3,oneof" json:"alone_since,omitempty"`
 	// If not empty, the dataset's new ingest.IDForm in JSON. It comes from the rows, so it is secret.
-	IdForm []byte `protobuf:"bytes,7,opt,name=id_form,json=idForm,proto3" json:"id_form,omitempty"`
-	// If not 0, the catalog's version when the load began. No update, erasure or retirement may have come since.
-	Begun uint64 `protobuf:"varint,8,opt,name=begun,proto3" json:"begun,omitempty"`
-	// It adds no row, and builds the days again after an update, an erasure or a retirement.
-	Rewrites      bool `protobuf:"varint,9,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
+	IdForm        []byte `protobuf:"bytes,7,opt,name=id_form,json=idForm,proto3" json:"id_form,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,247 +921,6 @@ func (x *CommitLoad) GetIdForm() []byte {
 	return nil
 }
 
-func (x *CommitLoad) GetBegun() uint64 {
-	if x != nil {
-		return x.Begun
-	}
-	return 0
-}
-
-func (x *CommitLoad) GetRewrites() bool {
-	if x != nil {
-		return x.Rewrites
-	}
-	return false
-}
-
-type UpdateSchema struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Dataset    string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	SchemaJson []byte                 `protobuf:"bytes,2,opt,name=schema_json,json=schemaJson,proto3" json:"schema_json,omitempty"`
-	// The catalog's version that the schema was derived from.
-	BaseVersion   uint64 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *UpdateSchema) Reset() {
-	*x = UpdateSchema{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UpdateSchema) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UpdateSchema) ProtoMessage() {}
-
-func (x *UpdateSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UpdateSchema.ProtoReflect.Descriptor instead.
-func (*UpdateSchema) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *UpdateSchema) GetDataset() string {
-	if x != nil {
-		return x.Dataset
-	}
-	return ""
-}
-
-func (x *UpdateSchema) GetSchemaJson() []byte {
-	if x != nil {
-		return x.SchemaJson
-	}
-	return nil
-}
-
-func (x *UpdateSchema) GetBaseVersion() uint64 {
-	if x != nil {
-		return x.BaseVersion
-	}
-	return 0
-}
-
-type Erase struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	// Keyed hashes. They are secret.
-	Patients []uint64 `protobuf:"fixed64,2,rep,packed,name=patients,proto3" json:"patients,omitempty"`
-	// As in CommitLoad. Only an erasure that comes before any load has one.
-	IdForm        []byte `protobuf:"bytes,3,opt,name=id_form,json=idForm,proto3" json:"id_form,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Erase) Reset() {
-	*x = Erase{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Erase) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Erase) ProtoMessage() {}
-
-func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Erase.ProtoReflect.Descriptor instead.
-func (*Erase) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Erase) GetDataset() string {
-	if x != nil {
-		return x.Dataset
-	}
-	return ""
-}
-
-func (x *Erase) GetPatients() []uint64 {
-	if x != nil {
-		return x.Patients
-	}
-	return nil
-}
-
-func (x *Erase) GetIdForm() []byte {
-	if x != nil {
-		return x.IdForm
-	}
-	return nil
-}
-
-type Retire struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	LastDay       int32                  `protobuf:"zigzag32,2,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Retire) Reset() {
-	*x = Retire{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Retire) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Retire) ProtoMessage() {}
-
-func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Retire.ProtoReflect.Descriptor instead.
-func (*Retire) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Retire) GetDataset() string {
-	if x != nil {
-		return x.Dataset
-	}
-	return ""
-}
-
-func (x *Retire) GetLastDay() int32 {
-	if x != nil {
-		return x.LastDay
-	}
-	return 0
-}
-
-type DeleteDataset struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	DatasetId     uint32                 `protobuf:"varint,2,opt,name=dataset_id,json=datasetId,proto3" json:"dataset_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeleteDataset) Reset() {
-	*x = DeleteDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeleteDataset) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeleteDataset) ProtoMessage() {}
-
-func (x *DeleteDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeleteDataset.ProtoReflect.Descriptor instead.
-func (*DeleteDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *DeleteDataset) GetDataset() string {
-	if x != nil {
-		return x.Dataset
-	}
-	return ""
-}
-
-func (x *DeleteDataset) GetDatasetId() uint32 {
-	if x != nil {
-		return x.DatasetId
-	}
-	return 0
-}
-
 type SetRetention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 keeps answers for good.
@@ -1240,7 +931,7 @@ type SetRetention struct {
 
 func (x *SetRetention) Reset() {
 	*x = SetRetention{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +943,7 @@ func (x *SetRetention) String() string {
 func (*SetRetention) ProtoMessage() {}
 
 func (x *SetRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +956,7 @@ func (x *SetRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetention.ProtoReflect.Descriptor instead.
 func (*SetRetention) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetRetention) GetAnswerSeconds() uint32 {
@@ -1287,7 +978,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +990,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1003,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -1361,7 +1052,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1064,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1077,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -1438,7 +1129,7 @@ type RestartShard struct {
 
 func (x *RestartShard) Reset() {
 	*x = RestartShard{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1141,7 @@ func (x *RestartShard) String() string {
 func (*RestartShard) ProtoMessage() {}
 
 func (x *RestartShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1154,7 @@ func (x *RestartShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartShard.ProtoReflect.Descriptor instead.
 func (*RestartShard) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestartShard) GetShard() uint32 {
@@ -1500,7 +1191,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1203,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1216,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -1552,7 +1243,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1255,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1268,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -1597,7 +1288,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1300,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1313,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -1651,7 +1342,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1354,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1367,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -1705,7 +1396,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1408,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1421,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -1758,7 +1449,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1461,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1474,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -1806,7 +1497,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1509,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1522,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -1868,7 +1559,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1571,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1584,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1941,7 +1632,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +1644,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +1657,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -1986,7 +1677,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +1689,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +1702,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -2035,7 +1726,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +1738,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +1751,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -2110,7 +1801,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +1813,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +1826,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -2177,7 +1868,8 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xb0\f\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xc2\n" +
+	"\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -2206,10 +1898,6 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\vreport_loss\x18\x15 \x01(\v2\x1a.ration.catalog.ReportLossH\x00R\n" +
 	"reportLoss\x12R\n" +
 	"\x12acknowledge_losses\x18\x16 \x01(\v2!.ration.catalog.AcknowledgeLossesH\x00R\x11acknowledgeLosses\x12C\n" +
-	"\rupdate_schema\x18\x19 \x01(\v2\x1c.ration.catalog.UpdateSchemaH\x00R\fupdateSchema\x12-\n" +
-	"\x05erase\x18\x1a \x01(\v2\x15.ration.catalog.EraseH\x00R\x05erase\x120\n" +
-	"\x06retire\x18\x1b \x01(\v2\x16.ration.catalog.RetireH\x00R\x06retire\x12F\n" +
-	"\x0edelete_dataset\x18\x1c \x01(\v2\x1d.ration.catalog.DeleteDatasetH\x00R\rdeleteDataset\x12C\n" +
 	"\rset_retention\x18\x1d \x01(\v2\x1c.ration.catalog.SetRetentionH\x00R\fsetRetention\x12C\n" +
 	"\rrestart_shard\x18( \x01(\v2\x1c.ration.catalog.RestartShardH\x00R\frestartShardB\b\n" +
 	"\x06changeB\x13\n" +
@@ -2240,7 +1928,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\tConfigure\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\fR\bsettings\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xb1\x02\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xff\x01\n" +
 	"\n" +
 	"CommitLoad\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x17\n" +
@@ -2250,27 +1938,9 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\fbase_version\x18\x05 \x01(\x04H\x00R\vbaseVersion\x88\x01\x01\x12$\n" +
 	"\valone_since\x18\x06 \x01(\x04H\x01R\n" +
 	"aloneSince\x88\x01\x01\x12\x17\n" +
-	"\aid_form\x18\a \x01(\fR\x06idForm\x12\x14\n" +
-	"\x05begun\x18\b \x01(\x04R\x05begun\x12\x1a\n" +
-	"\brewrites\x18\t \x01(\bR\brewritesB\x0f\n" +
+	"\aid_form\x18\a \x01(\fR\x06idFormB\x0f\n" +
 	"\r_base_versionB\x0e\n" +
-	"\f_alone_since\"l\n" +
-	"\fUpdateSchema\x12\x18\n" +
-	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1f\n" +
-	"\vschema_json\x18\x02 \x01(\fR\n" +
-	"schemaJson\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"V\n" +
-	"\x05Erase\x12\x18\n" +
-	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
-	"\bpatients\x18\x02 \x03(\x06R\bpatients\x12\x17\n" +
-	"\aid_form\x18\x03 \x01(\fR\x06idForm\"=\n" +
-	"\x06Retire\x12\x18\n" +
-	"\adataset\x18\x01 \x01(\tR\adataset\x12\x19\n" +
-	"\blast_day\x18\x02 \x01(\x11R\alastDay\"H\n" +
-	"\rDeleteDataset\x12\x18\n" +
-	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1d\n" +
-	"\n" +
-	"dataset_id\x18\x02 \x01(\rR\tdatasetId\"5\n" +
+	"\f_alone_since\"5\n" +
 	"\fSetRetention\x12%\n" +
 	"\x0eanswer_seconds\x18\x01 \x01(\rR\ranswerSeconds\"\x8b\x01\n" +
 	"\vUnlockEarly\x12\x18\n" +
@@ -2354,7 +2024,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: ration.catalog.Entry
 	(*Found)(nil),             // 1: ration.catalog.Found
@@ -2365,28 +2035,24 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*CreateDataset)(nil),     // 6: ration.catalog.CreateDataset
 	(*Configure)(nil),         // 7: ration.catalog.Configure
 	(*CommitLoad)(nil),        // 8: ration.catalog.CommitLoad
-	(*UpdateSchema)(nil),      // 9: ration.catalog.UpdateSchema
-	(*Erase)(nil),             // 10: ration.catalog.Erase
-	(*Retire)(nil),            // 11: ration.catalog.Retire
-	(*DeleteDataset)(nil),     // 12: ration.catalog.DeleteDataset
-	(*SetRetention)(nil),      // 13: ration.catalog.SetRetention
-	(*UnlockEarly)(nil),       // 14: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 15: ration.catalog.Arrange
-	(*RestartShard)(nil),      // 16: ration.catalog.RestartShard
-	(*Settle)(nil),            // 17: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 18: ration.catalog.ReportLoss
-	(*AcknowledgeLosses)(nil), // 19: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 20: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 21: ration.catalog.Barrier
-	(*RotateKey)(nil),         // 22: ration.catalog.RotateKey
-	(*RenewCertificate)(nil),  // 23: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 24: ration.catalog.Node
-	(*Members)(nil),           // 25: ration.catalog.Members
-	(*Batch)(nil),             // 26: ration.catalog.Batch
-	(*Outcome)(nil),           // 27: ration.catalog.Outcome
-	(*Exchange)(nil),          // 28: ration.catalog.Exchange
-	nil,                       // 29: ration.catalog.RestartShard.DisksEntry
-	nil,                       // 30: ration.catalog.Settle.DisksEntry
+	(*SetRetention)(nil),      // 9: ration.catalog.SetRetention
+	(*UnlockEarly)(nil),       // 10: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 11: ration.catalog.Arrange
+	(*RestartShard)(nil),      // 12: ration.catalog.RestartShard
+	(*Settle)(nil),            // 13: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 14: ration.catalog.ReportLoss
+	(*AcknowledgeLosses)(nil), // 15: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 16: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 17: ration.catalog.Barrier
+	(*RotateKey)(nil),         // 18: ration.catalog.RotateKey
+	(*RenewCertificate)(nil),  // 19: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 20: ration.catalog.Node
+	(*Members)(nil),           // 21: ration.catalog.Members
+	(*Batch)(nil),             // 22: ration.catalog.Batch
+	(*Outcome)(nil),           // 23: ration.catalog.Outcome
+	(*Exchange)(nil),          // 24: ration.catalog.Exchange
+	nil,                       // 25: ration.catalog.RestartShard.DisksEntry
+	nil,                       // 26: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	1,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -2396,35 +2062,31 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	6,  // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
 	7,  // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
 	8,  // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	14, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	15, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	20, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	21, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	22, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	23, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	17, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	18, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	19, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	9,  // 16: ration.catalog.Entry.update_schema:type_name -> ration.catalog.UpdateSchema
-	10, // 17: ration.catalog.Entry.erase:type_name -> ration.catalog.Erase
-	11, // 18: ration.catalog.Entry.retire:type_name -> ration.catalog.Retire
-	12, // 19: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
-	13, // 20: ration.catalog.Entry.set_retention:type_name -> ration.catalog.SetRetention
-	16, // 21: ration.catalog.Entry.restart_shard:type_name -> ration.catalog.RestartShard
-	15, // 22: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	3,  // 23: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	2,  // 24: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	2,  // 25: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	24, // 26: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	25, // 27: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	29, // 28: ration.catalog.RestartShard.disks:type_name -> ration.catalog.RestartShard.DisksEntry
-	30, // 29: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	0,  // 30: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	10, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	11, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	16, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	17, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	18, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	19, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	13, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	14, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	15, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	9,  // 16: ration.catalog.Entry.set_retention:type_name -> ration.catalog.SetRetention
+	12, // 17: ration.catalog.Entry.restart_shard:type_name -> ration.catalog.RestartShard
+	11, // 18: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	3,  // 19: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	2,  // 20: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	2,  // 21: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	20, // 22: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	21, // 23: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	25, // 24: ration.catalog.RestartShard.disks:type_name -> ration.catalog.RestartShard.DisksEntry
+	26, // 25: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	0,  // 26: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -2449,22 +2111,18 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_Settle)(nil),
 		(*Entry_ReportLoss)(nil),
 		(*Entry_AcknowledgeLosses)(nil),
-		(*Entry_UpdateSchema)(nil),
-		(*Entry_Erase)(nil),
-		(*Entry_Retire)(nil),
-		(*Entry_DeleteDataset)(nil),
 		(*Entry_SetRetention)(nil),
 		(*Entry_RestartShard)(nil),
 	}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -118,7 +118,7 @@ func (e *environment) Up(node uint32) bool {
 
 func (e *environment) Pin(claim *pb.Claim, version uint64) *pb.Pin {
 	dataset, err := PinnedData(e.client.host.View(), claim.Dataset, claim.Days(), Pin{Version: version})
-	if worker := e.client.worker(); err != nil || worker == nil || dataset.IsRetired(claim.Days().First) || !worker.CanScan(dataset, claim.Days()) {
+	if worker := e.client.worker(); err != nil || worker == nil || !worker.CanScan(dataset, claim.Days()) {
 		return nil
 	}
 	return &pb.Pin{Version: version, History: dataset.History(version)}

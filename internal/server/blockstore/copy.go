@@ -13,7 +13,6 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/column"
-	"ration/internal/schema"
 )
 
 // blockCopy is this node's copy of a block.
@@ -43,10 +42,8 @@ type check struct {
 // image is a checked file in memory. Its bytes are valid only while the image
 // itself is reachable, so a user ends with runtime.KeepAlive.
 type image struct {
-	file    []byte
-	block   *column.Block
-	schema  *schema.Schema // that block is laid out by
-	recoded []*image       // see openAs; guarded by blockCopy.loading
+	file  []byte
+	block *column.Block
 }
 
 func (c *blockCopy) path() string { return filepath.Join(c.shelf.dir, c.key.fileName()) }
@@ -115,7 +112,7 @@ func (c *blockCopy) file() ([]byte, error) {
 	return c.read(onHeap)
 }
 
-// open returns the block as it is stored. It keeps it in memory if there is room.
+// open returns the block. It keeps it in memory if there is room.
 func (c *blockCopy) open(dataset *catalog.Dataset, memory *memory) (*image, error) {
 	if kept := c.image.Load(); kept != nil {
 		return kept, nil
@@ -125,11 +122,8 @@ func (c *blockCopy) open(dataset *catalog.Dataset, memory *memory) (*image, erro
 	if kept := c.image.Load(); kept != nil {
 		return kept, nil
 	}
-	built, err := builtWith(dataset, c.key)
-	if err != nil {
-		return nil, err
-	}
-	opened, keep := &image{schema: built}, false
+	var err error
+	opened, keep := new(image), false
 	opened.file, err = c.read(func(size int) ([]byte, error) {
 		if keep = memory.hasRoom(size); keep {
 			return allocate(memory, opened, size)
@@ -139,7 +133,7 @@ func (c *blockCopy) open(dataset *catalog.Dataset, memory *memory) (*image, erro
 	if err != nil {
 		return nil, err
 	}
-	if opened.block, err = column.Open(built, opened.file[:len(opened.file)-trailerBytes]); err != nil {
+	if opened.block, err = column.Open(dataset.Schema, opened.file[:len(opened.file)-trailerBytes]); err != nil {
 		err = errors.Join(errDamaged, err)
 		c.note(err)
 		return nil, err

@@ -136,7 +136,7 @@ func (g *gather) scanRemote(ctx context.Context, node transport.NodeID, keys []k
 	}
 	loaded, _ := g.dataset.Version(g.scan.Days)
 	request := &blockstorepb.ScanRequest{
-		Keys: encodeKeys(keys), Scan: encoded, CatalogVersion: max(loaded, g.dataset.SchemaVersion), Revision: uint32(g.dataset.Schema.Revision),
+		Keys: encodeKeys(keys), Scan: encoded, CatalogVersion: loaded,
 		User: admission.UserOf(ctx), PatientBytes: g.patientBytes * int64(len(keys)) / int64(g.blocks),
 	}
 	reply, err := g.call(ctx, node, request, tries)

@@ -19,11 +19,7 @@ import (
 func (s *Store) EverKept(ctx context.Context, dataset *catalog.Dataset, days day.Range, filter column.PatientFilter) (lists [][]byte, unread []day.Day) {
 	spans, _, _ := dataset.Resolve(days)
 	var keys []key
-	var unpublished *blockstorepb.Unpublished
 	for _, span := range spans {
-		if span.Load.Version == catalog.Unpublished {
-			unpublished = &blockstorepb.Unpublished{Load: span.Load.ID, Revision: uint32(span.Load.Revision())}
-		}
 		keys = appendKeys(keys, dataset.ID, span.Load.ID, span.Days)
 	}
 	lists = make([][]byte, days.Len())
@@ -34,7 +30,7 @@ func (s *Store) EverKept(ctx context.Context, dataset *catalog.Dataset, days day
 		readers.Go(func() error {
 			for _, node := range slices.Concat([]transport.NodeID{s.self}, placement.ranking(group)) {
 				for len(group) > 0 {
-					found, listed := s.askEverKept(ctx, node, group, filter, unpublished)
+					found, listed := s.askEverKept(ctx, node, group, filter)
 					if len(found) == 0 {
 						break
 					}
@@ -55,10 +51,8 @@ func (s *Store) EverKept(ctx context.Context, dataset *catalog.Dataset, days day
 	return lists, unread
 }
 
-func (s *Store) askEverKept(
-	ctx context.Context, node transport.NodeID, keys []key, filter column.PatientFilter, unpublished *blockstorepb.Unpublished,
-) ([]key, [][]byte) {
-	request := &blockstorepb.BlockRequest{Verb: blockstorepb.BlockRequest_EVER_KEPT, Keys: encodeKeys(keys), PatientFilter: filter, Unpublished: unpublished}
+func (s *Store) askEverKept(ctx context.Context, node transport.NodeID, keys []key, filter column.PatientFilter) ([]key, [][]byte) {
+	request := &blockstorepb.BlockRequest{Verb: blockstorepb.BlockRequest_EVER_KEPT, Keys: encodeKeys(keys), PatientFilter: filter}
 	if node == s.self {
 		return s.readEverKept(keys, request)
 	}
@@ -74,14 +68,8 @@ func (s *Store) askEverKept(
 // readEverKept returns one batch of the lists that this node has blocks for.
 func (s *Store) readEverKept(keys []key, request *blockstorepb.BlockRequest) (found []key, lists [][]byte) {
 	dataset := s.catalog.View().DatasetByID(request.Keys.GetDataset())
-	if dataset != nil && request.Unpublished != nil {
-		dataset = dataset.Under(int(request.Unpublished.Revision))
-	}
 	if dataset == nil {
 		return nil, nil // this node's catalog is behind
-	}
-	if request.Unpublished != nil {
-		dataset = dataset.With(catalog.Load{ID: request.Unpublished.Load}) // only its schema is looked up
 	}
 	copies, _ := s.shelf.find(keys)
 	size := 0

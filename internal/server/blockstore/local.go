@@ -142,7 +142,7 @@ func (l *localScan) do(partial *column.Partial, piece int, proceed func() bool) 
 
 // read reports whether add took all of a block. Otherwise the block is skipped, or the scan has ended.
 func (l *localScan) read(c *blockCopy, add func(*column.Block) bool) bool {
-	opened, err := c.openAs(l.dataset, &l.store.memory)
+	opened, err := c.open(l.dataset, &l.store.memory)
 	if err != nil {
 		l.skip(c.key)
 		return false

@@ -71,9 +71,6 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 		return nil, err
 	}
 	dataset := s.catalog.View().DatasetByID(request.Keys.GetDataset())
-	if dataset != nil {
-		dataset = dataset.Under(int(request.Revision))
-	}
 	if dataset == nil {
 		return nil, fmt.Errorf("there is no dataset %d", request.Keys.GetDataset())
 	}

@@ -29,7 +29,7 @@ func hasRoom(count, size, next int) bool {
 	return count == 0 || count < maxBatchBlocks && size+next <= maxBatchBytes
 }
 
-// Get returns a day's current block from any node, laid out by the Dataset value's schema.
+// Get returns a day's current block from any node.
 func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, d day.Day) (*column.Block, error) {
 	keys, err := currentKeys(dataset, day.Range{First: d, Last: d})
 	if err != nil {
@@ -38,7 +38,7 @@ func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, d day.Day) (*
 	for _, node := range slices.Concat([]transport.NodeID{s.self}, s.placementOf(s.catalog.View()).ranking(keys)) {
 		if _, files := s.request(ctx, node, blockstorepb.BlockRequest_FETCH, keys, 0); len(files) > 0 {
 			if block, err := unseal(keys[0], files[0]); err == nil {
-				return openFetched(dataset, keys[0], block)
+				return column.Open(dataset.Schema, block)
 			}
 		}
 	}

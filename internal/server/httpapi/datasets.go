@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"net/http"
-	"slices"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -11,7 +10,6 @@ import (
 )
 
 func (s *Server) addDatasetRoutes() {
-	s.addReviseRoutes()
 	s.addRetentionRoutes()
 	handleJSON(s, route{
 		name: "createDataset", method: http.MethodPost, path: "/v1/datasets", roles: catalog.Steward,
@@ -59,9 +57,7 @@ func (s *Server) createDataset(c *call, declared schema.Schema) (apitypes.Datase
 func (s *Server) listDatasets(*call, none) (apitypes.DatasetList, error) {
 	list := apitypes.DatasetList{Datasets: []apitypes.Dataset{}}
 	for _, dataset := range s.Catalog.View().Datasets() {
-		if !dataset.Deleted {
-			list.Datasets = append(list.Datasets, describeDataset(dataset))
-		}
+		list.Datasets = append(list.Datasets, describeDataset(dataset))
 	}
 	return list, nil
 }
@@ -75,14 +71,7 @@ func (s *Server) getDataset(c *call, _ none) (apitypes.Dataset, error) {
 }
 
 func describeDataset(dataset *catalog.Dataset) apitypes.Dataset {
-	loaded := slices.DeleteFunc(dataset.Loaded(), func(span apitypes.Span) bool { return dataset.IsRetired(span.To) })
-	if len(loaded) > 0 && dataset.IsRetired(loaded[0].From) {
-		loaded[0].From = *dataset.RetiredThrough + 1
-	}
-	return apitypes.Dataset{
-		Name: dataset.Schema.Name, Schema: dataset.Schema, Loaded: loaded,
-		RetiredThrough: dataset.RetiredThrough, Closed: dataset.IsClosed(), Unwritten: dataset.Unwritten(),
-	}
+	return apitypes.Dataset{Name: dataset.Schema.Name, Schema: dataset.Schema, Loaded: dataset.Loaded()}
 }
 
 func (s *Server) getBudget(c *call, _ none) (balances apitypes.Budget, err error) {

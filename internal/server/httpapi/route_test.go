@@ -70,10 +70,6 @@ var access = map[string]string{
 	"GET /v1/holds":        "steward auditor operator",
 	"GET /v1/openapi.json": everyone,
 
-	"PUT /v1/datasets/{name}/schema":                  "steward",
-	"POST /v1/datasets/{name}/erasures":               "steward",
-	"POST /v1/datasets/{name}/retirements":            "steward",
-	"DELETE /v1/datasets/{name}":                      "steward",
 	"POST /v1/datasets/{name}/loads":                  "steward",
 	"PUT /v1/datasets/{name}/loads/{id}/days/{first}": "steward",
 	"POST /v1/datasets/{name}/loads/{id}/commit":      "steward",

@@ -9,7 +9,6 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/ledger/budget"
 	"ration/internal/query"
-	"ration/internal/schema"
 )
 
 func (f *fixture) planOf(request apitypes.JobRequest) *query.Plan {
@@ -19,7 +18,7 @@ func (f *fixture) planOf(request apitypes.JobRequest) *query.Plan {
 	return p.Plan
 }
 
-func TestAPlanIsSharedOnlyByTheSameRequestUnderTheSameSchema(t *testing.T) {
+func TestAPlanIsSharedOnlyByTheSameRequest(t *testing.T) {
 	f := newFixture(t, 1, immediate())
 	for name, change := range map[string]func(*apitypes.JobRequest){
 		"query": func(r *apitypes.JobRequest) { r.SQL += " LIMIT 1" },
@@ -32,14 +31,6 @@ func TestAPlanIsSharedOnlyByTheSameRequestUnderTheSameSchema(t *testing.T) {
 		if f.planOf(count()) != first || f.planOf(other) == first {
 			t.Errorf("a repeat is planned again, or one with another %s is not", name)
 		}
-	}
-	before := f.planOf(count())
-	table, err := schema.Parse([]byte(strings.Replace(visits, "[F, M]", "[F, M, X]", 1)))
-	f.must(err)
-	_, err = f.catalog.UpdateSchema(t.Context(), "admin", table)
-	f.must(err)
-	if after := f.planOf(count()); after.Cells <= before.Cells {
-		t.Errorf("a new category takes a plan from %d cells to %d", before.Cells, after.Cells)
 	}
 }
 

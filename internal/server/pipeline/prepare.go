@@ -2,11 +2,9 @@ package pipeline
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"strconv"
 
@@ -104,13 +102,6 @@ func (s *Service) prepareWith(ctx context.Context, view *catalog.View, request a
 	if err != nil {
 		return prepared{}, err
 	}
-	if dataset.IsRetired(plan.Days.First) {
-		message := fmt.Sprintf("The days of %s up to %s are retired, and their rows are gone. Ask for later days only.", dataset.Schema.Name, dataset.RetiredThrough)
-		if dataset.IsClosed() {
-			message = dataset.Schema.Name + " is closed, and its rows are gone."
-		}
-		return prepared{}, notInCatalog{apitypes.Errorf(http.StatusUnprocessableEntity, "day_retired", "%s", message), plan, view.Version}
-	}
 	version, missing := dataset.Version(plan.Days)
 	if missing != nil {
 		loaded := "No day of " + dataset.Schema.Name + " is loaded yet."
@@ -183,23 +174,15 @@ func planCharged(job *client.Request, dataset *catalog.Dataset, sharer query.Sha
 	if err != nil {
 		return nil, err
 	}
-	// Only the revision of the schema that the job was planned under gives its hash. A job
-	// without one is from before schemas could be updated.
-	newest := dataset.Schema.Revision
-	if job.Plan == nil {
-		newest = 0
+	plan, err := query.PrepareCharged(statement, dataset.Schema, charge)
+	if err != nil {
+		return nil, err
 	}
-	for revision := newest; revision >= 0; revision-- {
-		var plan *query.Plan
-		plan, err = query.PrepareCharged(statement, dataset.Under(revision).Schema, charge)
-		if err != nil {
-			continue
-		}
-		if hash := plan.Hash(); job.Plan == nil || bytes.Equal(job.Plan, hash[:]) {
-			return plan, nil
-		}
+	// A job of an earlier release has no hash.
+	if hash := plan.Hash(); job.Plan != nil && !bytes.Equal(job.Plan, hash[:]) {
+		return nil, errOtherPlan
 	}
-	return nil, cmp.Or(err, errOtherPlan)
+	return plan, nil
 }
 
 var errOtherPlan = errors.New("the job was charged for another plan than its request has now")

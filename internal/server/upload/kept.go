@@ -53,7 +53,6 @@ func (s *Service) checkUnread(dataset *catalog.Dataset, t ticket, unread ...day.
 		case !s.store.Lost(dataset, day.Range{First: of, Last: of}):
 			return apitypes.Errorf(http.StatusServiceUnavailable, "storage_unavailable", "no node that can be reached has %s, and "+
 				`days_per_year needs to know who was kept on it; check the nodes with "ration status", and load again`, of)
-		case dataset.IsRetired(of): // it can't be restored, and must not stop all loads for good
 		case t.Appends || !s.store.Lost(dataset, t.Days):
 			return apitypes.Errorf(http.StatusConflict, "day_lost", "every copy of %s is lost, and days_per_year needs to know "+
 				"who was kept on it; first load that day again, from the rows that it had", of)
@@ -63,15 +62,14 @@ func (s *Service) checkUnread(dataset *catalog.Dataset, t ticket, unread ...day.
 }
 
 // formerPatients returns those who were ever kept on a day, and have none of its new rows.
-// It leaves out erased patients, who can never have rows again.
-func formerPatients(dataset *catalog.Dataset, stored *column.Block, rows column.Rows) []uint64 {
+func formerPatients(stored *column.Block, rows column.Rows) []uint64 {
 	former, present := column.ListedPatients(stored.EverKept(nil)), make(map[uint64]struct{}, len(rows.Patients))
 	for _, patient := range rows.Patients {
 		present[patient] = struct{}{}
 	}
 	former = slices.DeleteFunc(former, func(patient uint64) bool {
 		_, found := present[patient]
-		return found || dataset.IsErased(patient)
+		return found
 	})
 	slices.Sort(former)
 	return slices.Compact(former)

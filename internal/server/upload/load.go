@@ -83,9 +83,6 @@ func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request a
 	s.catalog.Refresh(ctx)
 	view := s.catalog.View()
 	dataset = view.DatasetByID(dataset.ID)
-	if dataset.IsRetired(days.First) && !request.Rewrite {
-		return apitypes.LoadTicket{}, apitypes.Errorf(http.StatusConflict, "day_retired", "%s of %s is retired, and can't be loaded", days.First, dataset.Schema.Name)
-	}
 	spans, version, _ := dataset.Resolve(days)
 	reply := apitypes.LoadTicket{
 		ID: newTicket(dataset.ID, days, request, version, view.Version).String(), Schema: dataset.Schema,
@@ -153,9 +150,6 @@ func (s *Service) base(ctx context.Context, t ticket) (*catalog.Dataset, error) 
 	if published(dataset, t) != 0 {
 		return nil, apitypes.Errorf(http.StatusConflict, "load_published", "this load is already published; begin another")
 	}
-	if dataset.Revised > t.Begun {
-		return nil, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadConflict, "%s was changed while this load ran, so it loaded nothing; run it again", dataset.Schema.Name)
-	}
 	if version, _ := dataset.Version(t.Days); t.Appends && version != t.BaseVersion || mustBeAlone(dataset) && dataset.LoadedSince(t.Begun) {
 		return nil, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadConflict, "another load of %s finished first, so this one changed nothing; run it again", dataset.Schema.Name)
 	}
@@ -221,15 +215,15 @@ func (s *Service) Commit(ctx context.Context, actor string, dataset *catalog.Dat
 }
 
 func (s *Service) publish(ctx context.Context, actor string, dataset *catalog.Dataset, t ticket, request apitypes.CommitRequest) error {
-	load := catalog.Load{ID: t.loadID(), Days: t.Days, Appends: t.Appends, Rewrites: t.Rewrites}
+	load := catalog.Load{ID: t.loadID(), Days: t.Days, Appends: t.Appends}
 	err := s.store.Confirm(ctx, dataset, load.ID, t.Days)
-	if err == nil && dataset.Schema.Unit.ProtectsPatient() && !t.Rewrites {
+	if err == nil && dataset.Schema.Unit.ProtectsPatient() {
 		err = s.checkLimit(ctx, t, load)
 	}
 	if err != nil {
 		return explain(err)
 	}
-	base := catalog.LoadBase{Begun: t.Begun, DaysVersion: t.BaseVersion, IDForm: request.IDForm}
+	base := catalog.LoadBase{DaysVersion: t.BaseVersion, IDForm: request.IDForm}
 	if mustBeAlone(dataset) || len(request.IDForm) > 0 {
 		base.AloneSince = &t.Begun
 	}

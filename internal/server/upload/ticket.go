@@ -20,7 +20,6 @@ type ticket struct {
 	Days        day.Range
 	Appends     bool
 	KeepRepeats bool
-	Rewrites    bool // it appends no rows
 	AllowFewer  bool
 	BaseVersion uint64 // of the days when the load began
 	Begun       uint64 // the catalog's version then
@@ -30,7 +29,7 @@ const ticketFormat = 2
 
 func newTicket(dataset uint32, days day.Range, request apitypes.LoadRequest, baseVersion, begun uint64) ticket {
 	t := ticket{
-		Format: ticketFormat, Dataset: dataset, Days: days, Appends: request.Append || request.Rewrite, Rewrites: request.Rewrite, KeepRepeats: request.KeepRepeats,
+		Format: ticketFormat, Dataset: dataset, Days: days, Appends: request.Append, KeepRepeats: request.KeepRepeats,
 		AllowFewer: request.AllowFewer, BaseVersion: baseVersion, Begun: begun,
 	}
 	rand.Read(t.Nonce[:])

@@ -189,8 +189,7 @@ type ScanRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Keys           *Keys                  `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
 	Scan           []byte                 `protobuf:"bytes,2,opt,name=scan,proto3" json:"scan,omitempty"`
-	CatalogVersion uint64                 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"` // one that has the blocks' loads and the revision
-	Revision       uint32                 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`                                  // of the schema that the scan was planned under
+	CatalogVersion uint64                 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"` // one that has the blocks' loads
 	User           uint32                 `protobuf:"varint,4,opt,name=user,proto3" json:"user,omitempty"`                                           // whom the work counts against
 	PatientBytes   int64                  `protobuf:"varint,5,opt,name=patient_bytes,json=patientBytes,proto3" json:"patient_bytes,omitempty"`       // an estimate of the sets of patients in the reply
 	unknownFields  protoimpl.UnknownFields
@@ -244,13 +243,6 @@ func (x *ScanRequest) GetScan() []byte {
 func (x *ScanRequest) GetCatalogVersion() uint64 {
 	if x != nil {
 		return x.CatalogVersion
-	}
-	return 0
-}
-
-func (x *ScanRequest) GetRevision() uint32 {
-	if x != nil {
-		return x.Revision
 	}
 	return 0
 }
@@ -345,10 +337,8 @@ type BlockRequest struct {
 	Files          [][]byte               `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"` // one for each key
 	CatalogVersion uint64                 `protobuf:"varint,4,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	PatientFilter  []byte                 `protobuf:"bytes,10,opt,name=patient_filter,json=patientFilter,proto3" json:"patient_filter,omitempty"`
-	// For EVER_KEPT: a load among keys that is not in the catalog yet.
-	Unpublished   *Unpublished `protobuf:"bytes,11,opt,name=unpublished,proto3" json:"unpublished,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BlockRequest) Reset() {
@@ -416,65 +406,6 @@ func (x *BlockRequest) GetPatientFilter() []byte {
 	return nil
 }
 
-func (x *BlockRequest) GetUnpublished() *Unpublished {
-	if x != nil {
-		return x.Unpublished
-	}
-	return nil
-}
-
-type Unpublished struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Load          uint64                 `protobuf:"fixed64,1,opt,name=load,proto3" json:"load,omitempty"`
-	Revision      uint32                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // of the schema that its blocks are laid out by
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Unpublished) Reset() {
-	*x = Unpublished{}
-	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Unpublished) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Unpublished) ProtoMessage() {}
-
-func (x *Unpublished) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Unpublished.ProtoReflect.Descriptor instead.
-func (*Unpublished) Descriptor() ([]byte, []int) {
-	return file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Unpublished) GetLoad() uint64 {
-	if x != nil {
-		return x.Load
-	}
-	return 0
-}
-
-func (x *Unpublished) GetRevision() uint32 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
-}
-
 type BlockReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          *Keys                  `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"` // those for which the verb succeeded
@@ -486,7 +417,7 @@ type BlockReply struct {
 
 func (x *BlockReply) Reset() {
 	*x = BlockReply{}
-	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[5]
+	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +429,7 @@ func (x *BlockReply) String() string {
 func (*BlockReply) ProtoMessage() {}
 
 func (x *BlockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[5]
+	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +442,7 @@ func (x *BlockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReply.ProtoReflect.Descriptor instead.
 func (*BlockReply) Descriptor() ([]byte, []int) {
-	return file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{5}
+	return file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BlockReply) GetKeys() *Keys {
@@ -547,7 +478,7 @@ type Keys_Stretch struct {
 
 func (x *Keys_Stretch) Reset() {
 	*x = Keys_Stretch{}
-	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[6]
+	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +490,7 @@ func (x *Keys_Stretch) String() string {
 func (*Keys_Stretch) ProtoMessage() {}
 
 func (x *Keys_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[6]
+	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,13 +538,11 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\aStretch\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x06R\x04load\x12\x1b\n" +
 	"\tfirst_day\x18\x02 \x01(\x11R\bfirstDay\x12\x12\n" +
-	"\x04days\x18\x03 \x01(\rR\x04days\"\xcc\x01\n" +
+	"\x04days\x18\x03 \x01(\rR\x04days\"\xb0\x01\n" +
 	"\vScanRequest\x12+\n" +
 	"\x04keys\x18\x01 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x12\n" +
 	"\x04scan\x18\x02 \x01(\fR\x04scan\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12\x1a\n" +
-	"\brevision\x18\n" +
-	" \x01(\rR\brevision\x12\x12\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\rR\x04user\x12#\n" +
 	"\rpatient_bytes\x18\x05 \x01(\x03R\fpatientBytes\"\xea\x01\n" +
 	"\tScanReply\x12>\n" +
@@ -623,15 +552,14 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\rworked_micros\x18\x04 \x01(\x03R\fworkedMicros\"+\n" +
 	"\aOutcome\x12\v\n" +
 	"\aSCANNED\x10\x00\x12\r\n" +
-	"\tTOO_LARGE\x10\x02\"\x04\b\x01\x10\x01\"\x88\x03\n" +
+	"\tTOO_LARGE\x10\x02\"\x04\b\x01\x10\x01\"\xc6\x02\n" +
 	"\fBlockRequest\x128\n" +
 	"\x04verb\x18\x01 \x01(\x0e2$.ration.blockstore.BlockRequest.VerbR\x04verb\x12+\n" +
 	"\x04keys\x18\x02 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x14\n" +
 	"\x05files\x18\x03 \x03(\fR\x05files\x12'\n" +
 	"\x0fcatalog_version\x18\x04 \x01(\x04R\x0ecatalogVersion\x12%\n" +
 	"\x0epatient_filter\x18\n" +
-	" \x01(\fR\rpatientFilter\x12@\n" +
-	"\vunpublished\x18\v \x01(\v2\x1e.ration.blockstore.UnpublishedR\vunpublished\"i\n" +
+	" \x01(\fR\rpatientFilter\"i\n" +
 	"\x04Verb\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +
@@ -641,10 +569,7 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\x04SEEK\x10\x05\x12\x0f\n" +
 	"\vSEEK_STRAYS\x10\x06\x12\r\n" +
 	"\tEVER_KEPT\x10\n" +
-	"\"=\n" +
-	"\vUnpublished\x12\x12\n" +
-	"\x04load\x18\x01 \x01(\x06R\x04load\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\rR\brevision\"k\n" +
+	"\"k\n" +
 	"\n" +
 	"BlockReply\x12+\n" +
 	"\x04keys\x18\x01 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x14\n" +
@@ -664,7 +589,7 @@ func file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDescGZIP()
 }
 
 var file_internal_server_blockstore_blockstorepb_blockstore_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_server_blockstore_blockstorepb_blockstore_proto_goTypes = []any{
 	(ScanReply_Outcome)(0), // 0: ration.blockstore.ScanReply.Outcome
 	(BlockRequest_Verb)(0), // 1: ration.blockstore.BlockRequest.Verb
@@ -672,24 +597,22 @@ var file_internal_server_blockstore_blockstorepb_blockstore_proto_goTypes = []an
 	(*ScanRequest)(nil),    // 3: ration.blockstore.ScanRequest
 	(*ScanReply)(nil),      // 4: ration.blockstore.ScanReply
 	(*BlockRequest)(nil),   // 5: ration.blockstore.BlockRequest
-	(*Unpublished)(nil),    // 6: ration.blockstore.Unpublished
-	(*BlockReply)(nil),     // 7: ration.blockstore.BlockReply
-	(*Keys_Stretch)(nil),   // 8: ration.blockstore.Keys.Stretch
+	(*BlockReply)(nil),     // 6: ration.blockstore.BlockReply
+	(*Keys_Stretch)(nil),   // 7: ration.blockstore.Keys.Stretch
 }
 var file_internal_server_blockstore_blockstorepb_blockstore_proto_depIdxs = []int32{
-	8, // 0: ration.blockstore.Keys.stretches:type_name -> ration.blockstore.Keys.Stretch
+	7, // 0: ration.blockstore.Keys.stretches:type_name -> ration.blockstore.Keys.Stretch
 	2, // 1: ration.blockstore.ScanRequest.keys:type_name -> ration.blockstore.Keys
 	0, // 2: ration.blockstore.ScanReply.outcome:type_name -> ration.blockstore.ScanReply.Outcome
 	2, // 3: ration.blockstore.ScanReply.skipped:type_name -> ration.blockstore.Keys
 	1, // 4: ration.blockstore.BlockRequest.verb:type_name -> ration.blockstore.BlockRequest.Verb
 	2, // 5: ration.blockstore.BlockRequest.keys:type_name -> ration.blockstore.Keys
-	6, // 6: ration.blockstore.BlockRequest.unpublished:type_name -> ration.blockstore.Unpublished
-	2, // 7: ration.blockstore.BlockReply.keys:type_name -> ration.blockstore.Keys
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2, // 6: ration.blockstore.BlockReply.keys:type_name -> ration.blockstore.Keys
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_server_blockstore_blockstorepb_blockstore_proto_init() }
@@ -703,7 +626,7 @@ func file_internal_server_blockstore_blockstorepb_blockstore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc), len(file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
