@@ -67,18 +67,22 @@ type Catalog struct {
 	confirmedAt atomic.Pointer[time.Time] // when view was last known to be the newest; zero if never
 	pulsedAt    atomic.Pointer[time.Time] // when the process was last seen to run
 	wokeAt      atomic.Pointer[time.Time] // when it started, or its last pause ended
-	refreshed   chan time.Time            // holds when the last Refresh began to search; empty during one
-	lastBarrier chan barrier              // empty during one
+	heardAt     atomic.Pointer[time.Time] // when it last asked a peer that proved to have a recent copy
 	forked      atomic.Bool               // the copy has entries that the group has lost to a rollback
+
+	searches *errand[transport.NodeID]
+	barriers *errand[bool]
+	fetches  sync.Map // from a peer to its *errand[time.Duration]
 
 	mutex   sync.Mutex
 	entries [][]byte      // encoded, to save memory; entries[i] has version i+1
 	changed chan struct{} // closed and replaced when view changes
 	file    *file
 
-	ctx   context.Context // ends at Close
-	stop  context.CancelFunc
-	loops sync.WaitGroup
+	ctx     context.Context // ends at Close
+	stop    context.CancelFunc
+	closing sync.Mutex // orders stop and spawn
+	loops   sync.WaitGroup
 }
 
 // Open reads the node's copy from disk and offers it to peers.
@@ -89,7 +93,7 @@ func Open(config Config) (*Catalog, error) {
 	}
 	c := &Catalog{
 		config: config, file: file,
-		changed: make(chan struct{}), refreshed: make(chan time.Time, 1), unannounced: make(chan struct{}, 1),
+		changed: make(chan struct{}), unannounced: make(chan struct{}, 1),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.entries = append([][]byte{encode(config.Founding)}, stored...)
@@ -99,9 +103,9 @@ func Open(config Config) (*Catalog, error) {
 	}
 	c.view.Store(view)
 	c.confirmedAt.Store(new(file.confirmed(view.Version)))
-	c.refreshed <- time.Time{}
-	c.lastBarrier = make(chan barrier, 1)
-	c.lastBarrier <- barrier{}
+	c.heardAt.Store(new(time.Time))
+	c.searches = newErrand(c, 0, func() transport.NodeID { return c.search(c.ctx) })
+	c.barriers = newErrand(c, barrierInterval, func() bool { return c.submitBarrier() == nil })
 	config.Network.Handle(transport.Catalog, c.decided)
 	config.Network.Serve(transport.Catalog, c.serve)
 	return c, nil
@@ -122,7 +126,9 @@ func (c *Catalog) Start(propose func(proposal []byte)) {
 
 // Close stops the watchers and syncs the copy.
 func (c *Catalog) Close() error {
+	c.closing.Lock()
 	c.stop()
+	c.closing.Unlock()
 	c.loops.Wait()
 	return c.file.close()
 }

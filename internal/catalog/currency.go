@@ -13,22 +13,23 @@ const (
 	pulseInterval = 250 * time.Millisecond
 	pauseLength   = 3 * pulseInterval
 	settleTime    = time.Second
+	// wakeTimeout is how long after a pause or a start tokens wait for word from a peer, whose
+	// links may have to be dialled again. It is bounded, since jobs must run without the catalog.
+	wakeTimeout = 3 * time.Second
 )
 
 const (
 	barrierInterval = 20 * time.Millisecond // at least, between one node's barriers
-	barrierTimeout  = time.Second
+	recheckTimeout  = 2 * time.Second
 )
 
 // Authenticate returns the user whose token this is. Unlike View.Authenticate
 // it first catches up on revocations that a pause may have hidden. Afterwards,
 // unless the node is cut off, View has every change confirmed before the call
-// but for other new users: Refresh before listing users or looking one up.
+// but for other new users. Whatever needs more than that calls Confirm.
 func (c *Catalog) Authenticate(token string) (*User, error) {
+	c.catchUpAfterPause()
 	now := time.Now()
-	if now.Sub(*c.pulsedAt.Load()) > pauseLength || now.Sub(*c.wokeAt.Load()) < settleTime {
-		c.Refresh(c.ctx)
-	}
 	if err := c.Current(); err != nil {
 		return nil, err
 	}
@@ -47,11 +48,41 @@ func (c *Catalog) Authenticate(token string) (*User, error) {
 	return user, err
 }
 
+// catchUpAfterPause asks the peers for what the node has missed, if it has just woken or started.
+func (c *Catalog) catchUpAfterPause() {
+	woke := time.Now()
+	if woke.Sub(*c.pulsedAt.Load()) <= pauseLength {
+		woke = *c.wokeAt.Load()
+	}
+	informed := func() bool { return c.confirmedAt.Load().After(woke) || c.heardAt.Load().After(woke) }
+	if time.Since(woke) < settleTime {
+		c.Refresh(c.ctx)
+	}
+	for time.Since(woke) < wakeTimeout && !informed() && c.sleep(barrierInterval) {
+		c.Refresh(c.ctx)
+	}
+}
+
+// Confirm returns nil once View has every change that was confirmed before the call. It needs
+// a majority of the group, and outlasts an election.
+func (c *Catalog) Confirm(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
+	defer cancel()
+	for !c.passBarrier(ctx) {
+		if ctx.Err() != nil || c.ctx.Err() != nil {
+			return refuse(CodeUnavailable, `this node cannot reach the catalog's majority, which this request needs: use another node, or see "ration status"`)
+		}
+	}
+	return nil
+}
+
 // Recheck catches up, for a caller who found something missing from View. If that is
 // still missing, an error means that it may exist all the same. Only a majority of the
 // group, asked after the call began, can show that it does not: a copy that was the
 // newest a moment ago may lack what was confirmed since.
 func (c *Catalog) Recheck(ctx context.Context, what string) error {
+	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+	defer cancel()
 	if c.Age() > recentAge {
 		c.Refresh(ctx)
 	}
@@ -62,29 +93,11 @@ func (c *Catalog) Recheck(ctx context.Context, what string) error {
 	return nil
 }
 
-// A barrier is a proposal that brings the node up to date with all that came before it.
-type barrier struct {
-	began  time.Time
-	passed bool
-}
-
-// passBarrier reports whether View has every change confirmed before the call. Callers
-// share barriers, so that a flood of wrong tokens costs the group little.
+// passBarrier reports whether View has every change confirmed before the call. A barrier
+// is a proposal that brings the node up to date with all that came before it.
 func (c *Catalog) passBarrier(ctx context.Context) bool {
-	asked := time.Now()
-	select {
-	case last := <-c.lastBarrier:
-		if last.began.Before(asked) {
-			c.sleep(barrierInterval - time.Since(last.began))
-			last.began = time.Now()
-			newest := decodeEntry(c.entriesAfter(c.View().Version - 1)[0])
-			last.passed = c.submitBarrier(c.ctx, newest) == nil // not ctx: others rely on it too
-		}
-		c.lastBarrier <- last
-		return last.passed
-	case <-ctx.Done():
-		return false
-	}
+	passed, _ := c.barriers.await(ctx)
+	return passed
 }
 
 // pulse notices pauses of the whole process.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -35,6 +36,9 @@ type machine struct {
 	// Only while leading:
 	queue     []*catalogpb.Entry
 	proposers map[string]transport.NodeID // by proposal ID; queued or in the log
+	turnedAt  time.Time
+	// probe is the ID of a barrier that must commit before the replica vouches for the node's copy.
+	probe string
 }
 
 // Machine returns the state machine of a replica of Group.
@@ -76,6 +80,9 @@ func outcomeKey(id []byte) []byte { return append([]byte{outcomePrefix}, id...) 
 func (m *machine) Apply(_, _ uint64, data []byte) {
 	for _, entry := range decode(data, new(catalogpb.Batch)).Proposals {
 		outcome := m.outcome(entry)
+		if string(entry.Id) == m.probe {
+			m.probe = ""
+		}
 		if proposer, waiting := m.proposers[string(entry.Id)]; waiting {
 			delete(m.proposers, string(entry.Id))
 			m.catalog.config.Network.Send(proposer, transport.Catalog, outcome)
@@ -121,7 +128,7 @@ func (m *machine) Checkpoint() {}
 
 func (m *machine) Lead(uint64) { m.proposers = map[string]transport.NodeID{} }
 
-func (m *machine) Follow() { m.queue, m.proposers = nil, nil }
+func (m *machine) Follow() { m.queue, m.proposers, m.turnedAt = nil, nil, time.Time{} }
 
 func (m *machine) Receive(from transport.NodeID, payload []byte) {
 	entry := new(catalogpb.Entry)
@@ -134,12 +141,12 @@ func (m *machine) Receive(from transport.NodeID, payload []byte) {
 	m.proposers[string(entry.Id)] = from
 }
 
-func (m *machine) Turn(time.Time) []byte {
+func (m *machine) Turn(now time.Time) []byte {
 	if m.differs {
 		m.catalog.noteFork()
 		return nil
 	}
-	m.catalog.confirm(time.Now()) // a leader has applied every committed entry
+	m.vouch(now)
 	m.queue = append(m.lostChanges(), m.queue...)
 	if len(m.queue) == 0 {
 		return nil
@@ -147,6 +154,21 @@ func (m *machine) Turn(time.Time) []byte {
 	batch := &catalogpb.Batch{Proposals: m.queue}
 	m.queue = nil
 	return encode(batch)
+}
+
+// vouch confirms the node's copy, since a leader has applied every committed entry. Raft deposes
+// one that hears from no majority, but it counts ticks and not time. So after a pause the
+// leader first shows that it can still commit.
+func (m *machine) vouch(now time.Time) {
+	if now.Sub(m.turnedAt) > pauseLength {
+		m.probe = rand.Text()
+		barrier := &catalogpb.Entry_Barrier{Barrier: new(catalogpb.Barrier)}
+		m.queue = append(m.queue, &catalogpb.Entry{Id: []byte(m.probe), Change: barrier})
+	}
+	m.turnedAt = now
+	if m.probe == "" {
+		m.catalog.confirm(now)
+	}
 }
 
 // replay applies an entry that the group has accepted before.

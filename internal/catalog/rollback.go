@@ -52,10 +52,11 @@ func (m *machine) passBarrier(proposal *catalogpb.Entry) *catalogpb.Outcome {
 	return &catalogpb.Outcome{Id: proposal.Id, Version: m.view.Version}
 }
 
-// submitBarrier returns nil once the group has shown that it has an entry, and View has caught up.
-func (c *Catalog) submitBarrier(ctx context.Context, known *catalogpb.Entry) error {
+// submitBarrier returns nil once the group has shown that it has the copy's newest entry, and View has caught up.
+func (c *Catalog) submitBarrier() error {
+	known := decodeEntry(c.entriesAfter(c.View().Version - 1)[0])
 	barrier := &catalogpb.Barrier{Version: known.Version, Id: known.Id}
-	_, err := c.submit(ctx, &catalogpb.Entry{Change: &catalogpb.Entry_Barrier{Barrier: barrier}}, barrierTimeout)
+	_, err := c.submit(c.ctx, &catalogpb.Entry{Change: &catalogpb.Entry_Barrier{Barrier: barrier}}, decideTimeout)
 	return err
 }
 

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -23,9 +24,12 @@ import (
 // newest. Only the group's leader knows that at first hand. Passing on ages,
 // not times, needs no agreement between clocks.
 const (
-	pollInterval    = time.Second
-	pollTimeout     = 500 * time.Millisecond // for one request by a node that has a copy to go on with
-	catchUpTimeout  = 10 * time.Second       // for one request by a node that has none
+	pollInterval   = time.Second
+	pollTimeout    = 500 * time.Millisecond // the wait for a peer, on a node that has a copy to go on with
+	catchUpTimeout = 10 * time.Second       // the same on a node that has none
+	// replyTimeout ends a request that may be lost. It doubles whenever it passes, so that an
+	// entry of any size gets through a link of any speed.
+	replyTimeout    = 2 * time.Second
 	announceTimeout = 5 * time.Second
 	hurryAfter      = 2 * time.Millisecond
 	// A node that has no copy to go on with polls sooner, but waits eagerPollShare for each node
@@ -35,24 +39,14 @@ const (
 	// recentAge is the age up to which a peer is worth polling again.
 	recentAge = 3 * time.Second
 	// strangers is how many random peers are asked when the group's members fail.
-	strangers       = 4
-	entriesPerReply = 2048
+	strangers = 4
+	// replyBytes ends a reply, after the entry that reaches it.
+	replyBytes = 256 << 10
 )
 
-// Refresh catches up from whichever peers answer promptly. Callers share
-// searches, so that a flood of them sends one search's messages at a time.
-func (c *Catalog) Refresh(ctx context.Context) {
-	asked := time.Now()
-	select {
-	case began := <-c.refreshed:
-		if began.Before(asked) {
-			began = time.Now()
-			c.search(c.ctx) // not ctx: others rely on it too
-		}
-		c.refreshed <- began
-	case <-ctx.Done():
-	}
-}
+// Refresh catches up from whichever peers answer promptly. It proves nothing: whoever
+// finds something missing afterwards may say so only after Confirm or Recheck.
+func (c *Catalog) Refresh(ctx context.Context) { c.searches.await(ctx) }
 
 // CatchUp asks some peers for their copies, and waits a moment at most. A node that is
 // starting calls it before it acts on where its own copy says that the groups live.
@@ -120,16 +114,35 @@ func (c *Catalog) pullFromAll(ctx context.Context, peers []transport.NodeID) (so
 
 const unknownAge = time.Duration(1<<63 - 1)
 
-// pull copies whatever a peer has beyond this node, and returns the peer's age.
+// pull copies whatever a peer has beyond this node, and returns the peer's age. If that
+// takes long the age is unknown, and the copying goes on.
 func (c *Catalog) pull(ctx context.Context, peer transport.NodeID) time.Duration {
-	for {
-		timeout := pollTimeout
-		if c.confirmedAt.Load().IsZero() {
-			timeout = catchUpTimeout
-		}
+	fetches, known := c.fetches.Load(peer)
+	if !known {
+		fetches, _ = c.fetches.LoadOrStore(peer, newErrand(c, 0, func() time.Duration { return c.fetch(peer) }))
+	}
+	timeout := pollTimeout
+	if c.confirmedAt.Load().IsZero() {
+		timeout = catchUpTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if age, finished := fetches.(*errand[time.Duration]).await(ctx); finished {
+		return age
+	}
+	return unknownAge
+}
+
+// fetch does the work of pull, for as long as the peer is up.
+func (c *Catalog) fetch(peer transport.NodeID) time.Duration {
+	for timeout := replyTimeout; ; {
 		asked := time.Now()
 		version := c.View().Version
-		reply, err := c.exchange(ctx, peer, timeout, &catalogpb.Exchange{Version: version})
+		reply, err := c.exchange(c.ctx, peer, timeout, &catalogpb.Exchange{Version: version})
+		if errors.Is(err, context.DeadlineExceeded) {
+			timeout *= 2
+			continue
+		}
 		if err != nil {
 			break
 		}
@@ -150,6 +163,9 @@ func (c *Catalog) pull(ctx context.Context, peer transport.NodeID) time.Duration
 		// each other from making their copies younger.
 		age := time.Duration(*reply.AgeMillis+1) * time.Millisecond
 		c.confirm(asked.Add(-age))
+		if age < recentAge {
+			c.heardAt.Store(&asked)
+		}
 		return age
 	}
 	return unknownAge
@@ -198,7 +214,9 @@ func (c *Catalog) serve(ctx context.Context, from transport.NodeID, payload []by
 	if node := c.View().Node(from); node != nil && node.State == Removed {
 		return nil, transport.ErrExcluded
 	}
-	reply.Entries = entries[:min(len(entries), entriesPerReply)]
+	for size := 0; size < replyBytes && len(entries) > 0; entries = entries[1:] {
+		reply.Entries, size = append(reply.Entries, entries[0]), size+len(entries[0])
+	}
 	c.anchor(reply, min(request.Version, reply.Version))
 	return encode(reply), nil
 }

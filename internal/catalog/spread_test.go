@@ -1,9 +1,12 @@
 package catalog_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/cluster/transport"
+	"ration/internal/kv"
 )
 
 // awaitCode waits until a token gets this refusal, or none for an empty code.
@@ -137,4 +141,80 @@ func TestNodesThatHearOnlyEachOtherGoStale(t *testing.T) {
 	awaitCode(t, cluster.Catalog(2), cluster.AdminToken, catalog.CodeStale)
 	cluster.Network.Isolate(1, false)
 	awaitCode(t, cluster.Catalog(2), cluster.AdminToken, "")
+}
+
+// link delays or fails the replies to a node's calls.
+type link struct {
+	catalog.Network
+	deliver func(ctx context.Context, reply []byte) error
+}
+
+func (l link) Call(ctx context.Context, to transport.NodeID, kind transport.Kind, payload []byte) ([]byte, error) {
+	reply, err := l.Network.Call(ctx, to, kind, payload)
+	return reply, errors.Join(err, l.deliver(ctx, reply))
+}
+
+func TestANodeCatchesUpOnAnEntryThatTakesItsLinkSeconds(t *testing.T) {
+	cluster := catalogtest.New(t, 2, 1, 1)
+	token := addUser(t, cluster.Catalog(2), "ada")
+	cluster.Link = func(network catalog.Network) catalog.Network {
+		return link{network, func(ctx context.Context, reply []byte) error {
+			select {
+			case <-time.After(time.Duration(len(reply)) * 2500 * time.Millisecond >> 20):
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		}}
+	}
+	returned := restart(t, cluster, 2, func(string) error {
+		return errors.Join(
+			cluster.Catalog(1).ReportLoss(t.Context(), strings.Repeat("x", 1<<20)),
+			cluster.Catalog(1).RevokeTokens(t.Context(), "admin", "ada"))
+	})
+	cluster.Network.Isolate(2, false)
+	awaitCode(t, returned, token, catalog.CodeTokenRevoked)
+}
+
+// After a pause or a start, the first calls may go over links that are dead.
+func TestANodeThatWasAwayAsksAgainBeforeItAcceptsAToken(t *testing.T) {
+	cluster := catalogtest.New(t, 2, 1, 1)
+	token := addUser(t, cluster.Catalog(2), "ada")
+	must(t, cluster.Catalog(2).Close())
+	cluster.Network.Isolate(2, true)
+	must(t, cluster.Catalog(1).RevokeTokens(t.Context(), "admin", "ada"))
+	cluster.Network.Isolate(2, false)
+	var calls atomic.Int64
+	cluster.Link = func(network catalog.Network) catalog.Network {
+		return link{network, func(context.Context, []byte) error {
+			if calls.Add(1) <= 8 {
+				return transport.ErrUnreachable
+			}
+			return nil
+		}}
+	}
+	opened := time.Now()
+	_, err := cluster.Open(2).Authenticate(token)
+	if gaveUp := time.Since(opened) >= 3*time.Second; err == nil && !gaveUp {
+		t.Error("the revoked token was accepted")
+	}
+}
+
+func TestALeaderThatWakesVouchesForNothingUntilItHasCommitted(t *testing.T) {
+	cluster := catalogtest.New(t, 1, 1, 1)
+	cluster.LoseMajority()
+	c := cluster.Catalog(1)
+	leader := c.Machine(kv.Memory{})
+	leader.Lead(2)
+	// Turns are dated in the future, so that a negative age shows which one vouched.
+	woke := time.Now().Add(24 * time.Hour)
+	probe := leader.Turn(woke)
+	leader.Turn(woke.Add(time.Millisecond))
+	if c.Age() < 0 || probe == nil {
+		t.Fatalf("with no word from a majority, the copy's age is %v and the proposal %q", c.Age(), probe)
+	}
+	leader.Apply(2, 1, probe)
+	leader.Turn(woke.Add(2 * time.Millisecond))
+	if c.Age() >= 0 {
+		t.Error("a leader that has committed does not vouch for its copy")
+	}
 }

@@ -25,6 +25,8 @@ type Cluster struct {
 	Network    *transporttest.Network
 	AdminToken string
 	StaleAfter time.Duration // for catalogs opened from now on
+	// Link, if set, stands between those catalogs and their transports.
+	Link func(catalog.Network) catalog.Network
 
 	t        testing.TB
 	dir      string
@@ -90,8 +92,12 @@ func (c *Cluster) Dir(node transport.NodeID) string { return filepath.Join(c.dir
 // Open starts the catalog of a node that Network has started, from its Dir.
 func (c *Cluster) Open(node transport.NodeID) *catalog.Catalog {
 	c.t.Helper()
+	var network catalog.Network = c.Transport(node)
+	if c.Link != nil {
+		network = c.Link(network)
+	}
 	opened, err := catalog.Open(catalog.Config{
-		Dir: c.Dir(node), MarkFile: c.Dir(node) + ".mark", Self: node, Founding: c.founding, Network: c.Transport(node),
+		Dir: c.Dir(node), MarkFile: c.Dir(node) + ".mark", Self: node, Founding: c.founding, Network: network,
 		Release:         cmp.Or(c.releases[node], catalog.ThisRelease),
 		Stop:            func(cause error) { c.stopped.Store(node, cause) },
 		FirstReceiptKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)),
