@@ -65,14 +65,14 @@ func policyChange(flags *pflag.FlagSet) (change client.PolicyChange, err error) 
 	if change.Weights, err = byAnalyst(flags, "weight", parseWeight); err != nil {
 		return change, err
 	}
-	if change.Limits, err = byAnalyst(flags, "limit", privacy.ParseRho); err != nil {
+	if change.Limits, err = byAnalyst(flags, "limit", privacy.ParseLimit); err != nil {
 		return change, err
 	}
 	if text := ifGiven(flags, "default-limit", flags.GetString); text != nil {
 		change.RemoveDefaultLimit = *text == "none"
 		if !change.RemoveDefaultLimit {
 			change.DefaultLimit = new(privacy.Rho)
-			*change.DefaultLimit, err = privacy.ParseRho(*text)
+			*change.DefaultLimit, err = privacy.ParseLimit(*text)
 		}
 	}
 	return change, err

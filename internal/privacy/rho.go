@@ -27,14 +27,25 @@ const (
 // ParseRho reads a decimal such as 0.1 or 1e-6 exactly. Digits past the twelfth
 // place round it up, as befits a cost. Zero is allowed.
 func ParseRho(text string) (Rho, error) {
+	amount, exact, err := parseRho(text)
+	if err == nil && !exact {
+		amount++
+	}
+	return amount, err
+}
+
+// ParseLimit is ParseRho for a cap or a limit, which is rounded down.
+func ParseLimit(text string) (Rho, error) {
+	amount, _, err := parseRho(text)
+	return amount, err
+}
+
+func parseRho(text string) (_ Rho, exact bool, err error) {
 	units, exact, ok := parseScaled(text, rhoPlaces)
-	if !exact {
-		units++
-	}
 	if !ok {
-		return 0, fmt.Errorf("%.40q is not an amount of rho: write a decimal number such as 0.001", text)
+		return 0, false, fmt.Errorf("%.40q is not an amount of rho: write a decimal number such as 0.001", text)
 	}
-	return Rho(units), nil
+	return Rho(units), exact, nil
 }
 
 // Float64 returns r in whole units, for display and statistics.
@@ -63,10 +74,11 @@ func (r Rho) String() string { return string(r.Append(nil)) }
 // MarshalJSON writes r as a plain JSON number with every digit.
 func (r Rho) MarshalJSON() ([]byte, error) { return r.Append(make([]byte, 0, 24)), nil }
 
-// UnmarshalJSON reads a JSON number as ParseRho does.
+// UnmarshalJSON reads a JSON number as ParseLimit does. Only caps and limits come with more
+// digits than MarshalJSON writes, since a cost arrives in an Ask.
 func (r *Rho) UnmarshalJSON(text []byte) (err error) {
 	if string(text) != "null" {
-		*r, err = ParseRho(string(text))
+		*r, err = ParseLimit(string(text))
 	}
 	return err
 }

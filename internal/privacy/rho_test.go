@@ -34,3 +34,10 @@ func TestRhoSurvivesJSON(t *testing.T) {
 		}
 	})
 }
+
+func TestACapOrALimitInJSONIsRoundedDown(t *testing.T) {
+	var limit Cap
+	if err := json.Unmarshal([]byte(`{"rho":0.30000000000000004}`), &limit); err != nil || limit.Rho != 3*One/10 {
+		t.Errorf("got %v, %v; want 0.3", limit.Rho, err)
+	}
+}

@@ -189,6 +189,29 @@ func (p *planner) any(filters ...*column.Filter) *column.Filter {
 	return p.join(column.OpOr, noRow, everyRow, union, filters)
 }
 
+// not returns exactly the rows that f leaves out. It looks at nothing but f.
+func (p *planner) not(f *column.Filter) *column.Filter {
+	p.spend(nowhere, 1+len(f.Spans))
+	switch f.Op {
+	case column.OpIn:
+		return p.in(f.Column+1, complement(f.Spans, p.lastCode(f.Column+1)+1))
+	case column.OpAtMost:
+		above := column.AtMost(-f.Bound - 1)
+		for _, t := range f.Terms {
+			above.Terms = append(above.Terms, column.Term{Column: t.Column, Factor: -t.Factor})
+		}
+		return p.orNull(above)
+	}
+	children := make([]*column.Filter, len(f.Children))
+	for i, child := range f.Children {
+		children[i] = p.not(child)
+	}
+	if f.Op == column.OpAnd || f.Op == column.OpTrue {
+		return p.any(children...)
+	}
+	return p.all(children...)
+}
+
 func (p *planner) join(op column.Op, neutral, decisive *column.Filter, merge func(a, b []column.Span) []column.Span, filters []*column.Filter) *column.Filter {
 	children := make([]*column.Filter, 0, len(filters))
 	for _, f := range filters {

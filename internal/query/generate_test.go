@@ -51,6 +51,29 @@ var grammar = map[string][]string{
 	"field0":     {"year", "quarter", "month", "week", "isoyear", "day", "doy", "dow", "isodow"},
 	"unit0":      {"day", "week", "month", "quarter", "year"},
 	"format0":    {"YYYY-MM", `IYYY-"W"IW`, `YYYY"Q"Q`, "Dy", "Month", "DD Mon", "Day DDD"},
+
+	// The rest put constants where the arithmetic changes its ways, or a limit begins.
+	"power0": {"2147483648", "4294967296", "1000000000000", "35184372088832", "1000000000000000", "9007199254740992", "288230376151711744",
+		"576460752303423488", "576460752303423488", "576460752303423488", "1152921504606846976", "2305843009213693952", "4611686018427387904", "9223372036854775807"},
+	"edge0":   {"(<power> - <n>)", "(<power> - <n>)", "(<power> + <n>)", "(<power> / <d> - <n>)", "(1.0 / <power>)", "<n>e-18", "<d>e17", "1e300", "0.<n>::float"},
+	"narrow0": {"stay", "stay", "readmitted::int", "change", "fever"},
+	// These are 1, unless they are worked out in floats.
+	"one0": {"(stay * 4000000000000000000 + 1 - stay * 4000000000000000000)", "(stay * 4500000000000000000 + 1 - stay * 4500000000000000000)", "1"},
+	"edgeAmount0": {"<narrow> * <d> + <n>", "<narrow> * 16 + <n>", "<narrow> + <one> * <edge>", "<narrow> + <one> * <edge>", "<narrow> * <edge>",
+		"<narrow> / <edge>", "(<narrow> + <edge>) - <edge>", "cost + <edge>"},
+	"edgeAmount": {"<edgeAmount0>", "<edgeAmount0>", "<edgeAmount0>", "LEAST(<edgeAmount>, <edgeAmount>)", "ABS(<edgeAmount> - <edgeAmount>)", "<narrow> * <narrow>"},
+	// A sum of floats near 2^59 depends on its order if one term is half of a step, which is 64.
+	"edgeTest0": {"readmitted::int * 16 + <n> <order> <narrow> * <d> + <one> * (576460752303423488 - <n>)",
+		"<narrow> * <d> + <one> * (576460752303423488 - <n>) <order> readmitted::int * 16 + <n>"},
+	"edgeBool0": {"<edgeTest>", "<edgeAmount> <compare> <edgeAmount>"},
+	"edgeBool":  {"<edgeBool0>", "<edgeBool0>", "<edgeBool0>", "NOT <edgeBool>", "(<edgeBool> OR <bool0>)", "<edgeBool> AND <bool0>", "(<edgeBool>) IS NULL"},
+	"edgeValue0": {"CASE WHEN <edgeBool> THEN 1 ELSE 1 END", "CASE WHEN <edgeTest> THEN <d> ELSE <d> END", "CASE WHEN <edgeTest> THEN stay ELSE 9 END",
+		"CASE WHEN <edgeBool> THEN <d> WHEN <edgeBool> THEN stay ELSE 6 END", "(<edgeBool>)::int + 3",
+		"COALESCE(<edgeAmount>, <edge>)", "GREATEST(<edgeAmount>, <edgeAmount>)", "LEAST(<edgeAmount>, <n>)", "<edgeAmount>", "LEAST(<int0> * <int0>, <n>)", "<step0> * <edge>"},
+	"edgeAggregate0": {"SUM(<edgeValue>)", "SUM(<edgeValue>)", "AVG(<edgeValue>)", "VARIANCE(<edgeValue>)", "SUM(<edgeValue>) FILTER (WHERE <edgeBool>)",
+		"COUNT(<edgeValue>)", "MEDIAN((<edgeBool>)::int)", "COUNT(DISTINCT CASE WHEN <edgeBool> THEN patient_id END)"},
+	"edgeClauses0": {"", "", "", "WHERE <edgeBool>", "WHERE <bool0> AND stay <order> <d>", "GROUP BY <edgeBool>"},
+	"order0":       {"<", "<=", ">", ">="},
 }
 
 func expand(random *rand.Rand, template string, depth int) string {

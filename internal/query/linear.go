@@ -152,10 +152,29 @@ func (p *planner) inequality(n *expr.Node, wanted expr.Truths) *column.Filter {
 	if !leftOK || !rightOK {
 		return nil
 	}
+	// Which evaluator takes a comparison must not depend on the outcome that is wanted.
 	strict := n.Function == expr.Less
-	if wanted&expr.False != 0 {
-		left, right, strict = right, left, !strict
+	f, opposite := p.atMost(left, right, strict), p.atMost(right, left, !strict)
+	if f == nil || opposite == nil {
+		return nil
 	}
+	if wanted&expr.False != 0 {
+		f = opposite
+	}
+	for _, t := range f.Terms {
+		// The scan builds an adder for each bit that is set in a factor.
+		const stepsPerAdder = 200
+		p.spend(n, stepsPerAdder*bits.OnesCount64(uint64(max(t.Factor, -t.Factor))))
+	}
+	if wanted&expr.Unknown != 0 {
+		return p.orNull(f)
+	}
+	return f
+}
+
+// atMost returns the rows on which left is at most right, or with strict set below it. It
+// returns nil if the numbers are too large to be compared exactly.
+func (p *planner) atMost(left, right linear, strict bool) *column.Filter {
 	difference := left.plus(right.times(expr.Whole(-1)))
 	scale := difference.widenScale(1)
 	if difference = difference.times(expr.Whole(scale)); scale == 0 || !difference.isExact() || p.reach(difference) >= 0x1p59 {
@@ -165,15 +184,18 @@ func (p *planner) inequality(n *expr.Node, wanted expr.Truths) *column.Filter {
 	if strict {
 		f.Bound--
 	}
-	options := []*column.Filter{f}
 	for _, t := range difference.terms {
-		// The scan builds an adder for each bit that is set in a factor.
-		const stepsPerAdder = 200
-		p.spend(n, stepsPerAdder*bits.OnesCount64(uint64(max(t.factor.Int(), -t.factor.Int()))))
 		f.Terms = append(f.Terms, column.Term{Column: t.variable - 1, Factor: t.factor.Int()})
-		if null := p.size(t.variable); wanted&expr.Unknown != 0 {
-			options = append(options, p.in(t.variable, []column.Span{{First: null, Last: null}}))
-		}
+	}
+	return f
+}
+
+// orNull adds to a comparison the rows in which any of its columns is NULL.
+func (p *planner) orNull(comparison *column.Filter) *column.Filter {
+	options := []*column.Filter{comparison}
+	for _, t := range comparison.Terms {
+		null := p.size(t.Column + 1)
+		options = append(options, p.in(t.Column+1, []column.Span{{First: null, Last: null}}))
 	}
 	return p.any(options...)
 }

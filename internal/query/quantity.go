@@ -176,7 +176,8 @@ func (p *planner) appendParts(parts []part, n *expr.Node, when *column.Filter, s
 
 	var branches []branch
 	if choice := n.Find((*expr.Node).IsChoice); choice != nil {
-		branches = p.splitChoice(n, choice)
+		// Sampler 1 keeps the shape of its filters, which decided the statistics that it paid for.
+		branches = p.splitChoice(n, choice, p.sampler > 1)
 	} else if n.Reads == expr.ManyVariables {
 		branches = p.split(n)
 	} else if d, ok := p.partition([]*expr.Node{n}, maxTable); !ok {

@@ -9,8 +9,7 @@ import (
 )
 
 // branch is what an expression comes to on the rows that pass a filter. The
-// branches of a split are disjoint and cover every row, which sensitivities
-// rely on.
+// branches of a split are disjoint and cover every row.
 type branch struct {
 	when  *column.Filter
 	value *expr.Node
@@ -23,7 +22,7 @@ const maxBranches = 1200
 // CASE if it has one, and otherwise along the part with the fewest values.
 func (p *planner) split(n *expr.Node) []branch {
 	if choice := n.Find(func(part *expr.Node) bool { return part.IsChoice() && part.Reads == expr.ManyVariables }); choice != nil {
-		return p.splitChoice(n, choice)
+		return p.splitChoice(n, choice, false)
 	}
 	var pivot *expr.Node
 	n.Find(func(part *expr.Node) bool {
@@ -45,11 +44,20 @@ func (p *planner) breadth(n *expr.Node) uint32 {
 	return p.size(n.Reads)
 }
 
-func (p *planner) splitChoice(n, choice *expr.Node) (branches []branch) {
+// splitChoice has a branch for each arm. With negate set, the later arms are left the negation of
+// the very filter that an arm got, so no row is in two however the condition was evaluated. A sum's
+// sensitivity rests on that. Otherwise the condition is planned again for its other outcomes, which
+// shows better which NULLs a branch needs.
+func (p *planner) splitChoice(n, choice *expr.Node, negate bool) (branches []branch) {
 	remaining, arms := everyRow, choice.Arms()
 	for ; len(arms) > 1; arms = arms[2:] {
-		branches = p.appendBranch(branches, p.all(remaining, p.filter(arms[0], expr.True)), n, choice, arms[1])
-		remaining = p.all(remaining, p.filter(arms[0], expr.False|expr.Unknown))
+		passing := p.filter(arms[0], expr.True)
+		branches = p.appendBranch(branches, p.all(remaining, passing), n, choice, arms[1])
+		if negate {
+			remaining = p.all(remaining, p.not(passing))
+		} else {
+			remaining = p.all(remaining, p.filter(arms[0], expr.False|expr.Unknown))
+		}
 	}
 	return p.appendBranch(branches, remaining, n, choice, arms[0])
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"flag"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,7 +9,7 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
-	"ration/internal/privacy"
+	"ration/internal/query/syntax"
 )
 
 // onePatientDay is a dataset of one patient's rows on one day. The rows are
@@ -30,46 +31,78 @@ func onePatientDay(random *rand.Rand, today day.Day) *dataset {
 	})
 }
 
-// A statistic adds up over patients, so what one patient-day makes of it alone
-// is what it changes between neighbouring datasets.
+// checkSensitivities tries patient-days on a plan, and returns how many changes it checked and how
+// many of them reached their bound. A statistic adds up over patients, so what one patient-day makes
+// of it alone is what it changes between neighbouring datasets.
+func checkSensitivities(t *testing.T, random *rand.Rand, sql string, plan *Plan) (checked, reached int) {
+	t.Helper()
+	program := must(column.Compile(clinic, plan.Scan))
+	for range 20 {
+		today, partial := plan.Days.First+day.Day(random.IntN(plan.Days.Len())), program.NewPartial()
+		program.Add(partial, today, onePatientDay(random, today).blocks[0])
+		for i, changes := range shiftsOf(plan, partial) {
+			l1, l2, bound := 0.0, 0.0, plan.statistics[i].sensitivity
+			for _, change := range changes {
+				l1, l2 = l1+math.Abs(change.Float64()), math.Hypot(l2, change.Float64())
+			}
+			if l1 > bound.L1*(1+1e-15) || l2 > plan.Noises[i].Sensitivity*(1+1e-15) {
+				t.Fatalf("%s: statistic %d moves by %v (L1) and %v (L2), past %+v", sql, i, l1, l2, bound)
+			}
+			if checked++; l2 == bound.L2 {
+				reached++
+			}
+		}
+	}
+	return checked, reached
+}
+
 func TestNoPatientDayExceedsASensitivity(t *testing.T) {
 	random, checked, reached := rand.New(rand.NewPCG(5, 5)), 0, 0
 	for seed := range uint64(500) {
 		sql := randomQuery(seed)
-		plan, err := prepare(sql, clinic, clinicDays, hugeRho)
-		if err != nil || plan.Cells > 5000 {
-			continue
-		}
-		program := must(column.Compile(clinic, plan.Scan))
-		for range 20 {
-			today, partial := plan.Days.First+day.Day(random.IntN(plan.Days.Len())), program.NewPartial()
-			program.Add(partial, today, onePatientDay(random, today).blocks[0])
-			statistics := slices.Clone(plan.statistics)
-			for _, tree := range plan.trees { // a level's nodes hold no more than all the leaves
-				for bucket := range tree.buckets {
-					for level := range tree.levels {
-						s := &statistics[tree.firstLevel+level]
-						s.terms = append(s.terms, term{tree.measure, bucket, privacy.Int128Of(1)})
-					}
-				}
-			}
-			for i, s := range statistics {
-				l1, l2 := 0.0, 0.0
-				for _, change := range s.exact(partial, plan.Scan.Groups()) {
-					l1, l2 = l1+math.Abs(change.Float64()), math.Hypot(l2, change.Float64())
-				}
-				if l1 > s.sensitivity.L1*(1+1e-15) || l2 > plan.Noises[i].Sensitivity*(1+1e-15) {
-					t.Fatalf("%s: statistic %d moves by %v (L1) and %v (L2), past %+v", sql, i, l1, l2, s.sensitivity)
-				}
-				if checked++; l2 == s.sensitivity.L2 {
-					reached++
-				}
-			}
+		if plan, err := prepare(sql, clinic, clinicDays, hugeRho); err == nil && plan.Cells <= 5000 {
+			changes, atBound := checkSensitivities(t, random, sql, plan)
+			checked, reached = checked+changes, reached+atBound
 		}
 	}
 	if reached < checked/20 {
 		t.Errorf("only %d of %d changes reached their bound: the bounds are loose or the rows too mild", reached, checked)
 	}
+}
+
+var edgeQueries = flag.Uint64("edge.queries", 2000, "queries with constants at the edges of the arithmetic")
+
+// Near the edges, the planner's exact forms and the evaluator's floats give different results.
+func TestSensitivitiesHoldAtTheEdgesOfTheArithmetic(t *testing.T) {
+	planned := uint64(0)
+	for seed := range *edgeQueries {
+		random := rand.New(rand.NewPCG(seed, 7))
+		sql := expand(random, "SELECT <edgeAggregate> FROM visits v <edgeClauses>", 1+random.IntN(2))
+		plan, err := prepare(sql, clinic, clinicDays, hugeRho)
+		if err != nil || plan.Cells > 5000 {
+			continue
+		}
+		planned++
+		checkSensitivities(t, random, sql, plan)
+		// The same must hold for a charge that an earlier release left unfinished.
+		if earlier := planOfSampler(1, sql); earlier != nil {
+			checkSensitivities(t, random, sql, earlier)
+		}
+	}
+	if planned < *edgeQueries/2 {
+		t.Errorf("only %d queries were planned", planned)
+	}
+}
+
+// planOfSampler returns a plan as the releases with that sampler made it, or nil if they refused it.
+func planOfSampler(sampler uint32, sql string) *Plan {
+	var err error
+	defer syntax.Catch(sql, &err)
+	p := newPlanner(must(Parse(sql)), clinic, clinicDays)
+	p.sampler = sampler
+	p.plan()
+	p.price(hugeRho)
+	return p.Plan
 }
 
 func TestAggregatesShareStatistics(t *testing.T) {
