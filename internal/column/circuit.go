@@ -41,14 +41,16 @@ const maxNodes = 1 << 20
 // circuit folds constants and builds each gate once, so that its callers can
 // spell out the general case and get the short circuit of the special one.
 type circuit struct {
-	nodes    []node
-	inputs   []input
-	gates    map[uint64]wire // by kind and wires
-	tooLarge bool
+	nodes  []node
+	inputs []input
+	gates  map[uint64]wire // by kind and wires
+	// mostNodes is at most maxNodes. A circuit that wanted more is tooLarge.
+	mostNodes int
+	tooLarge  bool
 }
 
 func (c *circuit) newNode(n node) wire {
-	if len(c.nodes) == maxNodes {
+	if len(c.nodes) >= c.mostNodes {
 		c.tooLarge = true
 		return low
 	}

@@ -25,8 +25,9 @@ const (
 type Cost struct {
 	Cells   int // in its result
 	Spans   int // in its filters and keys
+	Filters int
 	Compile time.Duration
-	// WorkerBytes bounds Program.WorkerBytes.
+	// WorkerBytes is for the program and one core that runs it.
 	WorkerBytes int64
 
 	rowPicoseconds int64
@@ -67,7 +68,7 @@ func (s *Scan) Cost(table *schema.Schema) Cost {
 		c.rowPicoseconds += int64(min(cells*passes*groupPicoseconds, mostMeasurePicoseconds))
 	}
 	c.Compile = time.Duration(c.Spans*spanNanoseconds + len(s.Measures)*measureNanoseconds + c.Cells*cellNanoseconds)
-	c.WorkerBytes = domains{table, s.Days.Len()}.mostWorkerBytes(s, c.Spans)
+	c.WorkerBytes = max(s.ProgramBytes, 8*leastWorkerWords)
 	return c
 }
 
@@ -75,26 +76,12 @@ func (s *Scan) Cost(table *schema.Schema) Cost {
 // slots and values take up to 64 vectors too.
 func vectorsPerMeasure(measures int) int { return max(64, 512/measures) }
 
-func (d domains) mostWorkerBytes(s *Scan, spans int) int64 {
-	// A span can keep a vector for each bit of its column alive, but few do.
-	const vectorsPerSpan = 4
-	words := leastWorkerWords + spans*vectorsPerSpan*tileWords
-	for i := range s.Measures {
-		slots := d.mostSlots(s, &s.Measures[i])
-		table := max(slots, tableCopies*min(slots, mostCopiedSlots))
-		if s.Measures[i].Kind == SumOfSquares {
-			table *= 2
-		}
-		words += table + vectorsPerMeasure(len(s.Measures))*tileWords
-	}
-	return 8 * int64(words)
-}
-
 // addFilter counts a filter's spans, and returns its picoseconds for each row.
 func (c *Cost) addFilter(f *Filter) int64 {
 	if f == nil {
 		return 0
 	}
+	c.Filters++
 	c.Spans += 1 + len(f.Spans) + passesPerSum*len(f.Terms)
 	picoseconds := testTime(len(f.Spans)) + int64(len(f.Terms))*termPicoseconds
 	for _, child := range f.Children {

@@ -61,18 +61,6 @@ func TestOneMoreRowTakesNoStepOfWork(t *testing.T) {
 	}
 }
 
-func TestAWorkerNeedsNoMoreMemoryThanItsCostSays(t *testing.T) {
-	for seed := range 5 * *seeds {
-		m := newMaker(seed)
-		scan := m.scan()
-		for _, k := range everyPlan() {
-			if got, bound := must(compile(m.schema, scan, k)).WorkerBytes(), scan.Cost(m.schema).WorkerBytes; got > bound {
-				t.Errorf("seed %d, costs %v: %d bytes, above the bound of %d", seed, k.costs, got, bound)
-			}
-		}
-	}
-}
-
 func TestEveryPlaneStartsACacheLine(t *testing.T) {
 	for _, count := range []int{0, 1, 65, chunkRows - 64, chunkRows - 1, chunkRows, tileRows + 1} {
 		for _, v := range mustBlock(stepTable, randomRows(stepTable, count)).views {

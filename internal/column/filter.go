@@ -26,8 +26,10 @@ func (c *compiler) in(column int, spans ...Span) wire {
 	switch {
 	case column == c.sorting.runColumn:
 		return c.input(input{kind: inputRuns, column: column, spans: spans})
-	case c.looksUp(column, len(spans)):
-		return c.input(input{kind: inputLookup, column: column, members: newLookup(spans, c.null(column))})
+	case c.looksUp(column, len(spans)) && c.lookupBytes < mostLookupBytes:
+		members := newLookup(spans, c.null(column))
+		c.lookupBytes += 8 * len(members)
+		return c.input(input{kind: inputLookup, column: column, members: members})
 	}
 	return c.within(column, c.codes(column), 0, spans)
 }
@@ -39,7 +41,7 @@ func (c *compiler) within(column int, n number, first uint32, spans []Span) wire
 	spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].Last >= first }):]
 	last := uint32(min(uint64(largest), uint64(first)+1<<len(n)-1))
 	switch {
-	case len(spans) == 0 || spans[0].First > last:
+	case len(spans) == 0 || spans[0].First > last || c.tooLarge:
 		return low
 	case spans[0].First <= first && last <= spans[0].Last:
 		return high

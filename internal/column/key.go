@@ -106,9 +106,8 @@ func (c *compiler) slots(digits []digit) slots {
 		if sideBySide && c.usesCodes(d.Key) {
 			value, radix, offset = c.codes(d.Column), int(c.null(d.Column))+1, d.offset
 		} else {
-			var found wire
-			value, found = c.groupOf(d.Key)
-			s.mask = c.and(s.mask, found)
+			g := c.grouping(d.Key)
+			value, s.mask = g.group, c.and(s.mask, g.found)
 		}
 		offsets := make([]int32, radix)
 		for i := range offsets {
@@ -120,6 +119,7 @@ func (c *compiler) slots(digits []digit) slots {
 		s.cells = appendDigit(s.cells, offsets, radix)
 		s.number = c.addTimes(value, s.number, uint64(radix)).resized(bits.Len(uint(len(s.cells) - 1)))
 	}
+	c.slotCount += len(s.cells)
 	return s
 }
 
@@ -134,6 +134,22 @@ func appendDigit(cells, offsets []int32, radix int) []int32 {
 		}
 	}
 	return longer
+}
+
+// grouping is the result of groupOf.
+type grouping struct {
+	group number
+	found wire
+}
+
+// grouping builds a key once, however many tallies it serves.
+func (c *compiler) grouping(k *Key) grouping {
+	g, built := c.grouped[k]
+	if !built {
+		g.group, g.found = c.groupOf(k)
+		c.grouped[k] = g
+	}
+	return g
 }
 
 // groupOf computes each row's group, which is some group or other where none is found.
@@ -170,7 +186,7 @@ func (c *compiler) groupOf(k *Key) (group number, found wire) {
 	withBit := make([][]Span, len(group)) // codes of the bands with one group, by the bits of that group
 	for _, band := range bands {
 		span := Span{band.First, band.Last}
-		if steps := band.group(band.Last) - band.Group; steps > 0 {
+		if steps := band.group(band.Last) - band.Group; steps > 0 && !c.tooLarge {
 			distance := c.subtract(c.codes(k.Column), band.First, bits.Len32(band.Last-band.First))
 			step := c.divide(distance, band.Width, bits.Len32(steps))
 			include(c.in(k.Column, span), c.add(step, constant(uint64(band.Group))))

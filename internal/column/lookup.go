@@ -8,6 +8,8 @@ const (
 	leastLookupSpans = 128
 	leastLookupBits  = 13
 	mostLookupBits   = 24
+	// Once a program's bitmaps take this much, further lists get gates.
+	mostLookupBytes = 24 << 20
 )
 
 func (d domains) looksUp(column, spans int) bool {

@@ -93,7 +93,7 @@ func newAssembler() *assembler {
 	a := assemblers.Get().(*assembler)
 	clear(a.gates)
 	*a = assembler{
-		circuit: circuit{nodes: append(a.nodes[:0], node{}), inputs: a.inputs[:0], gates: a.gates},
+		circuit: circuit{nodes: append(a.nodes[:0], node{}), inputs: a.inputs[:0], gates: a.gates, mostNodes: maxNodes},
 		machine: machine{operands: int(constantOperands)}, needed: a.needed[:0], free: a.free[:0], order: a.order[:0],
 	}
 	return a

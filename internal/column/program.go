@@ -24,10 +24,31 @@ type Program struct {
 	computed []input             // those that are not stored planes
 	warm     bool                // whether the tallies' tables are kept in the core's cache
 	dither   func(limit int) int // draws a number below limit
+	bytes    int64               // that it took to make
 }
+
+// MaxProgramBytes bounds Program.Bytes, so that no scan can run a node out of memory.
+const MaxProgramBytes = 384 << 20
+
+// nodeBytes is what a gate or an input takes while it is compiled, and slotBytes a slot.
+const nodeBytes, slotBytes = 256, 12
+
+var errTooLarge = errors.New("compile scan: its filters and keys are too intricate; use fewer values")
+
+// Bytes returns the memory of compiling the program and running it on one core, apart from the Partial.
+func (p *Program) Bytes() int64 { return p.bytes + p.WorkerBytes() }
 
 // Compile checks a scan, which must not change afterwards.
 func Compile(s *schema.Schema, scan *Scan) (*Program, error) { return compile(s, scan, fastest) }
+
+// CompileWithin is Compile for a program that may take only some of MaxProgramBytes.
+func CompileWithin(s *schema.Schema, scan *Scan, mostBytes int64) (*Program, error) {
+	checked, err := Check(s, scan)
+	if err != nil {
+		return nil, err
+	}
+	return checked.compile(fastest, mostBytes)
+}
 
 // Instructions returns how many the filters and keys take for each tile, at
 // about 10 ns each however few rows the tile has.
@@ -43,6 +64,9 @@ type compiler struct {
 	present  wire     // the rows that exist
 	planes   []number // by column, from DayColumn on
 	filters  map[*Filter]wire
+	grouped  map[*Key]grouping
+	// These count the memory of the bitmaps for lookups, and of the lists of slots.
+	lookupBytes, slotCount int
 }
 
 func compile(s *schema.Schema, scan *Scan, k *kernels) (*Program, error) {
@@ -50,19 +74,26 @@ func compile(s *schema.Schema, scan *Scan, k *kernels) (*Program, error) {
 	if err != nil {
 		return nil, err
 	}
-	return checked.compile(k)
+	return checked.compile(k, MaxProgramBytes)
 }
 
 // Compile makes the scan ready to run on rows.
-func (c *Checked) Compile() (*Program, error) { return c.compile(fastest) }
+func (c *Checked) Compile() (*Program, error) { return c.compile(fastest, MaxProgramBytes) }
 
-func (c *Checked) compile(k *kernels) (*Program, error) {
+// compile stops adding gates at its limit. Bitmaps and slots have limits of their own, and a
+// worker's memory is only counted here.
+func (c *Checked) compile(k *kernels, mostBytes int64) (*Program, error) {
 	compiler := c.newCompiler(k)
+	compiler.mostNodes = int(maxNodes * min(mostBytes, MaxProgramBytes) / MaxProgramBytes)
 	tallies := compiler.tallies(c.scan)
 	if compiler.tooLarge {
-		return nil, errors.New("compile scan: its filters and keys are too intricate; use fewer values")
+		return nil, errTooLarge
 	}
-	return compiler.program(tallies), nil
+	program := compiler.program(tallies)
+	if program.Bytes() > mostBytes {
+		return nil, errTooLarge
+	}
+	return program, nil
 }
 
 func (c *Checked) newCompiler(k *kernels) *compiler {
@@ -77,6 +108,7 @@ func (c *Checked) newCompiler(k *kernels) *compiler {
 		sorting:   all[chosen],
 		planes:    make([]number, 1+len(c.schema.Columns)),
 		filters:   map[*Filter]wire{},
+		grouped:   map[*Key]grouping{},
 	}
 }
 
@@ -85,7 +117,7 @@ func (c *compiler) program(tallies []tally) *Program {
 	m := c.assemble()
 	p := &Program{
 		Checked: c.Checked, fetchPlan: c.planFetches(m, tallies), order: c.order, kernels: c.kernels, machine: m, tallies: tallies,
-		warm: c.keepsWarm(c.scan), dither: rand.IntN,
+		warm: c.keepsWarm(c.scan), dither: rand.IntN, bytes: int64(len(c.nodes)*nodeBytes + c.lookupBytes + c.slotCount*slotBytes),
 	}
 	p.computed = slices.Clone(slices.DeleteFunc(c.needed, func(in input) bool { return in.kind == inputPlane && in.column != DayColumn }))
 	c.recycle()

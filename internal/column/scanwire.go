@@ -43,7 +43,7 @@ func (s *Scan) MarshalBinary() ([]byte, error) {
 		w.put(1)
 		w.key(m.Buckets)
 	}
-	w.put(int64(s.Share.Index), int64(s.Share.Last), int64(s.Share.Set), int64(s.Jitter))
+	w.put(int64(s.Share.Index), int64(s.Share.Last), int64(s.Share.Set), int64(s.Jitter), s.ProgramBytes)
 	return w.data, nil
 }
 
@@ -98,12 +98,13 @@ func (s *Scan) UnmarshalBinary(data []byte) error {
 		return fmt.Errorf("read scan: unknown format %d", format)
 	}
 	scan := Scan{
-		Days:     day.Range{First: day.Day(r.signed()), Last: day.Day(r.signed())},
-		Where:    r.filter(),
-		Keys:     list(r, r.key),
-		Measures: list(r, r.measure),
-		Share:    Share{r.code(), r.code(), r.code()},
-		Jitter:   time.Duration(r.signed()),
+		Days:         day.Range{First: day.Day(r.signed()), Last: day.Day(r.signed())},
+		Where:        r.filter(),
+		Keys:         list(r, r.key),
+		Measures:     list(r, r.measure),
+		Share:        Share{r.code(), r.code(), r.code()},
+		Jitter:       time.Duration(r.signed()),
+		ProgramBytes: r.signed(),
 	}
 	if r.failed || len(r.rest) > 0 {
 		return fmt.Errorf("read scan: %w", ErrDamaged)

@@ -67,6 +67,9 @@ var workerMemory = sync.Pool{New: func() any { return new([]uint64) }}
 // leastWorkerWords is enough for most scans, and so large that the allocator aligns it.
 const leastWorkerWords = 32 << 10
 
+// mostKeptWords keeps a large scan's memory from passing to small ones, which have not reserved it.
+const mostKeptWords = 4 * leastWorkerWords
+
 func (p *Program) workerWords() int {
 	words := stepRows + (1+p.machine.operands)*tileWords
 	for i := range p.tallies {
@@ -270,7 +273,9 @@ func (p *Partial) Settle() {
 				w.tallies[tally].counter.flush(t)
 			}
 		}
-		workerMemory.Put(w.memory)
+		if len(*w.memory) <= mostKeptWords {
+			workerMemory.Put(w.memory)
+		}
 		p.worker = nil
 	}
 }

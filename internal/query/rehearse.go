@@ -31,7 +31,7 @@ const RehearsalTime = 35 * time.Millisecond
 
 // RehearsalBytes estimates the memory that Rehearse takes.
 func (p *Plan) RehearsalBytes() int64 {
-	return min(p.Work.Scan.PartialBytes()+p.Work.ReleaseBytes, answerCopies*maxDummyBytes)
+	return p.Work.Scan.WorkerBytes + min(p.Work.Scan.PartialBytes()+p.Work.ReleaseBytes, answerCopies*maxDummyBytes)
 }
 
 // Rehearse returns what Release would on rows made up from the schema alone,

@@ -15,8 +15,9 @@ const (
 	// nominalRows. The real number of rows is private, and is not used.
 	MaxScanTime = time.Minute
 	nominalRows = 100_000
-	// A scan with more than certainSpans may be too intricate to compile, and is tried.
-	certainSpans = 2_000
+	// maxProgramBytes is for a new job. The rest of column.MaxProgramBytes is for a processor
+	// that compiles the scan otherwise, and for jobs that earlier releases charged.
+	maxProgramBytes = column.MaxProgramBytes / 2
 
 	// The bytes of a number in an answer: a noisy total has up to 39 digits, and
 	// appendNumber keeps any other below 1e60.
@@ -30,6 +31,8 @@ const (
 
 	// The memory of an expr.Value, an expr.Node with its syntax, a span, and a cell while noise is added.
 	valueBytes, nodeBytes, spanBytes, noisyCellBytes = 32, 256, 16, 48
+	// The memory of a column.Filter with its place in a list, and of a term.
+	filterBytes, termBytes = 128, 32
 	// answerCopies counts an answer, its intervals while they are apart, and its stored form.
 	answerCopies = 2
 
@@ -61,13 +64,10 @@ func (p *planner) weigh() {
 	if !p.accepted {
 		p.checkWork(w, rows)
 	}
+	p.Scan.ProgramBytes = p.programBytes(w.Scan)
+	w.Scan.WorkerBytes = p.Scan.ProgramBytes
 
-	w.PlanBytes = int64(p.bound*nodeBytes + w.Scan.Spans*spanBytes + len(p.tree.SQL))
-	for i := range p.dimensions {
-		for _, v := range p.dimensions[i].values {
-			w.PlanBytes += int64(valueBytes + len(v.Text()))
-		}
-	}
+	w.PlanBytes = p.planBytes(w.Scan)
 	w.ReleaseBytes = int64(p.Cells)*noisyCellBytes + answerCopies*w.AnswerBytes
 	for _, o := range p.order {
 		w.ReleaseBytes += int64(groups) * int64(valueBytes+o.value.Width)
@@ -75,6 +75,22 @@ func (p *planner) weigh() {
 	w.ReleaseTime = time.Duration(p.resultSteps)*stepTime + time.Duration(p.Cells)*noisyCellTime +
 		time.Duration(rows*len(p.outputs))*answerCellTime
 	p.Work = w
+}
+
+func (p *planner) planBytes(scan column.Cost) int64 {
+	bytes := p.bound*nodeBytes + scan.Spans*spanBytes + scan.Filters*filterBytes + len(p.tree.SQL)
+	for i := range p.dimensions {
+		for _, v := range p.dimensions[i].values {
+			bytes += valueBytes + len(v.Text())
+		}
+	}
+	for i := range p.statistics {
+		bytes += cap(p.statistics[i].terms) * termBytes
+	}
+	for i := range p.trees {
+		bytes += cap(p.trees[i].values) * valueBytes
+	}
+	return int64(bytes)
 }
 
 func (p *planner) checkWork(w Work, rows int) {
@@ -87,9 +103,6 @@ func (p *planner) checkWork(w Work, rows int) {
 		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "this is too much work for %d days, and can cover at most %d: "+
 			"ask for fewer days or fewer aggregates; each COUNT(DISTINCT ...) weighs most",
 			p.Days.Len(), int(MaxScanTime/w.Scan.Time(nominalRows)))
-	}
-	if w.Scan.Spans > certainSpans {
-		p.checkCompiles(w.Scan)
 	}
 }
 
@@ -120,13 +133,19 @@ func (p *planner) cellBytes(o output) int {
 	return max(o.value.Width, otherBytes)
 }
 
-// checkCompiles refuses a scan that would fail only after it had been paid for.
-func (p *planner) checkCompiles(cost column.Cost) {
-	var err error
-	p.pauser.compute(cost.Compile, func() { _, err = column.Compile(p.table, p.Scan) })
-	if err != nil {
-		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the conditions and groups are too intricate: list fewer values")
+// programBytes compiles the scan. It refuses one that would fail only after it had been paid for.
+func (p *planner) programBytes(cost column.Cost) int64 {
+	most := int64(maxProgramBytes)
+	if p.accepted {
+		most = column.MaxProgramBytes
 	}
+	var program *column.Program
+	var err error
+	p.pauser.compute(cost.Compile, func() { program, err = column.CompileWithin(p.table, p.Scan, most) })
+	if err != nil {
+		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the conditions and groups are too intricate: list fewer values, or ask for fewer groups or aggregates")
+	}
+	return program.Bytes()
 }
 
 // Sharer lets planning share a processor. An error from either method ends it.

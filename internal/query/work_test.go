@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
 
+	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
@@ -149,5 +152,40 @@ func TestLongPlanningPausesAndCanBeEnded(t *testing.T) {
 	costs := everyOther(4000, func(int) string { return fmt.Sprintf("%.2f", 50_000*random.Float64()) })
 	if err := plan("SELECT COUNT(*) FROM visits WHERE cost IN ("+costs+")", &intricate); err != nil || intricate.computes != 2 {
 		t.Errorf("parsing and compiling an intricate scan took %d turns (%v)", intricate.computes, err)
+	}
+}
+
+// hungryQueries took hundreds of megabytes each, or gigabytes, for a result of a few cells.
+func hungryQueries() []string {
+	const products = "SUM(cost * age), SUM(wait_minutes * age), SUM(cost * length_of_stay), SUM(wait_minutes * length_of_stay)"
+	filtered := everyOther(100, func(i int) string { return fmt.Sprintf("SUM(cost) FILTER (WHERE age > %d)", i/2) })
+	scattered := everyOther(130, func(i int) string { return fmt.Sprint(100 * i) })
+	return []string{
+		"SELECT " + products + " FROM visits GROUP BY wait_minutes % 2, (200 - age) % 3",
+		"SELECT " + products + " FROM visits GROUP BY FLOOR(cost / 50)::int * 633 % 1024, sex",
+		"SELECT " + filtered + " FROM visits GROUP BY FLOOR(cost / 50)::int * 633 % 1024",
+		"SELECT " + everyOther(40, func(i int) string {
+			return fmt.Sprintf("COUNT(*) FILTER (WHERE cost IN (%s, %d.5))", scattered, i)
+		}) + " FROM visits",
+		"SELECT " + products + " FROM visits GROUP BY RIGHT(diagnosis, 1), LEFT(diagnosis, 1), (200 - age) % 3",
+		"SELECT MEDIAN(cost) FROM visits GROUP BY diagnosis, region",
+	}
+}
+
+func TestAScanTakesTheMemoryThatItsPlanReserves(t *testing.T) {
+	table, today := synth.Schema(), day.Range{First: threeYears.Last, Last: threeYears.Last}
+	block := must(column.Open(table, must(column.Build(table, column.Rows{}))))
+	for _, sql := range hungryQueries() {
+		plan := must(prepare(sql, table, today, hugeRho))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		program := must(column.Compile(table, plan.Scan))
+		program.Add(program.NewPartial(), today.First, block)
+		runtime.ReadMemStats(&after)
+		// What was allocated includes garbage, such as the earlier copies of lists that grew.
+		allocated, reserved := int64(after.TotalAlloc-before.TotalAlloc), plan.Work.Scan.WorkerBytes+plan.Work.Scan.PartialBytes()
+		if allocated > 3*reserved || reserved > 64<<20 {
+			t.Errorf("%.150s: %d KiB were allocated, and %d reserved", sql, allocated>>10, reserved>>10)
+		}
 	}
 }
