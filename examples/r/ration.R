@@ -23,17 +23,30 @@ ration_query <- function(sql, ..., id = ration_new_id(), urls = Sys.getenv("RATI
   if (!all(grepl("^(https://|http://(localhost|127\\.0\\.0\\.1|\\[::1\\])(:[0-9]+)?/?$)", urls))) {
     stop("use https for a node on another machine, or the token travels unencrypted", call. = FALSE)
   }
-  body <- jsonlite::toJSON(list(sql = sql, ...), auto_unbox = TRUE, digits = NA)
+  body <- jsonlite::toJSON(list(sql = ration_utf8(sql), ...), auto_unbox = TRUE, digits = NA)
   if (nzchar(ca_file) && !file.exists(ca_file)) stop("RATION_CA names ", ca_file, ", which is not there", call. = FALSE)
   job <- list2env(list(id = id, body = body, token = token, ca_file = ca_file, sent = FALSE))
   told <- FALSE
   repeat {
     reply <- ration_submit(urls, job, if (told) 10 else 0, retry_seconds)
-    if (reply$state == "answered") return(ration_frame(reply))
+    if (reply$state == "answered") {
+      for (note in reply$notes) message("Note: ", note)
+      return(ration_frame(reply))
+    }
     if (reply$state != "waiting") stop(reply$state, ": ", reply$reason$message, call. = FALSE)
     if (!told) message("Job ", id, " is waiting: ", reply$reason$message)
     told <- TRUE
   }
+}
+
+# In the C locale, as under cron, R would send each byte of an accent as text such as <c3>.
+ration_utf8 <- function(text) {
+  text <- as.character(text)
+  if (length(text) != 1) stop("give the query as one string", call. = FALSE)
+  if (Encoding(text) != "latin1" && is.na(iconv(text, "", "UTF-8"))) Encoding(text) <- "UTF-8"
+  text <- enc2utf8(text)
+  if (!validUTF8(text)) stop("the query is neither UTF-8 nor in the locale's encoding; convert it with iconv()", call. = FALSE)
+  text
 }
 
 # Tries each node in turn until one gives a definite reply. Sending a job again
