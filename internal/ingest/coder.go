@@ -19,17 +19,16 @@ const noDate = 1 << 31
 // A coder turns the text of one file's fields into codes and days, and notes
 // what it could not take as written. Each goroutine has its own.
 type coder struct {
-	plan            *plan
-	layout          *layout
-	numbers         numberReader // for text
-	typed           numberReader // for Parquet's numbers, which no decimal mark concerns
-	ids             idSpeller
-	shapes          sightings
-	midnights       []midnights // for each field, in the batch's file
-	midnightsByFile map[string][]midnights
-	headers         []int64       // the lines that repeat the header
-	rows, coded     int64         // all that it saw, and those whose fields it read
-	recent          []recentCodes // for each field
+	plan        *plan
+	layout      *layout
+	typed       numberReader // for Parquet's numbers, which no decimal mark concerns
+	ids         idSpeller
+	shapes      sightings
+	*habits                        // of the batch's file
+	byFile      map[string]*habits // by a file's name in the folder
+	headers     []int64            // the lines that repeat the header
+	rows, coded int64              // all that it saw, and those whose fields it read
+	recent      []recentCodes      // for each field
 
 	// findings has an entry for each field, then each of the schema's columns
 	// (used by the derived ones), and last for whole rows.
@@ -43,17 +42,17 @@ type coder struct {
 
 func newCoder(plan *plan, layout *layout) *coder {
 	c := &coder{
-		plan:    plan,
-		layout:  layout,
-		numbers: numberReader{mark: layout.decimalMark},
-		typed:   numberReader{mark: '.'},
+		plan:   plan,
+		layout: layout,
+		typed:  numberReader{mark: '.'},
 		ids: idSpeller{
 			rules: plan.schema.Unit.IDRules, exact: plan.exactIDs, vouched: plan.options.ExactIDs, reencoded: layout.encoding != nil,
 		},
-		shapes:          newSightings(),
-		midnightsByFile: map[string][]midnights{},
-		recent:          make([]recentCodes, len(layout.fields)),
-		vectors:         make([][]uint32, len(layout.fields)),
+		shapes:  newSightings(),
+		habits:  newHabits(layout),
+		byFile:  map[string]*habits{},
+		recent:  make([]recentCodes, len(layout.fields)),
+		vectors: make([][]uint32, len(layout.fields)),
 	}
 	for _, field := range layout.fields {
 		c.findings = append(c.findings, findings{column: field.header})
@@ -78,10 +77,10 @@ func (c *coder) start(batch *table.Batch) error {
 		c.selected = append(c.selected, int32(row))
 	}
 	name, _ := c.layout.file.Locate(batch.Lines[0])
-	if c.midnightsByFile[name] == nil {
-		c.midnightsByFile[name] = make([]midnights, len(c.layout.fields))
+	if c.byFile[name] == nil {
+		c.byFile[name] = newHabits(c.layout)
 	}
-	c.midnights = c.midnightsByFile[name]
+	c.habits = c.byFile[name]
 	if batch.Unended {
 		c.ofRows().note(Unended, batch.Lines[len(batch.Lines)-1], nil)
 	}
@@ -116,6 +115,9 @@ func (c *coder) hashPatients() error {
 		}
 		kept, c.hashes = append(kept, row), append(c.hashes, c.plan.hash(id))
 		c.shapes.note(shape, written, line, c.layout)
+		if kind < table.ExactNumber && !c.ids.vouched {
+			c.exponents.note(written, id, line, c.layout.key)
+		}
 		if c.ids.vouched && !c.ids.exact && !shape.UUID {
 			c.shapes.noteCase(written, id, line, c.layout)
 		}
@@ -199,6 +201,10 @@ func (c *coder) date(position int, text []byte, line int64) (uint32, Problem, er
 		if !reading.Zoned {
 			return uint32(reading.Day), 0, nil
 		}
+		if c.plan.schema.Day.IsMachinesZone() {
+			return 0, 0, fmt.Errorf("%s is %q, and this dataset's zone, %s, is another on each machine; export local times without an offset",
+				f.header, text, c.plan.schema.Day.Zone)
+		}
 		count := &c.midnights[position]
 		count.zoned++
 		if reading.Midnight && reading.Written != reading.Day {
@@ -215,7 +221,8 @@ func (c *coder) date(position int, text []byte, line int64) (uint32, Problem, er
 		}
 		return noDate, whyNull(text), nil
 	case dates.ErrAmbiguous, dates.ErrSwapped:
-		return 0, 0, fmt.Errorf("%s is %q, and %w; give --date-format MM/DD/YYYY or DD/MM/YYYY, or put that format in the schema", f.header, text, err)
+		return 0, 0, fmt.Errorf("%s is %q, and %w; give %s MM/DD/YYYY or DD/MM/YYYY, or put that format in the schema",
+			f.header, text, err, c.layout.flag("date-format"))
 	}
 	return 0, 0, fmt.Errorf("%s is %q, and %w", f.header, text, err)
 }

@@ -37,6 +37,8 @@ type Options struct {
 	KeepRepeats    bool // rows that are in several of a folder's files, or under several headers, are further visits
 	Replaces       bool // some of the days are loaded, and will lose their rows
 
+	// PatientsDateFormat is to the patient file what DateFormat is to the other.
+	PatientsDateFormat string
 	// These replace DecimalMark and Encoding for the patient file.
 	PatientsDecimalMark byte
 	PatientsEncoding    string
@@ -65,7 +67,13 @@ type Days struct {
 
 	mutex   sync.Mutex
 	report  Report
-	limited map[day.Day][2]Finding // the rows that Rows dropped, for each of the two limits
+	limited map[day.Day]losses
+}
+
+// losses are the rows of a day that Rows dropped.
+type losses struct {
+	over    [2]Finding // for each of the two limits
+	crowded int64      // see countCrowded
 }
 
 // Read codes a file against a schema. The caller closes the result.
@@ -74,7 +82,7 @@ func Read(ctx context.Context, s *schema.Schema, hashKey []byte, path string, op
 	if err != nil {
 		return nil, err
 	}
-	days := &Days{plan: plan, shapes: newSightings(), rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day][2]Finding{}}
+	days := &Days{plan: plan, shapes: newSightings(), rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day]losses{}}
 	var patients *patientTable
 	if options.PatientFile != "" {
 		if patients, err = readPatients(ctx, plan, days); err != nil {
@@ -168,7 +176,13 @@ func (d *Days) Bytes(of day.Day) int { return d.spill.codedBytes(of) }
 
 // Rows returns a day's rows within the limits per patient. It may be called
 // concurrently, and again for the same day.
-func (d *Days) Rows(of day.Day) (column.Rows, error) {
+func (d *Days) Rows(of day.Day) (column.Rows, error) { return d.rows(of, true) }
+
+// RowsToMerge is Rows for a file that may repeat stored rows. It leaves rows_per_day to Merge,
+// which can draw fairly among the new rows only once it has told them from the stored ones.
+func (d *Days) RowsToMerge(of day.Day) (column.Rows, error) { return d.rows(of, false) }
+
+func (d *Days) rows(of day.Day, limitsRows bool) (column.Rows, error) {
 	if d.plan.schema.Unit.ProtectsPatient() && d.beyondDays == nil {
 		panic("ingest: rows were asked for before the limit on a patient's days was applied")
 	}
@@ -176,7 +190,11 @@ func (d *Days) Rows(of day.Day) (column.Rows, error) {
 	if err != nil {
 		return column.Rows{}, err
 	}
-	kept, dropped := choose(rows, 0, d.rowsPerDay, of, false)
+	kept, dropped, _ := choose(rows, 0, d.rowsPerDay, of, false)
+	crowded := countCrowded(rows.Patients, dropped)
+	if !limitsRows {
+		kept, dropped, _ = choose(rows, 0, len(rows.Patients), of, false)
+	}
 	overRows, overDays := Finding{Problem: OverLimit}, Finding{Problem: OverDays}
 	for _, row := range dropped {
 		overRows.note(lines[row], nil)
@@ -193,7 +211,7 @@ func (d *Days) Rows(of day.Day) (column.Rows, error) {
 		return isBeyond
 	})
 	d.mutex.Lock()
-	d.limited[of] = [2]Finding{overRows, overDays}
+	d.limited[of] = losses{[2]Finding{overRows, overDays}, crowded}
 	d.mutex.Unlock()
 	return pick(rows, kept), nil
 }
@@ -207,8 +225,8 @@ func (d *Days) Report() Report {
 	report.Findings = append([]Finding{}, report.Findings...)
 	for limit, problem := range [...]Problem{OverLimit, OverDays} {
 		over := Finding{Problem: problem}
-		for _, findings := range d.limited {
-			over.merge(findings[limit])
+		for _, losses := range d.limited {
+			over.merge(losses.over[limit])
 		}
 		if over.Count > 0 {
 			over.locate(d.plan.visits.file)

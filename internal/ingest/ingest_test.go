@@ -62,7 +62,7 @@ func readDays(s *schema.Schema, path string, options Options) ([]column.Rows, Re
 		}
 		all = append(all, rows)
 	}
-	return all, days.Report(), nil
+	return all, days.Report(), days.CheckCrowding()
 }
 
 // spell lists rows as "day of the range:value,value", sorted.

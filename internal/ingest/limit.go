@@ -5,15 +5,17 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/dchest/siphash"
+
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/schema"
 )
 
-// A patient's rows on a day are ranked by a hash of the patient's keyed hash,
-// the day and the row's codes, and the first rows_per_day are kept. So the
-// choice depends on no other patient, on no order of rows or of loads, and on
-// no value's size: keeping, say, the first visit would bias every answer.
+// Each of a patient's rows on a day draws a lot, and the rows_per_day lowest are kept. A lot is
+// a hash of the patient's keyed hash, the day, the row's codes and its number among equal rows.
+// So the choice depends on no other patient and on no order of rows, and each row is as likely
+// to be kept as any other (journal/bug-row-limit-favours-rare-values.md).
 
 // Merged counts what Merge did.
 type Merged struct {
@@ -29,16 +31,11 @@ type Merged struct {
 // is that row again, so merging the same rows twice changes nothing.
 func Merge(s *schema.Schema, stored, late column.Rows, of day.Day, keepRepeats bool) (column.Rows, Merged) {
 	all := column.Rows{Patients: slices.Concat(stored.Patients, late.Patients), Codes: make([][]uint32, len(late.Codes))}
-	rowsPerDay := s.Unit.RowsPerDay
 	for c := range all.Codes {
 		all.Codes[c] = slices.Concat(stored.Codes[c], late.Codes[c])
 	}
-	kept, beyond := choose(all, len(stored.Patients), rowsPerDay, of, false)
-	withRepeats := len(kept)
-	if !keepRepeats {
-		kept, beyond = choose(all, len(stored.Patients), rowsPerDay, of, true)
-	}
-	counts := Merged{Dropped: len(beyond), Repeats: withRepeats - len(kept)}
+	kept, beyond, repeats := choose(all, len(stored.Patients), s.Unit.RowsPerDay, of, !keepRepeats)
+	counts := Merged{Dropped: len(beyond), Repeats: repeats}
 	for _, row := range kept {
 		if int(row) >= len(stored.Patients) {
 			counts.Added++
@@ -50,33 +47,59 @@ func Merge(s *schema.Schema, stored, late column.Rows, of day.Day, keepRepeats b
 // choose returns the positions of the rows to keep, in an order that depends
 // only on their content, and of those beyond the limit. The first storedCount rows are
 // all kept. With cancel, each of them cancels one equal row among the rest, which is in neither list.
-func choose(rows column.Rows, storedCount, rowsPerDay int, of day.Day, cancel bool) (kept, dropped []int32) {
+// repeats counts those that had a chance of being kept.
+func choose(rows column.Rows, storedCount, rowsPerDay int, of day.Day, cancel bool) (kept, dropped []int32, repeats int) {
 	compare := compareRows(rows, of)
 	kept = make([]int32, 0, len(rows.Patients))
+	var rivals []rival
 	for own := range byPatient(sortRows(rows, compare)) {
-		room, cancels := rowsPerDay, 0
-		for _, one := range own {
-			if int(one.number) < storedCount {
-				room--
-			}
-		}
+		rivals = rivals[:0]
+		var stored, cancelled, cancels, twins int
 		for i, one := range own {
-			if cancels > 0 && compare(one, own[i-1]) != 0 {
-				cancels = 0
+			if i > 0 && compare(one, own[i-1]) != 0 {
+				cancels, twins = 0, 0
 			}
 			switch row := int32(one.number); {
 			case int(row) < storedCount:
-				kept, cancels = append(kept, row), cancels+1
+				kept, stored, cancels = append(kept, row), stored+1, cancels+1
 			case cancel && cancels > 0:
-				cancels--
-			case room > 0:
-				kept, room = append(kept, row), room-1
+				cancels, cancelled = cancels-1, cancelled+1
 			default:
-				dropped = append(dropped, row)
+				rivals = append(rivals, rival{place: len(kept), twins: twins})
+				kept, twins = append(kept, row), twins+1
 			}
 		}
+		room := max(0, rowsPerDay-stored)
+		repeats += min(room, cancelled)
+		if len(rivals) <= room {
+			continue
+		}
+		for i, one := range rivals {
+			rivals[i].lot = lot(rank(rows, kept[one.place], of), one.twins, stored)
+		}
+		slices.SortStableFunc(rivals, func(a, b rival) int { return cmp.Compare(a.lot, b.lot) })
+		for _, loser := range rivals[room:] {
+			dropped, kept[loser.place] = append(dropped, kept[loser.place]), -1
+		}
 	}
-	return kept, dropped
+	return slices.DeleteFunc(kept, func(row int32) bool { return row < 0 }), dropped, repeats
+}
+
+// A rival is a new row that competes for a patient's room.
+type rival struct {
+	place int // among the kept rows, unless it loses
+	twins int // the equal rivals before it
+	lot   uint64
+}
+
+// lot gives equal rows lots of their own. Late rows have won a draw on the steward's machine
+// already, so the number of the patient's stored rows makes the second draw independent of it.
+// A row without twins keeps its rank, by which earlier releases chose.
+func lot(rank uint64, twins, stored int) uint64 {
+	if twins == 0 && stored == 0 {
+		return rank
+	}
+	return siphash.Hash(rank, uint64(stored)<<32|uint64(twins), nil)
 }
 
 // sortRows returns each row's patient and position, in order of patient and then of compare. Ties keep their order.

@@ -28,7 +28,7 @@ func limited(list []testRow, rowsPerDay int) column.Rows {
 	for i, row := range list {
 		rows.Patients[i], rows.Codes[0][i] = row.Patient, row.Code
 	}
-	kept, _ := choose(rows, 0, rowsPerDay, 7, false)
+	kept, _, _ := choose(rows, 0, rowsPerDay, 7, false)
 	return pick(rows, kept)
 }
 

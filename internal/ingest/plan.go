@@ -111,7 +111,11 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 			case !column.Derived():
 				from = p.add(source, field{column: column, vocabulary: newVocabulary(column), nullable: column.Nullable})
 			case table.Identifier(source) != table.Identifier(dayHeader) && source != s.Day.Column:
-				parser, err := s.Day.Parser(cmp.Or(column.Format, options.DateFormat))
+				format := options.DateFormat
+				if _, ofPatient := schema.PatientHeader(source); ofPatient {
+					format = options.PatientsDateFormat
+				}
+				parser, err := s.Day.Parser(cmp.Or(column.Format, format))
 				if err != nil {
 					return nil, err
 				}

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -145,19 +144,12 @@ func (d *Days) gather(coders []*coder) error {
 		}
 	}
 	d.report.Findings = append(d.report.Findings, found...)
-	numbers := numberReader{mark: layout.decimalMark}
 	var rows, coded int64
 	for _, coder := range coders {
-		numbers.merge(&coder.numbers)
 		d.shapes.merge(&coder.shapes)
 		rows, coded = rows+coder.rows, coded+coder.coded
 	}
-	if open := numbers.settle(); open.line != 0 {
-		return fmt.Errorf("%s: %s is %s, where the mark could set off thousands or a fraction; "+
-			"give %s point or %[4]s comma%s",
-			layout.file.Where(open.line), open.header, open.text, layout.flag("decimal-mark"), numbers.contradiction())
-	}
-	if err := checkMidnights(coders); err != nil && options.Midnight == "" {
+	if err := checkHabits(coders); err != nil {
 		return err
 	}
 	if _, err := d.IDForm(options.IDForm); err != nil || options.AllowBadValues {

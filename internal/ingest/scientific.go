@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"errors"
 	"regexp"
 	"strconv"
@@ -16,14 +17,13 @@ type scientific struct {
 	usual             bool // it has a point and a plus, as in 1.5e+07
 }
 
+// printf's %g and spreadsheets round to roundedDigits.
+const roundedDigits = 6
+
 var scientificPattern = regexp.MustCompile(`^(-?)([1-9])(?:([.,])(\d+))?([eE])(\+?)(\d{1,3})$`)
 
 func readScientific(text []byte) (number scientific, found bool) {
-	const (
-		exactDigits = 15 // a double holds every whole number of this length
-		// printf's %g and spreadsheets round to this many digits.
-		roundedDigits = 6
-	)
+	const exactDigits = 15 // a double holds every whole number of this length
 	parts := scientificPattern.FindStringSubmatch(string(text))
 	if parts == nil {
 		return number, false
@@ -60,4 +60,38 @@ func (n scientific) id(vouched bool) ([]byte, error) {
 		return nil, errDoubtful
 	}
 	return n.full, nil
+}
+
+// exponents tells R's 1.01e+11, which is exact, from that of %g, which is rounded. R writes only
+// round numbers so, and their neighbours in full. %g writes every long number so.
+type exponents struct {
+	shortened       doubt // the first ID that has more than roundedDigits, and was written with fewer
+	shortenedDigits int   // the most that such an ID has
+	fullDigits      int   // the most that were written out
+}
+
+// note takes an ID as it was written, and as it is hashed.
+func (e *exponents) note(written, id []byte, line int64, header string) {
+	if len(id) > len(written) && len(id) > roundedDigits {
+		if _, found := readScientific(written); found {
+			e.shortened.note(line, header, written)
+			e.shortenedDigits = max(e.shortenedDigits, len(id))
+		}
+	} else if len(id) > e.fullDigits && allDigits(bytes.TrimPrefix(cutZeroFraction(written), []byte("-"))) {
+		e.fullDigits = len(id)
+	}
+}
+
+func (e *exponents) merge(other exponents) {
+	e.shortened.merge(other.shortened)
+	e.shortenedDigits, e.fullDigits = max(e.shortenedDigits, other.shortenedDigits), max(e.fullDigits, other.fullDigits)
+}
+
+// settle returns an ID that may have been rounded, if there is one.
+func (e *exponents) settle() doubt {
+	// The neighbour of 1e+06 is 999999, which %g writes in full too.
+	if e.fullDigits > roundedDigits || e.fullDigits+1 >= e.shortenedDigits {
+		return doubt{}
+	}
+	return e.shortened
 }

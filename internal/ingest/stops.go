@@ -31,13 +31,13 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 		case UnknownPatient:
 			what, advice = "a patient who is not in the patient file", "check that file and its key"
 		case Unreadable:
-			what, advice = "an unreadable "+finding.Column, "correct the file"
+			what, advice = "an unreadable "+finding.Column, "correct the file, use a new dataset whose schema has missing, map or other"
 		case MissingCode:
 			what = "a " + finding.Column + " that is out of bounds and looks like a code for no value"
-			advice = "leave such fields empty in the file"
+			advice = "leave such fields empty in the file, use a new dataset whose schema has missing"
 		case Undeclared:
 			what = "a " + finding.Column + " that the schema doesn't declare"
-			advice = "put a declared value in its place in the file"
+			advice = "put a declared value in its place in the file, use a new dataset whose schema has missing, map, other or ignore_case"
 			among = finding.Count // a single one stops the load
 		default:
 		}
@@ -71,44 +71,35 @@ func (f Finding) firstExample() string {
 	return place
 }
 
-// midnights counts a date column's timestamps that have an offset.
-type midnights struct {
-	zoned int64
-	moved int64 // those at midnight that fall on another day in the schema's zone
-	first doubt
+// countCrowded returns how many of a day's dropped rows, which are in order of patient, belong to IDs
+// that are hardly one person's: they lose over 50 rows, or most of the day's.
+func countCrowded(patients []uint64, dropped []int32) (crowded int64) {
+	const mostOfOnePerson = 50
+	for start, end := 0, 0; start < len(dropped); start = end {
+		for end < len(dropped) && patients[dropped[end]] == patients[dropped[start]] {
+			end++
+		}
+		if lost := end - start; lost > mostOfOnePerson || lost >= fewRows && 2*lost > len(patients) {
+			crowded += int64(lost)
+		}
+	}
+	return crowded
 }
 
-// checkMidnights refuses timestamps that may be dates. Programs without a type for dates store
-// one as midnight UTC, and in America that instant is the evening before. Each of a folder's
-// files may be from another program, so each is judged alone.
-func checkMidnights(coders []*coder) error {
-	type column struct {
-		file  string
-		field int
+// CheckCrowding refuses a file that loses most of its rows to a few IDs, as when they are masked.
+// Rows must have been called for every day.
+func (d *Days) CheckCrowding() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var crowded int64
+	for _, losses := range d.limited {
+		crowded += losses.crowded
 	}
-	totals := map[column]midnights{}
-	for _, coder := range coders {
-		for file, fields := range coder.midnightsByFile {
-			for field, counted := range fields {
-				total := totals[column{file, field}]
-				total.zoned, total.moved = total.zoned+counted.zoned, total.moved+counted.moved
-				total.first.merge(counted.first)
-				totals[column{file, field}] = total
-			}
-		}
-	}
-	var first doubt
-	for _, total := range totals {
-		if 2*total.moved > total.zoned {
-			first.merge(total.first)
-		}
-	}
-	if first.line == 0 {
+	if 2*crowded <= d.report.Kept || d.plan.options.AllowBadValues {
 		return nil
 	}
-	return fmt.Errorf("%s: %s is %q, and most of that column is at midnight, which is on another day in %s; "+
-		"give --midnight date if these stand for the dates as written, or --midnight instant if they are real times",
-		coders[0].layout.file.Where(first.line), first.header, first.text, coders[0].plan.schema.Day.Zone)
+	return fmt.Errorf("%d of %d rows are beyond rows_per_day for a few values of %s, so the IDs may be masked; "+
+		"check that column in the export, %s", crowded, d.report.Kept, d.plan.visits.key, confirmBadValues)
 }
 
 // checkRepeatedParts refuses a part most of whose rows are in an earlier one too, as when an export

@@ -17,6 +17,8 @@ type vocabulary struct {
 	// loose holds the same by their looseKey, or ambiguous where several have one key.
 	loose map[string]uint32
 	other *uint32 // the code of every further text
+	// lowerCase holds the texts that stand for a value, in that case. If none is among them, None may not be missing.
+	lowerCase map[string]bool
 	// sameNumber holds two of a category's values that are one number, such as 414 and 0414.
 	sameNumber []string
 	hasPoints  bool // some value is a number with a point, so 250.0 may not be 250
@@ -25,10 +27,10 @@ type vocabulary struct {
 const ambiguous = ^uint32(0)
 
 func newVocabulary(column *schema.Column) vocabulary {
-	v, codeOf := vocabulary{named: map[string]uint32{}, loose: map[string]uint32{}}, column.Coder()
+	v, codeOf := vocabulary{named: map[string]uint32{}, loose: map[string]uint32{}, lowerCase: map[string]bool{}}, column.Coder()
 	byNumber := map[float64]string{}
 	for code, value := range column.Values {
-		v.named[value] = uint32(code)
+		v.named[value], v.lowerCase[strings.ToLower(value)] = uint32(code), true
 		v.hasPoints = v.hasPoints || strings.Contains(value, ".") && charsetOf([]byte(value))&letters == 0
 		if number, err := strconv.ParseFloat(value, 64); err == nil && charsetOf([]byte(value))&letters == 0 {
 			if earlier, taken := byNumber[number]; taken && len(value) <= spreadsheetDigits {
@@ -42,6 +44,7 @@ func newVocabulary(column *schema.Column) vocabulary {
 	}
 	for text, value := range column.Map {
 		v.named[text], _ = codeOf(value)
+		v.lowerCase[strings.ToLower(text)] = true
 	}
 	for text, code := range v.named {
 		key := looseKey([]byte(text), column.IgnoreCase)
@@ -90,7 +93,7 @@ func (f *field) category(text []byte) (uint32, Problem) {
 	if code, ok := f.named[string(text)]; ok {
 		return code, 0
 	}
-	if isBlank(text) {
+	if isBlank(text) && !f.lowerCase[strings.ToLower(string(text))] {
 		return f.column.Null(), Empty
 	}
 	if code, ok := f.respelled(text); ok {

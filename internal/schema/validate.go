@@ -69,6 +69,10 @@ func (s *Schema) Validate() error {
 
 // ValidateNew is Validate for a dataset that is about to be created.
 func (s *Schema) ValidateNew() error {
+	// Every name in the IANA database starts with a capital. A machine's folder of zones has others too.
+	if zone := s.Day.Zone; zone == "" || zone[0] < 'A' || zone[0] > 'Z' {
+		return s.Day.errZone()
+	}
 	if !s.Unit.ProtectsPatient() && s.Unit.Protect == "" {
 		return errors.New(`the unit must say what the cap protects. With "days_per_year: 24", the cap is for a whole year of a ` +
 			`patient's history, and at most that many of their days in a year are kept. With "protect: day", it is only for a ` +
@@ -122,9 +126,9 @@ func (s *Schema) validateUnitAndDay() error {
 // Parser returns the reader of dates in d's zone. An empty format stands for
 // d's own.
 func (d Day) Parser(format string) (*dates.Parser, error) {
-	zone, err := time.LoadLocation(d.Zone)
+	zone, err := d.location()
 	if err != nil || d.Zone == "" || d.Zone == "Local" {
-		return nil, fmt.Errorf("day.zone is %q; name a zone such as UTC or America/New_York", d.Zone)
+		return nil, d.errZone()
 	}
 	if format == "" {
 		format = d.Format
@@ -132,9 +136,23 @@ func (d Day) Parser(format string) (*dates.Parser, error) {
 	return dates.NewParser(format, zone)
 }
 
+func (d Day) errZone() error {
+	return fmt.Errorf("day.zone is %q; name a zone such as UTC or America/New_York", d.Zone)
+}
+
+// IsMachinesZone reports whether d's zone is the link to each machine's own, which releases up to 0.2 accepted.
+func (d Day) IsMachinesZone() bool { return d.Zone == "localtime" }
+
+func (d Day) location() (*time.Location, error) {
+	if d.IsMachinesZone() {
+		return time.Local, nil // not every machine has the link
+	}
+	return time.LoadLocation(d.Zone)
+}
+
 // Today returns the present day in d's zone, which is valid.
 func (d Day) Today() day.Day {
-	zone, _ := time.LoadLocation(d.Zone)
+	zone, _ := d.location()
 	return day.Of(time.Now().In(zone))
 }
 

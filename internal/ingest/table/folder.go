@@ -22,24 +22,51 @@ type member struct {
 	linesBefore int64
 }
 
-// unsafeFolders are signs that a folder's files are not simply its rows.
+// unsafeFolders are signs that a folder's files are not simply its rows. Each is a pattern of a path in it.
 var unsafeFolders = map[string]string{
-	"_delta_log": "a Delta table, whose files may hold deleted rows; export it as plain Parquet",
-	".hoodie":    "a Hudi table, whose files may hold deleted rows; export it as plain Parquet",
-	"_temporary": "an export that did not finish; run it again",
+	"_delta_log":               "a Delta table, whose files may hold deleted rows; export it as plain Parquet",
+	".hoodie":                  "a Hudi table, whose files may hold deleted rows; export it as plain Parquet",
+	"metadata/*.metadata.json": "an Iceberg table, whose files may hold deleted rows; export it as plain Parquet",
+	"_spark_metadata":          "the output of Spark's streaming, whose files may repeat rows; export it as plain Parquet",
+	"_temporary":               "an export that did not finish; run it again",
+}
+
+func checkIsPlain(folder string) error {
+	for sign, what := range unsafeFolders {
+		if found, _ := fs.Glob(os.DirFS(folder), sign); len(found) > 0 {
+			return fmt.Errorf("%s has %s, so it is %s", folder, found[0], what)
+		}
+	}
+	return nil
+}
+
+// checkAbove checks the folders of which this one is a part: a partition, or Iceberg's data.
+func checkAbove(folder string) error {
+	folder, err := filepath.Abs(folder)
+	if err == nil {
+		folder, err = filepath.EvalSymlinks(folder)
+	}
+	for err == nil && (strings.Contains(filepath.Base(folder), "=") || filepath.Base(folder) == "data") {
+		folder = filepath.Dir(folder)
+		err = checkIsPlain(folder)
+	}
+	return err
 }
 
 // listFolder finds the files that Spark, DuckDB or Arrow write as one table. As
 // in those, a name that starts with a dot or an underscore is not a part of it.
 func (f *File) listFolder() error {
+	if err := checkAbove(f.path); err != nil {
+		return err
+	}
 	err := fs.WalkDir(os.DirFS(f.path), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			err = checkIsPlain(filepath.Join(f.path, name))
+		}
 		if err != nil || name == "." {
 			return err
 		}
 		base := entry.Name()
-		if what, unsafe := unsafeFolders[base]; unsafe {
-			return fmt.Errorf("the folder has %s, so it is %s", name, what)
-		}
 		if err := checkTransaction(f.path, name); err != nil {
 			return err
 		}

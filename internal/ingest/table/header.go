@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,8 +26,8 @@ type header struct {
 	nextLine  int64
 }
 
-// findHeader tries each delimiter on the first rows of a file. The wanted names
-// decide which row and which delimiter are right, so nothing is guessed.
+// findHeader tries each delimiter and line end on the first rows of a file. The first row that
+// has two of the wanted names decides which are right, so no text in a later row has a say.
 func (p *part) findHeader(head []byte) (header, error) {
 	rows, wanted := firstRows(head, p.options.Quotes), p.options.Wanted
 	if len(rows) == 0 {
@@ -35,6 +36,10 @@ func (p *part) findHeader(head []byte) (header, error) {
 	if len(wanted) == 0 {
 		p.top = topRows(rows)
 		return header{}, nil
+	}
+	if at := slices.IndexFunc(rows, func(row header) bool { return row.matches(wanted) >= min(2, len(wanted)) }); at >= 0 {
+		found := rows[at].dialect
+		rows = slices.DeleteFunc(rows, func(row header) bool { return row.dialect != found })
 	}
 	best := slices.MaxFunc(rows, func(a, b header) int { return a.matches(wanted) - b.matches(wanted) })
 	if best.matches(wanted) == 0 {
@@ -72,34 +77,60 @@ func (p *part) isRecord(fields []string, under header) bool {
 	return p.options.IsRecord(values)
 }
 
+// firstRows returns the first rows as every dialect reads them, in the order of their ends.
 func firstRows(head []byte, quotes Quotes) (rows []header) {
-	newline := byte('\n')
-	if bytes.Count(head, []byte("\r")) > 2*bytes.Count(head, []byte("\n")) {
-		newline = '\r'
+	for _, newline := range []byte("\n\r") {
+		if newline == '\r' && bytes.Count(head, []byte("\r")) == bytes.Count(head, []byte("\r\n")) {
+			break
+		}
+		for _, delimiter := range []byte(",;\t|") {
+			tried := dialect{delimiter: delimiter, newline: newline, unquoted: quotes == NoQuotes, multiline: true}
+			rows = append(rows, tried.firstRows(head)...)
+		}
 	}
-	for _, delimiter := range []byte(",;\t|") {
-		tried := dialect{delimiter: delimiter, newline: newline, unquoted: quotes == NoQuotes, multiline: true}
-		s := scanner{dialect: tried, text: bytes.Clone(head), line: 1}
-		for s.more() && s.line <= headerRows {
-			before := s
-			fields, err := s.next()
-			if err != nil {
-				// A title may hold quotation marks of any kind.
-				_, s.text, _ = bytes.Cut(before.text, []byte{newline})
-				copy(s.text, head[len(head)-len(s.text):])
-				s.line = before.line + 1
-				continue
-			}
-			row := header{dialect: s.dialect, line: before.line, endBytes: len(head) - len(s.text), nextLine: s.line}
-			for _, field := range fields {
-				row.names = append(row.names, string(trim(field)))
-			}
-			if row.filled() > 0 {
-				rows = append(rows, row)
-			}
+	slices.SortStableFunc(rows, func(a, b header) int { return a.endBytes - b.endBytes })
+	return rows
+}
+
+// firstRows ends where the text shows that its lines end in another way.
+func (d dialect) firstRows(head []byte) (rows []header) {
+	s := scanner{dialect: d, text: bytes.Clone(head), line: 1}
+	for s.more() && s.line <= headerRows {
+		before := s
+		fields, err := s.next()
+		if err != nil {
+			// A title may hold quotation marks of any kind.
+			_, s.text, _ = bytes.Cut(before.text, []byte{d.newline})
+			copy(s.text, head[len(head)-len(s.text):])
+			s.line, fields = before.line+1, nil
+		}
+		row := header{dialect: d, line: before.line, endBytes: len(head) - len(s.text), nextLine: s.line}
+		isHalfOfCRLF := d.newline == '\r' && bytes.HasPrefix(bytes.TrimLeft(s.text, "\r"), []byte("\n"))
+		if isHalfOfCRLF || d.hasBareLineEnd(head[len(head)-len(before.text):row.endBytes]) {
+			break
+		}
+		for _, field := range fields {
+			row.names = append(row.names, string(trim(field)))
+		}
+		if row.filled() > 0 {
+			rows = append(rows, row)
 		}
 	}
 	return rows
+}
+
+// hasBareLineEnd reports whether a line ends in the middle of a row, outside its quotation marks.
+func (d dialect) hasBareLineEnd(row []byte) bool {
+	quoted := false
+	for _, b := range bytes.TrimSpace(row) {
+		switch {
+		case b == '"' && !d.unquoted:
+			quoted = !quoted
+		case !quoted && b != d.newline && (b == '\r' || b == '\n'):
+			return true
+		}
+	}
+	return false
 }
 
 func (h header) filled() (count int) {
@@ -124,11 +155,19 @@ func (h header) matches(wanted []string) (count int) {
 	return count
 }
 
-// topRows returns the rows as the delimiter that gives the widest one splits them.
+// topRows returns the rows in the dialect that most often splits a row as it does the one
+// above, or else in the one that gives the widest row.
 func topRows(rows []header) (top []Row) {
-	widest := slices.MaxFunc(rows, func(a, b header) int { return a.filled() - b.filled() })
+	alike, lastWidth := map[dialect]int{}, map[dialect]int{}
 	for _, row := range rows {
-		if row.dialect == widest.dialect {
+		if len(row.names) > 1 && len(row.names) == lastWidth[row.dialect] {
+			alike[row.dialect]++
+		}
+		lastWidth[row.dialect] = len(row.names)
+	}
+	best := slices.MaxFunc(rows, func(a, b header) int { return cmp.Or(alike[a.dialect]-alike[b.dialect], a.filled()-b.filled()) })
+	for _, row := range rows {
+		if row.dialect == best.dialect {
 			top = append(top, Row{row.line, row.names})
 		}
 	}

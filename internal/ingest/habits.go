@@ -1,0 +1,73 @@
+package ingest
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// habits are what one file shows of the program that wrote it. They settle the values that have
+// two readings. Each of a folder's files may be from another program, so each is judged alone.
+type habits struct {
+	numbers   numberReader
+	midnights []midnights // for each field
+	exponents exponents
+}
+
+// midnights counts a date column's timestamps that have an offset. Programs without a type for
+// dates store one as midnight UTC, and in America that instant is the evening before.
+type midnights struct {
+	zoned int64
+	moved int64 // those at midnight that fall on another day in the schema's zone
+	first doubt
+}
+
+func newHabits(l *layout) *habits {
+	return &habits{numbers: numberReader{mark: l.decimalMark}, midnights: make([]midnights, len(l.fields))}
+}
+
+func (h *habits) merge(other *habits) {
+	h.numbers.merge(&other.numbers)
+	h.exponents.merge(other.exponents)
+	for field, counted := range other.midnights {
+		total := &h.midnights[field]
+		total.zoned, total.moved = total.zoned+counted.zoned, total.moved+counted.moved
+		total.first.merge(counted.first)
+	}
+}
+
+// checkHabits refuses a value that its own file leaves in doubt.
+func checkHabits(coders []*coder) error {
+	plan, layout, byFile := coders[0].plan, coders[0].layout, map[string]*habits{}
+	for _, coder := range coders {
+		for name, seen := range coder.byFile {
+			byFile[name] = cmp.Or(byFile[name], newHabits(layout))
+			byFile[name].merge(seen)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(byFile)) {
+		if err := byFile[name].check(plan, layout); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *habits) check(p *plan, l *layout) error {
+	if open := h.numbers.settle(); open.line != 0 {
+		return fmt.Errorf("%s: %s is %s, where the mark could set off thousands or a fraction; give %s point or %[4]s comma%s",
+			l.file.Where(open.line), open.header, open.text, l.flag("decimal-mark"), h.numbers.contradiction())
+	}
+	if open := h.exponents.settle(); open.line != 0 {
+		return fmt.Errorf("%s: %s is %q, %w", l.file.Where(open.line), open.header, open.text, errDoubtful)
+	}
+	for _, counted := range h.midnights {
+		if first := counted.first; 2*counted.moved > counted.zoned && p.options.Midnight == "" {
+			return fmt.Errorf("%s: %s is %q, and most of that column is at midnight, which is on another day in %s; "+
+				"give --midnight date if these stand for the dates as written, or --midnight instant if they are real times",
+				l.file.Where(first.line), first.header, first.text, p.schema.Day.Zone)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package ingest
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestNoNoteDecidesTheLineEnd(t *testing.T) {
+	s := testSchema(t, smallNumber)
+	for lineEnd, inNote := range map[string]string{"\n": "\r", "\r\n": "\r", "\r": "\n"} {
+		note := strings.Repeat("OBX|1|TX|a line of a letter"+inNote, 700)
+		text := strings.Join([]string{"id,date,x,note,site", "1,2026-12-01,5,seen,a", `2,2026-12-01,6,"` + note + `",a`, ""}, lineEnd)
+		for _, multiline := range []bool{false, true} {
+			expectTwin(t, s, write(t, text), Options{Multiline: multiline}, "id,date,x\n1,2026-12-01,5\n2,2026-12-01,6\n")
+		}
+		if _, err := Draft(write(t, "patient_"+text), "", 0); err != nil {
+			t.Errorf("the draft of a file with %q: %v", lineEnd, err)
+		}
+	}
+	wrapped := "id,date,x,\"a\nnote\"\r1,2026-12-01,5,\r"
+	expectTwin(t, s, write(t, wrapped), Options{}, "id,date,x\n1,2026-12-01,5\n")
+	_, _, err := readDays(s, write(t, strings.Repeat("title\n", 100)+"a,id,date,x,b\n,1,2026-12-01,5,\"\r\"\n"), Options{Days: december})
+	expectError(t, err, "none of the first 100 rows is a header")
+}
+
+func TestNoNoteIsTakenForTheHeader(t *testing.T) {
+	s := testSchema(t, smallNumber)
+	for _, delimiter := range []string{"\t", ";", "|"} {
+		text := strings.ReplaceAll("id date x note\n1 2026-12-01 5 a\n2 2026-12-01 6 check,id,date,x\n", " ", delimiter)
+		expectTwin(t, s, write(t, text), Options{}, "id,date,x\n1,2026-12-01,5\n2,2026-12-01,6\n")
+		_, _, err := readDays(s, write(t, strings.Replace(text, "x", "y", 1)), Options{Days: december})
+		expectError(t, err, "the header lacks x")
+	}
+}
+
+func TestEachFileOfAFolderShowsItsOwnDecimalMark(t *testing.T) {
+	s := testSchema(t, "columns: {x: {type: integer, min: 0, max: 2000}}")
+	folder := writeFolder(t, map[string]string{
+		"berlin.csv": "id;date;x\n1;2026-12-01;1.250\n", "boston.csv": "id,date,x\n2,2026-12-01,1250.00\n",
+	})
+	_, _, err := readDays(s, folder, Options{Days: december})
+	expectError(t, err, "line 2 of berlin.csv: x is 1.250")
+	expectTwin(t, s, folder, Options{DecimalMark: ','}, "id,date,x\n1,2026-12-01,1250\n2,2026-12-01,1250\n")
+}
+
+func TestADeclaredValueInAnotherCaseIsNotMissing(t *testing.T) {
+	const column, text = "columns: {pain: {type: category, values: [none, mild]%s}}", "id,date,pain\n1,2026-12-01,None\n2,2026-12-02,NULL\n"
+	_, _, err := readDays(testSchema(t, fmt.Sprintf(column, "")), write(t, text), Options{Days: december})
+	expectError(t, err, `with "None", have a pain that the schema doesn't declare`)
+	for setting, want := range map[string]string{", ignore_case: true": "1:none 2:", ", missing: [None]": "1: 2:"} {
+		s := testSchema(t, fmt.Sprintf(column, setting))
+		if days, _, err := readDays(s, write(t, text), Options{Days: december}); err != nil || spell(s, days) != want {
+			t.Errorf("with %s: got %s, %v", setting, spell(s, days), err)
+		}
+	}
+}
+
+func TestIDsThatPrintfRoundedStopTheLoad(t *testing.T) {
+	const rounded, byR = "id,date\n1.01e+11,2026-12-01\n17,2026-12-01\n", "id,date\n1.01e+11,2026-12-01\n101000000001,2026-12-01\n"
+	s := testSchema(t, "")
+	for _, path := range []string{write(t, rounded), writeFolder(t, map[string]string{"a.csv": byR, "b.csv": rounded})} {
+		_, _, err := readDays(s, path, Options{Days: december})
+		expectError(t, err, `id is "1.01e+11", an ID that a spreadsheet or a floating-point number may have rounded`)
+	}
+	expectTwin(t, s, write(t, rounded), Options{ExactIDs: true}, "id,date\n101000000000,2026-12-01\n17,2026-12-01\n")
+	expectTwin(t, s, write(t, byR), Options{}, "id,date\n101000000000,2026-12-01\n101000000001,2026-12-01\n")
+	expectTwin(t, s, write(t, "id,date\n1e+06,2026-12-01\n999999,2026-12-01\n"), Options{}, "id,date\n1000000,2026-12-01\n999999,2026-12-01\n")
+}
+
+func TestAPartOfATableWithALogStopsTheLoad(t *testing.T) {
+	const part = "data/site=a/x=1/part-0.csv"
+	for log, want := range map[string]string{
+		"data/_delta_log/0.json":    "a Delta table",
+		"data/.hoodie/0.commit":     "a Hudi table",
+		"data/_spark_metadata/0":    "Spark's streaming",
+		"metadata/v1.metadata.json": "an Iceberg table",
+	} {
+		table := writeFolder(t, map[string]string{part: "id,date\n1,2026-12-01\n", log: "{}"})
+		for folder := filepath.Dir(part); folder != "."; folder = filepath.Dir(folder) {
+			_, _, err := readDays(testSchema(t, ""), filepath.Join(table, folder), Options{Days: december})
+			expectError(t, err, want)
+		}
+	}
+	beside := writeFolder(t, map[string]string{"export/a.csv": "id,date\n1,2026-12-01\n", "_temporary/0": ""})
+	expectTwin(t, testSchema(t, ""), filepath.Join(beside, "export"), Options{}, "id,date\n1,2026-12-01\n")
+}
+
+func TestEachFileHasItsOwnDateFormat(t *testing.T) {
+	s := testSchema(t, "patients: {key: id}\ncolumns: {age: {type: integer, min: 0, max: 99, years_between: [patients.born, date]}}")
+	visits := write(t, "id,date\n1,02/12/2026\n")
+	options := Options{Days: december, DateFormat: "DD/MM/YYYY", PatientFile: write(t, "id,born\n1,12/05/2000\n")}
+	_, _, err := readDays(s, visits, options)
+	expectError(t, err, "give --patients-date-format")
+	s.Day.Format = "MM/DD/YYYY"
+	for format, want := range map[string]string{"": "2:25", "DD/MM/YYYY": "2:26"} {
+		options.PatientsDateFormat = format
+		if days, _, err := readDays(s, visits, options); err != nil || spell(s, days) != want {
+			t.Errorf("with %q: got %s, %v; want %s", format, spell(s, days), err, want)
+		}
+	}
+}
+
+func TestAZoneMustMeanTheSameOnEveryMachine(t *testing.T) {
+	s := testSchema(t, "")
+	for zone, valid := range map[string]bool{"America/New_York": true, "UTC": true, "localtime": false, "./localtime": false, "right/UTC": false} {
+		s.Day.Zone = zone
+		if err := s.ValidateNew(); (err == nil) != valid {
+			t.Errorf("%s: got %v", zone, err)
+		}
+	}
+	// An earlier release may have stored it.
+	s.Day.Zone = "localtime"
+	expectTwin(t, s, write(t, "id,date\n1,2026-12-01 23:00\n"), Options{}, "id,date\n1,2026-12-01\n")
+	_, _, err := readDays(s, write(t, "id,date\n1,2026-12-01T23:00:00Z\n"), Options{Days: december})
+	expectError(t, err, "is another on each machine")
+}
