@@ -118,12 +118,12 @@ func (c *coder) hashPatients() error {
 		if kind < table.ExactNumber && !c.ids.vouched {
 			c.exponents.note(written, id, line, c.layout.key)
 		}
-		if c.ids.vouched && !c.ids.exact && !shape.UUID {
-			c.shapes.noteCase(written, id, line, c.layout)
-		}
 	}
 	c.selected = kept
 	c.coded += int64(len(kept))
+	if c.ids.vouched && !c.ids.exact && !c.plan.options.AllowBadValues {
+		return c.checkStayApart()
+	}
 	return nil
 }
 

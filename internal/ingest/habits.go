@@ -63,10 +63,15 @@ func (h *habits) check(p *plan, l *layout) error {
 		return fmt.Errorf("%s: %s is %q, %w", l.file.Where(open.line), open.header, open.text, errDoubtful)
 	}
 	for _, counted := range h.midnights {
-		if first := counted.first; 2*counted.moved > counted.zoned && p.options.Midnight == "" {
+		first, mostly := counted.first, 2*counted.moved > counted.zoned
+		switch {
+		case mostly && p.options.Midnight == "":
 			return fmt.Errorf("%s: %s is %q, and most of that column is at midnight, which is on another day in %s; "+
 				"give --midnight date if these stand for the dates as written, or --midnight instant if they are real times",
 				l.file.Where(first.line), first.header, first.text, p.schema.Day.Zone)
+		case !mostly && counted.moved > 0 && p.options.Midnight == MidnightIsDate:
+			return fmt.Errorf("%s: %s is %q, among real times, and --midnight date would move it to another day; "+
+				"export the dates without a time, and leave that flag out", l.file.Where(first.line), first.header, first.text)
 		}
 	}
 	return nil

@@ -25,8 +25,9 @@ type idShape struct {
 	Marks   uint64     `json:"marks,omitempty"` // a bit for each kind of punctuation
 	Letters letterCase `json:"letters,omitempty"`
 	Length  uint8      `json:"length,omitempty"`
-	UUID    bool       `json:"uuid,omitempty"`   // 32 hexadecimal digits, bare or with a UUID's hyphens
-	Padded  bool       `json:"padded,omitempty"` // its only digits end it, and start with a needless zero
+	UUID    bool       `json:"uuid,omitempty"`    // 32 hexadecimal digits, bare or with a UUID's hyphens
+	Padded  bool       `json:"padded,omitempty"`  // some run of its digits starts with a needless zero
+	NotHex  bool       `json:"not_hex,omitempty"` // it has more than hexadecimal digits and hyphens
 
 	beyondASCII bool // never set in a shape that is kept
 }
@@ -82,7 +83,7 @@ func shapeOf(id []byte) idShape {
 	}
 	shape := idShape{
 		Marks: all & traitMarks, Letters: letterCase(all) & (lowerCase | upperCase),
-		Length: uint8(min(len(id), math.MaxUint8)), beyondASCII: all&traitBeyondASCII != 0,
+		Length: uint8(min(len(id), math.MaxUint8)), NotHex: all&traitNotHex != 0, beyondASCII: all&traitBeyondASCII != 0,
 	}
 	if shape.beyondASCII {
 		for _, r := range string(id) {
@@ -99,11 +100,9 @@ func shapeOf(id []byte) idShape {
 	}
 	hyphenated := len(id) == uuidBytes && id[8] == '-' && id[13] == '-' && id[18] == '-' && id[23] == '-'
 	shape.UUID = all&traitNotHex == 0 && (hyphenated || len(id) == uuidDigits && shape.Marks == 0)
-	first := 0
-	for first < len(id) && id[first]-'0' > 9 {
-		first++
+	for i := 0; i < len(id)-1 && !shape.Padded; i++ {
+		shape.Padded = id[i] == '0' && id[i+1]-'0' <= 9 && (i == 0 || id[i-1]-'0' > 9)
 	}
-	shape.Padded = first < len(id)-1 && id[first] == '0' && allDigits(id[first:])
 	return shape
 }
 
@@ -111,13 +110,19 @@ func shapeOf(id []byte) idShape {
 func (a idShape) agrees(b idShape) bool {
 	sameLength := a.Length == b.Length
 	// Among hexadecimal IDs of one length, some have no letter.
-	sameLetters := a.Letters == b.Letters || sameLength && min(a.Letters, b.Letters) == 0
+	sameLetters := a.Letters == b.Letters || sameLength && min(a.Letters, b.Letters) == 0 && !a.NotHex && !b.NotHex
 	return a.UUID == b.UUID && a.Marks == b.Marks && sameLetters && (sameLength || !a.Padded && !b.Padded)
 }
 
 func (a idShape) compare(b idShape) int {
 	flags := func(s idShape) int {
-		return slices.Index([][2]bool{{false, false}, {false, true}, {true, false}, {true, true}}, [2]bool{s.UUID, s.Padded})
+		bits := 0
+		for i, set := range [...]bool{s.UUID, s.Padded, s.NotHex} {
+			if set {
+				bits |= 1 << i
+			}
+		}
+		return bits
 	}
 	return cmp.Or(cmp.Compare(a.Marks, b.Marks), cmp.Compare(a.Letters, b.Letters), cmp.Compare(a.Length, b.Length), flags(a)-flags(b))
 }
@@ -137,13 +142,10 @@ func (s sighting) String() string {
 type sightings struct {
 	first map[idShape]sighting
 	last  idShape // most IDs have the shape of the one before
-	// cases holds, if the steward vouches for the IDs, the first in each case as it was written.
-	cases  map[letterCase]sighting
-	folded bool // some ID's case was changed
 }
 
 func newSightings() sightings {
-	return sightings{first: map[idShape]sighting{}, cases: map[letterCase]sighting{}}
+	return sightings{first: map[idShape]sighting{}}
 }
 
 func (s *sightings) note(shape idShape, id []byte, line int64, in *layout) {
@@ -157,25 +159,10 @@ func (s *sightings) note(shape idShape, id []byte, line int64, in *layout) {
 	}
 }
 
-// noteCase is called for each ID if the steward vouches that those that differ are different people.
-func (s *sightings) noteCase(id, spelled []byte, line int64, in *layout) {
-	written := shapeOf(id).Letters
-	s.folded = s.folded || written&upperCase != 0 && shapeOf(spelled).Letters == lowerCase
-	if _, seen := s.cases[written]; !seen && written != 0 {
-		s.cases[written] = sighting{string(id), line, in}
-	}
-}
-
 func (s *sightings) merge(other *sightings) {
-	keepEarliest(s.first, other.first)
-	keepEarliest(s.cases, other.cases)
-	s.folded = s.folded || other.folded
-}
-
-func keepEarliest[Key comparable](into, from map[Key]sighting) {
-	for key, seen := range from {
-		if mine, found := into[key]; !found || seen.in == mine.in && seen.line < mine.line {
-			into[key] = seen
+	for shape, seen := range other.first {
+		if mine, found := s.first[shape]; !found || seen.in == mine.in && seen.line < mine.line {
+			s.first[shape] = seen
 		}
 	}
 }
@@ -183,11 +170,6 @@ func keepEarliest[Key comparable](into, from map[Key]sighting) {
 // extend returns a dataset's form with these IDs in it. Unless they are vouched for, it
 // refuses a new shape that disagrees with any other.
 func (s *sightings) extend(form IDForm, vouched bool) (IDForm, error) {
-	if s.folded && len(s.cases) > 1 {
-		seen := slices.SortedFunc(maps.Values(s.cases), func(a, b sighting) int { return cmp.Compare(a.line, b.line) })
-		return form, fmt.Errorf("%v and %v differ in case, and --exact-ids says that case tells patients apart, but this "+
-			"dataset's earlier loads have settled that it doesn't; write all IDs in one case, or load them into a new dataset", seen[0], seen[1])
-	}
 	const advice = "so one person could be stored as two patients. Write every ID in one form, " +
 		"or give --exact-ids if IDs that differ in any way are different people"
 	fresh := slices.SortedFunc(maps.Keys(s.first), func(a, b idShape) int { return cmp.Compare(s.first[a].line, s.first[b].line) })

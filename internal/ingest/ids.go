@@ -17,8 +17,8 @@ import (
 //
 //   - a whole number is its digits, however a program wrote it: 17.0 and 1.7e+01 are 17;
 //   - a UUID is in lower case, with hyphens and without braces;
-//   - an ID whose letters all have one case is in lower case;
-//   - a number that starts the ID, or follows its prefix, has no leading zeros.
+//   - each word of an ID whose letters all have one case is in lower case;
+//   - a number that is the whole ID, or all of it after a prefix, has no leading zeros.
 //
 // Only the first holds if the dataset's IDs are exact. Any other difference makes another
 // patient, so IDForm stops a load whose IDs differ in a way that may be mere spelling.
@@ -110,6 +110,9 @@ func (s *idSpeller) spell(id []byte, kind table.Kind) ([]byte, idShape, error) {
 		return s.spellUUID(id), idShape{UUID: true}, nil
 	}
 	switch {
+	case shape.Letters == lowerCase|upperCase && shape.Marks != 0:
+		id = s.lowerWords(id)
+		shape.Letters = shapeOf(id).Letters
 	case shape.Letters != upperCase:
 	case shape.beyondASCII:
 		id, shape.Letters = bytes.ToLower(id), lowerCase
@@ -122,7 +125,7 @@ func (s *idSpeller) spell(id []byte, kind table.Kind) ([]byte, idShape, error) {
 		}
 		id, shape.Letters = s.buffer, lowerCase
 	}
-	if shape.Padded {
+	if shape.Padded && allDigits(id[bytes.IndexAny(id, "0123456789"):]) {
 		id, shape.Padded = s.cutPadding(id), false
 	}
 	return id, shape, nil
@@ -180,7 +183,24 @@ func (s *idSpeller) lower(id []byte) []byte {
 	return s.buffer
 }
 
-// cutPadding turns 0017 into 17, and p0017 into p17. The ID's shape is Padded.
+// lowerWords turns Patient/AB17 into Patient/ab17.
+func (s *idSpeller) lowerWords(id []byte) []byte {
+	s.buffer = s.buffer[:0]
+	for len(id) > 0 {
+		end, all := 0, uint64(0)
+		for ; end < len(id) && all&traitMarks == 0; end++ {
+			all |= traits[id[end]]
+		}
+		word := id[:end]
+		if letterCase(all)&lowerCase == 0 {
+			word = bytes.ToLower(word)
+		}
+		s.buffer, id = append(s.buffer, word...), id[end:]
+	}
+	return s.buffer
+}
+
+// cutPadding turns 0017 into 17, and p0017 into p17. The ID's only digits end it, and start with a zero.
 func (s *idSpeller) cutPadding(id []byte) []byte {
 	start := bytes.IndexByte(id, '0')
 	end := start

@@ -102,6 +102,7 @@ func TestSpellingsOfOneIDAreOnePatient(t *testing.T) {
 		{"100000", "1e+05", "1.00000E+05"},
 		{"p17", "P17", "P0017"},
 		{"é-1", "É-01"},
+		{"Patient/3edac2e3-d223-6fae-d515-daf96ef6bc76", "Patient/3EDAC2E3-D223-6FAE-D515-DAF96EF6BC76"},
 		{"00013d2efd8e45d1", "00013D2EFD8E45D1"},
 		{"3EDAC2E3-D223-6FAE-D515-DAF96EF6BC76", "3edac2e3d2236faed515daf96ef6bc76", "{3edac2e3-d223-6fae-d515-daf96ef6bc76}"},
 	} {
@@ -115,7 +116,7 @@ func TestSpellingsOfOneIDAreOnePatient(t *testing.T) {
 func TestDifferentIDsStayDifferent(t *testing.T) {
 	for _, ids := range [][]string{
 		{"17", "-17", "170", "0", "880000000000000000", "880000000000000001"},
-		{"1-11", "11-1", "1-011"}, {"0a1", "a01", "101", "1e5"}, {"P1", "q1", "é1", "e1"}, {"aB1", "Ab1"},
+		{"1-11", "11-1", "1-01"}, {"0a1", "a01", "101", "1e5"}, {"P1", "q1", "é1", "e1"}, {"aB1", "Ab1"},
 	} {
 		hashes, err := hashesOf(t, schema.OneFormIDRules, Options{}, ids...)
 		if slices.Sort(hashes); err != nil || len(slices.Compact(hashes)) != len(ids) {
@@ -142,6 +143,7 @@ func TestIDsOfTwoFormsStopALoadOrTheNext(t *testing.T) {
 		schema.OneFormIDRules: {
 			{"17", "+17"}, {"17", "'17"}, {"17", `="17"`}, {"17", "MRN17"}, {"1234", "1,234"}, {"123456789", "123-45-6789"},
 			{"AB 12", "AB\u00a012"}, {"ab7", "aB7"}, {uuid, "Patient/" + uuid}, {uuid, "urn:uuid:" + uuid},
+			{"00000017", "MRN00017"}, {"H1-00017", "H1-17"}, {"00017A", "17A"},
 		},
 		schema.WideIDRules:   {{"p17", "P17"}, {"é1", "É1"}, {"17", "0000017"}},
 		schema.NarrowIDRules: {{"00013d2efd8e45d1", "00013D2EFD8E45D1"}, {"M\u00fcller", "Mu\u0308ller"}},
@@ -174,8 +176,13 @@ func TestOnlyTheFirstLoadCanMakeCaseMatter(t *testing.T) {
 	form, _ := formOf(t, schema.OneFormIDRules, Options{}, ids[0])
 	for _, rules := range []schema.IDRules{schema.OneFormIDRules, schema.WideIDRules} {
 		_, err = hashesOf(t, rules, Options{ExactIDs: true, IDForm: form}, ids...)
-		expectError(t, err, "have settled that it doesn't")
+		expectError(t, err, "have settled that they are one patient")
+		if _, err := hashesOf(t, rules, Options{ExactIDs: true, IDForm: form}, "ABC000017", "west17", "x7Kq"); err != nil {
+			t.Errorf("IDs that stay apart: %v", err)
+		}
 	}
+	_, err = hashesOf(t, schema.OneFormIDRules, Options{ExactIDs: true, IDForm: form}, "17", "17.0", "017")
+	expectError(t, err, "the IDs on line 2 and line 4 differ")
 }
 
 func TestBinaryIDs(t *testing.T) {

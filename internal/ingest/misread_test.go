@@ -116,3 +116,55 @@ func TestAZoneMustMeanTheSameOnEveryMachine(t *testing.T) {
 	_, _, err := readDays(s, write(t, "id,date\n1,2026-12-01T23:00:00Z\n"), Options{Days: december})
 	expectError(t, err, "is another on each machine")
 }
+
+func TestMidnightsAreDatesOnlyInAColumnOfThem(t *testing.T) {
+	s := testSchema(t, "columns: {age: {type: integer, min: 0, max: 99, years_between: [born, date]}}")
+	text := "id,date,born\n" + repeated("%d,2026-12-01T15:00:00Z,1980-06-15T00:00:00Z")
+	options := Options{Days: december, Midnight: MidnightIsDate}
+	if _, _, err := readDays(s, write(t, text), options); err != nil {
+		t.Error(err)
+	}
+	_, _, err := readDays(s, write(t, text+"1,2026-12-02T00:00:00Z,1980-06-15T00:00:00Z\n"), options)
+	expectError(t, err, `line 12: date is "2026-12-02T00:00:00Z", among real times`)
+}
+
+func TestAListedNumberMatchesInAnySpelling(t *testing.T) {
+	s := testSchema(t, `columns: {x: {type: integer, min: 0, max: 200, missing: ["99.9", "99"], map: {"-1": 7}}}`)
+	expectTwin(t, s, write(t, "id;date;x\n1;20261201;99,9\n2;20261201;99.90\n3;20261201;099,0\n4;20261201;-1,00\n5;20261201;99,8\n6;20261201;99,1\n"),
+		Options{}, "id,date,x\n1,20261201,\n2,20261201,\n3,20261201,\n4,20261201,7\n5,20261201,100\n6,20261201,99.2\n")
+}
+
+func TestTwoColumnsOfOneSourceAreJudgedApart(t *testing.T) {
+	s := testSchema(t, "columns: {x: {type: integer, min: 0, max: 99}, y: {type: integer, min: 0, max: 9, source: x}}")
+	if _, _, err := readDays(s, write(t, "id,date,x\n"+repeated("%d,2026-12-01,5")+repeated("%d,2026-12-02,")), Options{Days: december}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALimitOnDaysMustEarnSomeBack(t *testing.T) {
+	s := testSchema(t, "")
+	for limits, valid := range map[[2]int]bool{{1, 1}: false, {24, 24}: false, {2, 1}: true} {
+		s.Unit.Protect, s.Unit.DaysPerYear, s.Unit.Burst = "", limits[0], limits[1]
+		if err := s.ValidateNew(); (err == nil) != valid {
+			t.Errorf("%v: got %v", limits, err)
+		}
+	}
+}
+
+func TestExportsThatOverlapStopTheLoadInAnyOrder(t *testing.T) {
+	export := func(first, last int) string {
+		text := "id,date\n"
+		for of := first; of <= last; of++ {
+			text += repeated(fmt.Sprintf("%%d,2026-12-%02d", of))
+		}
+		return text
+	}
+	s, others := testSchema(t, ""), strings.ReplaceAll(export(1, 31), "\n1", "\n2")
+	for _, files := range []map[string]string{
+		{"a.csv": export(1, 10), "b.csv": export(1, 31), "other-site.csv": others},
+		{"a.csv": export(1, 7), "b.csv": export(7, 14)},
+	} {
+		_, _, err := readDays(s, writeFolder(t, files), Options{Days: december})
+		expectError(t, err, "may be one export twice")
+	}
+}

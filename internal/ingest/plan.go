@@ -40,6 +40,7 @@ type layout struct {
 	encoding    encoding.Encoding // nil for UTF-8
 	decimalMark byte
 	file        *table.File // once it is open
+	joined      joinedIDs
 }
 
 // A field is one of a file's columns, read as codes or as dates.

@@ -27,6 +27,8 @@ type Finding struct {
 	Problem       Problem   `json:"problem"`
 	Count         int64     `json:"count"`
 	Examples      []Example `json:"examples"` // the first maxExamples in the file
+
+	subject int // its position in coder.findings
 }
 
 // An Example is a place in a file. In Parquet, Line is the row's number.
@@ -133,7 +135,7 @@ func (d *Days) gather(coders []*coder) error {
 	var found []Finding
 	for subject, first := range coders[0].findings {
 		for problem := range problemCount {
-			finding := Finding{InPatientFile: layout.ofPatients, Column: first.column, Problem: problem}
+			finding := Finding{InPatientFile: layout.ofPatients, Column: first.column, Problem: problem, subject: subject}
 			for _, coder := range coders {
 				finding.merge(coder.findings[subject].byProblem[problem])
 			}

@@ -20,7 +20,7 @@ const confirmBadValues = "or give --allow-bad-values to load the file as it is"
 // checkValues refuses a file that would lose values or rows without the steward's having said so.
 // Of its rows, those that were selected had their fields read.
 func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces bool) error {
-	nulls := map[string]int64{}
+	nulls := map[int]int64{}
 	for _, finding := range findings {
 		what, advice, among := "", "", selected
 		switch finding.Problem {
@@ -46,15 +46,14 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 				finding.Count, rows, finding.firstExample(), what, advice, confirmBadValues)
 		}
 		if finding.Problem.MakesNull() {
-			nulls[finding.Column] += finding.Count
+			nulls[finding.subject] += finding.Count
 		}
 	}
 	// A column may be empty in a few new rows, or wherever the schema expects NULL in it.
-	lost := slices.IndexFunc(l.fields, func(f field) bool {
-		return nulls[f.header] >= selected && selected >= fewRows && (replaces || !f.nullable)
-	})
-	if lost >= 0 {
-		return fmt.Errorf("%s has no value in any of the %d rows; check the export, %s", l.fields[lost].header, selected, confirmBadValues)
+	for i, f := range l.fields {
+		if nulls[i] >= selected && selected >= fewRows && (replaces || !f.nullable) {
+			return fmt.Errorf("%s has no value in any of the %d rows; check the export, %s", f.header, selected, confirmBadValues)
+		}
 	}
 	return nil
 }
@@ -102,17 +101,30 @@ func (d *Days) CheckCrowding() error {
 		"check that column in the export, %s", crowded, d.report.Kept, d.plan.visits.key, confirmBadValues)
 }
 
-// checkRepeatedParts refuses a part most of whose rows are in an earlier one too, as when an export
-// was written twice into one folder or file. A part starts on each of the lines given.
+// shared counts the rows, of a part or of a day, that are in another part too.
+type shared struct {
+	rows, repeats    int64
+	original, repeat int64 // the lines of an example
+}
+
+// checkRepeatedParts refuses a part most of whose rows are in another too, as when an export was
+// written twice into one folder or file. It also refuses a day nearly all of whose rows are, as
+// where two exports overlap. A part starts on each of the lines given.
 func (d *Days) checkRepeatedParts(starts []int64) error {
 	if len(starts) == 1 {
 		return nil
 	}
-	type part struct {
-		rows, repeats    int64
-		original, repeat int64 // the lines of an example
+	refuse := func(what string, found shared) error {
+		return fmt.Errorf("most rows of %s are in another part too, as %s repeats %s, so this may be "+
+			"one export twice; export again to an empty folder or a new file, or give --repeats keep if they are further visits",
+			what, d.plan.visits.file.Where(found.repeat), d.plan.visits.file.Where(found.original))
 	}
-	parts := make([]part, len(starts))
+	parts := make([]shared, len(starts))
+	partOf := func(line int64) *shared {
+		after, _ := slices.BinarySearch(starts, line+1)
+		return &parts[after-1]
+	}
+	var overlap error
 	for of := d.spill.days.First; of <= d.spill.days.Last; of++ {
 		rows, lines, err := d.spill.read(of)
 		if err != nil {
@@ -120,28 +132,32 @@ func (d *Days) checkRepeatedParts(starts []int64) error {
 		}
 		compare := compareRows(rows, of)
 		order := sortRows(rows, func(a, b entry) int { return cmp.Or(compare(a, b), cmp.Compare(lines[a.number], lines[b.number])) })
-		var first entry // of the equal rows
-		var partOfFirst *part
-		for i, row := range order {
-			after, _ := slices.BinarySearch(starts, lines[row.number]+1)
-			own := &parts[after-1]
-			own.rows++
-			if i == 0 || first.patient != row.patient || compare(first, row) != 0 {
-				first, partOfFirst = row, own
-			} else if own != partOfFirst {
-				own.repeats, own.original, own.repeat = own.repeats+1, lines[first.number], lines[row.number]
+		var ofDay shared
+		for start, end := 0, 1; start < len(order); start, end = end, end+1 {
+			for end < len(order) && order[end].patient == order[start].patient && compare(order[start], order[end]) == 0 {
+				end++
+			}
+			first, last := lines[order[start].number], lines[order[end-1].number]
+			isShared := first != last && partOf(first) != partOf(last)
+			for _, row := range order[start:end] {
+				for _, count := range [...]*shared{&ofDay, partOf(lines[row.number])} {
+					count.rows++
+					if isShared {
+						count.repeats, count.original, count.repeat = count.repeats+1, first, last
+					}
+				}
 			}
 		}
-	}
-	file := d.plan.visits.file
-	for i, own := range parts {
-		if own.repeats >= fewRows && 2*own.repeats > own.rows {
-			return fmt.Errorf("most rows of the part that starts at %s are in an earlier part too, as %s repeats %s, so this may be "+
-				"one export twice; export again to an empty folder or a new file, or give --repeats keep if they are further visits",
-				file.Where(starts[i]), file.Where(own.repeat), file.Where(own.original))
+		if overlap == nil && ofDay.repeats >= 2*fewRows && 5*ofDay.repeats > 4*ofDay.rows {
+			overlap = refuse(of.String(), ofDay)
 		}
 	}
-	return nil
+	for i, own := range slices.Backward(parts) {
+		if own.repeats >= fewRows && 2*own.repeats > own.rows {
+			return refuse("the part that starts at "+d.plan.visits.file.Where(starts[i]), own)
+		}
+	}
+	return overlap
 }
 
 // checkSomeRowIsAlone refuses a file in which every row has a twin, as when an export was appended

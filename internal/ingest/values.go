@@ -3,6 +3,8 @@ package ingest
 import (
 	"bytes"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,9 +21,16 @@ type vocabulary struct {
 	other *uint32 // the code of every further text
 	// lowerCase holds the texts that stand for a value, in that case. If none is among them, None may not be missing.
 	lowerCase map[string]bool
+	// listed holds those of a number's missing and map that are numbers, which match in any spelling.
+	listed []listedNumber
 	// sameNumber holds two of a category's values that are one number, such as 414 and 0414.
 	sameNumber []string
 	hasPoints  bool // some value is a number with a point, so 250.0 may not be 250
+}
+
+type listedNumber struct {
+	value, finely int64 // in the column's places, and as readFinely gives it
+	code          uint32
 }
 
 const ambiguous = ^uint32(0)
@@ -52,6 +61,11 @@ func newVocabulary(column *schema.Column) vocabulary {
 			code = ambiguous
 		}
 		v.loose[key] = code
+	}
+	for _, text := range slices.Concat(column.Missing, slices.Sorted(maps.Keys(column.Map))) {
+		if value, ok := new(numberReader).read([]byte(text), &field{column: column}, 1); ok {
+			v.listed = append(v.listed, listedNumber{value, readFinely([]byte(text), '.', column), v.named[text]})
+		}
 	}
 	if column.Other != nil {
 		code, _ := codeOf(*column.Other)
@@ -150,11 +164,23 @@ func (r *numberReader) code(f *field, text []byte, line int64) (uint32, Problem)
 	if !ok {
 		return f.column.Null(), whyNull(text)
 	}
+	for _, listed := range f.listed {
+		if listed.value == value && listed.finely == readFinely(text, r.mark, f.column) {
+			return listed.code, 0
+		}
+	}
 	code, problem := clamp(f.column, value)
 	if problem == BelowMin && value < 0 && f.column.Min >= 0 || problem == AboveMax && isNines(text) {
 		problem = MissingCode
 	}
 	return code, problem
+}
+
+// readFinely keeps more places than a column does, which tells a listed 99.9 from a 99.8 that also rounds to 100.
+func readFinely(text []byte, mark byte, column *schema.Column) int64 {
+	const morePlaces = 4
+	value, _ := (&numberReader{mark: mark}).read(plainText(text), &field{column: &schema.Column{Places: column.Places + morePlaces}}, 1)
+	return value
 }
 
 // isNines reports whether a number is 99, 999, 999.9 or the like.

@@ -73,6 +73,10 @@ func (s *Schema) ValidateNew() error {
 	if zone := s.Day.Zone; zone == "" || zone[0] < 'A' || zone[0] > 'Z' {
 		return s.Day.errZone()
 	}
+	if s.Unit.ProtectsPatient() && s.Unit.Burst == s.Unit.DaysPerYear {
+		return errors.New("a patient earns back days_per_year less burst days in a year, so with the two equal their later " +
+			"years would never be kept; give a days_per_year of at least 2, and a smaller burst")
+	}
 	if !s.Unit.ProtectsPatient() && s.Unit.Protect == "" {
 		return errors.New(`the unit must say what the cap protects. With "days_per_year: 24", the cap is for a whole year of a ` +
 			`patient's history, and at most that many of their days in a year are kept. With "protect: day", it is only for a ` +

@@ -98,7 +98,7 @@ func TestAPatientSeen150DaysAYearIsHiddenAsTheCapSays(t *testing.T) {
 
 func TestANodeChecksTheLimitOnBlocksThatOthersHold(t *testing.T) {
 	c := &clinic{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 4, Replicas: 1}), t: t}
-	c.Run("dataset", "create", c.file(strings.Replace(schemaOf("immediate", firstColumns), "protect: day", "days_per_year: 2, burst: 2", 1)))
+	c.Run("dataset", "create", c.file(strings.Replace(schemaOf("immediate", firstColumns), "protect: day", "days_per_year: 3, burst: 2", 1)))
 	c.Run(c.load("id,date,code\nP01,2025-01-01,A\nP02,2025-06-01,A\n", year)...)
 	for node := 1; node <= 4; node++ {
 		// Each block has one copy, so most nodes must ask others for the three days of this patient.
