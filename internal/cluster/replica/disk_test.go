@@ -198,3 +198,44 @@ func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 		t.Error("the data was set aside, though nothing was lost")
 	}
 }
+
+// Nodes 1 and 2 start before their disks are mounted. Group 0 has no majority meanwhile,
+// and each of the others gives its seat to the empty disk.
+func TestDisksThatComeBackWholeAreKept(t *testing.T) {
+	t.Parallel()
+	c := startCounters(t, replicatest.Options{Nodes: 5, Placement: replica.Placement{0: {3, 1, 2}, 1: {4, 5, 1}, 2: {5, 4, 2}}})
+	settleOthers := func() {
+		c.settle(1, 4, 5, 1)
+		c.settle(2, 5, 4, 2)
+	}
+	for group := range replica.GroupID(3) {
+		c.add(3, group, 3, 0)
+	}
+	c.settle(0, 3, 1, 2)
+	settleOthers()
+	late := map[replica.NodeID]*vfs.MemFS{}
+	for _, node := range []replica.NodeID{1, 2} {
+		c.Kill(node)
+		late[node], c.Disks[node] = c.Disks[node], vfs.NewCrashableMem()
+		must(t, c.Disks[node].MkdirAll("/config", 0o700))
+		must(t, vfs.CopyAcrossFS(late[node], replicatest.MarkFile, c.Disks[node], replicatest.MarkFile))
+	}
+	c.Start(1)
+	c.Start(2)
+	settleOthers()
+	c.Stop(1)
+	c.Stop(2)
+	for node, disk := range late {
+		must(t, vfs.CopyAcrossFS(c.Disks[node], replicatest.MarkFile, disk, replicatest.MarkFile))
+		c.Disks[node] = disk
+		c.Start(node)
+	}
+	settleOthers()
+	for node, disk := range late {
+		if _, err := disk.Stat(replicatest.DataDir + "/set-aside"); err == nil {
+			t.Fatalf("node %d gave up a disk that lost nothing", node)
+		}
+	}
+	c.verify(3)
+	c.add(1, 0, 1, 0)
+}

@@ -18,7 +18,7 @@ func (g *group) answerInvitation(from NodeID) {
 	case g.replica != nil:
 		offer()
 	default:
-		id := newReplicaID(g.node.Self, g.node.Random())
+		id := g.node.drawReplicaID()
 		g.recreate(&raftlog.Origin{Replica: id, Created: g.node.Log.Mark().Sequence}, nil, offer)
 	}
 }

@@ -15,6 +15,19 @@ func newReplicaID(node NodeID, random uint64) uint64 {
 	return uint64(node)<<replicaRandomBits | random>>(64-replicaRandomBits)
 }
 
+// The first diskBits of the random ones are those of the disk's ID.
+const diskBits = 12
+
+func (n *Node) drawReplicaID() uint64 {
+	const ofRandom = 1<<(64-diskBits) - 1
+	return newReplicaID(n.Self, n.Log.Mark().Disk&^ofRandom|n.Random()&ofRandom)
+}
+
+// isOnDisk is also true of one other disk in 4,096.
+func isOnDisk(replica, disk uint64) bool {
+	return (replica^newReplicaID(nodeOf(replica), disk))>>(replicaRandomBits-diskBits) == 0
+}
+
 func nodeOf(replica uint64) NodeID { return NodeID(replica >> replicaRandomBits) }
 
 type verb uint8

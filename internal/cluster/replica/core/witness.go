@@ -144,6 +144,7 @@ func (n *Node) answerChallenge(from NodeID, remembered raftlog.Mark, ancestry []
 // superseded reports whether a voter on this node joined a group after all that this
 // disk's replica has applied. A node creates a replica only when it has none, so that
 // voter was on a later disk. A stale peer can only show voters from earlier entries.
+// A later disk that the mark file knows is no sign that the machine was rolled back.
 func (n *Node) superseded(sightings []byte) bool {
 	for {
 		var seen sighting
@@ -152,6 +153,9 @@ func (n *Node) superseded(sightings []byte) bool {
 			return false
 		}
 		sightings = sightings[size:]
+		if slices.ContainsFunc(n.Log.OtherDisks(), func(other raftlog.Mark) bool { return isOnDisk(seen.Replica, other.Disk) }) {
+			continue
+		}
 		own := n.group(seen.Group).status.Load()
 		if own != nil && len(own.Members) > 0 && own.Applied < seen.Applied &&
 			!slices.ContainsFunc(own.Members, func(m Member) bool { return m.Replica == seen.Replica }) {

@@ -31,21 +31,37 @@ func DecodeMark(data []byte) Mark {
 	return Mark{binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:]), binary.LittleEndian.Uint64(data[16:])}
 }
 
-// readMark returns the zero Mark for an empty file. The file needs no checksum:
+// The mark file begins with the mark of the disk in use. In its format 2, the last marks of
+// the node's other disks follow, newest first, and then zeros. A replica lives on one disk
+// only, so a disk that comes back with all of its own writes has forgotten nothing, whatever
+// the node did meanwhile. It may only have been mounted late.
+const maxMarks = 512 / MarkBytes // one sector, which is written whole or not at all
+
+// ErrBehindMark is the ErrUntrusted of a log that the mark file refuses.
+var ErrBehindMark = fmt.Errorf("%w: the log does not reach the node's high-water mark", ErrUntrusted)
+
+// readMarks returns zero Marks for an empty file. The file needs no checksum:
 // a damaged mark is one that the log does not cover, or an older true one.
-func readMark(file File) (Mark, error) {
-	var data [MarkBytes]byte
+func readMarks(file io.ReaderAt) (marks []Mark, err error) {
+	var data [maxMarks * MarkBytes]byte
 	if _, err := file.ReadAt(data[:], 0); err != nil && !errors.Is(err, io.EOF) {
-		return Mark{}, fmt.Errorf("reading the high-water mark: %w", err)
+		return nil, fmt.Errorf("reading the high-water mark: %w", err)
 	}
-	return DecodeMark(data[:]), nil
+	for encoded := range slices.Chunk(data[:], MarkBytes) {
+		marks = append(marks, DecodeMark(encoded))
+	}
+	return marks, nil
 }
 
 // writeMark must follow the log's sync, or a power cut could leave an honest log
 // behind its mark. It has a sync of its own, or a power cut could roll the mark
 // back to where an old copy of the data passes.
-func writeMark(file File, mark Mark) error {
-	_, err := file.WriteAt(mark.Append(nil), 0)
+func writeMark(file File, mark Mark, others ...Mark) error {
+	data := mark.Append(nil)
+	for _, other := range others {
+		data = other.Append(data)
+	}
+	_, err := file.WriteAt(data, 0)
 	if err == nil {
 		err = file.SyncData()
 	}
@@ -66,8 +82,20 @@ func (l *Log) Mark() Mark {
 	return Mark{l.identity.Disk, l.identity.Boots[len(l.identity.Boots)-1].Id, l.marked.Load()}
 }
 
-// Original reports whether this is the first disk that the node ever had.
-func (l *Log) Original() bool { return l.identity.Original }
+// Original reports whether this is the only disk that the node ever had.
+func (l *Log) Original() bool { return l.identity.Original && len(l.otherDisks) == 0 }
+
+// OtherDisks returns the last marks of the other disks that the mark file knows. It must not be changed.
+func (l *Log) OtherDisks() []Mark { return l.otherDisks }
+
+// takeOverMarks puts this disk's mark first in the file, and keeps those of the others.
+func (l *Log) takeOverMarks(marks []Mark) error {
+	l.marked.Store(l.sequence)
+	l.otherDisks = slices.DeleteFunc(marks, func(mark Mark) bool { return mark.Disk == 0 || mark.Disk == l.identity.Disk })
+	others := make([]Mark, maxMarks-1)
+	copy(others, l.otherDisks)
+	return writeMark(l.config.MarkFile, l.Mark(), others...)
+}
 
 // Covers reports whether the log holds everything that it held at a mark.
 func (l *Log) Covers(mark Mark) bool {

@@ -73,3 +73,46 @@ func TestLatestFork(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskThatWasAwayIsHeldToItsOwnLastMark(t *testing.T) {
+	fs := vfs.NewMem()
+	mount := func(out, in string) {
+		must(t, fs.Rename("/data", out))
+		if in != "" {
+			must(t, fs.Rename(in, "/data"))
+		}
+	}
+	copyTo := func(path string) {
+		_, err := vfs.Clone(fs, fs, "/data", path)
+		must(t, err)
+	}
+	wantRefused := func(what string) {
+		t.Helper()
+		if _, err := tryOpen(t, fs); !errors.Is(err, ErrUntrusted) {
+			t.Errorf("%s gave %v", what, err)
+		}
+	}
+	l := open(t, fs)
+	save(t, l, 0, 1, 1, "first")
+	copyTo("/old")
+	save(t, l, 0, 2, 1, "second")
+	copyTo("/recent")
+
+	mount("/true", "")
+	save(t, open(t, fs), 1, 1, 1, "on the empty disk")
+	mount("/empty", "/old")
+	wantRefused("an old copy")
+	mount("/old", "/true")
+	if l = open(t, fs); l.Original() {
+		t.Error("a node that has had two disks could found the cluster")
+	}
+	save(t, l, 0, 3, 1, "third")
+	mount("/true", "/recent")
+	wantRefused("a copy that was whole before the disk came back")
+	must(t, Condemn(l.config.MarkFile))
+	wantRefused("that copy, once the disk is condemned")
+	mount("/recent", "/true")
+	wantRefused("the condemned disk")
+	mount("/true", "/empty")
+	open(t, fs)
+}

@@ -18,7 +18,7 @@ func Open(config Config) (*Log, error) {
 }
 
 func (l *Log) open() error {
-	mark, err := readMark(l.config.MarkFile)
+	marks, err := readMarks(l.config.MarkFile)
 	if err != nil {
 		return err
 	}
@@ -26,10 +26,10 @@ func (l *Log) open() error {
 		return err
 	}
 	l.marked.Store(l.sequence)
-	if l.identity == nil {
+	if mark := marks[0]; l.identity == nil {
 		l.identity = &Identity{Disk: l.config.Random(), Original: mark == Mark{}}
-	} else if mark != (Mark{}) && !l.Covers(mark) {
-		return fmt.Errorf("%w: the log does not reach the node's high-water mark", ErrUntrusted)
+	} else if mark != (Mark{}) && !slices.ContainsFunc(marks, l.Covers) {
+		return ErrBehindMark
 	}
 	if l.identity.Format == formatGroups && len(l.Groups()) > 0 {
 		l.standing.Store(&Standing{Charter: &Charter{Lineage: uncharteredLineage}})
@@ -40,7 +40,7 @@ func (l *Log) open() error {
 	if err := l.beginSegment(); err != nil {
 		return err
 	}
-	return l.advanceMark()
+	return l.takeOverMarks(marks)
 }
 
 func (l *Log) readSegments() error {
