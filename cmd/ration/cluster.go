@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"ration/client"
 	"ration/internal/cluster/transport"
 	"ration/internal/deploy"
+	"ration/internal/server/node"
 )
 
 func init() {
@@ -52,24 +54,42 @@ For a cluster of "ration up", leave the host out.`,
 		if status.Cluster != folder.ClusterID() {
 			return fmt.Errorf("%s is the folder of another cluster than the one at RATION_URL", dir)
 		}
-		added, err := cluster.AddNode(command.Context(), client.NewNode{URL: folder.URL(site), PeerAddress: site.PeerAddress(), Zone: site.Zone, Replaces: replaces})
+		id, err := enterNode(command.Context(), cluster, folder, &site, replaces)
 		if err != nil {
 			return err
 		}
-		id, peers := transport.NodeID(added.ID), map[transport.NodeID]string{}
+		isRepeat, peers := folder.HasNode(id), map[transport.NodeID]string{}
 		for _, node := range status.Nodes {
 			peers[transport.NodeID(node.ID)] = node.PeerAddress
+			if transport.NodeID(node.ID) == id && node.Up && !isRepeat {
+				return fmt.Errorf("node %d already runs there, and %s lacks its folder: copy that from its machine to %s", id, dir, folder.ConfigDir(id))
+			}
 		}
 		if err := folder.AddNode(id, site, peers); err != nil {
 			return err
 		}
 		return printResult(command, plannedNode{id, folder.URL(site), folder.ConfigDir(id)}, func(w io.Writer) {
-			fmt.Fprintf(w, "Added node %d. Start it on %s with its folder:\n\n  ration node --config %s\n", id, site.Host, shellWord(folder.ConfigDir(id)))
+			done := "Added node %d. Start it"
+			if isRepeat {
+				done = "Node %d was added before, and its folder is unchanged. Unless it is running, start it"
+			}
+			fmt.Fprintf(w, done+" on %s with its folder:\n\n  ration node --config %s\n", id, site.Host, shellWord(folder.ConfigDir(id)))
 			if replaces != 0 {
 				fmt.Fprintf(w, "\nNode %d is draining. Finish with:\n\n  ration cluster remove %[1]d\n", replaces)
 			}
 		})
 	})
+}
+
+// enterNode moves a local node's site past the ports that nodes had before "ration up" moved them.
+func enterNode(ctx context.Context, cluster *client.Client, folder *deploy.Folder, site *deploy.Site, replaces uint32) (transport.NodeID, error) {
+	for {
+		added, err := cluster.AddNode(ctx, client.NewNode{URL: folder.URL(*site), PeerAddress: site.PeerAddress(), Zone: site.Zone, Replaces: replaces})
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != node.CodeAddressKept || !folder.Local() {
+			return transport.NodeID(added.ID), err
+		}
+		site.Port, site.PeerPort = site.Port+2, site.PeerPort+2
+	}
 }
 
 func siteOfNewNode(folder *deploy.Folder, args []string) (deploy.Site, error) {
@@ -150,10 +170,16 @@ func newRestartShardCommand() *cobra.Command {
 	})
 }
 
-const removedMessage = `Node %d is removed, and stops by itself. Erase its data and its configuration.
+func removedMessage(lose []string) string {
+	advice := "Erase its data and its configuration."
+	if len(lose) > 0 {
+		advice = "It may have the only copies of some data, so keep its disk safe."
+	}
+	return "Node %d is removed, and stops by itself. " + advice + `
 It has the key that signs receipts, so replace that now:
 
   ration cluster rotate-key`
+}
 
 func newRemoveNodeCommand() *cobra.Command {
 	var wait time.Duration
@@ -169,7 +195,7 @@ func newRemoveNodeCommand() *cobra.Command {
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		var last string
 		for deadline := time.Now().Add(wait); ; time.Sleep(statusPollInterval) {
-			err := setNodeState(command, cluster, args[0], "removed", removedMessage, lose...)
+			err := setNodeState(command, cluster, args[0], "removed", removedMessage(lose), lose...)
 			if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "not_drained" || time.Now().After(deadline) {
 				return err
 			}

@@ -96,6 +96,8 @@ func chooseDemoPlace(options *deploy.Options) (err error) {
 		options.Dir, err = os.MkdirTemp("", "ration-demo-")
 	} else if _, err := deploy.Open(options.Dir); err == nil {
 		return errors.New(`that folder already holds a cluster: start it with "ration up", or choose another`)
+	} else if files, _ := os.ReadDir(options.Dir); len(files) > 0 {
+		return errors.New("that folder has files, which the demo could overwrite: choose a new or empty one")
 	}
 	return err
 }

@@ -89,6 +89,9 @@ func renewAll(
 	if before.Cluster != folder.ClusterID() {
 		return nil, fmt.Errorf("%s is the folder of another cluster than the one at RATION_URL", folder.Dir)
 	}
+	if err := folder.MarkFounded(); err != nil { // release 0.1.0 added nodes, and marked nothing
+		return nil, err
+	}
 	results := make([]renewedNode, len(before.Nodes))
 	fingerprints := map[uint32]string{}
 	for i, node := range before.Nodes {
@@ -106,6 +109,10 @@ func renewAll(
 		}
 		results[i] = renewedNode{node.ID, certificate.NotAfter, outcomePending}
 		fingerprints[node.ID] = fmt.Sprintf("%x", sha256.Sum256(certificate.Raw))
+		if host := deploy.MissingHost(certificate, node.URL); host != "" {
+			results[i].Outcome = fmt.Sprintf("not valid for %s: if the node has moved, set its url in %s too, and renew again",
+				printable(host), filepath.Join(folder.ConfigDir(transport.NodeID(node.ID)), "node.yaml"))
+		}
 	}
 
 	after, err := cluster.Status(ctx)
@@ -132,7 +139,7 @@ func reportRenewal(command *cobra.Command, nodes []renewedNode) error {
 		}
 		rows = append(rows, []string{fmt.Sprint(node.ID), ends, node.Outcome})
 		if node.Outcome != outcomeRenewed && node.Outcome != outcomePending {
-			failure = errors.New("some certificates were not renewed: replace their files on the nodes")
+			failure = errors.New("some certificates were not renewed: see why above, or replace their files on the nodes")
 		}
 	}
 	return errors.Join(failure, printResult(command, nodes, func(w io.Writer) {

@@ -91,10 +91,6 @@ func create(dir string, sites []Site, shape Shape, local bool) (*Folder, error) 
 	case shape.Replicas < 1 || shape.Replicas > min(catalog.MaxReplicas, len(sites)):
 		return nil, fmt.Errorf("a shard has 1 to %d replicas, and no more than the %d nodes", catalog.MaxReplicas, len(sites))
 	}
-	if _, err := os.Stat(filepath.Join(dir, "config")); !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s already holds a cluster's configuration: choose another folder", dir)
-	}
-
 	f := &Folder{Dir: dir, secrets: secrets{Format: secretsFormat, Shape: shape, Local: local}}
 	var founders []catalog.Node
 	for i, site := range sites {
@@ -106,8 +102,11 @@ func create(dir string, sites []Site, shape Shape, local bool) (*Folder, error) 
 	if err := f.secrets.generate(founders); err != nil {
 		return nil, err
 	}
+	if err := claimFolder(dir); err != nil {
+		return nil, err
+	}
 	for i, site := range sites {
-		if err := f.writeNode(founders[i].ID, site, nil); err != nil {
+		if err := f.writeNode(f.ConfigDir(founders[i].ID), founders[i].ID, site, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -117,6 +116,27 @@ func create(dir string, sites []Site, shape Shape, local bool) (*Folder, error) 
 		}
 	}
 	return f, writeJSON(filepath.Join(dir, secretsFile), f.secrets) // last, since it marks the folder as whole
+}
+
+// claimFolder fails if a new cluster would replace a file. Of several at once, one succeeds.
+func claimFolder(dir string) error {
+	taken := func(name string) error {
+		return fmt.Errorf("%s already holds a cluster's configuration (%s): choose another folder", dir, name)
+	}
+	for _, name := range []string{secretsFile, ClientAuthorityFile, ManifestFile} {
+		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			return taken(name)
+		}
+	}
+	folder, err := raftlog.MakeFolder(vfs.Default, dir)
+	if err != nil {
+		return err
+	}
+	err = os.Mkdir(filepath.Join(dir, "config"), 0o700)
+	if errors.Is(err, fs.ErrExist) {
+		return taken("config")
+	}
+	return errors.Join(err, folder.Sync())
 }
 
 // Founded returns the catalog as the cluster began.
@@ -201,24 +221,47 @@ func (f *Folder) URL(site Site) string {
 	return "https://" + site.address(site.Port)
 }
 
-// AddNode writes the configuration folder of a node that a running cluster has added.
-// The ledger may now move to nodes that the first ones, if reinstalled, would not know
-// of. So it also marks every node's folder as that of a cluster which is founded.
+// HasNode reports whether a node has a configuration folder.
+func (f *Folder) HasNode(id transport.NodeID) bool {
+	_, err := os.Stat(filepath.Join(f.ConfigDir(id), node.IdentityFile))
+	return err == nil
+}
+
+// AddNode writes the configuration folder of a node that a running cluster has added, whole
+// or not at all. It leaves one that exists, whose keys may be in use.
 func (f *Folder) AddNode(id transport.NodeID, site Site, peers map[transport.NodeID]string) error {
-	if err := f.writeNode(id, site, peers); err != nil {
+	parent, err := raftlog.MakeFolder(vfs.Default, filepath.Dir(f.ConfigDir(id)))
+	if err != nil {
 		return err
 	}
+	draft, err := os.MkdirTemp(parent.Path, "new-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(draft)
+	if err := f.writeNode(draft, id, site, peers); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, f.ConfigDir(id)); err != nil && !f.HasNode(id) {
+		return err
+	}
+	return errors.Join(parent.Sync(), f.MarkFounded())
+}
+
+// MarkFounded keeps the nodes that are installed from this folder from founding the cluster again.
+// Once nodes are added, the ledger may move to some that the first ones, if reinstalled, would not know of.
+func (f *Folder) MarkFounded() error {
 	ids, err := f.nodes()
 	for _, id := range ids {
-		err = errors.Join(err, writeFile(filepath.Join(f.ConfigDir(id), node.FoundedFile), nil))
+		folder := raftlog.DiskFolder{FS: vfs.Default, Path: f.ConfigDir(id)}
+		err = errors.Join(err, os.WriteFile(filepath.Join(folder.Path, node.FoundedFile), nil, 0o600), folder.Sync())
 	}
 	return err
 }
 
-// writeNode writes a node's configuration folder. A node that is not one of the first
+// writeNode writes a node's configuration to a folder. A node that is not one of the first
 // needs the addresses of some peers.
-func (f *Folder) writeNode(id transport.NodeID, site Site, peers map[transport.NodeID]string) error {
-	dir := f.ConfigDir(id)
+func (f *Folder) writeNode(dir string, id transport.NodeID, site Site, peers map[transport.NodeID]string) error {
 	credentials, err := f.secrets.Authority.Issue(uint32(id))
 	if err != nil {
 		return err

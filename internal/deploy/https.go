@@ -54,12 +54,16 @@ func (authority keyPair) issue(host string) (keyPair, error) {
 		Subject:  pkix.Name{CommonName: "Ration node"},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
-	if ip := net.ParseIP(host); ip != nil {
-		template.IPAddresses = []net.IP{ip}
-	} else {
-		template.DNSNames = []string{host}
-	}
+	addHost(template, host)
 	return sign(template, &signer)
+}
+
+func addHost(certificate *x509.Certificate, host string) {
+	if ip := net.ParseIP(host); ip != nil {
+		certificate.IPAddresses = append(certificate.IPAddresses, ip)
+	} else {
+		certificate.DNSNames = append(certificate.DNSNames, host)
+	}
 }
 
 // sign makes a key and a certificate for it. With no signer, it signs itself.

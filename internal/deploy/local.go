@@ -58,9 +58,15 @@ func OpenLocal(options Options) (*Folder, error) {
 	case cmp.Or(options.Nodes, len(ids)) != len(ids):
 		return nil, fmt.Errorf(`the cluster in %s has %d nodes: leave --nodes out, and use "ration cluster" to add or drain one`, f.Dir, len(ids))
 	case options.Port != 0 && options.Port != portOf(configs[0].Listen):
-		return f, f.move(ids, configs, localSites(len(ids), options.Port))
+		if err := f.move(ids, configs, localSites(len(ids), options.Port)); err != nil {
+			return nil, err
+		}
 	}
-	return f, nil
+	first, err := f.Founded()
+	if err == nil && first.Node(ids[len(ids)-1]) == nil { // release 0.1.0 added nodes, and marked nothing
+		err = f.MarkFounded()
+	}
+	return f, err
 }
 
 func (f *Folder) configs() (ids []transport.NodeID, configs []node.Config, err error) {

@@ -7,12 +7,14 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"time"
 
 	"ration/internal/cluster/pki"
 	"ration/internal/cluster/transport"
+	"ration/internal/server/node"
 )
 
 // ErrOtherAuthority means that a node's certificate is not the cluster's to renew.
@@ -51,7 +53,8 @@ func (f *Folder) Renewer() (*Renewer, error) {
 	return r, writeCertificate(filepath.Join(f.Dir, ClientAuthorityFile), r.Authority)
 }
 
-// Renew returns the certificate in a node's configuration folder, with new dates.
+// Renew returns the certificate in a node's configuration folder, with new dates. It adds
+// the host of the url in that folder, and never one that a node merely claims.
 func (r *Renewer) Renew(id transport.NodeID) (*x509.Certificate, error) {
 	path := filepath.Join(r.folder.ConfigDir(id), certificateFile)
 	text, err := os.ReadFile(path)
@@ -69,8 +72,21 @@ func (r *Renewer) Renew(id transport.NodeID) (*x509.Certificate, error) {
 	if certificate.CheckSignatureFrom(r.Authority) != nil {
 		return nil, ErrOtherAuthority
 	}
+	config, _ := node.ReadConfig(r.folder.ConfigDir(id)) // without it, the hosts stay as they are
+	if host := MissingHost(certificate, config.URL); host != "" {
+		addHost(certificate, host)
+	}
 	certificate.NotBefore, certificate.NotAfter = validity()
 	return r.reissue(certificate)
+}
+
+// MissingHost returns the host of a URL if a certificate is not valid for it, or else "".
+func MissingHost(certificate *x509.Certificate, address string) string {
+	parsed, err := url.Parse(address)
+	if err != nil || certificate.VerifyHostname(parsed.Hostname()) == nil {
+		return ""
+	}
+	return parsed.Hostname()
 }
 
 // Save puts a renewal in a node's configuration folder, once the cluster has found its dates right.

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"ration/client"
+	"ration/internal/deploy"
+	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
 )
 
@@ -191,4 +193,38 @@ func TestAClockThatIsAheadLocksNobodyOut(t *testing.T) {
 	installCertificate(t, cluster, 1, from, from.AddDate(1, 0, 0))
 	cluster.Run("cluster", "renew", "--dir", dir)
 	wantFresh(t, cluster, 1, cluster.Roots())
+}
+
+func TestAMovedNodeGetsACertificateForItsNewName(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{TLS: true, Nodes: 1})
+	dir := operatorsCopy(t, cluster)
+	rename := func(configDir string) {
+		config, err := node.ReadConfig(configDir)
+		must(t, err)
+		config.URL = "https://moved.example.org:7400"
+		must(t, deploy.WriteConfig(configDir, config))
+	}
+	cluster.Stop(1)
+	rename(cluster.ConfigDir(1))
+	cluster.Restart(1)
+	cluster.AwaitHealthy()
+	if said, err := cluster.Command("cluster", "renew", "--dir", dir).CombinedOutput(); err == nil || !strings.Contains(string(said), "not valid for moved.example.org") {
+		t.Errorf("%v: %s", err, said)
+	}
+	rename(filepath.Join(dir, "config", "node1"))
+	cluster.Run("cluster", "renew", "--dir", dir)
+	certificate, err := served(cluster, 1, cluster.Roots())
+	must(t, err)
+	must(t, certificate.VerifyHostname("moved.example.org"))
+}
+
+// Release 0.1.0 added nodes without marking any folder, and renewing is a step of the upgrade.
+func TestRenewingKeepsAFolderFromFoundingAgain(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{TLS: true, Nodes: 1})
+	dir := operatorsCopy(t, cluster)
+	cluster.Run("cluster", "renew", "--dir", dir)
+	_, err := os.Stat(filepath.Join(dir, "config", "node1", node.FoundedFile))
+	must(t, err)
 }

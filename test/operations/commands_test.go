@@ -84,6 +84,15 @@ func TestTheDemoAnswersAndItsClusterRestarts(t *testing.T) {
 	stop()
 }
 
+func TestTheDemoOverwritesNothing(t *testing.T) {
+	own := filepath.Join(t.TempDir(), "visits.csv")
+	must(t, os.WriteFile(own, []byte("mine"), 0o600))
+	said, err := ration(t, nil, "demo", "--dir", filepath.Dir(own), "--port", fmt.Sprint(clustertest.FreePort(t, 3))).CombinedOutput()
+	if text, _ := os.ReadFile(own); err == nil || string(text) != "mine" {
+		t.Errorf("the file has %d bytes, after %v: %s", len(text), err, said)
+	}
+}
+
 func TestUp(t *testing.T) {
 	dir, port := t.TempDir(), clustertest.FreePort(t, 3)
 	manifest, stop := up(t, dir, "--port", fmt.Sprint(port))

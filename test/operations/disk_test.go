@@ -122,6 +122,7 @@ func TestDataFromALaterReleaseStopsTheNodeAndIsLeftAlone(t *testing.T) {
 		"the answers' index":   func() func() error { return addFile(t, data+"/answers/index"+pebbleMarker) },
 		"the answers":          func() func() error { return addFile(t, data+"/answers/format.99") },
 		"the catalog":          func() func() error { return addFile(t, data+"/catalog/entries.99") },
+		"the owner's name":     func() func() error { return addFile(t, data+"/owner.99") },
 		"a block": func() func() error {
 			return alter(t, data+"/blocks/*.block", func(file []byte) { file[0] = later; resealBlock(file) })
 		},
@@ -238,6 +239,25 @@ func TestNodeOnAFullDiskSaysSoAndRecovers(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(disk, "data", "replica", "set-aside")); err == nil {
 		t.Error("the data was set aside, though nothing was lost")
 	}
+}
+
+func TestNodeOnAReadOnlyDiskSaysSoAndRecovers(t *testing.T) {
+	disk := smallDisk(t)
+	cluster := clustertest.Start(t, clustertest.Options{Configure: func(config *node.Config) {
+		if strings.HasSuffix(config.DataDir, "2") {
+			config.DataDir = filepath.Join(disk, "data")
+		}
+	}})
+	days := spendOnce(t, cluster)
+	cluster.Stop(2)
+	must(t, exec.Command("mount", "-o", "remount,ro", disk).Run())
+	cluster.Restart(2)
+	awaitProblem(t, cluster.Through(1), "read-only file system")
+	if process := cluster.Node(2); process.CheckServing(t.Context()) == nil {
+		t.Error("the node says that it is ready")
+	}
+	must(t, exec.Command("mount", "-o", "remount,rw", disk).Run())
+	wantSpentOnce(t, cluster, days)
 }
 
 // smallDisk mounts a file system that a test can fill.

@@ -3,6 +3,7 @@ package operations
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -111,4 +112,38 @@ func TestAnEmptiedNodeCatchesUpBeforeItAnswers(t *testing.T) {
 			cluster.AwaitHealthy()
 		}
 	})
+}
+
+func TestAddingANodeAgainKeepsItsKeysAndHeedsReplace(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{TLS: true})
+	host := fmt.Sprint("127.0.0.1:", clustertest.FreePort(t, 1))
+	readKey := func() string {
+		key, err := os.ReadFile(filepath.Join(cluster.ConfigDir(4), "tls-key.pem"))
+		must(t, err)
+		return string(key)
+	}
+	cluster.Run("cluster", "add", "--dir", cluster.Dir, host)
+	key := readKey()
+	cluster.Run("cluster", "add", "--dir", cluster.Dir, host, "--replace", "2")
+	if readKey() != key {
+		t.Error("node 4 has another key")
+	}
+	clustertest.Await(t, func() error {
+		status, err := cluster.Admin.Status(t.Context())
+		if err == nil && (len(status.Nodes) != 4 || status.Nodes[1].State != "draining") {
+			err = fmt.Errorf("the nodes are %+v", status.Nodes)
+		}
+		return err
+	})
+}
+
+func TestANewNodeNeverGetsTheIDOfOneThatMovedAway(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
+	before := cluster.AwaitHealthy().Nodes[0]
+	cluster.Stop(1)
+	manifest, _ := up(t, cluster.Dir, "--port", fmt.Sprint(clustertest.FreePort(t, 1)))
+	added, err := connect(t, manifest).AddNode(t.Context(), client.NewNode{URL: before.URL, PeerAddress: before.PeerAddress})
+	if err == nil || !strings.Contains(err.Error(), "node 1 has moved") {
+		t.Errorf("got %+v, %v", added, err)
+	}
 }

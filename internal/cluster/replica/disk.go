@@ -40,9 +40,23 @@ func CheckFormat(fs vfs.FS, dir string, checks FormatChecks) error {
 	return store.CheckFormat(fs, fs.PathJoin(dir, currentName, stateName), checks.State)
 }
 
-// mayPass reports whether an error is that of a full or failing disk, which is tried again.
-func mayPass(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO)
+// IsMarked reports whether a mark file has been in use, and on no other data than that in
+// a folder, as far as that can be read. It changes nothing.
+func IsMarked(fs vfs.FS, dir, markFile string) (bool, error) {
+	marks, err := fs.Open(markFile)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	defer marks.Close()
+	return raftlog.IsMarked(raftlog.DiskFolder{FS: fs, Path: fs.PathJoin(dir, currentName, logName)}, marks)
+}
+
+// MayPass reports whether an error is that of a full or failing disk, which is tried again.
+func MayPass(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS)
 }
 
 // lock keeps a second process away from the data and the mark file.
@@ -73,8 +87,11 @@ func (h *Host) setAside(cause error) error {
 	fs := h.config.FS
 	aside := fs.PathJoin(h.config.Dir, setAsideName)
 	h.config.Logger.Warn("setting this node's replicas aside; it will rejoin their groups as a learner", "cause", cause, "moved_to", aside)
-	if err := raftlog.Condemn(h.markFile); err != nil {
-		return err
+	// A mark that refuses an old copy must stay, for the true disk may yet come back.
+	if !errors.Is(cause, raftlog.ErrBehindMark) {
+		if err := raftlog.Condemn(h.markFile); err != nil {
+			return err
+		}
 	}
 	current := fs.PathJoin(h.config.Dir, currentName)
 	if _, err := fs.Stat(current); errors.Is(err, os.ErrNotExist) {

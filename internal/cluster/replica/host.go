@@ -128,7 +128,7 @@ func (h *Host) Start() error {
 	network.OnChange(h.nodeChanged)
 	network.OnQuiet(h.nodeQuiet)
 	err = h.begin(nil)
-	if err != nil && !mayPass(err) {
+	if err != nil && !MayPass(err) {
 		return errors.Join(err, h.markFile.Close(), lock.Close())
 	}
 	h.tasks.Go(h.tick)

@@ -45,8 +45,12 @@ func (n *node) followCertificateFiles(ctx context.Context) {
 
 // certificate returns what clients see, or nil if the node serves plain HTTP.
 func (n *node) certificate() *tls.Certificate {
-	installed, renewal := n.installedCertificate.Load(), n.catalog.View().Renewal(n.transport.Self())
-	if installed == nil || renewal == nil {
+	installed := n.installedCertificate.Load()
+	if installed == nil || n.catalog == nil { // it is standing by
+		return installed
+	}
+	renewal := n.catalog.View().Renewal(n.transport.Self())
+	if renewal == nil {
 		return installed
 	}
 	choice := n.chosenCertificate.Load()
@@ -84,9 +88,9 @@ func renew(installed *tls.Certificate, renewal *catalogpb.RenewCertificate) *tls
 	old := installed.Leaf
 	sameAuthority := old.CheckSignatureFrom(authority) == nil && renewed.CheckSignatureFrom(authority) == nil
 	sameKey := bytes.Equal(renewed.RawSubjectPublicKeyInfo, old.RawSubjectPublicKeyInfo)
-	sameHost := slices.Equal(renewed.DNSNames, old.DNSNames) &&
-		slices.EqualFunc(renewed.IPAddresses, old.IPAddresses, net.IP.Equal)
-	if !sameAuthority || !sameKey || !sameHost {
+	lacksHost := slices.ContainsFunc(old.DNSNames, func(name string) bool { return !slices.Contains(renewed.DNSNames, name) }) ||
+		slices.ContainsFunc(old.IPAddresses, func(ip net.IP) bool { return !slices.ContainsFunc(renewed.IPAddresses, ip.Equal) })
+	if !sameAuthority || !sameKey || lacksHost {
 		return installed
 	}
 	chain := slices.Concat([][]byte{renewed.Raw}, installed.Certificate[1:])

@@ -70,8 +70,12 @@ func DefaultConfig() Config {
 	return Config{MarkFile: "mark", ReplaceAfter: 10 * time.Minute}
 }
 
-// IdentityFormat numbers the layout of IdentityFile.
-const IdentityFormat = 1
+// The formats of IdentityFile, which have one layout.
+const (
+	identityWithoutOwner = 1 // its node may have data from before a data_dir named its owner
+	// IdentityFormat is that of a node whose data_dir has always named its owner.
+	IdentityFormat = 2
+)
 
 // Identity is what makes a process a certain node of a certain cluster. It is
 // secret, and never changes.
@@ -156,7 +160,7 @@ func readIdentity(dir string) (identity Identity, err error) {
 	if identity.Format > IdentityFormat {
 		return Identity{}, format.Newer(path, uint64(identity.Format), IdentityFormat)
 	}
-	if err != nil || identity.Format != IdentityFormat || len(identity.ReceiptKey) != ed25519.PrivateKeySize {
+	if err != nil || identity.Format < identityWithoutOwner || len(identity.ReceiptKey) != ed25519.PrivateKeySize {
 		return Identity{}, fmt.Errorf("%s is damaged", path)
 	}
 	return identity, nil

@@ -15,6 +15,9 @@ import (
 
 const maxNameBytes = 255
 
+// CodeAddressKept refuses a new node at the address that another has moved away from.
+const CodeAddressKept = "address_kept"
+
 // AddNode enters a node in the catalog, unless it is there already.
 func (n *node) AddNode(ctx context.Context, actor string, added apitypes.NewNode) (apitypes.NodeState, error) {
 	_, _, addressErr := net.SplitHostPort(added.PeerAddress)
@@ -26,14 +29,19 @@ func (n *node) AddNode(ctx context.Context, actor string, added apitypes.NewNode
 	}
 	wanted := catalog.Node{URL: added.URL, PeerAddress: added.PeerAddress, Zone: added.Zone, State: catalog.Active}
 	_, err := n.catalog.Arrange(ctx, actor, func(nodes []catalog.Node) ([]catalog.Node, error) {
-		for _, node := range nodes {
-			if wanted.ID = node.ID; node == wanted && uint32(node.ID) != added.Replaces {
-				return nodes, nil
-			}
-		}
 		if added.Replaces != 0 {
 			if err := setState(nodes, added.Replaces, catalog.Draining); err != nil {
 				return nil, err
+			}
+		}
+		for _, node := range nodes {
+			moved, isListed := n.config.Peers[node.ID]
+			if isListed && moved != node.PeerAddress && node.PeerAddress == added.PeerAddress && node.State != catalog.Removed {
+				return nil, apitypes.Errorf(http.StatusConflict, CodeAddressKept,
+					"node %d has moved to %s, and keeps %s until it is removed: give the new node another port", node.ID, moved, node.PeerAddress)
+			}
+			if wanted.ID = node.ID; node == wanted {
+				return nodes, nil
 			}
 		}
 		wanted.ID = transport.NodeID(len(nodes) + 1)

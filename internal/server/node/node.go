@@ -37,7 +37,7 @@ import (
 )
 
 // ErrRemoved is why a node stops when it learns that it has left the cluster.
-var ErrRemoved = errors.New("this node was removed from the cluster: erase its data and its configuration")
+var ErrRemoved = errors.New("this node was removed from the cluster: unless that took --lose, the others have all of its data")
 
 // node is the running parts. It implements httpapi.Cluster.
 type node struct {
@@ -71,7 +71,7 @@ func Run(ctx context.Context, dir string, scanCores int) error {
 	for {
 		// Every part has acted on a forked catalog, so they all start again.
 		err := run(ctx, dir, scanCores)
-		if !errors.Is(err, catalog.ErrForked) {
+		if !errors.Is(err, catalog.ErrForked) && !errors.Is(err, errStartAgain) {
 			return err
 		}
 	}
@@ -118,7 +118,10 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 		return err
 	}
 	defer n.transport.Close()
-	if err := checkFormats(n.config.DataDir); err != nil {
+	claim := func() error { return n.claimDisk(identity) }
+	if err := claim(); replica.MayPass(err) {
+		return n.standBy(ctx, clients, err, claim)
+	} else if err != nil {
 		return err
 	}
 

@@ -106,6 +106,11 @@ func (h withoutHandshakes) Handle(ctx context.Context, record slog.Record) error
 
 var errStopping = apitypes.Errorf(http.StatusServiceUnavailable, "node_stopping", "this node is stopping: use another")
 
+// replicasStopped leaves out the cause, which may name files, since its reply needs no token.
+func replicasStopped(cause error) *apitypes.Error {
+	return apitypes.Errorf(http.StatusServiceUnavailable, "replicas_stopped", "this node's replicas have stopped: %s", diskFault(cause))
+}
+
 // Readiness fails while clients should use another node. A group without a
 // leader doesn't make it fail, because jobs on other shards still run.
 func (n *node) Readiness() (apitypes.Readiness, error) {
@@ -116,9 +121,7 @@ func (n *node) Readiness() (apitypes.Readiness, error) {
 		return apitypes.Readiness{}, apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeStale, "%v", err)
 	}
 	if err := n.host.Err(); err != nil {
-		// The cause may name files, and this reply needs no token.
-		return apitypes.Readiness{}, apitypes.Errorf(http.StatusServiceUnavailable, "replicas_stopped",
-			"this node's replicas have stopped: %s", diskFault(err))
+		return apitypes.Readiness{}, replicasStopped(err)
 	}
 	readiness := apitypes.Readiness{Node: uint32(n.transport.Self())}
 	for group, members := range n.catalog.View().Placement {

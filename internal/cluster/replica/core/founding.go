@@ -37,7 +37,7 @@ const (
 
 // ErrSecondFounding stops the replicas for good: they may hold a second ledger.
 var ErrSecondFounding = errors.New("this node's data is from a second founding of the cluster, " +
-	"and a peer has the first: stop the node, empty its data_dir, and start it again")
+	"and a peer has the first: stop the node, move its data_dir aside and keep it, and start it again")
 
 type founding struct {
 	mutex    sync.Mutex

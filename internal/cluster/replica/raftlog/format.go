@@ -16,7 +16,32 @@ import (
 // the first error from checkEntry, which gets the data of each group's ordinary
 // entries. It changes nothing, and leaves damage for Open to find.
 func CheckFormat(folder DiskFolder, checkEntry func(group uint32, data []byte) error) error {
-	names, err := folder.List()
+	return folder.eachSegment(func(name string, data []byte, sequence uint64) error {
+		return checkFrames(name, data, sequence, checkEntry)
+	})
+}
+
+// IsMarked reports whether a mark file has been written, and names no other disk than that
+// of a log. It changes nothing, and leaves damage for Open to find.
+func IsMarked(folder DiskFolder, markFile io.ReaderAt) (marked bool, err error) {
+	marks, err := readMarks(markFile)
+	if err != nil || marks[0] == (Mark{}) {
+		return false, err
+	}
+	marked = true
+	err = folder.eachSegment(func(_ string, data []byte, sequence uint64) error {
+		frame, _, _ := decodeFrame(data, sequence)
+		if disk := frame.GetIdentity().GetDisk(); disk != 0 && marks[0].Disk != 0 && disk != marks[0].Disk {
+			marked = false
+		}
+		return nil
+	})
+	return marked && err == nil, err
+}
+
+// eachSegment gives visit each file of a log, with the sequence number of its first frame.
+func (f DiskFolder) eachSegment(visit func(name string, data []byte, sequence uint64) error) error {
+	names, err := f.List()
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
@@ -29,11 +54,11 @@ func CheckFormat(folder DiskFolder, checkEntry func(group uint32, data []byte) e
 		if _, err := fmt.Sscanf(name, segmentNameFormat, &sequence); err != nil {
 			continue
 		}
-		data, err = folder.read(name, data)
+		data, err = f.read(name, data)
 		if err != nil {
 			return err
 		}
-		if err := checkFrames(name, data, sequence, checkEntry); err != nil {
+		if err := visit(name, data, sequence); err != nil {
 			return err
 		}
 	}

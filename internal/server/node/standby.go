@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
+	"ration/internal/server/admission"
+)
+
+const standByInterval = 2 * time.Second
+
+// errStartAgain ends a run whose disk may now work.
+var errStartAgain = errors.New("the node must start again")
+
+// standBy is all that a node does while it cannot open its data for a fault of the disk.
+// It tells clients and peers why, until claim no longer meets such a fault.
+func (n *node) standBy(ctx context.Context, clients net.Listener, fault error, claim func() error) error {
+	n.logger.Error("the node serves nothing until its disk works again", "error", fault)
+	refusal := replicasStopped(fault)
+	n.transport.Serve(transport.Status, func(context.Context, transport.NodeID, []byte) ([]byte, error) {
+		return json.Marshal(report{Node: apitypes.NodeStatus{
+			Up: true, URL: n.config.URL, Version: Version(), Started: n.started.UTC().Truncate(time.Second),
+			Release: uint32(catalog.ThisRelease), NotReady: refusal.Message,
+		}})
+	})
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			reply := refusal.Reply()
+			if r.URL.Path == "/healthz" {
+				reply = apitypes.NewReply(http.StatusOK, struct{}{})
+			}
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(reply.Status)
+			w.Write(reply.Body)
+		}),
+		ReadTimeout: admission.ProgressTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(withoutHandshakes{n.logger.Handler()}, slog.LevelWarn),
+	}
+	defer server.Close()
+	go func() { _ = server.Serve(clients) }() // until Close
+	for ; replica.MayPass(fault); fault = claim() {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(standByInterval):
+		}
+	}
+	return errStartAgain
+}

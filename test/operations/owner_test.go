@@ -1,0 +1,126 @@
+package operations
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ration/internal/cluster/replica/raftlog"
+	"ration/internal/server/node"
+	"ration/internal/testing/clustertest"
+)
+
+// wantRefused starts node 1, which must end, say why and change nothing.
+func wantRefused(t *testing.T, cluster *clustertest.Cluster, reason string) {
+	t.Helper()
+	files, logged := hashFiles(t, cluster), len(cluster.Log(1))
+	cluster.Restart(1)
+	code := cluster.Wait(1)
+	if said := cluster.Log(1)[logged:]; code != node.ExitFailed || !strings.Contains(said, reason) {
+		t.Fatalf("the node ended with code %d, and said %s", code, said)
+	}
+	if !maps.Equal(files, hashFiles(t, cluster)) {
+		t.Fatal("the node changed some files")
+	}
+}
+
+func swap(t *testing.T, a, b string) {
+	must(t, os.Rename(a, a+".swapped"))
+	must(t, os.Rename(b, a))
+	must(t, os.Rename(a+".swapped", b))
+}
+
+func TestANodeRefusesAnothersDataAndChangesNothing(t *testing.T) {
+	other := clustertest.Start(t, clustertest.Options{Nodes: 1})
+	other.Stop(1)
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 2})
+	days := spendOnce(t, cluster)
+	cluster.Stop(1)
+	cluster.Stop(2)
+	own := cluster.Node(1).Dir
+	for _, foreign := range []string{other.Node(1).Dir, cluster.Node(2).Dir} {
+		swap(t, own, foreign)
+		wantRefused(t, cluster, "has the data of cluster")
+		swap(t, own, foreign)
+	}
+	cluster.Restart(1)
+	cluster.Restart(2)
+	wantSpentOnce(t, cluster, days)
+}
+
+// Releases before 0.3.0 named no owner, and wrote identities and marks of format 1.
+func TestDataThatNamesNoOwnerIsAdoptedOnlyByTheNodeThatRanOnIt(t *testing.T) {
+	other := clustertest.Start(t, clustertest.Options{Nodes: 1})
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
+	days := spendOnce(t, cluster)
+	owners := func(c *clustertest.Cluster) []string {
+		paths, err := filepath.Glob(filepath.Join(c.Node(1).Dir, "owner.*"))
+		must(t, err)
+		return paths
+	}
+	for _, c := range []*clustertest.Cluster{other, cluster} {
+		c.Stop(1)
+		for _, path := range owners(c) {
+			must(t, os.Remove(path))
+		}
+	}
+	mark := filepath.Join(cluster.ConfigDir(1), "mark")
+	must(t, os.Truncate(mark, raftlog.MarkBytes))
+	const reason = "names no cluster"
+	wantRefused(t, cluster, reason) // as when a new configuration is copied over one whose marks stay
+
+	alter(t, filepath.Join(cluster.ConfigDir(1), node.IdentityFile), func(text []byte) {
+		copy(text, strings.Replace(string(text), `"Format": 2`, `"Format": 1`, 1))
+	})
+	swap(t, cluster.Node(1).Dir, other.Node(1).Dir)
+	wantRefused(t, cluster, reason)
+	swap(t, cluster.Node(1).Dir, other.Node(1).Dir)
+
+	must(t, os.Rename(mark, mark+".away"))
+	wantRefused(t, cluster, reason)
+	must(t, os.Rename(mark+".away", mark))
+
+	cluster.Restart(1)
+	wantSpentOnce(t, cluster, days)
+	if len(owners(cluster)) != 1 {
+		t.Fatalf("the owners are %q", owners(cluster))
+	}
+
+	cluster.Stop(1)
+	must(t, os.Remove(owners(cluster)[0]))
+	alter(t, filepath.Join(cluster.ConfigDir(1), node.IdentityFile), func(text []byte) {
+		copy(text, strings.Replace(string(text), `"Format": 1`, `"Format": 2`, 1))
+	})
+	cluster.Restart(1) // its mark is of this release now
+	wantSpentOnce(t, cluster, days)
+}
+
+func TestDisksThatAreMountedLateLoseNothing(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := spendOnce(t, cluster)
+	cluster.AwaitHealthy()
+	for _, id := range []int{1, 2, 3} {
+		cluster.Kill(id)
+	}
+	for _, id := range []int{1, 2} {
+		must(t, os.Rename(cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted"))
+	}
+	for _, id := range []int{1, 2, 3} {
+		cluster.Restart(id)
+	}
+	for _, id := range []int{1, 2} {
+		clustertest.Await(t, func() error {
+			_, err := os.Stat(filepath.Join(cluster.Node(id).Dir, "replica", "current", "state"))
+			return err
+		})
+	}
+	for _, id := range []int{1, 2} {
+		cluster.Kill(id)
+		swap(t, cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted")
+	}
+	cluster.Restart(1)
+	cluster.Restart(2)
+	wantSpentOnce(t, cluster, days)
+}
