@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -34,7 +35,8 @@ type Config struct {
 	// TLS, if set, is used in place of RootCAs.
 	TLS *tls.Config
 	// RetryFor is how long one call keeps retrying while the cluster is
-	// unreachable or unavailable. Zero means 30 seconds; negative, no retries.
+	// unreachable or unavailable, and at least until it has asked every node or one has replied.
+	// Zero means 30 seconds; negative, no retries.
 	RetryFor time.Duration
 }
 
@@ -107,6 +109,9 @@ type request struct {
 	body any
 	// timeout bounds the wait for a reply from one node, and then each silence within it. Zero means defaultTimeout.
 	timeout time.Duration
+	// isLong marks a request that may take the node minutes. Its timeout starts again
+	// whenever more of its body is taken, or the node shows that it is alive.
+	isLong bool
 	// sink, if set, receives a successful reply's body as it arrives. Once it
 	// has, a broken connection is not retried.
 	sink io.Writer
@@ -177,9 +182,11 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 	var last Reply
 	var giveUp time.Time
 	var hopeless error // that no retry can mend
+	var tried []*node
 	pause := firstPause
 	for attempts := 1; ; attempts++ {
-		reply, err := attempt(ctx, c.nodes.pick(), r)
+		node := c.nodes.pickUntried(tried)
+		reply, err := attempt(ctx, node, r)
 		switch {
 		case err == nil && !apitypes.Retryable(reply.Status):
 			return reply, nil
@@ -205,7 +212,12 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 		if hopeless != nil && last.Status == 0 && attempts >= c.nodes.count() {
 			return Reply{}, hopeless
 		}
-		if !giveUp.IsZero() && !time.Now().Before(giveUp) {
+		if !slices.Contains(tried, node) {
+			tried = append(tried, node)
+		}
+		// Waiting for silent nodes may have used up the time, while others are well.
+		mayAskAnother := err != nil && len(tried) < c.nodes.count() && c.retryFor > 0
+		if !giveUp.IsZero() && !time.Now().Before(giveUp) && !mayAskAnother {
 			if last.Status != 0 {
 				return last, nil
 			}
@@ -273,6 +285,10 @@ func (c *Client) exchange(ctx context.Context, node *node, r request) (Reply, er
 		outgoing.Header["Content-Type"] = r.contentType
 		outgoing.Body, outgoing.ContentLength = io.NopCloser(bytes.NewReader(r.encoded)), int64(len(r.encoded))
 	}
+	stopWatching := func() {}
+	if r.isLong {
+		stopWatching = c.watchLong(ctx, node, outgoing, func() { timer.Reset(r.timeout) })
+	}
 	if r.delivery != nil {
 		attempt := ctx
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
@@ -283,6 +299,7 @@ func (c *Client) exchange(ctx context.Context, node *node, r request) (Reply, er
 	}
 	// RoundTrip follows no redirect and uses no proxy, so the token goes to the configured nodes only.
 	response, err := c.transport.RoundTrip(outgoing.WithContext(ctx))
+	stopWatching()
 	if err != nil {
 		return Reply{}, err
 	}

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"net/http"
-	"time"
 
 	"ration/internal/apitypes"
 )
@@ -28,9 +27,6 @@ type (
 	LoadCommit = apitypes.LoadCommit
 )
 
-// historyTimeout is for a call in which a node may read the patients of every loaded day.
-const historyTimeout = 5 * time.Minute
-
 // BeginLoad starts a load. Nothing changes until CommitLoad.
 func (c *Client) BeginLoad(ctx context.Context, dataset string, load LoadRequest) (LoadTicket, error) {
 	return call[LoadTicket](ctx, c, request{method: http.MethodPost, path: loadsPath(dataset), body: load})
@@ -39,24 +35,24 @@ func (c *Client) BeginLoad(ctx context.Context, dataset string, load LoadRequest
 // KeptPatients returns what a load needs to limit patients' days.
 func (c *Client) KeptPatients(ctx context.Context, dataset, loadID string, days KeptRequest) (Kept, error) {
 	path := loadsPath(dataset) + "/" + loadID + "/kept"
-	return call[Kept](ctx, c, request{method: http.MethodPost, path: path, body: days, timeout: historyTimeout})
+	return call[Kept](ctx, c, request{method: http.MethodPost, path: path, body: days, isLong: true, timeout: longSilence})
 }
 
 // UploadDays sends the coded rows of consecutive days, from first on.
 func (c *Client) UploadDays(ctx context.Context, dataset, loadID string, first Day, body []byte) (Upload, error) {
-	const slowBytesPerSecond, leastTimeout = 128 << 10, 30 * time.Second
 	return call[Upload](ctx, c, request{
 		method:  http.MethodPut,
 		path:    loadsPath(dataset) + "/" + loadID + "/days/" + first.String(),
 		body:    body,
-		timeout: leastTimeout + time.Duration(len(body)/slowBytesPerSecond)*time.Second,
+		isLong:  true,
+		timeout: longSilence,
 	})
 }
 
 // CommitLoad makes all of a load's days change at once.
 func (c *Client) CommitLoad(ctx context.Context, dataset, loadID string, commit CommitRequest) (LoadCommit, error) {
 	path := loadsPath(dataset) + "/" + loadID + "/commit"
-	return call[LoadCommit](ctx, c, request{method: http.MethodPost, path: path, body: commit, timeout: historyTimeout})
+	return call[LoadCommit](ctx, c, request{method: http.MethodPost, path: path, body: commit, isLong: true, timeout: longSilence})
 }
 
 func loadsPath(dataset string) string { return "/v1/datasets/" + dataset + "/loads" }

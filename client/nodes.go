@@ -94,6 +94,15 @@ func (n *nodes) pick() *node {
 	return first
 }
 
+// pickUntried is pick, but repeats none of some nodes while there are others.
+func (n *nodes) pickUntried(tried []*node) *node {
+	picked := n.pick()
+	for len(tried) < len(n.all) && slices.Contains(tried, picked) {
+		picked = n.all[(slices.Index(n.all, picked)+1)%len(n.all)]
+	}
+	return picked
+}
+
 func (n *nodes) nextFit() *node {
 	var busy []*node
 	for range n.all {

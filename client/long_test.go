@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// pipes is a listener whose connections are in memory, so that a test's clock can be false.
+type pipes struct {
+	net.Listener
+	dialled chan net.Conn
+}
+
+func (p pipes) Accept() (net.Conn, error) {
+	if conn, open := <-p.dialled; open {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (p pipes) Close() error {
+	close(p.dialled)
+	return nil
+}
+
+func connectByPipes(t *testing.T, urls []string, handler http.HandlerFunc) *Client {
+	listener, server := pipes{dialled: make(chan net.Conn, 100)}, &http.Server{Handler: handler, ReadHeaderTimeout: time.Hour}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() {
+		synctest.Wait()
+		server.Close()
+	})
+	c := connect(t, Config{URLs: urls})
+	c.transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		listener.dialled <- theirs
+		return ours, nil
+	}
+	return c
+}
+
+func TestAnUploadMayTakeLongToSendAndToServe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := connectByPipes(t, []string{"http://localhost:1"}, func(w http.ResponseWriter, r *http.Request) {
+			for err := error(nil); r.Method == http.MethodPut && err == nil; time.Sleep(5 * time.Second) {
+				_, err = io.CopyN(io.Discard, r.Body, 64<<10)
+			}
+			if r.Method == http.MethodPut {
+				time.Sleep(10 * time.Minute)
+			}
+			_, _ = io.WriteString(w, "{}")
+		})
+		if _, err := c.UploadDays(t.Context(), "visits", "id", 0, make([]byte, 4<<20)); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestACommitPassesTwoHungNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := connectByPipes(t, []string{"http://localhost:1", "http://localhost:2", "http://localhost:3"}, func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			if !strings.HasSuffix(r.Host, ":3") {
+				<-r.Context().Done()
+			}
+			_, _ = io.WriteString(w, "{}")
+		})
+		c.retryFor = time.Second
+		c.nodes.turn.Store(2)
+		began := time.Now()
+		if _, err := c.CommitLoad(t.Context(), "visits", "id", CommitRequest{}); err != nil || time.Since(began) > time.Minute {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
+}

@@ -1,0 +1,10 @@
+# A load over a slow line never finished
+
+Found by the tester of loading. Over 6 Mbit/s, sixteen uploads at once all timed out together, and began again from their first byte.
+
+**Cause.** An upload's time limit came from its size, whether or not it was moving.
+
+**Fix.** The limit bounds silence. It starts again whenever more of the body is taken, or the node answers `/healthz`, for up to the 30 minutes
+that a node gives the request. `TestAnUploadMayTakeLongToSendAndToServe` shows it. Interim replies (102) were set aside, since some proxies take one for the final reply.
+
+**Cost.** A small request every two seconds during a slow step. A node that is alive but never finishes a step holds a load for 30 minutes.
