@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"time"
 )
 
 // A request or reply over this size takes the bulk lane.
@@ -69,6 +70,36 @@ func (t *Transport) Call(ctx context.Context, to NodeID, kind Kind, payload []by
 		return nil, ctx.Err()
 	}
 	return nil, fmt.Errorf("node %d: %w", to, ErrUnreachable)
+}
+
+// CallWithin is Call with a limit on silence, for a call that may move much. It fails with
+// context.DeadlineExceeded after a whole period in which nothing large went to or from the node.
+func (t *Transport) CallWithin(ctx context.Context, period time.Duration, to NodeID, kind Kind, payload []byte) ([]byte, error) {
+	// Once more than this has moved, it is other calls' traffic.
+	const mostBytes = 4 * MaxPayloadBytes
+	moved := func() int64 { return 0 }
+	if to != t.self {
+		moved = t.peer(to).lanes[bulk].movedBytes.Load
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	first := moved()
+	timer := time.AfterFunc(period, func() {
+		for last, now := first, moved(); now-last >= recordBytes && now-first < mostBytes; last, now = now, moved() {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(period):
+			}
+		}
+		cancel(context.DeadlineExceeded)
+	})
+	defer timer.Stop()
+	reply, err := t.Call(ctx, to, kind, payload)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return reply, err
 }
 
 func (f frame) result() ([]byte, error) {

@@ -28,6 +28,7 @@ type lane struct {
 	index int
 	wake  chan struct{} // frames were queued
 
+	laneLiveness
 	patience time.Duration // with the next handshake; only the writer uses it
 
 	mutex       sync.Mutex
@@ -54,7 +55,7 @@ func (l *lane) offer(f frame) (retry <-chan struct{}) {
 	if !l.writing {
 		l.writing = l.peer.transport.spawn(l.write)
 	}
-	l.peer.noteQueued(f)
+	l.noteQueued(f)
 	nudge(l.wake)
 	return nil
 }
@@ -97,7 +98,7 @@ func (l *lane) write() {
 		frames = l.take(frames[:0])
 		if err == nil {
 			l.peer.transport.counts.noteWrite(frames)
-			err = writeFrames(link, frames)
+			err = writeFrames(meter{link, l}, frames)
 		} else if l.divert(frames) {
 			err = nil
 		}

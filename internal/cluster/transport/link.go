@@ -118,7 +118,7 @@ func (l *lane) attach(k *link) {
 	l.mutex.Lock()
 	l.links = append(l.links, k)
 	l.mutex.Unlock()
-	l.peer.hear(0)
+	l.hear(0)
 	reading := t.spawn(func() {
 		defer context.AfterFunc(t.ctx, k.close)()
 		err := l.read(k)
@@ -134,7 +134,7 @@ func (l *lane) attach(k *link) {
 }
 
 func (l *lane) read(k *link) error {
-	frames := frameReader{from: listener{k, l.peer}}
+	frames := frameReader{from: meter{k, l}}
 	for {
 		f, err := frames.next()
 		if err != nil {
@@ -144,16 +144,22 @@ func (l *lane) read(k *link) error {
 	}
 }
 
-// A listener takes any bytes as a sign of life, since one frame can take a slow link seconds.
-type listener struct {
-	io.Reader
-	peer *peer
+// A meter takes any bytes as a sign of life, since one frame can take a slow link seconds.
+type meter struct {
+	link *link
+	lane *lane
 }
 
-func (l listener) Read(buffer []byte) (int, error) {
-	count, err := l.Reader.Read(buffer)
+func (m meter) Read(buffer []byte) (int, error) {
+	count, err := m.link.Read(buffer)
 	if count > 0 {
-		l.peer.hear(count)
+		m.lane.hear(count)
 	}
+	return count, err
+}
+
+func (m meter) Write(data []byte) (int, error) {
+	count, err := m.link.Write(data)
+	m.lane.movedBytes.Add(int64(count))
 	return count, err
 }

@@ -22,6 +22,9 @@ const (
 	warnedBeats    = 2  // the same for jobs' calls, after a warning
 	downBeats      = 20 // of silence before the peer counts as down
 	hangUpBeats    = 80 // of silence before dialling anew, as TCP's retries grow minutes apart
+	// One connection can die while the others live, so each lane also owes a sign of life of its own.
+	lanePingBeats   = 40
+	laneHangUpBeats = 160
 	// streamBytes from a peer that hears nothing meanwhile earn it a sign of life, since its
 	// ping would have to wait behind the rest of them.
 	streamBytes = 4 * recordBytes
@@ -39,6 +42,14 @@ type liveness struct {
 	idleBeats    int // since something arrived
 	silentBeats  int // 0 unless the peer owes us a sign of life
 	reportedDown bool
+}
+
+// laneLiveness is liveness for one lane.
+type laneLiveness struct {
+	owed, heard atomic.Bool
+	unanswered  atomic.Int64
+	movedBytes  atomic.Int64 // read and written, ever
+	silentBeats int
 }
 
 // Up is false from when a node's connections are reset or refused, or it has not
@@ -100,14 +111,25 @@ func (p *peer) hear(bytes int) {
 	p.setDown(false)
 }
 
+func (l *lane) hear(bytes int) {
+	l.owed.Store(false)
+	l.heard.Store(true)
+	l.unanswered.Add(int64(bytes))
+	l.movedBytes.Add(int64(bytes))
+	l.peer.hear(bytes)
+}
+
 // noteQueued sees each frame that is sent to the peer.
-func (p *peer) noteQueued(f frame) {
+func (l *lane) noteQueued(f frame) {
+	p := l.peer
 	p.unanswered.Store(0)
+	l.unanswered.Store(0)
 	// An exchange ends with a reply, and a ping after each would double its messages. Without
 	// a recent word the request may have come by a detour, and the link must be tried.
 	isReply := f.verb == verbReply || f.verb == verbFailure || f.kind == JobReply && p.recent.Load()
 	if !isReply && f.verb != verbPing && f.verb != verbPong && f.verb != verbWarn {
 		p.owed.Store(true)
+		l.owed.Store(true)
 	}
 }
 
@@ -153,7 +175,33 @@ func (t *Transport) monitor() {
 	}
 }
 
+// beat hangs up a lane that stays silent while it has frames to answer, or may have to bring a reply.
+func (l *lane) beat(awaiting bool) {
+	heard := l.heard.Swap(false)
+	if heard && l.unanswered.Load() > streamBytes {
+		l.offer(frame{verb: verbPong})
+	}
+	owes := l.owed.Load() || awaiting && l.index != consensus
+	if heard || !owes || l.newest() == nil {
+		l.silentBeats = 0
+		return
+	}
+	l.silentBeats++
+	switch l.silentBeats {
+	case lanePingBeats:
+		l.owed.Store(true)
+		l.offer(frame{verb: verbPing})
+	case laneHangUpBeats:
+		l.silentBeats = 0
+		l.hangUp()
+	}
+}
+
 func (p *peer) beat() {
+	awaiting := p.awaiting()
+	for _, lane := range p.lanes {
+		lane.beat(awaiting)
+	}
 	if p.heard.Swap(false) {
 		p.idleBeats, p.silentBeats = 0, 0
 		if p.unanswered.Load() > streamBytes {
@@ -165,7 +213,7 @@ func (p *peer) beat() {
 	if p.idleBeats == downBeats {
 		p.recent.Store(false)
 	}
-	if p.owed.Load() || p.down.Load() || p.awaiting() {
+	if p.owed.Load() || p.down.Load() || awaiting {
 		p.silentBeats++
 		p.followSilence()
 	}

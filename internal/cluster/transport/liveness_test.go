@@ -3,6 +3,8 @@ package transport_test
 import (
 	"context"
 	"errors"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,5 +85,60 @@ func TestAWarningMakesANodeNoticeASilentOneThatItWasNotUsing(t *testing.T) {
 	network.Node(2).WarnOf(3)
 	if receive(t, changes) || network.Node(1).Up(3) {
 		t.Error("the silent node is up")
+	}
+}
+
+// largeWrites is a connection that does something before it sends a part of a large frame.
+type largeWrites struct {
+	net.Conn
+	dies func() bool
+	dead bool
+}
+
+func (c *largeWrites) Write(data []byte) (int, error) {
+	c.dead = c.dead || len(data) > 12<<10 && c.dies()
+	if c.dead {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+// callUntilAnswered repeats a large call, since a starved machine may fail one for other reasons.
+func callUntilAnswered(t *testing.T, period time.Duration, dies func() bool) {
+	network := transporttest.New(t, 2)
+	network.Wrap(func(conn net.Conn) net.Conn { return &largeWrites{Conn: conn, dies: dies} })
+	network.Node(2).Serve(transport.Block, func(context.Context, transport.NodeID, []byte) ([]byte, error) { return nil, nil })
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if _, err := network.Node(1).CallWithin(ctx, period, 2, transport.Block, make([]byte, 2<<20)); err == nil {
+			return
+		}
+	}
+	t.Error("no call was answered")
+}
+
+func TestOneSilentConnectionIsReplacedWhileTheOthersLive(t *testing.T) {
+	t.Parallel()
+	var oneDied atomic.Bool
+	callUntilAnswered(t, time.Hour, func() bool { return !oneDied.Swap(true) })
+}
+
+func TestACallOutlastsItsLimitWhileItsBytesMove(t *testing.T) {
+	t.Parallel()
+	callUntilAnswered(t, time.Second, func() bool {
+		time.Sleep(20 * time.Millisecond)
+		return false
+	})
+}
+
+func TestACallEndsAtItsLimitIfNothingMoves(t *testing.T) {
+	network := transporttest.New(t, 2)
+	network.Node(2).Serve(transport.Block, func(ctx context.Context, _ transport.NodeID, _ []byte) ([]byte, error) {
+		<-ctx.Done()
+		return nil, nil
+	})
+	if _, err := network.Node(1).CallWithin(t.Context(), 10*time.Millisecond, 2, transport.Block, nil); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -19,7 +19,7 @@ const (
 	maxMessageBytes = 2 << 20
 	// maxUnsyncedBytes bounds the memory that a slow disk can tie up. Writes then go elsewhere.
 	maxUnsyncedBytes = 128 << 20
-	callTimeout      = 20 * time.Second
+	callTimeout      = 20 * time.Second // of silence
 )
 
 // hasRoom reports whether a message with size bytes of records takes one more.
@@ -27,9 +27,9 @@ func hasRoom(size int, next record) bool { return size == 0 || size+len(next) <=
 
 // call asks a node, which may be this one. One that is down is not waited for.
 func (s *Store) call(ctx context.Context, node transport.NodeID, request *pb.Request) (*pb.Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	if node == s.self {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
 		return s.carryOut(ctx, request)
 	}
 	if !s.config.Transport.Up(node) {
@@ -39,7 +39,7 @@ func (s *Store) call(ctx context.Context, node transport.NodeID, request *pb.Req
 	if err != nil {
 		return nil, err
 	}
-	payload, err = s.config.Transport.Call(ctx, node, transport.Answer, payload)
+	payload, err = s.config.Transport.CallWithin(ctx, callTimeout, node, transport.Answer, payload)
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,7 @@ type Network struct {
 	isolated    map[transport.NodeID]bool
 	connections map[transport.NodeID][]net.Conn // by either end
 	greeting    time.Duration
+	wrap        func(net.Conn) net.Conn
 }
 
 // New starts nodes 1 to count, and closes them when the test ends.
@@ -125,6 +126,13 @@ func (n *Network) DelayGreetings(delay time.Duration) {
 	n.greeting = delay
 }
 
+// Wrap puts a fault of the test's own into each new connection, at the end that dials.
+func (n *Network) Wrap(wrap func(net.Conn) net.Conn) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.wrap = wrap
+}
+
 type silenceable struct {
 	net.Conn
 	readable time.Time
@@ -156,6 +164,9 @@ func (n *Network) dial(ctx context.Context, from transport.NodeID, address strin
 			if err == nil {
 				n.connections[from] = append(n.connections[from], connection)
 				n.connections[to] = append(n.connections[to], connection)
+			}
+			if err == nil && n.wrap != nil {
+				connection = n.wrap(connection)
 			}
 			return silenceable{connection, time.Now().Add(n.greeting), func() bool {
 				n.mutex.Lock()
