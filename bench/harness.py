@@ -9,7 +9,6 @@ Settings come from the environment:
   EXACT=1      0 skips comparing each value with the exact one, which takes longer than the replay;
                shapes, charges, retries and the blocks' spend are always checked
   WAIT=0s      that each job offers; with a wait, a job is sent once and never retried
-  BATCH=1      jobs to a request, at most; it takes few ANALYSTS to fill large ones
   CLIENTS=0    if set, this many requests are kept open, and a workload's rate need only be above the peak
   SERVER       another build of ration to measure, on this checkout's data and traces
 """
@@ -121,11 +120,10 @@ def write_trace(spec, seed=None):
     return path
 
 
-def replay(trace, environment, rows=0, clients=None, batch=None):
+def replay(trace, environment, rows=0, clients=None):
     """Returns the report of `ration bench`, also when one of its checks failed."""
     options = ["--rows", rows * setting("EXACT", 1), "--timeout", "30s", "--wait", setting("WAIT", "0s")]
     options += ["--clients", setting("CLIENTS", 0) if clients is None else clients]
-    options += ["--batch", batch or setting("BATCH", 1)]
     command = pinned(ration(), "bench", trace, *options, "--json")
     return json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE).stdout)
 

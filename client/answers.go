@@ -11,7 +11,6 @@ import (
 )
 
 // ExportAnswers writes the reply of each of the caller's answered jobs on a line, newest first.
-// It leaves out those whose answers are no longer kept.
 func (c *Client) ExportAnswers(ctx context.Context, w io.Writer) error {
 	const jobsPerPage, atOnce = 1000, 8
 	for before := ""; ; {
@@ -46,9 +45,7 @@ func (c *Client) replyLines(ctx context.Context, jobs []JobSummary) ([]string, e
 			if err != nil {
 				return fmt.Errorf("job %s: %w", summary.ID, err)
 			}
-			if job.State != Dropped {
-				lines[i] = strings.TrimSpace(string(job.Raw)) + "\n"
-			}
+			lines[i] = strings.TrimSpace(string(job.Raw)) + "\n"
 			return nil
 		})
 	}

@@ -45,19 +45,6 @@ func (c *Client) changeNode(ctx context.Context, id uint32, change apitypes.Node
 	return call[NodeState](ctx, c, request{method: http.MethodPatch, path: fmt.Sprint("/v1/nodes/", id), body: change})
 }
 
-// RaiseReplicas gives each shard, block and answer more copies. The cluster is healthy again once they are made.
-func (c *Client) RaiseReplicas(ctx context.Context, replicas int) error {
-	_, err := call[apitypes.Replicas](ctx, c, request{method: http.MethodPut, path: "/v1/replicas", body: apitypes.Replicas{Replicas: replicas}})
-	return err
-}
-
-// RestartShard gives a frozen shard a new ledger, in which all of its loaded days are spent.
-// Any other shard is refused with the code not_frozen.
-func (c *Client) RestartShard(ctx context.Context, shard int) error {
-	_, err := call[apitypes.Restart](ctx, c, request{method: http.MethodPost, path: "/v1/restarts", body: apitypes.Restart{Shard: shard, Forfeit: true}})
-	return err
-}
-
 // Acknowledged lists the reports that AcknowledgeRollbacks has ended.
 type Acknowledged = apitypes.Acknowledged
 

@@ -53,16 +53,6 @@ func (c *Client) ChangePolicy(ctx context.Context, dataset string, change Policy
 	return call[Policy](ctx, c, request{method: http.MethodPatch, path: "/v1/datasets/" + dataset + "/policy", body: change})
 }
 
-// Tables returns a dataset's shared tables.
-func (c *Client) Tables(ctx context.Context, dataset string) (Tables, error) {
-	return call[Tables](ctx, c, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/tables"})
-}
-
-// ChangeTables declares, forbids or bounds a dataset's shared tables. They are bought after it returns.
-func (c *Client) ChangeTables(ctx context.Context, dataset string, change TablesChange) (Tables, error) {
-	return call[Tables](ctx, c, request{method: http.MethodPatch, path: "/v1/datasets/" + dataset + "/tables", body: change})
-}
-
 // UnlockEarly unlocks each block of days to at least a fraction of its cap.
 func (c *Client) UnlockEarly(ctx context.Context, dataset string, days Range, fraction float64) error {
 	unlock := apitypes.EarlyUnlock{From: &days.First, To: &days.Last, Fraction: fraction}

@@ -59,14 +59,9 @@ func (e *JobError) Unwrap() error { return e.Err }
 // then. Anything but an answer is a *JobError, which wraps an *Error if the job
 // was refused, cancelled or expired.
 func (c *Client) Run(ctx context.Context, id string, job JobRequest, onWait func(*Job)) (*Job, error) {
-	return c.run(ctx, id, job, onWait, new(delivery))
-}
-
-// run takes a nil delivery for a job that may have been sent already.
-func (c *Client) run(ctx context.Context, id string, job JobRequest, onWait func(*Job), sent *delivery) (*Job, error) {
 	// Later rounds submit again, rather than read, because the request names
 	// the job's home shard and so needs no other.
-	submit := request{method: http.MethodPut, body: jobBody("", job), delivery: sent, finishBy: never}
+	submit := request{method: http.MethodPut, body: jobBody(job), delivery: new(delivery), finishBy: never}
 	for wait := time.Duration(0); ; wait = pollWait {
 		reply, err := c.sendJob(ctx, id, submit, wait)
 		if err == nil {
@@ -95,7 +90,7 @@ func (c *Client) Submit(ctx context.Context, id string, job JobRequest, wait tim
 func (c *Client) SubmitRaw(ctx context.Context, id string, job JobRequest, wait time.Duration) (Reply, error) {
 	// Without a wait a node replies as soon as the job is answered or queued, so
 	// its silence can be told from a wait for budget.
-	submit := request{method: http.MethodPut, body: jobBody("", job), delivery: new(delivery)}
+	submit := request{method: http.MethodPut, body: jobBody(job), delivery: new(delivery)}
 	submit.finishBy = time.Now().Add(wait)
 	reply, err := c.sendJob(ctx, id, submit, 0)
 	if err != nil || reply.Status != http.StatusAccepted || wait <= 0 {
@@ -107,7 +102,7 @@ func (c *Client) SubmitRaw(ctx context.Context, id string, job JobRequest, wait 
 // SubmitQueueing is SubmitRaw with the wait offered from the start, so that a busy node queues the job
 // for that long and needs no retry. The price is that a node which hangs is noticed only after the wait.
 func (c *Client) SubmitQueueing(ctx context.Context, id string, job JobRequest, wait time.Duration) (Reply, error) {
-	submit := request{method: http.MethodPut, body: jobBody("", job), delivery: new(delivery), finishBy: time.Now().Add(wait)}
+	submit := request{method: http.MethodPut, body: jobBody(job), delivery: new(delivery), finishBy: time.Now().Add(wait)}
 	return c.sendJob(ctx, id, submit, wait)
 }
 
@@ -148,8 +143,8 @@ func (r request) offeringToQueue() request {
 	return r.offering(queueWait)
 }
 
-// jobBody leaves out the ends of the range that are FromWhere. Only a batch has IDs in its body.
-func jobBody(id string, job JobRequest) any {
+// jobBody leaves out the ends of the range that are FromWhere.
+func jobBody(job JobRequest) any {
 	given := func(end Day) *Day {
 		if end == FromWhere {
 			return nil
@@ -157,11 +152,10 @@ func jobBody(id string, job JobRequest) any {
 		return &end
 	}
 	return struct {
-		ID string `json:"id,omitempty"`
 		JobRequest
 		From *Day `json:"from,omitempty"`
 		To   *Day `json:"to,omitempty"`
-	}{id, job, given(job.From), given(job.To)}
+	}{job, given(job.From), given(job.To)}
 }
 
 func decodeJob(reply Reply, err error) (*Job, error) {
@@ -187,10 +181,10 @@ func (c *Client) Jobs(ctx context.Context, before string, limit int) (JobList, e
 
 // Quote tells what a job would cost and when it would run. It is free.
 func (c *Client) Quote(ctx context.Context, job JobRequest) (Quote, error) {
-	return call[Quote](ctx, c, request{method: http.MethodPost, path: "/v1/quote", body: jobBody("", job), hedgeAfter: hedgeAfter})
+	return call[Quote](ctx, c, request{method: http.MethodPost, path: "/v1/quote", body: jobBody(job), hedgeAfter: hedgeAfter})
 }
 
 // DryRun runs a job on dummy data, to show the shape of its answer. It is free.
 func (c *Client) DryRun(ctx context.Context, job JobRequest) (*Job, error) {
-	return decodeJob(c.send(ctx, request{method: http.MethodPost, path: "/v1/dry-run", body: jobBody("", job), hedgeAfter: hedgeAfter}))
+	return decodeJob(c.send(ctx, request{method: http.MethodPost, path: "/v1/dry-run", body: jobBody(job), hedgeAfter: hedgeAfter}))
 }

@@ -7,16 +7,8 @@ import (
 	"ration/internal/apitypes"
 )
 
-// The replies of the methods below.
-type (
-	SlowJobs     = apitypes.SlowJobs
-	StrandedJobs = apitypes.StrandedJobs
-)
-
-// SlowJobs lists the slowest recent submissions of the node that answers, with their time by stage.
-func (c *Client) SlowJobs(ctx context.Context) (SlowJobs, error) {
-	return call[SlowJobs](ctx, c, request{method: http.MethodGet, path: "/v1/slow-jobs"})
-}
+// StrandedJobs is the reply of the methods below.
+type StrandedJobs = apitypes.StrandedJobs
 
 // Stranded lists the charged jobs whose data is lost.
 func (c *Client) Stranded(ctx context.Context) (StrandedJobs, error) {

@@ -20,18 +20,6 @@ type (
 	Reason = apitypes.Reason
 	// Offer says what would run now in place of a job that doesn't fit.
 	Offer = apitypes.Offer
-	// FreeOffer says at which accuracy shared tables would answer a job.
-	FreeOffer = apitypes.FreeOffer
-	// Earlier names the load of an answer that is not of the newest rows.
-	Earlier = apitypes.Earlier
-	// Tables describes a dataset's shared tables.
-	Tables = apitypes.Tables
-	// Table is one shared table.
-	Table = apitypes.Table
-	// TablesChange alters what it names.
-	TablesChange = apitypes.TablesChange
-	// TableDeclaration orders a table for every day.
-	TableDeclaration = apitypes.TableDeclaration
 	// Reply is a status and a JSON body, exactly as a node sent them.
 	Reply = apitypes.Reply
 
@@ -71,7 +59,6 @@ const (
 	Cancelled = apitypes.Cancelled
 	Expired   = apitypes.Expired
 	Abandoned = apitypes.Abandoned
-	Dropped   = apitypes.Dropped
 )
 
 // FromWhere, as a JobRequest's From or To, takes that end of the range from the

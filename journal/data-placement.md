@@ -15,7 +15,7 @@ All figures are from one 32-core AMD EPYC virtual machine that was heavily share
 **A set of nodes for each run** (7b2ad95, removed in 9f26fe7). Each run of 28 days goes to R nodes by
 rendezvous hashing. It stores the least.
 
-**Stripes, and the newest days everywhere** (kept). Runs are dealt in turn to 10 stripes, [now four at a time](running-totals.md#longer-stretches-for-a-stripe). A stripe lives on
+**Stripes, and the newest days everywhere** (kept). Runs are dealt in turn to 10 stripes. A stripe lives on
 max(R, nodes/10) nodes, so every node holds one and no job needs more than 10 calls. Every node also holds
 the newest 35 days, so a week or a month up to today needs none.
 

@@ -130,7 +130,7 @@ A third check, again with a throwaway client and tally, on one busy machine. No 
 
 - **A frozen shard could resume with changes that the catalog had lost.** One old machine and the survivor were its majority. It had logged version 37, and the restarted catalog was at 7, so it
   passed over the changes in between. The cluster was healthy, new days were "not loaded", jobs on reloaded days got no reply, and a limit was confirmed that the shard had not logged. With both old machines back,
-  the catalog froze again, and its restart was refused. With the catalog's restart [ending every frozen shard's group](dead-shards.md), all four ways recovered.
+  the catalog froze again, and its restart was refused. With the catalog's restart ending every frozen shard's group, all four ways recovered.
 - **The stated limit on lost loads is real.** A lost load of a day after tomorrow, made again after both restarts, released 1,201 of a cap of 1,000. So the catalog's restart was taken out.
 
 `294fee5`, the archive and the accounts were also read for pointers into memory that is used again, and none was found.

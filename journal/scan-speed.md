@@ -4,7 +4,7 @@
 
 Scans were about 70% of a node's time. The aims were 15 times DuckDB on the standard mix, 10 times on varied queries, twice the
 speed on long filters and on all aggregates, and 1,500 jobs a second on 600 million visits. **This first round missed all five.** The second is in
-[running-totals.md](running-totals.md) and [scan-memory.md](scan-memory.md).
+[scan-memory.md](scan-memory.md).
 
 Figures are from 16 cores of a Zen 3 virtual machine with AVX2, on 60 million visits, unless they say otherwise.
 

@@ -17,7 +17,6 @@ import json
 import math
 import multiprocessing
 import os
-import re
 import sqlite3
 import struct
 import sys
@@ -37,7 +36,6 @@ from typing import IO, Any, NamedTuple
 Json = dict[str, Any]
 UNITS = 10**12  # in one rho
 RUN_DAYS = 28
-TABLES_USER, TABLES_NAME = 2**31 - 1, "(tables)"  # the user whose jobs buy shared tables
 MARK_BYTES = 16
 YEAR_DAYS = 365
 EPOCH = date(1970, 1, 1)
@@ -376,10 +374,7 @@ class Ledger:
         self.changes = Mark()
         self.unit = ""
         self.users: list[str] = []
-        self.user_numbers: dict[str, int] = {TABLES_NAME: TABLES_USER}
-        self.table_marks: dict[tuple[str, int], bytes] = {}  # by job ID and day
-        self.table_costs: dict[tuple[str, int], int] = {}
-        self.appends: set[int] = set()  # the versions of the loads that kept their days' rows
+        self.user_numbers: dict[str, int] = {}
         self.loads: dict[int, range] = {}
         self.loaded = range(0)
         self.shards: list[Shard] = []
@@ -392,9 +387,7 @@ class Ledger:
         self.job_count = self.lost_count = self.unseen_home_count = 0
         # Days whose charges the export admits that it lacks. They count as spent to the cap.
         self.unseen: set[int] = set()
-        self.forfeited: set[int] = set()  # those of them from before a restart
         self.absent: list[int] = []
-        self.restarts: list[Json] = []
 
     def fail(self, code: str, message: str) -> None:
         self.problem_counts[code] += 1
@@ -475,26 +468,12 @@ class Ledger:
             self.user_numbers[change["user"]] = len(self.users)
         elif kind == "rotate_key":
             self.rotate(bytes.fromhex(change["public_key"]), base64.b64decode(change["endorsement"]))
-        elif kind == "restart_shard":
-            self.restart(index(change["shard"]))
         elif ours and kind == "create_dataset":
             self.create(change["schema"]["cap"], change["schema"]["unit"])
         elif ours and kind in ("load", "append"):
             days = self.loads[change["version"]] = to_days(change)
-            if kind == "append":
-                self.appends.add(change["version"])
             before = self.loaded or days
             self.loaded = range(min(before.start, days.start), max(before.stop, days.stop))
-
-    def restart(self, shard: int) -> None:
-        """Take the change by which a shard began a new log, and forfeited its days."""
-        if not 0 <= shard < self.shard_count:
-            raise ValueError("it restarts no shard")
-        self.hide_days(shard)
-        self.forfeited |= self.unseen  # changes come before any absent shard
-        self.restarts.append({"shard": shard, "version": self.changes.length})
-        if self.earlier and self.changes.length > self.earlier.changes.length:
-            self.earlier.shards[shard].head = Mark()
 
     def rotate(self, key: bytes, endorsement: bytes) -> None:
         decode_point(key)
@@ -549,7 +528,7 @@ class Ledger:
         width = self.width_of(days)
         if not (
             cost > 0
-            and (1 <= analyst <= len(self.users) or analyst == TABLES_USER)
+            and 1 <= analyst <= len(self.users)
             and days[0] in self.loaded
             and days[-1] in self.loaded
             and home == self.shard_of(days[-1])
@@ -560,9 +539,6 @@ class Ledger:
             self.fail("bad_charge", f"shard {shard.number} cannot have {line}")
             return
         (shard.spent if charged else shard.held).add(days, cost)
-        if analyst == TABLES_USER and len(days) == 1 and answer:
-            self.table_marks[job_id, days[0]] = answer
-            self.table_costs[job_id, days[0]] = cost
 
         terms = TERMS.pack(days[0], days[-1], cost)
         payment = NO_PAYMENT
@@ -592,7 +568,7 @@ class Ledger:
     def join_parts(self, parts: Iterator[Row]) -> None:
         """Check the parts of one attempt against each other."""
         job, payment, last_shard = None, None, -1
-        count, any_charged, any_settled, shards = 0, False, False, set()
+        count, any_charged, any_settled = 0, False, False
         for _, shard, analyst, terms, charged, settled, *at_home in parts:
             job = job or (analyst, terms)
             if job != (analyst, terms):
@@ -603,18 +579,11 @@ class Ledger:
             if at_home[0]:
                 payment = at_home
             last_shard, count = shard, count + 1
-            shards.add(shard)
             any_charged, any_settled = any_charged or charged, any_settled or settled
         if job is None or not any_charged:
             return
         first, last, cost = TERMS.unpack(job[1])
         days = range(first, last + 1)
-        if last in self.forfeited:
-            # Each of these shards made its hold spend without knowing the outcome. Another may have known.
-            for day in (day for day in days if self.shard_of(day) in shards):
-                self.committed.add(range(day, day + 1), cost)
-            self.job_count, self.unseen_home_count = self.job_count + 1, self.unseen_home_count + 1
-            return
         self.commit(days, cost)
         is_whole = payment is not None and count >= self.width_of(days)
         if not is_whole:
@@ -628,7 +597,7 @@ class Ledger:
             self.fail("missing_charge", f"{self.name_of(*job)} is not charged by all of its shards")
 
     def user_name(self, number: int) -> str:
-        return TABLES_NAME if number == TABLES_USER else self.users[number - 1]
+        return self.users[number - 1]
 
     def name_of(self, analyst: int, terms: bytes) -> str:
         return f"a job of {self.user_name(analyst)} at {read_terms(terms)}"
@@ -674,7 +643,6 @@ class Ledger:
         if self.earlier:
             self.check_extends(shard.at, self.earlier.shards[shard.number].head, name, at_end=True)
         spent, held = shard.spent.by_day(), shard.held.by_day()
-        spent.update(dict.fromkeys(self.forfeited, self.cap.day_units))
         for day in sorted({*spent, *held, *shard.blocks}):
             if self.shard_of(day) == shard.number and shard.blocks.get(day) != (spent[day], held[day]):
                 self.fail("wrong_total", f"the balance of {to_date(day)} is not the sum of its charges")
@@ -686,11 +654,6 @@ class Ledger:
 class Problem(NamedTuple):
     code: str
     message: str
-
-
-class Tables(NamedTuple):
-    runs: list[tuple[str, range]]  # each series of purchases, and its days
-    marks: bytes  # the hash of their marks
 
 
 class Receipt(NamedTuple):
@@ -705,7 +668,6 @@ class Receipt(NamedTuple):
     charge: tuple[int, Mark] | None  # the home, and its log just after the charge
     price: int  # of its noise
     alone: bool  # it came with no answer
-    tables: Tables | None  # if it was added up from shared tables
 
 
 def check_signer(keys: dict[int, bytes], signed: Json, signature: bytes) -> Problem | None:
@@ -730,7 +692,7 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> R
             raise ValueError("it is not a job's reply, as it has neither a state nor a receipt")
         if signed is None and reply.get("rows") is None and reply["state"] != "answered":
             return "not_answers"
-        if signed is None or signed["format"] not in (1, 2, 3, 4):
+        if signed is None or signed["format"] not in (1, 2, 3):
             raise ValueError("it is an answer without a receipt of a known format")
         signature = base64.b64decode(signed.pop("signature"), validate=True)
         problem = check_signer(keys, signed, signature)
@@ -757,12 +719,7 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> R
             charge = int(charge["shard"]), Mark(int(charge["charges"]), bytes.fromhex(charge["chain"]))
             if charge[1].length < 0:
                 raise ValueError("its place in the log is negative")
-        sealed, tables = release, None
-        if signed["format"] == 4:
-            if charge or cost or release["noise"]:
-                raise ValueError("it is from shared tables, and yet has a charge or noise of its own")
-            runs = [(str(run["series"]), to_days(run)) for run in release["tables"]["runs"]]
-            tables = Tables(runs, bytes.fromhex(release["tables"]["marks_sha256"]))
+        sealed = release
         if signed["format"] == 2:
             sealed = {name: release[name] for name in ("catalog_version", "data_version", "noise", "nonce")}
         if signed["format"] == 3:
@@ -774,9 +731,7 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> R
         seal, version = sha256(canonical(sealed).encode()), int(release["data_version"])
         analyst, job = str(signed["analyst"]), str(signed["job"])
         shown = sha256(bytes.fromhex(release.get("nonce", "") + release["answer_sha256"]))[:MARK_BYTES]
-        return Receipt(
-            analyst, job, days, cost, version, seal, shown, signature, charge, price, alone, tables
-        )
+        return Receipt(analyst, job, days, cost, version, seal, shown, signature, charge, price, alone)
     except UNUSABLE as error:
         return Problem("malformed", f"it is unusable: {error!r}")
 
@@ -817,7 +772,7 @@ def read_answers(ledger: Ledger, seals: Table, path: str, counts: Counter[str]) 
                 counts[reply] += 1
                 continue
             checked = True
-            if isinstance(reply, Receipt) and is_unseen(ledger, reply):
+            if isinstance(reply, Receipt) and reply.days[-1] in ledger.unseen:
                 counts["unseen"] += 1
                 continue
             counts["receipts_alone"] += isinstance(reply, Receipt) and reply.alone
@@ -828,42 +783,9 @@ def read_answers(ledger: Ledger, seals: Table, path: str, counts: Counter[str]) 
         ledger.fail("no_answers", f"{path} has no answer about {ledger.dataset}, so it checks nothing")
 
 
-def is_unseen(ledger: Ledger, receipt: Receipt) -> bool:
-    """Tell whether an answer has its charges on days that the export lacks."""
-    if receipt.tables:
-        return bool(ledger.unseen_shards(receipt.days))
-    return receipt.days[-1] in ledger.unseen
-
-
 def fail_answer(ledger: Ledger, number: int, problem: Problem) -> None:
     before, path = next(file for file in reversed(ledger.answer_files) if file[0] < number)
     ledger.fail(problem.code, f"line {number - before} of {path}: {problem.message}")
-
-
-def check_tables(ledger: Ledger, name: str, days: range, tables: Tables) -> Problem | None:
-    """Require a charge, with the answer that was read, for each table, and a table for each day."""
-    marks, covered = b"", set()
-    for series, run in tables.runs:
-        for day in run:
-            mark = ledger.table_marks.get((f"{series}.{to_date(day)}", day))
-            if mark is None:
-                unpaid = f"a table that is not paid for on {to_date(day)}"
-                return Problem("missing_charge", f"{name} is made from {unpaid}. {OR_LATER}")
-            marks += mark
-            covered.add(day)
-    if not all(day in covered for day in days):
-        return Problem("missing_charge", f"{name} names no table for some of its days")
-    if sha256(marks) != tables.marks:
-        return Problem("two_answers", f"{name} is made from other tables than its charges paid for")
-    return None
-
-
-def paid_for_noise(ledger: Ledger, receipt: Receipt) -> int:
-    """An increment measures only the rows of an append, and the purchase that it adds to has paid."""
-    increment = re.fullmatch(r"([^+]*)\+[1-9][0-9]*(\.[0-9-]+)", receipt.job)
-    if receipt.analyst != TABLES_NAME or not increment or receipt.data_version not in ledger.appends:
-        return receipt.cost
-    return ledger.table_costs.get((increment[1] + increment[2], receipt.days[0]), 0)
 
 
 def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) -> Problem | None:
@@ -871,15 +793,9 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
     name, days = f"job {receipt.job!r} of {receipt.analyst}", receipt.days
     home, mark = receipt.charge or (ledger.shard_of(days[-1]), None)
     analyst, terms = ledger.user_numbers.get(receipt.analyst), TERMS.pack(days[0], days[-1], receipt.cost)
-    if receipt.tables is None:
-        seals.add(receipt.seal, number, terms, receipt.answer, mark is None)
-    else:
-        problem = check_tables(ledger, name, days, receipt.tables)
-        if problem:
-            return problem
-    paid = paid_for_noise(ledger, receipt)
-    if receipt.price > paid:
-        short = f"paid {to_rho(paid)} for noise that costs {to_rho(receipt.price)}"
+    seals.add(receipt.seal, number, terms, receipt.answer, mark is None)
+    if receipt.price > receipt.cost:
+        short = f"paid {to_rho(receipt.cost)} for noise that costs {to_rho(receipt.price)}"
         return Problem("underpriced", f"{name} {short}")
     if not 0 <= home < ledger.shard_count:
         return Problem("missing_charge", f"{name} was charged by shard {home}, which is not in the export")
@@ -1062,7 +978,6 @@ def summarise(ledger: Ledger, patient_days: list[int] | None) -> Json:
         "day_cap": to_rho(cap.day_units),
         "jobs": ledger.job_count,
         "jobs_of_unseen_homes": ledger.unseen_home_count,
-        "restarts": ledger.restarts,
         "lost_jobs": ledger.lost_count,
         "patients": [cap.patient(most, k) for k in patient_days or usual_days],
         "blocks": [
@@ -1101,10 +1016,6 @@ def describe(report: Json) -> Iterator[str]:
     yield f"Signed by: {[report['public_key'], *report['later_keys']][-1]}"
     counts = ", ".join(f"{n} {kind.replace('_', ' ')}" for kind, n in report.get("answers", {}).items())
     yield f"Answers: {counts or 'none given, so lost jobs would not show: use --answers'}"
-    for restart in report["restarts"]:
-        yield "Shard {shard} was restarted at change {version}: its earlier days count as spent".format(
-            **restart
-        )
     if report["jobs_of_unseen_homes"]:
         yield f"{report['jobs_of_unseen_homes']} jobs are charged only by other shards than their home"
     yield from (f"Not seen: {gap}" for gap in report["not_seen"])

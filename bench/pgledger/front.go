@@ -1,14 +1,10 @@
 package main
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -25,23 +21,21 @@ var firstDay = time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
 func newFront(w *writer, balances *pgx.Conn) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("PUT /v1/jobs/{id}", func(reply http.ResponseWriter, request *http.Request) {
-		status, body := submit(w, request.PathValue("id"), request.Body)
-		reply.Header().Set("Content-Type", "application/json")
-		reply.WriteHeader(status)
-		reply.Write(body)
-	})
-	mux.HandleFunc("POST /v1/jobs", func(reply http.ResponseWriter, request *http.Request) {
-		batch, _ := io.ReadAll(request.Body) // a job that is cut short is refused
-		lines := slices.Collect(bytes.Lines(batch))
-		var jobs sync.WaitGroup
-		for i, line := range lines {
-			jobs.Go(func() {
-				status, body := submit(w, "", bytes.NewReader(line))
-				lines[i] = fmt.Appendf(nil, "{\"index\":%d,\"status\":%d,\"reply\":%s}\n", i, status, body)
-			})
+		var body struct{ From, To string }
+		err := json.NewDecoder(request.Body).Decode(&body)
+		first, last := blockOf(body.From), blockOf(body.To)
+		if err != nil || first < 0 || last < first || last >= blocks {
+			http.Error(reply, "the job needs a range of loaded days", http.StatusBadRequest)
+			return
 		}
-		jobs.Wait()
-		reply.Write(bytes.Join(lines, nil))
+		id := request.PathValue("id")
+		answer := answerTo(id)
+		if !w.charge(id, first, last, answer) {
+			http.Error(reply, "the budget is spent", http.StatusForbidden)
+			return
+		}
+		reply.Header().Set("Content-Type", "application/json")
+		reply.Write(answer)
 	})
 	mux.HandleFunc("GET /v1/datasets/visits/budget", func(reply http.ResponseWriter, request *http.Request) {
 		var budget string
@@ -55,24 +49,8 @@ func newFront(w *writer, balances *pgx.Conn) http.Handler {
 		fmt.Fprint(reply, budget)
 	})
 	mux.HandleFunc("GET /v1/datasets/visits", func(reply http.ResponseWriter, _ *http.Request) { fmt.Fprint(reply, dataset) })
-	mux.HandleFunc("GET /v1/users", func(reply http.ResponseWriter, _ *http.Request) { fmt.Fprint(reply, `{"users": []}`) })
 	mux.HandleFunc("POST /v1/users", func(reply http.ResponseWriter, _ *http.Request) { fmt.Fprint(reply, `{"token": "unchecked"}`) })
 	return mux
-}
-
-// submit charges one job. That of a batch has its ID in its body.
-func submit(w *writer, id string, request io.Reader) (status int, reply []byte) {
-	body := struct{ ID, From, To string }{ID: id}
-	err := json.NewDecoder(request).Decode(&body)
-	first, last := blockOf(body.From), blockOf(body.To)
-	if err != nil || first < 0 || last < first || last >= blocks {
-		return http.StatusBadRequest, []byte(`"the job needs a range of loaded days"`)
-	}
-	answer := answerTo(body.ID)
-	if !w.charge(body.ID, first, last, answer) {
-		return http.StatusForbidden, []byte(`"the budget is spent"`)
-	}
-	return http.StatusOK, answer
 }
 
 // blockOf is negative for text that is no date.

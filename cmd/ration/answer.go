@@ -102,13 +102,10 @@ func printAnswerNotes(w io.Writer, job *client.Job) {
 	for _, note := range job.Notes {
 		fmt.Fprintln(w, "Note:", printable(note))
 	}
-	if job.Earlier != nil {
-		fmt.Fprintf(w, "Note: This answer is of %s. Some of its days have been loaded again since.\n", describeLoad(job.Earlier))
-	}
 	fmt.Fprintf(w, "Intervals cover 95%%. Protected unit: %s\n", printable(job.Unit))
 	switch {
 	case job.Reused:
-		fmt.Fprintf(w, "Job %s was answered from what was released before, free.\n", job.ID)
+		fmt.Fprintf(w, "Job %s reused an earlier release, free.\n", job.ID)
 	case job.Charged > 0 && job.From != nil && job.To != nil:
 		fmt.Fprintf(w, "Job %s cost %s.\n", job.ID, describeCharge(job.Charged, *job.From, *job.To))
 	}

@@ -198,11 +198,8 @@ func printAudit(w io.Writer, r *audit.Report, options audit.Options, everyBlock 
 	if a := r.Answers; a != nil && a.Unseen > 0 {
 		rows = append(rows, []string{"Not matched", count(a.Unseen, "answer") + " whose charges are on days that the export lacks"})
 	}
-	for _, restart := range r.Restarts {
-		rows = append(rows, []string{"Restarted", fmt.Sprintf("shard %d at change %d: its days loaded before count as spent to the cap", restart.Shard, restart.Version)})
-	}
 	if r.JobsOfUnseenHomes > 0 {
-		rows = append(rows, []string{"Without a home", count(r.JobsOfUnseenHomes, "job") + " charged only by other shards than a home that is absent or was restarted"})
+		rows = append(rows, []string{"Without a home", count(r.JobsOfUnseenHomes, "job") + " charged only by other shards than a home that is absent"})
 	}
 	for _, gap := range r.NotSeen {
 		rows = append(rows, []string{"Not seen", gap})

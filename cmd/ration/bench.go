@@ -54,7 +54,6 @@ other. With --rows, every value is also checked against the exact one.`,
 	flags.IntVar(&options.Parts, "parts", 1, "share the trace's jobs among this many replays, which should have one --start-at")
 	flags.IntVar(&options.Part, "part", 0, "which of the --parts to replay, counted from 0")
 	flags.DurationVar(&options.Wait, "wait", 0, "offer this wait with each job, and never retry, as a dashboard does")
-	flags.IntVar(&options.Batch, "batch", 1, "send up to this many jobs in a request, of those that one analyst has due within 100 ms")
 	flags.IntVar(&options.Clients, "clients", 0, "find the peak rate: keep this many requests open for as long as the trace lasts, which needs more jobs than are answered")
 	flags.BoolVar(&timeline, "timeline", false, "also print the waits of each second")
 	return withClient(command, func(command *cobra.Command, admin *client.Client, args []string) (err error) {

@@ -20,7 +20,7 @@ func init() {
 	register(groupOperator, func() *cobra.Command {
 		return parent("cluster", "Add, drain, replace and remove nodes, raise the replicas, and renew keys",
 			newAddNodeCommand(), newDrainCommand(), newResumeCommand(), newRemoveNodeCommand(),
-			newReplicasCommand(), newRestartShardCommand(), newRotateKeyCommand(), newRenewCommand(), newAcknowledgeCommand())
+			newRotateKeyCommand(), newRenewCommand(), newAcknowledgeCommand())
 	})
 }
 
@@ -123,50 +123,6 @@ func newResumeCommand() *cobra.Command {
 	}
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		return setNodeState(command, cluster, args[0], "active", "Node %d is in service.")
-	})
-}
-
-func newReplicasCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "replicas N",
-		Short: "Raise the number of replicas of every shard, block and answer, for good",
-		Args:  cobra.ExactArgs(1),
-	}
-	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
-		replicas, err := strconv.Atoi(args[0])
-		if err != nil {
-			return fmt.Errorf("%q is not a number of replicas", args[0])
-		}
-		if err := cluster.RaiseReplicas(command.Context(), replicas); err != nil {
-			return err
-		}
-		return printResult(command, map[string]int{"replicas": replicas}, func(w io.Writer) {
-			fmt.Fprintf(w, "The cluster is copying its data to %d replicas. It is safer once this returns:\n\n  ration status --wait 1h\n", replicas)
-		})
-	})
-}
-
-func newRestartShardCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "restart-shard N --forfeit",
-		Short: "Give a frozen shard a new ledger, in which every loaded day is spent",
-		Args:  cobra.ExactArgs(1),
-	}
-	forfeit := command.Flags().Bool("forfeit", false, "confirm that the shard's loaded days lose their budget, and its jobs their answers, for good")
-	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
-		shard, err := strconv.Atoi(args[0])
-		if err != nil {
-			return fmt.Errorf(`%q is not a shard's number; "ration status" lists them`, args[0])
-		}
-		if !*forfeit {
-			return errors.New("every loaded day of the shard would count as spent, and its jobs would be forgotten, for good: confirm that with --forfeit")
-		}
-		if err := cluster.RestartShard(command.Context(), shard); err != nil {
-			return err
-		}
-		return printResult(command, map[string]int{"shard": shard}, func(w io.Writer) {
-			fmt.Fprintf(w, "Shard %d is restarting. Its loaded days are spent, and days that are loaded from now on have their full budget.\n", shard)
-		})
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 // datasetCommands holds the subcommands of `ration dataset`. Other files add theirs from init.
-var datasetCommands = []func() *cobra.Command{newDatasetCreate, newDatasetList, newDatasetShow, newDatasetPolicy, newDatasetTables, newDatasetUnlock}
+var datasetCommands = []func() *cobra.Command{newDatasetCreate, newDatasetList, newDatasetShow, newDatasetPolicy, newDatasetUnlock}
 
 func init() {
 	register(groupSteward, func() *cobra.Command {

@@ -89,7 +89,7 @@ func newJobsCancel() *cobra.Command {
 			return printJob(command, job)
 		}
 		return printResult(command, job.Raw, func(w io.Writer) {
-			if job.State == client.Dropped || job.State == client.Abandoned {
+			if job.State == client.Abandoned {
 				fmt.Fprintf(w, "Too late to cancel. %s\n", job.Reason.Message)
 			} else {
 				fmt.Fprintf(w, "Job %s is %s. Nothing was charged.\n", job.ID, job.State)

@@ -26,7 +26,6 @@ type jobFlags struct {
 	rho, epsilon, error numberFlag
 	reuse               bool
 	minGroupSize        int64
-	earlierLoad         uint64
 }
 
 func (f *jobFlags) addTo(command *cobra.Command) {
@@ -38,7 +37,6 @@ func (f *jobFlags) addTo(command *cobra.Command) {
 	command.Flags().Var(&f.error, "error", "largest 95% half-width of any count or sum; buys the cheapest noise that meets it")
 	command.Flags().Int64Var(&f.minGroupSize, "min-group-size", 0, "make --error that of the means and rates, in groups of at least so many `rows`")
 	command.Flags().BoolVar(&f.reuse, "reuse", true, "accept an earlier release of the same question, free")
-	command.Flags().Uint64Var(&f.earlierLoad, "earlier-load", 0, "take the answer that was offered from this earlier `load`, free")
 	command.Flags().SortFlags = false
 }
 
@@ -56,7 +54,6 @@ func (f *jobFlags) request(command *cobra.Command, sql string) (client.JobReques
 		return request, errors.New("say what the answer may cost with --rho or --epsilon, or how exact it must be with --error")
 	}
 	request.From, request.To, request.MinGroupSize, request.Reuse = f.from.day, f.to.day, f.minGroupSize, &f.reuse
-	request.EarlierLoad = f.earlierLoad
 	return request, nil
 }
 
@@ -180,22 +177,7 @@ func describeOffer(offer *client.Offer) string {
 	if offer != nil && offer.From != nil && offer.To != nil {
 		text += fmt.Sprintf("This cost would run now with --from %s --to %s.\n", offer.From, offer.To)
 	}
-	if offer != nil && offer.Free != nil {
-		cost := "--rho " + offer.Free.Rho.String()
-		if offer.Free.Error > 0 {
-			cost = "--error " + strconv.FormatFloat(offer.Free.Error, 'f', -1, 64)
-		}
-		text += fmt.Sprintf("Shared tables would answer it free with %s.\n", cost)
-	}
-	if offer != nil && offer.Earlier != nil {
-		text += fmt.Sprintf("It was answered before these days were last loaded. Take that answer, of %s, free with --earlier-load %d.\n",
-			describeLoad(offer.Earlier), offer.Earlier.Load)
-	}
 	return text
-}
-
-func describeLoad(earlier *client.Earlier) string {
-	return fmt.Sprintf("the rows as load %d left them on %s", earlier.Load, earlier.Loaded.Format("2006-01-02 at 15:04 MST"))
 }
 
 func newQuote() *cobra.Command {
@@ -244,9 +226,7 @@ func printQuote(w io.Writer, quote client.Quote) {
 		rows = append(rows, []string{"Note", note})
 	}
 	cost := describeCharge(quote.Cost, quote.From, quote.To)
-	if quote.FromTables {
-		cost = "free, as shared tables answer it. With --reuse=false: " + cost
-	} else if quote.Reused {
+	if quote.Reused {
 		cost = "free, as an earlier release answers it. With --reuse=false: " + cost
 	}
 	printTable(w, []string{"Cost", cost}, rows)

@@ -33,7 +33,6 @@ func simCommand() *cobra.Command {
 	settings := budget.DefaultSettings()
 	var outcomes, from string
 	var compare, reuse bool
-	var lateDays uint16
 	command := &cobra.Command{
 		Use:   "sim TRACE",
 		Short: "Replay a trace through the scheduler in virtual time",
@@ -56,7 +55,6 @@ The policies are ` + strings.Join(budget.Policies, ", ") + `.`,
 			if err != nil {
 				return err
 			}
-			workload.LateDays = int(lateDays)
 			report := simReport{Trace: workload.Header.Name, Jobs: len(workload.Jobs), Analysts: len(workload.Analysts)}
 			switch {
 			case compare:
@@ -82,9 +80,7 @@ The policies are ` + strings.Join(budget.Policies, ", ") + `.`,
 	flags.StringVar(&settings.Policy, "policy", settings.Policy, "the scheduling policy")
 	flags.Uint32Var(&settings.Parameter, "parameter", 0, "N for dpf-n (default: the jobs per block), or days for dpf-t and dpack (default 365)")
 	flags.Uint32Var(&settings.HorizonDays, "horizon", settings.HorizonDays, "the age in `days` up to which budget is paced")
-	flags.BoolVar(&reuse, "reuse", false, "answer a repeated query from its earlier release, and a reporting workload's from shared tables")
-	settings.Tables = &budget.Tables{Percent: flags.Uint32("table-percent", settings.TablePercent(), "with --reuse, the most of each cap that shared tables may spend")}
-	flags.Uint16Var(&lateDays, "late-days", 0, "with --reuse, each day's load also appends to this many `days` before it")
+	flags.BoolVar(&reuse, "reuse", false, "answer a repeated query from its earlier release")
 	flags.StringVar(&outcomes, "outcomes", "", "write when each job was granted to this `file`")
 	flags.StringVar(&from, "score", "", "score the outcomes in this `file`, as ration bench writes them, and simulate nothing")
 	flags.BoolVar(&compare, "compare", false, "run every policy at its best parameter, and bound what hindsight could do")
@@ -188,8 +184,7 @@ func scoreLines(s policysim.Score) [][2]string {
 		{"  in blocks past their horizon", number(s.Stranded)},
 		{"Number of exhausted blocks", fmt.Sprint(s.Exhausted.Part)},
 		{"Ranges that they make unaskable", percent(s.Unaskable)},
-		{"Jobs answered by reuse or from tables", percent(s.Reused)},
+		{"Jobs answered by reuse", percent(s.Reused)},
 		{"Budget saved by reuse", number(s.Saved)},
-		{"New blocks' budget spent on shared tables", number(s.Tables)},
 	}...)
 }

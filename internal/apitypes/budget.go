@@ -10,7 +10,7 @@ import (
 // Budget lists the balances of the loaded days in a range.
 type Budget struct {
 	Blocks     []Block     `json:"blocks"`
-	EqualShare privacy.Rho `json:"equal_share" doc:"The share that each of these days can give the caller: what shared tables leave of the cap, over the number of analysts, or less on a day that is nearly spent."`
+	EqualShare privacy.Rho `json:"equal_share" doc:"The share that each of these days can give the caller: the cap over the number of analysts, or less on a day that is nearly spent."`
 }
 
 // Block is one day's balance. Held + Spent ≤ Unlocked ≤ Cap.
@@ -20,7 +20,6 @@ type Block struct {
 	Unlocked  privacy.Rho `json:"unlocked" doc:"What is open to anyone, plus advances. Under contention it equals held plus spent, and jobs still run on advances: see available. It falls when an advance that was held is given back."`
 	Held      privacy.Rho `json:"held"`
 	Spent     privacy.Rho `json:"spent"`
-	Tables    privacy.Rho `json:"tables,omitempty" doc:"The part of spent that bought shared tables."`
 	Mine      privacy.Rho `json:"mine" doc:"The caller's own spend."`
 	Available privacy.Rho `json:"available" doc:"The largest cost that this day would take from the caller now, in a job on the listed days. A job on fewer days may get more."`
 }

@@ -16,7 +16,7 @@ type Change struct {
 	Time    time.Time `json:"time"` // by the proposer's clock
 	Actor   string    `json:"actor"`
 	// Kind is found, add_user, add_token, replace_tokens, revoke_tokens,
-	// create_dataset, set_retention,
+	// create_dataset,
 	// configure, load, append, unlock_early, arrange, raise_release,
 	// settle, report_loss, acknowledge_losses, rotate_key or renew_certificate.
 	Kind string `json:"kind"`
@@ -29,10 +29,7 @@ type Change struct {
 	From            *day.Day        `json:"from,omitempty"`
 	To              *day.Day        `json:"to,omitempty"`
 	PartsPerMillion uint32          `json:"parts_per_million,omitempty"`
-	AnswerSeconds   *uint32         `json:"answer_seconds,omitempty"`
 	Nodes           []ChangedNode   `json:"nodes,omitempty"`
-	Shard           *uint32         `json:"shard,omitempty"`
-	Replicas        int             `json:"replicas,omitempty"`
 	Node            uint32          `json:"node,omitempty"`
 	Losses          []string        `json:"losses,omitempty"`
 	PublicKey       string          `json:"public_key,omitempty"`

@@ -24,17 +24,6 @@ type Survives struct {
 	Zone     bool `json:"zone" doc:"Any one zone may fail."`
 }
 
-// Replicas is how many copies each shard, block and answer should have.
-type Replicas struct {
-	Replicas int `json:"replicas" doc:"At least the present number, and at most 9 or the number of active nodes."`
-}
-
-// Restart is the order to give a frozen shard a new ledger.
-type Restart struct {
-	Shard   int  `json:"shard"`
-	Forfeit bool `json:"forfeit" doc:"Must be true: every loaded day of the shard counts as spent to its cap, and its jobs are forgotten."`
-}
-
 // NodeStatus describes one node. The fields from version on are unset unless it is up.
 type NodeStatus struct {
 	ID          uint32 `json:"id"`

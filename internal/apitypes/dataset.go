@@ -14,11 +14,6 @@ type Dataset struct {
 	Loaded []Span         `json:"loaded" doc:"The loaded days, oldest first, with a span for each unbroken run."`
 }
 
-// Retention says how long a cluster keeps stored answers.
-type Retention struct {
-	AnswerSeconds *uint32 `json:"answer_seconds" doc:"From an answer's charge until it is dropped. 0 keeps answers for good."`
-}
-
 // Span is a range of days, both ends included.
 type Span struct {
 	From day.Day `json:"from"`

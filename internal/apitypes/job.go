@@ -22,7 +22,6 @@ const (
 	Cancelled   State = "cancelled"
 	Expired     State = "expired"
 	Abandoned   State = "abandoned"
-	Dropped     State = "dropped"
 	Refused     State = "refused"
 	Unavailable State = "unavailable"
 )
@@ -36,7 +35,7 @@ func (s State) Status() int {
 		return http.StatusAccepted
 	case Refused:
 		return http.StatusUnprocessableEntity
-	case Cancelled, Expired, Abandoned, Dropped:
+	case Cancelled, Expired, Abandoned:
 		return http.StatusGone
 	}
 	return http.StatusServiceUnavailable
@@ -45,8 +44,6 @@ func (s State) Status() int {
 // Limits on a job request.
 const (
 	MaxIDBytes      = 128
-	MaxBatchJobs    = 1000
-	MaxBatchBytes   = 4 << 20
 	DefaultPatience = 24 * time.Hour
 	MaxPatience     = 366 * 24 * time.Hour
 	MaxWait         = 10 * time.Minute // a longer wait is cut to this
@@ -70,8 +67,7 @@ type JobRequest struct {
 	Error        json.Number `json:"error,omitempty" doc:"Largest 95% half-width of any cell. For counts and sums, or with min_group_size for means and rates."`
 	MinGroupSize int64       `json:"min_group_size,omitempty" doc:"With error: the fewest rows of a group whose means and rates must meet it."`
 	Patience     *float64    `json:"patience,omitempty" doc:"Seconds that the job may wait for budget. Default: a day."`
-	Reuse        *bool       `json:"reuse,omitempty" doc:"Accept an earlier release of the same question, or an answer from shared tables, free. Default: true."`
-	EarlierLoad  uint64      `json:"earlier_load,omitempty" doc:"The load of an offer's earlier answer. The job takes that answer, free, or is refused."`
+	Reuse        *bool       `json:"reuse,omitempty" doc:"Accept an earlier release of the same question, free. Default: true."`
 }
 
 // Days returns the range that r asks about.
@@ -97,10 +93,10 @@ func (i Interval) MarshalJSON() ([]byte, error) {
 	return []byte("[" + cmp.Or(i[0], "null") + "," + cmp.Or(i[1], "null") + "]"), nil
 }
 
-// Job is a job that is answered, waiting, cancelled, expired, abandoned or dropped.
+// Job is a job that is answered, waiting, cancelled, expired or abandoned.
 type Job struct {
 	ID        string          `json:"id"`
-	State     State           `json:"state" enum:"answered,waiting,cancelled,expired,abandoned,dropped"`
+	State     State           `json:"state" enum:"answered,waiting,cancelled,expired,abandoned"`
 	From      *day.Day        `json:"from,omitempty" doc:"First day that pays."`
 	To        *day.Day        `json:"to,omitempty" doc:"Last day that pays."`
 	Columns   []string        `json:"columns,omitempty"`
@@ -110,8 +106,7 @@ type Job struct {
 	Unit      string          `json:"unit,omitempty" doc:"What the noise protects."`
 	Notes     []string        `json:"notes,omitempty"`
 	Charged   privacy.Rho     `json:"charged" required:"false" doc:"ρ charged to each block; 0 if reused."`
-	Reused    bool            `json:"reused,omitempty" doc:"The answer is an earlier release of the same question, or is added up from shared tables."`
-	Earlier   *Earlier        `json:"earlier,omitempty" doc:"The answer is of the rows as this load left them, and not of the newest."`
+	Reused    bool            `json:"reused,omitempty" doc:"The answer is an earlier release of the same question."`
 	Receipt   json.RawMessage `json:"receipt,omitempty" doc:"Signed record of the charge, for audits."`
 	Reason    *Reason         `json:"reason,omitempty"`
 	Offer     *Offer          `json:"offer,omitempty"`
@@ -119,17 +114,9 @@ type Job struct {
 
 // Offer says what would run now in place of a job that doesn't fit.
 type Offer struct {
-	Rho     privacy.Rho `json:"rho,omitempty" doc:"Largest cost that would run now over the same days."`
-	From    *day.Day    `json:"from,omitempty" doc:"With to, the nearest range that would run now at the same cost."`
-	To      *day.Day    `json:"to,omitempty"`
-	Free    *FreeOffer  `json:"free,omitempty" doc:"The accuracy at which shared tables would answer it, free."`
-	Earlier *Earlier    `json:"earlier,omitempty" doc:"The same question was answered after this load. Send the job with earlier_load to take that answer, free."`
-}
-
-// Earlier names a load whose days have been loaded again since.
-type Earlier struct {
-	Load   uint64    `json:"load" doc:"Its version, which a receipt has as data_version."`
-	Loaded time.Time `json:"loaded" doc:"When it was published."`
+	Rho  privacy.Rho `json:"rho,omitempty" doc:"Largest cost that would run now over the same days."`
+	From *day.Day    `json:"from,omitempty" doc:"With to, the nearest range that would run now at the same cost."`
+	To   *day.Day    `json:"to,omitempty"`
 }
 
 // JobSummary is a job without its answer.
@@ -158,7 +145,6 @@ type Quote struct {
 	Errors       []ColumnError `json:"errors"`
 	Notes        []string      `json:"notes,omitempty"`
 	Reused       bool          `json:"reused,omitempty" doc:"An earlier release would answer it, so it would be free. Cost is then the price of a new one."`
-	FromTables   bool          `json:"from_tables,omitempty" doc:"With reused: shared tables would answer it, and errors are theirs."`
 	RunsNow      bool          `json:"runs_now"`
 	WaitSeconds  *float64      `json:"wait_seconds" doc:"Expected wait if no other job goes first: 0 if it runs now, null if there is no estimate or it can never run."`
 	MoreLikeThis int64         `json:"more_like_this" doc:"How many more jobs of this cost on these days are open to the caller now, after this one."`

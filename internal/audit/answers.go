@@ -42,7 +42,7 @@ func (v *verifier) readAnswers(file AnswerFile) error {
 		case judged.problem.Code != "":
 			checked = true
 			v.failAnswer(v.lines, judged.problem.Code, "%s", judged.problem.Message)
-			if judged.opened != nil && judged.opened.Tables == nil {
+			if judged.opened != nil {
 				v.addSealUse(sealUseOf(v.lines, judged.opened))
 			}
 		case judged.opened == nil:
@@ -90,9 +90,7 @@ func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
 	if place != nil {
 		m.job.home, m.position, m.chain = uint32(place.Shard), place.Charges, shorten(place.Chain)
 	}
-	if opened.Tables == nil {
-		v.addSealUse(sealUseOf(line, opened))
-	}
+	v.addSealUse(sealUseOf(line, opened))
 	if m.job.analyst != 0 {
 		v.addMention(m)
 	}
@@ -224,20 +222,14 @@ func (v *verifier) judge(reader *canonical.Reader, text []byte) verdict {
 		name := JobName{opened.Analyst, opened.Job}
 		return verdict{opened: opened, problem: Problem{code, name.String() + " " + fmt.Sprintf(format, args...)}}
 	}
-	if days := opened.Release.Days; v.unseen.days[days.Last] || opened.Tables != nil && len(v.unseenShards(days)) > 0 {
+	if v.unseen.days[opened.Release.Days.Last] {
 		return verdict{opened: opened, unseen: true}
-	}
-	if opened.Tables != nil {
-		if code, fault := v.faultOfTables(opened); fault != "" {
-			return fail(code, "%s", fault)
-		}
-		return verdict{opened: opened}
 	}
 	place := opened.Charge
 	if v.schema.Unit.ProtectsPatient() && slices.ContainsFunc(opened.Noises, func(n privacy.Noise) bool { return n.Days == 0 }) {
 		return fail(CodeUnderpriced, "was priced for a patient-day, and the cap is a patient's")
 	}
-	if price, paid := privacy.Price(v.schema.Cap, opened.Noises), v.paidForNoise(opened); price > paid {
+	if price, paid := privacy.Price(v.schema.Cap, opened.Noises), opened.Release.Cost; price > paid {
 		return fail(CodeUnderpriced, "paid %s for noise that costs %s", paid, price)
 	}
 	switch {

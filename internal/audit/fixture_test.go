@@ -309,7 +309,7 @@ func compareReports(t *testing.T, first, second *Report) {
 	nearly := func(a, b float64) bool { return math.Abs(a-b) <= 1e-9*a }
 	near := func(a, b Guarantee) bool { return a.Delta == b.Delta && nearly(a.Epsilon, b.Epsilon) }
 	same := first.Unit == second.Unit && first.Jobs == second.Jobs && first.JobsOfUnseenHomes == second.JobsOfUnseenHomes &&
-		slices.Equal(first.Restarts, second.Restarts) && len(first.NotSeen) == len(second.NotSeen) && slices.Equal(first.SharedIDs, second.SharedIDs) &&
+		len(first.NotSeen) == len(second.NotSeen) && slices.Equal(first.SharedIDs, second.SharedIDs) &&
 		reflect.DeepEqual(first.Answers, second.Answers) && slices.Equal(first.LaterKeys, second.LaterKeys) &&
 		slices.EqualFunc(first.Blocks, second.Blocks, func(a, b Block) bool { return near(a.Guarantee, b.Guarantee) }) &&
 		slices.EqualFunc(first.Patients, second.Patients, func(a, b Patient) bool {

@@ -7,7 +7,6 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/day"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 	"ration/internal/schema"
 )
@@ -18,13 +17,19 @@ type history struct {
 	names  []string // of users, whose IDs count from 1
 	ids    map[string]uint32
 	loads  map[uint64]day.Range // by version
-	// appends has the versions of those that kept their days' rows.
-	appends map[uint64]bool
-	loaded  day.Range // from the oldest loaded day to the newest
+	loaded day.Range            // from the oldest loaded day to the newest
 }
 
 func newHistory() history {
-	return history{ids: map[string]uint32{budget.SharedTablesName: sharedTables}, loads: map[uint64]day.Range{}, appends: map[uint64]bool{}, loaded: day.Range{First: 1}}
+	return history{ids: map[string]uint32{}, loads: map[uint64]day.Range{}, loaded: day.Range{First: 1}}
+}
+
+// userName returns the empty text for a user who was never added.
+func (h *history) userName(id uint32) string {
+	if id == 0 || int(id) > len(h.names) {
+		return ""
+	}
+	return h.names[id-1]
 }
 
 func (v *verifier) change(text []byte) error {
@@ -48,11 +53,6 @@ func (v *verifier) change(text []byte) error {
 		v.ids[change.User] = uint32(len(v.names))
 	case change.Kind == apitypes.KindRotateKey:
 		return v.rotate(change)
-	case change.Kind == "restart_shard":
-		if change.Shard == nil || int(*change.Shard) >= v.shards {
-			return fmt.Errorf("it restarts no shard")
-		}
-		v.restartShard(int(*change.Shard))
 	case ours && change.Kind == "create_dataset":
 		if v.schema != nil {
 			return fmt.Errorf("it creates %s a second time", v.dataset)
@@ -73,7 +73,7 @@ func (v *verifier) change(text []byte) error {
 		if len(v.loads) == 0 {
 			v.loaded = days
 		}
-		v.loads[change.Version], v.appends[change.Version] = days, change.Kind == "append"
+		v.loads[change.Version] = days
 		v.loaded = day.Range{First: min(v.loaded.First, days.First), Last: max(v.loaded.Last, days.Last)}
 	}
 	return nil

@@ -19,16 +19,14 @@ type jobs struct {
 	onPayment func(mention)
 	// committed counts each job once on all its days, whichever shards show it.
 	committed totals
-	lost      totals // what other evidence shows to have been spent beyond that
-	// tableMarks has the cost of each shared table, and the mark of its answer.
-	tableMarks map[tableCharge]paidTable
-	shared     map[JobName]bool // IDs that name more than one request
+	lost      totals           // what other evidence shows to have been spent beyond that
+	shared    map[JobName]bool // IDs that name more than one request
 }
 
 func newJobs(limits sortLimits) jobs {
 	return jobs{
 		parts: sorter{limits: limits}, mentions: sorter{limits: limits}, sealUses: sorter{limits: limits},
-		committed: totals{}, lost: totals{}, shared: map[JobName]bool{}, tableMarks: map[tableCharge]paidTable{},
+		committed: totals{}, lost: totals{}, shared: map[JobName]bool{},
 	}
 }
 
@@ -43,7 +41,6 @@ func (j *jobs) close() {
 
 func (v *verifier) addCharge(charge ledger.Charge) {
 	s, agreed := v.shard, terms{charge.Days, charge.Cost}
-	v.noteTable(charge)
 	var payment mention
 	if charge.Seal != nil {
 		payment = mention{
@@ -162,10 +159,6 @@ func (v *verifier) closeAttempt(a attempt) {
 	}
 	if a.charged == 0 {
 		v.report.UndecidedJobs++
-		return
-	}
-	if v.unseen.forfeited[a.first.days.Last] {
-		v.closeForfeited(a)
 		return
 	}
 	v.commit(a.first.terms)

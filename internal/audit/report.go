@@ -67,8 +67,7 @@ type Report struct {
 	// JobsDuringExport show on only some of their shards. They count on all.
 	JobsDuringExport int `json:"jobs_during_export"`
 	// JobsOfUnseenHomes are those of Jobs that show only on other shards than their home.
-	JobsOfUnseenHomes int       `json:"jobs_of_unseen_homes,omitempty"`
-	Restarts          []Restart `json:"restarts,omitempty"`
+	JobsOfUnseenHomes int `json:"jobs_of_unseen_homes,omitempty"`
 	// NotSeen lists what the audit had to take on trust. A strict one fails on any of it.
 	NotSeen []string `json:"not_seen,omitempty"`
 	// LostJobs are in the answers or the earlier export, and missing or cheaper in the ledger.
@@ -78,12 +77,6 @@ type Report struct {
 	SharedIDs []JobName `json:"shared_ids,omitempty"`
 	Patients  []Patient `json:"patients"`
 	Blocks    []Block   `json:"blocks"`
-}
-
-// Restart is a shard's loss of its log. Its days that were loaded before that version of the catalog count as spent.
-type Restart struct {
-	Shard   int    `json:"shard"`
-	Version uint64 `json:"version"`
 }
 
 // Problem is one reason to reject an export.

@@ -107,9 +107,6 @@ func (v *verifier) closeShard() {
 		v.fail(CodeRolledBack, "shard %d has %d charges, and had %d in the earlier export", s.index, s.at.length, v.earlier.heads[s.index].length)
 	}
 	spent, held := s.spent.byDay(), s.held.byDay()
-	for d := range v.unseen.forfeited {
-		spent[d] += v.schema.DayCap()
-	}
 	days := slices.Concat(slices.Collect(maps.Keys(spent)), slices.Collect(maps.Keys(held)), slices.Collect(maps.Keys(s.blocks)))
 	slices.Sort(days)
 	for _, d := range slices.Compact(days) {

@@ -2,8 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"ration/internal/day"
 )
@@ -11,9 +9,8 @@ import (
 // unseen is what an export admits that it lacks. The report counts each such day as spent to
 // its cap, so an exporter gains nothing by leaving a shard out.
 type unseen struct {
-	days      map[day.Day]bool
-	forfeited map[day.Day]bool // those of days that are from before a restart
-	absent    []int            // shards
+	days   map[day.Day]bool
+	absent []int // shards
 }
 
 // skipShard takes the line of a shard that could not be read.
@@ -22,16 +19,6 @@ func (v *verifier) skipShard() {
 	v.heads, v.shard = append(v.heads, mark{}), nil
 	v.unseen.absent = append(v.unseen.absent, shard)
 	v.hideDays(shard)
-}
-
-// restartShard takes the change by which a shard began a new log, and forfeited its days.
-func (v *verifier) restartShard(shard int) {
-	v.hideDays(shard)
-	maps.Copy(v.unseen.forfeited, v.unseen.days) // changes come before any absent shard
-	v.report.Restarts = append(v.report.Restarts, Restart{shard, v.changes.length})
-	if v.earlier != nil && v.changes.length > v.earlier.changes.length {
-		v.earlier.heads[shard] = mark{}
-	}
 }
 
 // hideDays makes all of a shard's days unseen that have been loaded so far.
@@ -57,18 +44,6 @@ func (v *verifier) unseenShards(days day.Range) map[int]bool {
 		}
 	}
 	return shards
-}
-
-// closeForfeited counts an attempt whose home was restarted on the shards that show it. Each of those
-// made its hold spend without knowing the outcome, and another may have been told of an abort.
-func (v *verifier) closeForfeited(a attempt) {
-	v.report.Jobs++
-	v.report.JobsOfUnseenHomes++
-	for run, days := range a.first.days.Runs() {
-		if slices.Contains(a.shards, uint32(run.Shard(v.shards))) {
-			v.committed.add(days, a.first.cost)
-		}
-	}
 }
 
 // listNotSeen says what a valid report has had to take on trust.

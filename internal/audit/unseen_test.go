@@ -3,9 +3,6 @@ package audit
 import (
 	"strings"
 	"testing"
-
-	"ration/internal/apitypes"
-	"ration/internal/privacy"
 )
 
 func TestAStrictAuditFailsOnWhatItDidNotSee(t *testing.T) {
@@ -49,34 +46,5 @@ func TestAnAbsentShardsDaysCountAsSpentAndTheRestIsChecked(t *testing.T) {
 		other := (absent + 1) % shardCount
 		b.remove(other, wideAt[other])
 		verifyBoth(t, evidence{export: b.exportWithout(absent)}, CodeMissingCharge)
-	}
-}
-
-func TestARestartedShardMustHaveForfeitedItsDays(t *testing.T) {
-	for dead := range shardCount {
-		b := usualBooks(t)
-		before := b.export()
-		b.changes = append(b.changes, apitypes.Change{Version: 6, Kind: "restart_shard", Shard: new(uint32(dead))})
-		if dead == 2 {
-			// Shard 0 heard that this attempt was aborted, and shard 1 did not.
-			chain := b.chains[0]
-			b.charge("aborted", b.release(loaded, privacy.Ask{Rho: "0.5"}))
-			b.remove(0, len(b.logs[0])-1)
-			b.chains[0] = chain
-			b.answer("in its place", weekOn(0), privacy.Ask{Rho: "0.6"})
-		}
-		b.logs[dead] = nil
-		verifyBoth(t, evidence{export: b.export()}, CodeWrongTotal)
-
-		var text strings.Builder
-		export := b.build()
-		for i := range export.Shards[dead].Blocks {
-			export.Shards[dead].Blocks[i].Spent = b.dayCap()
-		}
-		must(t, export.Write(&text, b.key))
-		report := verifyBoth(t, evidence{export: text.String(), earlier: before, answers: b.answers, strict: true})
-		if len(report.Restarts) != 1 || report.Answers.Unseen == 0 {
-			t.Errorf("with shard %d restarted: %+v and %+v", dead, report.Restarts, report.Answers)
-		}
 	}
 }

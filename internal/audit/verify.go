@@ -134,7 +134,7 @@ type verifier struct {
 func newVerifier(limits sortLimits) *verifier {
 	return &verifier{
 		report: &Report{Problems: []Problem{}}, digest: sha256.New(), history: newHistory(), jobs: newJobs(limits),
-		unseen: unseen{days: map[day.Day]bool{}, forfeited: map[day.Day]bool{}},
+		unseen: unseen{days: map[day.Day]bool{}},
 	}
 }
 

@@ -35,7 +35,7 @@ func (v *View) CustodyOf(id transport.NodeID) Custody {
 
 // FewestCopies is how many nodes each answer is known to have reached. After the number of
 // replicas is raised, that stays a majority of the old number until the cluster has settled.
-func (v *View) FewestCopies() int { return v.settledReplicas/2 + 1 }
+func (v *View) FewestCopies() int { return v.Replicas/2 + 1 }
 
 // SpreadsOverZones reports whether a write must reach two zones. With two zones in all,
 // one holds a ledger majority, and writes must go on without the other.
@@ -77,7 +77,7 @@ func (v *View) settled(disks map[uint32]uint64) []Custody {
 // Settle records, unless it is no news, that under a view's nodes every answer is on all
 // of its keepers. disks names the disk of each active node.
 func (c *Catalog) Settle(ctx context.Context, view *View, disks map[uint32]uint64) error {
-	if slices.Equal(view.custody, view.settled(disks)) && view.settledReplicas == view.Replicas {
+	if slices.Equal(view.custody, view.settled(disks)) {
 		return nil
 	}
 	change := &catalogpb.Settle{BaseVersion: view.Arranged, Disks: disks}
@@ -89,6 +89,6 @@ func (v *View) settle(change *catalogpb.Settle) error {
 	if change.BaseVersion != v.Arranged {
 		return errNodesChanged
 	}
-	v.custody, v.settledReplicas = v.settled(change.Disks), v.Replicas
+	v.custody = v.settled(change.Disks)
 	return nil
 }

@@ -124,17 +124,6 @@ func (d *Dataset) With(load Load) *Dataset {
 	return &later
 }
 
-// EarlierLoads returns the loads that were once the newest of some days, and are no longer, oldest
-// first. It leaves out those from before the last of the days existed.
-func (d *Dataset) EarlierLoads(days day.Range) (loads []Load) {
-	for _, load := range d.Loads {
-		if load.Days.Contains(days.Last) || len(loads) > 0 && load.Days.Intersect(days).Len() > 0 {
-			loads = append(loads, load)
-		}
-	}
-	return loads[:max(0, len(loads)-1)]
-}
-
 // LoadAt returns the load with a version, or nil.
 func (d *Dataset) LoadAt(version uint64) *Load {
 	count := d.loadsUpTo(version)

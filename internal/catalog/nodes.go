@@ -56,6 +56,15 @@ func (v *View) Peers() map[transport.NodeID]string {
 	return peers
 }
 
+// MaxReplicas bounds View.Replicas. A leader sends every entry to each of them.
+const MaxReplicas = 9
+
+// ShardGroup returns the Raft group of a shard.
+func ShardGroup(shard int) replica.GroupID { return replica.GroupID(shard + 1) }
+
+// ShardOf returns the shard that a group, other than the catalog's, serves.
+func ShardOf(group replica.GroupID) int { return int(group) - 1 }
+
 var errNodesChanged = refuse(CodeConflict, "the cluster's nodes changed meanwhile: try again")
 
 func (v *View) arrange(change *catalogpb.Arrange) error {
@@ -63,7 +72,6 @@ func (v *View) arrange(change *catalogpb.Arrange) error {
 		return errNodesChanged
 	}
 	v.Arranged, v.Nodes = v.Version, slices.Clone(v.Nodes)
-	v.Replicas = max(v.Replicas, int(change.Replicas))
 	for _, n := range change.Nodes {
 		node := Node{transport.NodeID(n.Id), n.Url, n.PeerAddress, n.Zone, NodeState(n.State)}
 		v.RemovedNodeHasKey = v.RemovedNodeHasKey || node.State == Removed
@@ -75,7 +83,7 @@ func (v *View) arrange(change *catalogpb.Arrange) error {
 	}
 	v.Placement = make(map[replica.GroupID][]transport.NodeID, len(change.Placement))
 	for place, members := range change.Placement {
-		group := v.Current(replica.GroupID(place))
+		group := replica.GroupID(place)
 		for _, id := range members.Nodes {
 			v.Placement[group] = append(v.Placement[group], transport.NodeID(id))
 		}
@@ -102,7 +110,7 @@ func (v *View) arrangement(nodes []Node) (*catalogpb.Arrange, error) {
 	}
 	current := make([][]transport.NodeID, 1+v.Shards)
 	for group := range current {
-		current[group] = v.Placement[v.Current(replica.GroupID(group))]
+		current[group] = v.Placement[replica.GroupID(group)]
 	}
 	placement, err := place(nodes, current, v.Replicas)
 	for _, members := range placement {
@@ -152,34 +160,6 @@ func (c *Catalog) rearrange(ctx context.Context, actor string, edit func(*View) 
 		}
 		change.LosesAnswers = losesAnswers
 		return c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: change}})
-	})
-}
-
-// MaxReplicas bounds View.Replicas. A leader sends every entry to each of them.
-const MaxReplicas = 9
-
-// RaiseReplicas gives every group, block and answer more replicas. The number never falls,
-// so a write that was confirmed on a majority of the old number has at least that many copies.
-func (c *Catalog) RaiseReplicas(ctx context.Context, actor string, replicas int) (*View, error) {
-	return c.retryConflicts(ctx, func(view *View) (*View, error) {
-		var refusal error
-		switch active := len(view.NodesIn(Active)); {
-		case replicas == view.Replicas:
-		case replicas < view.Replicas || replicas > MaxReplicas:
-			refusal = refuse(CodeInvalid, "the cluster has %d replicas, and that can only be raised, up to %d", view.Replicas, MaxReplicas)
-		case replicas > active:
-			refusal = refuse(CodeTooFewNodes, "%d replicas need as many active nodes, and there are %d: add nodes first", replicas, active)
-		default:
-			raised := *view
-			raised.Replicas = replicas
-			change, err := raised.arrangement(view.Nodes)
-			if err != nil {
-				return nil, err
-			}
-			change.Replicas = uint32(replicas)
-			return c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: change}})
-		}
-		return view, cmp.Or(c.checkNodesAreCurrent(ctx, view), refusal)
 	})
 }
 

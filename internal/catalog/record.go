@@ -53,15 +53,11 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		unlock := change.UnlockEarly
 		r.Kind, r.Dataset, r.From, r.To = "unlock_early", unlock.Dataset, new(day.Day(unlock.FirstDay)), new(day.Day(unlock.LastDay))
 		r.PartsPerMillion = unlock.PartsPerMillion
-	case *catalogpb.Entry_SetRetention:
-		r.Kind, r.AnswerSeconds = "set_retention", &change.SetRetention.AnswerSeconds
 	case *catalogpb.Entry_Arrange:
-		r.Kind, r.Nodes, r.Replicas = "arrange", nodeRecords(change.Arrange), int(change.Arrange.Replicas)
+		r.Kind, r.Nodes = "arrange", nodeRecords(change.Arrange)
 		if change.Arrange.LosesAnswers {
 			r.Losses = []string{"any answers that only the removed node had"}
 		}
-	case *catalogpb.Entry_RestartShard:
-		r.Kind, r.Shard = "restart_shard", &change.RestartShard.Shard
 	case *catalogpb.Entry_RaiseRelease:
 		r.Kind = "raise_release"
 	case *catalogpb.Entry_Settle:

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"ration/internal/catalog/catalogpb"
-	"ration/internal/ledger/budget"
 )
 
 // Roles is a set of the things that a user may do.
@@ -122,14 +121,8 @@ func (v *View) Authenticate(token string, now time.Time) (*User, error) {
 // OwnerOf returns the user who was issued a token, even one that is no longer valid, or nil.
 func (v *View) OwnerOf(token string) *User { return v.indexed(tokenHash(sha256.Sum256([]byte(token)))) }
 
-// SharedTables is the user whose jobs buy shared tables. It has no role or token, and is not among Users.
-var SharedTables = &User{ID: uint32(budget.SharedTables), Name: budget.SharedTablesName}
-
 // User returns the user with this ID, or nil.
 func (v *View) User(id uint32) *User {
-	if id == SharedTables.ID {
-		return SharedTables
-	}
 	if id == 0 || int(id) > len(v.users) {
 		return nil
 	}

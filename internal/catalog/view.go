@@ -35,9 +35,6 @@ type View struct {
 	Placement map[replica.GroupID][]transport.NodeID
 	// Arranged is the version at which Nodes or Placement last changed.
 	Arranged uint64
-	// Restarts has the groups that have replaced dead ones, and Restarted the version of the last.
-	Restarts  replica.Restarts
-	Restarted uint64
 	// Release is the oldest among the nodes.
 	Release Release
 	// RemovedNodeHasKey is true from a node's removal until the receipt key is rotated.
@@ -46,18 +43,14 @@ type View struct {
 	Losses []string
 	// LostAnswersAcknowledged is when LostAnswers last was. An older answer's loss is no news.
 	LostAnswersAcknowledged time.Time
-	Retention               Retention
 
 	custody []Custody // of Nodes
-	// settledReplicas is Replicas as it was when the answers last settled.
-	settledReplicas int
 
-	restartedAt map[int]uint64 // by shard, the version
-	users       []*User
-	userIndex   *sync.Map // from a name or a tokenHash to an indexEntry
-	datasets    []*Dataset
-	rotations   []rotation
-	renewals    map[transport.NodeID]*catalogpb.RenewCertificate
+	users     []*User
+	userIndex *sync.Map // from a name or a tokenHash to an indexEntry
+	datasets  []*Dataset
+	rotations []rotation
+	renewals  map[transport.NodeID]*catalogpb.RenewCertificate
 }
 
 const maxUserNameBytes = 128
@@ -92,12 +85,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.alterDataset(change.CommitLoad.Dataset, func(d *Dataset) error { return d.commitLoad(next.Version, entry.UnixMillis, change.CommitLoad) })
 	case *catalogpb.Entry_UnlockEarly:
 		err = next.alterDataset(change.UnlockEarly.Dataset, func(d *Dataset) error { return d.unlockEarly(next.Version, change.UnlockEarly) })
-	case *catalogpb.Entry_SetRetention:
-		next.Retention.set(entry.UnixMillis, change.SetRetention)
 	case *catalogpb.Entry_Arrange:
 		err = next.arrange(change.Arrange)
-	case *catalogpb.Entry_RestartShard:
-		err = next.restartShard(entry.UnixMillis, change.RestartShard)
 	case *catalogpb.Entry_RaiseRelease:
 		err = next.raiseRelease(change.RaiseRelease)
 	case *catalogpb.Entry_RotateKey:
@@ -124,7 +113,7 @@ func (v *View) found(change *catalogpb.Found, release Release) error {
 		return refuse(CodeInvalid, "the cluster is already founded")
 	}
 	v.Shards, v.Replicas, v.userIndex = int(change.Shards), int(change.Replicas), new(sync.Map)
-	v.Release, v.settledReplicas = release, v.Replicas
+	v.Release = release
 	if err := v.arrange(change.Arrange); err != nil {
 		return err
 	}

@@ -113,9 +113,6 @@ func SealTerms(catalogVersion, dataVersion uint64, nonce, terms []byte) []byte {
 	return seal[:]
 }
 
-// IncrementMark is in the ID of each job that adds late rows to a shared table, and in that of no purchase.
-const IncrementMark = "+"
-
 // MarkBytes is the size of an AnswerMark.
 const MarkBytes = 16
 

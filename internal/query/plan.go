@@ -78,7 +78,6 @@ type Plan struct {
 	Notes []string
 
 	table         *schema.Schema
-	shared        *Table            // set if the plan buys a shared table
 	digest        [sha256.Size]byte // of the statement
 	sampler       uint32
 	dimensions    []dimension

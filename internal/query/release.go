@@ -28,9 +28,6 @@ func (p *Plan) Release(exact *column.Partial, seed privacy.Seed, scanned []byte)
 
 func (p *Plan) release(exact *column.Partial, seed privacy.Seed, scanned []byte, notes []string) []byte {
 	r := p.addNoise(exact, seed, scanned)
-	if p.shared != nil {
-		return r.encodeTable()
-	}
 	return r.encode(r.selectGroups(), notes)
 }
 

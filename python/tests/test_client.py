@@ -94,21 +94,3 @@ def test_settings_come_from_the_environment(
     monkeypatch.setenv("RATION_URL", ", ".join(cluster.urls))
     monkeypatch.setenv("RATION_TOKEN", token)
     assert len(ration.Client().budget("visits", "2026-12-02", "2026-12-04")) == 3
-
-
-def test_a_page_of_queries_keeps_its_order_and_receipts(client: ration.Client) -> None:
-    queries = [f"SELECT COUNT(*) AS over_{age} FROM visits WHERE age > {age}" for age in range(12)]
-    frames = client.query_all(queries, start="2026-12-01", end="2026-12-07", rho=0.001)
-    assert [frame.columns[0] for frame in frames] == [f"over_{age}" for age in range(12)]
-    assert all(frame.attrs["raw"].encode() == client.job(frame.attrs["id"]).raw for frame in frames)
-
-
-def test_a_page_raises_the_refusal_of_one_query(client: ration.Client) -> None:
-    with pytest.raises(ration.RefusedError) as refusal:
-        client.query_all(
-            ["SELECT COUNT(*) FROM visits", "SELECT * FROM visits"],
-            start="2026-12-01",
-            end="2026-12-07",
-            rho=0.001,
-        )
-    assert refusal.value.reason.code == "raw_rows"

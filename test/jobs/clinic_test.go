@@ -1,7 +1,6 @@
 package jobs
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -16,8 +15,7 @@ import (
 // A clinic is a dataset of 90 days, on more nodes than hold each block, that a steward changes by commands.
 type clinic struct {
 	*clustertest.Cluster
-	t    *testing.T
-	days day.Range
+	t *testing.T
 }
 
 func schemaOf(unlock, columns string) string {
@@ -33,18 +31,6 @@ columns:
 
 const firstColumns = "code: {type: category, values: [A, B], nullable: true}"
 
-func startClinic(t *testing.T, unlock string) *clinic {
-	c := &clinic{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 4, Replicas: 3}), t: t}
-	c.days = day.Range{First: day.Date(2024, 1, 1), Last: day.Date(2024, 3, 30)}
-	c.Run("dataset", "create", c.file(schemaOf(unlock, firstColumns)))
-	rows := "id,date,code\n"
-	for of := c.days.First; of <= c.days.Last; of++ {
-		rows += fmt.Sprintf("P01,%s,A\nP02,%[1]s,B\nP03,%[1]s,\n", of)
-	}
-	c.Run(c.load(rows, c.days)...)
-	return c
-}
-
 func (c *clinic) file(text string) string {
 	path := filepath.Join(c.t.TempDir(), "file")
 	clustertest.Must(c.t, os.WriteFile(path, []byte(text), 0o600))
@@ -55,18 +41,9 @@ func (c *clinic) load(rows string, days day.Range, flags ...string) []string {
 	return append([]string{"load", "clinic", c.file(rows), "--from", days.First.String(), "--to", days.Last.String()}, flags...)
 }
 
-func (c *clinic) refuses(want string, args ...string) {
-	c.t.Helper()
-	if output, err := c.Command(args...).CombinedOutput(); err == nil || !bytes.Contains(output, []byte(want)) {
-		c.t.Errorf("%s: got %v: %s; want %q", args, err, output, want)
-	}
-}
-
 func (c *clinic) request(sql string, days day.Range, rho json.Number) client.JobRequest {
 	return client.JobRequest{SQL: sql, From: days.First, To: days.Last, Rho: rho}
 }
-
-const byCode = "SELECT code, COUNT(*) FROM clinic GROUP BY code"
 
 // expect buys so little noise that counts are exact.
 func (c *clinic) expect(sql string, days day.Range, want string) *client.Job {

@@ -26,8 +26,7 @@ type Opened struct {
 	Seal      [sha256.Size]byte
 	Signature []byte
 	// Alone says that it came with no answer, as an auditor gets it.
-	Alone  bool
-	Tables *Tables // set if it was added up from shared tables
+	Alone bool
 }
 
 // Open checks an answered job's reply against its receipt. The reply may have
@@ -46,19 +45,13 @@ func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 		return nil, errors.New("it is an answer without a receipt")
 	}
 	format := signed.Get("format").Whole(32)
-	if reader.Err() == nil && (format < FormatV1 || format > FormatV4) {
+	if reader.Err() == nil && (format < FormatV1 || format > FormatV3) {
 		return nil, fmt.Errorf("its receipt has format %d: use a newer version of Ration", format)
 	}
 	opened := read(signed)
 	signed.Remove("signature")
 	text := signed.Append(make([]byte, 0, len(json)))
 	release := signed.Get("release")
-	if format == FormatV4 {
-		if opened.Charge != nil || opened.Release.Cost != 0 || opened.Noises != nil {
-			return nil, errors.New("it is from shared tables, and yet has a charge or noise of its own")
-		}
-		opened.Release.CatalogVersion, opened.Tables = release.Get("catalog_version").Whole(64), readTables(release.Get("tables"))
-	}
 	if format == FormatV2 || format == FormatV3 {
 		opened.Release.CatalogVersion, opened.Release.Nonce = release.Get("catalog_version").Whole(64), readHex(release.Get("nonce"))
 	}

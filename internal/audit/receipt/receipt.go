@@ -27,8 +27,6 @@ const (
 	FormatV2 = 2
 	// FormatV3 also seals the plan and the request: see Terms.
 	FormatV3 = 3
-	// FormatV4 is only for an answer from shared tables. It has no charge or seal, and names those of the tables.
-	FormatV4 = 4
 )
 
 // Release describes one noisy answer, without saying who asked for it.
@@ -47,7 +45,6 @@ type Release struct {
 	Plan        []byte // the hash of the logical plan; nil before format 3
 	// RequestSHA256 is of the request of the job that paid. It is shown from format 3 on.
 	RequestSHA256 [sha256.Size]byte
-	Tables        []byte // from AppendTables; nil but in format 4
 }
 
 // Seal returns the hash that the ledger logs with the release's charge.
@@ -66,8 +63,6 @@ func (r Release) Seal() []byte {
 
 func (r Release) format() int64 {
 	switch {
-	case r.Tables != nil:
-		return FormatV4
 	case r.Nonce == nil:
 		return FormatV1
 	case r.Plan == nil:
@@ -93,9 +88,6 @@ func (r Release) append(json []byte) []byte {
 	if r.format() == FormatV3 {
 		json = hex.AppendEncode(append(json, `,"plan":"`...), r.Plan)
 		json = append(hex.AppendEncode(append(json, `","request_sha256":"`...), r.RequestSHA256[:]), '"')
-	}
-	if r.Tables != nil {
-		json = append(append(json, `,"tables":`...), r.Tables...)
 	}
 	json = r.Days.Last.Append(append(json, `,"to":"`...))
 	return append(json, `"}`...)

@@ -55,8 +55,6 @@ type Entry struct {
 	//	*Entry_Settle
 	//	*Entry_ReportLoss
 	//	*Entry_AcknowledgeLosses
-	//	*Entry_SetRetention
-	//	*Entry_RestartShard
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -285,24 +283,6 @@ func (x *Entry) GetAcknowledgeLosses() *AcknowledgeLosses {
 	return nil
 }
 
-func (x *Entry) GetSetRetention() *SetRetention {
-	if x != nil {
-		if x, ok := x.Change.(*Entry_SetRetention); ok {
-			return x.SetRetention
-		}
-	}
-	return nil
-}
-
-func (x *Entry) GetRestartShard() *RestartShard {
-	if x != nil {
-		if x, ok := x.Change.(*Entry_RestartShard); ok {
-			return x.RestartShard
-		}
-	}
-	return nil
-}
-
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -371,14 +351,6 @@ type Entry_AcknowledgeLosses struct {
 	AcknowledgeLosses *AcknowledgeLosses `protobuf:"bytes,22,opt,name=acknowledge_losses,json=acknowledgeLosses,proto3,oneof"`
 }
 
-type Entry_SetRetention struct {
-	SetRetention *SetRetention `protobuf:"bytes,29,opt,name=set_retention,json=setRetention,proto3,oneof"`
-}
-
-type Entry_RestartShard struct {
-	RestartShard *RestartShard `protobuf:"bytes,40,opt,name=restart_shard,json=restartShard,proto3,oneof"`
-}
-
 func (*Entry_Found) isEntry_Change() {}
 
 func (*Entry_AddUser) isEntry_Change() {}
@@ -410,10 +382,6 @@ func (*Entry_Settle) isEntry_Change() {}
 func (*Entry_ReportLoss) isEntry_Change() {}
 
 func (*Entry_AcknowledgeLosses) isEntry_Change() {}
-
-func (*Entry_SetRetention) isEntry_Change() {}
-
-func (*Entry_RestartShard) isEntry_Change() {}
 
 // Found is the first entry, and only the first.
 type Found struct {
@@ -921,51 +889,6 @@ func (x *CommitLoad) GetIdForm() []byte {
 	return nil
 }
 
-type SetRetention struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 keeps answers for good.
-	AnswerSeconds uint32 `protobuf:"varint,1,opt,name=answer_seconds,json=answerSeconds,proto3" json:"answer_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SetRetention) Reset() {
-	*x = SetRetention{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SetRetention) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SetRetention) ProtoMessage() {}
-
-func (x *SetRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SetRetention.ProtoReflect.Descriptor instead.
-func (*SetRetention) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *SetRetention) GetAnswerSeconds() uint32 {
-	if x != nil {
-		return x.AnswerSeconds
-	}
-	return 0
-}
-
 type UnlockEarly struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Dataset         string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -978,7 +901,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +913,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +926,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -1043,16 +966,14 @@ type Arrange struct {
 	// Indexed by group.
 	Placement []*Members `protobuf:"bytes,3,rep,name=placement,proto3" json:"placement,omitempty"`
 	// A node that this change removes may have the only copies of some answers.
-	LosesAnswers bool `protobuf:"varint,4,opt,name=loses_answers,json=losesAnswers,proto3" json:"loses_answers,omitempty"`
-	// The new number of replicas, which is higher. 0 leaves it as it is.
-	Replicas      uint32 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	LosesAnswers  bool `protobuf:"varint,4,opt,name=loses_answers,json=losesAnswers,proto3" json:"loses_answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +985,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +998,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -1108,76 +1029,6 @@ func (x *Arrange) GetLosesAnswers() bool {
 	return false
 }
 
-func (x *Arrange) GetReplicas() uint32 {
-	if x != nil {
-		return x.Replicas
-	}
-	return 0
-}
-
-// RestartShard gives a shard a new, empty Raft group, which counts every day that is loaded as spent.
-type RestartShard struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The version of the arrangement under which the shard was found frozen.
-	BaseVersion uint64 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	// Of the nodes on which the shard is placed, by ID.
-	Disks         map[uint32]uint64 `protobuf:"bytes,3,rep,name=disks,proto3" json:"disks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestartShard) Reset() {
-	*x = RestartShard{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestartShard) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestartShard) ProtoMessage() {}
-
-func (x *RestartShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestartShard.ProtoReflect.Descriptor instead.
-func (*RestartShard) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *RestartShard) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *RestartShard) GetBaseVersion() uint64 {
-	if x != nil {
-		return x.BaseVersion
-	}
-	return 0
-}
-
-func (x *RestartShard) GetDisks() map[uint32]uint64 {
-	if x != nil {
-		return x.Disks
-	}
-	return nil
-}
-
 // Settle records that every answer is on all of its keepers.
 type Settle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1191,7 +1042,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1054,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1067,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -1243,7 +1094,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1106,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1119,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -1288,7 +1139,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1151,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1164,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -1342,7 +1193,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1205,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1218,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -1396,7 +1247,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1259,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1272,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -1449,7 +1300,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1312,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1325,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -1497,7 +1348,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1360,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1373,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -1559,7 +1410,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1422,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1435,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1632,7 +1483,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1495,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1508,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -1677,7 +1528,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1540,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1553,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -1726,7 +1577,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1589,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1602,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -1801,7 +1652,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1664,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1677,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -1868,8 +1719,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xc2\n" +
-	"\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xb8\t\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1897,9 +1747,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x06settle\x18\x14 \x01(\v2\x16.ration.catalog.SettleH\x00R\x06settle\x12=\n" +
 	"\vreport_loss\x18\x15 \x01(\v2\x1a.ration.catalog.ReportLossH\x00R\n" +
 	"reportLoss\x12R\n" +
-	"\x12acknowledge_losses\x18\x16 \x01(\v2!.ration.catalog.AcknowledgeLossesH\x00R\x11acknowledgeLosses\x12C\n" +
-	"\rset_retention\x18\x1d \x01(\v2\x1c.ration.catalog.SetRetentionH\x00R\fsetRetention\x12C\n" +
-	"\rrestart_shard\x18( \x01(\v2\x1c.ration.catalog.RestartShardH\x00R\frestartShardB\b\n" +
+	"\x12acknowledge_losses\x18\x16 \x01(\v2!.ration.catalog.AcknowledgeLossesH\x00R\x11acknowledgeLossesB\b\n" +
 	"\x06changeB\x13\n" +
 	"\x11_actor_revoked_at\"\x9d\x01\n" +
 	"\x05Found\x12\x16\n" +
@@ -1940,28 +1788,17 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"aloneSince\x88\x01\x01\x12\x17\n" +
 	"\aid_form\x18\a \x01(\fR\x06idFormB\x0f\n" +
 	"\r_base_versionB\x0e\n" +
-	"\f_alone_since\"5\n" +
-	"\fSetRetention\x12%\n" +
-	"\x0eanswer_seconds\x18\x01 \x01(\rR\ranswerSeconds\"\x8b\x01\n" +
+	"\f_alone_since\"\x8b\x01\n" +
 	"\vUnlockEarly\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tfirst_day\x18\x02 \x01(\x11R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x03 \x01(\x11R\alastDay\x12*\n" +
-	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\"\xd0\x01\n" +
+	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\"\xb4\x01\n" +
 	"\aArrange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12*\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x14.ration.catalog.NodeR\x05nodes\x125\n" +
 	"\tplacement\x18\x03 \x03(\v2\x17.ration.catalog.MembersR\tplacement\x12#\n" +
-	"\rloses_answers\x18\x04 \x01(\bR\flosesAnswers\x12\x1a\n" +
-	"\breplicas\x18\x05 \x01(\rR\breplicas\"\xc0\x01\n" +
-	"\fRestartShard\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x12=\n" +
-	"\x05disks\x18\x03 \x03(\v2'.ration.catalog.RestartShard.DisksEntryR\x05disks\x1a8\n" +
-	"\n" +
-	"DisksEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x9e\x01\n" +
+	"\rloses_answers\x18\x04 \x01(\bR\flosesAnswers\"\x9e\x01\n" +
 	"\x06Settle\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x127\n" +
 	"\x05disks\x18\x02 \x03(\v2!.ration.catalog.Settle.DisksEntryR\x05disks\x1a8\n" +
@@ -2024,7 +1861,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: ration.catalog.Entry
 	(*Found)(nil),             // 1: ration.catalog.Found
@@ -2035,24 +1872,21 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*CreateDataset)(nil),     // 6: ration.catalog.CreateDataset
 	(*Configure)(nil),         // 7: ration.catalog.Configure
 	(*CommitLoad)(nil),        // 8: ration.catalog.CommitLoad
-	(*SetRetention)(nil),      // 9: ration.catalog.SetRetention
-	(*UnlockEarly)(nil),       // 10: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 11: ration.catalog.Arrange
-	(*RestartShard)(nil),      // 12: ration.catalog.RestartShard
-	(*Settle)(nil),            // 13: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 14: ration.catalog.ReportLoss
-	(*AcknowledgeLosses)(nil), // 15: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 16: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 17: ration.catalog.Barrier
-	(*RotateKey)(nil),         // 18: ration.catalog.RotateKey
-	(*RenewCertificate)(nil),  // 19: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 20: ration.catalog.Node
-	(*Members)(nil),           // 21: ration.catalog.Members
-	(*Batch)(nil),             // 22: ration.catalog.Batch
-	(*Outcome)(nil),           // 23: ration.catalog.Outcome
-	(*Exchange)(nil),          // 24: ration.catalog.Exchange
-	nil,                       // 25: ration.catalog.RestartShard.DisksEntry
-	nil,                       // 26: ration.catalog.Settle.DisksEntry
+	(*UnlockEarly)(nil),       // 9: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 10: ration.catalog.Arrange
+	(*Settle)(nil),            // 11: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 12: ration.catalog.ReportLoss
+	(*AcknowledgeLosses)(nil), // 13: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 14: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 15: ration.catalog.Barrier
+	(*RotateKey)(nil),         // 16: ration.catalog.RotateKey
+	(*RenewCertificate)(nil),  // 17: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 18: ration.catalog.Node
+	(*Members)(nil),           // 19: ration.catalog.Members
+	(*Batch)(nil),             // 20: ration.catalog.Batch
+	(*Outcome)(nil),           // 21: ration.catalog.Outcome
+	(*Exchange)(nil),          // 22: ration.catalog.Exchange
+	nil,                       // 23: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	1,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -2062,31 +1896,28 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	6,  // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
 	7,  // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
 	8,  // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	10, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	11, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	16, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	17, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	18, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	19, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	13, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	14, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	15, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	9,  // 16: ration.catalog.Entry.set_retention:type_name -> ration.catalog.SetRetention
-	12, // 17: ration.catalog.Entry.restart_shard:type_name -> ration.catalog.RestartShard
-	11, // 18: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	3,  // 19: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	2,  // 20: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	2,  // 21: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	20, // 22: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	21, // 23: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	25, // 24: ration.catalog.RestartShard.disks:type_name -> ration.catalog.RestartShard.DisksEntry
-	26, // 25: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	0,  // 26: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	9,  // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	10, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	14, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	15, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	16, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	17, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	11, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	12, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	13, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	10, // 16: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	3,  // 17: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	2,  // 18: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	2,  // 19: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	18, // 20: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	19, // 21: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	23, // 22: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	0,  // 23: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -2111,18 +1942,16 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_Settle)(nil),
 		(*Entry_ReportLoss)(nil),
 		(*Entry_AcknowledgeLosses)(nil),
-		(*Entry_SetRetention)(nil),
-		(*Entry_RestartShard)(nil),
 	}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,8 +26,6 @@ type (
 	NodeID         = core.NodeID
 	GroupID        = core.GroupID
 	Placement      = core.Placement
-	Restart        = core.Restart
-	Restarts       = core.Restarts
 	Machine        = core.Machine
 	MachineFactory = core.MachineFactory
 	Status         = core.Status
@@ -62,8 +60,6 @@ type Config struct {
 	Founding   Placement
 	// MayFound is false if the rest of the node knows that the cluster was founded.
 	MayFound func() bool
-	// Restarts, if set, says which groups have been replaced, and by which.
-	Restarts func() Restarts
 	// Salvage is given a state, with all of its committed entries applied, of which the
 	// group has lost some to a rollback. It must only read the store. It is called every
 	// second, also after restarts, until it returns nil, and the state is then deleted.

@@ -38,8 +38,6 @@ type Options struct {
 	Part, Parts int
 	// Wait, if set, is offered with each job, which is then sent once and never retried.
 	Wait time.Duration
-	// Batch, if above 1, is how many of one analyst's jobs may share a request.
-	Batch int
 	// Clients, if set, ignores when jobs are due, and keeps this many requests open for as long as the trace lasts.
 	Clients int
 	// Secret decides the analysts' tokens, so that replays side by side agree on them.
@@ -150,7 +148,7 @@ func (r *replay) read(source io.Reader) error {
 	for i := range r.outcomes {
 		o := &r.outcomes[i]
 		o.id = run + spellable(o.ID)
-		o.request = client.JobRequest{SQL: o.SQL, From: dayOf(o.First), To: dayOf(o.Last), Rho: o.Rho, Epsilon: o.Epsilon, Error: o.Error, Patience: &o.Patience, Reuse: &r.Reuse}
+		o.request = client.JobRequest{SQL: o.SQL, From: dayOf(o.First), To: dayOf(o.Last), Rho: o.Rho, Epsilon: o.Epsilon, Patience: &o.Patience, Reuse: &r.Reuse}
 	}
 	return nil
 }

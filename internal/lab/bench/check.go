@@ -117,7 +117,7 @@ func (c *checker) checkJob(o *outcome) error {
 	if err != nil {
 		return err
 	}
-	plan, err := query.Prepare(statement, c.dataset.Schema, o.request.Days(), privacy.Ask{Rho: o.Rho, Epsilon: o.Epsilon, Error: o.Error})
+	plan, err := query.Prepare(statement, c.dataset.Schema, o.request.Days(), privacy.Ask{Rho: o.Rho, Epsilon: o.Epsilon})
 	if err != nil {
 		return err
 	}
@@ -158,9 +158,9 @@ func (c *checker) checkSpend(before, after client.Budget) {
 	var charged, unsure privacy.Rho
 	for i, block := range after.Blocks {
 		charged, unsure = charged+c.charged[i], unsure+c.unsure[i]
-		rise := block.Spent - block.Tables
+		rise := block.Spent
 		if i < len(before.Blocks) {
-			rise -= before.Blocks[i].Spent - before.Blocks[i].Tables
+			rise -= before.Blocks[i].Spent
 		}
 		if rise+block.Held < charged || rise > charged+unsure && c.StartAt.IsZero() {
 			c.fail("%s was charged %s for answers that cost %s", block.Day, rise, charged)

@@ -100,11 +100,6 @@ func (r *replay) writeOutcomes() error {
 		}
 		if o.answered() && jobs[key].GrantedAt == nil {
 			jobs[key].GrantedAt = new(o.At + o.took.Seconds())
-			var reply struct{ Reused bool }
-			if err := json.Unmarshal(o.reply.Body, &reply); err != nil {
-				return err
-			}
-			jobs[key].Reused = reply.Reused
 		}
 	}
 	encoder := json.NewEncoder(r.Outcomes)

@@ -17,7 +17,7 @@ func (r *replay) saturate(ctx context.Context) error {
 	if r.Grow || !r.StartAt.IsZero() {
 		return errors.New("--clients works with neither --grow nor --start-at")
 	}
-	batches, seconds := r.batches(), r.outcomes[len(r.outcomes)-1].At
+	seconds := r.outcomes[len(r.outcomes)-1].At
 	for i := range r.outcomes {
 		r.outcomes[i].At = math.Inf(1)
 	}
@@ -28,18 +28,17 @@ func (r *replay) saturate(ctx context.Context) error {
 		clients.Go(func() {
 			for at := 0.0; at < seconds && ctx.Err() == nil; at = time.Since(start).Seconds() {
 				next := int(taken.Add(1)) - 1
-				if next >= len(batches) {
+				if next >= len(r.outcomes) {
 					return
 				}
-				for _, o := range batches[next] {
-					o.At = at
-				}
-				r.sendBatch(ctx, batches[next], start, func() {})
+				o := &r.outcomes[next]
+				o.At = at
+				r.sendOne(ctx, o, start.Add(o.due()), func() {})
 			}
 		})
 	}
 	clients.Wait()
-	if int(taken.Load()) > len(batches) {
+	if int(taken.Load()) > len(r.outcomes) {
 		return errors.New("the trace ran out of jobs before its end: write it with a higher --rate")
 	}
 	r.outcomes = slices.DeleteFunc(r.outcomes, func(o outcome) bool { return math.IsInf(o.At, 1) })

@@ -34,9 +34,10 @@ func (r *replay) send(ctx context.Context) error {
 		grower.Go(func() error { return r.grow(ctx, start) })
 	}
 	var senders sync.WaitGroup
-	idle, submitting := make(chan []*outcome), make(chan struct{}, maxSubmitting)
-	for _, batch := range r.batches() {
-		if early := time.Until(start.Add(batch[len(batch)-1].due())); early > 0 {
+	idle, submitting := make(chan *outcome), make(chan struct{}, maxSubmitting)
+	for i := range r.outcomes {
+		o := &r.outcomes[i]
+		if early := time.Until(start.Add(o.due())); early > 0 {
 			select {
 			case <-time.After(early):
 			case <-ctx.Done():
@@ -49,11 +50,11 @@ func (r *replay) send(ctx context.Context) error {
 			submitting <- struct{}{}
 		}
 		select {
-		case idle <- batch:
+		case idle <- o:
 		default:
 			senders.Go(func() {
-				for next := batch; next != nil; next = <-idle {
-					r.sendBatch(ctx, next, start, func() { <-submitting })
+				for next := o; next != nil; next = <-idle {
+					r.sendOne(ctx, next, start.Add(next.due()), func() { <-submitting })
 				}
 			})
 		}

@@ -6,9 +6,7 @@ import (
 	"io"
 	"math"
 
-	"ration/internal/day"
 	"ration/internal/lab/workload"
-	"ration/internal/privacy"
 )
 
 // Never is the time at which a job that is not answered is granted.
@@ -17,17 +15,15 @@ var Never = math.Inf(1)
 // Outcome is what became of a Workload's jobs, by index.
 type Outcome struct {
 	GrantedAt []float64
-	// Reused marks the jobs that were given an earlier answer, or one from shared tables.
+	// Reused marks the jobs that were given an earlier answer.
 	Reused []bool
 	// Estimates holds the wait, in seconds, that each job was told to expect
 	// when it was queued, and zero for the others, and for those that were told that it is up to demand.
 	Estimates []float32
-	// Tables is what shared tables have spent on each block.
-	Tables map[day.Day]privacy.Rho
 }
 
 func newOutcome(jobs int) Outcome {
-	outcome := Outcome{make([]float64, jobs), make([]bool, jobs), make([]float32, jobs), map[day.Day]privacy.Rho{}}
+	outcome := Outcome{make([]float64, jobs), make([]bool, jobs), make([]float32, jobs)}
 	for index := range jobs {
 		outcome.GrantedAt[index] = Never
 	}
@@ -61,7 +57,7 @@ func (w *Workload) ReadOutcome(in io.Reader) (Outcome, error) {
 			return Outcome{}, fmt.Errorf("outcome %d does not belong to job %q of this trace", index+1, w.Jobs[index].ID)
 		}
 		if line.GrantedAt != nil {
-			outcome.GrantedAt[index], outcome.Reused[index] = *line.GrantedAt, line.Reused
+			outcome.GrantedAt[index] = *line.GrantedAt
 		}
 	}
 	return outcome, nil

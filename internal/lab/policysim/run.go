@@ -1,8 +1,6 @@
 package policysim
 
 import (
-	"maps"
-
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/day"
@@ -29,8 +27,7 @@ type replay struct {
 	// waiting and indexes list the same jobs.
 	waiting []scheduler.Job
 	indexes []int
-	shared  *shared // nil if there can be no tables
-	watch   *watch  // in their place under DPF-N
+	watch   *watch // in their place under DPF-N
 
 	newest      int
 	steps       int
@@ -52,9 +49,6 @@ func Run(w *Workload, settings *budget.Settings) Outcome {
 	r.book.Open(day.Range{Last: day.Day(r.newest)}, 1, day.Day(r.newest))
 	if settings.Policy == budget.PolicyDPFN {
 		r.watch = &watch{}
-	}
-	if w.schema != nil && settings.Reuse == budget.Reuse_REUSE_ANYONE && settings.TablePercent() > 0 {
-		r.shared = newShared(w)
 	}
 	end := 0.0
 	for index := range w.Jobs {
@@ -80,12 +74,6 @@ func (r *replay) load(newest int) {
 	if newest > r.newest {
 		r.book.Open(day.Range{First: day.Day(r.newest + 1), Last: day.Day(newest)}, 1, day.Day(newest))
 		r.newest = newest
-		if r.LateDays > 0 {
-			maps.DeleteFunc(r.released, func(key release, _ privacy.Rho) bool { return int(key.days.Last) >= newest-r.LateDays })
-		}
-		if r.shared != nil {
-			r.buyTables()
-		}
 	}
 }
 
@@ -120,8 +108,7 @@ func (r *replay) arrive(index int) {
 	if !r.possible(job) {
 		return
 	}
-	key, reusable := r.release(job)
-	if r.shared != nil && r.shared.answer(job) || reusable && r.released[key] >= job.Cost {
+	if key, reusable := r.release(job); reusable && r.released[key] >= job.Cost {
 		r.GrantedAt[index], r.Reused[index] = job.At, true
 		return
 	}

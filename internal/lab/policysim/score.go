@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"ration/internal/day"
 	"ration/internal/lab/workload"
 	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
@@ -77,8 +76,6 @@ type Score struct {
 	// Saved is the percentage of the answered jobs' cost that reuse spared.
 	Reused Count   `json:"reused"`
 	Saved  float64 `json:"saved_by_reuse_percent"`
-	// Tables is the percentage of their caps that the blocks which appear during the trace spent on shared tables.
-	Tables float64 `json:"spent_on_tables_percent"`
 }
 
 // Score scores an outcome, from the simulator or from a cluster.
@@ -121,13 +118,6 @@ func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 		}
 		if outcome.Estimates[index] > 0 {
 			s.Sooner.add(wait < float64(outcome.Estimates[index])-w.Header.DaySeconds/budget.StepsPerDay)
-		}
-	}
-	for block := range w.blocks() {
-		bought := float64(outcome.Tables[day.Day(block)])
-		spent, changes[block], changes[block+1] = spent+bought, changes[block]+bought, changes[block+1]-bought
-		if block >= w.Header.Blocks {
-			s.Tables += 100 * bought / float64(w.Cap) / float64(w.blocks()-w.Header.Blocks)
 		}
 	}
 	s.addAnalysts(w.Analysts, perAnalyst)

@@ -8,11 +8,9 @@ import (
 	"iter"
 
 	"ration/internal/day"
-	"ration/internal/lab/synth"
 	"ration/internal/lab/workload"
 	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
-	"ration/internal/schema"
 )
 
 // Workload is a trace, priced and ready to be run any number of times. Block
@@ -24,10 +22,6 @@ type Workload struct {
 	// from the start, as in a cluster where their accounts exist.
 	Analysts []string
 	Jobs     []Job // in time order, without retries
-	// LateDays is how many days before the newest each day's load appends rows to.
-	LateDays int
-	// schema is set if the jobs are priced by planning their queries. Only then can tables answer them.
-	schema *schema.Schema
 }
 
 // Job is one job of a Workload. Times are in seconds.
@@ -40,7 +34,6 @@ type Job struct {
 	Modest bool
 	// question numbers the job's SQL and kind of noise. Zero means no SQL.
 	question uint32
-	request  *request // nil without a schema
 }
 
 // Load reads a trace's jobs.
@@ -50,15 +43,6 @@ func Load(header workload.Header, jobs iter.Seq2[workload.Job, error]) (*Workloa
 		return nil, err
 	}
 	w := &Workload{Header: header, Cap: limit.Rho}
-	if header.DaysPerYear != 0 {
-		w.schema, err = schema.Parse(synth.SchemaFile(header.DaysPerYear))
-		if err != nil {
-			return nil, err
-		}
-		w.schema.Cap = limit
-		w.Cap = w.schema.DayCap()
-	}
-	planner, requests := planner{schema: w.schema}, map[request]*request{}
 	analysts, questions := map[string]budget.Analyst{}, map[string]uint32{}
 	var seen []map[string]struct{} // each analyst's job IDs
 	for job, err := range jobs {
@@ -74,8 +58,7 @@ func Load(header workload.Header, jobs iter.Seq2[workload.Job, error]) (*Workloa
 			continue
 		}
 		seen[analyst][job.ID] = struct{}{}
-		asked := request{job.SQL, day.Range{First: day.Day(job.First), Last: day.Day(job.Last)}, privacy.Ask{Rho: job.Rho, Epsilon: job.Epsilon, Error: job.Error}}
-		cost, err := planner.price(limit, asked)
+		cost, _, err := privacy.Calibrate(limit, privacy.Ask{Rho: job.Rho, Epsilon: job.Epsilon}, nil, 0)
 		if err != nil {
 			return nil, fmt.Errorf("job %s: %w", job.ID, err)
 		}
@@ -85,12 +68,9 @@ func Load(header workload.Header, jobs iter.Seq2[workload.Job, error]) (*Workloa
 		if job.SQL != "" && questions[job.SQL] == 0 {
 			questions[job.SQL] = uint32(len(questions) + 1)
 		}
-		if w.schema != nil && requests[asked] == nil {
-			requests[asked] = &asked
-		}
 		w.Jobs = append(w.Jobs, Job{
-			Claim: budget.Claim{Analyst: analyst, Days: asked.days, Cost: cost}, request: requests[asked],
-			ID: job.ID, At: job.At, Deadline: job.At + job.Patience, question: questions[job.SQL],
+			Claim: budget.Claim{Analyst: analyst, Days: day.Range{First: day.Day(job.First), Last: day.Day(job.Last)}, Cost: cost},
+			ID:    job.ID, At: job.At, Deadline: job.At + job.Patience, question: questions[job.SQL],
 		})
 	}
 	w.markModest()

@@ -41,9 +41,7 @@ type Workload struct {
 }
 
 // Workloads lists what Generate can write.
-func Workloads() []Workload {
-	return slices.Concat(speedWorkloads(), contendedWorkloads(), reportingWorkloads())
-}
+func Workloads() []Workload { return slices.Concat(speedWorkloads(), contendedWorkloads()) }
 
 // Generate returns a trace of the named workload. The same options give the
 // same jobs, each time that they are ranged over.

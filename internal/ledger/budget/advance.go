@@ -29,12 +29,12 @@ func (b *Book) Share(analyst Analyst) privacy.Rho {
 }
 
 // ShareOn returns the share that every one of some days can give an analyst, counting what they
-// have had. It is of what tables have left, and less on a day that others have all but used up.
+// have had. It is less on a day that others have all but used up.
 func (b *Book) ShareOn(analyst Analyst, days day.Range) privacy.Rho {
 	whole := b.Share(analyst)
 	least, accounts := whole, b.accountsOf(analyst)
 	for r, i := range b.loadedDays(days) {
-		least = min(least, b.afterTables(whole, r.tables[i]), b.cap-r.used[i]+accounts.on(r).used[i])
+		least = min(least, b.cap-r.used[i]+accounts.on(r).used[i])
 	}
 	return least
 }
@@ -61,12 +61,11 @@ func (b *Book) Available(analyst Analyst, days day.Range) (available []privacy.R
 // terms are the rules for one claim.
 type terms struct {
 	*Book
-	cost      privacy.Rho
-	buysTable bool
-	advances  bool
-	weight    int64
-	share     privacy.Rho
-	limit     privacy.Rho
+	cost     privacy.Rho
+	advances bool
+	weight   int64
+	share    privacy.Rho
+	limit    privacy.Rho
 	// reach is the claim's days times the analyst's jobs in RateDays.
 	reach int64
 	// appetite is what the analyst would take of every block over its life if
@@ -76,7 +75,7 @@ type terms struct {
 
 func (b *Book) termsFor(claim Claim) terms {
 	t := terms{Book: b, cost: claim.Cost, advances: b.settings.PolicyName() == PolicyFair, weight: b.settings.Weight(claim.Analyst)}
-	t.limit, t.buysTable = b.limitOf(claim.Analyst), claim.Analyst == SharedTables
+	t.limit = b.limitOf(claim.Analyst)
 	if t.advances {
 		t.share = min(b.Share(claim.Analyst), b.MaxAdvance())
 		t.reach = int64(claim.Days.Len()) * int64(b.rates[claim.Analyst]+b.baseRate+1)
@@ -92,20 +91,16 @@ func (b *Book) termsFor(claim Claim) terms {
 // advance:
 //
 //   - a modest claim, with which they have asked the block for no more than an
-//     equal share of what tables have left, and in any case half of that share;
+//     equal share, and in any case half of that share;
 //   - within the bound on the block's advance, what its level entitles them to.
 //
 // A lower level, a higher rate or more spend never gives more room, which is
 // what lets a pass rule jobs out before it has read their analysts' accounts.
 func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 	used, mine := r.used[i]+r.proposed[i], own.taken(i)
-	if t.buysTable {
-		return min(t.cap-used, t.limit-mine) // tables unlock what they spend
-	}
 	room := r.unlocked[i] - used
 	if t.advances {
-		share := t.afterTables(t.share, r.tables[i])
-		room = max(room, share-max(mine, own.asked[i]), share/2-mine)
+		room = max(room, t.share-max(mine, own.asked[i]), t.share/2-mine)
 		if room < t.cost {
 			room = max(room, min(t.entitlement(r.levels[i], mine, own.asked[i]), t.ceiling(r.unlocked[i], r.levels[i])-used))
 		}
@@ -120,7 +115,7 @@ func (t *terms) ceiling(unlocked, level privacy.Rho) privacy.Rho {
 	return unlocked + min(t.mostAdvanced(level), (t.cap-unlocked)/2)
 }
 
-// mostAdvanced is less under a low level, and the first level is one. So a dataset's first rush leaves room for tables.
+// mostAdvanced is less under a low level, and the first level is one.
 func (t *terms) mostAdvanced(level privacy.Rho) privacy.Rho {
 	return min(t.MaxAdvance(), max(level, t.cap/firstLevelParts))
 }

@@ -44,7 +44,7 @@ func (r *run) spare(i int) privacy.Rho { return r.unlocked[i] - r.used[i] - r.pr
 // mostTaken on every day. It reads no account, and is several times as quick.
 func (t *terms) plainlyFits(r *run, days day.Range, mostTaken privacy.Rho) bool {
 	from, to := offsets(r.number, days)
-	modest := t.advances && !t.buysTable && t.cost <= t.afterTables(t.share, slices.Max(r.tables[from:to]))/2-mostTaken
+	modest := t.advances && t.cost <= t.share/2-mostTaken
 	for i := from; i < to; i++ {
 		if t.cost > r.spare(i) && (!modest || t.cost > t.cap-r.used[i]-r.proposed[i]) {
 			return false

@@ -48,7 +48,6 @@ type run struct {
 	unlocked amounts // ≤ cap, never falls
 	used     amounts // held + spent, ≤ cap
 	held     amounts
-	tables   amounts             // the part of used that shared tables have spent
 	proposed amounts             // see Propose
 	levels   amounts             // see terms.room
 	pace     amounts             // what the last step unlocked, besides repaying advances
@@ -154,8 +153,6 @@ type Block struct {
 	// Unlocked includes Advanced, the part drawn ahead of the block's pace.
 	Unlocked, Advanced privacy.Rho
 	Held, Spent        privacy.Rho
-	// Tables is the part of Spent that bought shared tables.
-	Tables privacy.Rho
 	// Steps counts the unlock steps since the day was first loaded.
 	Steps uint64
 }
@@ -170,7 +167,7 @@ func (b *Book) All(days day.Range) iter.Seq[Block] {
 			if !yield(Block{
 				Day: r.day(i), Version: r.versions[i], Cap: b.cap,
 				Unlocked: max(r.unlocked[i], r.used[i]), Advanced: max(0, r.used[i]-r.unlocked[i]),
-				Held: r.held[i], Spent: r.used[i] - r.held[i], Tables: r.tables[i], Steps: r.steps[i],
+				Held: r.held[i], Spent: r.used[i] - r.held[i], Steps: r.steps[i],
 			}) {
 				return
 			}

@@ -150,9 +150,7 @@ type Settings struct {
 	// The same for every analyst who is not in limits.
 	DefaultLimit *int64 `protobuf:"varint,9,opt,name=default_limit,json=defaultLimit,proto3,oneof" json:"default_limit,omitempty"`
 	// Whose earlier answers may be given again at no cost.
-	Reuse Reuse `protobuf:"varint,10,opt,name=reuse,proto3,enum=ration.budget.Reuse" json:"reuse,omitempty"`
-	// Absent until a table is first ordered or bounded.
-	Tables        *Tables `protobuf:"bytes,11,opt,name=tables,proto3" json:"tables,omitempty"`
+	Reuse         Reuse `protobuf:"varint,10,opt,name=reuse,proto3,enum=ration.budget.Reuse" json:"reuse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,148 +255,6 @@ func (x *Settings) GetReuse() Reuse {
 	return Reuse_REUSE_ANYONE
 }
 
-func (x *Settings) GetTables() *Tables {
-	if x != nil {
-		return x.Tables
-	}
-	return nil
-}
-
-// Tables says which shared tables are bought for each day.
-type Tables struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The most of a block's cap that they may spend. See Settings.TablePercent.
-	Percent  *uint32       `protobuf:"varint,1,opt,name=percent,proto3,oneof" json:"percent,omitempty"`
-	Declared []*TableOrder `protobuf:"bytes,2,rep,name=declared,proto3" json:"declared,omitempty"`
-	// What demand last chose, the most useful first.
-	Chosen []*TableOrder `protobuf:"bytes,3,rep,name=chosen,proto3" json:"chosen,omitempty"`
-	// Columns that no chosen table may have.
-	Forbidden     []string `protobuf:"bytes,4,rep,name=forbidden,proto3" json:"forbidden,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Tables) Reset() {
-	*x = Tables{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Tables) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Tables) ProtoMessage() {}
-
-func (x *Tables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Tables.ProtoReflect.Descriptor instead.
-func (*Tables) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Tables) GetPercent() uint32 {
-	if x != nil && x.Percent != nil {
-		return *x.Percent
-	}
-	return 0
-}
-
-func (x *Tables) GetDeclared() []*TableOrder {
-	if x != nil {
-		return x.Declared
-	}
-	return nil
-}
-
-func (x *Tables) GetChosen() []*TableOrder {
-	if x != nil {
-		return x.Chosen
-	}
-	return nil
-}
-
-func (x *Tables) GetForbidden() []string {
-	if x != nil {
-		return x.Forbidden
-	}
-	return nil
-}
-
-type TableOrder struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As query.ParseTable reads it.
-	Table string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	// What each day is to have spent on it in all.
-	Cost int64 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`
-	// Unless this is 0, it is bought only for the newest so many days.
-	Days          uint32 `protobuf:"varint,3,opt,name=days,proto3" json:"days,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TableOrder) Reset() {
-	*x = TableOrder{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TableOrder) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TableOrder) ProtoMessage() {}
-
-func (x *TableOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TableOrder.ProtoReflect.Descriptor instead.
-func (*TableOrder) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *TableOrder) GetTable() string {
-	if x != nil {
-		return x.Table
-	}
-	return ""
-}
-
-func (x *TableOrder) GetCost() int64 {
-	if x != nil {
-		return x.Cost
-	}
-	return 0
-}
-
-func (x *TableOrder) GetDays() uint32 {
-	if x != nil {
-		return x.Days
-	}
-	return 0
-}
-
 // Verdict describes a claim that does not fit. A nil Verdict means it fits.
 type Verdict struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -423,7 +279,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[3]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +291,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[3]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +304,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{3}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Verdict) GetObstacle() Obstacle {
@@ -536,7 +392,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[4]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +404,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[4]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +417,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Step) GetNumber() uint64 {
@@ -627,7 +483,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +495,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +508,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ask) GetAnalyst() uint32 {
@@ -706,7 +562,7 @@ type Outlook struct {
 
 func (x *Outlook) Reset() {
 	*x = Outlook{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +574,7 @@ func (x *Outlook) String() string {
 func (*Outlook) ProtoMessage() {}
 
 func (x *Outlook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +587,7 @@ func (x *Outlook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outlook.ProtoReflect.Descriptor instead.
 func (*Outlook) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Outlook) GetFreshLevel() int64 {
@@ -781,7 +637,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +649,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +662,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Snapshot) GetCap() int64 {
@@ -884,7 +740,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +752,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +765,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Notes) GetAnalyst() uint32 {
@@ -931,22 +787,20 @@ type RunState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   int32                  `protobuf:"zigzag32,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Zero for a day that is not loaded.
-	Versions []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	Unlocked []int64  `protobuf:"varint,3,rep,packed,name=unlocked,proto3" json:"unlocked,omitempty"`
-	Used     []int64  `protobuf:"varint,4,rep,packed,name=used,proto3" json:"used,omitempty"`
-	Held     []int64  `protobuf:"varint,5,rep,packed,name=held,proto3" json:"held,omitempty"`
-	Pace     []int64  `protobuf:"varint,6,rep,packed,name=pace,proto3" json:"pace,omitempty"`
-	Steps    []uint64 `protobuf:"varint,7,rep,packed,name=steps,proto3" json:"steps,omitempty"`
-	Levels   []int64  `protobuf:"varint,8,rep,packed,name=levels,proto3" json:"levels,omitempty"`
-	// What shared tables have spent. Absent if they have spent nothing.
-	Tables        []int64 `protobuf:"varint,9,rep,packed,name=tables,proto3" json:"tables,omitempty"`
+	Versions      []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Unlocked      []int64  `protobuf:"varint,3,rep,packed,name=unlocked,proto3" json:"unlocked,omitempty"`
+	Used          []int64  `protobuf:"varint,4,rep,packed,name=used,proto3" json:"used,omitempty"`
+	Held          []int64  `protobuf:"varint,5,rep,packed,name=held,proto3" json:"held,omitempty"`
+	Pace          []int64  `protobuf:"varint,6,rep,packed,name=pace,proto3" json:"pace,omitempty"`
+	Steps         []uint64 `protobuf:"varint,7,rep,packed,name=steps,proto3" json:"steps,omitempty"`
+	Levels        []int64  `protobuf:"varint,8,rep,packed,name=levels,proto3" json:"levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunState) Reset() {
 	*x = RunState{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +812,7 @@ func (x *RunState) String() string {
 func (*RunState) ProtoMessage() {}
 
 func (x *RunState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +825,7 @@ func (x *RunState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunState.ProtoReflect.Descriptor instead.
 func (*RunState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunState) GetRun() int32 {
@@ -1030,13 +884,6 @@ func (x *RunState) GetLevels() []int64 {
 	return nil
 }
 
-func (x *RunState) GetTables() []int64 {
-	if x != nil {
-		return x.Tables
-	}
-	return nil
-}
-
 // AnalystState is what one analyst holds or has spent on one run.
 type AnalystState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1052,7 +899,7 @@ type AnalystState struct {
 
 func (x *AnalystState) Reset() {
 	*x = AnalystState{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +911,7 @@ func (x *AnalystState) String() string {
 func (*AnalystState) ProtoMessage() {}
 
 func (x *AnalystState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +924,7 @@ func (x *AnalystState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalystState.ProtoReflect.Descriptor instead.
 func (*AnalystState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AnalystState) GetRun() int32 {
@@ -1112,7 +959,7 @@ var File_internal_ledger_budget_budget_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\n" +
-	"#internal/ledger/budget/budget.proto\x12\rration.budget\"\xc9\x04\n" +
+	"#internal/ledger/budget/budget.proto\x12\rration.budget\"\x9a\x04\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x1c\n" +
 	"\tparameter\x18\x02 \x01(\rR\tparameter\x12\x1c\n" +
@@ -1125,27 +972,14 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x06limits\x18\b \x03(\v2#.ration.budget.Settings.LimitsEntryR\x06limits\x12(\n" +
 	"\rdefault_limit\x18\t \x01(\x03H\x00R\fdefaultLimit\x88\x01\x01\x12*\n" +
 	"\x05reuse\x18\n" +
-	" \x01(\x0e2\x14.ration.budget.ReuseR\x05reuse\x12-\n" +
-	"\x06tables\x18\v \x01(\v2\x15.ration.budget.TablesR\x06tables\x1a:\n" +
+	" \x01(\x0e2\x14.ration.budget.ReuseR\x05reuse\x1a:\n" +
 	"\fWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a9\n" +
 	"\vLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x10\n" +
-	"\x0e_default_limit\"\xbb\x01\n" +
-	"\x06Tables\x12\x1d\n" +
-	"\apercent\x18\x01 \x01(\rH\x00R\apercent\x88\x01\x01\x125\n" +
-	"\bdeclared\x18\x02 \x03(\v2\x19.ration.budget.TableOrderR\bdeclared\x121\n" +
-	"\x06chosen\x18\x03 \x03(\v2\x19.ration.budget.TableOrderR\x06chosen\x12\x1c\n" +
-	"\tforbidden\x18\x04 \x03(\tR\tforbiddenB\n" +
-	"\n" +
-	"\b_percent\"J\n" +
-	"\n" +
-	"TableOrder\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
-	"\x04cost\x18\x02 \x01(\x03R\x04cost\x12\x12\n" +
-	"\x04days\x18\x03 \x01(\rR\x04days\"\xfa\x01\n" +
+	"\x0e_default_limit\"\xfa\x01\n" +
 	"\aVerdict\x123\n" +
 	"\bobstacle\x18\x01 \x01(\x0e2\x17.ration.budget.ObstacleR\bobstacle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -1188,7 +1022,7 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x05notes\x18\t \x01(\v2\x14.ration.budget.NotesR\x05notes\"7\n" +
 	"\x05Notes\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
-	"\x05notes\x18\x02 \x03(\x12R\x05notes\"\xd6\x01\n" +
+	"\x05notes\x18\x02 \x03(\x12R\x05notes\"\xbe\x01\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
@@ -1197,8 +1031,7 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x04held\x18\x05 \x03(\x03R\x04held\x12\x12\n" +
 	"\x04pace\x18\x06 \x03(\x03R\x04pace\x12\x14\n" +
 	"\x05steps\x18\a \x03(\x04R\x05steps\x12\x16\n" +
-	"\x06levels\x18\b \x03(\x03R\x06levels\x12\x16\n" +
-	"\x06tables\x18\t \x03(\x03R\x06tables\"y\n" +
+	"\x06levels\x18\b \x03(\x03R\x06levels\"y\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x18\n" +
@@ -1228,44 +1061,39 @@ func file_internal_ledger_budget_budget_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_budget_budget_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_ledger_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_ledger_budget_budget_proto_goTypes = []any{
 	(Reuse)(0),           // 0: ration.budget.Reuse
 	(Obstacle)(0),        // 1: ration.budget.Obstacle
 	(*Settings)(nil),     // 2: ration.budget.Settings
-	(*Tables)(nil),       // 3: ration.budget.Tables
-	(*TableOrder)(nil),   // 4: ration.budget.TableOrder
-	(*Verdict)(nil),      // 5: ration.budget.Verdict
-	(*Step)(nil),         // 6: ration.budget.Step
-	(*Ask)(nil),          // 7: ration.budget.Ask
-	(*Outlook)(nil),      // 8: ration.budget.Outlook
-	(*Snapshot)(nil),     // 9: ration.budget.Snapshot
-	(*Notes)(nil),        // 10: ration.budget.Notes
-	(*RunState)(nil),     // 11: ration.budget.RunState
-	(*AnalystState)(nil), // 12: ration.budget.AnalystState
-	nil,                  // 13: ration.budget.Settings.WeightsEntry
-	nil,                  // 14: ration.budget.Settings.LimitsEntry
+	(*Verdict)(nil),      // 3: ration.budget.Verdict
+	(*Step)(nil),         // 4: ration.budget.Step
+	(*Ask)(nil),          // 5: ration.budget.Ask
+	(*Outlook)(nil),      // 6: ration.budget.Outlook
+	(*Snapshot)(nil),     // 7: ration.budget.Snapshot
+	(*Notes)(nil),        // 8: ration.budget.Notes
+	(*RunState)(nil),     // 9: ration.budget.RunState
+	(*AnalystState)(nil), // 10: ration.budget.AnalystState
+	nil,                  // 11: ration.budget.Settings.WeightsEntry
+	nil,                  // 12: ration.budget.Settings.LimitsEntry
 }
 var file_internal_ledger_budget_budget_proto_depIdxs = []int32{
-	13, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
-	14, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
+	11, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
+	12, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
 	0,  // 2: ration.budget.Settings.reuse:type_name -> ration.budget.Reuse
-	3,  // 3: ration.budget.Settings.tables:type_name -> ration.budget.Tables
-	4,  // 4: ration.budget.Tables.declared:type_name -> ration.budget.TableOrder
-	4,  // 5: ration.budget.Tables.chosen:type_name -> ration.budget.TableOrder
-	1,  // 6: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
-	8,  // 7: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
-	7,  // 8: ration.budget.Step.asks:type_name -> ration.budget.Ask
-	2,  // 9: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
-	11, // 10: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
-	12, // 11: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
-	8,  // 12: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
-	10, // 13: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	1,  // 3: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
+	6,  // 4: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
+	5,  // 5: ration.budget.Step.asks:type_name -> ration.budget.Ask
+	2,  // 6: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
+	9,  // 7: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
+	10, // 8: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
+	6,  // 9: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
+	8,  // 10: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_budget_budget_proto_init() }
@@ -1274,14 +1102,13 @@ func file_internal_ledger_budget_budget_proto_init() {
 		return
 	}
 	file_internal_ledger_budget_budget_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_ledger_budget_budget_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_budget_budget_proto_rawDesc), len(file_internal_ledger_budget_budget_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

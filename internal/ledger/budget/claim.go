@@ -50,9 +50,6 @@ func (b *Book) allows(claim Claim) bool {
 }
 
 func (b *Book) limitOf(analyst Analyst) privacy.Rho {
-	if analyst == SharedTables {
-		return b.settings.TableLimit(b.cap)
-	}
 	if limit, limited := b.settings.Limit(analyst); limited {
 		return limit
 	}
@@ -120,9 +117,6 @@ func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (priv
 	return verdict
 }
 
-// Lacks reports whether any of this shard's days among some is not loaded.
-func (b *Book) Lacks(days day.Range) bool { return b.missing(days) != nil }
-
 // missing returns a verdict on this shard's days that are not loaded, if any.
 func (b *Book) missing(days day.Range) *Verdict {
 	var verdict *Verdict
@@ -177,9 +171,6 @@ func (b *Book) move(claim Claim, used, held privacy.Rho) {
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
 			r.used[i] += used
 			r.held[i] += held
-			if claim.Analyst == SharedTables { // which never holds
-				r.unlockForTables(i, used, b.cap)
-			}
 			if !r.sound(i, b.cap) {
 				panic(r.unsound(i, b.cap)) // going on would overspend or refund spend, which is worse than stopping
 			}

@@ -1,10 +1,5 @@
 package budget
 
-import (
-	"ration/internal/day"
-	"ration/internal/privacy"
-)
-
 // ForceCharge adds spend that has happened already, whatever the policy and the limits. A
 // block that it would take past the cap stops at the cap, and so grants nothing more.
 //
@@ -25,11 +20,4 @@ func (b *Book) ForceCharge(claim Claim) bool {
 		b.move(onDay, min(claim.Cost, b.cap-r.used[i]), 0)
 	}
 	return true
-}
-
-// Forfeit raises the spend of loaded days, which have no holds, to at least so much. It is nobody's spend.
-func (b *Book) Forfeit(days day.Range, spend privacy.Rho) {
-	for r, i := range b.loadedDays(days) {
-		r.used[i], r.unlocked[i], r.changed = max(r.used[i], spend), max(r.unlocked[i], spend), true
-	}
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -57,8 +56,8 @@ func (c *Client) readBook(ctx context.Context, user *catalog.User, read *pb.Read
 
 // Prospect is what would become of a request now.
 type Prospect struct {
-	// Reusable is the release that would answer it, whatever the Verdict, or nil.
-	Reusable *Reusable
+	// Reusable says that a release would answer it, whatever the Verdict.
+	Reusable bool
 	// Verdict says why it could not be charged, or is nil.
 	Verdict *budget.Verdict
 	// Open is the largest cost that its days would take from its analyst.
@@ -70,7 +69,7 @@ func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog
 	claim := request.Claim
 	read := readOf(dataset, claim.Days, pb.Freshness_FRESHNESS_LOOSE)
 	if request.Reuse && request.Fingerprint != nil {
-		read.Reuse = []*pb.Job{request.question()}
+		read.Reuse = request.message(user)
 	}
 	book, replies, err := c.readBook(ctx, user, read, required)
 	if err != nil {
@@ -79,7 +78,7 @@ func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog
 	prospect := Prospect{Verdict: book.Check(claim)}
 	for _, reply := range replies {
 		pb.NoteDoubt(prospect.Verdict, dataset.ID, reply.GetHolds())
-		prospect.Reusable = cmp.Or(prospect.Reusable, reusableIn(reply))
+		prospect.Reusable = prospect.Reusable || reply.GetReusable()
 	}
 	if open := book.Available(claim.Analyst, claim.Days); len(open) > 0 {
 		prospect.Open = slices.Min(open)

@@ -36,7 +36,7 @@ func PinnedData(view *catalog.View, datasetID uint32, days day.Range, pin Pin) (
 }
 
 // changesAfter returns what a shard must log to get from a catalog version to a view, or nil.
-func changesAfter(view *catalog.View, shard int, after uint64) *pb.Configure {
+func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	if view.Version <= after {
 		return nil
 	}
@@ -46,7 +46,7 @@ func changesAfter(view *catalog.View, shard int, after uint64) *pb.Configure {
 		settings.Analysts = uint32(view.Analysts)
 		configure.Datasets = append(configure.Datasets, &pb.DatasetChange{
 			Id: dataset.ID, Cap: int64(dataset.Schema.DayCap()), Newest: int32(dataset.Newest),
-			Settings: pb.EncodeOrdered(settings), SettingsVersion: dataset.SettingsVersion, Changes: dayChanges(view, shard, dataset, after),
+			Settings: pb.EncodeOrdered(settings), SettingsVersion: dataset.SettingsVersion, Changes: dayChanges(dataset, after),
 		})
 	}
 	for _, user := range view.Users() {
@@ -59,16 +59,12 @@ func changesAfter(view *catalog.View, shard int, after uint64) *pb.Configure {
 	return configure
 }
 
-func dayChanges(view *catalog.View, shard int, dataset *catalog.Dataset, after uint64) (changes []*pb.DayChange) {
+func dayChanges(dataset *catalog.Dataset, after uint64) (changes []*pb.DayChange) {
 	for _, load := range dataset.Loads {
 		if load.Version <= after {
 			continue
 		}
-		change := &pb.DayChange{First: int32(load.Days.First), Last: int32(load.Days.Last), Version: load.Version}
-		if view.IsForfeit(shard, load) {
-			change.Forfeit = int64(dataset.Schema.DayCap())
-		}
-		changes = append(changes, change)
+		changes = append(changes, &pb.DayChange{First: int32(load.Days.First), Last: int32(load.Days.Last), Version: load.Version})
 	}
 	for _, unlock := range dataset.EarlyUnlocks {
 		if unlock.Version > after && unlock.PartsPerMillion > 0 {

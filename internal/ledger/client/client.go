@@ -92,7 +92,7 @@ func (c *Client) ArrangeRelays(view *catalog.View) {
 	for _, node := range view.NodesIn(catalog.Active) {
 		nodes = append(nodes, node.ID)
 	}
-	c.relays.Arrange(nodes, func(shard int) []transport.NodeID { return view.Placement[view.ShardGroup(shard)] })
+	c.relays.Arrange(nodes, func(shard int) []transport.NodeID { return view.Placement[catalog.ShardGroup(shard)] })
 }
 
 // Receive takes what another node gave to its Host's SendNode.

@@ -33,7 +33,7 @@ type host struct {
 }
 
 func (h *host) SendShard(shard int, bundle []byte) {
-	h.replicas.Send(h.View().ShardGroup(shard), bundle)
+	h.replicas.Send(catalog.ShardGroup(shard), bundle)
 }
 
 func (h *host) SendNode(node transport.NodeID, bundle []byte) {
@@ -41,5 +41,5 @@ func (h *host) SendNode(node transport.NodeID, bundle []byte) {
 }
 
 func (h *host) Up(node transport.NodeID) bool { return h.network.Up(node) }
-func (h *host) Reachable(shard int) bool      { return h.replicas.Reachable(h.View().ShardGroup(shard)) }
+func (h *host) Reachable(shard int) bool      { return h.replicas.Reachable(catalog.ShardGroup(shard)) }
 func (h *host) View() *catalog.View           { return h.catalog.View() }

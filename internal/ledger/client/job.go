@@ -30,10 +30,6 @@ type Request struct {
 	Data Pin
 	// Plan is the hash of the logical plan. It is nil for a job from before format 3.
 	Plan []byte
-	// Derived is set if shared tables answer the job. It is then Reused, and has no Release.
-	Derived *Derived
-	// EarlierLoad, if it is not zero, has the job reuse a release of that version of its days, or be refused.
-	EarlierLoad uint64
 }
 
 // Pin names the data of some days by its content.
@@ -127,7 +123,7 @@ func (r *Request) message(user *catalog.User) *pb.Job {
 		Id: r.ID, Claim: pb.NewClaim(r.Dataset, r.Claim), Request: r.Text, RevokedAt: user.RevokedAt,
 		Fingerprint: r.Fingerprint, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
 		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
-		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Derived: r.Derived.message(), EarlierLoad: r.EarlierLoad,
+		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan,
 	}
 }
 
@@ -138,7 +134,7 @@ func requestOf(job *pb.Job) Request {
 	return Request{
 		ID: job.Id, Dataset: job.Claim.Dataset, Claim: job.Claim.Budget(), Text: job.Request,
 		Reuse: job.Reuse, Patience: time.Duration(job.PatienceMillis) * time.Millisecond,
-		Noise: job.Noise, Sampler: job.Sampler, Plan: job.Plan, Derived: derivedOf(job.Derived), EarlierLoad: job.EarlierLoad,
+		Noise: job.Noise, Sampler: job.Sampler, Plan: job.Plan,
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 // Machine returns the state machine of one of this node's ledger replicas.
 func (c *Client) Machine(group core.GroupID, store kv.Store) core.Machine {
 	shard := catalog.ShardOf(group)
-	e := &environment{client: c, group: group, shard: shard, relay: c.relays.NewLeader(shard)}
+	e := &environment{client: c, shard: shard, relay: c.relays.NewLeader(shard)}
 	return machine{leader.NewMachine(shard, c.Shards(), store, e), e}
 }
 
@@ -27,9 +27,6 @@ type machine struct {
 }
 
 func (m machine) Receive(_ transport.NodeID, bundle []byte) {
-	if m.environment.view() == nil {
-		return
-	}
 	defer m.environment.relay.Worked(m.now())
 	m.environment.relay.Receive(bundle, m.Machine.Receive)
 }
@@ -47,9 +44,6 @@ func (m machine) Follow() {
 }
 
 func (m machine) Turn(now time.Time) []byte {
-	if m.environment.view() == nil {
-		return nil
-	}
 	if rest := m.environment.relay.Rest(); rest > 0 {
 		m.environment.Wake(rest)
 		return nil
@@ -63,7 +57,6 @@ func (m machine) Turn(now time.Time) []byte {
 // environment is the leader.Env of one replica.
 type environment struct {
 	client *Client
-	group  core.GroupID
 	shard  int
 	relay  *relay.Leader
 	waking atomic.Bool // a timer for Wake is running
@@ -80,27 +73,7 @@ func (e *environment) Route(shard int) (epoch uint64, reachable bool) {
 }
 
 func (e *environment) Catalog(after uint64) *pb.Configure {
-	view := e.view()
-	if view == nil {
-		return nil
-	}
-	return changesAfter(view, e.shard, after)
-}
-
-// view is nil unless the node's catalog names this replica's group for the shard. So a group that has been
-// replaced never learns of a later load, and its successor never opens a day without forfeiting it.
-func (e *environment) view() *catalog.View {
-	view := e.client.host.View()
-	if view.ShardGroup(e.shard) != e.group {
-		return nil
-	}
-	return view
-}
-
-func (e *environment) HasForfeited(claim *pb.Claim) bool {
-	// A replaced group that is asked in the middle of its last turn still knows its own attempts.
-	view := e.view()
-	return view != nil && claim != nil && view.HasForfeited(e.shard, claim.Dataset, claim.Days())
+	return changesAfter(e.client.host.View(), after)
 }
 
 func (e *environment) Nodes() (nodes []uint32) {

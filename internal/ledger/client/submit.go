@@ -25,10 +25,6 @@ func (c *Client) Submit(ctx context.Context, user *catalog.User, request *Reques
 		return nil, ErrConflict
 	case reply.Status == pb.Status_STATUS_QUEUE_FULL:
 		return nil, errQueueFull
-	case reply.Status == pb.Status_STATUS_NO_ROOM:
-		return nil, ErrNoRoom
-	case reply.Status == pb.Status_STATUS_STALE:
-		return nil, ErrBehind
 	}
 	return request.own(jobIn(reply, job))
 }

@@ -81,18 +81,12 @@ func (l *leader) start(a *attempt, job *pb.Job) {
 	a.key, a.claim, a.dataVersion = job.Key(), job.Claim, job.DataVersion
 	l.attempts[a.key] = a
 	a.startedAt, a.awaited = l.now, 1
-	// A table's ID names its day, and so its home.
-	if a.submitter != nil && job.Indexing != pb.Indexing_INDEXING_HERE && a.key.Analyst != pb.SharedTables {
+	if a.submitter != nil && job.Indexing != pb.Indexing_INDEXING_HERE {
 		l.claimID(a, job)
 	}
-	if job.Derived != nil || job.EarlierLoad != 0 {
-		a.block() // it needs no budget
-	}
-	if job.Derived == nil {
-		if source := l.SourceFor(job); source != nil {
-			l.checkSource(a, source.Key())
-			return
-		}
+	if source := l.SourceFor(job); source != nil {
+		l.checkSource(a, source.Key())
+		return
 	}
 	l.takeHolds(a)
 	l.heard(a)

@@ -124,15 +124,14 @@ func (m *member) Pin(_ *pb.Claim, version uint64) *pb.Pin {
 	return &pb.Pin{Version: version, History: 1000 + version}
 }
 
-func (m *member) Up(node uint32) bool       { return node != m.downNode }
-func (m *member) Alarm(pb.Key)              { m.alarms++ }
-func (m *member) Report(ledger.Load)        {}
-func (m *member) EntryGap() time.Duration   { return 0 }
-func (m *member) Nodes() []uint32           { return []uint32{1, 2, 3} }
-func (m *member) Random(secret []byte)      { rand.Read(secret) }
-func (m *member) Go(work func())            { work() }
-func (m *member) Wake(time.Duration)        {}
-func (*member) HasForfeited(*pb.Claim) bool { return false }
+func (m *member) Up(node uint32) bool     { return node != m.downNode }
+func (m *member) Alarm(pb.Key)            { m.alarms++ }
+func (m *member) Report(ledger.Load)      {}
+func (m *member) EntryGap() time.Duration { return 0 }
+func (m *member) Nodes() []uint32         { return []uint32{1, 2, 3} }
+func (m *member) Random(secret []byte)    { rand.Read(secret) }
+func (m *member) Go(work func())          { work() }
+func (m *member) Wake(time.Duration)      {}
 
 func (m *member) Catalog(after uint64) *pb.Configure {
 	if after < m.catalog.CatalogVersion {

@@ -70,32 +70,17 @@ func (l *leader) submit(from caller, encoded []byte) {
 		if *running.submitter != from {
 			running.then(func() { l.submit(from, encoded) })
 		}
-	case job.Derived != nil && l.Waiter(key) != nil:
-		l.deriveWaiting(from, key, encoded)
 	case l.Stored(key) != nil:
 		l.lookup(from, key, false)
 	case l.IsBehind(job.Claim.Dataset, job.DataVersion):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
-	case job.Derived == nil && l.QueueIsFull(key.Analyst):
+	case l.QueueIsFull(key.Analyst):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_QUEUE_FULL})
 	case l.isMisused(&job):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
 	default:
 		l.start(&attempt{encoded: encoded, submitter: new(from)}, &job)
 	}
-}
-
-// deriveWaiting ends a waiting job with an answer from tables. As with a cancellation, an
-// attempt that is under way finds it ended.
-func (l *leader) deriveWaiting(from caller, key pb.Key, encoded []byte) {
-	l.openEntry(0).add(pb.DecideCommand(&pb.Decide{}, encoded), func(r state.Result) {
-		if r.Status == pb.Status_STATUS_STALE {
-			l.reply(from, &pb.Reply{Status: r.Status})
-			return
-		}
-		l.announce(key)
-		l.replyRecord(from, key, false)
-	})
 }
 
 // isMisused reports whether this shard's own index has a new job's ID for another request.
@@ -132,7 +117,7 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 	}
 	reply, paid := &pb.Reply{Created: to.creating, CatalogVersion: l.CatalogVersion()}, record
 	if brief {
-		record.Release, record.Job.Noise, record.Job.Derived = nil, nil, nil
+		record.Release, record.Job.Noise = nil, nil
 	} else if record.Source != nil {
 		paid = l.Record(record.Source.Key())
 	}

@@ -138,7 +138,6 @@ func (l *leader) handle(from caller, request *pb.Request) {
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_REVOKED})
 		return
 	}
-	claim := request.Claim
 	switch request := request.Kind.(type) {
 	case *pb.Request_Submit:
 		l.submit(from, request.Submit)
@@ -166,17 +165,15 @@ func (l *leader) handle(from caller, request *pb.Request) {
 	case *pb.Request_Round:
 		l.vote(from, request.Round)
 	case *pb.Request_Inquire:
-		l.inquireFor(from, request.Inquire, claim)
+		l.reply(from, &pb.Reply{Outcome: l.outcomeAtHome(request.Inquire.ID())})
 	case *pb.Request_Fence:
-		l.fenceFor(from, request.Fence, claim)
+		l.fenceFor(from, request.Fence)
 	case *pb.Request_Read:
 		l.read(from, request.Read)
 	case *pb.Request_Charges:
 		l.queueLongRead(from, func() *pb.Reply { return l.chargesFor(request.Charges) })
 	case *pb.Request_Usage:
 		l.queueLongRead(from, func() *pb.Reply { return l.usageFor(request.Usage) })
-	case *pb.Request_Tables:
-		l.readTables(from, request.Tables)
 	case *pb.Request_Nudge:
 		l.planFor(request.Nudge).wanted = true
 	case *pb.Request_Survey:

@@ -25,8 +25,6 @@ type Env interface {
 	Route(shard int) (epoch uint64, reachable bool)
 	// Catalog returns what changed after a catalog version, or nil if nothing did.
 	Catalog(after uint64) *pb.Configure
-	// HasForfeited reports whether a claim has a day from before this shard was restarted.
-	HasForfeited(claim *pb.Claim) bool
 	// Nodes lists the nodes that seem able to finish a job.
 	Nodes() []uint32
 	// Up reports whether one node seems to be running.

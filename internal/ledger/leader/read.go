@@ -98,7 +98,7 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 		analysts[i] = budget.Analyst(analyst)
 	}
 	reply.Snapshot, reply.Head = d.Book().Export(days, analysts), d.Head()
-	reply.Reusable = l.firstRelease(read.Reuse)
+	reply.Reusable = read.Reuse != nil && l.hasRelease(read.Reuse)
 	if read.ListHolds {
 		reply.CatalogVersion = l.CatalogVersion()
 		reply.Holds = slices.DeleteFunc(l.OpenHolds(), func(hold *pb.Hold) bool { return hold.Claim.Dataset != read.Dataset })
@@ -150,16 +150,4 @@ func (l *leader) usageFor(read *pb.ReadUsage) *pb.Reply {
 		}
 	}
 	return reply
-}
-
-// readTables needs no barrier: the list only grows, and a node that lacks a table does without it.
-func (l *leader) readTables(from caller, read *pb.ReadTables) {
-	switch {
-	case read.WaitingFrom != 0:
-		l.queueLongRead(from, func() *pb.Reply { return l.WaitingPage(read) })
-	case l.HasTables(read):
-		l.queueLongRead(from, func() *pb.Reply { return l.Tables(read) })
-	default:
-		l.reply(from, l.Tables(read))
-	}
 }

@@ -52,27 +52,8 @@ func (l *leader) learnOutcome(resolve *pb.Resolve, urgent bool) {
 	}
 }
 
-// inquireFor tells another shard how one of this home's attempts ended. The answer to one
-// from before a restart may be out, so its holds must become spend.
-func (l *leader) inquireFor(from caller, attempt *pb.Attempt, claim *pb.Claim) {
-	if l.lacksDaysOf(claim) {
-		l.reply(from, &pb.Reply{})
-		return
-	}
-	if l.env.HasForfeited(claim) {
-		l.reply(from, &pb.Reply{Outcome: pb.Outcome_OUTCOME_COMMITTED})
-		return
-	}
-	l.reply(from, &pb.Reply{Outcome: l.outcomeAtHome(attempt.ID())})
-}
-
-// fenceFor tells another shard what this one knows of an attempt. Of one from before a restart
-// it knows nothing, not even that it was never held.
-func (l *leader) fenceFor(from caller, attempt *pb.Attempt, claim *pb.Claim) {
-	if l.env.HasForfeited(claim) || l.lacksDaysOf(claim) {
-		l.reply(from, &pb.Reply{})
-		return
-	}
+// fenceFor tells another shard what this one knows of an attempt.
+func (l *leader) fenceFor(from caller, attempt *pb.Attempt) {
 	id := attempt.ID()
 	if outcome := l.Outcome(id); outcome != pb.Outcome_OUTCOME_UNKNOWN || l.Hold(id) != nil {
 		l.reply(from, &pb.Reply{Outcome: outcome})
@@ -110,7 +91,7 @@ func (l *leader) askAbout(c *chase) {
 			l.learnOutcome(&pb.Resolve{Attempt: attempt, Committed: outcome == pb.Outcome_OUTCOME_COMMITTED}, true)
 		}
 	}
-	l.call(home, &pb.Request{Claim: c.hold.Claim, Kind: &pb.Request_Inquire{Inquire: attempt}}, func(reply *pb.Reply) {
+	l.call(home, &pb.Request{Kind: &pb.Request_Inquire{Inquire: attempt}}, func(reply *pb.Reply) {
 		learn(home, reply)
 		c.inDoubt = reply == nil
 		if !c.inDoubt || l.pending(c.peerAt, peerInterval) {
@@ -122,18 +103,8 @@ func (l *leader) askAbout(c *chase) {
 			return shard == home || shard == l.index
 		})
 		fence := func(int) *pb.Request {
-			return &pb.Request{Claim: c.hold.Claim, Kind: &pb.Request_Fence{Fence: attempt}}
+			return &pb.Request{Kind: &pb.Request_Fence{Fence: attempt}}
 		}
 		l.callEach(peers, fence, learn, done)
 	})
-}
-
-// lacksDaysOf reports whether this group has yet to log some of its days of a claim. It then says nothing
-// of the attempt, which may be that of a group that has replaced it: a node with an old catalog still asks here.
-func (l *leader) lacksDaysOf(claim *pb.Claim) bool {
-	if claim == nil {
-		return false
-	}
-	d := l.Dataset(claim.Dataset)
-	return d == nil || d.Book().Lacks(claim.Days())
 }

@@ -19,9 +19,8 @@ func (l *leader) recoverFor(from caller, recovery *pb.Recover) {
 			settleOne()
 			continue
 		}
-		charge := state.MustDecodeCharges(lost.Charge)[0]
-		attempt, claim := pb.AttemptOf(charge), &pb.Claim{Dataset: recovery.Dataset, First: int32(charge.Days.First), Last: int32(charge.Days.Last)}
-		l.call(int(attempt.Home), &pb.Request{Claim: claim, Kind: &pb.Request_Inquire{Inquire: attempt}}, func(reply *pb.Reply) {
+		attempt := pb.AttemptOf(state.MustDecodeCharges(lost.Charge)[0])
+		l.call(int(attempt.Home), &pb.Request{Kind: &pb.Request_Inquire{Inquire: attempt}}, func(reply *pb.Reply) {
 			switch reply.GetOutcome() {
 			case pb.Outcome_OUTCOME_COMMITTED:
 				recovery.Charges = append(recovery.Charges, lost)

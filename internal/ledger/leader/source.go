@@ -1,8 +1,6 @@
 package leader
 
 import (
-	"cmp"
-
 	"ration/internal/ledger/internal/pb"
 )
 
@@ -44,17 +42,8 @@ func (l *leader) nodeFor(a *attempt) uint32 {
 	return nodes[l.nextNode%len(nodes)]
 }
 
-// firstRelease answers Read.Reuse.
-func (l *leader) firstRelease(jobs []*pb.Job) *pb.Release {
-	for _, job := range jobs {
-		source := l.SourceFor(job)
-		if source == nil {
-			continue
-		}
-		paid := l.Record(source.Key())
-		if paid.State == pb.State_STATE_ANSWERED {
-			return &pb.Release{DataVersion: cmp.Or(job.EarlierLoad, l.DataVersion(job.Claim)), ChargedMillis: paid.Release.ChargedMillis}
-		}
-	}
-	return nil
+// hasRelease answers Read.Reuse.
+func (l *leader) hasRelease(job *pb.Job) bool {
+	source := l.SourceFor(job)
+	return source != nil && l.Record(source.Key()).State == pb.State_STATE_ANSWERED
 }

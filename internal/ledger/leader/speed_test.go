@@ -50,8 +50,6 @@ func (*hotEnv) Random(secret []byte)                { crand.Read(secret) }
 func (*hotEnv) Go(func())                           {}
 func (*hotEnv) Wake(time.Duration)                  {}
 
-func (*hotEnv) HasForfeited(*pb.Claim) bool { return false }
-
 func (*hotEnv) Catalog(after uint64) *pb.Configure {
 	if after > 0 {
 		return nil

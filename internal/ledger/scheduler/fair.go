@@ -100,10 +100,10 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 		}
 		return int64(max(1, min(level*limit, float64(budget.OpenLevel))))
 	}
-	step.Outlook.FreshLevel = units(o.at(0, 0).level(1 - o.forTables(book, budget.Block{Day: book.Newest()})))
+	step.Outlook.FreshLevel = units(o.at(0, 0).level(1))
 	for block := range book.All(span) {
 		future := o.at(int(book.Newest()-block.Day), o.idleDays)
-		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent)/limit - o.forTables(book, block)))
+		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent) / limit))
 
 		unlocked := max(block.Unlocked-block.Advanced, block.Spent)
 		lifeSteps := max(budget.StepsPerDay*max(o.horizonDays-future.age, 0), budget.StepsPerDay*shortestLifeDays-float64(block.Steps), 1)
@@ -145,17 +145,6 @@ func newOutlook(book *budget.Book, f *Forecast) *outlook {
 	o.insured = max(o.share+leastInsurance, newcomerInsurance*(1-likeness)*(1-silent)) + silentInsurance*silent +
 		startInsurance*o.pressure*math.Exp(-f.days()/recentDays)
 	return o
-}
-
-// forTables returns what a block keeps for the shared tables that it has yet to buy. Demand
-// first chooses them after a day, so in its first days a busy dataset keeps all that they may have.
-func (o *outlook) forTables(book *budget.Book, block budget.Block) float64 {
-	settings := book.Settings()
-	due := float64(settings.TablesDue(book.Cap(), int(book.Newest()-block.Day)))
-	if o.usedDays < recentDays && settings.GetReuse() == budget.Reuse_REUSE_ANYONE {
-		due = max(due, o.pressure*float64(settings.TableLimit(book.Cap())))
-	}
-	return max(0, due-float64(block.Tables)) / float64(book.Cap())
 }
 
 func accumulate(asked []float32, band int) (sums cumulative) {

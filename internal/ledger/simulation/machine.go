@@ -6,7 +6,6 @@ import (
 
 	"ration/internal/cluster/replica/core"
 	"ration/internal/kv"
-	"ration/internal/ledger/internal/pb"
 )
 
 // machine is a ledger replica that shows the model all that it applies.
@@ -43,11 +42,7 @@ func (p *process) newMachine(group core.GroupID, store kv.Store) core.Machine {
 func (m *machine) Apply(term, index uint64, data []byte) {
 	before := m.history
 	m.history = crc64.Update(before^term<<32^index, historyTable, data)
-	if m.group == m.group.First() {
-		m.process.model.applied(m.process.id, m.shard, term, index, data, before, m.history)
-	} else {
-		m.process.model.fork.noteEntry(m.process.id, entryName{m.shard, term, index}, pb.DecodeEntry(data))
-	}
+	m.process.model.applied(m.process.id, m.shard, term, index, data, before, m.history)
 	m.Machine.Apply(term, index, data)
 	m.applied = index
 	m.noteLeading()

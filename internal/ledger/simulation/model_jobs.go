@@ -129,10 +129,6 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 		m.noteCharge(j, record)
 		justified = true
 	case pb.State_STATE_REUSED:
-		if record.Job.Derived != nil {
-			m.checkDerived(j, record)
-			break
-		}
 		source := m.sourceOf(j, record)
 		justified = justified && j.reuse && source != nil
 		if justified {
@@ -170,15 +166,11 @@ func (m *model) noteCharge(j *job, record *pb.Record) {
 		failf("%v pins version %d, which has been dropped", j, record.Release.DataVersion)
 	}
 	_, limit := m.limitsSince(m.boundSettings, j.claim.Analyst)
-	if j.buysTable() {
-		limit = defaultTablesPart
-		m.count("job: table bought")
-	}
 	for i := range m.blocksOf(j.claim) {
 		b := &m.blocksOf(j.claim)[i]
 		b.answered += j.claim.Cost
-		b.answeredBy[slotOf(j.claim.Analyst)] += j.claim.Cost
-		if spent := b.answeredBy[slotOf(j.claim.Analyst)]; spent > limit {
+		b.answeredBy[j.claim.Analyst] += j.claim.Cost
+		if spent := b.answeredBy[j.claim.Analyst]; spent > limit {
 			failf("%v takes its analyst to %d, past a confirmed limit of %d", j, spent, limit)
 		}
 	}

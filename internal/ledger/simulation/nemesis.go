@@ -306,8 +306,8 @@ func (w *world) movePlacement(*node) {
 func (n *node) learnPlacement(placement core.Placement) {
 	n.placement = placement
 	if p := n.process; p != nil {
-		if p.router.SetPlacement(n.groups()); p.replicas != nil {
-			p.replicas.SetPlacement(n.groups())
+		if p.router.SetPlacement(placement); p.replicas != nil {
+			p.replicas.SetPlacement(placement)
 		}
 	}
 }

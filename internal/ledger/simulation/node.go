@@ -72,7 +72,7 @@ func (n *node) start() {
 	p.client = client.New(n.id, host{p}, n.relays)
 	p.client.Serve(worker{p})
 	p.client.ArrangeRelays(n.view)
-	p.router = core.NewRouter(n.id, p, n.groups(), func(group core.GroupID) { p.client.LeaderChanged(shardOf(group)) })
+	p.router = core.NewRouter(n.id, p, n.placement, func(group core.GroupID) { p.client.LeaderChanged(shardOf(group)) })
 	p.step(func() {
 		if p.failure = p.openDisk(); p.failure == nil {
 			p.tick()
@@ -96,9 +96,8 @@ func (p *process) openDisk() (err error) {
 	}
 	p.replicas, err = core.NewNode(core.Config{
 		Self: p.id, Log: p.log, Stores: p.stores, Network: p, Runner: p, Router: p.router, Machine: p.newMachine,
-		FirstNodes: p.firstNodes, Founding: p.founding, MayFound: func() bool { return true }, Placement: p.groups(),
-		Restarts: func() core.Restarts { return p.view.Restarts },
-		Random:   p.drawID, Logger: logger, CheckpointBytes: int(p.segmentBytes / 2),
+		FirstNodes: p.firstNodes, Founding: p.founding, MayFound: func() bool { return true }, Placement: p.placement,
+		Random: p.drawID, Logger: logger, CheckpointBytes: int(p.segmentBytes / 2),
 	})
 	return err
 }
@@ -255,7 +254,7 @@ func (p *process) Flush(done func()) {
 
 func (n *node) status(shard int) (core.Status, bool) {
 	for _, status := range n.statuses {
-		if status.Group == n.latest().ShardGroup(shard) {
+		if status.Group == catalog.ShardGroup(shard) {
 			return status, true
 		}
 	}

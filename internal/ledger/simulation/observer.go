@@ -42,7 +42,6 @@ func (o *observer) SendNode(_ uint32, message []byte) {
 func (*observer) SendShard(int, []byte)         {}
 func (*observer) Route(int) (uint64, bool)      { return 0, false }
 func (*observer) Catalog(uint64) *pb.Configure  { return nil }
-func (*observer) HasForfeited(*pb.Claim) bool   { return false }
 func (*observer) EntryGap() time.Duration       { return 0 }
 func (*observer) Nodes() []uint32               { return nil }
 func (*observer) Up(uint32) bool                { return false }

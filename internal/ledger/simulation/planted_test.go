@@ -155,36 +155,6 @@ var plantedBugs = map[string][]patch{
 	}, {
 		"ledger/leader/vote.go", "if !bytes.Equal(earlier.Digest, listing.Digest) {", "if !bytes.Equal(nil, nil) {",
 	}},
-	"a restart from the survivor's balance": {{
-		"ledger/leader/machine.go", "// Checkpoint writes",
-		`func (m *Machine) Spent(id uint32, d int32) int64 {
-			for _, block := range m.shard.Dataset(id).Book().Blocks(ledger.Days(d, d)) { return int64(block.Spent + block.Held) }
-			return 0
-		}
-		// Checkpoint writes`,
-	}, {
-		"ledger/client/client.go", "type Client struct {", "type Client struct {\nsurvivors [4]interface{ Spent(uint32, int32) int64 }",
-	}, {
-		"ledger/client/machine.go", "return machine{leader.NewMachine(shard, c.Shards(), store, e), e}",
-		"m := leader.NewMachine(shard, c.Shards(), store, e)\nif group == group.First() { c.survivors[shard] = m }\nreturn machine{m, e}",
-	}, {
-		"ledger/client/machine.go", "return changesAfter(view, e.shard, after)",
-		`configure := changesAfter(view, e.shard, after)
-		for _, dataset := range configure.GetDatasets() {
-			for _, change := range dataset.Changes {
-				if survivor := e.client.survivors[e.shard]; survivor != nil && change.Forfeit > 0 {
-					change.Forfeit = 0
-					for d := change.First; d <= change.Last; d++ {
-						dataset.Changes = append(dataset.Changes, &pb.DayChange{First: d, Last: d, Version: change.Version, Forfeit: survivor.Spent(dataset.Id, d)})
-					}
-				}
-			}
-		}
-		return configure`,
-	}},
-	"a restarted shard calls its old attempts aborted": {{
-		"ledger/client/machine.go", "return view != nil && claim != nil", "return false && view != nil && claim != nil",
-	}},
 	"a new leader forgets the unfinished jobs": {{
 		"ledger/leader/finisher.go", "		f.rest(f.newLease(job))", "f.newLease(job)",
 	}},

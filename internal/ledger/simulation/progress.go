@@ -164,13 +164,13 @@ func (w *world) outage() {
 }
 
 // misuseUnindexedID sends a used ID to another home while its index has no majority and
-// both homes have. The second home must find the first. A table's ID names its day, so it has no other home.
+// both homes have. The second home must find the first.
 func (w *world) misuseUnindexedID() {
 	healthy := w.healthyShards()
 	for _, first := range w.jobs {
 		d := w.random.Int32N(w.newestDay() + 1)
 		index, home := ledger.IndexShard(first.claim.Analyst, w.shards), ledger.Home(ledger.Days(d, d), w.shards)
-		if first.logged != nil && len(first.id.jobs) == 1 && !first.buysTable() &&
+		if first.logged != nil && len(first.id.jobs) == 1 &&
 			!healthy[index] && healthy[first.home] && healthy[home] && home != first.home {
 			w.count("job: ID misused while only its index was away")
 			second := w.newJob(first.id, d, d)

@@ -24,9 +24,6 @@ type request struct {
 // serve returns nil once the analyst has been told where the job stands.
 func (t *task) serve(sent *token, id *jobID, wait time.Duration, handle func(*request) (*client.Job, error)) error {
 	user, err := t.view.Authenticate(sent.text, t.clock())
-	if id.analyst.id == catalog.SharedTables.ID {
-		user, err = catalog.SharedTables, nil
-	}
 	if err != nil && sent.revokedAt == 0 {
 		return client.ErrBehind
 	}
@@ -62,9 +59,6 @@ func (r *request) submit(j *job) (*client.Job, error) {
 		Sampler: uint32(r.model.noteSubmission(r.token, j.home)), Plan: j.text,
 		Data: client.Pin{Version: version, History: dataset.History(version)}, Patience: j.patience,
 		Fingerprint: fmt.Append(nil, j.claim.First, j.claim.Last), Reuse: j.reuse, NoiseSize: 1 / float64(j.claim.Cost),
-	}
-	if j.reuse && r.chance(0.3) {
-		planned.Derived = derive(planned, dataset)
 	}
 	return r.checked(func(ctx context.Context) (*client.Job, error) { return r.client.Submit(ctx, r.user, planned) })
 }

@@ -66,8 +66,6 @@ func Run(seed uint64, trace io.Writer) (report Report) {
 	w.audit()
 	if w.chance(0.15) {
 		w.forkHistory()
-	} else if w.chance(0.15) {
-		w.restartShard()
 	}
 	return report
 }
@@ -116,7 +114,7 @@ type shape struct {
 }
 
 // groupOf is a shard's first group, under which the world keeps its placement.
-func groupOf(shard int) core.GroupID { return new(catalog.View).ShardGroup(shard) }
+func groupOf(shard int) core.GroupID { return catalog.ShardGroup(shard) }
 func shardOf(group core.GroupID) int { return catalog.ShardOf(group) }
 
 // found draws a cluster and starts it. A node may crash meanwhile.

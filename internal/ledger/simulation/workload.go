@@ -116,9 +116,6 @@ func (w *world) act() {
 	if w.chance(w.commandChance) {
 		w.command()
 	}
-	if w.chance(0.05) {
-		w.buyTable()
-	}
 	if len(w.jobs) == 0 || w.chance(0.6) {
 		j := w.drawJob(w.newID())
 		for range pick(w, 1, 1, 1, 2) {
@@ -130,9 +127,6 @@ func (w *world) act() {
 		return
 	}
 	j := w.jobs[len(w.jobs)-1-w.random.IntN(min(len(w.jobs), pick(w, 3, 1000)))]
-	if j.buysTable() {
-		return // no person has its ID
-	}
 	switch w.random.IntN(5) {
 	case 0:
 		w.cancel(j.id)
@@ -205,8 +199,7 @@ func (w *world) askAs(id *jobID, e *errand, handle func(*request) (*client.Job, 
 			failf("the token %s is called revoked, and is not", sent.text)
 		case errors.Is(err, client.ErrConflict) && len(id.jobs) == 1:
 			failf("the ID of %v is said to name another request", id.jobs[0])
-		case errors.Is(err, catalog.ErrRevokedToken), errors.Is(err, client.ErrConflict), errors.Is(err, client.ErrUnknownJob),
-			errors.Is(err, client.ErrNoRoom):
+		case errors.Is(err, catalog.ErrRevokedToken), errors.Is(err, client.ErrConflict), errors.Is(err, client.ErrUnknownJob):
 			w.count("reply: " + err.Error())
 			return nil
 		}

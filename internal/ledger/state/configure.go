@@ -10,7 +10,6 @@ import (
 	"ration/internal/ledger"
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
-	"ration/internal/privacy"
 )
 
 // configure follows the catalog. From this entry on, every charge is under the
@@ -29,9 +28,6 @@ func (s *Shard) configure(configure *pb.Configure) {
 				continue
 			}
 			d.book.Open(ledger.Days(days.First, days.Last), days.Version, day.Day(change.Newest))
-			if days.Forfeit > 0 {
-				d.book.Forfeit(ledger.Days(days.First, days.Last), privacy.Rho(days.Forfeit))
-			}
 			if s.format != FormatV1 {
 				d.loads = append(d.loads, loadOf(days))
 				s.store.Set(numberedKey(prefixLoad, change.Id, days.Version), pb.Encode(days))

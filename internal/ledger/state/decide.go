@@ -31,10 +31,6 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 		return Result{Record: s.finishRevoked(record)}
 	case s.IsRevoked(job.Claim.Analyst, job.RevokedAt):
 		return Result{Status: pb.Status_STATUS_REVOKED}
-	case arrives && job.Claim.Analyst == pb.SharedTables:
-		return s.decideTable(decide)
-	case job.Derived != nil:
-		return s.decideDerived(job, record)
 	case decide.Attempt != nil && decide.SettingsVersion != d.settingsVersion:
 		// The other shards held it under a limit that may no longer allow it.
 		return Result{Status: pb.Status_STATUS_BEHIND}
@@ -48,9 +44,6 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	}
 	if s.reuse(record, decide.Readable) {
 		return Result{Record: s.finish(record, pb.State_STATE_REUSED)}
-	}
-	if job.EarlierLoad != 0 {
-		return Result{Record: s.finish(record, pb.State_STATE_REFUSED)}
 	}
 
 	record.Obstacle = decide.Obstacle

@@ -40,7 +40,6 @@ const (
 	prefixLoad       = 'd' // dataset, version → DayChange
 	prefixRevocation = 'v' // user → Revocation
 	prefixUnlisted   = 'u' // index shard, analyst, ID → Listing
-	prefixTables     = 't' // dataset, run → how many tables are stored; dataset, run, place → a job's ID
 	prefixForward    = 'f' // shard, term, sequence → Forward
 )
 

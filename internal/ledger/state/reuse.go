@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -45,9 +44,9 @@ func (s *Shard) accuracyOfSource(source *pb.Source) accuracy {
 	return accuracy{source.Cost, ledger.NoiseSize(noises)}
 }
 
-// questionOf names what a job asks of the data as it is now, or as its earlier load left it. It may return nil.
+// questionOf names what a job asks of the data as it is now. It may return nil.
 func (s *Shard) questionOf(job *pb.Job) []byte {
-	version := cmp.Or(job.EarlierLoad, s.DataVersion(job.Claim))
+	version := s.DataVersion(job.Claim)
 	if job.Fingerprint == nil {
 		if version > job.DataVersion {
 			return nil

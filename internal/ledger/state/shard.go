@@ -60,8 +60,6 @@ type Dataset struct {
 	settingsVersion uint64
 	// loads are of every shard's days, oldest first, since a home pins them all.
 	loads []load
-	// tableUses counts, by table, the jobs here that it has helped to answer.
-	tableUses map[uint64]uint64
 	// demand is advice for unlocking. It is not stored, and nothing here reads it.
 	demand scheduler.Demand
 }
@@ -95,9 +93,6 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
 		d.steppedMillis, d.settingsVersion, d.loads = stored.SteppedMillis, stored.SettingsVersion, openLoads(store, stored.Id)
-		for _, use := range stored.TableUses {
-			d.tableUses[use.Table] = use.Jobs
-		}
 		prefix := numberedKey(prefixBook, stored.Id)
 		for key, value := range store.Range(prefix, numberedKey(prefixBook, stored.Id+1)) {
 			if err := d.book.Restore(key[len(prefix):], value); err != nil {
@@ -122,7 +117,7 @@ func requireFormat(format uint32) {
 
 func (s *Shard) addDataset(id uint32, limit int64, head *pb.Head) *Dataset {
 	s.datasets[id] = &Dataset{
-		book: budget.NewBook(privacy.Rho(limit), s.index, s.shards), charges: openChargeLog(s.store, id, head), tableUses: map[uint64]uint64{},
+		book: budget.NewBook(privacy.Rho(limit), s.index, s.shards), charges: openChargeLog(s.store, id, head),
 	}
 	return s.datasets[id]
 }
@@ -142,7 +137,7 @@ func (s *Shard) Checkpoint() {
 		d.charges.checkpoint()
 		header.Datasets = append(header.Datasets, &pb.DatasetHeader{
 			Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(),
-			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, TableUses: d.listTableUses(),
+			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion,
 		})
 	}
 	s.outcomes.checkpoint()

@@ -118,13 +118,9 @@ func (s *Shard) markStored(stored *pb.Stored) {
 }
 
 // markAnswer notes a stored answer beside its charge, if that is sealed as format 3 does it.
-// A table can be read from then on.
 func (s *Shard) markAnswer(record *pb.Record, place uint64) {
 	if record.Job.Plan != nil && record.Release.AnswerSha256 != nil {
 		s.datasets[record.Job.Claim.Dataset].charges.mark(place, ledger.AnswerMark(record.Release.Nonce, record.Release.AnswerSha256))
-		if record.Job.Claim.Analyst == pb.SharedTables {
-			s.listTable(record.Job)
-		}
 	}
 }
 
@@ -166,9 +162,6 @@ func (s *Shard) OldestPin(dataset uint32, days day.Range) uint64 {
 	oldest := s.catalogVersion
 	for _, job := range s.unfinished.byKey {
 		overlaps := job.Claim.Dataset == dataset && days.Intersect(job.Claim.Days()).Len() > 0
-		if overlaps && isIncrement(job) {
-			return 0 // it also reads an earlier block, and only its request says which
-		}
 		if overlaps && job.catalogVersion < oldest && s.PinsReplacedData(job) {
 			oldest = job.catalogVersion
 		}

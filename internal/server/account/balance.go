@@ -28,7 +28,7 @@ func (s *Service) Budget(ctx context.Context, user *catalog.User, dataset *catal
 	own, available := book.Spend(budget.Analyst(user.ID), days), book.Available(budget.Analyst(user.ID), days)
 	for i, block := range book.Blocks(days) {
 		balances.Blocks = append(balances.Blocks, apitypes.Block{
-			Day: block.Day, Cap: block.Cap, Unlocked: block.Unlocked, Held: block.Held, Spent: block.Spent, Tables: block.Tables, Mine: own[i], Available: available[i],
+			Day: block.Day, Cap: block.Cap, Unlocked: block.Unlocked, Held: block.Held, Spent: block.Spent, Mine: own[i], Available: available[i],
 		})
 	}
 	return balances, nil
@@ -41,7 +41,7 @@ func (s *Service) Usage(ctx context.Context, dataset *catalog.Dataset, days day.
 		return usage, nil
 	}
 	s.catalog.Refresh(ctx)
-	users := append(s.catalog.View().Users(), catalog.SharedTables)
+	users := s.catalog.View().Users()
 	analysts := make([]uint32, len(users))
 	for i, user := range users {
 		analysts[i] = user.ID

@@ -21,7 +21,7 @@ const (
 )
 
 // Get returns an answer, checked against the key's hash. It fails with the
-// context's error, with ErrUnavailable, ErrDropped or ErrLost.
+// context's error, with ErrUnavailable or ErrLost.
 func (s *Store) Get(ctx context.Context, key Key) ([]byte, error) {
 	view := s.config.Catalog.View()
 	l := s.layoutOf(view)
@@ -33,11 +33,7 @@ func (s *Store) Get(ctx context.Context, key Key) ([]byte, error) {
 	}
 	// A copy that is handed over during the search is with the keepers at its end.
 	var unsure []transport.NodeID
-	searches, ended := [][]transport.NodeID{ranking, keepers}, key.hasEnded(view.Retention, 0)
-	if ended {
-		searches = searches[1:]
-	}
-	for _, nodes := range searches {
+	for _, nodes := range [][]transport.NodeID{ranking, keepers} {
 		answer, found, silent := s.search(ctx, key, l, nodes)
 		if found {
 			return answer, nil
@@ -48,12 +44,8 @@ func (s *Store) Get(ctx context.Context, key Key) ([]byte, error) {
 		return nil, ctx.Err()
 	}
 	mayHaveTheOnlyCopy := func(node transport.NodeID) bool { return !view.CustodyOf(node).Accounted }
-	unavailable := slices.ContainsFunc(unsure, mayHaveTheOnlyCopy)
-	if ended || !unavailable && key.hasEnded(view.Retention, clockSlack) {
-		return nil, ErrDropped
-	}
 	s.noteFailedRead(key, ranking)
-	if unavailable {
+	if slices.ContainsFunc(unsure, mayHaveTheOnlyCopy) {
 		return nil, fmt.Errorf("%w: none has a copy of this answer; retry, or use another node", ErrUnavailable)
 	}
 	if s.config.OnLost != nil {

@@ -15,14 +15,9 @@ type Key struct {
 	Millis int64    // the time of the charge
 	SHA256 [32]byte // of the answer's bytes
 	// Stripe is one more than the number of the stripe that Put chose. It is 0 for an
-	// answer from release 0.2.0, whose stripe is the first byte of its hash. PutLasting adds lastingBit.
+	// answer from release 0.2.0, whose stripe is the first byte of its hash.
 	Stripe uint16
 }
-
-// lastingBit marks an answer that no retention period drops. Its record is filed under the
-// second of its charge in place of the millisecond, which puts it before lastingMillis. So what
-// a period drops is one range of keys.
-const lastingBit, lastingMillis = 1 << 15, 1 << 32
 
 // A recordKey is a Key as the nodes know it. The stripe stands in the place of the hash's
 // first byte, so answers of both kinds have one form. Get checks the whole hash.
@@ -35,9 +30,6 @@ func (k Key) recordKey() recordKey {
 	key := recordKey{k.Millis, k.SHA256}
 	if k.Stripe != 0 {
 		key.name[0] = byte(k.Stripe - 1)
-	}
-	if k.Stripe&lastingBit != 0 {
-		key.millis /= 1000
 	}
 	return key
 }

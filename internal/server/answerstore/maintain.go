@@ -61,12 +61,11 @@ func (s *Store) nudge() {
 
 // A round is one pass of maintenance, under one arrangement of the nodes.
 type round struct {
-	store   *Store
-	shelf   *shelf
-	layout  *layout.Layout
-	began   time.Time
-	expired selection
-	status  Status
+	store  *Store
+	shelf  *shelf
+	layout *layout.Layout
+	began  time.Time
+	status Status
 }
 
 // A comparison is when this node last found that it had all of another keeper's answers.
@@ -104,11 +103,9 @@ func (r *round) compare(shared map[transport.NodeID]stripeSet, compared map[tran
 }
 
 func (s *Store) runRound(shelf *shelf, compared map[transport.NodeID]comparison) *report {
-	confirmed := time.Now().Add(-s.config.Catalog.Age()) // before the view is taken, which is then at least as new
 	view := s.config.Catalog.View()
 	s.steering.Store(view)
 	r := &round{store: s, shelf: shelf, layout: s.layoutOf(view), began: time.Now(), status: Status{Folder: shelf.folder}}
-	r.expired = expiredBy(view, confirmed)
 	var kept, others, deliverable stripeSet
 	isDown := func(node transport.NodeID) bool { return !s.config.Transport.Up(node) }
 	shared := map[transport.NodeID]stripeSet{}
@@ -132,7 +129,6 @@ func (s *Store) runRound(shelf *shelf, compared map[transport.NodeID]comparison)
 	delete(shared, s.self)
 
 	r.retryRefused()
-	r.dropExpired()
 	r.repairDamage()
 	complete := r.compare(shared, compared)
 	standIns := s.standIns.Load()
@@ -142,7 +138,7 @@ func (s *Store) runRound(shelf *shelf, compared map[transport.NodeID]comparison)
 		standIns = s.standIns.Load()
 		r.status.Surplus = r.count(others)
 	}
-	r.noteFault(shelf.reclaim(r.isPurgeDue(view.Retention)))
+	r.noteFault(shelf.reclaim())
 	r.status.Answers = r.count(kept) + r.status.Surplus
 	if complete && shelf.ctx.Err() == nil {
 		r.status.Version = view.Version

@@ -37,11 +37,6 @@ func (s *Store) Put(ctx context.Context, millis int64, sha256 [32]byte, answer [
 	return s.putUnder(ctx, Key{Millis: millis, SHA256: sha256, Stripe: 1 + s.nextStripe()}, answer)
 }
 
-// PutLasting is Put for an answer that no retention period may drop.
-func (s *Store) PutLasting(ctx context.Context, millis int64, sha256 [32]byte, answer []byte) (_ Key, storedBytes int, err error) {
-	return s.putUnder(ctx, Key{Millis: millis, SHA256: sha256, Stripe: lastingBit | (1 + s.nextStripe())}, answer)
-}
-
 // PutThen is Put for a caller who does not wait. It calls then once, unless the store closes first.
 // then must not block, since one goroutine reports on many answers.
 func (s *Store) PutThen(ctx context.Context, millis int64, sha256 [32]byte, answer []byte, then func(_ Key, storedBytes int, err error)) {

@@ -7,11 +7,11 @@ import (
 	"slices"
 )
 
-// reclaim deletes the segments that are at least a quarter dead, or with purge dead in any part,
+// reclaim deletes the segments that are at least a quarter dead,
 // after writing their live records anew. The emptiest go first, since they need the least room.
-func (s *shelf) reclaim(purge bool) error {
+func (s *shelf) reclaim() error {
 	usages := s.index.segmentUsages()
-	maps.DeleteFunc(usages, func(_ uint32, u usage) bool { return u.indexed == u.live || !purge && u.indexed-u.live < u.indexed/4 })
+	maps.DeleteFunc(usages, func(_ uint32, u usage) bool { return u.indexed == u.live || u.indexed-u.live < u.indexed/4 })
 	byLive := func(a, b uint32) int { return int(usages[a].live) - int(usages[b].live) }
 	var emptied []uint32
 	for _, segment := range slices.SortedFunc(maps.Keys(usages), byLive) {

@@ -52,7 +52,7 @@ func (r *round) fetchListed(node transport.NodeID, chosen selection, expected in
 			return err
 		}
 		page := decodeKeys(reply.Keys)
-		lacking, err := r.shelf.lacking(slices.DeleteFunc(slices.Clone(page), r.isExpired))
+		lacking, err := r.shelf.lacking(page)
 		if err != nil {
 			return err
 		}

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -46,8 +45,6 @@ type shelf struct {
 
 	writing sync.Mutex // held to change the segments or the index
 	buffer  []byte     // for the writer
-
-	purgedAt time.Time // only maintenance uses it
 
 	refused atomic.Pointer[[]record] // the last arrivals that the disk did not take, until it does
 

@@ -38,8 +38,6 @@ var (
 	ErrUnavailable = errors.New("too few of the nodes that store answers are reachable")
 	// ErrLost means that every node that could have an answer has said that it doesn't.
 	ErrLost = errors.New("every copy of the answer is lost")
-	// ErrDropped means that an answer is gone because its retention period has run out.
-	ErrDropped = errors.New("the answer is no longer kept")
 )
 
 var (
@@ -69,13 +67,12 @@ type limits struct {
 	round        time.Duration // between rounds of maintenance that find all well
 	retry        time.Duration // between other rounds, and between tries to open the shelf
 	scrub        time.Duration // between scrubs
-	purge        time.Duration // for which a dropped answer may stay in a file
 	segmentBytes uint32
 	stripeRun    uint64 // answers that a node writes to one stripe before it takes the next
 }
 
 var standardLimits = limits{
-	round: 5 * time.Second, retry: time.Second / 2, scrub: 24 * time.Hour, purge: 24 * time.Hour,
+	round: 5 * time.Second, retry: time.Second / 2, scrub: 24 * time.Hour,
 	segmentBytes: 32 << 20, stripeRun: 1024,
 }
 

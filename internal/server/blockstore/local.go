@@ -68,18 +68,10 @@ func (s *Store) scanHeld(ctx context.Context, dataset *catalog.Dataset, scan che
 	if !slices.IsSortedFunc(keys, compareKeys) {
 		keys = slices.SortedFunc(slices.Values(keys), compareKeys)
 	}
-	local := localScan{store: s, dataset: dataset, jitter: scan.jitter, division: s.totals.divide(scan.Totals(), dataset.Schema.Revision, keys)}
-	local.copies, local.skipped = s.shelf.find(local.rest)
-	if len(local.copies) >= leastSharingBlocks {
-		local.order = newReadingOrder(local.copies, !scan.GroupsByDay())
-	}
-	if local.building != nil {
-		if err := local.buildTotal(ctx); err != nil {
-			return scanned{}, err
-		}
-	}
+	local := localScan{store: s, dataset: dataset}
+	local.copies, local.skipped = s.shelf.find(keys)
 	pass := spread[*column.Partial]{
-		cores: s.admission.Cores, pieces: 1 + len(local.copies), typical: typicalBlock, mostTotals: 1,
+		cores: s.admission.Cores, pieces: len(local.copies), typical: typicalBlock, mostTotals: 1,
 		newTotal: scan.NewPartial, rest: (*column.Partial).Settle, do: local.do,
 	}
 	if len(local.copies) > 0 {
@@ -103,14 +95,11 @@ func (s *Store) scanHeld(ctx context.Context, dataset *catalog.Dataset, scan che
 	return scanned{partials[0], local.skipped, pass.worked}, nil
 }
 
-// localScan is a scan's pieces of work: single blocks, and last of all the totals.
+// localScan is a scan's pieces of work, which are single blocks.
 type localScan struct {
-	division
 	store   *Store
 	dataset *catalog.Dataset
-	jitter  time.Duration
-	copies  []*blockCopy    // of the rest
-	order   *readingOrder   // nil if they are read in their own order
+	copies  []*blockCopy
 	program *column.Program // nil if there are none
 
 	mutex   sync.Mutex
@@ -118,26 +107,8 @@ type localScan struct {
 }
 
 func (l *localScan) do(partial *column.Partial, piece int, proceed func() bool) {
-	if piece < len(l.copies) {
-		c := l.copies[piece]
-		if l.order != nil {
-			c = l.order.next()
-		}
-		l.read(c, func(block *column.Block) bool { return l.program.AddWhile(partial, c.key.day, block, proceed) })
-		return
-	}
-	if len(l.kept) == 0 {
-		return
-	}
-	adder := l.plan.NewAdder(partial)
-	for _, t := range l.kept {
-		if !proceed() {
-			return
-		}
-		adder.Add(t.days, t.words)
-		runtime.KeepAlive(t)
-	}
-	adder.Flush()
+	c := l.copies[piece]
+	l.read(c, func(block *column.Block) bool { return l.program.AddWhile(partial, c.key.day, block, proceed) })
 }
 
 // read reports whether add took all of a block. Otherwise the block is skipped, or the scan has ended.

@@ -10,10 +10,9 @@ import (
 )
 
 const (
-	// Stretches of stripeDays are dealt in turn to the stripes, and all of a stripe lives on
-	// the same nodes. So no job needs more calls than there are stripes, and a year needs
-	// about four. Three years reach every stripe.
-	stripes, stripeDays = 10, 4 * day.RunDays
+	// Runs of days are dealt in turn to this many stripes, and all of a stripe
+	// lives on the same nodes. So no job, however wide, needs more calls.
+	stripes = 10
 	// Every node holds this many of a dataset's newest days, which most jobs
 	// read and nothing else. Such jobs need no call at all.
 	everywhereDays = 35
@@ -32,10 +31,7 @@ func newPlacement(view *catalog.View) *placement {
 }
 
 // stripe starts each dataset's turn elsewhere, so that short ones spread too.
-func (k key) stripe() int {
-	stretch := int(periodOf(k.day, stripeDays).First)/stripeDays + int(k.dataset)
-	return (stretch%stripes + stripes) % stripes
-}
+func (k key) stripe() int { return (k.day.Run() + day.Run(k.dataset)).Shard(stripes) }
 
 // byStripe splits keys into a group for each stripe that has any, keeping their order.
 func byStripe(keys []key) [][]key {

@@ -31,7 +31,7 @@ func TestScansMakeFewCalls(t *testing.T) {
 			t.Errorf("node %d made %d calls for the newest month", node, calls)
 		}
 		c.must(c.scan(node, c.dataset(), allDays))
-		if after := store.Status(); after.Hedges == before.Hedges && after.Calls-before.Calls > 4 {
+		if after := store.Status(); after.Hedges == before.Hedges && after.Calls-before.Calls >= stripes {
 			t.Errorf("node %d made %d calls for all days", node, after.Calls-before.Calls)
 		}
 	}

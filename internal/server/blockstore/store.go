@@ -90,7 +90,6 @@ type Store struct {
 	memory    memory
 	admission *admission.Controller
 	peers     peers
-	totals    totals
 	isSpared  func(transport.NodeID) bool
 	placement atomic.Pointer[placement] // the last one computed
 
@@ -121,7 +120,6 @@ func open(config Config, limits limits) (*Store, error) {
 		memory:    memory{limit: config.MemoryBytes, offset: rand.Int64N(memoryStep)},
 		admission: config.Admission,
 		peers:     peers{loads: map[transport.NodeID]peerLoad{}},
-		totals:    totals{limit: config.MemoryBytes / totalsParts, kinds: map[totalKind]map[day.Range]*period{}},
 		isSpared:  config.Spared,
 		wake:      make(chan struct{}, 1),
 
@@ -148,7 +146,6 @@ func open(config Config, limits limits) (*Store, error) {
 	s.transport.OnChange(func(transport.NodeID, bool) { s.noteStripesDown() })
 	s.loops.Go(s.followPins)
 	s.loops.Go(s.searchForever)
-	s.loops.Go(s.sweepTotals)
 	s.loops.Go(s.maintain)
 	return s, nil
 }
@@ -194,10 +191,10 @@ func (s *Store) Status() Status {
 	return status
 }
 
-// MemoryBytes returns roughly the size of the blocks and totals in memory. It sets the
+// MemoryBytes returns roughly the size of the blocks in memory. It sets the
 // heap's limit, which is a metric, so it moves in large steps at places that are secret.
 func (s *Store) MemoryBytes() int64 {
-	return (s.memory.used.Load()+s.memory.offset)/memoryStep*memoryStep + s.totals.usedBytes()
+	return (s.memory.used.Load() + s.memory.offset) / memoryStep * memoryStep
 }
 
 // Drained reports whether this node is out of service and every block that it

@@ -74,11 +74,9 @@ func TestPages(t *testing.T) {
 
 	b.signIn(addUser("अनिल", "steward"))
 	checkStewardsControls(b, cluster)
-	checkTables(b)
 	b.signOut()
 
 	b.signIn(analyst)
-	checkFreeOffer(b, cluster.Through(1), days)
 	b.signOut()
 
 	b.signIn(addUser("on-call", "operator"))

@@ -200,24 +200,3 @@ func TestTheForm(t *testing.T) {
 		f.wantJobs(client.Cancelled, client.Answered)
 	})
 }
-
-func TestTheFormTakesAnEarlierAnswer(t *testing.T) {
-	chromium := findChromium(t)
-	cluster, visits := clustertest.Start(t, clustertest.Options{}), synth.Spec{From: client.Date(2024, 1, 1), Days: 10, Rows: 1000, Seed: 1}
-	days := cluster.LoadVisits(synth.Schema(), visits)
-	clustertest.Must(t, cluster.Admin.UnlockEarly(t.Context(), "visits", days, 1))
-	_, err := cluster.Admin.Query(t.Context(), client.JobRequest{SQL: oldPatients, From: days.Last - 6, To: days.Last, Rho: "0.9"})
-	clustertest.Must(t, err)
-	cluster.LoadMore("visits", visits)
-
-	f := &form{tab: openTab(t, chromium, cluster.Node(1).URL), cluster: cluster}
-	f.signInAs("late")
-	f.askTooMuch()
-	f.expect("#price .notice button", "Take the answer from the load of")
-	f.click("#price .notice button")
-	f.expect("#price", "free: an earlier release")
-	f.click("#run")
-	f.expect("#answer", "have been loaded again since", "An earlier release, free")
-	f.set("#amount", "0.1")
-	f.expect("#price", "ρ = 0.1", "more like this one")
-}

@@ -33,9 +33,6 @@ func (s *Server) auditReceipt(c *call) error {
 	}
 	noAnswer := apitypes.Errorf(http.StatusNotFound, "no_answer", "That analyst has no answer under that ID.")
 	analyst := s.Catalog.View().UserNamed(c.request.PathValue("user"))
-	if c.request.PathValue("user") == catalog.SharedTables.Name {
-		analyst = catalog.SharedTables
-	}
 	if analyst == nil {
 		return noAnswer
 	}

@@ -23,7 +23,6 @@ type call struct {
 	wait     time.Duration      // that the caller offers
 	admitted *admission.Request // nil if admission refused it
 	body     []byte             // that readBody is to return, if it has been read already
-	part     *part              // takes the reply, if the call is for one job of a batch
 }
 
 func (c *call) context() context.Context { return c.ctx }
@@ -43,10 +42,6 @@ var (
 // The body goes on with rest, which spares a copy of something long.
 func (c *call) reply(reply apitypes.Reply, rest ...[]byte) error {
 	reply, rest, size := c.settle(reply, rest)
-	if c.part != nil {
-		c.part.reply, c.part.rest = reply, rest
-		return nil
-	}
 	header := c.writer.Header()
 	header["Content-Type"] = jsonType
 	header["X-Content-Type-Options"] = noSniff

@@ -17,10 +17,8 @@ type Cluster interface {
 	Status(ctx context.Context) apitypes.Status
 	AddNode(ctx context.Context, actor string, node apitypes.NewNode) (apitypes.NodeState, error)
 	SetNodeState(ctx context.Context, actor string, id uint32, change apitypes.NodeChange) (apitypes.NodeState, error)
-	RaiseReplicas(ctx context.Context, actor string, replicas int) error
-	RestartShard(ctx context.Context, actor string, shard int) error
 	AcknowledgeRollbacks(ctx context.Context, actor string) (apitypes.Acknowledged, error)
-	ServeMetrics(w http.ResponseWriter, r *http.Request, toOperator bool)
+	ServeMetrics(w http.ResponseWriter, r *http.Request)
 }
 
 func (s *Server) addClusterRoutes() {
@@ -58,23 +56,6 @@ func (s *Server) addClusterRoutes() {
 	})
 
 	handleJSON(s, route{
-		name: "raiseReplicas", method: http.MethodPut, path: "/v1/replicas", roles: catalog.Operator,
-		summary: "Raise the number of replicas",
-	}, func(c *call, wanted apitypes.Replicas) (apitypes.Replicas, error) {
-		return wanted, s.Cluster.RaiseReplicas(c.context(), c.user.Name, wanted.Replicas)
-	})
-
-	handleJSON(s, route{
-		name: "restartShard", method: http.MethodPost, path: "/v1/restarts", roles: catalog.Operator,
-		summary: "Restart a frozen shard, with all of its loaded days spent",
-	}, func(c *call, restart apitypes.Restart) (apitypes.Restart, error) {
-		if !restart.Forfeit {
-			return restart, badRequest("forfeit_needed", "a restart forfeits all the budget of the shard's loaded days: confirm that with forfeit")
-		}
-		return restart, s.Cluster.RestartShard(c.context(), c.user.Name, restart.Shard)
-	})
-
-	handleJSON(s, route{
 		name: "acknowledgeRollbacks", method: http.MethodDelete, path: "/v1/rollbacks", roles: catalog.Steward,
 		summary: "Acknowledge reported losses, and the charges that were recovered after a rollback",
 	}, func(c *call, _ none) (apitypes.Acknowledged, error) {
@@ -87,7 +68,7 @@ func (s *Server) addClusterRoutes() {
 		servesStale: true, // it is how an operator hears that the copy is stale
 	}, func(c *call) error {
 		return c.read(func() error {
-			s.Cluster.ServeMetrics(c.writer, c.request, c.user.Roles.Has(catalog.Operator))
+			s.Cluster.ServeMetrics(c.writer, c.request)
 			return nil
 		})
 	})

@@ -13,9 +13,9 @@ import (
 // idleCluster stands in for the node.
 type idleCluster struct{}
 
-func (idleCluster) Readiness() (apitypes.Readiness, error)                { return apitypes.Readiness{}, nil }
-func (idleCluster) Status(context.Context) apitypes.Status                { return apitypes.Status{} }
-func (idleCluster) ServeMetrics(http.ResponseWriter, *http.Request, bool) {}
+func (idleCluster) Readiness() (apitypes.Readiness, error)          { return apitypes.Readiness{}, nil }
+func (idleCluster) Status(context.Context) apitypes.Status          { return apitypes.Status{} }
+func (idleCluster) ServeMetrics(http.ResponseWriter, *http.Request) {}
 
 func (idleCluster) AddNode(context.Context, string, apitypes.NewNode) (apitypes.NodeState, error) {
 	return apitypes.NodeState{}, nil
@@ -24,10 +24,6 @@ func (idleCluster) AddNode(context.Context, string, apitypes.NewNode) (apitypes.
 func (idleCluster) SetNodeState(_ context.Context, _ string, id uint32, change apitypes.NodeChange) (apitypes.NodeState, error) {
 	return apitypes.NodeState{ID: id, State: change.State}, nil
 }
-
-func (idleCluster) RaiseReplicas(context.Context, string, int) error { return nil }
-
-func (idleCluster) RestartShard(context.Context, string, int) error { return nil }
 
 func (idleCluster) AcknowledgeRollbacks(context.Context, string) (apitypes.Acknowledged, error) {
 	return apitypes.Acknowledged{}, nil

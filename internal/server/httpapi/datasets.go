@@ -10,7 +10,6 @@ import (
 )
 
 func (s *Server) addDatasetRoutes() {
-	s.addRetentionRoutes()
 	handleJSON(s, route{
 		name: "createDataset", method: http.MethodPost, path: "/v1/datasets", roles: catalog.Steward,
 		summary: "Create a dataset",

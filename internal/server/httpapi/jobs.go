@@ -21,18 +21,13 @@ func (s *Server) addJobRoutes() {
 	wait := []parameter{{"wait", "Seconds to wait for a turn, and for a final state. Default 0; cut to 600.", 0.0}}
 	statuses := map[int]string{
 		http.StatusAccepted: "Durably queued, and waiting for budget.",
-		http.StatusGone:     "Cancelled or expired, and nothing was charged; or abandoned, because its data was lost; or dropped, at the end of the retention period.",
+		http.StatusGone:     "Cancelled or expired, and nothing was charged; or abandoned, because its data was lost.",
 	}
 	s.handle(route{
 		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: wait,
 		summary: "Submit a job, or retry it at no new cost",
 		request: apitypes.JobRequest{}, response: apitypes.Job{}, otherStatuses: statuses,
 	}, s.submitJob)
-	s.handle(route{
-		name: "submitJobs", method: http.MethodPost, path: "/v1/jobs", roles: catalog.Analyst, query: wait,
-		summary: "Submit up to 1,000 jobs, each on a line with its id. Each line of the reply has a job's index, status and reply.",
-		request: mediaType(jsonLines), response: mediaType(jsonLines),
-	}, s.submitJobs)
 	s.handle(route{
 		name: "getJob", method: http.MethodGet, path: jobPath, roles: catalog.Analyst, query: wait,
 		summary: "Read one of your jobs", response: apitypes.Job{}, otherStatuses: statuses,
@@ -54,12 +49,6 @@ func (s *Server) addJobRoutes() {
 		name: "dryRunJob", method: http.MethodPost, path: "/v1/dry-run", roles: catalog.Analyst,
 		summary: "Run a job on dummy data, free", request: apitypes.JobRequest{}, response: apitypes.Job{},
 	}, s.dryRunJob)
-	handleJSON(s, route{
-		name: "listSlowJobs", method: http.MethodGet, path: "/v1/slow-jobs", roles: catalog.Operator,
-		summary: "List this node's slowest recent submissions, with their time by stage",
-	}, func(*call, none) (apitypes.SlowJobs, error) {
-		return apitypes.SlowJobs{Jobs: orEmpty(s.Jobs.SlowJobs())}, nil
-	})
 	handleJSON(s, route{
 		name: "listStrandedJobs", method: http.MethodGet, path: "/v1/stranded-jobs", roles: catalog.Steward,
 		summary: "List the charged jobs whose data is lost",

@@ -1,9 +1,7 @@
 package httpapi
 
 import (
-	"fmt"
 	"net/http"
-	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/canonical"
@@ -47,9 +45,6 @@ func appendClosing(body []byte, outcome pipeline.Outcome) []byte {
 	body = outcome.Charged.Append(append(body, `,"charged":`...))
 	if outcome.Reused {
 		body = append(body, `,"reused":true`...)
-	}
-	if earlier := outcome.Earlier; earlier != nil {
-		body = fmt.Appendf(body, `,"earlier":{"load":%d,"loaded":%q}`, earlier.Load, earlier.Loaded.Format(time.RFC3339))
 	}
 	if outcome.Receipt != nil {
 		body = append(append(body, `,"receipt":`...), outcome.Receipt...)

@@ -27,7 +27,6 @@ func (s *Server) addPolicyRoutes() {
 		name: "unlockEarly", method: http.MethodPost, path: "/v1/datasets/{name}/unlock", roles: catalog.Steward,
 		summary: "Unlock part of some days' cap now",
 	}, s.unlockEarly)
-	s.addTableRoutes()
 }
 
 func (s *Server) getPolicy(c *call, _ none) (apitypes.Policy, error) {

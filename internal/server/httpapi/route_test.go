@@ -20,12 +20,10 @@ var access = map[string]string{
 	"PUT /v1/jobs/{id}":    "analyst",
 	"GET /v1/jobs/{id}":    "analyst",
 	"DELETE /v1/jobs/{id}": "analyst",
-	"POST /v1/jobs":        "analyst",
 	"GET /v1/jobs":         "analyst",
 	"POST /v1/quote":       "analyst",
 	"POST /v1/dry-run":     "analyst",
 
-	"GET /v1/slow-jobs":        "operator",
 	"GET /v1/stranded-jobs":    "steward",
 	"DELETE /v1/stranded-jobs": "steward",
 
@@ -40,8 +38,6 @@ var access = map[string]string{
 	"PATCH /v1/datasets/{name}/policy": "steward",
 	"POST /v1/datasets/{name}/unlock":  "steward",
 
-	"GET /v1/datasets/{name}/tables":     "steward auditor",
-	"PATCH /v1/datasets/{name}/tables":   "steward",
 	"GET /v1/me":                         everyone,
 	"GET /v1/node-urls":                  everyone,
 	"GET /v1/users/{user}/receipts/{id}": "auditor",
@@ -53,8 +49,6 @@ var access = map[string]string{
 	"GET /healthz":               anyone,
 	"GET /readyz":                anyone,
 	"GET /v1/status":             "operator",
-	"PUT /v1/replicas":           "operator",
-	"POST /v1/restarts":          "operator",
 	"POST /v1/nodes":             "operator",
 	"PATCH /v1/nodes/{id}":       "operator",
 	"DELETE /v1/rollbacks":       "steward",
@@ -63,9 +57,6 @@ var access = map[string]string{
 
 	"POST /v1/receipt-keys":          "operator",
 	"PUT /v1/nodes/{id}/certificate": "operator",
-
-	"GET /v1/retention": everyone,
-	"PUT /v1/retention": "steward",
 
 	"GET /v1/holds":        "steward auditor operator",
 	"GET /v1/openapi.json": everyone,

@@ -30,8 +30,6 @@ type Jobs interface {
 	DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (pipeline.Outcome, error)
 	List(ctx context.Context, user *catalog.User, before string, limit int) (apitypes.JobList, error)
 	Quote(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error)
-	Tables(ctx context.Context, dataset *catalog.Dataset) (apitypes.Tables, error)
-	SlowJobs() []apitypes.SlowJob
 	Stranded(ctx context.Context) apitypes.StrandedJobs
 	Abandon(ctx context.Context, steward *catalog.User) (apitypes.StrandedJobs, error)
 }

@@ -79,7 +79,6 @@ func (j *recordingJobs) Usage(context.Context, *catalog.Dataset, day.Range) (api
 	return apitypes.Usage{}, j.err
 }
 
-func (j *recordingJobs) SlowJobs() []apitypes.SlowJob                          { return nil }
 func (j *recordingJobs) Stranded(context.Context) (list apitypes.StrandedJobs) { return list }
 
 func (j *recordingJobs) Abandon(context.Context, *catalog.User) (list apitypes.StrandedJobs, _ error) {

@@ -47,9 +47,6 @@ func TestSilentNodesAreNeededOnlyIfTheyCouldHoldEveryCopy(t *testing.T) {
 		{noZones, "empty1 empty2", false},
 		{noZones, "lose1 lose2 force1", true},
 		{noZones, "lose1 lose2 force1 force2", false},
-		{noZones, "replicas5 lose1 lose2", true},
-		{noZones, "replicas5 settle lose1 lose2", false},
-		{noZones, "replicas5 settle lose1 lose2 lose3", true},
 		{threeZones, "lose1 lose2 lose3", false},
 		{threeZones, "lose1 lose4", true},
 		{threeZones, "drain7 drain8 drain9 settle lose1 lose2", true},
@@ -101,8 +98,6 @@ func playScript(t *testing.T, zones, script string) scriptedView {
 		switch {
 		case step == "settle":
 			apply(&catalogpb.Entry{Change: &catalogpb.Entry_Settle{Settle: &catalogpb.Settle{BaseVersion: v.Arranged, Disks: v.disks}}})
-		case verb == "replicas":
-			apply(&catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: &catalogpb.Arrange{BaseVersion: v.Arranged, Replicas: id}}})
 		case verb == "empty":
 			v.disks[id]++
 		default:

@@ -3,11 +3,9 @@ package node
 import (
 	"context"
 	"maps"
-	"net/http"
 	"slices"
 	"time"
 
-	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
@@ -44,7 +42,7 @@ func (n *node) frozenShards(ctx context.Context) (shards []int) {
 	view := n.catalog.View()
 	reports := n.gather(ctx, view)
 	for shard := range view.Shards {
-		if len(unready(view, reports)) == 0 && frozen(view, view.ShardGroup(shard), reports) {
+		if len(unready(view, reports)) == 0 && frozen(view, catalog.ShardGroup(shard), reports) {
 			shards = append(shards, shard)
 		}
 	}
@@ -54,28 +52,6 @@ func (n *node) frozenShards(ctx context.Context) (shards []int) {
 // unready lists the nodes that cannot say which replicas they have. A shard may have moved to them.
 func unready(view *catalog.View, reports []report) []transport.NodeID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(view.Peers())), func(id transport.NodeID) bool { return reports[id-1].isReady() })
-}
-
-// RestartShard replaces a frozen shard's group. The checks only keep an operator from giving budget up for nothing.
-func (n *node) RestartShard(ctx context.Context, actor string, shard int) error {
-	n.catalog.Refresh(ctx)
-	view := n.catalog.View()
-	if shard < 0 || shard >= view.Shards {
-		return apitypes.Errorf(http.StatusNotFound, "unknown_shard", "the shards are 0 to %d", view.Shards-1)
-	}
-	reports, group := n.gather(ctx, view), view.ShardGroup(shard)
-	if silent := unready(view, reports); len(silent) > 0 {
-		return apitypes.Errorf(http.StatusConflict, "not_frozen",
-			"nodes %v are down or not ready, and may have shard %d: start them, with empty disks if need be, or remove them", silent, shard)
-	}
-	if !frozen(view, group, reports) {
-		return apitypes.Errorf(http.StatusConflict, "not_frozen", "shard %d has most of its disks, and needs no restart", shard)
-	}
-	disks := map[uint32]uint64{}
-	for _, id := range view.Placement[group] {
-		disks[uint32(id)] = reports[id-1].Disk
-	}
-	return n.catalog.RestartShard(ctx, actor, view, shard, disks)
 }
 
 func (n *node) isFrozen(group replica.GroupID) bool {

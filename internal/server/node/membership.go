@@ -70,12 +70,6 @@ func (n *node) SetNodeState(ctx context.Context, actor string, id uint32, change
 	return apitypes.NodeState{ID: id, State: change.State}, err
 }
 
-// RaiseReplicas starts the copying, whose end the status shows.
-func (n *node) RaiseReplicas(ctx context.Context, actor string, replicas int) error {
-	_, err := n.catalog.RaiseReplicas(ctx, actor, replicas)
-	return err
-}
-
 func setState(nodes []catalog.Node, id uint32, state catalog.NodeState) error {
 	if id == 0 || int(id) > len(nodes) || nodes[id-1].State == catalog.Removed {
 		return unknownNode(id)

@@ -10,11 +10,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	model "github.com/prometheus/client_model/go"
 
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
-	"ration/internal/server/pipeline"
 )
 
 // metrics are about machines, requests and the ledger. None may depend on rows,
@@ -43,16 +41,9 @@ func newMetrics(n *node) *metrics {
 	return m
 }
 
-// ServeMetrics writes the metrics in Prometheus's format. Only an operator gets jobs' time by
-// stage, since on a quiet node it gives the time of one scan.
-func (n *node) ServeMetrics(w http.ResponseWriter, r *http.Request, toOperator bool) {
-	shown := prometheus.GathererFunc(func() ([]*model.MetricFamily, error) {
-		families, err := n.metrics.registry.Gather()
-		return slices.DeleteFunc(families, func(family *model.MetricFamily) bool {
-			return !toOperator && family.GetName() == pipeline.StageMetric
-		}), err
-	})
-	promhttp.HandlerFor(shown, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+// ServeMetrics writes the metrics in Prometheus's format.
+func (n *node) ServeMetrics(w http.ResponseWriter, r *http.Request) {
+	promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 }
 
 // measure times and logs the requests of a handler that routes with an http.ServeMux.

@@ -24,7 +24,6 @@ import (
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
-	"ration/internal/day"
 	"ration/internal/kv"
 	"ration/internal/ledger/client"
 	"ration/internal/server/account"
@@ -154,7 +153,6 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 	n.host = replica.New(replica.Config{
 		Dir: filepath.Join(n.config.DataDir, replicaFolder), MarkFile: n.config.MarkFile,
 		FirstNodes: len(first.Nodes), Founding: first.Placement,
-		Restarts:  func() replica.Restarts { return n.catalog.View().Restarts },
 		MayFound:  func() bool { return mayFound(dir, n.catalog.View()) },
 		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Logger: n.logger,
 	})
@@ -165,11 +163,8 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 	n.accounts = account.New(n.catalog, n.ledger)
 	n.store, err = blockstore.Open(blockstore.Config{
 		Dir: filepath.Join(n.config.DataDir, blocksFolder), Transport: n.transport, Catalog: n.catalog,
-		Spared: n.ledger.Spared,
-		OldestPin: func(ctx context.Context, dataset *catalog.Dataset, days day.Range) (uint64, error) {
-			pin, err := n.ledger.OldestPin(ctx, dataset, days)
-			return dataset.KeepAppended(pin, days, time.Now()), err
-		},
+		Spared:      n.ledger.Spared,
+		OldestPin:   n.ledger.OldestPin,
 		MemoryBytes: blockMemory(n.config, size), Admission: n.admission, Logger: n.logger,
 	})
 	if err != nil {
@@ -205,9 +200,6 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 	loops.Go(func() { n.replaceSilentNodes(ctx) })
 	loops.Go(func() { n.watchForFrozenGroups(ctx) })
 	loops.Go(func() { n.reportLosses(ctx) })
-	leadsCatalog := func() bool { return n.host.Leader(catalog.Group) == n.transport.Self() }
-	loops.Go(func() { n.jobs.BuyTables(ctx, leadsCatalog) })
-	loops.Go(func() { n.jobs.ChooseTables(ctx, leadsCatalog) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
 	loops.Go(func() { n.followFreeDisk(ctx) })

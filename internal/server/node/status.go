@@ -161,7 +161,7 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 	}
 	found = slices.Concat(found, checkLostDays(reports), checkAnswers(view, reports))
 	for i, group := range groups {
-		id, fault := view.Current(replica.GroupID(i)), groupFault(group)
+		id, fault := replica.GroupID(i), groupFault(group)
 		switch {
 		case group.Leader == 0 && frozen(view, id, reports):
 			// It never moves again, and what is left of it is the last record of its spend.
@@ -275,16 +275,13 @@ func bestKnown(view *catalog.View, reports []report) []apitypes.GroupStatus {
 	groups := make([]apitypes.GroupStatus, 1+view.Shards)
 	for i := range groups {
 		groups[i].Members = []apitypes.MemberStatus{}
-		for _, id := range view.Placement[view.Current(replica.GroupID(i))] {
+		for _, id := range view.Placement[replica.GroupID(i)] {
 			groups[i].Wanted = append(groups[i].Wanted, uint32(id))
 		}
 	}
 	for _, report := range reports {
 		for _, r := range report.Replicas {
-			if view.Current(r.Group.First()) != r.Group {
-				continue
-			}
-			group := &groups[r.Group.First()]
+			group := &groups[r.Group]
 			leaderKnown := group.Leader != 0
 			newer := r.Term > group.Term || r.Term == group.Term && r.Committed >= group.Committed
 			if r.Leading == leaderKnown && !newer || leaderKnown && !r.Leading {

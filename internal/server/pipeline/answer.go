@@ -3,7 +3,6 @@ package pipeline
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"net/http"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"ration/internal/audit/receipt"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
-	"ration/internal/server/answerstore"
 )
 
 // leastAnswerWait is how long a request waits for an answer that is paid for,
@@ -41,13 +39,6 @@ func answerLimit(until time.Time) time.Duration { return max(time.Until(until), 
 
 // answerOf returns the answer of a job that is charged or reused, from wherever it is now.
 func (s *Service) answerOf(ctx context.Context, stored job, until time.Time) (client.Answer, error) {
-	switch derived := stored.Derived; {
-	case derived == nil:
-	case derived.Stored != nil:
-		return s.readAnswer(ctx, *derived.Stored)
-	default:
-		return client.Answer{JSON: derived.Inline, SHA256: sha256.Sum256(derived.Inline)}, nil
-	}
 	release, computation := stored.Release, stored.computation
 	if computation == nil && release.Seed != nil {
 		computation, _ = s.Ledger.Finish(release, s.backgroundWork(release))
@@ -74,20 +65,10 @@ func (s *Service) readAnswer(ctx context.Context, stored client.StoredAnswer) (c
 		return client.Answer{}, err
 	}
 	json, err := s.Answers.Get(ctx, keyOf(stored))
-	if errors.Is(err, answerstore.ErrDropped) {
-		return client.Answer{}, err
-	}
 	if err != nil {
 		return client.Answer{}, errNoAnswer
 	}
 	return client.Answer{JSON: json, SHA256: stored.SHA256}, nil
-}
-
-// lastsForReuse reports whether an answer has a tenth of the retention period left, so that a
-// job which reuses it can also be retried. Format 1 gives no time, and its answers stay in the ledger.
-func (s *Service) lastsForReuse(chargedMillis int64) bool {
-	retention := s.Catalog.View().Retention
-	return chargedMillis == 0 || !retention.HasEnded(time.UnixMilli(chargedMillis), time.Now().Add(retention.Period/10))
 }
 
 func (s *Service) inlineAnswer(ctx context.Context, release *client.Release) (client.Answer, error) {
@@ -115,17 +96,12 @@ func (s *Service) receiptFor(
 		signed.Charge = &receipt.Charge{Chain: stored.Head.Chain, Charges: stored.Head.Charges, Shard: s.Ledger.Home(stored.Claim.Days)}
 	}
 	const otherFieldsBytes = 896
-	buffer := make([]byte, 0, len(signed.Request)+len(release.Noise)+len(release.Tables)+otherFieldsBytes)
+	buffer := make([]byte, 0, len(signed.Request)+len(release.Noise)+otherFieldsBytes)
 	return signed.AppendSigned(buffer, s.Catalog.ReceiptKey(stored.CatalogVersion)), nil
 }
 
 // releaseOf returns what a receipt says of a job's answer, but for its hash and its dataset.
 func releaseOf(stored *client.Job) receipt.Release {
-	if derived := stored.Derived; derived != nil {
-		return receipt.Release{
-			Days: stored.Claim.Days, DataVersion: derived.DataVersion, Noise: []byte("[]"), CatalogVersion: stored.CatalogVersion, Tables: derived.Sources,
-		}
-	}
 	paid := stored.Release
 	return receipt.Release{
 		Days: paid.Request.Claim.Days, Cost: paid.Request.Claim.Cost,

@@ -6,10 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"runtime"
-	"time"
 
 	"ration/internal/column"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
@@ -37,7 +35,7 @@ func (s *Service) computeCharged(release *client.Release, plan *query.Plan, t *t
 // deadline, since the job must be finished, but little runs at once.
 func (s *Service) backgroundWork(release *client.Release) client.Work {
 	return func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
-		t := &turn{ctx: admission.For(s.ctx, uint32(release.Request.Claim.Analyst)), clock: newStopwatch()}
+		t := &turn{ctx: admission.For(s.ctx, uint32(release.Request.Claim.Analyst))}
 		plan, err := s.prepareCharged(release, t)
 		if err != nil {
 			t.end()
@@ -71,21 +69,15 @@ func (s *Service) finish(release *client.Release, plan *query.Plan, t *turn, pub
 	publish(answer)
 	t.computed(len(answer.JSON))
 	// An answer that is out is stored whatever becomes of its request or token.
-	ctx, start, size := admission.For(s.ctx, uint32(release.Request.Claim.Analyst)), time.Now(), len(answer.JSON)
+	ctx, size := admission.For(s.ctx, uint32(release.Request.Claim.Analyst)), len(answer.JSON)
 	stored := func(key answerstore.Key, storedBytes int, err error) {
 		t.end()
 		if err != nil {
 			end(client.StoredAnswer{}, s.putOff(err))
 			return
 		}
-		s.metrics.stages[stageStore].Observe(time.Since(start).Seconds())
 		s.Admission.Stored(ctx, storedBytes)
 		end(client.StoredAnswer{Millis: key.Millis, SHA256: key.SHA256, Stripe: key.Stripe, Bytes: size}, nil)
-	}
-	if release.Request.Claim.Analyst == budget.SharedTables {
-		// Its day has paid for it once, and later jobs need it.
-		stored(s.Answers.PutLasting(ctx, release.ChargedMillis, answer.SHA256, answer.JSON))
-		return
 	}
 	s.Answers.PutThen(ctx, release.ChargedMillis, answer.SHA256, answer.JSON, stored)
 }
@@ -117,15 +109,13 @@ func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (a
 	if err != nil {
 		return answer, err
 	}
-	exact, err := s.scan(t.ctx, dataset, &release.Request, plan)
-	t.clock.lap(stageScan)
+	exact, err := s.Blocks.Scan(t.ctx, dataset, plan.Scan)
 	if err != nil {
 		return answer, err
 	}
 	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(release.Data.Version))
 	var failure error
 	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() { answer, failure = s.evaluate(plan, exact, *release.Seed, scanned) })
-	t.clock.lap(stageNoise)
 	return answer, errors.Join(err, failure)
 }
 

@@ -19,19 +19,13 @@ func (s *Service) Get(ctx context.Context, user *catalog.User, id string, wait t
 }
 
 // Receipt returns the receipt of a job's answer, or nil if it has no answer. An answer that is
-// stored is not read, so its receipt outlives it.
+// stored is not read.
 func (s *Service) Receipt(ctx context.Context, user *catalog.User, id string) ([]byte, error) {
 	stored, err := s.inTurn(ctx, user, id, s.Ledger.Find)
 	if err != nil {
 		return nil, err
 	}
-	var answer *client.StoredAnswer
-	if stored.Derived != nil {
-		answer = stored.Derived.Stored
-	} else if stored.Release != nil {
-		answer = stored.Release.Stored
-	}
-	if answer == nil {
+	if stored.Release == nil || stored.Release.Stored == nil {
 		outcome, err := s.outcomeBy(ctx, user, job{Job: stored}, time.Now())
 		return outcome.Receipt, err
 	}
@@ -39,7 +33,7 @@ func (s *Service) Receipt(ctx context.Context, user *catalog.User, id string) ([
 	if err != nil {
 		return nil, err
 	}
-	return s.receiptFor(ctx, user, dataset, job{Job: stored}, client.Answer{SHA256: answer.SHA256})
+	return s.receiptFor(ctx, user, dataset, job{Job: stored}, client.Answer{SHA256: stored.Release.Stored.SHA256})
 }
 
 // Cancel ends a waiting job, or binds an ID whose job has not arrived. A job that has ended

@@ -15,13 +15,9 @@ import (
 	"ration/internal/server/admission"
 )
 
-// StageMetric names the histogram of jobs' time by stage.
-const StageMetric = "ration_job_stage_seconds"
-
 // metrics count requests and their times.
 type metrics struct {
 	submits    *prometheus.HistogramVec
-	stages     [stages]prometheus.Observer
 	mismatches prometheus.Counter
 	putOff     prometheus.Counter
 }
@@ -40,15 +36,7 @@ func newMetrics(registry prometheus.Registerer, shards *client.Client) metrics {
 	gauge("ration_oldest_hold_seconds", "The age of the oldest hold that is not in doubt", func(l ledger.Load) int { return int(l.OldestHold.Seconds()) })
 	gauge("ration_jobs_granted", "Waiting jobs that fit, and have yet to start", func(l ledger.Load) int { return l.Granted })
 	gauge("ration_unscheduled_seconds", "How long waiting jobs have gone without a pass", func(l ledger.Load) int { return int(l.Unscheduled.Seconds()) })
-	byStage := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name: StageMetric, Help: "Time that submissions spent in each stage.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
-	}, []string{"stage"})
-	var observers [stages]prometheus.Observer
-	for each, name := range stageNames {
-		observers[each] = byStage.WithLabelValues(name)
-	}
 	return metrics{
-		stages: observers,
 		mismatches: factory.NewCounter(prometheus.CounterOpts{
 			Name: "ration_answer_mismatches_total", Help: "Charges for which two nodes computed different answers. It should never rise.",
 		}),

@@ -14,7 +14,6 @@ import (
 	"ration/internal/ledger/client"
 	"ration/internal/ledger/scheduler"
 	"ration/internal/server/admission"
-	"ration/internal/server/answerstore"
 )
 
 // catalogPatience bounds the wait for a version of the catalog that a home has.
@@ -77,18 +76,11 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 	switch outcome.State {
 	case apitypes.Refused:
 		// A retry must not say that the job would run now: under this ID it never will.
-		if stored.Created && stored.EarlierLoad == 0 {
-			outcome.Offer = withEarlier(withFree(s.offerIfIdle(ctx, user, dataset, claim), stored.tables), stored.earlier)
+		if stored.Created {
+			outcome.Offer = s.offerIfIdle(ctx, user, dataset, claim)
 		}
-	case apitypes.Waiting:
-		outcome.Offer = withEarlier(withFree(nil, stored.tables), stored.earlier)
 	case apitypes.Answered:
 		given, err := s.answerOf(ctx, stored, until)
-		if errors.Is(err, answerstore.ErrDropped) {
-			outcome.State, outcome.Reason = apitypes.Dropped, &apitypes.Reason{Code: "answer_dropped", Message: "The job was answered, and its answer " +
-				"was dropped at the end of the retention period. Nothing more was charged. Under a new ID it is a new job, which may have to pay."}
-			return outcome, nil
-		}
 		if err != nil {
 			return Outcome{}, known(err)
 		}
@@ -96,9 +88,6 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 		outcome.Receipt, err = s.receiptFor(ctx, user, dataset, stored, given)
 		if err != nil {
 			return Outcome{}, err
-		}
-		if stored.EarlierLoad != 0 { // receiptFor has waited for a catalog that has it
-			outcome.Earlier = describeLoad(s.Catalog.View().DatasetByID(dataset.ID), stored.EarlierLoad)
 		}
 	}
 	return outcome, nil
@@ -144,9 +133,6 @@ func reasonFor(stored *client.Job, settings *budget.Settings) *apitypes.Reason {
 			return &apitypes.Reason{Code: "cancelled", Message: "The token that sent the job was revoked while it waited. Nothing was charged."}
 		}
 		return &apitypes.Reason{Code: "cancelled", Message: "The job was cancelled while it waited. Nothing was charged."}
-	}
-	if stored.EarlierLoad != 0 {
-		return noEarlierAnswer()
 	}
 	reason := explain(stored.Obstacle, stored.Claim, stored.Patience, settings)
 	if stored.State == client.Refused {

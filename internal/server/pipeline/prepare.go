@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"strconv"
 
 	"ration/internal/apitypes"
 	"ration/internal/audit/receipt"
@@ -18,7 +17,6 @@ import (
 	"ration/internal/ledger/scheduler"
 	"ration/internal/privacy"
 	"ration/internal/query"
-	"ration/internal/schema"
 )
 
 // prepared is a request that has been planned and priced against this node's
@@ -62,7 +60,7 @@ func (s *Service) prepare(ctx context.Context, request apitypes.JobRequest) (pre
 func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes.JobRequest) (*query.Plan, *catalog.Dataset, error) {
 	key := planKey{request.SQL, request.Days(), askOf(request)}
 	if kept := s.plans.find(key); kept != nil {
-		if dataset := view.Dataset(kept.table.Name); dataset != nil && schemaFor(dataset, request) == kept.table {
+		if dataset := view.Dataset(kept.table.Name); dataset != nil && dataset.Schema == kept.table {
 			return kept.plan, dataset, nil
 		}
 	}
@@ -77,7 +75,7 @@ func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes
 		return nil, nil, notInCatalog{version: view.Version, refusal: apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset,
 			"There is no dataset %q. List them with: ration dataset list", statement.Dataset())}
 	}
-	table := schemaFor(dataset, request)
+	table := dataset.Schema
 	plan, err := query.Prepare(statement, table, key.days, key.ask)
 	if err != nil {
 		return nil, nil, refusal(err)
@@ -87,14 +85,6 @@ func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes
 		s.plans.keep(key, table, plan)
 	}
 	return plan, dataset, nil
-}
-
-// schemaFor returns the schema that a request is planned under.
-func schemaFor(dataset *catalog.Dataset, request apitypes.JobRequest) *schema.Schema {
-	if earlier := dataset.LoadAt(request.EarlierLoad); earlier != nil {
-		return dataset.Under(earlier.Revision()).Schema
-	}
-	return dataset.Schema
 }
 
 func (s *Service) prepareWith(ctx context.Context, view *catalog.View, request apitypes.JobRequest) (prepared, error) {
@@ -110,10 +100,6 @@ func (s *Service) prepareWith(ctx context.Context, view *catalog.View, request a
 		}
 		return prepared{}, notInCatalog{apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded,
 			"No data is loaded for %s. %s Ask for loaded days only.", missing, loaded), plan, view.Version}
-	}
-	if request.EarlierLoad != 0 && !isEarlierLoad(dataset, plan.Days, request.EarlierLoad) {
-		return prepared{}, notInCatalog{apitypes.Errorf(http.StatusUnprocessableEntity, codeNoEarlierAnswer,
-			"%d is not an earlier load of these days. Give the one that a quote of this job offers.", request.EarlierLoad), plan, view.Version}
 	}
 	return prepared{plan, dataset, version}, nil
 }
@@ -136,8 +122,8 @@ func (p prepared) request(user *catalog.User, id string, request apitypes.JobReq
 	planned := &client.Request{
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identity,
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: plan[:],
-		Reuse: request.MayReuse() || request.EarlierLoad != 0, Patience: request.PatienceOrDefault(),
-		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: query.Sampler, EarlierLoad: request.EarlierLoad,
+		Reuse: request.MayReuse(), Patience: request.PatienceOrDefault(),
+		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: query.Sampler,
 	}
 	if p.dataset.Settings.GetReuse() != budget.Reuse_REUSE_OFF {
 		planned.Fingerprint, planned.NoiseSize = p.Fingerprint[:], ledger.NoiseSize(p.Noises)
@@ -167,9 +153,6 @@ func planCharged(job *client.Request, dataset *catalog.Dataset, sharer query.Sha
 		return nil, err
 	}
 	charge := query.Charge{Sampler: job.Sampler, Days: job.Claim.Days, Noises: noises}
-	if job.Claim.Analyst == budget.SharedTables {
-		return planTable(job, dataset, charge)
-	}
 	statement, err := query.ParseSharing(request.SQL, sharer)
 	if err != nil {
 		return nil, err
@@ -199,9 +182,6 @@ func identityOf(request apitypes.JobRequest) []byte {
 		if value, err := number.Float64(); err == nil {
 			text = append(canonical.AppendFloat(append(text, name...), value), ',')
 		}
-	}
-	if request.EarlierLoad != 0 {
-		text = append(strconv.AppendUint(append(text, `"earlier_load":`...), request.EarlierLoad, 10), ',')
 	}
 	cost(`"epsilon":`, request.Epsilon)
 	cost(`"error":`, request.Error)

@@ -23,33 +23,22 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 	}
 	defer end()
 	quote := apitypes.Quote{Cost: p.Cost, From: p.Days.First, To: p.Days.Last, Notes: p.Notes, Errors: columnErrors(p.Errors())}
-	match := s.matchTables(ctx, p, request)
-	if match != nil && match.Suffices() {
-		quote.RunsNow, quote.WaitSeconds, quote.Reused, quote.FromTables = true, new(0.0), true, true
-		quote.Errors = columnErrors(match.Errors())
-		return quote, nil
-	}
 	claim := p.claim(user)
 	prospect, err := s.Ledger.Check(ctx, user, p.dataset, p.request(user, "", request))
 	if err != nil {
 		return quote, err
 	}
-	quote.Reused = prospect.Reusable != nil && s.lastsForReuse(prospect.Reusable.ChargedMillis)
-	if request.EarlierLoad != 0 && !quote.Reused {
-		quote.Reason = noEarlierAnswer()
-		return quote, nil
-	}
+	quote.Reused = prospect.Reusable
 	if quote.Reused || prospect.Verdict == nil {
 		quote.RunsNow, quote.WaitSeconds = true, new(0.0)
 		quote.MoreLikeThis = int64(prospect.Open / p.Cost)
 		if !quote.Reused {
-			quote.MoreLikeThis, quote.Offer = max(0, quote.MoreLikeThis-1), withFree(nil, match.offer(p, request))
+			quote.MoreLikeThis = max(0, quote.MoreLikeThis-1)
 		}
 		return quote, nil
 	}
 	quote.Reason = explain(client.Obstacle{Verdict: prospect.Verdict}, claim, request.PatienceOrDefault(), p.dataset.Settings)
-	quote.Offer = withFree(s.Accounts.Offer(ctx, user, p.dataset, claim), match.offer(p, request))
-	quote.Offer = withEarlier(quote.Offer, s.earlier(ctx, user, p, request))
+	quote.Offer = s.Accounts.Offer(ctx, user, p.dataset, claim)
 	if quote.Reason.WaitSeconds > 0 {
 		quote.WaitSeconds = &quote.Reason.WaitSeconds
 	}
@@ -87,4 +76,12 @@ func (s *Service) offerIfIdle(ctx context.Context, user *catalog.User, dataset *
 	}
 	defer turn.Release()
 	return s.Accounts.Offer(ctx, user, dataset, claim)
+}
+
+func columnErrors(errors []query.ColumnError) []apitypes.ColumnError {
+	shown := []apitypes.ColumnError{}
+	for _, column := range errors {
+		shown = append(shown, apitypes.ColumnError(column))
+	}
+	return shown
 }

@@ -35,8 +35,6 @@ type Blocks interface {
 
 // Answers keeps what has been released, as answerstore.Store does.
 type Answers interface {
-	Put(ctx context.Context, millis int64, sha256 [sha256.Size]byte, answer []byte) (_ answerstore.Key, storedBytes int, err error)
-	PutLasting(ctx context.Context, millis int64, sha256 [sha256.Size]byte, answer []byte) (_ answerstore.Key, storedBytes int, err error)
 	PutThen(ctx context.Context, millis int64, sha256 [sha256.Size]byte, answer []byte, then func(_ answerstore.Key, storedBytes int, err error))
 	Get(ctx context.Context, key answerstore.Key) ([]byte, error)
 	Hurry()
@@ -58,8 +56,6 @@ type Config struct {
 type Service struct {
 	Config
 	metrics metrics
-	slow    slowJobs
-	stock   stock
 	plans   plans
 
 	// ctx ends at Close. Charged jobs are finished under it, not under their requests.

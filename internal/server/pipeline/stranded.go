@@ -6,7 +6,6 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/client"
 )
 
@@ -35,21 +34,8 @@ func (s *Service) stranded(ctx context.Context) []client.Stuck {
 			return true // this node is behind, and cannot tell
 		}
 		dataset, err := client.PinnedData(view, job.Dataset, job.Claim.Days, job.Data)
-		return err == nil && !s.Blocks.Lost(dataset, job.Claim.Days) && !s.lostEarlierBlock(ctx, dataset, job)
+		return err == nil && !s.Blocks.Lost(dataset, job.Claim.Days)
 	})
-}
-
-// lostEarlierBlock reports whether a job is an increment, and the block that it starts from is lost.
-func (s *Service) lostEarlierBlock(ctx context.Context, dataset *catalog.Dataset, job client.Stuck) bool {
-	if job.Claim.Analyst != budget.SharedTables {
-		return false
-	}
-	stored, err := s.Ledger.Find(ctx, catalog.SharedTables, job.ID)
-	if err != nil {
-		return false
-	}
-	since, _ := sinceOf(&stored.Request) // 0 after an error
-	return since != 0 && s.Blocks.Lost(dataset.AsOf(since), job.Claim.Days)
 }
 
 func (s *Service) describe(jobs []client.Stuck) apitypes.StrandedJobs {

@@ -28,75 +28,51 @@ type job struct {
 	*client.Job
 	// computation is set if this request has started to compute the answer.
 	computation *client.Computation
-	// tables is what shared tables could do for it, if this request has found that they fall short.
-	tables *apitypes.FreeOffer
-	// earlier is the load of an answer that it could take instead, if this request has found one.
-	earlier *apitypes.Earlier
 }
 
 func found(stored *client.Job, err error) (job, error) { return job{Job: stored}, err }
 
 // Submit runs a job or retries it, and waits up to wait for a final state.
 func (s *Service) Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) (Outcome, error) {
-	clock := newStopwatch()
-	defer s.noteTimes(clock, user, id)
-	stored, err := s.submit(ctx, user, id, request, clock)
+	start := time.Now()
+	stored, err := s.submit(ctx, user, id, request)
 	if errors.Is(err, client.ErrBehind) {
 		s.Catalog.Refresh(ctx)
-		stored, err = s.submit(ctx, user, id, request, clock)
+		stored, err = s.submit(ctx, user, id, request)
 	}
-	s.metrics.submitted(stored, err, clock.start)
+	s.metrics.submitted(stored, err, start)
 	if err != nil {
 		return Outcome{}, known(err)
 	}
-	return s.outcomeBy(ctx, user, stored, clock.start.Add(wait))
+	return s.outcomeBy(ctx, user, stored, start.Add(wait))
 }
 
 // submit returns the job's first durable state, or on a retry its present one. Nothing is
 // planned before the job has a place in the window, so a refusal costs next to nothing.
-func (s *Service) submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, clock *stopwatch) (job, error) {
-	t := &turn{clock: clock}
-	if err := s.enterWindow(ctx, t, request); err != nil {
+func (s *Service) submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest) (job, error) {
+	place, err := s.Admission.Window(ctx, len(request.SQL))
+	if err != nil {
 		return job{}, err
 	}
+	t := &turn{place: place}
 	p, err := s.prepare(ctx, request)
-	clock.lap(stagePlan)
 	if err != nil {
 		t.end()
 		return found(s.retryOfRefused(ctx, user, id, request, err))
 	}
-	err = s.reserveMemory(ctx, t, p.Plan)
-	var match *match
-	var derived *client.Derived
-	if err == nil {
-		match = s.matchTables(ctx, p, request)
-		derived, err = s.derive(ctx, p.dataset, match)
-	}
-	if err != nil {
+	if err := s.reserveMemory(ctx, t, p.Plan); err != nil {
 		t.end()
 		return job{}, err
 	}
 	// From here the job keeps its turn though its caller leaves, or leaving would be a way round the window.
 	t.ctx, t.leave = s.Admission.Outlive(ctx, s.ctx)
 	planned := p.request(user, id, request)
-	planned.Derived = derived
 	stored, err := s.decide(t.ctx, user, p, planned)
-	clock.lap(stageLedger)
 	if err != nil || !paysFor(stored, planned) {
 		t.end()
-		unpaid := job{Job: stored, tables: match.offer(p, request)}
-		if err == nil && (stored.State == client.Waiting || stored.State == client.Refused && stored.Created) {
-			unpaid.earlier = s.earlierIfIdle(ctx, user, p, request)
-		}
-		return unpaid, err
+		return found(stored, err)
 	}
 	return job{Job: stored, computation: s.computeCharged(stored.Release, p.Plan, t)}, nil
-}
-
-func (s *Service) enterWindow(ctx context.Context, t *turn, request apitypes.JobRequest) (err error) {
-	t.place, err = s.Admission.Window(ctx, len(request.SQL))
-	t.clock.lap(stageQueue)
-	return err
 }
 
 // paysFor reports whether this node is to finish a job whose charge is for exactly what it has planned.
@@ -108,10 +84,7 @@ func paysFor(stored *client.Job, planned *client.Request) bool {
 // decide has the home decide a job, unless it could not be finished or stored. In those
 // cases the home may still have it from an earlier try.
 func (s *Service) decide(ctx context.Context, user *catalog.User, p prepared, request *client.Request) (*client.Job, error) {
-	if request.Derived != nil {
-		return s.decideDerived(ctx, user, request)
-	}
-	if request.EarlierLoad == 0 && !s.Blocks.Reachable(p.dataset, p.Days) {
+	if !s.Blocks.Reachable(p.dataset, p.Days) {
 		return s.Ledger.Earlier(ctx, user, request, errNoData)
 	}
 	if err := s.Admission.MayStore(ctx); err != nil {

@@ -169,18 +169,3 @@ func TestCallersWhoLeaveDoNotWidenTheWindow(t *testing.T) {
 		t.Errorf("%d jobs went in through a window with room for %d", scans, usersPart)
 	}
 }
-
-func TestAnOperatorSeesWhereASlowJobSpentItsTime(t *testing.T) {
-	f := newFixture(t, 1, immediate())
-	for i := range 2 * slowJobsKept {
-		f.answered(0, fmt.Sprint(i), fresh())
-	}
-	slow := f.nodes[0].SlowJobs()
-	sum := 0.0
-	for _, seconds := range slow[0].Stages {
-		sum += seconds
-	}
-	if len(slow) != slowJobsKept || slow[0].Seconds < slow[1].Seconds || slow[0].Stages["ledger"] == 0 || sum < 0.99*slow[0].Seconds {
-		t.Errorf("the slow jobs are %+v", slow)
-	}
-}

@@ -11,7 +11,6 @@ import (
 type turn struct {
 	place  *admission.Hold // in the window, or among the background jobs
 	memory *admission.Hold
-	clock  *stopwatch
 	// ctx is for the work that follows the charge. leave ends it.
 	ctx   context.Context
 	leave func()
@@ -19,7 +18,6 @@ type turn struct {
 
 func (s *Service) reserveMemory(ctx context.Context, t *turn, plan *query.Plan) (err error) {
 	t.memory, err = s.Admission.Memory.Take(ctx, s.Blocks.ScanBytes(plan.Work.Scan)+plan.Work.ReleaseBytes)
-	t.clock.lap(stageQueue)
 	return err
 }
 

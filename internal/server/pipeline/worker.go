@@ -23,9 +23,6 @@ func (w worker) CanScan(dataset *catalog.Dataset, days day.Range) bool {
 }
 
 func (w worker) CanRead(answer client.StoredAnswer) bool {
-	if !w.lastsForReuse(answer.Millis) {
-		return false
-	}
 	ctx, cancel := context.WithTimeout(w.ctx, checkPatience)
 	defer cancel()
 	_, err := w.Answers.Get(ctx, keyOf(answer))

@@ -8,9 +8,8 @@ import logging
 import math
 import operator
 import os
-import re
 import secrets
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal, InvalidOperation
 from typing import Any, TypedDict, Unpack
@@ -26,10 +25,6 @@ _log = logging.getLogger("ration")
 
 _POLL_SECONDS = 10
 _PAGE_SIZE = 1000
-_BATCH_JOBS = 200  # a fifth of what a node takes, which leaves each query 20 KB
-_SECONDS_PER_JOB = 0.005  # so that a long batch is not taken for a silent node
-# A reply is cut from its line as it is, since an auditor needs its digits.
-_ANSWERED_LINE = re.compile(rb'^\{"index":\d+,"status":200,"reply":(.*)\}\n', re.MULTILINE)
 
 Day = date | str
 Number = float | Decimal | str
@@ -52,8 +47,6 @@ class Terms(TypedDict, total=False):
     """How long the job may wait for budget, in seconds. Default: a day."""
     reuse: bool
     """Whether an earlier release of the same question will do, free. Default: True."""
-    earlier_load: int
-    """An offer's earlier_load. The job takes the answer from that load, free, or is refused."""
 
 
 def new_id() -> str:
@@ -92,27 +85,6 @@ class Client:
         """Runs a job and returns its answer: see Job.frame. Waits for budget if it must."""
         return self.run(sql, id=id, **terms).frame()
 
-    def query_all(self, queries: Iterable[str], **terms: Unpack[Terms]) -> list[pd.DataFrame]:
-        """Runs several queries in one request, such as a dashboard's panels, and returns their answers.
-
-        Each is a job of its own, with the same terms. If one fails the others are still charged, and
-        running them again reuses their answers.
-        """
-        jobs = [(new_id(), sql) for sql in queries]
-        answers: dict[str, Job] = {}
-        with _delivering(*(id for id, _ in jobs)) as delivery:
-            for first in range(0, len(jobs), _BATCH_JOBS):
-                batch = jobs[first : first + _BATCH_JOBS]
-                body = b"\n".join(_encode(sql, terms, id) for id, sql in batch)
-                patience = len(batch) * _SECONDS_PER_JOB
-                reply = self._nodes.send("POST", "/v1/jobs", body, patience, delivery=delivery)
-                answers |= {job.id: job for job in map(Job.of, _ANSWERED_LINE.findall(reply))}
-            # Whatever is left waits, was refused or has an unknown outcome. Its ID makes a retry safe.
-            for id, sql in jobs:
-                if id not in answers:
-                    answers[id] = self._run(id, _encode(sql, terms), delivery)
-        return [answers[id].frame() for id, _ in jobs]
-
     def run(self, sql: str, *, id: str | None = None, **terms: Unpack[Terms]) -> Job:
         """Runs a job until it is answered, cancelled or expired, and logs why it waits.
 
@@ -121,21 +93,14 @@ class Client:
         id = new_id() if id is None else id
         body = _encode(sql, terms)
         with _delivering(id) as delivery:
-            return self._run(id, body, delivery)
-
-    def _run(self, id: str, body: bytes, delivery: Delivery) -> Job:
-        job = self._submit(id, body, 0, math.inf, delivery)
-        told = None
-        while job.state == "waiting":
-            if job.reason and job.reason.code != told:
-                told = job.reason.code
-                _log.warning("job %s is waiting: %s", id, job.reason.message)
-                if job.offer and job.offer.earlier_load:
-                    _log.warning(
-                        "earlier_load=%d takes an answer from before the last load", job.offer.earlier_load
-                    )
-            job = self._submit(id, body, _POLL_SECONDS, math.inf, delivery)
-        return job
+            job = self._submit(id, body, 0, math.inf, delivery)
+            told = None
+            while job.state == "waiting":
+                if job.reason and job.reason.code != told:
+                    told = job.reason.code
+                    _log.warning("job %s is waiting: %s", id, job.reason.message)
+                job = self._submit(id, body, _POLL_SECONDS, math.inf, delivery)
+            return job
 
     def submit(self, sql: str, *, id: str | None = None, **terms: Unpack[Terms]) -> Job:
         """Submits a job. If it has to wait for budget, leaves it queued and returns."""
@@ -202,7 +167,7 @@ class Client:
 
 
 @contextlib.contextmanager
-def _delivering(*ids: str) -> Iterator[Delivery]:
+def _delivering(id: str) -> Iterator[Delivery]:
     """Adds to any failure but a refusal a note on whether the job may have been charged."""
     delivery = Delivery()
     try:
@@ -210,11 +175,10 @@ def _delivering(*ids: str) -> Iterator[Delivery]:
     except RefusedError:
         raise
     except BaseException as error:  # KeyboardInterrupt too
-        if not delivery.end():
-            error.add_note("The job was never sent.")
-            raise
-        for id in ids:
+        if delivery.end():
             error.add_note(f"The job may have been charged. client.job({id!r}) fetches its answer, free.")
+        else:
+            error.add_note("The job was never sent.")
         raise
 
 
@@ -237,8 +201,8 @@ def _number(name: str, value: Number) -> str:
     return str(number)
 
 
-def _encode(sql: str, terms: Terms, id: str | None = None) -> bytes:
-    fields = {"sql": json.dumps(sql)} | ({"id": json.dumps(id)} if id else {})
+def _encode(sql: str, terms: Terms) -> bytes:
+    fields = {"sql": json.dumps(sql)}
     given: dict[str, Any] = {name: value for name, value in terms.items() if value is not None}
     for name, value in given.items():
         match name:
@@ -246,7 +210,7 @@ def _encode(sql: str, terms: Terms, id: str | None = None) -> bytes:
                 fields["from" if name == "start" else "to"] = json.dumps(_day(value))
             case "rho" | "epsilon" | "error":
                 fields[name] = _number(name, value)
-            case "min_group_size" | "earlier_load":
+            case "min_group_size":
                 fields[name] = str(operator.index(value))
             case "patience":
                 fields[name] = json.dumps(value.total_seconds() if isinstance(value, timedelta) else value)

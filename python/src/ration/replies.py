@@ -55,23 +55,13 @@ class Offer:
     rho: Decimal | None
     start: date | None
     end: date | None
-    free_error: float | None = None
-    """The error at which shared tables would answer the job, free."""
-    free_rho: Decimal | None = None
-    """The same, as a rho, for a job that did not ask for a plain error."""
-    earlier_load: int | None = None
-    """A load after which the same question was answered. Give it as earlier_load to take that, free."""
 
     @staticmethod
     def of(reply: dict[str, Any]) -> Offer | None:
         if (offer := reply.get("offer")) is None:
             return None
         rho = Decimal(offer["rho"]) if "rho" in offer else None
-        free = offer.get("free", {})
-        free_error = float(free["error"]) if "error" in free else None
-        free_rho = Decimal(free["rho"]) if "rho" in free else None
-        start, end = _date(offer.get("from")), _date(offer.get("to"))
-        return Offer(rho, start, end, free_error, free_rho, offer.get("earlier", {}).get("load"))
+        return Offer(rho, _date(offer.get("from")), _date(offer.get("to")))
 
 
 @dataclass(frozen=True)
@@ -115,12 +105,10 @@ class Job:
     """A job as one reply described it."""
 
     id: str
-    state: Literal["answered", "waiting", "cancelled", "expired", "abandoned", "dropped"]
+    state: Literal["answered", "waiting", "cancelled", "expired", "abandoned"]
     charged: Decimal
     """The rho charged to each day; 0 if the answer was reused."""
     reused: bool
-    earlier_load: int | None
-    """The load that the answer is of, if it was taken from an earlier one."""
     unit: str
     notes: list[str]
     reason: Reason | None
@@ -131,19 +119,13 @@ class Job:
     @staticmethod
     def of(body: bytes) -> Job:
         reply = parse(body)
-        notes, earlier = reply.get("notes", []), reply.get("earlier", {})
-        if earlier:
-            notes.append(
-                f"This answer is of the rows as load {earlier['load']} left them at {earlier['loaded']}."
-            )
         return Job(
             id=reply.get("id", ""),
             state=reply["state"],
             charged=Decimal(reply.get("charged", 0)),
             reused=reply.get("reused", False),
-            earlier_load=earlier.get("load"),
             unit=reply.get("unit", ""),
-            notes=notes,
+            notes=reply.get("notes", []),
             reason=Reason.of(reply),
             offer=Offer.of(reply),
             raw=body,
@@ -154,7 +136,7 @@ class Job:
 
         They bound a 95% interval, and are infinite where it has no bound. If some rows cover only part
         of their week or month, a last column, partial_period, marks them. The frame's attrs hold the
-        job's id, charged, reused, earlier_load, unit and notes, and as raw the reply with its receipt.
+        job's id, charged, reused, unit and notes, and as raw the reply with its receipt.
         """
         if self.state != "answered":
             raise NotAnsweredError(self.reason or Reason(self.state, f"the job is {self.state}"), self.offer)
@@ -186,7 +168,6 @@ class Job:
             "id": self.id,
             "charged": float(self.charged),
             "reused": self.reused,
-            "earlier_load": self.earlier_load,
             "unit": self.unit,
             "notes": self.notes,
             "raw": self.raw.decode(),

@@ -48,11 +48,6 @@ const (
 	Revocation Kind = "revocation"
 	// Limit gave Analyst their only limit on Dataset, which is Cap. Without Error it was confirmed.
 	Limit Kind = "limit"
-
-	// These are of the dashboard, which has no Dataset event.
-	Night      Kind = "night"       // an append to Days, after so many Tries, and Ready
-	Report     Kind = "report"      // a PUT of job ID, for each of Days' counts
-	TableSpend Kind = "table-spend" // its closing balance
 )
 
 // Event is something that lasted from Start to End, counted from the start of the run.
@@ -76,7 +71,6 @@ type Event struct {
 	Cap        client.Rho   `json:"cap,omitempty"`
 	Days       client.Range `json:"days,omitzero"`
 	Generation int          `json:"generation,omitempty"`
-	Tries      int          `json:"tries,omitempty"`
 	Ready      bool         `json:"ready,omitempty"`
 
 	Name    string    `json:"name,omitempty"`

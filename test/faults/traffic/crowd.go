@@ -43,9 +43,6 @@ func NewCrowd(ctx context.Context, s *Session) (*Crowd, error) {
 	if c.bait, err = s.NewDataset(ctx, LargestCap, "immediate", days); err != nil {
 		return nil, err
 	}
-	if err := s.openDashboard(ctx); err != nil {
-		return nil, err
-	}
 	return c, c.newEra(ctx, "paced")
 }
 
@@ -67,7 +64,6 @@ func (c *Crowd) Run(ctx context.Context, jobsPerSecond float64) {
 	defer running.Wait()
 	running.Go(func() { c.steward(ctx) })
 	running.Go(func() { c.revise(ctx) })
-	running.Go(func() { c.dashboard.run(ctx) })
 	for visitor := Analysts; visitor < Analysts+visitors; visitor++ {
 		running.Go(func() { c.revoke(ctx, visitor) })
 		running.Go(func() { c.limit(ctx, visitor) })

@@ -45,23 +45,18 @@ func (s *Session) NewDataset(ctx context.Context, limit client.Rho, unlock strin
 	return s.create(ctx, &Dataset{days: days}, limit, unlock)
 }
 
-// declare names a dataset and creates it.
-func (s *Session) declare(ctx context.Context, d *Dataset, limit client.Rho, unlock string) error {
+func (s *Session) create(ctx context.Context, d *Dataset, limit client.Rho, unlock string) (*Dataset, error) {
 	d.Name = fmt.Sprint(s.prefix, "_", s.log.Now().Nanoseconds())
 	path := filepath.Join(s.dir, d.Name+".yaml")
 	defer os.Remove(path)
 	if err := os.WriteFile(path, fmt.Appendf(nil, schemaText, d.Name, limit, unlock, record.MaxAmount), 0o600); err != nil {
-		return err
+		return nil, err
 	}
 	schema, err := client.ReadSchema(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return Persist(ctx, func() error { _, err := s.Admin.CreateDataset(ctx, schema); return err })
-}
-
-func (s *Session) create(ctx context.Context, d *Dataset, limit client.Rho, unlock string) (*Dataset, error) {
-	if err := s.declare(ctx, d, limit, unlock); err != nil {
+	if err := Persist(ctx, func() error { _, err := s.Admin.CreateDataset(ctx, schema); return err }); err != nil {
 		return nil, err
 	}
 	if err := s.load(ctx, d, d.days, 0, &record.Event{Kind: record.Dataset, Dataset: d.Name, Cap: limit}); err != nil {

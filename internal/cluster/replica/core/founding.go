@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -180,11 +181,15 @@ func (g *group) foundIfDue() {
 		return
 	}
 	n := g.node
-	disks, term := g.firstMembers()
-	if n.Log.Lineage() == 0 || disks[n.Self] == 0 || disks[n.Self] != n.Log.Mark().Disk {
+	disks, members := n.Log.Standing().GetCharter().GetDisks(), n.Founding[g.id]
+	if n.Log.Lineage() == 0 || len(disks) == 0 || !slices.Contains(members, n.Self) || disks[n.Self-1] != n.Log.Mark().Disk {
 		return
 	}
-	g.recreate(&raftlog.Origin{
-		Replica: newReplicaID(n.Self, disks[n.Self]), Store: n.Random(), Index: foundingIndex, Term: term, Founders: foundersOf(disks),
-	}, nil, func() {})
+	origin := &raftlog.Origin{
+		Replica: newReplicaID(n.Self, disks[n.Self-1]), Store: n.Random(), Index: foundingIndex, Term: 1,
+	}
+	for _, node := range slices.Sorted(slices.Values(members)) {
+		origin.Founders = append(origin.Founders, newReplicaID(node, disks[node-1]))
+	}
+	g.recreate(origin, nil, func() {})
 }

@@ -81,7 +81,6 @@ func (g *group) takeRequests() []request {
 func (g *group) run(now time.Time) {
 	g.now = now
 	g.foundIfDue()
-	g.endIfReplaced()
 	g.mutex.Lock()
 	events := g.events
 	g.events = g.spareEvents[:0]
@@ -104,7 +103,6 @@ func (g *group) run(now time.Time) {
 
 func (g *group) receive(from NodeID, m message) {
 	switch r := g.replica; {
-	case g.isReplaced():
 	case m.verb == verbRaft:
 		if body := g.addressed(m); body != nil && body.GetType() != pb.MsgSnap && g.trustsAuthor(from, body) {
 			r.receive(body, fitness(m.number))

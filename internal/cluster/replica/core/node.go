@@ -31,10 +31,8 @@ type Config struct {
 	MayFound func() bool
 	// Placement is where the groups should be now, or nil if that is not known.
 	Placement Placement
-	// Restarts may be nil. It is called often.
-	Restarts func() Restarts
-	Random   func() uint64 // safe for concurrent use
-	Logger   *slog.Logger
+	Random    func() uint64 // safe for concurrent use
+	Logger    *slog.Logger
 	// CheckpointBytes of applied entries are reason for a checkpoint.
 	CheckpointBytes int
 }
@@ -61,9 +59,6 @@ func NewNode(config Config) (n *Node, err error) {
 	defer CatchFailure(func(cause error) { n, err = nil, cause })
 	n = &Node{Config: config, groups: map[GroupID]*group{}}
 	n.testimony.trusted, n.testimony.confessed = map[NodeID]bool{}, map[GroupID]uint64{}
-	if n.Restarts == nil {
-		n.Restarts = func() Restarts { return nil }
-	}
 	n.SetPlacement(config.Placement)
 	n.Router.setLineage(n.Log.Lineage())
 	var stores []uint64
@@ -84,7 +79,6 @@ func NewNode(config Config) (n *Node, err error) {
 			n.group(id)
 		}
 	}
-	n.tickRestarts()
 	n.witnesses.unheard = n.neighbours()
 	n.witnesses.pending.Store(true)
 	return n, nil
@@ -136,7 +130,6 @@ func (n *Node) Tick(now time.Time) {
 	n.slowness.tick(now, n.Log.Awaited())
 	n.tickWitnesses()
 	n.tickFounding(now)
-	n.tickRestarts()
 	n.tickGroups()
 }
 

@@ -34,7 +34,7 @@ func New(t *testing.T, view func() *catalog.View, nodes int) *Ledger {
 		l.inboxes = append(l.inboxes, make(chan []byte, 1<<12))
 	}
 	for shard, inbox := range l.inboxes {
-		go lead(t.Context(), l.clients[0].Machine(new(catalog.View).ShardGroup(shard), kv.Memory{}), inbox)
+		go lead(t.Context(), l.clients[0].Machine(catalog.ShardGroup(shard), kv.Memory{}), inbox)
 	}
 	return l
 }

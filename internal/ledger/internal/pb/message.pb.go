@@ -92,23 +92,17 @@ const (
 	Status_STATUS_QUEUE_FULL Status = 4
 	// The node cannot read the answer.
 	Status_STATUS_UNREADABLE Status = 5
-	// A shared table was not bought.
-	Status_STATUS_NO_ROOM Status = 10
-	// The sender has answered from shared tables, and had missed a load or a change of settings.
-	Status_STATUS_STALE Status = 11
 )
 
 // Enum value maps for Status.
 var (
 	Status_name = map[int32]string{
-		0:  "STATUS_OK",
-		1:  "STATUS_BEHIND",
-		2:  "STATUS_REVOKED",
-		3:  "STATUS_CONFLICT",
-		4:  "STATUS_QUEUE_FULL",
-		5:  "STATUS_UNREADABLE",
-		10: "STATUS_NO_ROOM",
-		11: "STATUS_STALE",
+		0: "STATUS_OK",
+		1: "STATUS_BEHIND",
+		2: "STATUS_REVOKED",
+		3: "STATUS_CONFLICT",
+		4: "STATUS_QUEUE_FULL",
+		5: "STATUS_UNREADABLE",
 	}
 	Status_value = map[string]int32{
 		"STATUS_OK":         0,
@@ -117,8 +111,6 @@ var (
 		"STATUS_CONFLICT":   3,
 		"STATUS_QUEUE_FULL": 4,
 		"STATUS_UNREADABLE": 5,
-		"STATUS_NO_ROOM":    10,
-		"STATUS_STALE":      11,
 	}
 )
 
@@ -343,8 +335,6 @@ type Request struct {
 	// Zero asks for no reply.
 	Call   uint64  `protobuf:"varint,1,opt,name=call,proto3" json:"call,omitempty"`
 	Bearer *Bearer `protobuf:"bytes,19,opt,name=bearer,proto3" json:"bearer,omitempty"`
-	// With inquire and fence: the attempt's.
-	Claim *Claim `protobuf:"bytes,50,opt,name=claim,proto3" json:"claim,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Request_Submit
@@ -364,7 +354,6 @@ type Request struct {
 	//	*Request_Read
 	//	*Request_Charges
 	//	*Request_Usage
-	//	*Request_Tables
 	//	*Request_Nudge
 	//	*Request_Survey
 	//	*Request_Unlock
@@ -415,13 +404,6 @@ func (x *Request) GetCall() uint64 {
 func (x *Request) GetBearer() *Bearer {
 	if x != nil {
 		return x.Bearer
-	}
-	return nil
-}
-
-func (x *Request) GetClaim() *Claim {
-	if x != nil {
-		return x.Claim
 	}
 	return nil
 }
@@ -586,15 +568,6 @@ func (x *Request) GetUsage() *ReadUsage {
 	return nil
 }
 
-func (x *Request) GetTables() *ReadTables {
-	if x != nil {
-		if x, ok := x.Kind.(*Request_Tables); ok {
-			return x.Tables
-		}
-	}
-	return nil
-}
-
 func (x *Request) GetNudge() uint32 {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Nudge); ok {
@@ -720,10 +693,6 @@ type Request_Usage struct {
 	Usage *ReadUsage `protobuf:"bytes,27,opt,name=usage,proto3,oneof"`
 }
 
-type Request_Tables struct {
-	Tables *ReadTables `protobuf:"bytes,40,opt,name=tables,proto3,oneof"`
-}
-
 type Request_Nudge struct {
 	// Scheduling.
 	Nudge uint32 `protobuf:"varint,15,opt,name=nudge,proto3,oneof"`
@@ -779,8 +748,6 @@ func (*Request_Read) isRequest_Kind() {}
 func (*Request_Charges) isRequest_Kind() {}
 
 func (*Request_Usage) isRequest_Kind() {}
-
-func (*Request_Tables) isRequest_Kind() {}
 
 func (*Request_Nudge) isRequest_Kind() {}
 
@@ -1174,8 +1141,8 @@ type Read struct {
 	OldestPin bool `protobuf:"varint,9,opt,name=oldest_pin,json=oldestPin,proto3" json:"oldest_pin,omitempty"`
 	// Lists the unfinished jobs that a node has failed to finish.
 	ListStuck bool `protobuf:"varint,10,opt,name=list_stuck,json=listStuck,proto3" json:"list_stuck,omitempty"`
-	// Asks for the release that would answer the first of these jobs that has one.
-	Reuse         []*Job `protobuf:"bytes,30,rep,name=reuse,proto3" json:"reuse,omitempty"`
+	// Asks whether a release would answer this job.
+	Reuse         *Job `protobuf:"bytes,30,opt,name=reuse,proto3" json:"reuse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,7 +1240,7 @@ func (x *Read) GetListStuck() bool {
 	return false
 }
 
-func (x *Read) GetReuse() []*Job {
+func (x *Read) GetReuse() *Job {
 	if x != nil {
 		return x.Reuse
 	}
@@ -1418,85 +1385,6 @@ func (x *Usage) GetDays() uint32 {
 	return 0
 }
 
-// ReadTables asks for the Records of the jobs that have bought tables for a run, as pages.
-type ReadTables struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Dataset uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	Run     int32                  `protobuf:"zigzag32,2,opt,name=run,proto3" json:"run,omitempty"`
-	Skip    uint64                 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
-	// Also asks how many jobs each table has answered at this home, on any days.
-	Uses bool `protobuf:"varint,4,opt,name=uses,proto3" json:"uses,omitempty"`
-	// If set, asks instead for the waiting jobs that tables may answer, from this ticket on.
-	WaitingFrom   uint64 `protobuf:"varint,5,opt,name=waiting_from,json=waitingFrom,proto3" json:"waiting_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadTables) Reset() {
-	*x = ReadTables{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadTables) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadTables) ProtoMessage() {}
-
-func (x *ReadTables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadTables.ProtoReflect.Descriptor instead.
-func (*ReadTables) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *ReadTables) GetDataset() uint32 {
-	if x != nil {
-		return x.Dataset
-	}
-	return 0
-}
-
-func (x *ReadTables) GetRun() int32 {
-	if x != nil {
-		return x.Run
-	}
-	return 0
-}
-
-func (x *ReadTables) GetSkip() uint64 {
-	if x != nil {
-		return x.Skip
-	}
-	return 0
-}
-
-func (x *ReadTables) GetUses() bool {
-	if x != nil {
-		return x.Uses
-	}
-	return false
-}
-
-func (x *ReadTables) GetWaitingFrom() uint64 {
-	if x != nil {
-		return x.WaitingFrom
-	}
-	return 0
-}
-
 type ReadCharges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dataset       uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -1507,7 +1395,7 @@ type ReadCharges struct {
 
 func (x *ReadCharges) Reset() {
 	*x = ReadCharges{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[13]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1407,7 @@ func (x *ReadCharges) String() string {
 func (*ReadCharges) ProtoMessage() {}
 
 func (x *ReadCharges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[13]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1420,7 @@ func (x *ReadCharges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCharges.ProtoReflect.Descriptor instead.
 func (*ReadCharges) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadCharges) GetDataset() uint32 {
@@ -1562,7 +1450,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1462,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1475,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Survey) GetDataset() uint32 {
@@ -1641,7 +1529,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1541,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1554,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Grant) GetDataset() uint32 {
@@ -1732,16 +1620,15 @@ type Reply struct {
 	Marks [][]byte `protobuf:"bytes,22,rep,name=marks,proto3" json:"marks,omitempty"`
 	// This very request made the record.
 	Created bool `protobuf:"varint,23,opt,name=created,proto3" json:"created,omitempty"`
-	// See Read.reuse. It has only its data's version and its time.
-	Reusable      *Release    `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
-	TableUses     []*TableUse `protobuf:"bytes,40,rep,name=table_uses,json=tableUses,proto3" json:"table_uses,omitempty"`
+	// See Read.reuse.
+	Reusable      bool `protobuf:"varint,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1640,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1653,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -1916,18 +1803,11 @@ func (x *Reply) GetCreated() bool {
 	return false
 }
 
-func (x *Reply) GetReusable() *Release {
+func (x *Reply) GetReusable() bool {
 	if x != nil {
 		return x.Reusable
 	}
-	return nil
-}
-
-func (x *Reply) GetTableUses() []*TableUse {
-	if x != nil {
-		return x.TableUses
-	}
-	return nil
+	return false
 }
 
 var File_internal_ledger_internal_pb_message_proto protoreflect.FileDescriptor
@@ -1948,11 +1828,10 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\x9c\t\n" +
+	"\x06_shard\"\xbb\b\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
-	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12*\n" +
-	"\x05claim\x182 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12\x18\n" +
+	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x18\n" +
 	"\x06submit\x18\x02 \x01(\fH\x00R\x06submit\x12/\n" +
 	"\x06lookup\x18\x03 \x01(\v2\x15.ration.ledger.LookupH\x00R\x06lookup\x12-\n" +
 	"\x05watch\x18\x04 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x05watch\x12/\n" +
@@ -1969,8 +1848,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05fence\x18\f \x01(\v2\x16.ration.ledger.AttemptH\x00R\x05fence\x12)\n" +
 	"\x04read\x18\r \x01(\v2\x13.ration.ledger.ReadH\x00R\x04read\x126\n" +
 	"\acharges\x18\x0e \x01(\v2\x1a.ration.ledger.ReadChargesH\x00R\acharges\x120\n" +
-	"\x05usage\x18\x1b \x01(\v2\x18.ration.ledger.ReadUsageH\x00R\x05usage\x123\n" +
-	"\x06tables\x18( \x01(\v2\x19.ration.ledger.ReadTablesH\x00R\x06tables\x12\x16\n" +
+	"\x05usage\x18\x1b \x01(\v2\x18.ration.ledger.ReadUsageH\x00R\x05usage\x12\x16\n" +
 	"\x05nudge\x18\x0f \x01(\rH\x00R\x05nudge\x12/\n" +
 	"\x06survey\x18\x10 \x01(\v2\x15.ration.ledger.SurveyH\x00R\x06survey\x12/\n" +
 	"\x06unlock\x18\x11 \x01(\v2\x15.ration.ledger.UnlockH\x00R\x06unlock\x12,\n" +
@@ -2015,7 +1893,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\n" +
 	"list_stuck\x18\n" +
 	" \x01(\bR\tlistStuck\x12(\n" +
-	"\x05reuse\x18\x1e \x03(\v2\x12.ration.ledger.JobR\x05reuse\"k\n" +
+	"\x05reuse\x18\x1e \x01(\v2\x12.ration.ledger.JobR\x05reuse\"k\n" +
 	"\tReadUsage\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -2025,14 +1903,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x18\n" +
 	"\alargest\x18\x02 \x01(\x03R\alargest\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x01R\x05total\x12\x12\n" +
-	"\x04days\x18\x04 \x01(\rR\x04days\"\x83\x01\n" +
-	"\n" +
-	"ReadTables\x12\x18\n" +
-	"\adataset\x18\x01 \x01(\rR\adataset\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x11R\x03run\x12\x12\n" +
-	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x12\n" +
-	"\x04uses\x18\x04 \x01(\bR\x04uses\x12!\n" +
-	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\";\n" +
+	"\x04days\x18\x04 \x01(\rR\x04days\";\n" +
 	"\vReadCharges\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\x04R\x04page\"\x8f\x01\n" +
@@ -2046,7 +1917,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06doomed\x18\x03 \x03(\x04R\x06doomed\x12\x14\n" +
-	"\x05blind\x18\x04 \x03(\rR\x05blind\"\x9f\a\n" +
+	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xcf\x06\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -2068,24 +1939,19 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05usage\x18\x14 \x03(\v2\x14.ration.ledger.UsageR\x05usage\x12/\n" +
 	"\x05stuck\x18\x15 \x03(\v2\x19.ration.ledger.UnfinishedR\x05stuck\x12\x14\n" +
 	"\x05marks\x18\x16 \x03(\fR\x05marks\x12\x18\n" +
-	"\acreated\x18\x17 \x01(\bR\acreated\x122\n" +
-	"\breusable\x18\x1e \x01(\v2\x16.ration.ledger.ReleaseR\breusable\x126\n" +
-	"\n" +
-	"table_uses\x18( \x03(\v2\x17.ration.ledger.TableUseR\ttableUses*N\n" +
+	"\acreated\x18\x17 \x01(\bR\acreated\x12\x1a\n" +
+	"\breusable\x18\x1e \x01(\bR\breusable*N\n" +
 	"\tFreshness\x12\x13\n" +
 	"\x0fFRESHNESS_LOOSE\x10\x00\x12\x15\n" +
 	"\x11FRESHNESS_CURRENT\x10\x01\x12\x15\n" +
-	"\x11FRESHNESS_SETTLED\x10\x02*\xa7\x01\n" +
+	"\x11FRESHNESS_SETTLED\x10\x02*\x81\x01\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x11\n" +
 	"\rSTATUS_BEHIND\x10\x01\x12\x12\n" +
 	"\x0eSTATUS_REVOKED\x10\x02\x12\x13\n" +
 	"\x0fSTATUS_CONFLICT\x10\x03\x12\x15\n" +
 	"\x11STATUS_QUEUE_FULL\x10\x04\x12\x15\n" +
-	"\x11STATUS_UNREADABLE\x10\x05\x12\x12\n" +
-	"\x0eSTATUS_NO_ROOM\x10\n" +
-	"\x12\x10\n" +
-	"\fSTATUS_STALE\x10\v*J\n" +
+	"\x11STATUS_UNREADABLE\x10\x05*J\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -2104,7 +1970,7 @@ func file_internal_ledger_internal_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(Freshness)(0),           // 0: ration.ledger.Freshness
 	(Status)(0),              // 1: ration.ledger.Status
@@ -2121,83 +1987,77 @@ var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(*Read)(nil),             // 12: ration.ledger.Read
 	(*ReadUsage)(nil),        // 13: ration.ledger.ReadUsage
 	(*Usage)(nil),            // 14: ration.ledger.Usage
-	(*ReadTables)(nil),       // 15: ration.ledger.ReadTables
-	(*ReadCharges)(nil),      // 16: ration.ledger.ReadCharges
-	(*Survey)(nil),           // 17: ration.ledger.Survey
-	(*Grant)(nil),            // 18: ration.ledger.Grant
-	(*Reply)(nil),            // 19: ration.ledger.Reply
-	(*Claim)(nil),            // 20: ration.ledger.Claim
-	(*JobKey)(nil),           // 21: ration.ledger.JobKey
-	(*Release)(nil),          // 22: ration.ledger.Release
-	(*Attempt)(nil),          // 23: ration.ledger.Attempt
-	(*Unlock)(nil),           // 24: ration.ledger.Unlock
-	(*Recover)(nil),          // 25: ration.ledger.Recover
-	(*Listing)(nil),          // 26: ration.ledger.Listing
-	(*Resolve)(nil),          // 27: ration.ledger.Resolve
-	(*budget.Verdict)(nil),   // 28: ration.budget.Verdict
-	(*Job)(nil),              // 29: ration.ledger.Job
-	(*Obstacle)(nil),         // 30: ration.ledger.Obstacle
-	(*budget.Snapshot)(nil),  // 31: ration.budget.Snapshot
-	(*Hold)(nil),             // 32: ration.ledger.Hold
-	(*Head)(nil),             // 33: ration.ledger.Head
-	(*Waiter)(nil),           // 34: ration.ledger.Waiter
-	(*scheduler.Report)(nil), // 35: ration.scheduler.Report
-	(*Unfinished)(nil),       // 36: ration.ledger.Unfinished
-	(*TableUse)(nil),         // 37: ration.ledger.TableUse
+	(*ReadCharges)(nil),      // 15: ration.ledger.ReadCharges
+	(*Survey)(nil),           // 16: ration.ledger.Survey
+	(*Grant)(nil),            // 17: ration.ledger.Grant
+	(*Reply)(nil),            // 18: ration.ledger.Reply
+	(*JobKey)(nil),           // 19: ration.ledger.JobKey
+	(*Release)(nil),          // 20: ration.ledger.Release
+	(*Attempt)(nil),          // 21: ration.ledger.Attempt
+	(*Unlock)(nil),           // 22: ration.ledger.Unlock
+	(*Recover)(nil),          // 23: ration.ledger.Recover
+	(*Listing)(nil),          // 24: ration.ledger.Listing
+	(*Resolve)(nil),          // 25: ration.ledger.Resolve
+	(*budget.Verdict)(nil),   // 26: ration.budget.Verdict
+	(*Claim)(nil),            // 27: ration.ledger.Claim
+	(*Job)(nil),              // 28: ration.ledger.Job
+	(*Obstacle)(nil),         // 29: ration.ledger.Obstacle
+	(*budget.Snapshot)(nil),  // 30: ration.budget.Snapshot
+	(*Hold)(nil),             // 31: ration.ledger.Hold
+	(*Head)(nil),             // 32: ration.ledger.Head
+	(*Waiter)(nil),           // 33: ration.ledger.Waiter
+	(*scheduler.Report)(nil), // 34: ration.scheduler.Report
+	(*Unfinished)(nil),       // 35: ration.ledger.Unfinished
 }
 var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	5,  // 0: ration.ledger.Message.requests:type_name -> ration.ledger.Request
-	19, // 1: ration.ledger.Message.replies:type_name -> ration.ledger.Reply
-	19, // 2: ration.ledger.Received.replies:type_name -> ration.ledger.Reply
+	18, // 1: ration.ledger.Message.replies:type_name -> ration.ledger.Reply
+	18, // 2: ration.ledger.Received.replies:type_name -> ration.ledger.Reply
 	6,  // 3: ration.ledger.Request.bearer:type_name -> ration.ledger.Bearer
-	20, // 4: ration.ledger.Request.claim:type_name -> ration.ledger.Claim
-	7,  // 5: ration.ledger.Request.lookup:type_name -> ration.ledger.Lookup
-	21, // 6: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
-	21, // 7: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
-	21, // 8: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
-	21, // 9: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
-	21, // 10: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
-	22, // 11: ration.ledger.Request.check:type_name -> ration.ledger.Release
-	21, // 12: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
-	8,  // 13: ration.ledger.Request.page:type_name -> ration.ledger.Page
-	9,  // 14: ration.ledger.Request.round:type_name -> ration.ledger.Round
-	23, // 15: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
-	23, // 16: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
-	12, // 17: ration.ledger.Request.read:type_name -> ration.ledger.Read
-	16, // 18: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
-	13, // 19: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
-	15, // 20: ration.ledger.Request.tables:type_name -> ration.ledger.ReadTables
-	17, // 21: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
-	24, // 22: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
-	18, // 23: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
-	25, // 24: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
-	11, // 25: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
-	26, // 26: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
-	27, // 27: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
-	28, // 28: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
-	23, // 29: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
-	20, // 30: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
-	0,  // 31: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
-	29, // 32: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
-	1,  // 33: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	30, // 34: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	26, // 35: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
-	2,  // 36: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	31, // 37: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	32, // 38: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	33, // 39: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	34, // 40: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	35, // 41: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
-	10, // 42: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
-	14, // 43: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
-	36, // 44: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	22, // 45: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
-	37, // 46: ration.ledger.Reply.table_uses:type_name -> ration.ledger.TableUse
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	7,  // 4: ration.ledger.Request.lookup:type_name -> ration.ledger.Lookup
+	19, // 5: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
+	19, // 6: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
+	19, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
+	19, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
+	19, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
+	20, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Release
+	19, // 11: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
+	8,  // 12: ration.ledger.Request.page:type_name -> ration.ledger.Page
+	9,  // 13: ration.ledger.Request.round:type_name -> ration.ledger.Round
+	21, // 14: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
+	21, // 15: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
+	12, // 16: ration.ledger.Request.read:type_name -> ration.ledger.Read
+	15, // 17: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
+	13, // 18: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
+	16, // 19: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
+	22, // 20: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
+	17, // 21: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
+	23, // 22: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
+	11, // 23: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
+	24, // 24: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
+	25, // 25: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
+	26, // 26: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
+	21, // 27: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
+	27, // 28: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
+	0,  // 29: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
+	28, // 30: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
+	1,  // 31: ration.ledger.Reply.status:type_name -> ration.ledger.Status
+	29, // 32: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	24, // 33: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	2,  // 34: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
+	30, // 35: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	31, // 36: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	32, // 37: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	33, // 38: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	34, // 39: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	10, // 40: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
+	14, // 41: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
+	35, // 42: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_message_proto_init() }
@@ -2226,7 +2086,6 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 		(*Request_Read)(nil),
 		(*Request_Charges)(nil),
 		(*Request_Usage)(nil),
-		(*Request_Tables)(nil),
 		(*Request_Nudge)(nil),
 		(*Request_Survey)(nil),
 		(*Request_Unlock)(nil),
@@ -2239,7 +2098,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_message_proto_rawDesc), len(file_internal_ledger_internal_pb_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -359,12 +359,7 @@ type Job struct {
 	// From format 3 on.
 	DataHistory uint64 `protobuf:"fixed64,15,opt,name=data_history,json=dataHistory,proto3" json:"data_history,omitempty"`
 	// The hash of the logical plan. Nothing is computed for the job under another.
-	Plan []byte `protobuf:"bytes,16,opt,name=plan,proto3" json:"plan,omitempty"`
-	// Set if the node has answered it from shared tables. It is then recorded as reused.
-	Derived *Derived `protobuf:"bytes,20,opt,name=derived,proto3" json:"derived,omitempty"`
-	// If not zero, the job takes a release that was made when this load was the newest of
-	// its days, or is refused. It is never charged, and never waits.
-	EarlierLoad   uint64 `protobuf:"varint,21,opt,name=earlier_load,json=earlierLoad,proto3" json:"earlier_load,omitempty"`
+	Plan          []byte `protobuf:"bytes,16,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,145 +499,6 @@ func (x *Job) GetPlan() []byte {
 	return nil
 }
 
-func (x *Job) GetDerived() *Derived {
-	if x != nil {
-		return x.Derived
-	}
-	return nil
-}
-
-func (x *Job) GetEarlierLoad() uint64 {
-	if x != nil {
-		return x.EarlierLoad
-	}
-	return 0
-}
-
-// Derived is an answer that was added up from shared tables.
-type Derived struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The answer or its key, and the newest load that any of the tables read.
-	Release *Release `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
-	// The tables' charges, as a receipt names them.
-	Sources []byte `protobuf:"bytes,2,opt,name=sources,proto3" json:"sources,omitempty"`
-	// The key of each table.
-	Tables          []uint64 `protobuf:"fixed64,3,rep,packed,name=tables,proto3" json:"tables,omitempty"`
-	SettingsVersion uint64   `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Derived) Reset() {
-	*x = Derived{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Derived) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Derived) ProtoMessage() {}
-
-func (x *Derived) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Derived.ProtoReflect.Descriptor instead.
-func (*Derived) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Derived) GetRelease() *Release {
-	if x != nil {
-		return x.Release
-	}
-	return nil
-}
-
-func (x *Derived) GetSources() []byte {
-	if x != nil {
-		return x.Sources
-	}
-	return nil
-}
-
-func (x *Derived) GetTables() []uint64 {
-	if x != nil {
-		return x.Tables
-	}
-	return nil
-}
-
-func (x *Derived) GetSettingsVersion() uint64 {
-	if x != nil {
-		return x.SettingsVersion
-	}
-	return 0
-}
-
-// TableUse counts the jobs that a table has helped to answer.
-type TableUse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
-	Jobs          uint64                 `protobuf:"varint,2,opt,name=jobs,proto3" json:"jobs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TableUse) Reset() {
-	*x = TableUse{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TableUse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TableUse) ProtoMessage() {}
-
-func (x *TableUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TableUse.ProtoReflect.Descriptor instead.
-func (*TableUse) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *TableUse) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *TableUse) GetJobs() uint64 {
-	if x != nil {
-		return x.Jobs
-	}
-	return 0
-}
-
 // Pin names the data of a charge by its content.
 type Pin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -657,7 +513,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[6]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +525,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[6]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +538,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Pin) GetVersion() uint64 {
@@ -728,7 +584,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[7]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +596,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[7]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +609,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Release) GetAnswer() []byte {
@@ -861,7 +717,7 @@ type Obstacle struct {
 
 func (x *Obstacle) Reset() {
 	*x = Obstacle{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +729,7 @@ func (x *Obstacle) String() string {
 func (*Obstacle) ProtoMessage() {}
 
 func (x *Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +742,7 @@ func (x *Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
 func (*Obstacle) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Obstacle) GetVerdict() *budget.Verdict {
@@ -935,7 +791,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +803,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +816,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Record) GetJob() *Job {
@@ -1042,7 +898,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +910,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +923,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Unfinished) GetId() string {
@@ -1123,7 +979,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +991,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1004,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Head) GetCharges() uint64 {
@@ -1183,7 +1039,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[12]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1051,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[12]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1064,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Waiter) GetTicket() uint64 {
@@ -1271,7 +1127,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[13]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1139,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[13]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1152,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -1333,7 +1189,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1201,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1214,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Listing) GetAnalyst() uint32 {
@@ -1405,7 +1261,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1273,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1286,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Source) GetAnalyst() uint32 {
@@ -1485,7 +1341,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1353,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1366,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Header) GetFormat() uint32 {
@@ -1575,7 +1431,7 @@ type YoungJobs struct {
 
 func (x *YoungJobs) Reset() {
 	*x = YoungJobs{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1443,7 @@ func (x *YoungJobs) String() string {
 func (*YoungJobs) ProtoMessage() {}
 
 func (x *YoungJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1456,7 @@ func (x *YoungJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungJobs.ProtoReflect.Descriptor instead.
 func (*YoungJobs) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *YoungJobs) GetRecords() [][]byte {
@@ -1624,14 +1480,13 @@ type DatasetHeader struct {
 	Head            *Head                  `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
 	SteppedMillis   int64                  `protobuf:"varint,4,opt,name=stepped_millis,json=steppedMillis,proto3" json:"stepped_millis,omitempty"`
 	SettingsVersion uint64                 `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	TableUses       []*TableUse            `protobuf:"bytes,10,rep,name=table_uses,json=tableUses,proto3" json:"table_uses,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DatasetHeader) Reset() {
 	*x = DatasetHeader{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1498,7 @@ func (x *DatasetHeader) String() string {
 func (*DatasetHeader) ProtoMessage() {}
 
 func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1511,7 @@ func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetHeader.ProtoReflect.Descriptor instead.
 func (*DatasetHeader) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DatasetHeader) GetId() uint32 {
@@ -1694,13 +1549,6 @@ func (x *DatasetHeader) GetSettingsVersion() uint64 {
 	return 0
 }
 
-func (x *DatasetHeader) GetTableUses() []*TableUse {
-	if x != nil {
-		return x.TableUses
-	}
-	return nil
-}
-
 // Batch is one log entry.
 type Batch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1719,7 +1567,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1579,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1592,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Batch) GetFormat() uint32 {
@@ -1805,7 +1653,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1665,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1678,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2051,7 +1899,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +1911,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +1924,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Decide) GetJob() *Job {
@@ -2164,7 +2012,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2024,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2037,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stored) GetJob() *JobKey {
@@ -2241,7 +2089,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2101,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2114,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *End) GetAnalyst() uint32 {
@@ -2312,7 +2160,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2172,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2185,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Recover) GetDataset() uint32 {
@@ -2380,7 +2228,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2240,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2253,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Forward) GetShard() uint32 {
@@ -2443,7 +2291,7 @@ type LostCharge struct {
 
 func (x *LostCharge) Reset() {
 	*x = LostCharge{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2303,7 @@ func (x *LostCharge) String() string {
 func (*LostCharge) ProtoMessage() {}
 
 func (x *LostCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2316,7 @@ func (x *LostCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostCharge.ProtoReflect.Descriptor instead.
 func (*LostCharge) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LostCharge) GetCharge() []byte {
@@ -2502,7 +2350,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2362,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2375,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Resolve) GetAttempt() *Attempt {
@@ -2556,7 +2404,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2416,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2429,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Configure) GetCatalogVersion() uint64 {
@@ -2618,7 +2466,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2478,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2491,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Revocation) GetUser() uint32 {
@@ -2684,7 +2532,7 @@ type DatasetChange struct {
 
 func (x *DatasetChange) Reset() {
 	*x = DatasetChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2544,7 @@ func (x *DatasetChange) String() string {
 func (*DatasetChange) ProtoMessage() {}
 
 func (x *DatasetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2557,7 @@ func (x *DatasetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetChange.ProtoReflect.Descriptor instead.
 func (*DatasetChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DatasetChange) GetId() uint32 {
@@ -2761,15 +2609,13 @@ type DayChange struct {
 	Last            int32                  `protobuf:"zigzag32,2,opt,name=last,proto3" json:"last,omitempty"`
 	Version         uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	PartsPerMillion uint32                 `protobuf:"varint,4,opt,name=parts_per_million,json=partsPerMillion,proto3" json:"parts_per_million,omitempty"`
-	// The least that the days have spent. It is the cap for a load from before the shard was restarted.
-	Forfeit       int64 `protobuf:"varint,5,opt,name=forfeit,proto3" json:"forfeit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2627,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2640,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -2825,13 +2671,6 @@ func (x *DayChange) GetPartsPerMillion() uint32 {
 	return 0
 }
 
-func (x *DayChange) GetForfeit() int64 {
-	if x != nil {
-		return x.Forfeit
-	}
-	return 0
-}
-
 type Unlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dataset       uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -2843,7 +2682,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2694,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2707,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -2909,7 +2748,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xb0\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xdb\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -2928,17 +2767,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"revoked_at\x18\x0e \x01(\x04R\trevokedAt\x12!\n" +
 	"\fdata_history\x18\x0f \x01(\x06R\vdataHistory\x12\x12\n" +
-	"\x04plan\x18\x10 \x01(\fR\x04plan\x120\n" +
-	"\aderived\x18\x14 \x01(\v2\x16.ration.ledger.DerivedR\aderived\x12!\n" +
-	"\fearlier_load\x18\x15 \x01(\x04R\vearlierLoadJ\x04\b\x03\x10\x04\"\x98\x01\n" +
-	"\aDerived\x120\n" +
-	"\arelease\x18\x01 \x01(\v2\x16.ration.ledger.ReleaseR\arelease\x12\x18\n" +
-	"\asources\x18\x02 \x01(\fR\asources\x12\x16\n" +
-	"\x06tables\x18\x03 \x03(\x06R\x06tables\x12)\n" +
-	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\"4\n" +
-	"\bTableUse\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
-	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\"9\n" +
+	"\x04plan\x18\x10 \x01(\fR\x04planJ\x04\b\x03\x10\x04\"9\n" +
 	"\x03Pin\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\"\x83\x03\n" +
@@ -3020,16 +2849,13 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\fclock_millis\x18\a \x01(\x03R\vclockMillis\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
-	"\x06places\x18\x02 \x03(\x04R\x06places\"\xe4\x01\n" +
+	"\x06places\x18\x02 \x03(\x04R\x06places\"\xac\x01\n" +
 	"\rDatasetHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12'\n" +
 	"\x04head\x18\x03 \x01(\v2\x13.ration.ledger.HeadR\x04head\x12%\n" +
 	"\x0estepped_millis\x18\x04 \x01(\x03R\rsteppedMillis\x12)\n" +
-	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x126\n" +
-	"\n" +
-	"table_uses\x18\n" +
-	" \x03(\v2\x17.ration.ledger.TableUseR\ttableUses\"\x95\x01\n" +
+	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\"\x95\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1d\n" +
 	"\n" +
@@ -3109,13 +2935,12 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bsettings\x18\x03 \x01(\fR\bsettings\x12\x16\n" +
 	"\x06newest\x18\x04 \x01(\x11R\x06newest\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.ration.ledger.DayChangeR\achanges\x12)\n" +
-	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\"\x95\x01\n" +
+	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\"{\n" +
 	"\tDayChange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x11R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x11R\x04last\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12*\n" +
-	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\x12\x18\n" +
-	"\aforfeit\x18\x05 \x01(\x03R\aforfeit\"r\n" +
+	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\"r\n" +
 	"\x06Unlock\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12'\n" +
 	"\x04step\x18\x02 \x01(\v2\x13.ration.budget.StepR\x04step\x12%\n" +
@@ -3146,7 +2971,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),          // 0: ration.ledger.Indexing
 	(State)(0),             // 1: ration.ledger.State
@@ -3154,94 +2979,89 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Attempt)(nil),        // 3: ration.ledger.Attempt
 	(*JobKey)(nil),         // 4: ration.ledger.JobKey
 	(*Job)(nil),            // 5: ration.ledger.Job
-	(*Derived)(nil),        // 6: ration.ledger.Derived
-	(*TableUse)(nil),       // 7: ration.ledger.TableUse
-	(*Pin)(nil),            // 8: ration.ledger.Pin
-	(*Release)(nil),        // 9: ration.ledger.Release
-	(*Obstacle)(nil),       // 10: ration.ledger.Obstacle
-	(*Record)(nil),         // 11: ration.ledger.Record
-	(*Unfinished)(nil),     // 12: ration.ledger.Unfinished
-	(*Head)(nil),           // 13: ration.ledger.Head
-	(*Waiter)(nil),         // 14: ration.ledger.Waiter
-	(*Hold)(nil),           // 15: ration.ledger.Hold
-	(*Listing)(nil),        // 16: ration.ledger.Listing
-	(*Source)(nil),         // 17: ration.ledger.Source
-	(*Header)(nil),         // 18: ration.ledger.Header
-	(*YoungJobs)(nil),      // 19: ration.ledger.YoungJobs
-	(*DatasetHeader)(nil),  // 20: ration.ledger.DatasetHeader
-	(*Batch)(nil),          // 21: ration.ledger.Batch
-	(*Command)(nil),        // 22: ration.ledger.Command
-	(*Decide)(nil),         // 23: ration.ledger.Decide
-	(*Stored)(nil),         // 24: ration.ledger.Stored
-	(*End)(nil),            // 25: ration.ledger.End
-	(*Recover)(nil),        // 26: ration.ledger.Recover
-	(*Forward)(nil),        // 27: ration.ledger.Forward
-	(*LostCharge)(nil),     // 28: ration.ledger.LostCharge
-	(*Resolve)(nil),        // 29: ration.ledger.Resolve
-	(*Configure)(nil),      // 30: ration.ledger.Configure
-	(*Revocation)(nil),     // 31: ration.ledger.Revocation
-	(*DatasetChange)(nil),  // 32: ration.ledger.DatasetChange
-	(*DayChange)(nil),      // 33: ration.ledger.DayChange
-	(*Unlock)(nil),         // 34: ration.ledger.Unlock
-	(*budget.Verdict)(nil), // 35: ration.budget.Verdict
-	(*budget.Step)(nil),    // 36: ration.budget.Step
+	(*Pin)(nil),            // 6: ration.ledger.Pin
+	(*Release)(nil),        // 7: ration.ledger.Release
+	(*Obstacle)(nil),       // 8: ration.ledger.Obstacle
+	(*Record)(nil),         // 9: ration.ledger.Record
+	(*Unfinished)(nil),     // 10: ration.ledger.Unfinished
+	(*Head)(nil),           // 11: ration.ledger.Head
+	(*Waiter)(nil),         // 12: ration.ledger.Waiter
+	(*Hold)(nil),           // 13: ration.ledger.Hold
+	(*Listing)(nil),        // 14: ration.ledger.Listing
+	(*Source)(nil),         // 15: ration.ledger.Source
+	(*Header)(nil),         // 16: ration.ledger.Header
+	(*YoungJobs)(nil),      // 17: ration.ledger.YoungJobs
+	(*DatasetHeader)(nil),  // 18: ration.ledger.DatasetHeader
+	(*Batch)(nil),          // 19: ration.ledger.Batch
+	(*Command)(nil),        // 20: ration.ledger.Command
+	(*Decide)(nil),         // 21: ration.ledger.Decide
+	(*Stored)(nil),         // 22: ration.ledger.Stored
+	(*End)(nil),            // 23: ration.ledger.End
+	(*Recover)(nil),        // 24: ration.ledger.Recover
+	(*Forward)(nil),        // 25: ration.ledger.Forward
+	(*LostCharge)(nil),     // 26: ration.ledger.LostCharge
+	(*Resolve)(nil),        // 27: ration.ledger.Resolve
+	(*Configure)(nil),      // 28: ration.ledger.Configure
+	(*Revocation)(nil),     // 29: ration.ledger.Revocation
+	(*DatasetChange)(nil),  // 30: ration.ledger.DatasetChange
+	(*DayChange)(nil),      // 31: ration.ledger.DayChange
+	(*Unlock)(nil),         // 32: ration.ledger.Unlock
+	(*budget.Verdict)(nil), // 33: ration.budget.Verdict
+	(*budget.Step)(nil),    // 34: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
-	6,  // 2: ration.ledger.Job.derived:type_name -> ration.ledger.Derived
-	9,  // 3: ration.ledger.Derived.release:type_name -> ration.ledger.Release
-	35, // 4: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
-	5,  // 5: ration.ledger.Record.job:type_name -> ration.ledger.Job
-	1,  // 6: ration.ledger.Record.state:type_name -> ration.ledger.State
-	9,  // 7: ration.ledger.Record.release:type_name -> ration.ledger.Release
-	13, // 8: ration.ledger.Record.head:type_name -> ration.ledger.Head
-	10, // 9: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
-	4,  // 10: ration.ledger.Record.source:type_name -> ration.ledger.JobKey
-	2,  // 11: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
-	8,  // 12: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
-	2,  // 13: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
-	3,  // 14: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
-	2,  // 15: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
-	20, // 16: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
-	15, // 17: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	13, // 18: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	7,  // 19: ration.ledger.DatasetHeader.table_uses:type_name -> ration.ledger.TableUse
-	23, // 20: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	25, // 21: ration.ledger.Command.end:type_name -> ration.ledger.End
-	15, // 22: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	29, // 23: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 24: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	16, // 25: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	16, // 26: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	30, // 27: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	34, // 28: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	24, // 29: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	26, // 30: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	27, // 31: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	5,  // 32: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	9,  // 33: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
-	3,  // 34: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	10, // 35: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	8,  // 36: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 37: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 38: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 39: ration.ledger.End.state:type_name -> ration.ledger.State
-	10, // 40: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	28, // 41: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 42: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	26, // 43: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	11, // 44: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 45: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	32, // 46: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	31, // 47: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	33, // 48: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	36, // 49: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	33, // 2: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	5,  // 3: ration.ledger.Record.job:type_name -> ration.ledger.Job
+	1,  // 4: ration.ledger.Record.state:type_name -> ration.ledger.State
+	7,  // 5: ration.ledger.Record.release:type_name -> ration.ledger.Release
+	11, // 6: ration.ledger.Record.head:type_name -> ration.ledger.Head
+	8,  // 7: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
+	4,  // 8: ration.ledger.Record.source:type_name -> ration.ledger.JobKey
+	2,  // 9: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
+	6,  // 10: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
+	2,  // 11: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
+	3,  // 12: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
+	2,  // 13: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
+	18, // 14: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
+	13, // 15: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
+	11, // 16: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	21, // 17: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	23, // 18: ration.ledger.Command.end:type_name -> ration.ledger.End
+	13, // 19: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	27, // 20: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 21: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	14, // 22: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	14, // 23: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	28, // 24: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	32, // 25: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	22, // 26: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	24, // 27: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	25, // 28: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	5,  // 29: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	7,  // 30: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
+	3,  // 31: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	8,  // 32: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	6,  // 33: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 34: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 35: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 36: ration.ledger.End.state:type_name -> ration.ledger.State
+	8,  // 37: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	26, // 38: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 39: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	24, // 40: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	9,  // 41: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 42: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	30, // 43: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	29, // 44: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	31, // 45: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	34, // 46: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -3249,7 +3069,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 	if File_internal_ledger_internal_pb_state_proto != nil {
 		return
 	}
-	file_internal_ledger_internal_pb_state_proto_msgTypes[20].OneofWrappers = []any{
+	file_internal_ledger_internal_pb_state_proto_msgTypes[18].OneofWrappers = []any{
 		(*Command_Decide)(nil),
 		(*Command_End)(nil),
 		(*Command_Hold)(nil),
@@ -3269,7 +3089,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

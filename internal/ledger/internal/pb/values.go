@@ -41,7 +41,7 @@ func (j *Job) Digest() []byte {
 
 // IndexingAt says how a new job is indexed if nothing fails, given its home.
 func (j *Job) IndexingAt(home, shards int) Indexing {
-	if ledger.IndexShard(j.Claim.Analyst, shards) == home && j.Claim.Analyst != SharedTables {
+	if ledger.IndexShard(j.Claim.Analyst, shards) == home {
 		return Indexing_INDEXING_HERE
 	}
 	return Indexing_INDEXING_DONE
@@ -102,6 +102,3 @@ func NoteDoubt(verdict *budget.Verdict, dataset uint32, inDoubt []*Hold) {
 
 // Unsent reports whether a record is a cancellation that came before any request.
 func (r *Record) Unsent() bool { return r.Job.Request == nil }
-
-// SharedTables is budget.SharedTables, as messages give an analyst.
-const SharedTables = uint32(budget.SharedTables)

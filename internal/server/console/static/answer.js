@@ -57,7 +57,6 @@ export function answerCard(job, dummy) {
       !dummy && button("JSON with receipt", () => download(`${job.id}.json`, job.raw))),
     el("pre.sql.muted", dummy ?? job.receipt.request.sql),
     el("p.muted.small", range(job)),
-    job.earlier && notice("warn", `This answer is of the rows as load ${job.earlier.load} left them on ${job.earlier.loaded.slice(0, 10)}. Some of its days have been loaded again since.`),
     (job.notes ?? []).map((note) => notice("info", note)),
     picture,
     answerTable(job, measures),

@@ -5,7 +5,6 @@ import { axis, chart, color, dayAxis, daySeries } from "./chart.js";
 import { badge, button, card, download, el, figure, fill, meter, refill, select, showFailure, table } from "./dom.js";
 import { count, dateOf, daySeconds, duration, moment, number, percent, range, rho, rough, secondsOf } from "./format.js";
 import { stewardCards } from "./steward.js";
-import { tablesCards } from "./tables.js";
 
 const mostRows = 200;
 
@@ -62,7 +61,6 @@ export async function budgetPage({ user, argument, signal }) {
     heading,
     el("div.row.fields", el("label", "From", from), el("label", "To", to), button("All days", () => zoomTo(whole)), button("Refresh", refresh), asOf),
     view,
-    oversees && (await tablesCards(path, user.is("steward"), signal)),
     user.is("steward") && (await stewardCards(path, whole, refresh, signal)),
   ];
 }

@@ -38,8 +38,7 @@ export async function queryPage({ signal }) {
   let undelivered = false;
 
   function edit(changes) {
-    // An earlier load was offered for the form as it stood, so any other change drops it.
-    remember({ draft: Object.assign(draft, { earlierLoad: changes.earlierLoad }, changes) });
+    remember({ draft: Object.assign(draft, changes) });
     for (const name in changes) {
       if (name in inputs && inputs[name].value !== draft[name]) inputs[name].value = draft[name];
     }
@@ -189,9 +188,9 @@ function choice(id, titles) {
   return el("select", { id }, Object.entries(titles).map(([value, title]) => el("option", { value }, title)));
 }
 
-function request({ sql, from, to, kind, amount, size, patience, earlierLoad }) {
+function request({ sql, from, to, kind, amount, size, patience }) {
   const least = kind === "error" && size ? Number(size) : undefined;
-  return { sql, from: from || undefined, to: to || undefined, [kind]: amount === "" ? undefined : Number(amount), min_group_size: least, earlier_load: earlierLoad, patience: Number(patience) };
+  return { sql, from: from || undefined, to: to || undefined, [kind]: amount === "" ? undefined : Number(amount), min_group_size: least, patience: Number(patience) };
 }
 
 function firstDraft(dataset) {
@@ -211,7 +210,7 @@ function describeQuote(quote, edit) {
   const errors = quote.errors.map(({ column, error }) => el("div", `${column}: `, error === null ? "depends on group size" : `± ${number(error)}`));
   return [
     facts([
-      ["Cost", quote.reused ? `free: ${quote.from_tables ? "shared tables answer" : "an earlier release answers"} it. A new one would cost ${describeCharge(quote.cost, quote)}` : describeCharge(quote.cost, quote)],
+      ["Cost", quote.reused ? `free: an earlier release answers it. A new one would cost ${describeCharge(quote.cost, quote)}` : describeCharge(quote.cost, quote)],
       ["Days", range(quote)],
       ["Error", errors],
       ["Wait", quote.runs_now ? badge("good", "runs now") : badge("warn", "not now")],
@@ -219,16 +218,12 @@ function describeQuote(quote, edit) {
     ]),
     quote.runs_now && !quote.reused && quote.more_like_this === 0 && notice("warn", "This takes most or all of what is open to you on these days now. Another job like it would not run."),
     quote.reason && notice("warn", quote.reason.message, offerButtons(quote.offer, edit)),
-    !quote.reason && quote.offer?.free && notice("info", "Shared tables would answer it, less accurately.", offerButtons(quote.offer, edit)),
     (quote.notes ?? []).map((note) => notice("info", note)),
   ];
 }
 
 function offerButtons(offer, edit) {
   return [
-    offer?.earlier && button(`Take the answer from the load of ${offer.earlier.loaded.slice(0, 10)}, free`, () => edit({ earlierLoad: offer.earlier.load })),
-    offer?.free?.error > 0 && button(`Take it free, to within ${offer.free.error}`, () => edit({ kind: "error", amount: String(offer.free.error) })),
-    offer?.free?.rho > 0 && button("Take it free, less accurately", () => edit({ kind: "rho", amount: String(offer.free.rho) })),
     offer?.rho > 0 && button(`Pay ρ = ${rho(offer.rho)} instead`, () => edit({ kind: "rho", amount: rho(offer.rho) })),
     offer?.from && button(`Ask ${range(offer)} instead`, () => edit({ from: offer.from, to: offer.to })),
   ];
