@@ -129,10 +129,25 @@ func (c *Catalog) Current() error {
 	return nil
 }
 
+// doubtMark asks the group's majority about a mark that the copy has not reached. If they have
+// no such version, the mark is damaged or another cluster's, and nothing would ever reach it.
+func (c *Catalog) doubtMark() {
+	marked := c.file.markedAtOpen.Load()
+	if c.View().Version >= marked || !c.passBarrier(c.ctx) {
+		return
+	}
+	c.mutex.Lock() // so that no newer version is marked meanwhile
+	defer c.mutex.Unlock()
+	if version := c.View().Version; version < marked {
+		c.config.Logger.Warn("the catalog's mark names a version that the cluster does not have; replacing it",
+			"marked", marked, "version", version, "error", c.file.overruleMark(version))
+	}
+}
+
 // confirm notes that View was the newest at some time. The first note is on disk
 // before it lets the node serve, or a restart could make it need the catalog's majority.
 func (c *Catalog) confirm(at time.Time) {
-	if c.View().Version < c.file.markedAtOpen {
+	if c.View().Version < c.file.markedAtOpen.Load() {
 		return // whoever said so is behind what this node once had
 	}
 	if c.confirmedAt.Load().IsZero() {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,7 +43,7 @@ type file struct {
 
 	// markedAtOpen is the newest version that the node ever had before it started. With an
 	// older one it could accept a token that it has refused.
-	markedAtOpen uint64
+	markedAtOpen atomic.Uint64
 }
 
 // openFile changes nothing if the copy is from a later release.
@@ -106,7 +107,7 @@ func (f *file) openMark(path string) error {
 	if _, err := f.mark.ReadAt(version[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return errors.Join(err, f.mark.Close())
 	}
-	f.markedAtOpen = binary.BigEndian.Uint64(version[:])
+	f.markedAtOpen.Store(binary.BigEndian.Uint64(version[:]))
 	return nil
 }
 
@@ -160,11 +161,19 @@ func (f *file) save() error {
 // its mark. It marks it even if they could not be stored, since the node has acted on them.
 func (f *file) sync(version uint64) error {
 	entriesErr := f.save()
-	if version <= f.markedAtOpen {
+	if version <= f.markedAtOpen.Load() {
 		return entriesErr
 	}
 	_, err := f.mark.WriteAt(binary.BigEndian.AppendUint64(nil, version), 0)
 	return errors.Join(entriesErr, err, f.mark.SyncData())
+}
+
+// overruleMark replaces a mark that is past any version there is.
+func (f *file) overruleMark(version uint64) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.markedAtOpen.Store(0)
+	return f.sync(version)
 }
 
 // confirm syncs the entries, and notes when they were known to be all there are.
@@ -192,7 +201,7 @@ func (f *file) confirmed(version uint64) time.Time {
 	note, _ := os.ReadFile(filepath.Join(f.dir, confirmedName))
 	var noted uint64
 	var unixMillis int64
-	if _, err := fmt.Sscan(string(note), &noted, &unixMillis); err != nil || max(noted, f.markedAtOpen) > version {
+	if _, err := fmt.Sscan(string(note), &noted, &unixMillis); err != nil || max(noted, f.markedAtOpen.Load()) > version {
 		return time.Time{}
 	}
 	// From here on the monotonic clock measures the age. The wall clock may have gone back,

@@ -67,6 +67,7 @@ func (c *Catalog) follow() {
 		}
 		interval := pollInterval
 		if c.confirmedAt.Load().IsZero() {
+			c.doubtMark()
 			interval = min(interval, max(interval/10, time.Duration(len(c.everyone()))*eagerPollShare))
 		}
 		if !c.sleep(interval) {

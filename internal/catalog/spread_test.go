@@ -218,3 +218,14 @@ func TestALeaderThatWakesVouchesForNothingUntilItHasCommitted(t *testing.T) {
 		t.Error("a leader that has committed does not vouch for its copy")
 	}
 }
+
+func TestADamagedMarkIsOverruledByTheMajority(t *testing.T) {
+	cluster := catalogtest.New(t, 2, 1, 1)
+	token := addUser(t, cluster.Catalog(1), "ada")
+	damaged := restart(t, cluster, 2, func(dir string) error {
+		return os.WriteFile(dir+".mark", []byte{0, 0, 0, 0, 1, 0, 0, 2}, 0o600)
+	})
+	cluster.Network.Isolate(2, false)
+	awaitCode(t, damaged, token, "")
+	awaitCode(t, restart(t, cluster, 2, func(string) error { return nil }), token, "") // cut off, so the mark was mended
+}
