@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
@@ -40,6 +41,9 @@ func (d *delivery) explain(err error) error {
 
 // remedyFor returns what to do about an error that no retry can mend, or "" for any other.
 func remedyFor(err error) string {
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+		return `check this machine's clock; if that is right, an operator must run "ration cluster renew"`
+	}
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return "set RATION_CA (in Go, Config.RootCAs) to the authority that signed the nodes' certificates, " +
 			"and name the nodes as those do"

@@ -102,6 +102,10 @@ ration_attempt <- function(url, job, wait_seconds) {
     # Only the message is the same in every version of httr2 and curl.
     problem <- paste0(url, ": ", conditionMessage(failure))
     if (!grepl("certificate", problem, ignore.case = TRUE)) return(ration_failure("unavailable", "unreachable", problem))
+    if (grepl("expired|not yet valid", problem)) {
+      return(ration_failure("unavailable", "untrusted", problem, "\nCheck this machine's clock. If that is right, ",
+                            "an operator must run \"ration cluster renew\"."))
+    }
     ration_failure("unavailable", "untrusted", problem, "\nSet RATION_CA to the authority that signed the nodes' ",
                    "certificates, and name the nodes as those do.")
   })

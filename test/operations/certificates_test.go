@@ -150,8 +150,8 @@ func TestCertificatesThatHaveEndedAreRenewed(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{TLS: true, Nodes: 1})
 	installCertificate(t, cluster, 1, time.Now().AddDate(-1, 0, 0), time.Now().Add(-time.Hour))
-	if output, err := cluster.Command("status").CombinedOutput(); err == nil {
-		t.Fatalf("an ended certificate was accepted: %s", output)
+	if output, err := cluster.Command("status").CombinedOutput(); err == nil || !strings.Contains(string(output), "ration cluster renew") {
+		t.Fatalf("an ended certificate gave %s", output)
 	}
 	cluster.Run("cluster", "renew", "--dir", operatorsCopy(t, cluster))
 	wantFresh(t, cluster, 1, cluster.Roots())

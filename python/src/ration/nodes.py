@@ -148,8 +148,17 @@ class Nodes:
             node.close()
 
 
+_OUT_OF_DATE = (9, 10)  # OpenSSL's codes for a certificate that has yet to begin, or has ended
+
+
 def _hopeless(url: SplitResult, error: Exception) -> Reason | None:
     """Returns the reason and the remedy, for an error that no retry can mend."""
+    if isinstance(error, ssl.SSLCertVerificationError) and error.verify_code in _OUT_OF_DATE:
+        return Reason(
+            "untrusted",
+            f"{url.geturl()}: {error.verify_message}; check this machine's clock; if that is right, "
+            'an operator must run "ration cluster renew"',
+        )
     if isinstance(error, ssl.SSLCertVerificationError):
         return Reason(
             "untrusted",
