@@ -9,8 +9,7 @@ import (
 
 // A log may start with entries of format 1, which a replica must apply as their
 // writer did. In that format a job arrives with its answer, and the entry does not
-// say whether the policy allows it: the book's advice decides. So a change to
-// budget.Book.Fits must leave a copy of today's rules here.
+// say whether the policy allows it: budget.Book.CheckFormat1 decides.
 
 // firstSampler is the Job.sampler of jobs that were queued in format 1.
 const firstSampler = 1
@@ -28,10 +27,17 @@ func (s *Shard) applyFormat1(command *pb.Command) {
 }
 
 func holdIfAdvised(book *budget.Book, claim budget.Claim) *budget.Verdict {
-	if verdict := book.Check(claim); verdict != nil {
+	if verdict := book.CheckFormat1(claim); verdict != nil {
 		return verdict
 	}
 	return book.Hold(claim)
+}
+
+func chargeIfAdvised(book *budget.Book, claim budget.Claim) *budget.Verdict {
+	if verdict := book.CheckFormat1(claim); verdict != nil {
+		return verdict
+	}
+	return book.Charge(claim)
 }
 
 func (s *Shard) decideFormat1(decide *pb.Decide) {
@@ -52,7 +58,7 @@ func (s *Shard) decideFormat1(decide *pb.Decide) {
 	}
 	record.Obstacle = decide.Obstacle
 	if record.Obstacle == nil {
-		record.Obstacle = s.charge(record.Job.Claim, decide.Attempt, (*budget.Book).Grant)
+		record.Obstacle = s.charge(record.Job.Claim, decide.Attempt, chargeIfAdvised)
 	}
 	switch {
 	case record.Obstacle == nil:
