@@ -11,6 +11,9 @@ import (
 	"ration/internal/ledger/state"
 )
 
+// vettingTime is how long after a refusal an analyst's jobs are vetted before they hold.
+const vettingTime = 10 * time.Second
+
 // attempt is the home's side of one try at running a job.
 type attempt struct {
 	encoded []byte // the Job
@@ -25,6 +28,10 @@ type attempt struct {
 	// ordered takes holds one shard at a time, the home's among them. Of two
 	// jobs that do so, the one that gets further cannot be stopped by the other.
 	ordered bool
+	// vetted says that the shards were first asked whether it fits, and vetting that they have yet to reply.
+	vetted, vetting bool
+	// counted says that the home's book counts its claim as proposed.
+	counted bool
 
 	startedAt time.Time
 	// awaited counts the replies that must come before the attempt is concluded.
@@ -110,7 +117,9 @@ func (l *leader) takeHolds(a *attempt) {
 	})
 	a.settingsVersion = l.Dataset(claim.Dataset).SettingsVersion()
 	a.reserve = &pb.Reserve{Claim: claim, CatalogVersion: max(a.dataVersion, a.settingsVersion)}
-	if a.obstacle == nil && !a.probe {
+	// A job that one shard will refuse must not hold on the others, or a stream of them would never let go.
+	a.vetting = !a.vetted && l.recently(l.refusedAt[claim.Analyst], vettingTime)
+	if a.obstacle == nil && !a.probe && !a.vetting {
 		l.sequence++
 		l.undecided[l.sequence] = struct{}{}
 		a.reserve.Attempt = &pb.Attempt{Home: uint32(l.index), Term: l.leadTerm, Sequence: l.sequence}
@@ -118,6 +127,9 @@ func (l *leader) takeHolds(a *attempt) {
 	if a.reserve.Attempt != nil && a.ordered {
 		a.unasked = shards
 		return
+	}
+	if a.reserve.Attempt != nil {
+		l.count(a) // or any narrow job could take the home's days while the others vote
 	}
 	a.asked = slices.DeleteFunc(shards, func(shard int) bool { return shard == l.index })
 	a.awaited += len(a.asked)
@@ -131,6 +143,10 @@ func (l *leader) heard(a *attempt) {
 	a.awaited--
 	switch {
 	case a.awaited > 0:
+	case a.vetting && a.obstacle == nil:
+		a.vetted, a.awaited = true, 1
+		l.takeHolds(a)
+		l.heard(a)
 	case len(a.unasked) > 0 && a.obstacle == nil:
 		next := a.unasked[0]
 		a.asked, a.unasked, a.awaited = append(a.asked, next), a.unasked[1:], 1
@@ -148,7 +164,10 @@ func (l *leader) conclude(a *attempt) {
 		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_CONFLICT})
 		return
 	}
-	if a.obstacle == nil && !a.holdsAt(l.index) {
+	if len(a.asked) > 0 && a.obstacle.GetVerdict().Final() {
+		l.refusedAt[a.claim.Analyst] = l.now
+	}
+	if a.obstacle == nil && !a.counted && !a.holdsAt(l.index) {
 		if verdict := l.advise(a.claim); verdict != nil {
 			a.refuse(verdict)
 		}
@@ -186,18 +205,14 @@ func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {
 		Attempt: a.reserve.GetAttempt(), Obstacle: a.obstacle, SettingsVersion: a.settingsVersion,
 		Pin: pin, Readable: a.readable, Unreadable: a.unreadable,
 	}
-	book, counted := l.Dataset(a.claim.Dataset).Book(), a.obstacle == nil && !a.holdsAt(l.index)
-	if counted {
-		book.Propose(a.claim.Budget())
+	if a.obstacle == nil && !a.counted && !a.holdsAt(l.index) {
+		l.count(a)
 	}
 	if a.obstacle == nil {
 		l.env.Random(l.secrets[:])
 		decide.Nonce, decide.Seed = l.secrets[:ledger.NonceBytes], l.secrets[ledger.NonceBytes:]
 	}
 	l.openEntry(0).add(pb.DecideCommand(decide, a.encoded), func(r state.Result) {
-		if counted {
-			book.Withdraw(a.claim.Budget())
-		}
 		l.resolveAttempt(a, r.Charged != nil)
 		if a.obstacle == nil && r.Charged == nil {
 			a.refuse(r.Verdict)
@@ -206,9 +221,19 @@ func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {
 	})
 }
 
+// count makes the home's advice to other jobs count an attempt's claim, until it is resolved.
+func (l *leader) count(a *attempt) {
+	a.counted = true
+	l.Dataset(a.claim.Dataset).Book().Propose(a.claim.Budget())
+}
+
 // resolveAttempt tells the shards an attempt's outcome, if it had any holds.
 // Nothing waits for a commit to arrive, since held budget is as good as spent.
 func (l *leader) resolveAttempt(a *attempt, committed bool) {
+	if a.counted {
+		a.counted = false
+		l.Dataset(a.claim.Dataset).Book().Withdraw(a.claim.Budget())
+	}
 	name := a.reserve.GetAttempt()
 	if name == nil {
 		return

@@ -37,6 +37,8 @@ type cluster struct {
 	hurried  []uint32 // the nodes that were told that an answer is awaited
 	// What the nodes find.
 	unreadable, noData bool
+	firstWithData      int32 // earlier days are out of reach
+	checks             int   // how often a node was asked to read an answer
 	downNode           uint32
 	alarms             int
 	// commands counts all that the shards have logged.
@@ -104,6 +106,7 @@ func (m *member) SendNode(node uint32, data []byte) {
 		if m.unreadable {
 			reply.Status = pb.Status_STATUS_UNREADABLE
 		}
+		m.checks++
 		m.checked = append(m.checked, reply)
 	}
 	if message.Awaited {
@@ -117,8 +120,8 @@ func (m *member) SendNode(node uint32, data []byte) {
 func (m *member) Route(shard int) (uint64, bool) {
 	return m.members[shard].term, !m.members[shard].down
 }
-func (m *member) Pin(_ *pb.Claim, version uint64) *pb.Pin {
-	if m.noData {
+func (m *member) Pin(claim *pb.Claim, version uint64) *pb.Pin {
+	if m.noData || claim.First < m.firstWithData {
 		return nil
 	}
 	return &pb.Pin{Version: version, History: 1000 + version}

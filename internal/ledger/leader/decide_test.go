@@ -149,3 +149,62 @@ func TestAWaitingJobIsNotChargedWhileItsDataIsOutOfReach(t *testing.T) {
 	c.run(2 * obstacleLife)
 	c.wantBalance(0, 40, 0, 10)
 }
+
+func TestAChangeOfScopeForgetsNoAnswerAndShowsNoPrivateOne(t *testing.T) {
+	const anyone, own, off = budget.Reuse_REUSE_ANYONE, budget.Reuse_REUSE_OWN, budget.Reuse_REUSE_OFF
+	for _, scopes := range [][2]budget.Reuse{{anyone, own}, {own, anyone}, {off, anyone}, {off, own}} {
+		c := newCluster(t, 1, &budget.Settings{Immediate: true, Reuse: scopes[0]})
+		ask := func(id string, analyst uint32, want pb.State) {
+			job := newJob(id, 0, 6, 10)
+			job.Fingerprint, job.Claim.Analyst, job.Reuse = []byte("question"), analyst, true
+			c.wantState(c.submit(job), want)
+		}
+		ask("first", 1, pb.State_STATE_ANSWERED)
+		c.change(func(_ uint64, dataset *pb.DatasetChange) {
+			dataset.Settings = pb.EncodeOrdered(&budget.Settings{Immediate: true, Reuse: scopes[1]})
+		})
+		ask("again", 1, pb.State_STATE_REUSED)
+		ask("other", 2, pb.State_STATE_ANSWERED)
+	}
+}
+
+func TestTheSameNoiseIsReusedThoughItsPriceHasRisen(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	first, again := newJob("first", 0, 6, 100), newJob("again", 0, 6, 101)
+	again.Fingerprint, again.NoiseSize, again.Reuse = first.Fingerprint, first.NoiseSize, true
+	c.wantState(c.submit(first), pb.State_STATE_ANSWERED)
+	c.wantState(c.submit(again), pb.State_STATE_REUSED)
+}
+
+func TestJobsThatWouldReuseOneAnswerShareOneReadOfIt(t *testing.T) {
+	c, first := newCluster(t, 1, immediate()), newJob("first", 0, 6, 10)
+	c.notifyStored(first, c.submit(first).Release.Nonce)
+	var calls []uint64
+	for i := range 100 {
+		job := newJob(fmt.Sprint(i), 0, 6, 10)
+		job.Fingerprint, job.Reuse = first.Fingerprint, true
+		calls = append(calls, c.begin(job))
+	}
+	for _, call := range calls {
+		c.wantState(pb.Decode[pb.Record](c.await(call).Record), pb.State_STATE_REUSED)
+	}
+	if c.checks != 1 {
+		t.Errorf("the answer was read %d times", c.checks)
+	}
+}
+
+func TestAWorseAnswerFromAnOutageHidesNoBetterOne(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	ask := func(id string, cost int64, want pb.State) {
+		job := newJob(id, 0, 6, cost)
+		job.Fingerprint, job.Reuse = []byte("question"), true
+		record := c.submit(job)
+		c.wantState(record, want)
+		c.notifyStored(job, record.Release.GetNonce())
+	}
+	ask("dear", 600, pb.State_STATE_ANSWERED)
+	c.unreadable = true
+	ask("cheap", 1, pb.State_STATE_ANSWERED)
+	c.unreadable = false
+	ask("dear again", 600, pb.State_STATE_REUSED)
+}

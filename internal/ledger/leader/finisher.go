@@ -57,7 +57,7 @@ type lease struct {
 	reminded bool // the node was asked for a sign of life
 	failures int
 	stored   []byte // an encoded Stored that is proposed, and not yet applied
-	watchers []watcher
+	watchers watchers
 }
 
 func (e *lease) patience() time.Duration { return leaseLife << min(e.failures, maxDoublings) }
@@ -116,19 +116,19 @@ func (l *leader) lend(paid pb.Key, to caller, own pb.Key) bool {
 		l.give(e, to.node)
 	}
 	if e.node != to.node && to.watching {
-		if len(e.watchers) == 0 && e.node != 0 && e.stored == nil {
+		if len(e.watchers.list) == 0 && e.node != 0 && e.stored == nil {
 			l.tellNode(e.node, &pb.Message{Awaited: true})
 		}
-		e.watchers = l.withWatcher(e.watchers, to, own)
+		l.addWatcher(&e.watchers, to, own)
 	}
 	return e.node == to.node
 }
 
 // wakeWatchers gives each watcher the stored answer, or the lease, or a place to wait again.
 func (l *leader) wakeWatchers(e *lease) {
-	watchers := e.watchers
-	e.watchers = nil
-	for _, w := range watchers {
+	woken := e.watchers.list
+	e.watchers = watchers{}
+	for _, w := range woken {
 		if l.pending(w.until, ledger.WatchLife) {
 			l.replyRecord(w.caller, w.job, false)
 		}
@@ -164,7 +164,7 @@ func (l *leader) noteStored(encoded []byte) {
 	}
 	e.stored = encoded
 	delay := lazyDelay
-	if len(e.watchers) > 0 {
+	if len(e.watchers.list) > 0 {
 		delay = 0
 	}
 	l.openEntry(delay).add(pb.StoredCommand(encoded), func(state.Result) {

@@ -30,6 +30,10 @@ type home struct {
 	expiries expiries
 	// unsweptTicket is where the search for revoked jobs goes on, or zero.
 	unsweptTicket uint64
+	// refusedAt has, by analyst, when another shard last refused one of their jobs for good.
+	refusedAt map[uint32]time.Time
+	// checking has who waits for each read of a stored answer.
+	checking map[sourceCheck][]func(readable bool)
 }
 
 // note is what this leader has learned about a waiting job.
@@ -37,19 +41,15 @@ type note struct {
 	obstacle  *pb.Obstacle
 	checkedAt time.Time
 	clashed   bool // a granted attempt lost to another job
+	dataless  bool // some of its days have no copy within reach
 	granted   bool // it is in planner.granted
-	watchers  []watcher
-}
-
-type watcher struct {
-	caller
-	job   pb.Key // which may reuse the release that it waits for
-	until time.Time
+	watchers  watchers
 }
 
 func newHome(s *state.Shard) home {
 	return home{
 		attempts: map[pb.Key]*attempt{}, undecided: map[uint64]struct{}{}, notes: map[pb.Key]*note{}, expiries: allExpiries(s),
+		refusedAt: map[uint32]time.Time{}, checking: map[sourceCheck][]func(bool){},
 	}
 }
 
@@ -139,29 +139,13 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 
 // watch replies once the job is final. The watcher repeats it within WatchLife.
 func (l *leader) watch(from caller, key pb.Key) {
-	stored := l.Stored(key)
 	if l.Waiter(key) == nil {
-		if stored != nil {
+		if l.Stored(key) != nil {
 			l.lookup(from, key, false)
 		}
 		return
 	}
-	note := l.noteOn(key)
-	note.watchers = l.withWatcher(note.watchers, from, key)
-	if l.attempts[key] == nil && l.SourceFor(pb.Decode[pb.Record](stored).Job) != nil {
-		l.retry(key, true)
-	}
-}
-
-// withWatcher puts a caller first, and leaves out those who have stopped asking.
-func (l *leader) withWatcher(others []watcher, from caller, job pb.Key) []watcher {
-	watchers := []watcher{{from, job, l.now.Add(ledger.WatchLife)}}
-	for _, other := range others {
-		if other.caller != from && l.pending(other.until, ledger.WatchLife) {
-			watchers = append(watchers, other)
-		}
-	}
-	return watchers
+	l.addWatcher(&l.noteOn(key).watchers, from, key)
 }
 
 // cancel also binds an ID whose job has not arrived, since it may have overtaken that.
@@ -195,7 +179,7 @@ func (l *leader) announce(key pb.Key) {
 		return
 	}
 	delete(l.notes, key)
-	for _, watcher := range note.watchers {
+	for _, watcher := range note.watchers.list {
 		l.replyRecord(watcher.caller, key, false)
 	}
 }

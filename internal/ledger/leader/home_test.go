@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -64,5 +65,22 @@ func TestARepeatIsNeverLogged(t *testing.T) {
 		if c.run(time.Second); c.commands != before {
 			t.Errorf("with %d shards, repeats logged %d commands", shards, c.commands-before)
 		}
+	}
+}
+
+// Allocation stands for time here: a watch that copies the others takes both in proportion to their number.
+func TestAWatchCostsNoMoreBesideThousandsOfOthers(t *testing.T) {
+	c, job := newCluster(t, 1, locked()), newJob("job", 0, 6, 500)
+	c.wantState(c.submit(job), pb.State_STATE_WAITING)
+	const watches = 5000
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range watches {
+		c.send(0, &pb.Request{Kind: &pb.Request_Watch{Watch: job.Key().Message()}})
+	}
+	c.run(50 * time.Millisecond)
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / watches; each > 20_000 {
+		t.Errorf("a watch allocates %d bytes", each)
 	}
 }

@@ -49,6 +49,7 @@ type leader struct {
 	recovery
 	reader
 	planner
+	review
 }
 
 type envelope struct {
@@ -85,6 +86,7 @@ func (l *leader) turn(now time.Time) []byte {
 		l.tickCalls()
 		l.chaseHolds()
 		l.expireJobs()
+		l.reviewWaiting()
 		l.askAgain()
 		l.tickLeases()
 		l.catchUpIndexes()

@@ -164,20 +164,22 @@ func (p *pass) grant() {
 		timers.sweptAt = p.now
 	}
 	grants := make([]*pb.Grant, p.shards)
-	p.compute(func() { p.rank(grants, sweep) }, func() {
+	var more bool
+	p.compute(func() { more = p.rank(grants, sweep) }, func() {
 		for home, grant := range grants {
 			if grant != nil {
 				p.tell(home, &pb.Request{Kind: &pb.Request_Grant{Grant: grant}}, true)
 			}
 		}
 		timers.running = false
+		timers.wanted, timers.alone = timers.wanted || more && p.central, timers.alone || more && !p.central
 		timers.restUntil = p.now.Add(min(restFactor*p.now.Sub(p.startedAt), nudgeInterval))
 		p.passes--
 	})
 }
 
-// rank fills in a grant for each home that has jobs waiting.
-func (p *pass) rank(grants []*pb.Grant, sweep bool) {
+// rank fills in a grant for each home that has jobs waiting. It reports whether it has left jobs that fit to the next pass.
+func (p *pass) rank(grants []*pb.Grant, sweep bool) (more bool) {
 	book := budget.Assemble(p.snapshots...)
 	for i, place := range p.places {
 		if grants[place.home] == nil {
@@ -193,13 +195,20 @@ func (p *pass) rank(grants []*pb.Grant, sweep bool) {
 			}
 		}
 	}
-	granted := 0
+	var order []int
 	for i := range scheduler.Pass(book, p.jobs) {
-		grant := grants[p.places[i].home]
-		grant.Tickets = append(grant.Tickets, p.places[i].ticket)
-		granted++
-		if granted == grantsPerPass {
-			return
+		order = append(order, i)
+		if len(order) == grantsPerPass {
+			break
 		}
 	}
+	together := order
+	if p.shards > 1 {
+		together = scheduler.InAnyOrder(book, p.jobs, order) // no shard hears of them in their order
+	}
+	for _, i := range together {
+		grant := grants[p.places[i].home]
+		grant.Tickets = append(grant.Tickets, p.places[i].ticket)
+	}
+	return len(together) < len(order)
 }

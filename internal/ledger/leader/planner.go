@@ -149,7 +149,7 @@ func (l *leader) competes(key pb.Key) bool {
 		return false
 	}
 	note := l.notes[key]
-	return note == nil || !note.obstacle.GetNoData() || !l.recently(note.checkedAt, obstacleLife)
+	return note == nil || !note.dataless
 }
 
 func (l *leader) acceptGrant(grant *pb.Grant) {

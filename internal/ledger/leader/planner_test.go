@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -54,4 +55,85 @@ func TestAClockThatJumpsUnlocksOneStep(t *testing.T) {
 	if got := c.block(0).Unlocked; step == 0 || got != 2*step {
 		t.Fatalf("%d is unlocked after the jump, and %d was before", got, step)
 	}
+}
+
+func TestAWideJobKeepsItsPlaceAheadOfANarrowOne(t *testing.T) {
+	for _, narrowLast := range []int32{testDays - 1, 6} { // with the same home, and with another
+		c := newCluster(t, 4, &budget.Settings{Analysts: 1000, Weights: map[uint32]uint32{2: 20, 3: 7}})
+		wide, narrow := newJob("wide", 0, testDays-1, 280), newJob("narrow", narrowLast, narrowLast, 110)
+		narrow.Claim.Analyst, wide.Claim.Analyst = 3, 2
+		c.wantState(c.submit(wide), pb.State_STATE_WAITING)
+		c.wantState(c.submit(narrow), pb.State_STATE_WAITING)
+		c.unlockEarly(300_000)
+		c.run(10 * time.Second)
+		c.wantState(c.lookup(wide), pb.State_STATE_ANSWERED)
+	}
+}
+
+func TestRefusedJobsKeepNobodyFromADay(t *testing.T) {
+	c := newCluster(t, 4, immediate())
+	c.wantState(c.submit(newJob("spends", 0, 0, testCap)), pb.State_STATE_ANSWERED)
+	large := newJob("large", 30, 30, 950)
+	large.Claim.Analyst = 2
+	for i := range 2000 {
+		c.begin(newJob(fmt.Sprint("refused", i), 0, 60, 100))
+		if i == 100 {
+			c.begin(large)
+		}
+		c.run(5 * time.Millisecond)
+	}
+	c.wantBalance(30, 30, 0, 950)
+}
+
+func TestWaitingJobsThatBecomeFreeLeaveTheQueue(t *testing.T) {
+	c := newCluster(t, 2, locked())
+	for i := range 200 {
+		job := newJob(fmt.Sprint("panel", i), 0, 6, 400)
+		job.Fingerprint, job.Reuse = []byte("question"), true
+		c.wantState(c.submit(job), pb.State_STATE_WAITING)
+	}
+	c.wantState(c.submit(newJob("other", 0, 6, 500)), pb.State_STATE_WAITING)
+	c.unlockEarly(1_000_000)
+	c.run(10 * time.Second)
+	c.wantBalance(0, 6, 0, 900)
+	if waiting := c.members[0].machine.shard.Waiting(); waiting > 0 {
+		t.Errorf("%d jobs still wait", waiting)
+	}
+}
+
+func TestAnOutageIsNoReasonOnceItIsOver(t *testing.T) {
+	c := newCluster(t, 2, locked())
+	c.members[0].down = true
+	c.run(2 * outage)
+	job := newJob("job", 0, 40, 500)
+	job.PatienceMillis = 30_000
+	c.wantState(c.submit(job), pb.State_STATE_WAITING)
+	c.members[0].down = false
+	c.run(time.Minute)
+	if record := c.lookup(job); record.State != pb.State_STATE_EXPIRED || len(record.Obstacle.Unreachable) > 0 {
+		t.Errorf("the job ended as %v, for %v", record.State, record.Obstacle)
+	}
+}
+
+func TestJobsFromBeforePacingAreNoStepsDemand(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	c.submit(newJob("early", 0, 6, 1))
+	if asks := c.members[0].machine.shard.Dataset(1).Demand().Export().Asks; len(asks) > 0 {
+		t.Errorf("the first step would be told of %v", asks)
+	}
+}
+
+func TestJobsWithoutDataKeepNobodyWaiting(t *testing.T) {
+	c := newCluster(t, 1, locked())
+	for i := range 40 {
+		c.wantState(c.submit(newJob(fmt.Sprint("wide", i), 0, 60, 400)), pb.State_STATE_WAITING)
+	}
+	c.wantState(c.submit(newJob("recent", 55, 60, 500)), pb.State_STATE_WAITING)
+	c.firstWithData = 28
+	c.unlockEarly(1_000_000)
+	c.run(20 * time.Second)
+	c.wantBalance(55, 60, 0, 500)
+	c.firstWithData = 0
+	c.run(10 * time.Second)
+	c.wantBalance(55, 60, 0, 900)
 }

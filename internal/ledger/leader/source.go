@@ -4,6 +4,12 @@ import (
 	"ration/internal/ledger/internal/pb"
 )
 
+// sourceCheck names a node's read of a stored answer. Jobs share one, or they would time each other out.
+type sourceCheck struct {
+	source pb.Key
+	node   uint32
+}
+
 // checkSource finds out whether a job can reuse another's release, and then goes on with its attempt.
 // A stored answer may be lost or cut off, so a node must read it first: the job's own, if it has one.
 func (l *leader) checkSource(a *attempt, source pb.Key) {
@@ -21,8 +27,17 @@ func (l *leader) checkSource(a *attempt, source pb.Key) {
 		conclude(paid.State == pb.State_STATE_ANSWERED)
 		return
 	}
-	l.callNode(l.nodeFor(a), &pb.Request{Kind: &pb.Request_Check{Check: paid.Release}}, func(reply *pb.Reply) {
-		conclude(reply != nil && reply.Status == pb.Status_STATUS_OK)
+	check := sourceCheck{source, l.nodeFor(a)}
+	l.checking[check] = append(l.checking[check], conclude)
+	if len(l.checking[check]) > 1 {
+		return
+	}
+	l.callNode(check.node, &pb.Request{Kind: &pb.Request_Check{Check: paid.Release}}, func(reply *pb.Reply) {
+		waiting := l.checking[check]
+		delete(l.checking, check)
+		for _, conclude := range waiting {
+			conclude(reply != nil && reply.Status == pb.Status_STATUS_OK)
+		}
 	})
 }
 
@@ -31,8 +46,8 @@ func (l *leader) nodeFor(a *attempt) uint32 {
 	if a.submitter != nil {
 		return a.submitter.node
 	}
-	if watchers := l.noteOn(a.key).watchers; len(watchers) > 0 {
-		return watchers[0].node
+	if watchers := l.noteOn(a.key).watchers.list; len(watchers) > 0 {
+		return watchers[len(watchers)-1].node
 	}
 	nodes := l.env.Nodes()
 	if len(nodes) == 0 {

@@ -63,6 +63,30 @@ func Pass(book *budget.Book, waiting []Job) iter.Seq[int] {
 	}
 }
 
+// InAnyOrder returns the first few of the jobs that Pass has charged to book, such that each would fit even
+// if it came last. A job that needs unlocked budget does not, beside one that may draw in advance.
+func InAnyOrder(book *budget.Book, waiting []Job, order []int) []int {
+	failsLast := func(index int) bool {
+		claim := waiting[index].Claim
+		book.Withdraw(claim)
+		defer book.Propose(claim)
+		return !book.Fits(claim)
+	}
+	for len(order) > 1 {
+		// The last one has fitted after all the others.
+		first := slices.IndexFunc(order[:len(order)-1], failsLast)
+		if first < 0 {
+			break
+		}
+		kept := max(first+1, len(order)/2)
+		for _, index := range order[kept:] {
+			book.Withdraw(waiting[index].Claim)
+		}
+		order = order[:kept]
+	}
+	return order
+}
+
 // lineUp returns the jobs that fit. Under the default policy a grant raises the keys of all of an
 // analyst's jobs, so each analyst has one line. Under the others, only equal claims share one.
 func lineUp(book *budget.Book, waiting []Job) (queue lines) {

@@ -74,7 +74,7 @@ var plantedBugs = map[string][]patch{
 		"cluster/replica/raftlog/open.go", "Original: mark == Mark{}", "Original: true",
 	}},
 	"reinstalled machines found their groups again": {{
-		"cluster/replica/core/founding.go", " || disks[n.Self] != n.Log.Mark().Disk", "",
+		"cluster/replica/core/founding.go", " || disks[n.Self-1] != n.Log.Mark().Disk", "",
 	}},
 	"a founding that does not ask every first node": {{
 		"cluster/replica/core/founding.go", "if disk := f.disks[node]; disk != 0 {",

@@ -52,7 +52,7 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	} else if bar := d.book.Bar(job.Claim.Budget()); bar.Final() && !record.Obstacle.Verdict.Final() {
 		record.Obstacle = &pb.Obstacle{Verdict: bar} // the entries that were ahead of it have spent its room
 	}
-	if arrives && !record.Obstacle.GetVerdict().Final() {
+	if arrives && !record.Obstacle.GetVerdict().Final() && d.book.Settings().Paced() {
 		d.demand.Observe(job.Claim.Budget())
 	}
 	switch {

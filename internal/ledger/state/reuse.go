@@ -29,7 +29,11 @@ type accuracy struct {
 
 func accuracyOf(job *pb.Job) accuracy { return accuracy{job.Claim.Cost, job.NoiseSize} }
 
-func (a accuracy) satisfies(wanted accuracy) bool {
+// satisfies goes by the noise alone where it can, since a release may price the same noise differently.
+func (s *Shard) satisfies(a, wanted accuracy) bool {
+	if s.format >= FormatV3 && a.noiseSize > 0 && wanted.noiseSize > 0 {
+		return a.noiseSize <= wanted.noiseSize
+	}
 	return a.cost >= wanted.cost && (wanted.noiseSize == 0 || a.noiseSize <= wanted.noiseSize)
 }
 
@@ -59,40 +63,55 @@ func (s *Shard) questionOf(job *pb.Job) []byte {
 	return question[:questionBytes]
 }
 
-// sourceKey returns where the releases that a job may share are noted, or nil.
-func (s *Shard) sourceKey(job *pb.Job) []byte {
-	scope := s.datasets[job.Claim.Dataset].book.Settings().GetReuse()
-	if scope == budget.Reuse_REUSE_OFF {
-		return nil
-	}
+// sourceKeys returns where the releases for a job's question are noted: those that anyone may be
+// given, and its own analyst's. Both are nil if it has no question.
+func (s *Shard) sourceKeys(job *pb.Job) (shared, own []byte) {
 	question := s.questionOf(job)
 	if question == nil {
-		return nil
+		return nil, nil
 	}
-	key := append([]byte{prefixSource}, question...)
-	if scope == budget.Reuse_REUSE_OWN {
-		return binary.BigEndian.AppendUint32(key, job.Claim.Analyst)
-	}
-	return key
+	own = binary.BigEndian.AppendUint32(append([]byte{prefixSource}, question...), job.Claim.Analyst)
+	return own[:1+len(question)], own
 }
 
-// SourceFor returns an earlier release that can answer the job, or nil.
+func (s *Shard) scopeOf(job *pb.Job) budget.Reuse {
+	return s.datasets[job.Claim.Dataset].book.Settings().GetReuse()
+}
+
+// SourceFor returns an earlier release that can answer the job, or nil. From format 3 on, an
+// analyst's own will do under whichever scope it was paid for.
 func (s *Shard) SourceFor(job *pb.Job) *pb.Source {
-	if !job.Reuse {
+	scope := s.scopeOf(job)
+	if !job.Reuse || scope == budget.Reuse_REUSE_OFF {
 		return nil
 	}
-	key := s.sourceKey(job)
-	if key == nil {
+	first, second := s.sourceKeys(job)
+	if first == nil {
 		return nil
 	}
-	best := pb.Decode[pb.Source](s.store.Get(key)) // from before format 3
-	for encoded := range s.records.archive.All(key) {
-		if offered := pb.Decode[pb.Source](encoded); offered.Replaces || !s.accuracyOfSource(best).satisfies(s.accuracyOfSource(offered)) {
+	if scope == budget.Reuse_REUSE_OWN {
+		first, second = second, first
+	}
+	if source := s.sourceUnder(first, job); source != nil || s.format < FormatV3 {
+		return source
+	}
+	if source := s.sourceUnder(second, job); source.GetAnalyst() == job.Claim.Analyst {
+		return source
+	}
+	return nil
+}
+
+// sourceUnder returns the best release that will do, unless that could not be read and a later one will do too.
+func (s *Shard) sourceUnder(key []byte, job *pb.Job) (best *pb.Source) {
+	consider := func(offered *pb.Source) {
+		given := s.accuracyOfSource(offered)
+		if s.satisfies(given, accuracyOf(job)) && (offered.Replaces || !s.satisfies(s.accuracyOfSource(best), given)) {
 			best = offered
 		}
 	}
-	if !s.accuracyOfSource(best).satisfies(accuracyOf(job)) {
-		return nil
+	consider(pb.Decode[pb.Source](s.store.Get(key))) // from before format 3
+	for encoded := range s.records.archive.All(key) {
+		consider(pb.Decode[pb.Source](encoded))
 	}
 	return best
 }
@@ -112,17 +131,29 @@ func (s *Shard) reuse(record *pb.Record, readable *pb.JobKey) bool {
 	return true
 }
 
-// offerForReuse notes a release as a source for its question. It does not read the earlier
-// ones: SourceFor chooses among them. It leaves out one that is known to lose that choice, so
-// that a popular question has few. Replicas may differ in what they know, and not in the choice.
+// offerForReuse notes a release as a source for its question. One that is paid for while the scope
+// is narrower than anyone stays its analyst's own for good.
 func (s *Shard) offerForReuse(job *pb.Job, unreadable bool) {
-	key, offered := s.sourceKey(job), accuracyOf(job)
-	if key == nil {
+	shared, own := s.sourceKeys(job)
+	if shared == nil {
 		return
 	}
+	if s.scopeOf(job) == budget.Reuse_REUSE_ANYONE {
+		s.offerUnder(shared, job, unreadable)
+	}
+	if s.scopeOf(job) == budget.Reuse_REUSE_OWN || s.format >= FormatV3 {
+		s.offerUnder(own, job, unreadable)
+	}
+}
+
+// offerUnder does not read the earlier
+// sources: SourceFor chooses among them. It leaves out one that is known to lose that choice, so
+// that a popular question has few. Replicas may differ in what they know, and not in the choice.
+func (s *Shard) offerUnder(key []byte, job *pb.Job, unreadable bool) {
+	offered := accuracyOf(job)
 	var name sourceName
 	copy(name[:], key)
-	if !unreadable && offered.noiseSize > 0 && s.knownSources[name].satisfies(offered) {
+	if !unreadable && offered.noiseSize > 0 && s.satisfies(s.knownSources[name], offered) {
 		return
 	}
 	source := &pb.Source{Analyst: job.Claim.Analyst, Id: job.Id, Cost: offered.cost, NoiseSize: offered.noiseSize, Replaces: unreadable}

@@ -108,10 +108,6 @@ func (f *fixture) Put(_ context.Context, millis int64, hash [sha256.Size]byte, a
 	return key, len(answer), nil
 }
 
-func (f *fixture) PutLasting(ctx context.Context, millis int64, hash [sha256.Size]byte, answer []byte) (answerstore.Key, int, error) {
-	return f.Put(ctx, millis, hash, answer)
-}
-
 func (f *fixture) PutThen(ctx context.Context, millis int64, hash [sha256.Size]byte, answer []byte, then func(answerstore.Key, int, error)) {
 	go func() { then(f.Put(ctx, millis, hash, answer)) }()
 }

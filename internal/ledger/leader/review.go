@@ -1,0 +1,56 @@
+package leader
+
+import (
+	"time"
+
+	"ration/internal/ledger/internal/pb"
+)
+
+// A pass knows a waiting job only by its claim. So the home also walks round its queue, and looks again
+// at the jobs that another's answer has made free, and at those whose stated reason is an outage.
+// On its way it notes which have no data within reach.
+
+// reviewedPerTick takes a turn about a millisecond, and goes round 150,000 jobs in under a minute.
+const reviewedPerTick = 64
+
+type review struct {
+	// unreviewedTicket is where the walk goes on, or zero between two walks.
+	unreviewedTicket uint64
+	reviewedAt       time.Time
+}
+
+func (l *leader) reviewWaiting() {
+	if l.unreviewedTicket == 0 && l.recently(l.reviewedAt, nudgeInterval) {
+		return
+	}
+	seen := 0
+	for waiter := range l.WaitersFrom(l.unreviewedTicket) {
+		if seen == reviewedPerTick {
+			l.unreviewedTicket = waiter.Ticket
+			return
+		}
+		seen++
+		key := waiter.Key()
+		if dataless := l.env.Pin(waiter.Claim, l.DataVersion(waiter.Claim)) == nil; dataless || l.notes[key] != nil {
+			l.noteOn(key).dataless = dataless
+		}
+		if l.attempts[key] == nil && l.needsReview(key) {
+			l.retry(key, true)
+		}
+	}
+	l.unreviewedTicket, l.reviewedAt = 0, l.now
+}
+
+func (l *leader) needsReview(key pb.Key) bool {
+	record := l.Record(key)
+	obstacle := record.Obstacle
+	if note := l.notes[key]; note != nil && note.obstacle != nil {
+		obstacle = note.obstacle
+	}
+	for _, shard := range obstacle.GetUnreachable() {
+		if l.reachable(int(shard)) {
+			return true
+		}
+	}
+	return l.SourceFor(record.Job) != nil
+}

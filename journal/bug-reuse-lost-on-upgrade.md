@@ -1,0 +1,11 @@
+# After an upgrade the same question was paid for again
+
+**Found by:** the tester of the core.
+
+**How it showed:** A count at `error` 100 that 0.2.0 had answered was charged again, for noise of the same scale.
+
+**Cause:** A source had to have cost as much as the new job, and the price for time had made the same noise 1% dearer.
+
+**Fix:** Where both noises are known, they alone are compared.
+
+**Test:** `TestTheSameNoiseIsReusedThoughItsPriceHasRisen`.
