@@ -149,7 +149,7 @@ func (c *checker) key(k *Key) error {
 		if band.First > band.Last || i > 0 && band.First <= k.Bands[i-1].Last {
 			return errors.New("a key's bands are not ascending and disjoint")
 		}
-		if last := band.group(band.Last); last >= uint32(k.Groups) || last < band.Group {
+		if last := band.GroupOf(band.Last); last >= uint32(k.Groups) || last < band.Group {
 			return errGroup
 		}
 	}

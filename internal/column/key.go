@@ -6,8 +6,8 @@ import (
 	"sort"
 )
 
-// group returns the group of a code in the band.
-func (b Band) group(code uint32) uint32 {
+// GroupOf returns the group of a code in the band.
+func (b Band) GroupOf(code uint32) uint32 {
 	if b.Width == 0 {
 		return b.Group
 	}
@@ -32,7 +32,7 @@ func (d digit) offset(code uint32) int {
 	if at == len(d.Bands) || d.Bands[at].First > code {
 		return noCell
 	}
-	return int(d.Bands[at].group(code)) * d.stride
+	return int(d.Bands[at].GroupOf(code)) * d.stride
 }
 
 // sumOffsets is offset for several keys on one column.
@@ -186,7 +186,7 @@ func (c *compiler) groupOf(k *Key) (group number, found wire) {
 	withBit := make([][]Span, len(group)) // codes of the bands with one group, by the bits of that group
 	for _, band := range bands {
 		span := Span{band.First, band.Last}
-		if steps := band.group(band.Last) - band.Group; steps > 0 && !c.tooLarge {
+		if steps := band.GroupOf(band.Last) - band.Group; steps > 0 && !c.tooLarge {
 			distance := c.subtract(c.codes(k.Column), band.First, bits.Len32(band.Last-band.First))
 			step := c.divide(distance, band.Width, bits.Len32(steps))
 			include(c.in(k.Column, span), c.add(step, constant(uint64(band.Group))))

@@ -254,7 +254,7 @@ func (m *maker) key(mostGroups int) Key {
 func logBands(size uint32, keptBits int) (bands []Band, groups int) {
 	for first, last, width := uint64(0), uint64(2)<<keptBits-1, uint32(1); first < uint64(size); width *= 2 {
 		band := Band{uint32(first), uint32(min(last, uint64(size-1))), uint32(groups), width}
-		bands, groups = append(bands, band), int(band.group(band.Last))+1
+		bands, groups = append(bands, band), int(band.GroupOf(band.Last))+1
 		first, last = last+1, 2*last+1
 	}
 	return bands, groups

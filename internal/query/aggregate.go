@@ -72,6 +72,10 @@ type aggregate struct {
 	// and a counted one has only sum.
 	rows, sum, squares int
 	centred            bool
+	// roundsDown is set for a centred sum of sampler 1.
+	roundsDown bool
+	// joint, unless it is 0, is how many intervals must hold together with this one, itself included.
+	joint int
 }
 
 // bindAggregate returns the slot that will hold a call's value.
@@ -113,6 +117,8 @@ func (p *planner) bindAggregate(call *syntax.Expr, form aggregateForm) *expr.Nod
 			syntax.Refuse(syntax.TooComplex, call.Offset, "a query has at most %d aggregates: use GROUP BY in place of many filters", MaxAggregates)
 		}
 		p.aggregates = append(p.aggregates, a)
+		p.bindsWhole(a.argument)
+		p.bindsWhole(a.filter)
 	}
 	return expr.NewVariable(p.firstSlot()+i, a.resultType(), -1, call.Offset)
 }
@@ -181,6 +187,7 @@ func (p *planner) planAggregates() {
 			a.sum = p.sumOf(q)
 			continue
 		}
+		a.roundsDown = a.kind == summed && !p.revise()
 		if a.rows, a.sum = p.rowsOf(q), p.centredOf(q, false); a.kind == spread {
 			a.squares = p.centredOf(q, true)
 		}
@@ -199,5 +206,28 @@ func (p *planner) planCount(a *aggregate, when *column.Filter) {
 		a.sum = p.distinctOf(when)
 	} else {
 		a.sum = p.countOf(when)
+	}
+}
+
+// widenJointIntervals finds the columns, such as the greatest of several counts, whose interval
+// fails whenever that of any one aggregate does.
+func (p *planner) widenJointIntervals() {
+	isNoisy := func(n *expr.Node) bool { return n.Op == expr.Variable && n.Reads < p.keySlot(0) }
+	for _, o := range p.outputs {
+		if !o.noisy || o.value.Reads != expr.ManyVariables || !o.value.Type.IsNumber() || o.value.IsSmooth(isNoisy) {
+			continue
+		}
+		read := map[int]bool{}
+		o.value.Find(func(n *expr.Node) bool {
+			if isNoisy(n) {
+				read[n.Reads-p.firstSlot()] = true
+			}
+			return false
+		})
+		for i := range read {
+			if len(read) > 1 && p.revise() {
+				p.aggregates[i].joint = max(p.aggregates[i].joint, len(read))
+			}
+		}
 	}
 }

@@ -22,7 +22,7 @@ var columnTypes = map[schema.Type]expr.Type{
 
 // rowBinder binds expressions of one row, which stand in the named clause.
 func (p *planner) rowBinder(clause string) expr.Binder {
-	return expr.Binder{Steps: &p.bindSteps, Spent: p.countBinding, Resolve: func(e *syntax.Expr) *expr.Node {
+	return expr.Binder{Steps: &p.bindSteps, Spent: p.countBinding, Revise: p.revise, Declared: p.declaredRanges, Resolve: func(e *syntax.Expr) *expr.Node {
 		if e.Kind == syntax.Column {
 			return p.column(e)
 		}
@@ -35,7 +35,7 @@ func (p *planner) rowBinder(clause string) expr.Binder {
 
 // groupBinder binds expressions that may hold aggregates.
 func (p *planner) groupBinder() expr.Binder {
-	return expr.Binder{Steps: &p.bindSteps, Spent: p.countBinding, Resolve: func(e *syntax.Expr) *expr.Node {
+	return expr.Binder{Steps: &p.bindSteps, Spent: p.countBinding, Revise: p.revise, Declared: p.declaredRanges, Resolve: func(e *syntax.Expr) *expr.Node {
 		if e.Kind == syntax.Column {
 			return p.column(e)
 		}
@@ -152,6 +152,7 @@ func (p *planner) bindResult() (keys []*expr.Node) {
 		key := p.rowBinder("GROUP BY").Bind(e)
 		if key.Op != expr.Constant && !slices.ContainsFunc(keys, func(other *expr.Node) bool { return expr.Equal(key, other) }) {
 			keys = append(keys, key)
+			p.bindsWhole(key)
 		}
 		p.spend(key, len(keys)*key.Size)
 	}
@@ -171,10 +172,18 @@ func (p *planner) bindResult() (keys []*expr.Node) {
 	return keys
 }
 
+// bindsWhole lists an expression, which may be nil, for noteUndeclared.
+func (p *planner) bindsWhole(n *expr.Node) {
+	if n != nil {
+		p.expressions = append(p.expressions, n)
+	}
+}
+
 func (p *Plan) keySlot(key int) int { return p.firstSlot() + len(p.aggregates) + key }
 
 // grouped makes n read the keys in place of the columns.
 func (p *planner) grouped(n *expr.Node, keys []*expr.Node) *expr.Node {
+	p.bindsWhole(n)
 	p.spend(n, n.Size*max(1, len(keys)))
 	return n.Rewrite(func(part *expr.Node) *expr.Node {
 		for i, key := range keys {

@@ -122,8 +122,8 @@ func (w *cellWriter) appendTotal(rows, intervals []byte, group int) ([]byte, []b
 }
 
 // appendDerived gives n the interval of the values that it takes while each
-// aggregate stays within its own. The errors of several aggregates partly
-// cancel, so for those it covers more than 95%.
+// aggregate stays within its own. In arithmetic their errors partly cancel, and for
+// anything else widenJointIntervals has made them hold together.
 func (r *result) appendDerived(rows, intervals []byte, n *expr.Node) ([]byte, []byte) {
 	value := n.Eval(r.values)
 	switch rows = appendValue(rows, value, n.Type); {

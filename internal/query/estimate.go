@@ -18,21 +18,30 @@ type estimate struct {
 // margin is a noise's 95% half-width for use beside other noises, where margins
 // add as squares. The exact half-width covers Laplace noise's long tails. The
 // rest covers narrow noise, whose whole steps are large beside its spread.
-func margin(noise privacy.Noise) float64 {
-	const normal95, negligible = 1.959964, 0.1
+//
+// If the intervals of several aggregates must hold together, each may miss only its share of the 5%.
+func (a *aggregate) margin(noise privacy.Noise) float64 {
+	const normal95, negligible, missing = 1.959964, 0.1, 0.05
 	width := max(noise.HalfWidth95(), normal95*math.Sqrt(noise.Variance()))
-	if width < negligible || noise.Mechanism == privacy.Gaussian && noise.Scale < 0.2 {
+	joint := float64(max(1, a.joint))
+	if width*math.Sqrt(joint) < negligible || noise.Mechanism == privacy.Gaussian && noise.Scale < 0.2 {
 		return 0 // at most one draw in 300 is not 0, and for the Gaussian one in 100,000
+	}
+	// A Gaussian tail falls at least as fast as exp(−x²/2), and a Laplace one as exp(−x).
+	if shares := portable.Log(joint); noise.Mechanism == privacy.Gaussian {
+		width = float64(width * math.Sqrt(1+2*shares/(normal95*normal95)))
+	} else {
+		width = float64(width * (1 - shares/portable.Log(missing)))
 	}
 	return max(1, width+0.5)
 }
 
-// margin is that of a count or a sum, in whole units.
-func (a *aggregate) margin(noises []privacy.Noise) float64 {
+// totalMargin is that of a count or a sum, in whole units.
+func (a *aggregate) totalMargin(noises []privacy.Noise) float64 {
 	if !a.centred {
-		return math.Floor(margin(noises[a.sum]))
+		return math.Floor(a.margin(noises[a.sum]))
 	}
-	return math.Round(portable.Hypot(margin(noises[a.sum]), float64(a.low+a.high)*margin(noises[a.rows])) / 2)
+	return math.Round(portable.Hypot(a.margin(noises[a.sum]), float64(a.low+a.high)*a.margin(noises[a.rows])) / 2)
 }
 
 // halfWidth returns the error of a count or a sum on its own, in whole units.
@@ -40,7 +49,7 @@ func (a *aggregate) halfWidth(noises []privacy.Noise) float64 {
 	if !a.centred {
 		return noises[a.sum].HalfWidth95()
 	}
-	return a.margin(noises)
+	return a.totalMargin(noises)
 }
 
 // estimator derives one aggregate from the noisy statistics.
@@ -57,9 +66,9 @@ func newEstimator(a *aggregate, noises []privacy.Noise, noisy [][]privacy.Int128
 	e := estimator{aggregate: a, noisy: noisy}
 	switch a.kind {
 	case counted, summed:
-		e.halfWidth, e.totalMargin = a.halfWidth(noises), a.margin(noises)
+		e.halfWidth, e.totalMargin = a.halfWidth(noises), a.totalMargin(noises)
 	case averaged, spread:
-		e.rowsMargin, e.sumMargin, e.squaresMargin = margin(noises[a.rows]), margin(noises[a.sum]), margin(noises[a.squares])
+		e.rowsMargin, e.sumMargin, e.squaresMargin = a.margin(noises[a.rows]), a.margin(noises[a.sum]), a.margin(noises[a.squares])
 	}
 	return e
 }
@@ -95,7 +104,11 @@ func (e *estimator) units(group int) privacy.Int128 {
 	if !e.centred {
 		return e.noisy[e.sum][group]
 	}
+	// Halves go to the even side, which is up as often as down, since the noise is symmetric.
 	double := e.doubleSum(group)
+	if double.Low&3 == 3 && !e.roundsDown {
+		double = double.Add(privacy.Int128Of(1))
+	}
 	return privacy.Int128{High: double.High >> 1, Low: double.Low>>1 | uint64(double.High)<<63}
 }
 

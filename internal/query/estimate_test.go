@@ -1,16 +1,23 @@
 package query
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"math"
+	"strconv"
+	"strings"
 	"testing"
 
+	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/privacy"
 )
 
 // A frequency is within sigmas standard errors of its probability but for one
-// time in 500 million, so that the thousand checks here raise a false alarm in
-// fewer than one run in 100,000.
+// time in 500 million. The noise is seeded, so no run differs from another.
 const sigmas = 6
+
+func seedOf(trial int) privacy.Seed { return sha256.Sum256([]byte(strconv.Itoa(trial))) }
 
 func tolerance(probability float64, trials int) float64 {
 	return sigmas * math.Sqrt(probability*(1-probability)/float64(trials))
@@ -25,8 +32,8 @@ func (d *dataset) coverage(t *testing.T, sql string, ask privacy.Ask, trials int
 	for r := range shares {
 		shares[r] = make([]float64, len(truth.Columns))
 	}
-	for range trials {
-		got := decodeAnswer(plan.Release(exact, privacy.NewSeed(), nil))
+	for trial := range trials {
+		got := decodeAnswer(plan.Release(exact, seedOf(trial), nil))
 		for r, row := range truth.Rows {
 			for c, cell := range row {
 				interval := got.Intervals[r][c]
@@ -52,6 +59,7 @@ func TestIntervalsCoverAtLeast95Percent(t *testing.T) {
 		"COUNT(*)", "SUM(change)", "AVG(cost), SUM(cost)", "AVG(readmitted::int)", "VARIANCE(age)", "STDDEV(cost)", "VAR_POP(readmitted::int)",
 		"MEDIAN(age)", "PERCENTILE_CONT(0.9) WITHIN GROUP (ORDER BY fever)",
 		"ROUND(100.0 * COUNT(*) FILTER (WHERE readmitted) / NULLIF(COUNT(*), 0), 1)", "COUNT(age) - COUNT(cost)",
+		"SUM(readmitted::int), AVG(readmitted::int)",
 	} {
 		t.Run(item, func(t *testing.T) {
 			t.Parallel()
@@ -83,7 +91,7 @@ func TestNoiseHasTheStatedSpread(t *testing.T) {
 	const rho = 0.02
 	data := clinicData(4, 2)
 	plan := data.plan(t, "SELECT age, stay, sex, COUNT(*) FROM visits WHERE false GROUP BY 1, 2, 3", privacy.Ask{Rho: "0.02"})
-	rows := decodeAnswer(plan.Release(data.scan(plan), privacy.NewSeed(), nil)).Rows
+	rows := decodeAnswer(plan.Release(data.scan(plan), seedOf(0), nil)).Rows
 	sum, squares, n := 0.0, 0.0, float64(len(rows))
 	for _, row := range rows {
 		sum, squares = sum+row[3].(float64), squares+row[3].(float64)*row[3].(float64)
@@ -99,10 +107,78 @@ func TestAnIntervalAtABoundKeepsItsWidth(t *testing.T) {
 	// These rows all have the least cost, so noise takes half the estimates below it.
 	plan := data.plan(t, "SELECT AVG(CASE WHEN stay > 0 THEN cost ELSE 0 END), STDDEV(CASE WHEN stay > 0 THEN cost ELSE 0 END) FROM visits WHERE stay * 2 < fever - 35 AND fever < 36", privacy.Ask{Rho: "1"})
 	exact := data.scan(plan)
-	for range 500 {
-		for c, interval := range decodeAnswer(plan.Release(exact, privacy.NewSeed(), nil)).Intervals[0] {
+	for trial := range 500 {
+		for c, interval := range decodeAnswer(plan.Release(exact, seedOf(trial), nil)).Intervals[0] {
 			if *interval[0] < 0 || *interval[1] < 500 {
 				t.Fatalf("column %d: got [%v, %v]", c, *interval[0], *interval[1])
+			}
+		}
+	}
+}
+
+// manyGroups has 4,368 groups, most of them with a few rows.
+const manyGroups = " FROM visits GROUP BY age, stay, sex"
+
+func TestTotalsAndMeansAreUnbiased(t *testing.T) {
+	data := clinicData(3, 200)
+	for _, c := range []struct {
+		sql    string
+		trials int
+	}{
+		{"SELECT COUNT(*), SUM(change), SUM(cost)" + manyGroups, 5},
+		{"SELECT SUM(readmitted::int), 0 * AVG(readmitted::int)" + manyGroups, 5},
+		{"SELECT SUM(change), 0 * STDDEV(change)" + manyGroups, 5},
+		{"SELECT AVG(age), AVG(readmitted::int), AVG(cost) FROM visits", 4000},
+	} {
+		for _, ask := range []privacy.Ask{{Rho: "1"}, {Rho: "300"}, {Epsilon: "5"}} {
+			truth, plan := data.exactly(t, c.sql), data.plan(t, c.sql, ask)
+			exact := data.scan(plan)
+			sums, squares := make([]float64, len(truth.Columns)), make([]float64, len(truth.Columns))
+			for trial := range c.trials {
+				for r, row := range decodeAnswer(plan.Release(exact, seedOf(trial), nil)).Rows {
+					for i, cell := range row {
+						got, _ := cell.(float64)
+						want, _ := truth.Rows[r][i].(float64)
+						sums[i], squares[i] = sums[i]+got-want, squares[i]+(got-want)*(got-want)
+					}
+				}
+			}
+			for i, sum := range sums {
+				if math.Abs(sum) > sigmas*math.Sqrt(squares[i]) {
+					t.Errorf("%s, %+v: the errors of column %d add up to %v, and their noise to about %.1f", c.sql, ask, i, sum, math.Sqrt(squares[i]))
+				}
+			}
+		}
+	}
+}
+
+// Any one of several equal aggregates can spoil the interval of a choice among them.
+func TestIntervalsOfChoicesAmongAggregatesCover(t *testing.T) {
+	const trials = 4000
+	data := newDataset(clinic, day.Range{First: clinicDays.First, Last: clinicDays.First}, func(day.Day) column.Rows {
+		rows := column.Rows{Codes: make([][]uint32, len(clinic.Columns))}
+		for patient := range uint32(20_000) {
+			appendRow(&rows, uint64(patient), []uint32{patient / 5 % 100, 0, 0, patient % 5, 0, 0, 0, 0})
+		}
+		return rows
+	})
+	const count = "COUNT(*) FILTER (WHERE stay = %d)"
+	for _, c := range []struct{ whole, each, between string }{
+		{"GREATEST(%s)", count, ", "},
+		{"LEAST(%s)", "AVG(age) FILTER (WHERE stay = %d)", ", "},
+		{"GREATEST(%s)", "MEDIAN(age) FILTER (WHERE stay = %d)", ", "},
+		{"%s", "(" + count + " > 4000)::int", " + "},
+		{"%s", "ABS(" + count + " - 4000)", " + "},
+		{"CASE WHEN %s THEN 1 ELSE 0 END", count + " > 4000", " OR "},
+	} {
+		var items []string
+		for stay := range 5 {
+			items = append(items, fmt.Sprintf(c.each, stay))
+		}
+		sql := "SELECT " + fmt.Sprintf(c.whole, strings.Join(items, c.between)) + " FROM visits"
+		for _, ask := range []privacy.Ask{{Rho: "0.01"}, {Epsilon: "0.5"}} {
+			if share := data.coverage(t, sql, ask, trials)[0][0]; share < 0.95-tolerance(0.95, trials) {
+				t.Errorf("%s, %+v: covered %.3f of the time", sql, ask, share)
 			}
 		}
 	}

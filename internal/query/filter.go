@@ -88,6 +88,9 @@ func (p *planner) filter(n *expr.Node, wanted expr.Truths) *column.Filter {
 // listed returns the codes of a category that are in a list. It looks up the
 // list rather than evaluate the domain, which may be far longer.
 func (p *planner) listed(n *expr.Node) []column.Span {
+	if set, known := p.lists[n]; known {
+		return slices.Clone(set)
+	}
 	c := &p.table.Columns[n.Reads-1]
 	named := make([]column.Span, 0, len(n.Set))
 	for _, value := range n.Set {
@@ -103,7 +106,11 @@ func (p *planner) listed(n *expr.Node) []column.Span {
 			p.note("%.40q is not a declared value of %s, so no row has it.", value.Text(), c.Name)
 		}
 	}
-	return asSet(named)
+	if p.lists == nil {
+		p.lists = map[*expr.Node][]column.Span{}
+	}
+	p.lists[n] = asSet(named)
+	return slices.Clone(p.lists[n])
 }
 
 // listedNumbers is listed for a column whose values ascend with its codes.

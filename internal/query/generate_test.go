@@ -69,11 +69,13 @@ var grammar = map[string][]string{
 	"edgeBool":  {"<edgeBool0>", "<edgeBool0>", "<edgeBool0>", "NOT <edgeBool>", "(<edgeBool> OR <bool0>)", "<edgeBool> AND <bool0>", "(<edgeBool>) IS NULL"},
 	"edgeValue0": {"CASE WHEN <edgeBool> THEN 1 ELSE 1 END", "CASE WHEN <edgeTest> THEN <d> ELSE <d> END", "CASE WHEN <edgeTest> THEN stay ELSE 9 END",
 		"CASE WHEN <edgeBool> THEN <d> WHEN <edgeBool> THEN stay ELSE 6 END", "(<edgeBool>)::int + 3",
-		"COALESCE(<edgeAmount>, <edge>)", "GREATEST(<edgeAmount>, <edgeAmount>)", "LEAST(<edgeAmount>, <n>)", "<edgeAmount>", "LEAST(<int0> * <int0>, <n>)", "<step0> * <edge>"},
+		"COALESCE(<edgeAmount>, <edge>)", "GREATEST(<edgeAmount>, <edgeAmount>)", "LEAST(<edgeAmount>, <n>)", "<edgeAmount>", "LEAST(<int0> * <int0>, <n>)", "LEAST(<d> * age - <d> * <narrow>, <n>)", "GREATEST(change / <d>.0 - <narrow>, -<d>)", "<step0>",
+		"<step0> * <edge>"},
 	"edgeAggregate0": {"SUM(<edgeValue>)", "SUM(<edgeValue>)", "AVG(<edgeValue>)", "VARIANCE(<edgeValue>)", "SUM(<edgeValue>) FILTER (WHERE <edgeBool>)",
 		"COUNT(<edgeValue>)", "MEDIAN((<edgeBool>)::int)", "COUNT(DISTINCT CASE WHEN <edgeBool> THEN patient_id END)"},
-	"edgeClauses0": {"", "", "", "WHERE <edgeBool>", "WHERE <bool0> AND stay <order> <d>", "GROUP BY <edgeBool>"},
-	"order0":       {"<", "<=", ">", ">="},
+	"edgeClauses0": {"", "", "", "WHERE <edgeBool>", "WHERE <bool0> AND stay <order> <d>", "GROUP BY <edgeBool>",
+		"WHERE <int0> * <int0> <order> <n>", "WHERE <d> * age - <d> * <narrow> <order> <n>"},
+	"order0": {"<", "<=", ">", ">="},
 }
 
 func expand(random *rand.Rand, template string, depth int) string {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"sync"
 
 	"ration/internal/column"
 	"ration/internal/query/expr"
@@ -17,8 +18,8 @@ type dimension struct {
 	// values holds each group's value for each of the slots. It is nil for a
 	// plain column, whose groups are its codes.
 	values []expr.Value
-	// partial lists the groups that are cut short by the range of days.
-	partial []uint32
+	// reaches has, by group, the ends whose cut period it can have rows in. It is nil if all can.
+	reaches []ends
 }
 
 // load sets the dimension's slots to a group's values.
@@ -34,6 +35,7 @@ func (d *dimension) load(p *Plan, variables []expr.Value, group int) {
 
 func (p *planner) planKeys(keys []*expr.Node) {
 	groups := 1
+	cutPeriods := sync.OnceValue(func() [2]column.Span { return p.cutPeriods(keys) })
 	for i, key := range keys {
 		alike := func(other *expr.Node) bool {
 			return other == key || other.Reads == key.Reads && key.Reads != expr.ManyVariables
@@ -62,9 +64,12 @@ func (p *planner) planKeys(keys []*expr.Node) {
 			syntax.Refuse(syntax.TooLarge, key.Offset, "every declared value gets a row, which here makes more than %d: group by fewer columns, or by bands such as FLOOR(cost / 1000)", MaxGroups)
 		}
 		if d.slots = slots; key.Reads == dayVariable {
-			p.markPartial(&d, together)
+			cutPeriods() // its notes have their place among those of the keys
 		}
 		p.dimensions, p.Scan.Keys = append(p.dimensions, d), append(p.Scan.Keys, d.key)
+	}
+	for i := range p.dimensions {
+		p.markGroups(&p.dimensions[i], cutPeriods())
 	}
 }
 
@@ -207,39 +212,4 @@ func appendBand(bands []column.Band, span column.Span, group uint32) []column.Ba
 		}
 	}
 	return append(bands, column.Band{First: span.First, Last: span.Last, Group: group})
-}
-
-// markPartial finds the weeks, months and so on that reach past the days scanned.
-func (p *planner) markPartial(d *dimension, keys []*expr.Node) {
-	if !slices.ContainsFunc(keys, func(key *expr.Node) bool {
-		return key.Find(func(n *expr.Node) bool { return n.Function != nil && n.Function.Periodic }) != nil
-	}) {
-		return
-	}
-	tupleOn := func(dayNumber int64) []expr.Value {
-		p.values[dayVariable] = expr.Whole(dayNumber)
-		tuple := make([]expr.Value, len(keys))
-		for i, key := range keys {
-			tuple[i] = key.Eval(p.values)
-		}
-		return tuple
-	}
-	mark := func(inside, outside int64) bool {
-		tuple := tupleOn(inside)
-		if !slices.Equal(tuple, tupleOn(outside)) {
-			return false
-		}
-		for group := range d.key.Groups {
-			if slices.Equal(tuple, d.values[group*len(keys):][:len(keys)]) {
-				d.partial = append(d.partial, uint32(group))
-			}
-		}
-		return true
-	}
-	if first := int64(p.Days.First); mark(first, first-1) {
-		p.note("The first period is partial: its days before %v are not counted.", p.Days.First)
-	}
-	if last := int64(p.Days.Last); mark(last, last+1) {
-		p.note("The last period is partial: its days after %v are not counted.", p.Days.Last)
-	}
 }

@@ -1,8 +1,10 @@
 package query
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -40,10 +42,35 @@ func TestPartialPeriodsAreMarked(t *testing.T) {
 		"WHERE visit_date >= '2027-01-01' GROUP BY to_char(visit_date, 'MM') ORDER BY 1 OFFSET 1": {0},
 		"GROUP BY EXTRACT(dow FROM visit_date) IN (0, 6)":                                         nil,
 		"GROUP BY date_trunc('day', visit_date)":                                                  nil,
+
+		"GROUP BY date_trunc('month', visit_date), EXTRACT(isodow FROM visit_date)":                                  {0, 1, 2, 3, 4, 5, 6, 14, 15, 16},
+		"WHERE visit_date < '2027-01-02' GROUP BY date_trunc('month', visit_date), EXTRACT(dow FROM visit_date) = 5": {0, 1, 2},
+		"GROUP BY to_char(visit_date, 'YYYY-MM') || sex":                                                             {0, 1, 2, 6, 7, 8},
+		"WHERE visit_date >= '2027-01-31' GROUP BY to_char(visit_date, 'MM Dy')":                                     {0, 1, 2, 3},
+		"WHERE visit_date >= '2027-01-01' GROUP BY EXTRACT(year FROM visit_date), to_char(visit_date, 'MM') || sex":  {3, 4, 5},
+		"GROUP BY LEFT(to_char(visit_date, 'YYYY-MM-DD'), 7)":                                                        {0, 2},
+		"GROUP BY date_trunc('month', visit_date), visit_date":                                                       nil,
 	} {
 		got := data.exactly(t, "SELECT COUNT(*) FROM visits "+tail)
 		if !slices.Equal(got.Partial, want) || (got.Notes == nil) != (want == nil) {
 			t.Errorf("%s: marked %v with notes %q, want %v", tail, got.Partial, got.Notes, want)
 		}
+	}
+}
+
+func TestKeysThatANumberCannotHoldAreRefused(t *testing.T) {
+	for _, sql := range []string{
+		"SELECT 9999999990000000 + age % 2, COUNT(*) FROM visits GROUP BY 1",
+		"SELECT 9999999990000000 + stay, COUNT(*) FROM visits GROUP BY stay",
+		"SELECT 999999999999 + stay * 0.000001, COUNT(*) FROM visits GROUP BY 1",
+	} {
+		_, err := prepare(sql, clinic, clinicDays, hugeRho)
+		if refusal, ok := errors.AsType[*Error](err); !ok || !strings.Contains(refusal.Message, "cast it to text") {
+			t.Errorf("%s: got %v", sql, err)
+		}
+	}
+	rows := clinicData(8, 0).exactly(t, "SELECT (9999999990000000 + stay / 12)::text, COUNT(*) FROM visits GROUP BY 1").Rows
+	if got := fmt.Sprint(rows); got != "[[9999999990000000 0] [9999999990000001 0]]" {
+		t.Errorf("as text, got %s", got)
 	}
 }

@@ -84,6 +84,7 @@ type Plan struct {
 	statistics    []statistic // one for each of Noises
 	aggregates    []aggregate
 	trees         []tree
+	cutEnds       ends    // at which a period is cut short
 	quotientError float64 // that was promised for the means and rates, or 0
 
 	// These read the variables from firstSlot on: the aggregates, then the keys.
@@ -121,6 +122,10 @@ type planner struct {
 	bound            int   // steps of binding so far
 	accepted         bool
 	pauser           pauser
+
+	expressions []*expr.Node                 // all that were bound, whole
+	lists       map[*expr.Node][]column.Span // the results of listed
+	revised     bool                         // see revise
 }
 
 func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *planner {
@@ -159,6 +164,7 @@ type Charge struct {
 func PrepareCharged(statement *Statement, table *schema.Schema, charge Charge) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
 	p := newPlanner(statement, table, charge.Days)
+	p.sampler = charge.Sampler
 	p.accepted, p.bindSteps, p.steps = true, acceptedSteps, acceptedSteps
 	p.plan()
 	return p.pin(charge)
@@ -178,16 +184,27 @@ func (p *planner) pin(charge Charge) (*Plan, error) {
 func (p *planner) plan() {
 	where := p.rowBinder("WHERE").Condition(p.tree.Where)
 	p.narrowDays(where)
+	p.bindsWhole(where)
 	keys := p.bindResult()
 
 	p.where = p.condition(where)
 	p.Scan = &column.Scan{Days: p.Days, Where: orNil(p.where)}
 	p.planKeys(keys)
+	p.checkDigits()
 	p.merged = mergedDays(p.table.Unit, p.Days, p.Scan.Keys)
 	p.planAggregates()
+	p.widenJointIntervals()
+	p.noteUndeclared()
 	p.checkLimits(keys)
 	p.joinPasses()
 	p.weigh()
+}
+
+// revise is asked wherever sampler 1 planned or answered wrongly, and reports whether to do it right.
+// A charge of sampler 1 must keep its bytes, but no new job may reuse such an answer.
+func (p *planner) revise() bool {
+	p.revised = true
+	return p.sampler > 1
 }
 
 func (p *planner) price(ask privacy.Ask) {
@@ -218,6 +235,9 @@ func (p *planner) price(ask privacy.Ask) {
 		for _, s := range sensitivities {
 			question = binary.BigEndian.AppendUint64(question, math.Float64bits(s.HalfWidth))
 		}
+	}
+	if p.revised {
+		question = append(question, Sampler)
 	}
 	p.Fingerprint = sha256.Sum256(question)
 }

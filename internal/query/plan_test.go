@@ -1,6 +1,8 @@
 package query
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -51,6 +53,8 @@ func TestRefusalsPointAtThePlaceAndSayWhatToDo(t *testing.T) {
 		{"SELECT ▸soundex(sex), COUNT(*) FROM visits", syntax.UnknownFunction, "substr"},
 		{"SELECT COUNT(*) FROM visits GROUP BY date_trunc(▸'hour', visit_date)", syntax.Unsupported, "'epiweek'"},
 		{"SELECT PERCENTILE_CONT(▸90) WITHIN GROUP (ORDER BY age) FROM visits", syntax.WrongType, "0.9"},
+		{"SELECT COUNT(*) FROM visits WHERE SUBSTRING(diagnosis FROM ▸'11') = '11'", syntax.Unsupported, "LIKE"},
+		{"SELECT COUNT(*) FROM visits WHERE SUBSTRING(diagnosis, ▸'1', '2') = '11'", syntax.Unsupported, "LIKE"},
 		{"SELECT COUNT(*) FROM visits GROUP BY ▸cost", syntax.TooLarge, "FLOOR"},
 		{"SELECT COUNT(*) FROM visits WHERE ▸cost % 0.02 = 0", syntax.TooComplex, "band"},
 		{"SELECT SUM(▸cost * 1e14) FROM visits", syntax.TooComplex, "scale"},
@@ -137,6 +141,26 @@ func TestFingerprintNamesTheQuestion(t *testing.T) {
 			t.Errorf("variant %d has an earlier one's fingerprint", i)
 		}
 		seen = append(seen, other)
+	}
+}
+
+func TestOnlyAnAnswerThatSampler1GotRightCanBeReused(t *testing.T) {
+	for items, right := range map[string]bool{
+		"COUNT(*), AVG(cost), SUM(age) FROM visits WHERE age < 18 AND sex = 'f'":                      true,
+		"100.0 * SUM(stay) / NULLIF(COUNT(*), 0) FROM visits GROUP BY date_trunc('week', visit_date)": true,
+		"SUM(LEAST(cost, 1000)) FROM visits GROUP BY age / 10 * 10 || '+'":                            true,
+		"SUM(age), AVG(age) FROM visits":                                                              false,
+		"COUNT(*) FROM visits WHERE (fever::float - 36.6)::numeric >= 1.4":                            false,
+		"GREATEST(COUNT(age), COUNT(cost)) FROM visits":                                               false,
+		"SUM(age * age) FROM visits WHERE age < 18":                                                   false,
+		"AVG((sex = 'f')::int) FROM visits":                                                           false,
+		"COUNT(*) FROM visits GROUP BY to_char(visit_date, 'YYYY-MM') || sex":                         false,
+	} {
+		plan := must(prepare("SELECT "+items, clinic, clinicDays, hugeRho))
+		question := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(plan.digest[:], uint32(plan.Days.First)), uint32(plan.Days.Last))
+		if first := sha256.Sum256(append(question, privacy.Gaussian...)); (plan.Fingerprint == first) != right {
+			t.Errorf("%s: keeps its fingerprint is %v", items, !right)
+		}
 	}
 }
 

@@ -26,6 +26,7 @@ type bounds struct {
 // a table has for their bucket.
 type part struct {
 	when    *column.Filter
+	rows    *column.Filter // when and WHERE together, for its bounds
 	form    linear
 	buckets *column.Key
 	table   []expr.Value // may hold NULL
@@ -44,7 +45,7 @@ const (
 // quantify plans n on the rows that pass when. With squares set, no part has
 // more than one column, since a scan does not multiply columns.
 func (p *planner) quantify(n *expr.Node, when *column.Filter, squares bool) (q quantity) {
-	q.parts = p.appendParts(nil, n, when, squares)
+	q.parts = p.narrow(p.appendParts(nil, n, when, squares))
 	limit := float64(maxUnits)
 	if squares {
 		limit = maxSquaredUnits
@@ -56,7 +57,7 @@ func (p *planner) quantify(n *expr.Node, when *column.Filter, squares bool) (q q
 	q.low, q.high = math.MaxInt64, math.MinInt64
 	for _, part := range q.parts {
 		if part.form.terms != nil {
-			low, high := p.extremes(part, q.bounds)
+			low, high := p.narrowed(part, q.bounds)
 			q.low, q.high = min(q.low, low), max(q.high, high)
 		}
 		for _, v := range part.constants() {
@@ -143,13 +144,13 @@ func (p *planner) codeRange(variable int, when *column.Filter) (column.Span, boo
 	return column.Span{First: set[0].First, Last: set[len(set)-1].Last}, true
 }
 
-// extremes bounds a linear part, in units. A filter on a column narrows its
+// extremes bounds a form on the rows that pass when, in units. A filter on a column narrows its
 // bounds, and so the noise.
-func (p *planner) extremes(part part, b bounds) (low, high int64) {
-	low = b.units(part.form.constant)
+func (p *planner) extremes(form linear, when *column.Filter, b bounds) (low, high int64) {
+	low = b.units(form.constant)
 	high = low
-	for _, t := range part.form.terms {
-		codes, _ := p.codeRange(t.variable, part.when)
+	for _, t := range form.terms {
+		codes, _ := p.codeRange(t.variable, when)
 		first, last := b.units(t.factor)*int64(codes.First), b.units(t.factor)*int64(codes.Last)
 		low, high = low+min(first, last), high+max(first, last)
 	}

@@ -142,7 +142,10 @@ func (t *tree) release(cells []column.Cell, groups int, noises []privacy.Noise, 
 	for _, a := range t.aggregates {
 		estimators[a].ranks = make([]estimate, groups)
 	}
-	nodeMargin, stride := margin(noises[t.firstLevel]), len(cells)/groups
+	margins, stride := make([]float64, len(t.aggregates)), len(cells)/groups
+	for i, a := range t.aggregates {
+		margins[i] = estimators[a].margin(noises[t.firstLevel])
+	}
 	for group := range groups {
 		for bucket, cell := range cells[group*stride:][:t.buckets] {
 			noisy.below[bucket+1] = noisy.below[bucket] + cell.Low
@@ -153,8 +156,8 @@ func (t *tree) release(cells []column.Cell, groups int, noises []privacy.Noise, 
 			clear(level.counts)
 			noises[t.firstLevel+i].Add(level.counts, source)
 		}
-		for _, a := range t.aggregates {
-			estimators[a].ranks[group] = noisy.quantile(estimators[a].aggregate, nodeMargin)
+		for i, a := range t.aggregates {
+			estimators[a].ranks[group] = noisy.quantile(estimators[a].aggregate, margins[i])
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 // processor and by any later release. So a change to those bytes takes the next
 // number, and keeps the old behaviour for the old one.
 //
-// Sampler 1 draws noise from the seed itself, and 2 from noiseKey.
+// Sampler 1 draws noise from the seed itself, and 2 from noiseKey. For their other differences, see planner.revise.
 const Sampler = 2
 
 // Release adds a seed's noise to the result of the plan's Scan, and returns the
@@ -95,7 +95,7 @@ func (r *result) loadAggregates(group int) {
 }
 
 func (r *result) loadKeys(group int) {
-	r.partial = false
+	cut := r.cutEnds
 	for i := len(r.dimensions) - 1; i >= 0; i-- {
 		d := &r.dimensions[i]
 		digit := group % d.key.Groups
@@ -103,8 +103,11 @@ func (r *result) loadKeys(group int) {
 			r.digits[i] = digit
 			d.load(r.Plan, r.values, digit)
 		}
-		r.partial = r.partial || slices.Contains(d.partial, uint32(digit))
+		if d.reaches != nil {
+			cut &= d.reaches[digit]
+		}
 	}
+	r.partial = cut != 0
 }
 
 // selectGroups applies HAVING, ORDER BY, OFFSET and LIMIT.

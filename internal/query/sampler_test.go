@@ -44,8 +44,10 @@ func evenData() *dataset {
 }
 
 func (d *dataset) hashOf(t *testing.T, sampler uint32, pinned pinnedAnswer) string {
-	plan := d.plan(t, pinned.SQL, pinned.Ask)
-	plan = must(PrepareCharged(must(Parse(pinned.SQL)), clinic, Charge{sampler, plan.Days, pinned.Noises}))
+	plan, err := PrepareCharged(must(Parse(pinned.SQL)), clinic, Charge{sampler, planOfSampler(sampler, pinned.SQL).Days, pinned.Noises})
+	if err != nil {
+		t.Fatalf("%s: %v", pinned.SQL, err)
+	}
 	return fmt.Sprintf("%x", sha256.Sum256(plan.Release(d.scan(plan), sha256.Sum256([]byte(pinned.SQL)), []byte("loads"))))
 }
 

@@ -20,6 +20,11 @@ type Binder struct {
 	Steps *int
 	// Spent, unless it is nil, is told of each such work.
 	Spent func(steps int)
+	// Revise, unless it is nil, is asked about each form whose first meaning was not PostgreSQL's.
+	// If it returns false, the form keeps that meaning.
+	Revise func() bool
+	// Declared, unless it is nil, returns the ranges of the first variables.
+	Declared func() []Range
 }
 
 // Bind returns the meaning of e.
@@ -144,7 +149,10 @@ func (b Binder) operator(e *syntax.Expr) *Node {
 		return apply(Like, Boolean, Coerce(args[0], Text), pattern(args[1]))
 	case "ilike":
 		return apply(Like, Boolean, apply(lowerCase, Text, Coerce(args[0], Text)), apply(lowerCase, Text, pattern(args[1])))
+	case "^":
+		return b.raised(args[0], args[1])
 	case "||":
+		b.asText(args)
 		return apply(concatenate, Text, convert(args[0], Text), convert(args[1], Text))
 	}
 	return arithmetic(e.Text, args[0], args[1])

@@ -24,8 +24,8 @@ var builtins = map[string]builtin{
 
 	"abs":          {1, 1, absolute},
 	"mod":          {2, 2, func(args []*Node) *Node { return arithmetic("%", args[0], args[1]) }},
-	"power":        {2, 2, func(args []*Node) *Node { return arithmetic("^", args[0], args[1]) }},
-	"pow":          {2, 2, func(args []*Node) *Node { return arithmetic("^", args[0], args[1]) }},
+	"power":        {2, 2, nil}, // see revisedCall
+	"pow":          {2, 2, nil},
 	"round":        {2, 2, func(args []*Node) *Node { return roundTo(roundAt, args[0], args[1]) }},
 	"trunc":        {2, 2, func(args []*Node) *Node { return roundTo(truncateAt, args[0], args[1]) }},
 	"width_bucket": {4, 4, widthBucket},
@@ -63,6 +63,9 @@ func (b Binder) call(e *syntax.Expr) *Node {
 		syntax.Refuse(syntax.Misplaced, e.Offset, "%s is not an aggregate: put *, DISTINCT, FILTER or WITHIN GROUP on the aggregate itself", e.Text)
 	case isSimple && len(e.Args) == 1:
 		n, function := Number(b.Bind(e.Args[0])), simple.Function
+		if n.Type == Numeric && simple.places == unknownPlaces && b.revise() {
+			return withPlaces(apply(shortened, Numeric, apply(function, Numeric, n)), unknownPlaces)
+		}
 		if n.Type == Numeric {
 			return withPlaces(apply(function, Numeric, n), simple.places)
 		}
@@ -73,7 +76,11 @@ func (b Binder) call(e *syntax.Expr) *Node {
 	case !known || len(e.Args) < f.fewest || len(e.Args) > f.most:
 		syntax.Refuse(syntax.WrongType, e.Offset, "%s does not take %d arguments: give it %s", e.Text, len(e.Args), f.arity())
 	}
-	return f.bind(b.all(e.Args))
+	args := b.all(e.Args)
+	if n := b.revisedCall(e.Text, args); n != nil {
+		return n
+	}
+	return f.bind(args)
 }
 
 func (f builtin) arity() string {

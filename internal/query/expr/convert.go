@@ -151,7 +151,7 @@ func (b Binder) cast(e *syntax.Expr) *Node {
 	default:
 		syntax.Refuse(syntax.Unsupported, e.Offset, "casts go to int, bigint, numeric, float, text, boolean or date, not to %s", e.Text)
 	}
-	n, modifiers := convert(b.Bind(e.Args[0]), to), e.Args[1:]
+	n, modifiers := b.convert(b.Bind(e.Args[0]), to), e.Args[1:]
 	switch {
 	case len(modifiers) == 0:
 		return n

@@ -43,7 +43,7 @@ func (n *Node) width() (width int) {
 		return 0
 	case n.Function == concatenate:
 		return n.Args[0].Width + n.Args[1].Width
-	case n.Function == numberToText:
+	case n.Function == numberToText || n.Function == exactToText:
 		return numberWidth
 	case n.Function == dateToText:
 		return dateWidth
@@ -76,7 +76,7 @@ func (n *Node) extraSteps() (steps int) {
 		}
 	case toChar:
 		steps += len(n.Args[1].Value.text)
-	case power, numberToText:
+	case power, numericPower, floatPower, numberToText, exactToText, ToNumeric, shortened:
 		steps += slowArithmetic
 	}
 	return steps

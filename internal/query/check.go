@@ -1,0 +1,99 @@
+package query
+
+import (
+	"math"
+	"slices"
+
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// noteUndeclared writes a note for each value or pattern that no row of its category can match,
+// wherever in the query it stands.
+func (p *planner) noteUndeclared() {
+	if p.sampler == 1 {
+		return
+	}
+	before := len(p.Notes)
+	for _, whole := range p.expressions {
+		whole.Find(func(n *expr.Node) bool {
+			if len(n.Args) == 0 || n.Args[0].Op != expr.Variable || n.Reads < 0 || n.Reads >= p.firstSlot() || !p.isCategory(n.Reads) {
+				return false
+			}
+			if n.Op == expr.In {
+				p.listed(n)
+			} else if n.Function == expr.Like {
+				p.noteUnmatched(n)
+			}
+			return false
+		})
+	}
+	p.revised = p.revised || len(p.Notes) > before
+}
+
+func (p *planner) noteUnmatched(like *expr.Node) {
+	c, pattern := &p.table.Columns[like.Reads-1], like.Args[1].Value.Text()
+	if isPrefixPattern(pattern) {
+		p.prefixed(like)
+		return
+	}
+	for code := range c.Size() {
+		if p.spend(like, like.Size); p.evalAt(like, code).IsTrue() {
+			return
+		}
+	}
+	p.note("No declared value of %s is like %.40q.", c.Name, pattern)
+}
+
+// checkDigits refuses a key that a JSON number cannot hold, since two groups might show the same.
+func (p *planner) checkDigits() {
+	isExactKey := func(o output) bool {
+		return !o.noisy && o.value.Op != expr.Constant && o.value.Type.IsNumber() && o.value.Type != expr.Float
+	}
+	if !slices.ContainsFunc(p.outputs, isExactKey) {
+		return
+	}
+	ranges := make([]expr.Range, p.firstSlot()+p.slots)
+	alike := map[int]bool{} // the slots with two values that are one float
+	for i := range p.dimensions {
+		d := &p.dimensions[i]
+		if d.values == nil {
+			ranges[d.slots[0]] = p.declaredRange(d.key.Column + 1)
+			continue
+		}
+		for at, v := range d.values {
+			slot := d.slots[at%len(d.slots)]
+			if before := at - len(d.slots); before >= 0 && v.Float() == d.values[before].Float() && expr.Compare(v, d.values[before]) != 0 {
+				alike[slot] = true
+			}
+			ranges[slot] = ranges[slot].Union(expr.Only(v))
+		}
+	}
+	for _, o := range p.outputs {
+		if !isExactKey(o) {
+			continue
+		}
+		bound := o.value.Bound(ranges)
+		large := slices.ContainsFunc([]expr.Value{bound.Low, bound.High}, func(v expr.Value) bool { return math.Abs(v.Float()) >= 1<<53 })
+		if (large || o.value.Op == expr.Variable && alike[o.value.Reads]) && p.revise() {
+			syntax.Refuse(syntax.Unsupported, o.value.Offset, "this can have more digits than a number in an answer keeps, so two groups might look alike: cast it to text, or select its parts")
+		}
+	}
+}
+
+// declaredRange holds every value of a variable.
+func (p *planner) declaredRange(variable int) expr.Range {
+	values := expr.Range{HasValue: true, HasNull: true}
+	if !p.isCategory(variable) {
+		values.Low, values.High = p.decode(variable, 0), p.decode(variable, p.size(variable)-1)
+	}
+	return values
+}
+
+func (p *planner) declaredRanges() []expr.Range {
+	ranges := make([]expr.Range, p.firstSlot())
+	for variable := range ranges {
+		ranges[variable] = p.declaredRange(variable)
+	}
+	return ranges
+}

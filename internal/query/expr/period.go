@@ -1,0 +1,40 @@
+package expr
+
+import "strings"
+
+var weekdayPatterns = strings.NewReplacer("Day", "", "Dy", "")
+
+// Periods returns the largest parts of n that read a date alone, and only through its week, month,
+// quarter or year. Of to_char(d, 'YYYY-MM') || sex, that is the call.
+func (n *Node) Periods(date int) (parts []*Node) {
+	if n.Reads == date && n.readsOnlyPeriods() {
+		return []*Node{n}
+	}
+	if n.Function == toChar && n.Reads == date && !strings.Contains(n.Args[1].Value.text, "DD") {
+		format := NewConstant(String(weekdayPatterns.Replace(n.Args[1].Value.text)), Text, n.Offset)
+		// Two days that differ in every field show whether any is left.
+		if formatDate(Whole(0), format.Value) != formatDate(Whole(500), format.Value) {
+			return []*Node{apply(toChar, Text, n.Args[0], format)}
+		}
+	}
+	for _, arg := range n.Args {
+		parts = append(parts, arg.Periods(date)...)
+	}
+	return parts
+}
+
+func (n *Node) readsOnlyPeriods() bool {
+	switch {
+	case n.Function == toChar:
+		format := n.Args[1].Value.text
+		return !strings.Contains(format, "DD") && weekdayPatterns.Replace(format) == format
+	case n.Function != nil && n.Function.Periodic:
+		return true
+	}
+	for _, arg := range n.Args {
+		if !arg.readsOnlyPeriods() {
+			return false
+		}
+	}
+	return n.Op != Variable
+}

@@ -1,0 +1,98 @@
+package expr
+
+import (
+	"math"
+	"slices"
+
+	"ration/internal/query/syntax"
+)
+
+// revise reports whether a form gets today's meaning, where that differs from its first.
+func (b Binder) revise() bool { return b.Revise == nil || b.Revise() }
+
+// convert is the package's convert, with the revised casts.
+func (b Binder) convert(n *Node, to Type) *Node {
+	converted := convert(n, to)
+	switch {
+	case n.Type == Float && to == Numeric && n.Op != Variable && b.revise(): // a variable is a noisy aggregate
+		return withPlaces(apply(ToNumeric, to, n), unknownPlaces)
+	case n.Type.IsNumber() && n.Type != Float && to == Text:
+		places := 0
+		if n.Type == Numeric {
+			places = n.places
+		}
+		if !b.isShort(n, places) && b.revise() {
+			return apply(exactToText, Text, n, integer(int64(places), n.Offset))
+		}
+	}
+	return converted
+}
+
+// isShort reports whether a float is known to keep all of a number's digits.
+func (b Binder) isShort(n *Node, places int) bool {
+	if b.Declared == nil {
+		return false
+	}
+	ranges := b.Declared()
+	if n.Find(func(part *Node) bool { return part.Reads >= len(ranges) }) != nil {
+		return true // a noisy aggregate's last digits say nothing
+	}
+	bound := n.Bound(ranges)
+	return !bound.isOpen() && max(-bound.Low.Float(), bound.High.Float())*math.Pow10(places) < ShortDigits
+}
+
+// asText converts the numbers among the arguments of a concatenation, in place.
+func (b Binder) asText(args []*Node) []*Node {
+	for i, arg := range args {
+		if arg.Type.IsNumber() {
+			args[i] = b.convert(arg, Text)
+		}
+	}
+	return args
+}
+
+func (b Binder) raised(base, exponent *Node) *Node {
+	first := arithmetic("^", base, exponent) // which also refuses what is no number
+	base, exponent = Coerce(base, first.Type), Coerce(exponent, first.Type)
+	if !b.revise() {
+		return first
+	}
+	if first.Type == Float {
+		return apply(floatPower, Float, base, exponent)
+	}
+	return withPlaces(apply(numericPower, Numeric, base, exponent), unknownPlaces)
+}
+
+// revisedCall returns nil unless a call of a builtin is bound here. It may convert the arguments in place.
+func (b Binder) revisedCall(name string, args []*Node) *Node {
+	switch name {
+	case "power", "pow":
+		return b.raised(args[0], args[1])
+	case "concat":
+		b.asText(args)
+	case "round", "trunc":
+		if args[0].Type == Float {
+			args[0] = b.convert(args[0], Numeric)
+		}
+	case "least", "greatest":
+		return b.capped(map[string]*Function{"least": smaller, "greatest": larger}[name], args)
+	case "substring":
+		isQuoted := func(n *Node) bool { return n.Type == Untyped && !n.Value.IsNull() }
+		if isQuoted(args[1]) && isQuoted(args[len(args)-1]) && b.revise() {
+			syntax.Refuse(syntax.Unsupported, args[1].Offset, "SUBSTRING would take quoted text for a regular expression, and those are not supported: use LIKE, or give a position without quotes")
+		}
+	}
+	return nil
+}
+
+// capped binds the lesser or greater of a constant and an expression of several variables, and
+// returns nil for anything else. The general form has an arm for the expression alone, which no
+// row takes here, but which would keep the constant from bounding a sum.
+func (b Binder) capped(f *Function, args []*Node) *Node {
+	limit := slices.IndexFunc(args, func(n *Node) bool { return n.Op == Constant && !n.Value.IsNull() })
+	if len(args) != 2 || limit < 0 || args[1-limit].Reads != ManyVariables || !b.revise() {
+		return nil
+	}
+	t := unify(args)
+	return coalesce([]*Node{withPlaces(apply(f, t, args...), unknownPlaces), args[limit]})
+}

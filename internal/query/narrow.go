@@ -1,0 +1,137 @@
+package query
+
+import (
+	"math"
+	"math/big"
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/query/expr"
+)
+
+// A sum's noise follows from the most that a row can add, so the filters that a part's rows
+// pass narrow its bounds. All here is read from the very filters that the scan runs.
+
+// narrow returns the parts that some row can be in, with only the values of a table that one can have.
+// What it takes out adds nothing to the sum, so the bounds hold whatever the rows are.
+func (p *planner) narrow(parts []part) (kept []part) {
+	for _, part := range parts {
+		part.rows = p.settled(p.all(p.where, part.when, p.defined(part.form)))
+		if part.rows == noRow && p.revise() {
+			continue
+		}
+		if part.buckets != nil {
+			part.table = p.reachable(part)
+		}
+		kept = append(kept, part)
+	}
+	return kept
+}
+
+// settled simplifies the rest of a conjunction by its tests of single columns.
+func (p *planner) settled(f *column.Filter) *column.Filter {
+	if f.Op != column.OpAnd {
+		return f
+	}
+	children := slices.Clone(f.Children)
+	for i, child := range children {
+		if child.Op == column.OpOr {
+			children[i] = p.given(child, f.Children)
+		}
+	}
+	return p.all(children...)
+}
+
+// given returns a filter that is the same as f on the rows that pass some facts.
+func (p *planner) given(f *column.Filter, facts []*column.Filter) *column.Filter {
+	p.spend(nowhere, 1)
+	switch f.Op {
+	case column.OpIn:
+		for _, fact := range facts {
+			if fact.Op == column.OpIn && fact.Column == f.Column {
+				return p.in(f.Column+1, intersection(f.Spans, fact.Spans))
+			}
+		}
+	case column.OpAnd, column.OpOr:
+		children := make([]*column.Filter, len(f.Children))
+		for i, child := range f.Children {
+			children[i] = p.given(child, facts)
+		}
+		if f.Op == column.OpAnd {
+			return p.all(children...)
+		}
+		return p.any(children...)
+	}
+	return f
+}
+
+// reachable returns a part's table, with NULL for the buckets that none of its rows can be in.
+func (p *planner) reachable(part part) []expr.Value {
+	table, codes := make([]expr.Value, len(part.table)), p.allowed(part.rows, part.buckets.Column+1)
+	for _, band := range part.buckets.Bands {
+		for len(codes) > 0 && codes[0].Last < band.First {
+			codes = codes[1:]
+		}
+		for _, span := range intersection(codes, []column.Span{{First: band.First, Last: band.Last}}) {
+			for bucket := band.GroupOf(span.First); bucket <= band.GroupOf(span.Last); bucket++ {
+				table[bucket] = part.table[bucket]
+			}
+		}
+	}
+	if slices.Equal(table, part.table) || !p.revise() {
+		return part.table
+	}
+	return table
+}
+
+// narrowed returns the extremes of a linear part, given all that its rows pass. If none can, low is above high.
+func (p *planner) narrowed(part part, b bounds) (low, high int64) {
+	wideLow, wideHigh := p.extremes(part.form, part.when, b)
+	low, high = p.extremes(part.form, part.rows, b)
+	conditions := []*column.Filter{part.rows}
+	if part.rows.Op == column.OpAnd {
+		conditions = part.rows.Children
+	}
+	for _, f := range conditions {
+		ratio := ratioOf(part.form, b, f)
+		if ratio == nil {
+			continue
+		}
+		// The form's terms are the comparison's times the ratio, so they stop at its bound times the ratio.
+		limit := new(big.Int).Mul(ratio.Num(), big.NewInt(f.Bound))
+		limit.Add(limit.Quo(limit, ratio.Denom()), big.NewInt(b.units(part.form.constant)))
+		switch {
+		case !limit.IsInt64():
+		case ratio.Sign() > 0:
+			high = min(high, limit.Int64())
+		default:
+			low = max(low, limit.Int64())
+		}
+	}
+	if low > high {
+		low, high = math.MaxInt64, math.MinInt64
+	}
+	if low == wideLow && high == wideHigh || !p.revise() {
+		return wideLow, wideHigh
+	}
+	return low, high
+}
+
+// ratioOf returns what a comparison's terms must be multiplied by to give a form's, in units, or nil.
+func ratioOf(form linear, b bounds, comparison *column.Filter) (ratio *big.Rat) {
+	if len(comparison.Terms) != len(form.terms) {
+		return nil
+	}
+	for _, t := range form.terms {
+		i := slices.IndexFunc(comparison.Terms, func(other column.Term) bool { return other.Column == t.variable-1 })
+		if i < 0 || comparison.Terms[i].Factor == 0 || b.units(t.factor) == 0 {
+			return nil
+		}
+		own := big.NewRat(b.units(t.factor), comparison.Terms[i].Factor)
+		if ratio != nil && ratio.Cmp(own) != 0 {
+			return nil
+		}
+		ratio = own
+	}
+	return ratio
+}
