@@ -79,10 +79,11 @@ type Controller struct {
 	open       *Pool // the bytes of open requests
 	background *Pool // charged jobs whose own requests are not at hand
 	// Exports counts the long reads: of the whole ledger, or of a profile.
-	Exports *Pool
-	reads   *Pool // requests that are not about one job, while they are worked on
-	lookups *Pool // requests that find or cancel a job, while the ledger is asked
-	window  *Pool
+	Exports  *Pool
+	reads    *Pool // requests that are not about one job, while they are worked on
+	lookups  *Pool // requests that find or cancel a job, while the ledger is asked
+	window   *Pool
+	planners *Pool // queries whose planning is long
 	// Memory is the bytes of results, uploads and replies.
 	Memory *Pool
 	// Patients is the bytes of the sets of distinct patients that this node gathers.
@@ -109,7 +110,8 @@ func New(config Config) *Controller {
 	c := &Controller{
 		background: NewPool(int64(leastBackground + config.Cores/2)), Exports: NewPool(exportsAtOnce),
 		window: NewPool(windowPlaces(config)), reads: NewPool(readsAtOnce), lookups: NewPool(windowPlaces(config)),
-		Memory: NewPool(memory), Patients: NewPool(memory), Serving: NewPool(memory), Cores: NewCores(config.Cores),
+		planners: NewPool(max(leastPlanners, memory/plannerBytes)),
+		Memory:   NewPool(memory), Patients: NewPool(memory), Serving: NewPool(memory), Cores: NewCores(config.Cores),
 		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections, config.Cores),
 	}
 	c.storedBytesPerDay.Store(config.StoredBytesPerDay)

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
@@ -18,6 +19,8 @@ const (
 
 	// planningLeft stands for the rest of a plan that has needed a pause.
 	planningLeft = 5 * time.Millisecond
+	// A long plan is expected to need plannerBytes. Even the smallest node has leastPlanners.
+	plannerBytes, leastPlanners = 64 << 20, 4
 )
 
 func windowPlaces(config Config) int64 {
@@ -64,17 +67,51 @@ func (c *Controller) Read(ctx context.Context) (end func(), err error) {
 // TryRead is Read for work that a reply can do without. It returns nil if it would have to wait.
 func (c *Controller) TryRead(ctx context.Context) *Hold { return c.reads.TryTake(ctx, 1) }
 
-// Planning is a query.Sharer: it takes a core only once planning proves long. End must follow.
-type Planning struct{ Turn }
+// errLongPlanning ends a first try at planning, so that it holds no memory while it waits.
+var errLongPlanning = errors.New("planning needs a place")
 
-// Planning returns a turn for planning one query.
-func (c *Cores) Planning(ctx context.Context) *Planning { return &Planning{Turn{cores: c, ctx: ctx}} }
+// Plan runs work that parses and plans one query, and that returns the errors of its Planning.
+// Most such work is brief and small. Any that proves long is run again, once it has one of the few
+// places that bound the memory of syntax trees, planners and compilers.
+func (c *Controller) Plan(ctx context.Context, work func(*Planning) error) error {
+	planning := &Planning{Turn: Turn{cores: c.Cores, ctx: ctx}}
+	defer planning.End()
+	if err := work(planning); !errors.Is(err, errLongPlanning) {
+		return err
+	}
+	place, err := c.planners.Take(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer place.Release()
+	planning.placed = true
+	return work(planning)
+}
+
+// Planning is a query.Sharer: it takes a core only once planning proves long.
+type Planning struct {
+	Turn
+	placed bool
+}
+
+// Planning returns a turn for planning one query. End must follow.
+func (c *Cores) Planning(ctx context.Context) *Planning {
+	return &Planning{Turn: Turn{cores: c, ctx: ctx}, placed: true}
+}
 
 // Pause returns once planning may go on for a slice.
-func (p *Planning) Pause() error { return p.Yield(planningLeft) }
+func (p *Planning) Pause() error {
+	if !p.placed {
+		return errLongPlanning
+	}
+	return p.Yield(planningLeft)
+}
 
 // Compute runs a step that cannot pause.
 func (p *Planning) Compute(estimate time.Duration, work func()) error {
+	if !p.placed && estimate > trivialWork {
+		return errLongPlanning
+	}
 	p.End()
 	return p.cores.Compute(p.ctx, estimate, work)
 }

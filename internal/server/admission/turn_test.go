@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 )
@@ -24,6 +25,42 @@ func TestAWindowLetsAJobInOnlyWhenAnotherEnds(t *testing.T) {
 		synctest.Wait()
 		if len(admitted) != full {
 			t.Errorf("%d jobs are under way after one has ended", len(admitted))
+		}
+	})
+}
+
+func TestFewLongPlansAreMadeAtOnceAndShortOnesNeverWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, finish := newController(), make(chan struct{})
+		var underWay, ended atomic.Int64
+		const plans = 700
+		for range plans {
+			go func() {
+				err := c.Plan(as(t, 1), func(p *Planning) error {
+					if err := p.Pause(); err != nil {
+						return err
+					}
+					p.End()
+					underWay.Add(1)
+					<-finish
+					return nil
+				})
+				if err == nil {
+					ended.Add(1)
+				}
+			}()
+		}
+		synctest.Wait()
+		if half := c.planners.Usage().Capacity / 2; underWay.Load() != half {
+			t.Errorf("one user has %d long plans under way, want %d", underWay.Load(), half)
+		}
+		if err := c.Plan(as(t, 1), func(p *Planning) error { return p.Compute(trivialWork, func() {}) }); err != nil {
+			t.Error(err)
+		}
+		close(finish)
+		synctest.Wait()
+		if ended.Load() != plans {
+			t.Errorf("%d of %d plans were made", ended.Load(), plans)
 		}
 	})
 }
