@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
+	"ration/internal/apitypes"
 )
 
 func init() {
@@ -44,6 +45,11 @@ func printJobList(w io.Writer, list client.JobList) {
 	var rows [][]string
 	var waits string
 	for _, job := range list.Jobs {
+		if job.State == apitypes.Unavailable {
+			rows = append(rows, []string{job.ID, "?", string(job.State), "?", "?", "?"})
+			waits += fmt.Sprintf("\n%s may have been charged, and cannot be read now: %s\n", job.ID, printable(job.Reason.Message))
+			continue
+		}
 		sql := []rune(strings.Join(strings.Fields(job.SQL), " "))
 		if len(sql) > sqlWidth {
 			sql = append(sql[:sqlWidth-1], '…')

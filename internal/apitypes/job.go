@@ -119,16 +119,27 @@ type Offer struct {
 	To   *day.Day    `json:"to,omitempty"`
 }
 
-// JobSummary is a job without its answer.
+// JobSummary is a job without its answer. If its State is Unavailable then only ID and Reason
+// are known, and it may have been charged.
 type JobSummary struct {
 	ID        string      `json:"id"`
-	SQL       string      `json:"sql"`
-	From      day.Day     `json:"from"`
-	To        day.Day     `json:"to"`
-	State     State       `json:"state"`
-	Charged   privacy.Rho `json:"charged"`
+	SQL       string      `json:"sql" required:"false"`
+	From      day.Day     `json:"from" required:"false"`
+	To        day.Day     `json:"to" required:"false"`
+	State     State       `json:"state" doc:"If it is unavailable, the job's shard cannot be reached. Only id and reason are then given, and the job may have been charged."`
+	Charged   privacy.Rho `json:"charged" required:"false"`
 	Reason    *Reason     `json:"reason,omitempty"`
-	Submitted time.Time   `json:"submitted"`
+	Submitted time.Time   `json:"submitted" required:"false"`
+}
+
+// MarshalJSON leaves out what is not known.
+func (s JobSummary) MarshalJSON() ([]byte, error) {
+	type whole JobSummary
+	var known any = whole(s)
+	if s.State == Unavailable {
+		known = map[string]any{"id": s.ID, "state": s.State, "reason": s.Reason}
+	}
+	return NewReply(http.StatusOK, known).Body, nil
 }
 
 // JobList is one page of the caller's jobs, newest first.

@@ -15,3 +15,10 @@ func TestAnUnboundedEndStaysNull(t *testing.T) {
 		t.Errorf("got %s, %v", got, err)
 	}
 }
+
+func TestAJobThatCannotBeReadIsNotListedAsFree(t *testing.T) {
+	got, err := json.Marshal(JobSummary{ID: "a", State: Unavailable, Reason: &Reason{Code: "no_majority"}})
+	if want := `{"id":"a","reason":{"code":"no_majority","message":""},"state":"unavailable"}`; err != nil || string(got) != want {
+		t.Errorf("got %s, %v", got, err)
+	}
+}

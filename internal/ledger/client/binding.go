@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"slices"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -63,12 +62,7 @@ func (c *Client) await(ctx context.Context, change string, shards []int, version
 
 // awaitLiving waits for every shard but the frozen ones, which can charge nothing under any state.
 func (c *Client) awaitLiving(ctx context.Context, change string, version uint64) error {
-	lacking := c.lacking(ctx, c.everyShard(), version)
-	if len(lacking) > 0 && c.Frozen != nil {
-		frozen := c.Frozen(ctx)
-		lacking = slices.DeleteFunc(lacking, func(shard int) bool { return slices.Contains(frozen, shard) })
-	}
-	return errNotInForce(change, lacking)
+	return errNotInForce(change, c.withoutFrozen(ctx, c.lacking(ctx, c.everyShard(), version)))
 }
 
 func (c *Client) lacking(ctx context.Context, shards []int, version uint64) (lacking []int) {

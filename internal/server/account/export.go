@@ -19,7 +19,7 @@ import (
 const catalogPatience = 10 * time.Second
 
 var errCatalogBehind = apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeStale,
-	"This node's copy of the catalog is behind the ledger. Export again, through another node if you can.")
+	"This node's copy of the catalog is behind the ledger. Try again, through another node if you can.")
 
 // Export writes a dataset's signed audit export. It writes nothing until every shard
 // with a day of the dataset has answered. A partial export marks the silent ones absent instead.

@@ -15,13 +15,13 @@ const (
 
 func (s *Server) addAuditRoutes() {
 	s.handle(route{
-		name: "exportAudit", method: http.MethodGet, path: "/v1/datasets/{name}/audit", roles: catalog.Steward | catalog.Auditor,
+		name: "exportAudit", method: http.MethodGet, path: "/v1/datasets/{name}/audit", roles: catalog.Steward | catalog.Auditor, witness: anyShard,
 		summary: "Export the dataset's ledger, signed, for ration audit verify", response: mediaType(jsonLines),
 		query: []parameter{{"partial", "If true, a shard without a majority is marked absent, and does not fail the export.", false}},
 		wait:  bulkWait, timeout: exportTimeout,
 	}, s.exportAudit)
 	s.handle(route{
-		name: "auditReceipt", method: http.MethodGet, path: "/v1/users/{user}/receipts/{id}", roles: catalog.Auditor,
+		name: "auditReceipt", method: http.MethodGet, path: "/v1/users/{user}/receipts/{id}", roles: catalog.Auditor, witness: anyShard,
 		summary: "Read the receipt of an analyst's answer, without the answer", response: apitypes.Receipt{},
 	}, s.auditReceipt)
 }
@@ -34,6 +34,10 @@ func (s *Server) auditReceipt(c *call) error {
 	noAnswer := apitypes.Errorf(http.StatusNotFound, "no_answer", "That analyst has no answer under that ID.")
 	analyst := s.Catalog.View().UserNamed(c.request.PathValue("user"))
 	if analyst == nil {
+		// The witness may have been a shard, which knows nothing of new users.
+		if doubt := s.Catalog.Recheck(c.context(), "user"); doubt != nil {
+			return doubt
+		}
 		return noAnswer
 	}
 	receipt, err := s.Jobs.Receipt(c.context(), analyst, id)

@@ -20,6 +20,7 @@ type call struct {
 	request  *http.Request
 	ctx      context.Context
 	user     *catalog.User      // nil on a public route
+	token    string             // that the user gave
 	wait     time.Duration      // that the caller offers
 	admitted *admission.Request // nil if admission refused it
 	body     []byte             // that readBody is to return, if it has been read already
@@ -115,7 +116,7 @@ func (s *Server) datasetDays(c *call) (*catalog.Dataset, day.Range, error) {
 	if err != nil {
 		return nil, day.Range{}, err
 	}
-	asked := day.Range{First: day.Date(0, 1, 1), Last: day.Date(9999, 12, 31)}
+	asked := allDays
 	query := c.request.URL.Query()
 	for name, bound := range map[string]*day.Day{"from": &asked.First, "to": &asked.Last} {
 		if text := query.Get(name); text != "" && bound.UnmarshalText([]byte(text)) != nil {
@@ -125,6 +126,10 @@ func (s *Server) datasetDays(c *call) (*catalog.Dataset, day.Range, error) {
 	if err := checkOrder(asked); err != nil {
 		return nil, day.Range{}, err
 	}
+	if err := s.confirmDays(c, asked); err != nil {
+		return nil, day.Range{}, err
+	}
+	dataset = s.Catalog.View().DatasetByID(dataset.ID)
 	spans := dataset.Spans()
 	if len(spans) == 0 {
 		return dataset, day.Range{First: 1}, nil

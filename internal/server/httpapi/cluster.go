@@ -33,7 +33,7 @@ func (s *Server) addClusterRoutes() {
 	}, func(*call, none) (apitypes.Readiness, error) { return s.Cluster.Readiness() })
 
 	handleJSON(s, route{
-		name: "getStatus", method: http.MethodGet, path: "/v1/status", roles: catalog.Operator | catalog.Monitor,
+		name: "getStatus", method: http.MethodGet, path: "/v1/status", roles: catalog.Operator | catalog.Monitor, witness: nobody,
 		summary: "Describe the nodes, shards, leaders, lag and holds in doubt",
 	}, func(c *call, _ none) (apitypes.Status, error) { return s.Cluster.Status(c.context()), nil })
 
@@ -63,7 +63,7 @@ func (s *Server) addClusterRoutes() {
 	})
 
 	s.handle(route{
-		name: "getMetrics", method: http.MethodGet, path: "/metrics", roles: catalog.Operator | catalog.Monitor,
+		name: "getMetrics", method: http.MethodGet, path: "/metrics", roles: catalog.Operator | catalog.Monitor, witness: nobody,
 		summary: "Read this node's Prometheus metrics", response: mediaType("text/plain"),
 		servesStale: true, // it is how an operator hears that the copy is stale
 	}, func(c *call) error {
@@ -75,7 +75,7 @@ func (s *Server) addClusterRoutes() {
 
 	// There is no execution trace, since it would time each draw of noise.
 	s.handle(route{
-		name: "getProfile", method: http.MethodGet, path: "/debug/pprof/{profile}", roles: catalog.Operator,
+		name: "getProfile", method: http.MethodGet, path: "/debug/pprof/{profile}", roles: catalog.Operator, witness: nobody,
 		summary:  "Take a Go profile of this node: profile (CPU), heap, allocs or goroutine",
 		query:    []parameter{{"seconds", "How long to profile for.", 0}},
 		response: mediaType("application/octet-stream"),

@@ -15,27 +15,27 @@ func (s *Server) addDatasetRoutes() {
 		summary: "Create a dataset",
 	}, s.createDataset)
 	handleJSON(s, route{
-		name: "listDatasets", method: http.MethodGet, path: "/v1/datasets", roles: catalog.AllRoles,
+		name: "listDatasets", method: http.MethodGet, path: "/v1/datasets", roles: catalog.AllRoles, witness: nobody,
 		summary: "List the datasets",
 	}, s.listDatasets)
 	handleJSON(s, route{
-		name: "getDataset", method: http.MethodGet, path: "/v1/datasets/{name}", roles: catalog.AllRoles,
+		name: "getDataset", method: http.MethodGet, path: "/v1/datasets/{name}", roles: catalog.AllRoles, witness: nobody,
 		summary: "Get a dataset's schema and loaded days",
 	}, s.getDataset)
 	handleJSON(s, route{
-		name: "getBudget", method: http.MethodGet, path: "/v1/datasets/{name}/budget", roles: catalog.AllRoles,
+		name: "getBudget", method: http.MethodGet, path: "/v1/datasets/{name}/budget", roles: catalog.AllRoles, witness: nobody,
 		summary: "Get each loaded day's balance, and your own spend", query: rangeParameters,
 	}, s.getBudget)
 	handleJSON(s, route{
-		name: "getUsage", method: http.MethodGet, path: "/v1/datasets/{name}/usage", roles: catalog.Steward | catalog.Auditor,
+		name: "getUsage", method: http.MethodGet, path: "/v1/datasets/{name}/usage", roles: catalog.Steward | catalog.Auditor, witness: nobody,
 		summary: "Get each analyst's spend", query: rangeParameters,
 	}, s.getUsage)
 	handleJSON(s, route{
-		name: "getForecast", method: http.MethodGet, path: "/v1/datasets/{name}/forecast", roles: catalog.Steward | catalog.Auditor,
+		name: "getForecast", method: http.MethodGet, path: "/v1/datasets/{name}/forecast", roles: catalog.Steward | catalog.Auditor, witness: nobody,
 		summary: "Estimate when days will run out of budget", query: rangeParameters,
 	}, s.getForecast)
 	handleJSON(s, route{
-		name: "listHolds", method: http.MethodGet, path: "/v1/holds", roles: catalog.Operator | catalog.Steward | catalog.Auditor,
+		name: "listHolds", method: http.MethodGet, path: "/v1/holds", roles: catalog.Operator | catalog.Steward | catalog.Auditor, witness: nobody,
 		summary: "List the holds in doubt",
 	}, s.listHolds)
 }
@@ -53,7 +53,10 @@ func (s *Server) createDataset(c *call, declared schema.Schema) (apitypes.Datase
 	return describeDataset(dataset), nil
 }
 
-func (s *Server) listDatasets(*call, none) (apitypes.DatasetList, error) {
+func (s *Server) listDatasets(c *call, _ none) (apitypes.DatasetList, error) {
+	if err := s.confirmDays(c, allDays); err != nil {
+		return apitypes.DatasetList{}, err
+	}
 	list := apitypes.DatasetList{Datasets: []apitypes.Dataset{}}
 	for _, dataset := range s.Catalog.View().Datasets() {
 		list.Datasets = append(list.Datasets, describeDataset(dataset))
@@ -62,6 +65,9 @@ func (s *Server) listDatasets(*call, none) (apitypes.DatasetList, error) {
 }
 
 func (s *Server) getDataset(c *call, _ none) (apitypes.Dataset, error) {
+	if err := s.confirmDays(c, allDays); err != nil {
+		return apitypes.Dataset{}, err
+	}
 	dataset, err := s.dataset(c)
 	if err != nil {
 		return apitypes.Dataset{}, err
@@ -93,6 +99,9 @@ func (s *Server) getUsage(c *call, _ none) (usage apitypes.Usage, err error) {
 
 func (s *Server) listHolds(c *call, _ none) (apitypes.Holds, error) {
 	holds, err := s.Accounts.Holds(c.context())
+	if err == nil && len(holds.Holds) > 0 { // otherwise it tells only which shards are away
+		err = s.checkTokenAgain(c, s.Accounts.ConfirmToken(c.context(), c.user))
+	}
 	holds.Holds = orEmpty(holds.Holds)
 	return holds, err
 }

@@ -17,11 +17,11 @@ const (
 )
 
 func (s *Server) getForecast(c *call, _ none) (apitypes.Forecast, error) {
-	dataset, err := s.dataset(c)
+	balances, err := s.getBudget(c, none{})
 	if err != nil {
 		return apitypes.Forecast{}, err
 	}
-	balances, err := s.getBudget(c, none{})
+	dataset, err := s.dataset(c)
 	if err != nil {
 		return apitypes.Forecast{}, err
 	}

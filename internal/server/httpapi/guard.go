@@ -38,7 +38,7 @@ func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
 			arrival.Wait = max(arrival.Wait, c.wait)
 		}
 		if c.user != nil {
-			arrival.User, c.ctx = c.user.ID, catalog.WithActor(c.ctx, c.user)
+			arrival.User, c.token, c.ctx = c.user.ID, token, catalog.WithActor(c.ctx, c.user)
 			if s.isBusy() {
 				w.Header().Set(apitypes.BusyHeader, "1")
 			}

@@ -24,37 +24,37 @@ func (s *Server) addJobRoutes() {
 		http.StatusGone:     "Cancelled or expired, and nothing was charged; or abandoned, because its data was lost.",
 	}
 	s.handle(route{
-		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: wait,
+		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: wait, witness: nobody,
 		summary: "Submit a job, or retry it at no new cost",
 		request: apitypes.JobRequest{}, response: apitypes.Job{}, otherStatuses: statuses,
 	}, s.submitJob)
 	s.handle(route{
-		name: "getJob", method: http.MethodGet, path: jobPath, roles: catalog.Analyst, query: wait,
+		name: "getJob", method: http.MethodGet, path: jobPath, roles: catalog.Analyst, query: wait, witness: nobody,
 		summary: "Read one of your jobs", response: apitypes.Job{}, otherStatuses: statuses,
 	}, s.getJob)
 	s.handle(route{
-		name: "cancelJob", method: http.MethodDelete, path: jobPath, roles: catalog.Analyst,
+		name: "cancelJob", method: http.MethodDelete, path: jobPath, roles: catalog.Analyst, witness: nobody,
 		summary: "Cancel a job that waits or has yet to arrive, or get its answer if it is too late", response: apitypes.Job{},
 	}, s.cancelJob)
 	handleJSON(s, route{
-		name: "listJobs", method: http.MethodGet, path: "/v1/jobs", roles: catalog.Analyst,
+		name: "listJobs", method: http.MethodGet, path: "/v1/jobs", roles: catalog.Analyst, witness: nobody,
 		summary: "List your jobs, newest first",
 		query:   []parameter{{"before", "The next of the previous page.", ""}, {"limit", "Jobs in a page: 1 to 1000. Default 50.", 0}},
 	}, s.listJobs)
 	s.handle(route{
-		name: "quoteJob", method: http.MethodPost, path: "/v1/quote", roles: catalog.Analyst,
+		name: "quoteJob", method: http.MethodPost, path: "/v1/quote", roles: catalog.Analyst, witness: nobody,
 		summary: "Get a job's cost, error and expected wait, free", request: apitypes.JobRequest{}, response: apitypes.Quote{},
 	}, s.quoteJob)
 	s.handle(route{
-		name: "dryRunJob", method: http.MethodPost, path: "/v1/dry-run", roles: catalog.Analyst,
+		name: "dryRunJob", method: http.MethodPost, path: "/v1/dry-run", roles: catalog.Analyst, witness: nobody,
 		summary: "Run a job on dummy data, free", request: apitypes.JobRequest{}, response: apitypes.Job{},
 	}, s.dryRunJob)
 	handleJSON(s, route{
-		name: "listStrandedJobs", method: http.MethodGet, path: "/v1/stranded-jobs", roles: catalog.Steward,
+		name: "listStrandedJobs", method: http.MethodGet, path: "/v1/stranded-jobs", roles: catalog.Steward, witness: anyShard,
 		summary: "List the charged jobs whose data is lost",
 	}, func(c *call, _ none) (apitypes.StrandedJobs, error) { return s.Jobs.Stranded(c.context()), nil })
 	handleJSON(s, route{
-		name: "abandonStrandedJobs", method: http.MethodDelete, path: "/v1/stranded-jobs", roles: catalog.Steward,
+		name: "abandonStrandedJobs", method: http.MethodDelete, path: "/v1/stranded-jobs", roles: catalog.Steward, witness: anyShard,
 		summary: "Give up the charged jobs whose data is lost. Their spend stays.",
 	}, func(c *call, _ none) (apitypes.StrandedJobs, error) { return s.Jobs.Abandon(c.context(), c.user) })
 }

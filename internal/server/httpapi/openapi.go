@@ -117,7 +117,7 @@ func (s *Server) schemaOf(value any) *huma.Schema {
 func (s *Server) addOpenAPIRoute() {
 	document := sync.OnceValue(func() apitypes.Reply { return apitypes.NewReply(http.StatusOK, s.openAPI) })
 	s.handle(route{
-		name: "getOpenAPI", method: http.MethodGet, path: openAPIPath, roles: catalog.AllRoles,
+		name: "getOpenAPI", method: http.MethodGet, path: openAPIPath, roles: catalog.AllRoles, witness: nobody,
 		summary: "Get this document", response: mediaType("application/json"),
 	}, func(c *call) error { return c.reply(document()) })
 }

@@ -21,6 +21,7 @@ type route struct {
 	summary string
 	roles   catalog.Roles // the caller needs one of them
 	query   []parameter
+	witness witness
 
 	// wait is how long a request may queue even if its caller offers less.
 	wait time.Duration
@@ -53,6 +54,15 @@ type none struct{}
 // handle adds an endpoint whose handler writes its own reply. A handler that
 // returns an error must have written nothing.
 func (s *Server) handle(r route, handler func(*call) error) {
+	s.add(r, func(c *call) error {
+		if err := s.hear(c, r); err != nil {
+			return err
+		}
+		return handler(c)
+	})
+}
+
+func (s *Server) add(r route, handler func(*call) error) {
 	if r.roles == 0 {
 		panic("api: route " + r.name + " names no roles")
 	}
@@ -69,12 +79,16 @@ func handleJSON[In, Out any](s *Server, r route, handler func(*call, In) (Out, e
 		r.request = *new(In)
 	}
 	r.response = *new(Out)
-	s.handle(r, func(c *call) error {
+	s.add(r, func(c *call) error {
 		var in In
 		if takesBody {
 			if err := c.decode(&in, maxBodyBytes); err != nil {
 				return err
 			}
+		}
+		// Only once the body is read does the server notice a caller who has gone, whose change must not be made.
+		if err := s.hear(c, r); err != nil {
+			return err
 		}
 		var reply apitypes.Reply
 		err := c.read(func() error {

@@ -96,6 +96,9 @@ func (j *recordingJobs) Export(_ context.Context, _ *catalog.Dataset, _ bool, w 
 	return j.err
 }
 
+func (j *recordingJobs) ConfirmDays(context.Context, *catalog.User, day.Range) error { return nil }
+func (j *recordingJobs) ConfirmToken(context.Context, *catalog.User) error           { return nil }
+
 func (j *recordingJobs) AwaitLoad(context.Context, *catalog.Dataset, day.Range, uint64) error {
 	return j.err
 }
@@ -111,14 +114,15 @@ var december = day.Range{First: day.Date(2026, 12, 1), Last: day.Date(2026, 12, 
 // after it, and the dataset visits, loaded for December.
 type fixture struct {
 	*Server
-	t      testing.TB
-	jobs   *recordingJobs
-	tokens map[string]string
+	t        testing.TB
+	catalogs *catalogtest.Cluster
+	jobs     *recordingJobs
+	tokens   map[string]string
 }
 
 func newFixture(t testing.TB) *fixture {
 	cluster := catalogtest.New(t, 1, 1, 1)
-	f := &fixture{t: t, jobs: &recordingJobs{}, tokens: map[string]string{"admin": cluster.AdminToken}}
+	f := &fixture{t: t, catalogs: cluster, jobs: &recordingJobs{}, tokens: map[string]string{"admin": cluster.AdminToken}}
 	f.Server = New(Config{
 		Admission: admissiontest.New(4), Catalog: cluster.Catalog(1), Jobs: f.jobs, Accounts: f.jobs, Cluster: idleCluster{},
 		Logger: slog.New(slog.DiscardHandler),

@@ -9,7 +9,7 @@ import (
 
 func (s *Server) addURLRoutes() {
 	handleJSON(s, route{
-		name: "listNodeURLs", method: http.MethodGet, path: "/v1/node-urls", roles: catalog.AllRoles,
+		name: "listNodeURLs", method: http.MethodGet, path: "/v1/node-urls", roles: catalog.AllRoles, witness: nobody,
 		summary: "List where clients reach the active nodes",
 	}, func(*call, none) (apitypes.NodeURLs, error) {
 		list := apitypes.NodeURLs{URLs: []string{}}

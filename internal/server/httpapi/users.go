@@ -11,7 +11,7 @@ import (
 
 func (s *Server) addUserRoutes() {
 	handleJSON(s, route{
-		name: "getMe", method: http.MethodGet, path: "/v1/me", roles: catalog.AllRoles | catalog.Monitor,
+		name: "getMe", method: http.MethodGet, path: "/v1/me", roles: catalog.AllRoles | catalog.Monitor, witness: nobody,
 		summary: "Get the user whose token this is",
 	}, func(c *call, _ none) (apitypes.User, error) { return describeUser(c.user), nil })
 	handleJSON(s, route{
@@ -19,7 +19,7 @@ func (s *Server) addUserRoutes() {
 		summary: "List the users",
 	}, s.listUsers)
 	handleJSON(s, route{
-		name: "addUser", method: http.MethodPost, path: "/v1/users", roles: catalog.Operator,
+		name: "addUser", method: http.MethodPost, path: "/v1/users", roles: catalog.Operator, witness: nobody,
 		summary: "Create a user and get their token",
 	}, s.addUser)
 	handleJSON(s, route{
@@ -32,8 +32,7 @@ func (s *Server) addUserRoutes() {
 	}, s.revokeTokens)
 }
 
-func (s *Server) listUsers(c *call, _ none) (apitypes.UserList, error) {
-	s.Catalog.Refresh(c.context()) // a user added through another node may not have arrived yet
+func (s *Server) listUsers(*call, none) (apitypes.UserList, error) {
 	var list apitypes.UserList
 	for _, user := range s.Catalog.View().Users() {
 		list.Users = append(list.Users, describeUser(user))

@@ -42,7 +42,8 @@ var states = map[client.State]apitypes.State{
 func known(err error) error {
 	_, refusal := errors.AsType[*apitypes.Error](err)
 	_, notAdmitted := errors.AsType[*admission.Error](err)
-	if refusal || notAdmitted || errors.Is(err, catalog.ErrRevokedToken) {
+	_, byCatalog := errors.AsType[*catalog.Error](err)
+	if refusal || notAdmitted || byCatalog {
 		return err
 	}
 	return apitypes.Errorf(http.StatusServiceUnavailable, "interrupted", "The request was interrupted (%v). Retry with the same ID.", err)
@@ -130,7 +131,7 @@ func reasonFor(stored *client.Job, settings *budget.Settings) *apitypes.Reason {
 			return &apitypes.Reason{Code: "cancelled", Message: "The ID was cancelled before any job had it, so none ever will. Nothing was charged."}
 		}
 		if stored.Revoked {
-			return &apitypes.Reason{Code: "cancelled", Message: "The token that sent the job was revoked while it waited. Nothing was charged."}
+			return &apitypes.Reason{Code: "cancelled", Message: "The token that sent the job was revoked, or expired, while it waited. Nothing was charged."}
 		}
 		return &apitypes.Reason{Code: "cancelled", Message: "The job was cancelled while it waited. Nothing was charged."}
 	}

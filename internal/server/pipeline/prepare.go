@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,8 +38,26 @@ type notInCatalog struct {
 func (e notInCatalog) Error() string { return e.refusal.Message }
 func (e notInCatalog) Unwrap() error { return e.refusal }
 
-// prepare plans a request. It asks its peers before it says that a dataset or a
-// day does not exist.
+// confirmMissing returns a request's refusal only if what it lacks is sure not to exist.
+func (s *Service) confirmMissing(ctx context.Context, user *catalog.User, request apitypes.JobRequest, refusal error) error {
+	missing, ok := errors.AsType[notInCatalog](refusal)
+	if !ok {
+		return refusal
+	}
+	var doubt error
+	if missing.plan == nil {
+		doubt = s.Catalog.Recheck(ctx, "dataset")
+	} else {
+		doubt = s.Accounts.ConfirmDays(ctx, user, missing.plan.Days)
+	}
+	if view := s.Catalog.View(); view.Version > missing.version {
+		_, refusal = s.prepareWith(ctx, view, request)
+	}
+	return cmp.Or(doubt, refusal, error(client.ErrBehind))
+}
+
+// prepare plans a request. It asks its peers for a dataset or a day that it lacks. A
+// refusal for that may still be wrong: see confirmMissing.
 func (s *Service) prepare(ctx context.Context, request apitypes.JobRequest) (prepared, error) {
 	p, err := s.prepareWith(ctx, s.Catalog.View(), request)
 	if _, missing := errors.AsType[notInCatalog](err); missing {

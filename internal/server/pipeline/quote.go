@@ -15,7 +15,7 @@ import (
 func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error) {
 	p, err := s.prepare(ctx, request)
 	if err != nil {
-		return apitypes.Quote{}, err
+		return apitypes.Quote{}, s.confirmMissing(ctx, user, request, err)
 	}
 	end, err := s.Admission.Read(ctx)
 	if err != nil {
@@ -52,7 +52,7 @@ func (s *Service) DryRun(ctx context.Context, user *catalog.User, request apityp
 		err = nil // made-up rows need no loaded days
 	}
 	if err != nil {
-		return Outcome{}, err
+		return Outcome{}, s.confirmMissing(ctx, user, request, err)
 	}
 	if err := s.Admission.Reserve(ctx, p.RehearsalBytes()); err != nil {
 		return Outcome{}, err

@@ -123,7 +123,8 @@ func (s *Service) retryOfRefused(
 		if missing.plan != nil {
 			days = &missing.plan.Days
 		}
-		return s.Ledger.Unplanned(ctx, user, named, days, missing.version, missing.refusal)
+		stored, err := s.Ledger.Unplanned(ctx, user, named, days, missing.version, missing)
+		return stored, s.confirmMissing(ctx, user, request, err)
 	}
 	stored, err := s.Ledger.Find(ctx, user, id)
 	if errors.Is(err, client.ErrUnknownJob) || err == nil && !bytes.Equal(stored.Text, named.Text) {

@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/day"
+)
+
+// servedAlone is written apart from the routes, so that a new endpoint needs a second decision
+// to go without a witness. The shards check the token of a job, and the catalog that of a change.
+var servedAlone = []string{
+	"submitJob", "getJob", "cancelJob", "listJobs", "quoteJob", "dryRunJob", "addUser",
+	"getMe", "listNodeURLs", "getOpenAPI", "getHealth", "getReadiness", "getStatus", "getMetrics", "getProfile",
+}
+
+type silentShards struct{ Accounts }
+
+var errSilent = apitypes.Errorf(http.StatusServiceUnavailable, "no_majority", "no shard answers")
+
+func (silentShards) ConfirmDays(context.Context, *catalog.User, day.Range) error { return errSilent }
+func (silentShards) ConfirmToken(context.Context, *catalog.User) error           { return errSilent }
+
+func (silentShards) Holds(context.Context) (apitypes.Holds, error) {
+	return apitypes.Holds{Holds: make([]apitypes.Hold, 1)}, nil
+}
+
+func TestANodeWithNoWitnessTellsNothingFromItsCopy(t *testing.T) {
+	f := newFixture(t)
+	f.catalogs.LoseMajority()
+	f.Accounts = silentShards{}
+	for _, r := range f.routes {
+		if slices.Contains(servedAlone, r.name) {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		request := httptest.NewRequestWithContext(ctx, r.method, wildcard.ReplaceAllString(r.path, "visits"), strings.NewReader("{}"))
+		request.Header.Set("Authorization", "Bearer "+f.tokens["admin"])
+		reply := httptest.NewRecorder()
+		f.ServeHTTP(reply, request)
+		cancel()
+		if reply.Code != http.StatusServiceUnavailable {
+			t.Errorf("%s got %d %s", r.name, reply.Code, reply.Body)
+		}
+	}
+	succeed[apitypes.JobList](f, "analyst", "GET /v1/jobs", "")
+}
