@@ -2,12 +2,14 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,9 +18,23 @@ import (
 
 var finishing = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeFinishing, "charged").Reply()
 
+// refusingURL has a port that is bound and not listening, so that no other test can take it.
+func refusingURL(t *testing.T) string {
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = syscall.Close(socket) })
+	err = syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})
+	address, unnamed := syscall.Getsockname(socket)
+	if err != nil || unnamed != nil {
+		t.Fatal(err, unnamed)
+	}
+	return fmt.Sprint("http://127.0.0.1:", address.(*syscall.SockaddrInet4).Port)
+}
+
 func TestAJobThatWasNeverSentSaysSo(t *testing.T) {
-	closed := newScript(t, answered)
-	closed.Close()
+	closed := refusingURL(t)
 	untrusted := httptest.NewUnstartedServer(http.NotFoundHandler())
 	untrusted.Config.ErrorLog = log.New(io.Discard, "", 0)
 	untrusted.StartTLS()
@@ -28,8 +44,8 @@ func TestAJobThatWasNeverSentSaysSo(t *testing.T) {
 	large.SQL += strings.Repeat(" ", maxDirectBytes)
 	for _, job := range []JobRequest{countJob, large} {
 		for want, config := range map[string]Config{
-			"no node answered":    {URLs: []string{closed.URL}, RetryFor: -1},
-			"set RATION_CA":       {URLs: []string{untrusted.URL, closed.URL}, RetryFor: time.Hour},
+			"no node answered":    {URLs: []string{closed}, RetryFor: -1},
+			"set RATION_CA":       {URLs: []string{untrusted.URL, closed}, RetryFor: time.Hour},
 			"doesn't serve https": {URLs: []string{plain}, RetryFor: time.Hour},
 		} {
 			_, err := connect(t, config).Query(t.Context(), job)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -53,10 +52,7 @@ func startPostgres(t *testing.T) (psql func(script string) string) {
 	if output, err := command("initdb", "--no-sync", "--auth=trust", "--username=test", "--locale=C", "--encoding=UTF8", data).CombinedOutput(); err != nil {
 		t.Fatalf("initdb: %v\n%s", err, output)
 	}
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	port := strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
-	listener.Close()
-	server := command("postgres", "-D", data, "-h", "127.0.0.1", "-p", port, "-k", "", "-F", "-c", "timezone=UTC", "-c", "jit=off")
+	server := command("postgres", "-D", data, "-h", "", "-k", dir, "-F", "-c", "timezone=UTC", "-c", "jit=off")
 	if err := server.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -65,7 +61,7 @@ func startPostgres(t *testing.T) (psql func(script string) string) {
 		_ = server.Wait()
 	})
 	psql = func(script string) string {
-		c := command("psql", "-Xq", "--csv", "--pset=null=NULL", "-h", "127.0.0.1", "-p", port, "-U", "test", "dbname=postgres client_encoding=UTF8")
+		c := command("psql", "-Xq", "--csv", "--pset=null=NULL", "-h", dir, "-U", "test", "dbname=postgres client_encoding=UTF8")
 		c.Stdin = strings.NewReader(script)
 		output, _ := c.Output() // a failure shows as missing output
 		return string(output)

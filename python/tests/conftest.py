@@ -47,14 +47,18 @@ class Cluster:
         return subprocess.check_output([self.binary, *arguments], env=environment, text=True)
 
 
-def free_ports(count: int) -> int:
-    """Returns the first of a run of free ports, below those that the kernel hands out."""
+@contextlib.contextmanager
+def claimed_ports() -> Iterator[int]:
+    """Gives the first of a block of ports. A listener just before them keeps other tests out, as in Go's."""
     while True:
-        first = random.randrange(20000, 30000)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
-            for port in range(first, first + count):
-                sockets.enter_context(socket.create_server(("127.0.0.1", port)))
-            return first
+        start = 14000 + 128 * random.randrange(140)
+        try:
+            claim = socket.create_server(("127.0.0.1", start))
+        except OSError:
+            continue
+        with claim:
+            yield start + 1
+        return
 
 
 @pytest.fixture(scope="session")
@@ -62,10 +66,12 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     folder = tmp_path_factory.mktemp("cluster")
     binary, manifest = folder / "ration", folder / "data" / "cluster.json"
     subprocess.run(["go", "build", "-o", binary, "./cmd/ration"], cwd=REPOSITORY, check=True)
-    port = free_ports(2 * NODES)
-    with subprocess.Popen(
-        [binary, "up", f"--dir={manifest.parent}", f"--nodes={NODES}", f"--port={port}"]
-    ) as up:
+    with (
+        claimed_ports() as port,
+        subprocess.Popen(
+            [binary, "up", f"--dir={manifest.parent}", f"--nodes={NODES}", f"--port={port}"]
+        ) as up,
+    ):
         try:
             deadline = time.monotonic() + 60
             while not manifest.exists():

@@ -1,6 +1,8 @@
 package faults
 
 import (
+	"flag"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,9 +13,12 @@ import (
 	"ration/test/faults/inject"
 )
 
+var seed = flag.Uint64("seed", rand.Uint64(), "the seed of the storm's choices")
+
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	options := inject.Options{Binary: clustertest.Binary(t), Dir: t.TempDir(), Nodes: 5, Shards: 4, Replicas: 3}
-	options.Spares = 1
+	options.Spares, options.Seed = 1, *seed
+	t.Logf("the storm has -seed %d", *seed)
 	options.Port = clustertest.FreePort(t, options.Nodes+options.Spares)
 	defer showLogs(t, filepath.Join(options.Dir, "cluster"))
 	clustertest.Must(t, Local(t.Context(), options, Load{Duration: 30 * time.Second, JobsPerSecond: 200}))

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"fmt"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -31,6 +32,11 @@ func TestALeaderThatIsMostlyStoppedIsReplaced(t *testing.T) {
 			}
 		}
 	}(cluster.Node(slow).PID)
+	resume := sync.OnceFunc(func() {
+		close(stop)
+		<-stopped
+	})
+	defer resume()
 	began := time.Now()
 	var status client.Status
 	clustertest.Await(t, func() (err error) {
@@ -43,16 +49,16 @@ func TestALeaderThatIsMostlyStoppedIsReplaced(t *testing.T) {
 		return nil
 	})
 	t.Logf("status showed another leader after %v", time.Since(began))
+	lastSlow := time.Now() // it is found slow after this, so its probation ends no sooner than 30 s from here
 	awaitProblem(t, other, fmt.Sprintf("node %d is slow", slow))
 	_, err := count(t.Context(), other, days)
-	close(stop)
-	<-stopped
+	resume()
 	must(t, err)
 
 	// A preferred node that had not been slow would be given its group back in half this time.
 	cluster.AwaitHealthy()
 	time.Sleep(3 * time.Second)
-	if leads(t, other, slow) == nil {
+	if leads(t, other, slow) == nil && time.Since(lastSlow) < 30*time.Second {
 		t.Error("the slow node took the shard straight back")
 	}
 }

@@ -60,6 +60,8 @@ type Config struct {
 	Founding   Placement
 	// MayFound is false if the rest of the node knows that the cluster was founded.
 	MayFound func() bool
+	// NoProbation is that of core.Config.
+	NoProbation bool
 	// Salvage is given a state, with all of its committed entries applied, of which the
 	// group has lost some to a rollback. It must only read the store. It is called every
 	// second, also after restarts, until it returns nil, and the state is then deleted.

@@ -97,7 +97,7 @@ func (s *session) open() error {
 	s.node, err = core.NewNode(core.Config{
 		Self: config.Transport.Self(), Log: s.log, Stores: s.db, Network: config.Transport, Runner: s, Router: s.host.router,
 		Machine: config.Machine, Random: random, Logger: config.Logger,
-		FirstNodes: config.FirstNodes, Founding: config.Founding, MayFound: config.MayFound, Placement: placement,
+		FirstNodes: config.FirstNodes, Founding: config.Founding, MayFound: config.MayFound, Placement: placement, NoProbation: config.NoProbation,
 		CheckpointBytes: int(min(checkpointBytesPerCore*int64(runtime.GOMAXPROCS(0)), mostCheckpointBytes, config.SegmentBytes)),
 	})
 	return err

@@ -213,7 +213,8 @@ func (p *peer) beat() {
 	if p.idleBeats == downBeats {
 		p.recent.Store(false)
 	}
-	if p.owed.Load() || p.down.Load() || awaiting {
+	lossless := p.transport.config.Lossless
+	if p.down.Load() || (p.owed.Load() || awaiting) && (lossless == nil || !lossless()) {
 		p.silentBeats++
 		p.followSilence()
 	}

@@ -57,6 +57,9 @@ type Config struct {
 	Logger      *slog.Logger
 	// Dial opens a connection to a peer's address. Nil means plain TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Lossless, if set, reports whether the network is known to lose nothing, as a test's may be.
+	// A peer's silence then shows only that it is slow.
+	Lossless func() bool
 }
 
 // Transport is one node's end of all its connections. It is safe for concurrent

@@ -41,7 +41,7 @@ func findChromium(t *testing.T) string {
 }
 
 func openTab(t *testing.T, chromium, url string) *tab {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium), chromedp.DisableGPU,
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium), chromedp.DisableGPU, chromedp.WSURLReadTimeout(clustertest.Patience),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	b := &tab{t: t, downloads: t.TempDir()}
 	ctx, endAllocator := chromedp.NewExecAllocator(context.Background(), options...)
@@ -81,7 +81,7 @@ func openTab(t *testing.T, chromium, url string) *tab {
 
 func (b *tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
-	ctx, cancel := context.WithTimeout(b.ctx, 30*time.Second)
+	ctx, cancel := context.WithTimeout(b.ctx, clustertest.Patience)
 	defer cancel()
 	if err := chromedp.Do(ctx, steps...); err != nil {
 		b.t.Fatalf("%v; the page shows:\n%s", err, b.text("body"))

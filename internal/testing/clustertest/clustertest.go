@@ -30,8 +30,8 @@ import (
 	"ration/internal/server/node"
 )
 
-// patience bounds every wait. It only ends a test that has already failed.
-const patience = 2 * time.Minute
+// Patience bounds every wait. It only ends a test that has already failed.
+const Patience = 2 * time.Minute
 
 var binaryDir string
 
@@ -111,7 +111,7 @@ func Must(t testing.TB, err error) {
 // Await polls until check returns nil.
 func Await(t testing.TB, check func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(Patience); ; time.Sleep(50 * time.Millisecond) {
 		err := check()
 		if err == nil {
 			return
@@ -225,7 +225,7 @@ func (c *Cluster) end() {
 }
 
 func (c *Cluster) connect(urls []string) *client.Client {
-	connected, err := client.New(client.Config{URLs: urls, Token: c.AdminToken, RootCAs: c.Roots(), RetryFor: patience})
+	connected, err := client.New(client.Config{URLs: urls, Token: c.AdminToken, RootCAs: c.Roots(), RetryFor: Patience})
 	Must(c.t, err)
 	c.t.Cleanup(connected.Close)
 	return connected
@@ -263,7 +263,7 @@ func (c *Cluster) Signal(id int, signal syscall.Signal) {
 func (c *Cluster) Wait(id int) int {
 	command := c.processes[id].command
 	c.processes[id].command = nil
-	defer time.AfterFunc(patience, func() { _ = command.Process.Kill() }).Stop()
+	defer time.AfterFunc(Patience, func() { _ = command.Process.Kill() }).Stop()
 	_ = command.Wait() // ProcessState says the same
 	return command.ProcessState.ExitCode()
 }

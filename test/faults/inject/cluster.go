@@ -29,7 +29,8 @@ const loopback = "127.0.0.1"
 type Options struct {
 	Binary, Dir                   string
 	Nodes, Shards, Replicas, Port int
-	Spares                        int // how many nodes can be added
+	Spares                        int    // how many nodes can be added
+	Seed                          uint64 // of the choices in a storm
 }
 
 // Cluster is nodes that reach each other only through proxies. They are named by

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -87,7 +86,7 @@ func (c *Cluster) DamageAnswers(node int) string {
 	all := filepath.Join(c.path("data", node), "answers")
 	records, err := filepath.Glob(filepath.Join(all, "*.answers"))
 	c.log.Fail(err)
-	switch rand.N(6) {
+	switch below(6) {
 	case 0:
 		lost := pick([]string{all, filepath.Join(all, "index")})
 		c.log.Fail(os.RemoveAll(lost))
@@ -106,12 +105,12 @@ func (c *Cluster) damageOneOf(paths []string) string {
 	if len(files) == 0 {
 		return "found no file"
 	}
-	switch path := files[rand.N(len(files))]; rand.N(4) {
+	switch path := files[below(len(files))]; below(4) {
 	case 0:
 		c.log.Fail(os.Remove(path))
 		return "deleted " + path
 	case 1:
-		c.log.Fail(rewrite(path, path, func(content []byte) []byte { return content[:rand.N(len(content))] }))
+		c.log.Fail(rewrite(path, path, func(content []byte) []byte { return content[:below(len(content))] }))
 		return "cut short " + path
 	default:
 		c.log.Fail(Corrupt(path))
@@ -135,7 +134,7 @@ func (c *Cluster) Blocks(node int) []string {
 func Corrupt(path string) error {
 	return rewrite(path, path, func(content []byte) []byte {
 		if len(content) > 0 {
-			content[rand.N(len(content))] ^= 1 << rand.N(8)
+			content[below(len(content))] ^= 1 << below(8)
 		}
 		return content
 	})

@@ -3,7 +3,6 @@ package inject
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
@@ -46,9 +45,9 @@ var faults = []fault{
 		s.endure(s.Cut([]int{node}, far))
 	}},
 	{name: "slow and reset", inject: func(s *storm, node int, _ *record.Event) {
-		defer s.Slow(node, rand.N(300*time.Millisecond))()
+		defer s.Slow(node, below(300*time.Millisecond))()
 		for range 5 {
-			time.Sleep(rand.N(600 * time.Millisecond))
+			time.Sleep(below(600 * time.Millisecond))
 			s.reset(node)
 		}
 	}},
@@ -84,7 +83,7 @@ var faults = []fault{
 	{name: "corrupt blocks", losesData: true, inject: func(s *storm, node int, _ *record.Event) {
 		s.Kill(node)
 		for _, path := range s.Blocks(node) {
-			if rand.N(50) == 0 {
+			if below(50) == 0 {
 				s.log.Fail(Corrupt(path))
 			}
 		}
@@ -106,9 +105,10 @@ type storm struct {
 // Storm injects overlapping faults until ctx ends, and undoes them all. Most are
 // aimed at the newest shard's leader, which is also the scheduler.
 func (c *Cluster) Storm(ctx context.Context, crowd *traffic.Crowd) {
+	seedDice(c.Seed)
 	s := &storm{Cluster: c, crowd: crowd, excused: make([]int, len(c.processes))}
 	defer s.checkHonestRestarts()
-	for traffic.Sleep(ctx, rand.N(time.Second)) {
+	for traffic.Sleep(ctx, below(time.Second)) {
 		status, err := crowd.Admin.Status(ctx)
 		if err != nil {
 			continue
@@ -117,9 +117,9 @@ func (c *Cluster) Storm(ctx context.Context, crowd *traffic.Crowd) {
 			s.takeSnapshot()
 		}
 		switch {
-		case rand.N(5) == 0:
+		case below(5) == 0:
 			s.ambush(status.Shards[crowd.BaitShard()])
-		case rand.N(3) == 0:
+		case below(3) == 0:
 			err = s.undertake()
 		default:
 			err = s.episode(status, undertaking{})
@@ -136,7 +136,7 @@ func (c *Cluster) Storm(ctx context.Context, crowd *traffic.Crowd) {
 func (s *storm) episode(status client.Status, beside undertaking) (err error) {
 	var running, recovering sync.WaitGroup
 	calm, struck, lost := make(chan struct{}), slices.Clone(beside.struck), beside.losesData
-	for i := range 1 + rand.N(min(3, len(s.Others(struck...)))) {
+	for i := range 1 + below(min(3, len(s.Others(struck...)))) {
 		f := pick(faults)
 		if f.alone && (i > 0 || len(struck) > 0) || f.losesData && (lost || f.alone && beside.name != "") {
 			continue
@@ -168,7 +168,7 @@ func (s *storm) episode(status client.Status, beside undertaking) (err error) {
 		if f.alone {
 			break
 		}
-		time.Sleep(rand.N(700 * time.Millisecond))
+		time.Sleep(below(700 * time.Millisecond))
 	}
 	running.Wait()
 	close(calm)
@@ -278,10 +278,10 @@ func (s *storm) restoreSnapshot(_ int, event *record.Event) {
 // endure lets a fault last: mostly around an election's time, and now and then past every timeout.
 func (s *storm) endure(undo func()) {
 	longest := 3 * time.Second
-	if rand.N(15) == 0 {
+	if below(15) == 0 {
 		longest = 12 * time.Second
 	}
-	time.Sleep(rand.N(longest))
+	time.Sleep(below(longest))
 	undo()
 }
 
@@ -292,4 +292,4 @@ func leaderOf(group client.GroupStatus) int {
 	return int(group.Leader)
 }
 
-func pick[T any](choices []T) T { return choices[rand.N(len(choices))] }
+func pick[T any](choices []T) T { return choices[below(len(choices))] }

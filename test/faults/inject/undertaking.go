@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -86,7 +85,7 @@ func (s *storm) drain(node int) (undertaking, error) {
 	if err := s.operate("cluster", "drain", fmt.Sprint(node)); err != nil {
 		return undertaking{}, err
 	}
-	if rand.N(3) == 0 {
+	if below(3) == 0 {
 		finish := func() error { return errors.Join(s.Remove(node), s.awaitMove(start)) }
 		return undertaking{name: "drain and remove", finish: finish}, nil
 	}
@@ -121,7 +120,7 @@ func (s *storm) interrupt(node int) (undertaking, error) {
 	speedUp := s.Slow(node, 20*time.Millisecond)
 	s.crowd.Abandon(dataset, node, func() {
 		defer speedUp()
-		if rand.N(3) == 0 {
+		if below(3) == 0 {
 			begun.name = "all crash after charges"
 			s.Kill(s.Others()...)
 			s.Restart(s.Others(node)...)

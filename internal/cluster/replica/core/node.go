@@ -35,6 +35,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// CheckpointBytes of applied entries are reason for a checkpoint.
 	CheckpointBytes int
+	// NoProbation lets a node that was slow lead again at once. Tests of other things set it.
+	NoProbation bool
 }
 
 // Node is the replicas on one disk, from when it is opened until it is closed or
@@ -59,6 +61,7 @@ func NewNode(config Config) (n *Node, err error) {
 	defer CatchFailure(func(cause error) { n, err = nil, cause })
 	n = &Node{Config: config, groups: map[GroupID]*group{}}
 	n.testimony.trusted, n.testimony.confessed = map[NodeID]bool{}, map[GroupID]uint64{}
+	n.slowness.forgiving = config.NoProbation
 	n.SetPlacement(config.Placement)
 	n.Router.setLineage(n.Log.Lineage())
 	var stores []uint64

@@ -33,7 +33,8 @@ type slowness struct {
 	lastTick  time.Time
 	awaited   uint64 // the sync that the log awaited at the last tick, or 0
 	debt      time.Duration
-	probation int // ticks left
+	probation int  // ticks left
+	forgiving bool // see Config.NoProbation
 }
 
 // tick takes the time, and the number of the sync that writes are waiting for, or 0.
@@ -52,7 +53,7 @@ func (s *slowness) tick(now time.Time, awaited uint64) {
 	}
 	s.lastTick, s.awaited, s.debt = now, awaited, min(max(s.debt, 0), mostDebt)
 	s.probation = max(s.probation-1, 0)
-	if s.debt >= slowDebt {
+	if s.debt >= slowDebt && !s.forgiving {
 		s.probation = probationTicks
 	}
 	s.slow.Store(s.debt >= slowDebt)

@@ -100,7 +100,7 @@ func (c *Cluster) start(id replica.NodeID, network *transport.Transport) *Node {
 	var factory replica.MachineFactory
 	config := replica.Config{
 		FS: c.Disks[id], Dir: DataDir, MarkFile: MarkFile, SegmentBytes: 256 << 10, Transport: network,
-		FirstNodes: c.options.Nodes, Founding: c.options.Placement, MayFound: func() bool { return true },
+		FirstNodes: c.options.Nodes, Founding: c.options.Placement, MayFound: func() bool { return true }, NoProbation: true,
 		Machine: func(group replica.GroupID, store kv.Store) replica.Machine { return factory(group, store) },
 	}
 	if c.options.Configure != nil {

@@ -85,6 +85,7 @@ func (n *Network) Start(node transport.NodeID) *transport.Transport {
 		Credentials: credentials,
 		Listener:    listener,
 		Dial:        func(ctx context.Context, address string) (net.Conn, error) { return n.dial(ctx, node, address) },
+		Lossless:    n.isLossless,
 	})
 	if err != nil {
 		n.t.Fatal(err)
@@ -96,6 +97,13 @@ func (n *Network) Start(node transport.NodeID) *transport.Transport {
 		each.SetPeers(maps.Clone(n.addresses))
 	}
 	return started
+}
+
+// isLossless keeps a busy machine from making a node seem down, in a test that never silences one.
+func (n *Network) isLossless() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(n.silenced) == 0 && n.greeting == 0 && n.wrap == nil
 }
 
 // Isolate resets a node's connections and refuses new ones, or allows them again.
