@@ -56,8 +56,10 @@ func (c *Client) readBook(ctx context.Context, user *catalog.User, read *pb.Read
 
 // Prospect is what would become of a request now.
 type Prospect struct {
-	// Reusable says that a release would answer it, whatever the Verdict.
+	// Reusable says that a release would answer it, whatever the Verdict, provided that
+	// Stored is nil or can be read.
 	Reusable bool
+	Stored   *StoredAnswer
 	// Verdict says why it could not be charged, or is nil.
 	Verdict *budget.Verdict
 	// Open is the largest cost that its days would take from its analyst.
@@ -78,7 +80,10 @@ func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog
 	prospect := Prospect{Verdict: book.Check(claim)}
 	for _, reply := range replies {
 		pb.NoteDoubt(prospect.Verdict, dataset.ID, reply.GetHolds())
-		prospect.Reusable = prospect.Reusable || reply.GetReusable()
+		prospect.Reusable = prospect.Reusable || reply.GetReusable() != nil
+		if reply.GetReusable().GetAnswerSha256() != nil {
+			prospect.Stored = storedIn(reply.Reusable)
+		}
 	}
 	if open := book.Available(claim.Analyst, claim.Days); len(open) > 0 {
 		prospect.Open = slices.Min(open)

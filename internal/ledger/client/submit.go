@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"ration/internal/catalog"
-	"ration/internal/day"
 	"ration/internal/ledger/internal/pb"
 )
 
@@ -47,19 +46,18 @@ func (c *Client) Earlier(ctx context.Context, user *catalog.User, request *Reque
 	return request.own(job)
 }
 
-// Unplanned is Earlier for a request about data that a version of the catalog lacks. It
+// Unplanned is Earlier for a request that cannot be planned under a version of the catalog. It
 // returns refusal only once every shard that could be the job's home has no such job, and
-// no newer catalog. days is nil if even they are not known.
+// no newer catalog. homes is nil if any could be.
 func (c *Client) Unplanned(
-	ctx context.Context, user *catalog.User, request *Request, days *day.Range, catalogVersion uint64, refusal error,
+	ctx context.Context, user *catalog.User, request *Request, homes []int, catalogVersion uint64, refusal error,
 ) (*Job, error) {
-	homes := c.everyShard()
-	if days != nil {
-		homes = []int{c.Home(*days)}
+	if homes == nil {
+		homes = c.everyShard()
 	}
 	replies, err := c.askEach(ctx, homes, required, lookupRequest(user, request.ID, false))
 	for _, reply := range replies {
-		if job := jobIn(reply, nil); job != nil && (bytes.Equal(job.Text, request.Text) || job.Unsent && days != nil) {
+		if job := jobIn(reply, nil); job != nil && (bytes.Equal(job.Text, request.Text) || job.Unsent && len(homes) == 1) {
 			return job, nil
 		}
 		if reply.GetCatalogVersion() > catalogVersion {

@@ -98,7 +98,9 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 		analysts[i] = budget.Analyst(analyst)
 	}
 	reply.Snapshot, reply.Head = d.Book().Export(days, analysts), d.Head()
-	reply.Reusable = read.Reuse != nil && l.hasRelease(read.Reuse)
+	if read.Reuse != nil {
+		reply.Reusable = l.reusableBy(read.Reuse)
+	}
 	if read.ListHolds {
 		reply.CatalogVersion = l.CatalogVersion()
 		reply.Holds = slices.DeleteFunc(l.OpenHolds(), func(hold *pb.Hold) bool { return hold.Claim.Dataset != read.Dataset })

@@ -57,8 +57,16 @@ func (l *leader) nodeFor(a *attempt) uint32 {
 	return nodes[l.nextNode%len(nodes)]
 }
 
-// hasRelease answers Read.Reuse.
-func (l *leader) hasRelease(job *pb.Job) bool {
+// reusableBy answers Read.Reuse.
+func (l *leader) reusableBy(job *pb.Job) *pb.Release {
 	source := l.SourceFor(job)
-	return source != nil && l.Record(source.Key()).State == pb.State_STATE_ANSWERED
+	if source == nil {
+		return nil
+	}
+	paid := l.Record(source.Key())
+	if paid.State != pb.State_STATE_ANSWERED {
+		return nil
+	}
+	r := paid.Release
+	return &pb.Release{ChargedMillis: r.ChargedMillis, AnswerSha256: r.AnswerSha256, AnswerStripe: r.AnswerStripe, AnswerBytes: r.AnswerBytes}
 }

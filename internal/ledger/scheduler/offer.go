@@ -41,7 +41,8 @@ func nearestDays(book *budget.Book, claim budget.Claim) day.Range {
 		window := day.Range{First: start, Last: start + length - 1}
 		// The days in common, or below zero the gap between the two.
 		closeness := int(min(window.Last, asked.Last)-max(window.First, asked.First)) + 1
-		if length == 0 || closeness <= 0 && window.Len() < asked.Len() {
+		claim.Days = window // days that fit singly need not fit together, as an appetite grows with its days
+		if length == 0 || closeness <= 0 && window.Len() < asked.Len() || !book.Fits(claim) {
 			continue
 		}
 		if best.Len() == 0 || closeness >= bestCloseness {

@@ -27,3 +27,16 @@ func TestOffer(t *testing.T) {
 		}
 	}
 }
+
+func TestDaysThatFitSinglyAreOfferedOnlyIfTheyFitTogether(t *testing.T) {
+	const limit, days = 1_000_000, 1100
+	book := budget.NewBook(limit, 0, 1)
+	book.Configure(&budget.Settings{Analysts: 100})
+	book.Open(day.Range{Last: days - 1}, 1, days-1)
+	book.Unlock(&budget.Step{Number: 1, Outlook: &budget.Outlook{BaseRate: 10}, Asks: []*budget.Ask{{Analyst: 1, Last: days - 1, Cost: limit / 50}}})
+	book.Charge(budget.Claim{Analyst: 2, Days: day.Range{First: days - 1, Last: days - 1}, Cost: limit - 1})
+	claim := budget.Claim{Analyst: 1, Days: day.Range{First: 10, Last: days - 1}, Cost: limit / 20}
+	if _, claim.Days = Offer(book, claim); claim.Days.Len() > 0 && !book.Fits(claim) {
+		t.Errorf("%v are offered, and do not fit", claim.Days)
+	}
+}

@@ -138,16 +138,13 @@ func (p prepared) claim(user *catalog.User) budget.Claim {
 // request returns the job as its home is to store it.
 func (p prepared) request(user *catalog.User, id string, request apitypes.JobRequest) *client.Request {
 	identity, plan := identityOf(request), p.Hash()
-	planned := &client.Request{
+	return &client.Request{
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identity,
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: plan[:],
 		Reuse: request.MayReuse(), Patience: request.PatienceOrDefault(),
 		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: query.Sampler,
+		Fingerprint: p.Fingerprint[:], NoiseSize: ledger.NoiseSize(p.Noises),
 	}
-	if p.dataset.Settings.GetReuse() != budget.Reuse_REUSE_OFF {
-		planned.Fingerprint, planned.NoiseSize = p.Fingerprint[:], ledger.NoiseSize(p.Noises)
-	}
-	return planned
 }
 
 // replan returns the plan of a stored job, with the noise that it was priced for.

@@ -29,6 +29,13 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 		return quote, err
 	}
 	quote.Reused = prospect.Reusable
+	if prospect.Stored != nil {
+		_, err := s.readAnswer(ctx, *prospect.Stored)
+		if err != nil && !errors.Is(err, errNoAnswer) {
+			return quote, err
+		}
+		quote.Reused = err == nil
+	}
 	if quote.Reused || prospect.Verdict == nil {
 		quote.RunsNow, quote.WaitSeconds = true, new(0.0)
 		quote.MoreLikeThis = int64(prospect.Open / p.Cost)

@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"net/http"
-	"slices"
 	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
-	"ration/internal/day"
+	"ration/internal/ledger"
 	"ration/internal/ledger/client"
-	"ration/internal/query/syntax"
 )
 
 // recordBytes is about what the ledger stores for a job, beside its ID, request and noise.
@@ -97,19 +96,12 @@ func (s *Service) decide(ctx context.Context, user *catalog.User, p prepared, re
 	return stored, err
 }
 
-// isOverLimit reports whether a query was refused for the work that it would take.
-func isOverLimit(err error) bool {
-	failure, ok := errors.AsType[*apitypes.Error](err)
-	return ok && slices.Contains([]string{syntax.TooLarge, syntax.TooSlow, syntax.TooComplex}, failure.Code)
-}
-
 // retryOfRefused returns the refusal of a request that cannot be planned, unless the
-// ledger has the job from a node with a newer catalog, or from a release with other limits.
+// ledger has the job from a node with a newer catalog, or from a release that accepted it.
 func (s *Service) retryOfRefused(
 	ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, refusal error,
 ) (*client.Job, error) {
-	missing, unknown := errors.AsType[notInCatalog](refusal)
-	if !unknown && !isOverLimit(refusal) {
+	if _, refused := errors.AsType[*apitypes.Error](refusal); !refused {
 		return nil, refusal
 	}
 	place, err := s.Admission.Lookup(ctx)
@@ -118,17 +110,22 @@ func (s *Service) retryOfRefused(
 	}
 	defer place.Release()
 	named := &client.Request{ID: id, Text: identityOf(request)}
-	if unknown {
-		var days *day.Range
-		if missing.plan != nil {
-			days = &missing.plan.Days
-		}
-		stored, err := s.Ledger.Unplanned(ctx, user, named, days, missing.version, missing)
-		return stored, s.confirmMissing(ctx, user, request, err)
+	missing, unknown := errors.AsType[notInCatalog](refusal)
+	if !unknown {
+		return s.Ledger.Unplanned(ctx, user, named, possibleHomes(request, s.Ledger.Shards()), math.MaxUint64, refusal)
 	}
-	stored, err := s.Ledger.Find(ctx, user, id)
-	if errors.Is(err, client.ErrUnknownJob) || err == nil && !bytes.Equal(stored.Text, named.Text) {
-		return nil, refusal
+	var homes []int
+	if missing.plan != nil {
+		homes = []int{s.Ledger.Home(missing.plan.Days)}
 	}
-	return stored, err
+	stored, err := s.Ledger.Unplanned(ctx, user, named, homes, missing.version, missing)
+	return stored, s.confirmMissing(ctx, user, request, err)
+}
+
+// possibleHomes returns the shards of a request's days, or nil if it leaves those to its query.
+func possibleHomes(request apitypes.JobRequest, shards int) []int {
+	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
+		return nil
+	}
+	return ledger.ShardsOf(request.Days(), shards)
 }

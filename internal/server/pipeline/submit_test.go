@@ -169,3 +169,31 @@ func TestCallersWhoLeaveDoNotWidenTheWindow(t *testing.T) {
 		t.Errorf("%d jobs went in through a window with room for %d", scans, usersPart)
 	}
 }
+
+func TestARetryOutlivesARefusalThatItsRequestWouldNowGet(t *testing.T) {
+	f, cheap := newFixture(t, 4, immediate()), count()
+	cheap.Rho = "1e-12"
+	node := f.nodes[0]
+	p, err := node.prepare(t.Context(), count())
+	f.must(err)
+	logged := p.request(f.user, "job", cheap) // as a release with a lower least cost would have
+	_, err = node.Ledger.Submit(t.Context(), f.user, logged)
+	f.must(err)
+	f.answered(1, "job", cheap)
+	if _, err := f.submit(1, "new", cheap); codeOf(err) != "cost_too_low" {
+		t.Errorf("a new job got %v", err)
+	}
+}
+
+func TestAQuoteIsNotFreeOnceItsAnswerIsLost(t *testing.T) {
+	f := newFixture(t, 2, immediate())
+	f.answered(0, "first", count())
+	f.awaitStored("first")
+	for _, want := range []bool{true, false} {
+		quote, err := f.nodes[1].Quote(t.Context(), f.user, count())
+		if err != nil || quote.Reused != want {
+			t.Errorf("the quote is %+v, %v, want reused to be %v", quote, err, want)
+		}
+		f.answers.Clear()
+	}
+}

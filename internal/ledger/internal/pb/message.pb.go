@@ -1141,7 +1141,7 @@ type Read struct {
 	OldestPin bool `protobuf:"varint,9,opt,name=oldest_pin,json=oldestPin,proto3" json:"oldest_pin,omitempty"`
 	// Lists the unfinished jobs that a node has failed to finish.
 	ListStuck bool `protobuf:"varint,10,opt,name=list_stuck,json=listStuck,proto3" json:"list_stuck,omitempty"`
-	// Asks whether a release would answer this job.
+	// Asks for the release that would answer this job.
 	Reuse         *Job `protobuf:"bytes,30,opt,name=reuse,proto3" json:"reuse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1620,8 +1620,8 @@ type Reply struct {
 	Marks [][]byte `protobuf:"bytes,22,rep,name=marks,proto3" json:"marks,omitempty"`
 	// This very request made the record.
 	Created bool `protobuf:"varint,23,opt,name=created,proto3" json:"created,omitempty"`
-	// See Read.reuse.
-	Reusable      bool `protobuf:"varint,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
+	// See Read.reuse. It has only the stored answer's key, if there is one.
+	Reusable      *Release `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1803,11 +1803,11 @@ func (x *Reply) GetCreated() bool {
 	return false
 }
 
-func (x *Reply) GetReusable() bool {
+func (x *Reply) GetReusable() *Release {
 	if x != nil {
 		return x.Reusable
 	}
-	return false
+	return nil
 }
 
 var File_internal_ledger_internal_pb_message_proto protoreflect.FileDescriptor
@@ -1917,7 +1917,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06doomed\x18\x03 \x03(\x04R\x06doomed\x12\x14\n" +
-	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xcf\x06\n" +
+	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xe7\x06\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -1939,8 +1939,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05usage\x18\x14 \x03(\v2\x14.ration.ledger.UsageR\x05usage\x12/\n" +
 	"\x05stuck\x18\x15 \x03(\v2\x19.ration.ledger.UnfinishedR\x05stuck\x12\x14\n" +
 	"\x05marks\x18\x16 \x03(\fR\x05marks\x12\x18\n" +
-	"\acreated\x18\x17 \x01(\bR\acreated\x12\x1a\n" +
-	"\breusable\x18\x1e \x01(\bR\breusable*N\n" +
+	"\acreated\x18\x17 \x01(\bR\acreated\x122\n" +
+	"\breusable\x18\x1e \x01(\v2\x16.ration.ledger.ReleaseR\breusable*N\n" +
 	"\tFreshness\x12\x13\n" +
 	"\x0fFRESHNESS_LOOSE\x10\x00\x12\x15\n" +
 	"\x11FRESHNESS_CURRENT\x10\x01\x12\x15\n" +
@@ -2053,11 +2053,12 @@ var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	10, // 40: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
 	14, // 41: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
 	35, // 42: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	20, // 43: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_message_proto_init() }

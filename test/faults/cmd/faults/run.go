@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -48,7 +49,7 @@ func newRun(s *settings) *cobra.Command {
 		total := check.Sum()
 		for round := 0; round < *rounds && command.Context().Err() == nil; round++ {
 			options := shapes[round%len(shapes)]
-			options.Spares = spares
+			options.Spares, options.Seed = spares, rand.Uint64()
 			options.Binary, options.Dir, options.Port = s.binary, filepath.Join(s.dir, fmt.Sprint("round", round+1)), <-ports
 			running.Go(func() error {
 				err := faults.Local(command.Context(), options, s.load)
@@ -62,7 +63,7 @@ func newRun(s *settings) *cobra.Command {
 				mutex.Lock()
 				defer mutex.Unlock()
 				total = check.Sum(total, report)
-				fmt.Printf("round %d (%d nodes, %d shards of %d): %s\n", round+1, options.Nodes, options.Shards, options.Replicas, report.Headline())
+				fmt.Printf("round %d (%d nodes, %d shards of %d, seed %d): %s\n", round+1, options.Nodes, options.Shards, options.Replicas, options.Seed, report.Headline())
 				if len(report.Violations) > 0 {
 					fmt.Printf("%s\nIts record, logs and data are kept in %s.\n", report, options.Dir)
 					return nil
