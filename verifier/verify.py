@@ -17,6 +17,7 @@ import json
 import math
 import multiprocessing
 import os
+import re
 import sqlite3
 import struct
 import sys
@@ -388,6 +389,9 @@ class Ledger:
         # Days whose charges the export admits that it lacks. They count as spent to the cap.
         self.unseen: set[int] = set()
         self.absent: list[int] = []
+        # Of the jobs whose home is absent: what the answers cost, and what the other shards show.
+        self.unseen_released, self.unseen_shown = Totals(), Totals()
+        self.datasets: set[str] = set()
 
     def fail(self, code: str, message: str) -> None:
         self.problem_counts[code] += 1
@@ -461,6 +465,8 @@ class Ledger:
         if self.earlier:
             self.check_extends(self.changes, self.earlier.changes, "the catalog")
         kind, ours = change["kind"], change.get("dataset") == self.dataset
+        if kind == "create_dataset":
+            self.datasets.add(change["dataset"])
         if kind in ("found", "add_user"):
             if change["user"] in self.user_numbers:
                 raise ValueError("it adds a user a second time")
@@ -580,10 +586,14 @@ class Ledger:
                 payment = at_home
             last_shard, count = shard, count + 1
             any_charged, any_settled = any_charged or charged, any_settled or settled
-        if job is None or not any_charged:
+        if job is None:
             return
         first, last, cost = TERMS.unpack(job[1])
         days = range(first, last + 1)
+        if last in self.unseen:
+            self.unseen_shown.add(days, cost)
+        if not any_charged:
+            return
         self.commit(days, cost)
         is_whole = payment is not None and count >= self.width_of(days)
         if not is_whole:
@@ -627,6 +637,15 @@ class Ledger:
             self.join_parts(parts)
         self.ended = True
 
+    def check_unseen_homes(self) -> None:
+        """Require the shards that are shown to have paid, day by day, for the answers of absent homes."""
+        for day, missing in (self.unseen_released.by_day() - self.unseen_shown.by_day()).items():
+            if day not in self.unseen:
+                lacking = f"{to_date(day)} lacks {to_rho(missing)} of what the answers of absent shards cost"
+                self.fail("missing_charge", f"{lacking}. {OR_LATER}")
+                for totals in self.committed, self.lost:
+                    totals.add(range(day, day + 1), missing)
+
     def check_spend(self) -> None:
         """Hold each day to its cap. What the ledger lost was still released, so it counts."""
         lost = self.lost.by_day()
@@ -656,6 +675,10 @@ class Problem(NamedTuple):
     message: str
 
 
+class OtherDataset(NamedTuple):
+    name: str
+
+
 class Receipt(NamedTuple):
     analyst: str
     job: str
@@ -681,7 +704,7 @@ def check_signer(keys: dict[int, bytes], signed: Json, signature: bytes) -> Prob
     return Problem("bad_receipt", "its receipt was altered, or is signed with a key that the export lacks")
 
 
-def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> Receipt | Problem | str:
+def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> Opened:
     """Check a reply by itself. A string names the reason to skip it."""
     try:
         if not text.strip():
@@ -691,6 +714,8 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> R
         if signed is None and reply.get("state") is None:
             raise ValueError("it is not a job's reply, as it has neither a state nor a receipt")
         if signed is None and reply.get("rows") is None and reply["state"] != "answered":
+            return "not_answers"
+        if signed is None and reply.get("id") == "dry-run" and reply["charged"] == 0:
             return "not_answers"
         if signed is None or signed["format"] not in (1, 2, 3):
             raise ValueError("it is an answer without a receipt of a known format")
@@ -713,7 +738,7 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> R
         ):
             return Problem("altered_answer", "it is not the answer that its receipt was signed for")
         if release["dataset"] != dataset:
-            return "other_datasets"
+            return OtherDataset(str(release["dataset"]))
         price = math.ceil(cap.price(release["noise"]))
         if charge is not None:
             charge = int(charge["shard"]), Mark(int(charge["charges"]), bytes.fromhex(charge["chain"]))
@@ -736,21 +761,23 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> R
         return Problem("malformed", f"it is unusable: {error!r}")
 
 
-Opened = Receipt | Problem | str
+Opened = Receipt | Problem | OtherDataset | str
+# Raw replies end in no newline. This is where one meets the next, and it cannot occur within JSON.
+JOINT = re.compile(rb'(?<=\})(?=\{"[a-z])')
 # A worker process takes about this much, and more for the table of each key.
 WORKER_MEGABYTES, TABLE_MEGABYTES, ALL_WORKERS_MEGABYTES = 28, 3, 310
 BATCH_BYTES = 64_000
 
 
-def open_batch(keys: dict[int, bytes], dataset: str, cap: Cap, lines: list[bytes]) -> list[Opened]:
-    return [open_reply(keys, dataset, cap, text) for text in lines]
+def open_batch(keys: dict[int, bytes], dataset: str, cap: Cap, lines: list[bytes]) -> list[list[Opened]]:
+    return [[open_reply(keys, dataset, cap, text) for text in JOINT.split(line)] for line in lines]
 
 
-def open_replies(ledger: Ledger, file: IO[bytes]) -> Iterator[Opened]:
-    """Check the replies in several processes, reading only a little ahead."""
+def open_replies(ledger: Ledger, file: IO[bytes]) -> Iterator[list[Opened]]:
+    """Check each line's replies in several processes, reading only a little ahead."""
     tables = min(len(ledger.keys) + 1, CACHED_TABLES)
     workers = min(os.cpu_count() or 1, ALL_WORKERS_MEGABYTES // (WORKER_MEGABYTES + tables * TABLE_MEGABYTES))
-    queue: deque[tuple[int, AsyncResult[list[Opened]]]] = deque()
+    queue: deque[tuple[int, AsyncResult[list[list[Opened]]]]] = deque()
     # A forked worker would begin with a copy of this process's memory.
     with multiprocessing.get_context("spawn").Pool(workers) as pool:
         for lines in iter(lambda: file.readlines(BATCH_BYTES), []):
@@ -766,21 +793,32 @@ def read_answers(ledger: Ledger, seals: Table, path: str, counts: Counter[str]) 
     ledger.answer_files.append((ledger.answer_lines, path))
     checked = False
     with open(path, "rb") as file:
-        for reply in open_replies(ledger, file):
-            number = ledger.answer_lines = ledger.answer_lines + 1
-            if isinstance(reply, str):
-                counts[reply] += 1
-                continue
-            checked = True
-            if isinstance(reply, Receipt) and reply.days[-1] in ledger.unseen:
-                counts["unseen"] += 1
-                continue
-            counts["receipts_alone"] += isinstance(reply, Receipt) and reply.alone
-            problem = reply if isinstance(reply, Problem) else file_receipt(ledger, seals, number, reply)
-            if problem:
-                fail_answer(ledger, number, problem)
+        for replies in open_replies(ledger, file):
+            ledger.answer_lines += 1
+            for reply in replies:
+                checked |= take_reply(ledger, seals, reply, counts)
     if not checked:
         ledger.fail("no_answers", f"{path} has no answer about {ledger.dataset}, so it checks nothing")
+
+
+def take_reply(ledger: Ledger, seals: Table, reply: Opened, counts: Counter[str]) -> bool:
+    """Tell whether the reply says anything about this dataset."""
+    if isinstance(reply, OtherDataset):
+        uncreated = Problem(
+            "rolled_back", f"it is about {reply.name!r}, which is not in the catalog. {OR_LATER}"
+        )
+        reply = "other_datasets" if reply.name in ledger.datasets else uncreated
+    if isinstance(reply, str):
+        counts[reply] += 1
+        return False
+    if isinstance(reply, Receipt):
+        is_unseen = reply.days[-1] in ledger.unseen
+        counts["unseen"] += is_unseen
+        counts["receipts_alone"] += reply.alone and not is_unseen
+    problem = reply if isinstance(reply, Problem) else file_receipt(ledger, seals, ledger.answer_lines, reply)
+    if problem:
+        fail_answer(ledger, ledger.answer_lines, problem)
+    return True
 
 
 def fail_answer(ledger: Ledger, number: int, problem: Problem) -> None:
@@ -797,6 +835,8 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
     if receipt.price > receipt.cost:
         short = f"paid {to_rho(receipt.cost)} for noise that costs {to_rho(receipt.price)}"
         return Problem("underpriced", f"{name} {short}")
+    if days[-1] in ledger.unseen:
+        return None
     if not 0 <= home < ledger.shard_count:
         return Problem("missing_charge", f"{name} was charged by shard {home}, which is not in the export")
     if mark and mark.length > ledger.shards[home].at.length:
@@ -845,7 +885,13 @@ def check_seal(ledger: Ledger, rows: Iterator[Row], counts: Counter[str]) -> Non
                 ledger.fail("two_answers", f"a job at {counted} had another answer in the earlier export")
             first_answer, is_marked = first_answer or answer, bool(answer)
             continue
-        counted, is_reuse = count_lost(ledger, counted, read_terms(terms)), last
+        signed = read_terms(terms)
+        if signed.last in ledger.unseen:
+            if counted != signed:
+                ledger.unseen_released.add(range(signed.first, signed.last + 1), signed.cost)
+            counted = signed
+            continue
+        counted, is_reuse = count_lost(ledger, counted, signed), last
         counts["unmarked"] += not is_marked
         first_answer, problem, is_marked = first_answer or answer, None, True
         if is_reuse and not paid:
@@ -938,6 +984,7 @@ def audit(options: argparse.Namespace) -> Json:
         for _, rows in seals.groups():
             check_seal(ledger, rows, counts)
         shared = check_jobs(ledger, counts)
+        ledger.check_unseen_homes()
         ledger.check_spend()
         report = summarise(ledger, options.patient_days)
         without = ledger.job_count - ledger.unseen_home_count - counts["charged"]

@@ -16,7 +16,7 @@ func init() {
 	register(groupAnalyst, func() *cobra.Command {
 		command := newJobsList("jobs", "List your jobs, fetch an answer again, or cancel a job")
 		command.Aliases = []string{"job"}
-		command.AddCommand(newJobsList("list", "List your jobs, newest first"), newJobsGet(), newJobsCancel(), newJobsExport())
+		command.AddCommand(newJobsList("list", "List your jobs, newest first"), newJobsGet(), newJobsCancel())
 		return command
 	})
 }
@@ -101,15 +101,5 @@ func newJobsCancel() *cobra.Command {
 				fmt.Fprintf(w, "Job %s is %s. Nothing was charged.\n", job.ID, job.State)
 			}
 		})
-	})
-}
-
-func newJobsExport() *cobra.Command {
-	command := &cobra.Command{
-		Use: "export", Short: "Print all your answers with their receipts, as an auditor needs them", Args: cobra.NoArgs,
-		Example: "  ration jobs export > answers.jsonl",
-	}
-	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
-		return cluster.ExportAnswers(command.Context(), command.OutOrStdout())
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"ration/internal/audit/receipt"
@@ -19,7 +20,6 @@ const orLater = "Either the ledger lost it, or the answer came after the export 
 type verdict struct {
 	opened  *receipt.Opened // nil if the line releases nothing or is not genuine
 	problem Problem
-	unseen  bool // the charges behind it are on unseen days
 }
 
 // answerLines numbers the lines of all the files of answers through.
@@ -35,29 +35,11 @@ func (v *verifier) readAnswers(file AnswerFile) error {
 		v.report.Answers = new(AnswerCounts)
 	}
 	v.fileNames, v.linesBefore = append(v.fileNames, file.Name), append(v.linesBefore, v.lines)
-	counts, checked := v.report.Answers, false
-	err := eachLine(file, v.judge, func(_ int, _ []byte, judged *verdict) bool {
+	checked := false
+	err := eachLine(file, v.judgeLine, func(_ int, _ []byte, verdicts *[]verdict) bool {
 		v.lines++
-		switch {
-		case judged.problem.Code != "":
-			checked = true
-			v.failAnswer(v.lines, judged.problem.Code, "%s", judged.problem.Message)
-			if judged.opened != nil {
-				v.addSealUse(sealUseOf(v.lines, judged.opened))
-			}
-		case judged.opened == nil:
-			counts.NotAnswers++
-		case judged.opened.Release.Dataset != v.dataset:
-			counts.OtherDatasets++
-		case judged.unseen:
-			checked = true
-			counts.Unseen++
-		default:
-			checked = true
-			if judged.opened.Alone {
-				counts.ReceiptsAlone++
-			}
-			v.addReceipt(v.lines, judged.opened)
+		for _, judged := range *verdicts {
+			checked = v.takeReply(judged) || checked
 		}
 		return v.sortError() == nil
 	})
@@ -65,6 +47,33 @@ func (v *verifier) readAnswers(file AnswerFile) error {
 		v.fail(CodeNoAnswers, "%s has no answer about %s, so it checks nothing", file.Name, v.dataset)
 	}
 	return err
+}
+
+// takeReply reports whether the reply says anything about this dataset.
+func (v *verifier) takeReply(judged verdict) bool {
+	counts, opened := v.report.Answers, judged.opened
+	switch {
+	case judged.problem.Code != "":
+		v.failAnswer(v.lines, judged.problem.Code, "%s", judged.problem.Message)
+		if opened != nil {
+			v.addSealUse(sealUseOf(v.lines, opened))
+		}
+	case opened == nil:
+		counts.NotAnswers++
+		return false
+	case opened.Release.Dataset != v.dataset:
+		counts.OtherDatasets++
+		return false
+	case v.unseen.days[opened.Release.Days.Last]:
+		counts.Unseen++
+		v.addSealUse(sealUseOf(v.lines, opened))
+	default:
+		if opened.Alone {
+			counts.ReceiptsAlone++
+		}
+		v.addReceipt(v.lines, opened)
+	}
+	return true
 }
 
 func (v *verifier) failAnswer(line uint64, code, format string, args ...any) {
@@ -128,6 +137,11 @@ func (v *verifier) checkSealUses() {
 			seen.counted, seen.answer = use.terms, cmp.Or(seen.answer, use.answer)
 			if use.whole {
 				seen.payment, seen.paid = use.terms, true
+			}
+		case use.line != fromEarlier && v.unseen.days[use.days.Last]:
+			if seen.counted != use.terms {
+				v.unseen.released.add(use.days, use.cost)
+				seen.counted = use.terms
 			}
 		case use.line != fromEarlier:
 			v.countLost(&seen, use.terms)
@@ -200,6 +214,18 @@ func (v *verifier) checkReceipt(seen *jobSoFar, m mention) {
 	}
 }
 
+// joint is where one reply ends and the next begins. It cannot occur within JSON.
+var joint = regexp.MustCompile(`\}\{"[a-z]`)
+
+// judgeLine also takes raw replies that were joined, as they end in no newline.
+func (v *verifier) judgeLine(reader *canonical.Reader, text []byte) (verdicts []verdict) {
+	start := 0
+	for _, at := range joint.FindAllIndex(text, -1) {
+		verdicts, start = append(verdicts, v.judge(reader, text[start:at[0]+1])), at[0]+1
+	}
+	return append(verdicts, v.judge(reader, text[start:]))
+}
+
 // judge runs on many goroutines, and changes nothing.
 func (v *verifier) judge(reader *canonical.Reader, text []byte) verdict {
 	if len(bytes.TrimSpace(text)) == 0 {
@@ -215,15 +241,14 @@ func (v *verifier) judge(reader *canonical.Reader, text []byte) verdict {
 		return verdict{problem: Problem{CodeAlteredAnswer, err.Error()}}
 	case err != nil:
 		return verdict{problem: Problem{CodeMalformed, err.Error()}}
+	case opened != nil && !v.datasets[opened.Release.Dataset]:
+		return verdict{problem: Problem{CodeRolledBack, fmt.Sprintf("it is about %q, which is not in the catalog. %s", opened.Release.Dataset, orLater)}}
 	case opened == nil || opened.Release.Dataset != v.dataset:
 		return verdict{opened: opened}
 	}
 	fail := func(code, format string, args ...any) verdict {
 		name := JobName{opened.Analyst, opened.Job}
 		return verdict{opened: opened, problem: Problem{code, name.String() + " " + fmt.Sprintf(format, args...)}}
-	}
-	if v.unseen.days[opened.Release.Days.Last] {
-		return verdict{opened: opened, unseen: true}
 	}
 	place := opened.Charge
 	if v.schema.Unit.ProtectsPatient() && slices.ContainsFunc(opened.Noises, func(n privacy.Noise) bool { return n.Days == 0 }) {
@@ -233,7 +258,7 @@ func (v *verifier) judge(reader *canonical.Reader, text []byte) verdict {
 		return fail(CodeUnderpriced, "paid %s for noise that costs %s", paid, price)
 	}
 	switch {
-	case place == nil:
+	case place == nil || v.unseen.days[opened.Release.Days.Last]:
 	case place.Shard >= v.shards:
 		return fail(CodeMissingCharge, "was charged by shard %d, which is not in the export", place.Shard)
 	case place.Charges > v.heads[place.Shard].length:

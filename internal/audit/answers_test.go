@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"ration/internal/apitypes"
 	"ration/internal/audit/receipt"
 	"ration/internal/privacy"
 )
@@ -13,6 +14,7 @@ import (
 func TestAnswersMayBeRespelledRepeatedAndMixed(t *testing.T) {
 	b, other := usualBooks(t), newBooks(t, privacy.Cap{Rho: privacy.One})
 	other.dataset = "claims"
+	b.changes = append(b.changes, apitypes.Change{Version: uint64(len(b.changes) + 1), Kind: "create_dataset", Dataset: other.dataset})
 	other.answer("narrow", loaded, privacy.Ask{Rho: "0.5"})
 	answers := append(b.answers[1:], other.answers[0], "", `{"id":"w","state":"waiting"}`, `{"state":"refused","reason":{}}`)
 	spelling := strings.NewReplacer(`0.000001,`, `1e-06,`, `,3]`, `, 3.0 ]`, `5.25`, `5.2500000000000000`, "😀", `\ud83d\ude00`, `"format":1`, `"format": 1.0`, `"unit"`, `"notes":[],"unit"`)
@@ -76,6 +78,7 @@ func TestAReceiptIsCheckedWithoutItsAnswer(t *testing.T) {
 func TestEveryFileOfAnswersIsChecked(t *testing.T) {
 	b, other := usualBooks(t), newBooks(t, privacy.Cap{Rho: privacy.One})
 	other.dataset = "claims"
+	b.changes = append(b.changes, apitypes.Change{Version: uint64(len(b.changes) + 1), Kind: "create_dataset", Dataset: other.dataset})
 	other.answer("narrow", loaded, privacy.Ask{Rho: "0.5"})
 	export, altered := b.export(), []string{b.answers[0], strings.Replace(b.answers[4], `,3]`, `,4]`, 1)}
 
@@ -135,5 +138,22 @@ func TestAPatientsJobMustPayForTheDaysThatMerge(t *testing.T) {
 			b.reply("cheap", release, b.charge("cheap", release))
 			verifyBoth(t, evidence{export: b.export(), answers: b.answers}, CodeUnderpriced)
 		}
+	}
+}
+
+func TestAnAnswerAboutADatasetThatWasNeverCreatedIsRejected(t *testing.T) {
+	b := usualBooks(t)
+	unpaid := b.release(weekOn(0), privacy.Ask{Rho: "0.1"})
+	unpaid.Dataset = "vislts"
+	b.reply("unpaid", unpaid, nil)
+	verifyBoth(t, evidence{export: b.export(), answers: b.answers}, CodeRolledBack)
+}
+
+func TestDryRunsAreSkippedAndJoinedRepliesAreRead(t *testing.T) {
+	b := usualBooks(t)
+	dryRun := `{"id":"dry-run","state":"answered","columns":["}{"],"rows":[["}{"]],"charged":0}`
+	report := verifyBoth(t, evidence{export: b.export(), answers: []string{dryRun + strings.Join(b.answers, "")}})
+	if got := report.Answers; got.NotAnswers != 1 || got.Charged != 5 {
+		t.Errorf("got %+v", got)
 	}
 }

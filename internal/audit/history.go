@@ -13,15 +13,16 @@ import (
 
 // history is what the catalog's changes say about the dataset and its users.
 type history struct {
-	schema *schema.Schema
-	names  []string // of users, whose IDs count from 1
-	ids    map[string]uint32
-	loads  map[uint64]day.Range // by version
-	loaded day.Range            // from the oldest loaded day to the newest
+	schema   *schema.Schema
+	names    []string // of users, whose IDs count from 1
+	ids      map[string]uint32
+	loads    map[uint64]day.Range // by version
+	datasets map[string]bool      // all that were created
+	loaded   day.Range            // from the oldest loaded day to the newest
 }
 
 func newHistory() history {
-	return history{ids: map[string]uint32{}, loads: map[uint64]day.Range{}, loaded: day.Range{First: 1}}
+	return history{datasets: map[string]bool{}, ids: map[string]uint32{}, loads: map[uint64]day.Range{}, loaded: day.Range{First: 1}}
 }
 
 // userName returns the empty text for a user who was never added.
@@ -43,6 +44,9 @@ func (v *verifier) change(text []byte) error {
 	}
 	if v.earlier != nil && v.changes.length == v.earlier.changes.length && v.changes != v.earlier.changes {
 		v.fail(CodeRolledBack, "the catalog's first %d changes are not those of the earlier export", v.changes.length)
+	}
+	if change.Kind == "create_dataset" {
+		v.datasets[change.Dataset] = true
 	}
 	switch ours := change.Dataset == v.dataset; {
 	case change.Kind == "found" || change.Kind == "add_user":

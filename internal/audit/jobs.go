@@ -157,6 +157,9 @@ func (v *verifier) closeAttempt(a attempt) {
 	if len(a.shards) == 0 {
 		return
 	}
+	if v.unseen.days[a.first.days.Last] {
+		v.unseen.shown.add(a.first.days, a.first.cost)
+	}
 	if a.charged == 0 {
 		v.report.UndecidedJobs++
 		return

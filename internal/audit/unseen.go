@@ -2,6 +2,8 @@ package audit
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"ration/internal/day"
 )
@@ -11,6 +13,8 @@ import (
 type unseen struct {
 	days   map[day.Day]bool
 	absent []int // shards
+	// Of the jobs whose home is absent: what the answers cost, and what the other shards show.
+	released, shown totals
 }
 
 // skipShard takes the line of a shard that could not be read.
@@ -44,6 +48,19 @@ func (v *verifier) unseenShards(days day.Range) map[int]bool {
 		}
 	}
 	return shards
+}
+
+// checkUnseenHomes requires the shards that are shown to have paid for the answers of absent homes.
+// Only a home's charge names its job, so this goes by each day's sum.
+func (v *verifier) checkUnseenHomes() {
+	released, shown := v.unseen.released.byDay(), v.unseen.shown.byDay()
+	for _, d := range slices.Sorted(maps.Keys(released)) {
+		if missing := released[d] - shown[d]; missing > 0 && !v.unseen.days[d] {
+			v.fail(CodeMissingCharge, "%s lacks %s of what the answers of absent shards cost. %s", d, missing, orLater)
+			v.committed.add(day.Range{First: d, Last: d}, missing)
+			v.lost.add(day.Range{First: d, Last: d}, missing)
+		}
+	}
 }
 
 // listNotSeen says what a valid report has had to take on trust.

@@ -3,6 +3,9 @@ package audit
 import (
 	"strings"
 	"testing"
+
+	"ration/internal/audit/receipt"
+	"ration/internal/privacy"
 )
 
 func TestAStrictAuditFailsOnWhatItDidNotSee(t *testing.T) {
@@ -46,5 +49,15 @@ func TestAnAbsentShardsDaysCountAsSpentAndTheRestIsChecked(t *testing.T) {
 		other := (absent + 1) % shardCount
 		b.remove(other, wideAt[other])
 		verifyBoth(t, evidence{export: b.exportWithout(absent)}, CodeMissingCharge)
+	}
+}
+
+func TestAnAnswerWithAnAbsentHomeMustBePaidOnTheShardsThatAreShown(t *testing.T) {
+	b, home := newBooks(t, epsilonCap(t)), shardCount-1
+	wide := b.release(loaded, privacy.Ask{Rho: "0.9"})
+	b.reply("wide", wide, &receipt.Charge{Chain: make([]byte, 32), Charges: 1, Shard: home})
+	report := verifyBoth(t, evidence{export: b.exportWithout(home), answers: b.answers}, CodeMissingCharge)
+	if report.Blocks[0].Spent != wide.Cost {
+		t.Errorf("the first day is %+v", report.Blocks[0])
 	}
 }

@@ -94,6 +94,7 @@ func (v *verifier) check(export io.Reader, options Options) error {
 	}
 	v.checkSealUses()
 	v.checkMentions()
+	v.checkUnseenHomes()
 	v.checkSpend()
 	v.listNotSeen(options)
 	v.conclude(options.PatientDays)
@@ -134,7 +135,7 @@ type verifier struct {
 func newVerifier(limits sortLimits) *verifier {
 	return &verifier{
 		report: &Report{Problems: []Problem{}}, digest: sha256.New(), history: newHistory(), jobs: newJobs(limits),
-		unseen: unseen{days: map[day.Day]bool{}},
+		unseen: unseen{days: map[day.Day]bool{}, released: totals{}, shown: totals{}},
 	}
 }
 

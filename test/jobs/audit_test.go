@@ -82,7 +82,6 @@ func TestTheCommandsCatchALedgerThatIsBehindItsAnswers(t *testing.T) {
 		answers += cluster.Run(append([]string{"query", "--json", "--from", (days.First + 3).String(), "--to", days.Last.String()}, query...)...)
 	}
 	clustertest.Must(t, os.WriteFile(path("answers"), []byte(answers), 0o600))
-	clustertest.Must(t, os.WriteFile(path("own"), []byte(cluster.Run("jobs", "export")), 0o600))
 	collected := cluster.Run("audit", "receipts", "visits")
 	if strings.Contains(collected, `"rows"`) || strings.Contains(collected, `"intervals"`) {
 		t.Errorf("an auditor was shown answers: %s", collected)
@@ -92,9 +91,9 @@ func TestTheCommandsCatchALedgerThatIsBehindItsAnswers(t *testing.T) {
 	var report audit.Report
 	clustertest.Await(t, func() error { // an answer is stored and marked just after its reply
 		cluster.Run("audit", "export", "visits", "--out", path("new"))
-		output := cluster.Run("audit", "verify", path("new"), "--answers", path("answers"), "--answers", path("own"), "--answers", path("collected"), "--json")
+		output := cluster.Run("audit", "verify", path("new"), "--answers", path("answers"), "--answers", path("collected"), "--json")
 		clustertest.Must(t, json.Unmarshal([]byte(output), &report))
-		if *report.Answers != (audit.AnswerCounts{Charged: 3, Reused: 1, Repeated: 7, ReceiptsAlone: 3}) {
+		if *report.Answers != (audit.AnswerCounts{Charged: 3, Reused: 1, Repeated: 3, ReceiptsAlone: 3}) {
 			return fmt.Errorf("got %+v", report.Answers)
 		}
 		return nil

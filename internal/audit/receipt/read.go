@@ -41,6 +41,9 @@ func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 	if !signed.Present() && !reply.Get("rows").Present() && state.Text() != "answered" {
 		return nil, reader.Err()
 	}
+	if !signed.Present() && reply.Get("id").Present() && reply.Get("id").Text() == "dry-run" && reply.Get("charged").Float() == 0 {
+		return nil, reader.Err() // its rows are made up
+	}
 	if !signed.Present() {
 		return nil, errors.New("it is an answer without a receipt")
 	}
