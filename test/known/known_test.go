@@ -1,0 +1,99 @@
+// Package known shows the bugs that are still open, on real processes.
+//
+// Each is a script, cases/NAME.py, that exits with 1 and prints "BUG: ..." if it shows its bug, and with
+// 0 and "right: ..." if it does not. lib/lab.py says more. The README's known issues link to every one.
+package known
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"ration/internal/testing/clustertest"
+)
+
+var runSlow = flag.Bool("slow", false, "also run the cases that are slow or large")
+
+// A script says in lines of its own how it is to be run.
+const (
+	// racy is for a bug that rests on a race. Its script is run and reported, and never fails the test.
+	racy = "# known: racy\n"
+	// slow is for a script that takes over half a minute, much memory, or root.
+	slow = "# known: slow\n"
+)
+
+const (
+	// nodesPerCase gives a script 100 ports.
+	nodesPerCase = 50
+	longestCase  = 15 * time.Minute
+)
+
+var verdict = regexp.MustCompile(`(?m)^(BUG|right): .*`)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func scripts(t *testing.T) []string {
+	paths, err := filepath.Glob("cases/*.py")
+	clustertest.Must(t, err)
+	return paths
+}
+
+func read(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	clustertest.Must(t, err)
+	return string(text)
+}
+
+func TestKnownBugsStillShow(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("python3 is not on PATH")
+	}
+	for _, path := range scripts(t) {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".py"), func(t *testing.T) {
+			t.Parallel()
+			script := read(t, path)
+			if strings.Contains(script, slow) && !*runSlow {
+				t.Skip("it is slow or large: give -slow")
+			}
+			output := run(t, path)
+			switch said := verdict.FindString(output); {
+			case strings.HasPrefix(said, "BUG"):
+				t.Skip("KNOWN ", said)
+			case strings.Contains(script, racy):
+				t.Skip("it rests on a race, and did not show this time:\n", output)
+			case said != "":
+				t.Errorf("the bug has gone, so make its script a test and take it out of the README's known issues: %s", said)
+			default:
+				t.Errorf("the script could not run:\n%s", output)
+			}
+		})
+	}
+}
+
+func run(t *testing.T, path string) string {
+	ctx, cancel := context.WithTimeout(t.Context(), longestCase)
+	defer cancel()
+	command := exec.CommandContext(ctx, "python3", "-B", path)
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // so that it stops its nodes
+	command.Env = append(os.Environ(), "PYTHONPATH=lib", "RATION_SRC=../..", "RATION_BIN="+clustertest.Binary(t),
+		fmt.Sprint("PORT=", clustertest.FreePort(t, nodesPerCase)))
+	output, _ := command.CombinedOutput() // the verdict says more than the exit code
+	return string(output)
+}
+
+func TestTheReadmeListsEveryKnownBug(t *testing.T) {
+	readme := read(t, "../../README.md")
+	for _, path := range scripts(t) {
+		if !strings.Contains(readme, "(test/known/"+path+")") {
+			t.Errorf("the README's known issues have no link to %s", path)
+		}
+	}
+}
