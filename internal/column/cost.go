@@ -11,6 +11,7 @@ import (
 const (
 	// For each row:
 	testPicoseconds, spanPicoseconds, mostTestPicoseconds = 10, 10, 1500
+	instructionPicoseconds                                = 2
 	termPicoseconds                                       = 100
 	groupPicoseconds, mostMeasurePicoseconds              = 10, 2500
 	patientPicoseconds                                    = 25_000
@@ -23,10 +24,11 @@ const (
 
 // Cost estimates what a scan takes.
 type Cost struct {
-	Cells   int // in its result
-	Spans   int // in its filters and keys
-	Filters int
-	Compile time.Duration
+	Cells    int  // in its result
+	Spans    int  // in its filters and keys
+	Distinct bool // whether it counts patients
+	Filters  int
+	Compile  time.Duration
 	// WorkerBytes is for the program and one core that runs it.
 	WorkerBytes int64
 
@@ -49,6 +51,7 @@ func (s *Scan) Cost(table *schema.Schema) Cost {
 	for i := range s.Keys {
 		common += c.addKey(&s.Keys[i])
 	}
+	common += int64(s.Instructions) * instructionPicoseconds
 	c.rowPicoseconds = common
 	for i := range s.Measures {
 		m := &s.Measures[i]
@@ -57,6 +60,7 @@ func (s *Scan) Cost(table *schema.Schema) Cost {
 		c.rowPicoseconds += c.addFilter(m.Where)
 		switch m.Kind {
 		case Distinct:
+			c.Distinct = true
 			c.rowPicoseconds += common + patientPicoseconds // it is scanned by itself
 		case Sum, SumOfSquares:
 			passes = passesPerSum

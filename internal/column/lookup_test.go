@@ -3,6 +3,8 @@ package column
 import (
 	"slices"
 	"testing"
+
+	"ration/internal/schema"
 )
 
 func TestLongListsOnAWideColumn(t *testing.T) {
@@ -27,5 +29,22 @@ func TestLongListsOnNarrowColumnsTakeEveryCode(t *testing.T) {
 		}
 		every := rowsOf(s, tileRows+700, func(row, _ int) uint32 { return uint32(row) % uint32(size+1) })
 		checkScan(t, s, Scan{Where: In(0, spans...), Keys: []Key{{Groups: int(size + 1)}}, Measures: []Measure{{Kind: Count}}}, every)
+	}
+}
+
+func TestAProgramStaysWithinItsMemory(t *testing.T) {
+	table, scan := &schema.Schema{Columns: []schema.Column{{Type: schema.Integer, Max: 10_000_000}}}, &Scan{}
+	for list := range uint32(400) { // each would like a bitmap of 2 MiB
+		where := In(0)
+		for i := range uint32(leastLookupSpans) {
+			where.Spans = append(where.Spans, Span{1000*i + list, 1000*i + list})
+		}
+		scan.Measures = append(scan.Measures, Measure{Where: where})
+	}
+	if err := scan.Weigh(table, MaxProgramBytes); err != nil || scan.ProgramBytes > 4*mostLookupBytes {
+		t.Errorf("it takes %d bytes (%v)", scan.ProgramBytes, err)
+	}
+	if err := scan.Weigh(table, scan.ProgramBytes-1); err == nil {
+		t.Error("a program passed its limit")
 	}
 }

@@ -41,13 +41,20 @@ func (p *Program) Bytes() int64 { return p.bytes + p.WorkerBytes() }
 // Compile checks a scan, which must not change afterwards.
 func Compile(s *schema.Schema, scan *Scan) (*Program, error) { return compile(s, scan, fastest) }
 
-// CompileWithin is Compile for a program that may take only some of MaxProgramBytes.
-func CompileWithin(s *schema.Schema, scan *Scan, mostBytes int64) (*Program, error) {
-	checked, err := Check(s, scan)
+// Weigh compiles the scan for a program of at most so many bytes, and sets ProgramBytes and Instructions.
+// Prices and refusals rest on those, so it compiles as for the plainest processor, whichever it runs on.
+func (s *Scan) Weigh(table *schema.Schema, mostBytes int64) error {
+	checked, err := Check(table, s)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return checked.compile(fastest, mostBytes)
+	program, err := checked.compile(&portable, mostBytes)
+	if err != nil {
+		return err
+	}
+	const instructionsPerInput = 50 // for a page or a set of runs
+	s.ProgramBytes, s.Instructions = program.Bytes(), program.Instructions()+instructionsPerInput*len(program.computed)
+	return nil
 }
 
 // Instructions returns how many the filters and keys take for each tile, at

@@ -35,8 +35,9 @@ type Scan struct {
 	Share    Share
 	// Jitter is the standard deviation that whoever runs the scan must add to its time.
 	Jitter time.Duration
-	// ProgramBytes is the Program.Bytes that its planner found, which a node reserves before it compiles.
+	// Weigh sets these. A node reserves ProgramBytes before it compiles.
 	ProgramBytes int64
+	Instructions int // for each tile
 }
 
 // Share is a part of a scan, so that distinct patients can be counted in several

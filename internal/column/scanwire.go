@@ -43,7 +43,7 @@ func (s *Scan) MarshalBinary() ([]byte, error) {
 		w.put(1)
 		w.key(m.Buckets)
 	}
-	w.put(int64(s.Share.Index), int64(s.Share.Last), int64(s.Share.Set), int64(s.Jitter), s.ProgramBytes)
+	w.put(int64(s.Share.Index), int64(s.Share.Last), int64(s.Share.Set), int64(s.Jitter), s.ProgramBytes, int64(s.Instructions))
 	return w.data, nil
 }
 
@@ -105,6 +105,7 @@ func (s *Scan) UnmarshalBinary(data []byte) error {
 		Share:        Share{r.code(), r.code(), r.code()},
 		Jitter:       time.Duration(r.signed()),
 		ProgramBytes: r.signed(),
+		Instructions: int(r.signed()),
 	}
 	if r.failed || len(r.rest) > 0 {
 		return fmt.Errorf("read scan: %w", ErrDamaged)

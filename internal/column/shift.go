@@ -10,8 +10,10 @@ import (
 // What one more row can add to a scan's time, once its steps are evened out.
 // They are estimates, from the speed and the latency of memory.
 const (
-	// rowShift is the row's own share of the gates and counts.
+	// rowShift is the row's own share of the counts, and of fewInstructions.
 	rowShift = 10 * time.Nanosecond
+	// Further instructions take it this long on the slowest processor.
+	fewInstructions, instructionsPerNanosecond = 1000, 200
 	// planeShift is a cache line at 12 GB/s: every 512th row starts one in each plane.
 	planeShift = 5 * time.Nanosecond
 	// Such a row also moves the planes apart, and so among the cache's sets. These two
@@ -27,7 +29,7 @@ const (
 )
 
 // Shift bounds how far the rows of one patient-day can move the mean time of a
-// scan. It follows from the scan and the schema, and is the same on every processor.
+// scan that has been weighed. It follows from the scan and the schema, and is the same on every processor.
 func (s *Scan) Shift(table *schema.Schema) time.Duration {
 	r := reads{domains: domains{table, s.Days.Len()}, columns: make([]bool, len(table.Columns))}
 	r.scan(s)
@@ -38,6 +40,7 @@ func (s *Scan) Shift(table *schema.Schema) time.Duration {
 		}
 	}
 	row, warm := rowShift+time.Duration(r.lookups)*coldShift, r.keepsWarm(s)
+	row += time.Duration(max(0, s.Instructions-fewInstructions) / instructionsPerNanosecond)
 	for i := range s.Measures {
 		switch {
 		case s.Measures[i].Kind == Distinct:

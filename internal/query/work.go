@@ -59,13 +59,12 @@ type Work struct {
 func (p *planner) weigh() {
 	groups := p.Scan.Groups()
 	rows := min(groups, p.limit)
+	p.compile()
 	w := Work{Scan: p.Scan.Cost(p.table), AnswerBytes: p.answerBytes(rows)}
 	w.ScanTime = w.Scan.Time(nominalRows * int64(p.Days.Len()))
 	if !p.accepted {
 		p.checkWork(w, rows)
 	}
-	p.Scan.ProgramBytes = p.programBytes(w.Scan)
-	w.Scan.WorkerBytes = p.Scan.ProgramBytes
 
 	w.PlanBytes = p.planBytes(w.Scan)
 	w.ReleaseBytes = int64(p.Cells)*noisyCellBytes + answerCopies*w.AnswerBytes
@@ -133,19 +132,17 @@ func (p *planner) cellBytes(o output) int {
 	return max(o.value.Width, otherBytes)
 }
 
-// programBytes compiles the scan. It refuses one that would fail only after it had been paid for.
-func (p *planner) programBytes(cost column.Cost) int64 {
+// compile weighs the scan, and refuses one that would fail only after it had been paid for.
+func (p *planner) compile() {
 	most := int64(maxProgramBytes)
 	if p.accepted {
 		most = column.MaxProgramBytes
 	}
-	var program *column.Program
 	var err error
-	p.pauser.compute(cost.Compile, func() { program, err = column.CompileWithin(p.table, p.Scan, most) })
+	p.pauser.compute(p.Scan.Cost(p.table).Compile, func() { err = p.Scan.Weigh(p.table, most) })
 	if err != nil {
 		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the conditions and groups are too intricate: list fewer values, or ask for fewer groups or aggregates")
 	}
-	return program.Bytes()
 }
 
 // Sharer lets planning share a processor. An error from either method ends it.

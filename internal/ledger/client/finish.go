@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,9 @@ type Answer struct {
 // Work computes a charge's answer, gives it to publish, and then makes it durable. It calls
 // end once, and may do so after it has returned, so that no goroutine need wait for the disks.
 type Work func(publish func(Answer), end func(StoredAnswer, error))
+
+// ErrHopeless ends a Work that would fail alike on every node. The job is then abandoned.
+var ErrHopeless = errors.New("the job's answer cannot be computed")
 
 // Worker is the rest of a node, as the ledger needs it.
 type Worker interface {
@@ -116,11 +120,14 @@ func (c *Client) endWork(computation *Computation, release *Release, stored Stor
 		c.remember(nonce(release.Nonce), stored)
 	}
 	c.mutex.Unlock()
-	if err != nil {
+	switch {
+	case errors.Is(err, ErrHopeless):
+		c.tellHome(release, &pb.Request{Kind: &pb.Request_Abandon{Abandon: release.Request.key()}})
+	case err != nil:
 		c.tellHome(release, &pb.Request{Kind: &pb.Request_Unable{Unable: release.Request.key()}})
-		return
+	default:
+		c.reportStored(release, stored)
 	}
-	c.reportStored(release, stored)
 }
 
 // remember needs the mutex.

@@ -31,13 +31,15 @@ const (
 	handedPerNode = 24
 	// handedPerTick keeps a long queue from holding up a turn.
 	handedPerTick = 256
+	// longestSleep is how long a new leader leaves the jobs of revoked tokens: see canSleep.
+	longestSleep = time.Hour
 )
 
 type finisher struct {
 	// Each unfinished job has a lease, which is in one of these at least, and may linger in others.
 	timed   []*lease // those that a node has, or that wait out a failure
 	resting []*lease // oldest first
-	// dormant jobs are left until somebody reads them or the catalog changes: see canSleep.
+	// dormant jobs are left for now: see canSleep.
 	dormant []*lease
 
 	handed map[uint32]int // by node, the resting jobs that it was given and still has
@@ -49,15 +51,16 @@ type finisher struct {
 }
 
 type lease struct {
-	job      *state.UnfinishedJob
-	node     uint32 // zero if none has it
-	handed   bool   // it counts in finisher.handed
-	timed    bool   // it is in finisher.timed
-	dueAt    time.Time
-	reminded bool // the node was asked for a sign of life
-	failures int
-	stored   []byte // an encoded Stored that is proposed, and not yet applied
-	watchers watchers
+	job       *state.UnfinishedJob
+	node      uint32 // zero if none has it
+	handed    bool   // it counts in finisher.handed
+	timed     bool   // it is in finisher.timed
+	dueAt     time.Time
+	reminded  bool // the node was asked for a sign of life
+	failures  int
+	inherited bool   // from an earlier leader
+	stored    []byte // an encoded Stored that is proposed, and not yet applied
+	watchers  watchers
 }
 
 func (e *lease) patience() time.Duration { return leaseLife << min(e.failures, maxDoublings) }
@@ -71,7 +74,9 @@ func newFinisher(s *state.Shard) finisher {
 	for _, job := range slices.SortedFunc(s.AllUnfinished(), func(a, b *state.UnfinishedJob) int {
 		return cmp.Or(cmp.Compare(a.Place, b.Place), cmp.Compare(a.Claim.Analyst, b.Claim.Analyst), cmp.Compare(a.ID, b.ID))
 	}) {
-		f.rest(f.newLease(job))
+		e := f.newLease(job)
+		e.inherited = true
+		f.rest(e)
 	}
 	return f
 }
@@ -185,7 +190,7 @@ func (l *leader) compareAnswers(e *lease, second *pb.Stored) {
 	}
 }
 
-// abandon gives up a job whose data a steward has found to be lost.
+// abandon gives up a job whose data a steward has found to be lost, or that a node has found it can never compute.
 func (l *leader) abandon(from caller, key pb.Key) {
 	e := l.leaseOf(key)
 	l.proposeEnd(key, pb.State_STATE_ABANDONED, func() {
@@ -211,6 +216,9 @@ func (l *leader) tickLeases() {
 	if !l.recently(l.checkedAt, leaseInterval) {
 		l.checkedAt = l.now
 		l.checkLeases()
+		if !l.recently(l.ledAt, longestSleep) {
+			l.wakeDormant()
+		}
 		for node, jobs := range l.lately {
 			l.lately[node] = 2 * jobs / 3
 		}
@@ -234,7 +242,7 @@ func (l *leader) checkLeases() {
 			e.timed = false
 			l.rest(e)
 			continue
-		case e.reminded || !l.env.Up(e.node) || l.canSleep(e.job):
+		case e.reminded || !l.env.Up(e.node) || l.canSleep(e):
 			l.fail(e)
 		default:
 			l.send(e, e.node)
@@ -267,7 +275,7 @@ func (l *leader) handOut() {
 		l.resting[0], l.resting, full, left = nil, l.resting[1:], 0, left-1
 		switch {
 		case !e.isIdle() || e.timed:
-		case l.canSleep(e.job):
+		case l.canSleep(e):
 			l.dormant = append(l.dormant, e)
 		default:
 			l.send(e, node)
@@ -277,10 +285,11 @@ func (l *leader) handOut() {
 	}
 }
 
-// canSleep reports whether a job can be left until somebody reads it: its token is
-// revoked, and it keeps no replaced block alive.
-func (l *leader) canSleep(job *state.UnfinishedJob) bool {
-	return l.IsRevoked(job.Claim.Analyst, job.RevokedAt) && !l.PinsReplacedData(job)
+// canSleep reports whether a job can be left until somebody reads it: it has outlasted a leader, its
+// token is revoked, and it keeps no replaced block alive. So if some bug lets a job end the nodes
+// that take it, revoking its user stops that.
+func (l *leader) canSleep(e *lease) bool {
+	return e.inherited && l.recently(l.ledAt, longestSleep) && l.IsRevoked(e.job.Claim.Analyst, e.job.RevokedAt) && !l.PinsReplacedData(e.job)
 }
 
 func (f *finisher) wakeDormant() { f.resting, f.dormant = append(f.resting, f.dormant...), nil }

@@ -67,18 +67,34 @@ func TestANodeThatIsStillWorkingKeepsItsJob(t *testing.T) {
 	}
 }
 
-func TestARevokedUsersJobRestsUntilItKeepsOldRowsAlive(t *testing.T) {
+func TestARevokedUsersJobIsFinished(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	c.submit(newJob("job", 0, 6, 10))
 	c.revoke(1)
 	c.run(time.Minute)
-	if len(c.reminded) > 0 {
-		t.Fatalf("nodes were given %v", c.reminded)
-	}
-	c.reload(6, 6)
-	c.run(time.Second)
 	if len(c.reminded) == 0 {
 		t.Fatal("no node was asked to finish it")
+	}
+}
+
+func TestARevokedUsersJobThatOutlastsALeaderRestsForAWhile(t *testing.T) {
+	for name, wake := range map[string]func(*cluster){
+		"it keeps old rows alive": func(c *cluster) { c.reload(6, 6) },
+		"time has passed":         func(c *cluster) { c.run(longestSleep) },
+	} {
+		c := newCluster(t, 1, immediate())
+		c.submit(newJob("job", 0, 6, 10))
+		c.revoke(1)
+		c.members[0].restart()
+		c.run(time.Minute)
+		if len(c.reminded) > 0 {
+			t.Fatalf("nodes were given %v", c.reminded)
+		}
+		wake(c)
+		c.run(time.Second)
+		if len(c.reminded) == 0 {
+			t.Errorf("no node was asked to finish it, though %s", name)
+		}
 	}
 }
 

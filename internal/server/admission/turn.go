@@ -94,11 +94,6 @@ type Planning struct {
 	placed bool
 }
 
-// Planning returns a turn for planning one query. End must follow.
-func (c *Cores) Planning(ctx context.Context) *Planning {
-	return &Planning{Turn: Turn{cores: c, ctx: ctx}, placed: true}
-}
-
 // Pause returns once planning may go on for a slice.
 func (p *Planning) Pause() error {
 	if !p.placed {

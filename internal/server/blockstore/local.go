@@ -29,7 +29,11 @@ const (
 // ScanBytes estimates the memory of a scan, apart from its sets of patients, which
 // the store reserves by itself.
 func (s *Store) ScanBytes(cost column.Cost) int64 {
-	return cost.WorkerBytes + cost.PartialBytes()*int64(partialCopies+s.mostHelpers(cost.PartialBytes()))
+	bytes := cost.WorkerBytes + cost.PartialBytes()*int64(partialCopies+s.mostHelpers(cost.PartialBytes()))
+	if cost.Distinct {
+		return passesAtOnce * bytes
+	}
+	return bytes
 }
 
 // mostHelpers returns how many cores a scan may borrow, if each needs this much memory.

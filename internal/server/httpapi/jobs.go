@@ -8,6 +8,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/query"
+	"ration/internal/server/admission"
 )
 
 const (
@@ -21,7 +22,7 @@ func (s *Server) addJobRoutes() {
 	wait := []parameter{{"wait", "Seconds to wait for a turn, and for a final state. Default 0; cut to 600.", 0.0}}
 	statuses := map[int]string{
 		http.StatusAccepted: "Durably queued, and waiting for budget.",
-		http.StatusGone:     "Cancelled or expired, and nothing was charged; or abandoned, because its data was lost.",
+		http.StatusGone:     "Cancelled or expired, and nothing was charged; or abandoned, because its data was lost or its answer cannot be computed.",
 	}
 	s.handle(route{
 		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: wait, witness: nobody,
@@ -152,7 +153,8 @@ func (s *Server) checkJob(ctx context.Context, request apitypes.JobRequest) (api
 		return request, badRequest("bad_patience", "patience must be from 0 to %.0f seconds", apitypes.MaxPatience.Seconds())
 	}
 	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
-		if err := s.takeRangeFromWhere(ctx, &request); err != nil {
+		take := func(planning *admission.Planning) error { return s.takeRangeFromWhere(ctx, &request, planning) }
+		if err := s.Admission.Plan(ctx, take); err != nil {
 			return request, err
 		}
 	}
@@ -162,9 +164,7 @@ func (s *Server) checkJob(ctx context.Context, request apitypes.JobRequest) (api
 // takeRangeFromWhere fills in the missing ends of a request's range. They depend
 // on the query and the schema alone, never on which days are loaded, so that a
 // retry is the same request.
-func (s *Server) takeRangeFromWhere(ctx context.Context, request *apitypes.JobRequest) error {
-	planning := s.Admission.Cores.Planning(ctx)
-	defer planning.End()
+func (s *Server) takeRangeFromWhere(ctx context.Context, request *apitypes.JobRequest, planning *admission.Planning) error {
 	statement, err := query.ParseSharing(request.SQL, planning)
 	if err != nil {
 		return err

@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"runtime"
 
+	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
@@ -39,7 +41,7 @@ func (s *Service) backgroundWork(release *client.Release) client.Work {
 		plan, err := s.prepareCharged(release, t)
 		if err != nil {
 			t.end()
-			end(client.StoredAnswer{}, s.putOff(err))
+			end(client.StoredAnswer{}, s.failed(release, err))
 			return
 		}
 		s.finish(release, plan, t, publish, end)
@@ -47,10 +49,11 @@ func (s *Service) backgroundWork(release *client.Release) client.Work {
 }
 
 func (s *Service) prepareCharged(release *client.Release, t *turn) (plan *query.Plan, err error) {
+	defer outliveBug(&err)
 	t.place, err = s.Admission.Background(t.ctx)
 	if err == nil {
 		t.ctx = admission.For(s.ctx, admission.Absentees)
-		plan, err = s.replan(t.ctx, &release.Request)
+		plan, err = s.replan(t.ctx, release)
 	}
 	if err == nil {
 		err = s.reserveMemory(t.ctx, t, plan)
@@ -63,7 +66,7 @@ func (s *Service) finish(release *client.Release, plan *query.Plan, t *turn, pub
 	answer, err := s.compute(release, plan, t)
 	if err != nil {
 		t.end()
-		end(client.StoredAnswer{}, s.putOff(err))
+		end(client.StoredAnswer{}, s.failed(release, err))
 		return
 	}
 	publish(answer)
@@ -73,7 +76,7 @@ func (s *Service) finish(release *client.Release, plan *query.Plan, t *turn, pub
 	stored := func(key answerstore.Key, storedBytes int, err error) {
 		t.end()
 		if err != nil {
-			end(client.StoredAnswer{}, s.putOff(err))
+			end(client.StoredAnswer{}, s.failed(release, err))
 			return
 		}
 		s.Admission.Stored(ctx, storedBytes)
@@ -82,9 +85,11 @@ func (s *Service) finish(release *client.Release, plan *query.Plan, t *turn, pub
 	s.Answers.PutThen(ctx, release.ChargedMillis, answer.SHA256, answer.JSON, stored)
 }
 
-// putOff notes why a try at a charged job failed. Its home will ask for another.
-func (s *Service) putOff(err error) error {
-	if s.ctx.Err() == nil {
+// failed notes why a try at a charged job failed. Its home will ask for another, unless that is hopeless.
+func (s *Service) failed(release *client.Release, err error) error {
+	if errors.Is(err, client.ErrHopeless) {
+		s.Logger.Error("a charged job is abandoned", "analyst", release.Request.Claim.Analyst, "job", release.Request.ID, "error", err)
+	} else if s.ctx.Err() == nil {
 		s.Logger.Debug("a charged job is put off", "error", err)
 		s.metrics.putOff.Inc()
 	}
@@ -102,10 +107,7 @@ func growStack() {
 
 // compute is the only place where noise meets real rows, and it takes a committed charge.
 func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (answer client.Answer, err error) {
-	if err := s.awaitCatalog(t.ctx, release.Data.Version); err != nil {
-		return answer, err
-	}
-	dataset, err := client.PinnedData(s.Catalog.View(), release.Request.Dataset, plan.Days, release.Data)
+	dataset, err := s.pinnedData(t.ctx, release)
 	if err != nil {
 		return answer, err
 	}
@@ -115,8 +117,16 @@ func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (a
 	}
 	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(release.Data.Version))
 	var failure error
-	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() { answer, failure = s.evaluate(plan, exact, *release.Seed, scanned) })
+	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() { answer, failure = evaluate(plan, exact, *release.Seed, scanned) })
 	return answer, errors.Join(err, failure)
+}
+
+// pinnedData returns the dataset as a charge pinned it.
+func (s *Service) pinnedData(ctx context.Context, release *client.Release) (*catalog.Dataset, error) {
+	if err := s.awaitCatalog(ctx, release.Data.Version); err != nil {
+		return nil, err
+	}
+	return client.PinnedData(s.Catalog.View(), release.Request.Dataset, release.Request.Claim.Days, release.Data)
 }
 
 // awaitCatalog waits a while for a version of the catalog that a home has.
@@ -129,15 +139,16 @@ func (s *Service) awaitCatalog(ctx context.Context, version uint64) error {
 	return s.Catalog.Await(ctx, version)
 }
 
-// evaluate outlives a bug in an analyst's expressions. The home passes an unfinished
-// job to every node in turn, so a panic would end them all.
-func (s *Service) evaluate(plan *query.Plan, exact *column.Partial, seed privacy.Seed, scanned []byte) (_ client.Answer, err error) {
-	defer func() {
-		if recover() != nil { // its value may hold exact numbers, and so may a stack's arguments
-			s.Logger.Error("a charged job's answer cannot be computed: this is a bug in Ration")
-			err = errors.New("evaluating the answer failed")
-		}
-	}()
+// outliveBug, when deferred, turns a panic into the end of its job. Plans and answers are
+// the same on every node, so each node that was given the job would panic too.
+func outliveBug(err *error) {
+	if recover() != nil { // its value may hold exact numbers, and so may a stack's arguments
+		*err = fmt.Errorf("%w: this is a bug in Ration", client.ErrHopeless)
+	}
+}
+
+func evaluate(plan *query.Plan, exact *column.Partial, seed privacy.Seed, scanned []byte) (_ client.Answer, err error) {
+	defer outliveBug(&err)
 	json := plan.Release(exact, seed, scanned)
 	return client.Answer{JSON: json, SHA256: sha256.Sum256(json)}, nil
 }

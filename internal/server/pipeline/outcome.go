@@ -124,8 +124,8 @@ func reasonFor(stored *client.Job, settings *budget.Settings) *apitypes.Reason {
 	case client.Charged, client.Reused:
 		return nil
 	case client.Abandoned:
-		return &apitypes.Reason{Code: "abandoned", Message: "The rows that the job was to read were lost before its answer was stored, and a steward " +
-			"gave it up. Any charge stays. Send it again with a new ID."}
+		return &apitypes.Reason{Code: "abandoned", Message: "The job can never be answered: its rows were lost and a steward gave it up, " +
+			"or else a node's log says why it cannot be computed. Any charge stays. Send it again with a new ID."}
 	case client.Cancelled:
 		if stored.Unsent {
 			return &apitypes.Reason{Code: "cancelled", Message: "The ID was cancelled before any job had it, so none ever will. Nothing was charged."}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"ration/internal/apitypes"
@@ -18,6 +19,7 @@ import (
 	"ration/internal/ledger/scheduler"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/server/admission"
 )
 
 // prepared is a request that has been planned and priced against this node's
@@ -83,25 +85,26 @@ func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes
 			return kept.plan, dataset, nil
 		}
 	}
-	planning := s.Admission.Cores.Planning(ctx)
-	defer planning.End()
-	statement, err := query.ParseSharing(request.SQL, planning)
-	if err != nil {
-		return nil, nil, refusal(err)
-	}
-	dataset := view.Dataset(statement.Dataset())
-	if dataset == nil {
-		return nil, nil, notInCatalog{version: view.Version, refusal: apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset,
-			"There is no dataset %q. List them with: ration dataset list", statement.Dataset())}
-	}
-	table := dataset.Schema
-	plan, err := query.Prepare(statement, table, key.days, key.ask)
+	var plan *query.Plan
+	var dataset *catalog.Dataset
+	err := s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+		statement, err := query.ParseSharing(request.SQL, planning)
+		if err != nil {
+			return err
+		}
+		if dataset = view.Dataset(statement.Dataset()); dataset == nil {
+			return notInCatalog{version: view.Version, refusal: apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset,
+				"There is no dataset %q. List them with: ration dataset list", statement.Dataset())}
+		}
+		plan, err = query.Prepare(statement, dataset.Schema, key.days, key.ask)
+		return err
+	})
 	if err != nil {
 		return nil, nil, refusal(err)
 	}
 	// A kept plan is quicker, which shows that somebody asked. A steward can forbid that.
 	if dataset.Settings.GetReuse() == budget.Reuse_REUSE_ANYONE {
-		s.plans.keep(key, table, plan)
+		s.plans.keep(key, dataset.Schema, plan)
 	}
 	return plan, dataset, nil
 }
@@ -147,17 +150,19 @@ func (p prepared) request(user *catalog.User, id string, request apitypes.JobReq
 	}
 }
 
-// replan returns the plan of a stored job, with the noise that it was priced for.
-func (s *Service) replan(ctx context.Context, job *client.Request) (*query.Plan, error) {
-	dataset, err := s.datasetOf(ctx, job)
+// replan returns the plan of a charged job, with the noise that it was priced for.
+func (s *Service) replan(ctx context.Context, release *client.Release) (plan *query.Plan, err error) {
+	dataset, err := s.pinnedData(ctx, release)
 	if err != nil {
 		return nil, err
 	}
-	planning := s.Admission.Cores.Planning(ctx)
-	defer planning.End()
-	plan, err := planCharged(job, dataset, planning)
-	if err != nil && ctx.Err() == nil {
-		s.Logger.Error("a charged job cannot be planned", "error", err)
+	err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+		plan, err = planCharged(&release.Request, dataset, planning)
+		return err
+	})
+	// This is the schema that the job paid under, so only a later release could do better.
+	if _, crowded := errors.AsType[*admission.Error](err); err != nil && !crowded && ctx.Err() == nil && release.Request.Sampler <= query.Sampler {
+		return nil, fmt.Errorf("%w: %w", client.ErrHopeless, err)
 	}
 	return plan, err
 }

@@ -44,6 +44,8 @@ type fixture struct {
 	user    *catalog.User
 
 	scans, reachable, lost atomic.Int32
+	// faulty makes a scan return a result that its plan cannot read.
+	faulty atomic.Bool
 	// A test that locks one of these holds up all scans, or all writes of answers.
 	scanning, storing sync.RWMutex
 	answers           sync.Map
@@ -89,6 +91,9 @@ func (f *fixture) Scan(_ context.Context, dataset *catalog.Dataset, scan *column
 	f.scans.Add(1)
 	f.scanning.RLock()
 	defer f.scanning.RUnlock()
+	if f.faulty.Load() {
+		scan = &column.Scan{Days: scan.Days}
+	}
 	program, err := column.Compile(dataset.Schema, scan)
 	if err != nil || f.lost.Load() > 0 {
 		return nil, errors.New("the scan failed")
