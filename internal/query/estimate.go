@@ -74,6 +74,9 @@ func newEstimator(a *aggregate, noises []privacy.Noise, noisy [][]privacy.Int128
 }
 
 func (e *estimator) estimate(group int) estimate {
+	if e.empty && e.kind != summed {
+		return estimate{expr.Null, expr.Only(expr.Null)}
+	}
 	switch e.kind {
 	case averaged:
 		return e.mean(group)

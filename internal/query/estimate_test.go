@@ -2,6 +2,7 @@ package query
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"math"
 	"strconv"
@@ -179,6 +180,38 @@ func TestIntervalsOfChoicesAmongAggregatesCover(t *testing.T) {
 		for _, ask := range []privacy.Ask{{Rho: "0.01"}, {Epsilon: "0.5"}} {
 			if share := data.coverage(t, sql, ask, trials)[0][0]; share < 0.95-tolerance(0.95, trials) {
 				t.Errorf("%s, %+v: covered %.3f of the time", sql, ask, share)
+			}
+		}
+	}
+}
+
+func TestAStatisticOfValuesThatNoRowCanHaveIsNull(t *testing.T) {
+	data := clinicData(3, 1)
+	for _, tail := range []string{"FROM visits WHERE fever > 42", "FROM visits WHERE fever IS NULL", "FROM visits WHERE false"} {
+		plan := data.plan(t, "SELECT AVG(fever), STDDEV(fever), MEDIAN(fever), AVG(fever * fever) "+tail+" GROUP BY age", privacy.Ask{Rho: "0.01"})
+		for _, row := range decodeAnswer(plan.Release(data.scan(plan), seedOf(0), nil)).Rows {
+			if fmt.Sprint(row) != "[<nil> <nil> <nil> <nil>]" {
+				t.Fatalf("%s: got %v", tail, row)
+			}
+		}
+	}
+}
+
+// Rounding a halved sum matters most where the noise is about one unit.
+func TestASumBesideItsMeanIsCoveredUnderAnyNoise(t *testing.T) {
+	data := clinicData(3, 200)
+	const sql, trials = "SELECT SUM(readmitted::int), AVG(readmitted::int), SUM(stay), AVG(stay) FROM visits GROUP BY age, sex", 12
+	for cost := 4.0; cost < 4000; cost *= 1.2 {
+		for _, ask := range []privacy.Ask{{Rho: json.Number(fmt.Sprint(cost))}, {Epsilon: json.Number(fmt.Sprint(cost / 10))}} {
+			shares := data.coverage(t, sql, ask, trials)
+			for c := range shares[0] {
+				covered := 0.0
+				for _, row := range shares {
+					covered += row[c] / float64(len(shares))
+				}
+				if covered < 0.95-tolerance(0.95, trials*len(shares)) {
+					t.Errorf("%+v: column %d is covered %.3f of the time", ask, c, covered)
+				}
 			}
 		}
 	}

@@ -146,7 +146,7 @@ func TestFingerprintNamesTheQuestion(t *testing.T) {
 
 func TestOnlyAnAnswerThatSampler1GotRightCanBeReused(t *testing.T) {
 	for items, right := range map[string]bool{
-		"COUNT(*), AVG(cost), SUM(age) FROM visits WHERE age < 18 AND sex = 'f'":                      true,
+		"COUNT(*), AVG(cost), SUM(age) FROM visits WHERE age < 18 AND sex <> 'f'":                     true,
 		"100.0 * SUM(stay) / NULLIF(COUNT(*), 0) FROM visits GROUP BY date_trunc('week', visit_date)": true,
 		"SUM(LEAST(cost, 1000)) FROM visits GROUP BY age / 10 * 10 || '+'":                            true,
 		"SUM(age), AVG(age) FROM visits":                                                              false,

@@ -20,6 +20,8 @@ type quantity struct {
 type bounds struct {
 	low, high int64 // in units
 	scale     int64 // units in 1
+	// empty says that no row can have a value, so that there is no mean or percentile.
+	empty bool
 }
 
 // part gives the rows that pass a filter a linear form, or else the value that
@@ -67,7 +69,7 @@ func (p *planner) quantify(n *expr.Node, when *column.Filter, squares bool) (q q
 		}
 	}
 	if q.low > q.high {
-		q.low, q.high = 0, 0
+		q.low, q.high, q.empty = 0, 0, p.revise()
 	}
 	return q
 }
