@@ -5,7 +5,7 @@
 **Cause.** Numbers are written through a float. A cast to text did the same, and so really merged such groups.
 
 **Fix.** A cast to text keeps every digit. A selected key that can reach 2⁵³, or two of whose values are one float, is refused with that advice. Writing all digits was set aside, since an answer is
-canonical JSON and R and JavaScript read floats. A column that is computed from keys by a function with no bound, such as `%`, is not checked.
+canonical JSON and R and JavaScript read floats. A column that is computed from keys is checked by its bounds, and on the first 16 groups of each key.
 
 **Test.** `TestKeysThatANumberCannotHoldAreRefused`.
 

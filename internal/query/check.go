@@ -75,10 +75,38 @@ func (p *planner) checkDigits() {
 		}
 		bound := o.value.Bound(ranges)
 		large := slices.ContainsFunc([]expr.Value{bound.Low, bound.High}, func(v expr.Value) bool { return math.Abs(v.Float()) >= 1<<53 })
-		if (large || o.value.Op == expr.Variable && alike[o.value.Reads]) && p.revise() {
+		merges := alike[o.value.Reads]
+		if o.value.Op != expr.Variable {
+			merges = p.losesDigits(o.value)
+		}
+		if (large || merges) && p.revise() {
 			syntax.Refuse(syntax.Unsupported, o.value.Offset, "this can have more digits than a number in an answer keeps, so two groups might look alike: cast it to text, or select its parts")
 		}
 	}
+}
+
+// losesDigits tries an expression of the keys, which may have no bounds, on the first groups of each key
+// in turn. It reports whether it reaches 2^53 there, or has two values that are one float.
+func (p *planner) losesDigits(n *expr.Node) bool {
+	const groupsPerKey = 16
+	values, seen := make([]expr.Value, p.firstSlot()+p.slots), map[float64]expr.Value{}
+	for i := range p.dimensions {
+		p.dimensions[i].load(p.Plan, values, 0)
+	}
+	for i := range p.dimensions {
+		d := &p.dimensions[i]
+		for group := range min(groupsPerKey, d.key.Groups) {
+			p.spend(n, n.Size)
+			d.load(p.Plan, values, group)
+			v := n.Eval(values)
+			if earlier, repeated := seen[v.Float()]; math.Abs(v.Float()) >= 1<<53 || repeated && expr.Compare(earlier, v) != 0 {
+				return true
+			}
+			seen[v.Float()] = v
+		}
+		d.load(p.Plan, values, 0)
+	}
+	return false
 }
 
 // declaredRange holds every value of a variable.

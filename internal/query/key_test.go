@@ -62,6 +62,8 @@ func TestKeysThatANumberCannotHoldAreRefused(t *testing.T) {
 	for _, sql := range []string{
 		"SELECT 9999999990000000 + age % 2, COUNT(*) FROM visits GROUP BY 1",
 		"SELECT 9999999990000000 + stay, COUNT(*) FROM visits GROUP BY stay",
+		"SELECT 9999999990000000 + stay % 2, COUNT(*) FROM visits GROUP BY stay, age",
+		"SELECT 999999999999 + stay * 0.000001, COUNT(*) FROM visits GROUP BY stay, age",
 		"SELECT 999999999999 + stay * 0.000001, COUNT(*) FROM visits GROUP BY 1",
 	} {
 		_, err := prepare(sql, clinic, clinicDays, hugeRho)
