@@ -132,9 +132,7 @@ func removedMessage(lose []string) string {
 		advice = "It may have the only copies of some data, so keep its disk safe."
 	}
 	return "Node %d is removed, and stops by itself. " + advice + `
-It has the key that signs receipts, so replace that now:
-
-  ration cluster rotate-key`
+The key that signs receipts is replaced, as the node had it. "ration cluster rotate-key" makes another, and prints it for your auditors.`
 }
 
 func newRemoveNodeCommand() *cobra.Command {

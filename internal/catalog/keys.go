@@ -31,6 +31,17 @@ func (c *Catalog) RotateReceiptKey(ctx context.Context, actor, id string) (versi
 	return c.commit(ctx, actor, entry)
 }
 
+// RetireExposedKey rotates the key if a node that has been removed has it. That node must not choose the next.
+func (c *Catalog) RetireExposedKey(ctx context.Context) error {
+	view := c.View()
+	self := view.Node(c.config.Self)
+	if !view.RemovedNodeHasKey || self == nil || self.State == Removed {
+		return nil
+	}
+	_, err := c.RotateReceiptKey(ctx, ClusterActor, fmt.Sprint("after the arrangement of version ", view.Arranged))
+	return err
+}
+
 func (v *View) rotateKey(change *catalogpb.RotateKey) {
 	v.rotations = append(v.rotations, rotation{v.Version, ed25519.NewKeyFromSeed(change.Seed)})
 	v.RemovedNodeHasKey = false

@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -92,9 +91,8 @@ func TestRotatingTheKeyShutsARemovedNodeOutAndChangesNoReply(t *testing.T) {
 		if said := cluster.Run("cluster", "remove", "1"); !strings.Contains(said, "ration cluster rotate-key") {
 			t.Errorf("removing a node says only %s", said)
 		}
-		wantExposed(t, cluster, 1)
+		awaitKeyRetired(t, cluster)
 		second = rotateKey(t, cluster)
-		wantExposed(t, cluster, 0)
 		submit(cluster.Admin, "reused")
 		submit(cluster.Admin, "between")
 		cluster.Kill(2)
@@ -135,12 +133,18 @@ func TestRotatingTheKeyShutsARemovedNodeOutAndChangesNoReply(t *testing.T) {
 	verifyWithBoth(t, cluster, audit.CodeRetiredKey, path("new"), "--answers", path("forged"))
 }
 
-func wantExposed(t *testing.T, cluster *clustertest.Cluster, want int) {
+// awaitKeyRetired waits for the rotation that follows a removal by itself.
+func awaitKeyRetired(t *testing.T, cluster *clustertest.Cluster) {
 	t.Helper()
-	_, metrics := get(t, cluster.Node(3).URL+"/metrics", cluster.AdminToken)
-	if line := fmt.Sprintln("ration_receipt_key_exposed", want); !strings.Contains(metrics, "\n"+line) {
-		t.Errorf("the metrics lack %s", line)
-	}
+	clustertest.Await(t, func() error {
+		var export bytes.Buffer
+		err := cluster.Admin.ExportAudit(t.Context(), "small", &export)
+		_, metrics := get(t, cluster.Node(3).URL+"/metrics", cluster.AdminToken)
+		if !strings.Contains(export.String(), `"rotate_key"`) || !strings.Contains(metrics, "\nration_receipt_key_exposed 0\n") {
+			return errors.Join(err, errors.New("the removed node's key is still in force"))
+		}
+		return nil
+	})
 }
 
 // The catalog is on nodes 1 to 3, and the shard on 4 to 6.

@@ -10,7 +10,8 @@ import (
 const lossReportInterval = 250 * time.Millisecond
 
 // reportLosses puts in the catalog what this node has found to be lost for good, so that
-// the cluster is not healthy until a steward has seen it, whichever nodes restart.
+// the cluster is not healthy until a steward has seen it, whichever nodes restart. It also
+// finishes a removal that has left the removed node with the receipt key.
 func (n *node) reportLosses(ctx context.Context) {
 	for {
 		select {
@@ -20,6 +21,9 @@ func (n *node) reportLosses(ctx context.Context) {
 		}
 		if n.answersLost.Load() && n.catalog.ReportLoss(ctx, catalog.LostAnswers) == nil {
 			n.answersLost.Store(false)
+		}
+		if n.host.Leader(catalog.Group) == n.transport.Self() {
+			_ = n.catalog.RetireExposedKey(ctx) // the next turn tries again
 		}
 	}
 }

@@ -84,7 +84,7 @@ func (n *node) remove(ctx context.Context, actor string, id uint32, lose []strin
 	if err != nil {
 		return err
 	}
-	return n.catalog.Remove(ctx, actor, transport.NodeID(id), func(view *catalog.View) (losesAnswers bool, err error) {
+	err = n.catalog.Remove(ctx, actor, transport.NodeID(id), func(view *catalog.View) (losesAnswers bool, err error) {
 		node := view.Node(transport.NodeID(id))
 		switch {
 		case node == nil:
@@ -98,6 +98,10 @@ func (n *node) remove(ctx context.Context, actor string, id uint32, lose []strin
 		atStake, err := found.checkRemoval(id, accepted)
 		return atStake&answers != nothing && !view.CustodyOf(node.ID).Accounted, err
 	})
+	if err != nil {
+		return err
+	}
+	return n.catalog.RetireExposedKey(ctx)
 }
 
 func unknownNode(id uint32) error {
