@@ -25,3 +25,10 @@ func TestWhereNarrowsTheDays(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueryThatOnlySampler1AcceptsStillImpliesItsDays(t *testing.T) {
+	first, last, err := must(Parse("SELECT COUNT(*) FROM visits WHERE visit_date = '2027-01-05' AND SUBSTRING(diagnosis, '2') = '1'")).Days(clinic)
+	if got := fmt.Sprint(first, last); got != "2027-01-05 2027-01-05" || err != nil {
+		t.Errorf("got %s (%v)", got, err)
+	}
+}

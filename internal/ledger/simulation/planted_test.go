@@ -156,7 +156,7 @@ var plantedBugs = map[string][]patch{
 		"ledger/leader/vote.go", "if !bytes.Equal(earlier.Digest, listing.Digest) {", "if !bytes.Equal(nil, nil) {",
 	}},
 	"a new leader forgets the unfinished jobs": {{
-		"ledger/leader/finisher.go", "		f.rest(f.newLease(job))", "f.newLease(job)",
+		"ledger/leader/finisher.go", "		e.inherited = true\n		f.rest(e)", "e.inherited = true",
 	}},
 }
 
