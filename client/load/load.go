@@ -47,6 +47,8 @@ type Options struct {
 	AllowBadValues bool
 	// DryRun reads the file and reports on it, and uploads nothing.
 	DryRun bool
+	// Resume is the ID of an UnknownOutcome of this same load. The file is loaded only if that one wasn't.
+	Resume string
 
 	PatientFile string // needed if the schema has patients
 	DateFormat  string // such as MM/DD/YYYY, in place of the format of the schema's day
@@ -120,22 +122,39 @@ type Report struct {
 	LoadedDays int        `json:"days_loaded_before"`
 	ingest.Report
 	Appended *Appended `json:"appended,omitempty"`
+	// Resumed says that the load of Options.Resume went through, so that this one added nothing.
+	Resumed bool `json:"resumed,omitempty"`
 	apitypes.LoadCommit
 }
+
+// UnknownOutcome means that a load's commit was sent, and the cluster has not said yes or no to it.
+type UnknownOutcome struct {
+	ID    string // for Options.Resume
+	Cause error
+}
+
+func (u *UnknownOutcome) Error() string {
+	return fmt.Sprintf("%v\nEither all of the days were loaded or none was. To find out, and load the file only if it wasn't, "+
+		"add to the same command: --resume %s", u.Cause, u.ID)
+}
+
+func (u *UnknownOutcome) Unwrap() error { return u.Cause }
 
 const (
 	uploadBytes = 4 << 20 // days are sent together up to this size
 	// flyingBytesEach, times the number of parallel requests, bounds the uploads in progress. Each
 	// takes about eight times its size in memory. It has room for a day of 600 million visits
 	// in three years; larger days go fewer at a time.
-	flyingBytesEach = 16 << 20
+	flyingBytesEach     = 16 << 20
+	quickBytesPerSecond = 128 << 10 // ten times the least that a node accepts
 	// Of loads that collide, one always wins, so this many at once all get through.
 	conflictAttempts   = 100
 	incompleteAttempts = 20
 )
 
 // File loads days of a dataset from a CSV or Parquet file, or a folder of them.
-// All of the days change at once, or none does. Loading a file again is harmless.
+// All of the days change at once, or none does. Loading a file again adds nothing, unless
+// it is appended with KeepRepeats. After an *UnknownOutcome, use Options.Resume.
 func File(ctx context.Context, cluster *client.Client, dataset, path string, options Options) (*Report, error) {
 	if options.Progress == nil {
 		options.Progress = func(Stage, int64, int64) {}
@@ -231,6 +250,15 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, unchanged(ctx, err)
 	}
+	if l.options.Resume != "" && !l.options.DryRun {
+		report := l.report(ticket)
+		report.Resumed = true
+		report.LoadCommit, err = l.commit(ctx, l.options.Resume, commit)
+		if !isRefusal(err) {
+			return report, err
+		}
+		l.options.Resume = ""
+	}
 	if err := l.limitDays(ctx, ticket); err != nil {
 		return nil, unchanged(ctx, err)
 	}
@@ -243,22 +271,38 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 			"in patient, day and every declared column; give --repeats skip if it overlaps an earlier file, "+
 			"or --repeats keep if they are further visits", counts.Added, counts.Repeats))
 	}
-	report := &Report{Dataset: ticket.Schema.Name, From: l.days.First, To: l.days.Last, LoadedDays: ticket.LoadedDays, Report: l.rows.Report()}
+	report := l.report(ticket)
 	if l.options.DryRun {
 		return report, nil
 	}
 	if l.options.Append {
 		report.Appended = &counts
 	}
-	// Once the commit is sent, an interruption could only leave its outcome unknown.
-	report.LoadCommit, err = l.cluster.CommitLoad(context.WithoutCancel(ctx), l.dataset, ticket.ID, commit)
-	if apitypes.HasCode(err, apitypes.CodeNotInForce) {
-		return nil, err // the outcome is known, and the message gives it
-	}
-	if refusal, ok := errors.AsType[*client.Error](err); err != nil && (!ok || refusal.Retryable()) {
-		return nil, fmt.Errorf("either all of the days were loaded or none was, and loading again is safe: %w", err)
-	}
+	report.LoadCommit, err = l.commit(ctx, ticket.ID, commit)
 	return report, err
+}
+
+func (l *loader) report(ticket apitypes.LoadTicket) *Report {
+	return &Report{Dataset: ticket.Schema.Name, From: l.days.First, To: l.days.Last, LoadedDays: ticket.LoadedDays, Report: l.rows.Report()}
+}
+
+func (l *loader) commit(ctx context.Context, id string, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
+	// Once the commit is sent, an interruption could only leave its outcome unknown.
+	committed, err := l.cluster.CommitLoad(context.WithoutCancel(ctx), l.dataset, id, request)
+	switch {
+	case err == nil || apitypes.HasCode(err, apitypes.CodeNotInForce): // whose message gives the outcome
+		return committed, err
+	case isRefusal(err):
+		return committed, fmt.Errorf("nothing was loaded: %w", err)
+	}
+	return committed, &UnknownOutcome{ID: id, Cause: err}
+}
+
+// isRefusal reports whether a commit's error is the catalog's no. Any other may come from a
+// node or a gateway that knows nothing of an earlier try.
+func isRefusal(err error) bool {
+	refusal, ok := errors.AsType[*client.Error](err)
+	return ok && apitypes.LoadRefusals[refusal.Code] != 0
 }
 
 func storedForm(ticket apitypes.LoadTicket) (form ingest.IDForm, err error) {
@@ -289,7 +333,11 @@ func (l *loader) uploadAll(ctx context.Context, id string) (counts apitypes.Uplo
 	flyingBytes := flyingBytesEach * parallelRequests()
 	memory := semaphore.NewWeighted(int64(flyingBytes))
 	uploads, running := errgroup.WithContext(ctx)
-	uploads.SetLimit(parallelRequests())
+	// A node drops an upload that comes too slowly, so a slow line must not be shared by many.
+	// They start one at a time, and each that is quick makes room for one more.
+	room := make(chan struct{}, parallelRequests())
+	room <- struct{}{}
+	widened := 1
 	for next := l.days.First; next <= l.days.Last; {
 		days, size := day.Range{First: next, Last: next}, l.rows.Bytes(next)
 		for next++; next <= l.days.Last; next++ {
@@ -299,14 +347,24 @@ func (l *loader) uploadAll(ctx context.Context, id string) (counts apitypes.Uplo
 			days.Last, size = next, size+l.rows.Bytes(next)
 		}
 		weight := int64(min(size, flyingBytes))
+		select {
+		case <-room:
+		case <-running.Done():
+		}
 		if memory.Acquire(running, weight) != nil {
 			break
 		}
 		uploads.Go(func() error {
 			defer memory.Release(weight)
+			began := time.Now()
 			reply, err := l.upload(running, id, days, size)
 			mutex.Lock()
 			defer mutex.Unlock()
+			room <- struct{}{}
+			if widened < cap(room) && time.Since(began).Seconds() < max(1, float64(size)/quickBytesPerSecond) {
+				widened++
+				room <- struct{}{}
+			}
 			counts.Add(reply)
 			doneDays += int64(days.Len())
 			l.options.Progress(Uploading, doneDays, int64(l.days.Len()))

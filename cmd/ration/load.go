@@ -52,6 +52,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.StringVar((*string)(&options.Quotes), "quotes", "", "`backslash` for a file that writes \\\" in a field, or none for one that quotes nothing")
 	flags.StringVar((*string)(&options.Midnight), "midnight", "", "`date` or instant, for timestamps such as 2026-12-01T00:00:00Z")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "read the file and report on it, but load nothing")
+	flags.StringVar(&options.Resume, "resume", "", "`ID` that this command printed when its outcome was unknown; loads the file only if that try didn't")
 	flags.StringVar(&options.PatientFile, "patients", "", "patient `file` to join, if the schema has patients")
 	flags.StringVar(&options.DateFormat, "date-format", "", "`format` of the dates, such as MM/DD/YYYY, in place of the schema's")
 	flags.StringVar(&decimalMark, "decimal-mark", "", "`point` or comma, for a file with numbers such as 1,234")
@@ -111,6 +112,10 @@ func (p *stagedProgress) clear() {
 }
 
 func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
+	if report.Resumed {
+		fmt.Fprintln(w, "The earlier try is loaded, and this one added nothing.")
+		return
+	}
 	verb := "Loaded"
 	if dryRun {
 		verb = "Dry run: would load"

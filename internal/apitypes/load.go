@@ -2,6 +2,7 @@ package apitypes
 
 import (
 	"encoding/json"
+	"net/http"
 
 	"ration/internal/day"
 	"ration/internal/schema"
@@ -23,6 +24,20 @@ const (
 	CodeLoadConflict   = "concurrent_change" // another load changed what this one was built on
 	CodeLoadIncomplete = "load_incomplete"   // a day was never uploaded, or its copies are gone
 )
+
+// Further refusals of a load.
+const (
+	CodeTooManyDays = "too_many_patient_days"
+	CodeDayLost     = "day_lost"
+	CodeFutureDay   = "future_day"
+)
+
+// LoadRefusals has the codes with which the catalog refuses a commit, and their statuses. Such a
+// load was not published and never will be. After any other failure, commit it again to find out.
+var LoadRefusals = map[string]int{
+	CodeLoadConflict: http.StatusConflict, CodeLoadIncomplete: http.StatusConflict, CodeDayLost: http.StatusConflict,
+	CodeTooManyDays: http.StatusBadRequest, CodeFutureDay: http.StatusBadRequest,
+}
 
 // LoadRequest begins a load.
 type LoadRequest struct {

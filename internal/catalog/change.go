@@ -111,30 +111,6 @@ func (c *Catalog) Configure(ctx context.Context, actor, name string, edit func(*
 	return view.Dataset(name), nil
 }
 
-// A LoadBase is what a load was built on. If that has changed, it is refused with CodeConflict.
-type LoadBase struct {
-	// DaysVersion is Dataset.Version of the load's days. It matters only to a load that appends.
-	DaysVersion uint64
-	// AloneSince, if set, is a version of the catalog after which no other load may have come.
-	AloneSince *uint64
-	// IDForm, if not empty, replaces the dataset's.
-	IDForm []byte
-}
-
-// CommitLoad makes a load's blocks the current ones for its days, all at once,
-// and returns the load's version. It applies once for a load ID, through any node.
-func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Load, base LoadBase) (version uint64, err error) {
-	change := &catalogpb.CommitLoad{
-		Dataset: dataset, LoadId: load.ID, FirstDay: int32(load.Days.First), LastDay: int32(load.Days.Last),
-		AloneSince: base.AloneSince, IdForm: base.IDForm,
-	}
-	if load.Appends {
-		change.BaseVersion = &base.DaysVersion
-	}
-	id := fmt.Appendf(nil, "load %s %d %s", dataset, load.ID, load.Days)
-	return c.commit(ctx, actor, &catalogpb.Entry{Id: id, Change: &catalogpb.Entry_CommitLoad{CommitLoad: change}})
-}
-
 // UnlockEarly records a steward's order to unlock, and returns its version.
 func (c *Catalog) UnlockEarly(ctx context.Context, actor, dataset string, days day.Range, partsPerMillion uint32) (version uint64, err error) {
 	change := &catalogpb.UnlockEarly{Dataset: dataset, FirstDay: int32(days.First), LastDay: int32(days.Last), PartsPerMillion: partsPerMillion}

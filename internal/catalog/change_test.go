@@ -120,24 +120,44 @@ func TestADatasetIsNeverReplaced(t *testing.T) {
 	wantCode(t, err, catalog.CodeDatasetExists)
 }
 
-func TestALoadCommitsOnceAndAStaleAppendNever(t *testing.T) {
+func TestALoadIsDecidedOnceAndNeverOverALaterOne(t *testing.T) {
 	cluster := catalogtest.New(t, 2, 1, 1)
 	_, err := createVisits(t, cluster.Catalog(1))
 	must(t, err)
-	commit := func(node transport.NodeID, id uint64, appends bool, base uint64) (uint64, error) {
-		return cluster.Catalog(node).CommitLoad(t.Context(), "admin", "visits", catalog.Load{ID: id, Days: day.Range{First: 5, Last: 9}, Appends: appends}, catalog.LoadBase{DaysVersion: base})
+	load := func(id uint64) catalog.Load { return catalog.Load{ID: id, Days: day.Range{First: 5, Last: 9}} }
+	now := func() catalog.LoadBase {
+		view := cluster.Catalog(1).View()
+		return catalog.LoadBase{Begun: view.Version, History: view.Dataset("visits").History(view.Version)}
 	}
-	first, err := commit(1, 1, false, 0)
+	commit := func(node transport.NodeID, id uint64, base catalog.LoadBase) (uint64, error) {
+		return cluster.Catalog(node).CommitLoad(t.Context(), "admin", "visits", load(id), base)
+	}
+	refuse := func(id uint64) (uint64, error) {
+		return cluster.Catalog(2).RefuseLoad(t.Context(), "admin", "visits", load(id), &catalog.Error{Code: "no"})
+	}
+	empty := now()
+	first, err := commit(1, 1, empty)
 	must(t, err)
-	appended, err := commit(1, 2, true, first)
+	second, err := commit(1, 2, now())
 	must(t, err)
-	_, err = commit(2, 3, true, first)
+	_, err = commit(2, 3, empty)
 	wantCode(t, err, catalog.CodeConflict)
-	again, err := commit(2, 1, false, 0)
+	rolledBack := now()
+	rolledBack.History++
+	_, err = commit(2, 4, rolledBack)
+	wantCode(t, err, catalog.CodeConflict)
+	_, err = refuse(5)
+	wantCode(t, err, "no")
+	_, err = commit(1, 5, now())
+	wantCode(t, err, "no")
+
+	again, err := commit(2, 1, empty)
 	must(t, err)
-	current, _ := cluster.Catalog(2).View().Dataset("visits").Version(day.Range{First: 5, Last: 9})
-	if again != first || current != appended {
-		t.Errorf("the repeat got version %d, want %d; the days have %d, want %d", again, first, current, appended)
+	unrefused, err := refuse(1)
+	must(t, err)
+	current, _ := cluster.Catalog(2).View().Dataset("visits").Version(load(0).Days)
+	if again != first || unrefused != first || current != second {
+		t.Errorf("the repeats got versions %d and %d, want %d; the days have %d, want %d", again, unrefused, first, current, second)
 	}
 }
 

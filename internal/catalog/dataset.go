@@ -26,23 +26,20 @@ type Dataset struct {
 	EarlyUnlocks    []EarlyUnlock // in order of version
 	Newest          day.Day       // meaningless while Loads is empty
 
-	Revised uint64
-
 	spans []Span // sorted and disjoint
 }
 
 // Load is a committed upload, with a block for each of its days.
 type Load struct {
-	Version  uint64 // the catalog version of the commit
-	ID       uint64 // names the blocks in the block store
-	Days     day.Range
-	Appends  bool // its blocks include the rows of those that they supersede
-	Rewrites bool
-	// History is a hash of this load's random ID and of every earlier one's. A catalog that
+	Version uint64 // the catalog version of the commit
+	ID      uint64 // names the blocks in the block store
+	Days    day.Range
+	Appends bool // its blocks include the rows of those that they supersede
+	// Digests has a hash of each day's block, in order. No other copy is ever used.
+	Digests string
+	// History is a hash of this load's random ID and digests, and of every earlier one's. A catalog that
 	// was rolled back gives a version out again, and never a history.
 	History uint64
-	// Millis is when it was committed, by the clock of the node that proposed it.
-	Millis int64
 }
 
 // EarlyUnlock is a steward's order to unlock part of each block's cap.
@@ -158,7 +155,7 @@ func (d *Dataset) overlap(days day.Range) (first, end int) {
 
 // add makes a load the current one for its days.
 func (d *Dataset) add(load Load) {
-	hash := sha256.Sum256(fmt.Append(nil, d.History(load.Version), load.ID, int(load.Days.First), int(load.Days.Last)))
+	hash := sha256.Sum256(fmt.Append(nil, d.History(load.Version), load.ID, int(load.Days.First), int(load.Days.Last), load.Digests))
 	load.History = binary.BigEndian.Uint64(hash[:])
 	first, end := d.overlap(load.Days)
 	replacement := []Span{{load.Days, load}}

@@ -46,7 +46,7 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 	case *catalogpb.Entry_CommitLoad:
 		load := change.CommitLoad
 		r.Kind, r.Dataset, r.From, r.To = "load", load.Dataset, new(day.Day(load.FirstDay)), new(day.Day(load.LastDay))
-		if load.BaseVersion != nil {
+		if appends(load) {
 			r.Kind = "append"
 		}
 	case *catalogpb.Entry_UnlockEarly:

@@ -82,7 +82,7 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_Configure:
 		err = next.alterDataset(change.Configure.Dataset, func(d *Dataset) error { return d.configure(next.Version, change.Configure) })
 	case *catalogpb.Entry_CommitLoad:
-		err = next.alterDataset(change.CommitLoad.Dataset, func(d *Dataset) error { return d.commitLoad(next.Version, entry.UnixMillis, change.CommitLoad) })
+		err = next.alterDataset(change.CommitLoad.Dataset, func(d *Dataset) error { return d.commitLoad(next.Version, change.CommitLoad) })
 	case *catalogpb.Entry_UnlockEarly:
 		err = next.alterDataset(change.UnlockEarly.Dataset, func(d *Dataset) error { return d.unlockEarly(next.Version, change.UnlockEarly) })
 	case *catalogpb.Entry_Arrange:
@@ -258,24 +258,6 @@ func (d *Dataset) configure(version uint64, change *catalogpb.Configure) error {
 	if err := proto.Unmarshal(change.Settings, d.Settings); err != nil {
 		return refuse(CodeInvalid, "the settings are unreadable: %v", err)
 	}
-	return nil
-}
-
-func (d *Dataset) commitLoad(version uint64, millis int64, change *catalogpb.CommitLoad) error {
-	days := day.Range{First: day.Day(change.FirstDay), Last: day.Day(change.LastDay)}
-	if days.Len() == 0 {
-		return refuse(CodeInvalid, "a load needs at least one day")
-	}
-	if current, _ := d.Version(days); change.BaseVersion != nil && current != *change.BaseVersion {
-		return refuse(CodeConflict, "another load of %s finished first, so this one changed nothing: run it again", days)
-	}
-	if change.AloneSince != nil && d.LoadedSince(*change.AloneSince) {
-		return refuse(CodeConflict, "another load of %s finished first, so this one changed nothing: run it again", d.Schema.Name)
-	}
-	if len(change.IdForm) > 0 {
-		d.IDForm = change.IdForm
-	}
-	d.add(Load{Version: version, ID: change.LoadId, Days: days, Appends: change.BaseVersion != nil, Millis: millis})
 	return nil
 }
 

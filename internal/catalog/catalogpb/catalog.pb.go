@@ -800,12 +800,19 @@ type CommitLoad struct {
 	LoadId   uint64                 `protobuf:"varint,2,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
 	FirstDay int32                  `protobuf:"zigzag32,3,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
 	LastDay  int32                  `protobuf:"zigzag32,4,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
-	// Set when the blocks build on earlier ones: the days' version as it was read.
+	// Set by an append of release 0.2.0 or earlier: the days' version as it was read.
 	BaseVersion *uint64 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3,oneof" json:"base_version,omitempty"`
-	// Set when the rows were chosen by what any earlier load did: the catalog's version as it was read.
-	AloneSince *uint64 `protobuf:"varint,6,opt,name=alone_since,json=aloneSince,proto3,oneof" json:"alone_since,omitempty"`
+	Appends     bool    `protobuf:"varint,6,opt,name=appends,proto3" json:"appends,omitempty"`
 	// If not empty, the dataset's new ingest.IDForm in JSON. It comes from the rows, so it is secret.
-	IdForm        []byte `protobuf:"bytes,7,opt,name=id_form,json=idForm,proto3" json:"id_form,omitempty"`
+	IdForm []byte `protobuf:"bytes,7,opt,name=id_form,json=idForm,proto3" json:"id_form,omitempty"`
+	// See catalog.LoadBase.
+	Begun   uint64 `protobuf:"varint,8,opt,name=begun,proto3" json:"begun,omitempty"`
+	History uint64 `protobuf:"fixed64,9,opt,name=history,proto3" json:"history,omitempty"`
+	Alone   bool   `protobuf:"varint,10,opt,name=alone,proto3" json:"alone,omitempty"`
+	// See catalog.Load. They come from the rows, so they are secret.
+	Digests []byte `protobuf:"bytes,11,opt,name=digests,proto3" json:"digests,omitempty"`
+	// If set, the load is refused with this code and message.
+	Refusal       *Outcome `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,16 +882,51 @@ func (x *CommitLoad) GetBaseVersion() uint64 {
 	return 0
 }
 
-func (x *CommitLoad) GetAloneSince() uint64 {
-	if x != nil && x.AloneSince != nil {
-		return *x.AloneSince
+func (x *CommitLoad) GetAppends() bool {
+	if x != nil {
+		return x.Appends
 	}
-	return 0
+	return false
 }
 
 func (x *CommitLoad) GetIdForm() []byte {
 	if x != nil {
 		return x.IdForm
+	}
+	return nil
+}
+
+func (x *CommitLoad) GetBegun() uint64 {
+	if x != nil {
+		return x.Begun
+	}
+	return 0
+}
+
+func (x *CommitLoad) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *CommitLoad) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
+func (x *CommitLoad) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *CommitLoad) GetRefusal() *Outcome {
+	if x != nil {
+		return x.Refusal
 	}
 	return nil
 }
@@ -1776,19 +1818,23 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\tConfigure\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\fR\bsettings\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xff\x01\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xf6\x02\n" +
 	"\n" +
 	"CommitLoad\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x17\n" +
 	"\aload_id\x18\x02 \x01(\x04R\x06loadId\x12\x1b\n" +
 	"\tfirst_day\x18\x03 \x01(\x11R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x04 \x01(\x11R\alastDay\x12&\n" +
-	"\fbase_version\x18\x05 \x01(\x04H\x00R\vbaseVersion\x88\x01\x01\x12$\n" +
-	"\valone_since\x18\x06 \x01(\x04H\x01R\n" +
-	"aloneSince\x88\x01\x01\x12\x17\n" +
-	"\aid_form\x18\a \x01(\fR\x06idFormB\x0f\n" +
-	"\r_base_versionB\x0e\n" +
-	"\f_alone_since\"\x8b\x01\n" +
+	"\fbase_version\x18\x05 \x01(\x04H\x00R\vbaseVersion\x88\x01\x01\x12\x18\n" +
+	"\aappends\x18\x06 \x01(\bR\aappends\x12\x17\n" +
+	"\aid_form\x18\a \x01(\fR\x06idForm\x12\x14\n" +
+	"\x05begun\x18\b \x01(\x04R\x05begun\x12\x18\n" +
+	"\ahistory\x18\t \x01(\x06R\ahistory\x12\x14\n" +
+	"\x05alone\x18\n" +
+	" \x01(\bR\x05alone\x12\x18\n" +
+	"\adigests\x18\v \x01(\fR\adigests\x121\n" +
+	"\arefusal\x18\f \x01(\v2\x17.ration.catalog.OutcomeR\arefusalB\x0f\n" +
+	"\r_base_version\"\x8b\x01\n" +
 	"\vUnlockEarly\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tfirst_day\x18\x02 \x01(\x11R\bfirstDay\x12\x19\n" +
@@ -1909,15 +1955,16 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	3,  // 17: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
 	2,  // 18: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
 	2,  // 19: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	18, // 20: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	19, // 21: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	23, // 22: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	0,  // 23: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	21, // 20: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	18, // 21: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	19, // 22: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	23, // 23: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	0,  // 24: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }

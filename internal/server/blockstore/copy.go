@@ -31,6 +31,9 @@ type blockCopy struct {
 	checked atomic.Pointer[check] // nil until the file was read or written
 	image   atomic.Pointer[image] // nil unless the copy is kept in memory
 	loading sync.Mutex            // held while image is being filled
+
+	digest atomic.Pointer[string] // nil until the file was read or written
+	vetted atomic.Bool            // the catalog names that digest
 }
 
 // check records when a file was last found sound, and what it looked like.
@@ -74,8 +77,42 @@ func (c *blockCopy) read(allocate func(size int) ([]byte, error)) (data []byte, 
 	if _, err := unseal(c.key, data); err != nil {
 		return nil, err
 	}
+	if c.digest.Load() == nil {
+		c.digest.Store(new(digestOf(data)))
+	}
+	if !c.vet() {
+		return nil, errOtherRows
+	}
 	c.checked.Store(&check{time.Now(), info})
 	return data, nil
+}
+
+var errOtherRows = errors.New("its load was committed with other rows")
+
+// vet reports whether a copy that has been read or written may be used. An upload that failed
+// can leave other rows under a key than were committed, and such a copy counts as damaged.
+func (c *blockCopy) vet() bool {
+	if c.vetted.Load() {
+		return true
+	}
+	digest, committed := c.shelf.committed(c.key)
+	if digest != "" && digest != *c.digest.Load() {
+		c.image.Store(nil)
+		c.note(errOtherRows)
+		return false
+	}
+	if committed {
+		c.vetted.Store(true)
+	}
+	return true
+}
+
+// kept returns the copy's image in memory, or nil.
+func (c *blockCopy) kept() *image {
+	if kept := c.image.Load(); kept != nil && c.vet() {
+		return kept
+	}
+	return nil
 }
 
 // note records the outcome of a read. A copy in memory stays usable regardless.
@@ -96,7 +133,7 @@ func (c *blockCopy) note(err error) {
 func (c *blockCopy) sound(maxAge time.Duration) bool {
 	if last := c.checked.Load(); last != nil && time.Since(last.at) < maxAge {
 		if info, err := os.Stat(c.path()); err == nil && info.Size() == last.info.Size() && info.ModTime().Equal(last.info.ModTime()) {
-			return true
+			return c.vet()
 		}
 	}
 	_, err := c.read(onHeap)
@@ -105,7 +142,7 @@ func (c *blockCopy) sound(maxAge time.Duration) bool {
 
 // file returns the checked file, from memory if it is there.
 func (c *blockCopy) file() ([]byte, error) {
-	if kept := c.image.Load(); kept != nil {
+	if kept := c.kept(); kept != nil {
 		defer runtime.KeepAlive(kept)
 		return slices.Clone(kept.file), nil
 	}
@@ -114,12 +151,12 @@ func (c *blockCopy) file() ([]byte, error) {
 
 // open returns the block. It keeps it in memory if there is room.
 func (c *blockCopy) open(dataset *catalog.Dataset, memory *memory) (*image, error) {
-	if kept := c.image.Load(); kept != nil {
+	if kept := c.kept(); kept != nil {
 		return kept, nil
 	}
 	c.loading.Lock()
 	defer c.loading.Unlock()
-	if kept := c.image.Load(); kept != nil {
+	if kept := c.kept(); kept != nil {
 		return kept, nil
 	}
 	var err error

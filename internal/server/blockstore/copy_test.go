@@ -18,7 +18,7 @@ func TestDamageNeverReachesAnAnswer(t *testing.T) {
 			for _, restart := range []bool{false, true} {
 				c.must(c.scan(2, c.dataset(), days))
 				if restart {
-					c.stores[2].Close()
+					c.stores[2].stopLoops()
 				}
 				c.corrupt(2, c.key(1, 2))
 				c.must(os.Truncate(c.path(2, c.key(1, 4)), 3))

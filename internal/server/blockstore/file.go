@@ -1,12 +1,15 @@
 package blockstore
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"ration/internal/catalog"
 )
 
 // fileFormatTrailer is the first file format: the block, then in little-endian
@@ -46,6 +49,12 @@ func unseal(k key, file []byte) ([]byte, error) {
 		return nil, errDamaged
 	}
 	return file[:end:end], nil
+}
+
+// digestOf returns the hash by which the catalog names a file.
+func digestOf(file []byte) string {
+	sum := sha256.Sum256(file)
+	return string(sum[:catalog.DigestBytes])
 }
 
 // writeFile puts a synced file in place, whole or not at all. The name is

@@ -19,8 +19,11 @@ import (
 func (s *Store) EverKept(ctx context.Context, dataset *catalog.Dataset, days day.Range, filter column.PatientFilter) (lists [][]byte, unread []day.Day) {
 	spans, _, _ := dataset.Resolve(days)
 	var keys []key
+	digests := map[key]string{}
 	for _, span := range spans {
-		keys = appendKeys(keys, dataset.ID, span.Load.ID, span.Days)
+		for _, k := range appendKeys(nil, dataset.ID, span.Load.ID, span.Days) {
+			keys, digests[k] = append(keys, k), span.Load.Digest(k.day)
+		}
 	}
 	lists = make([][]byte, days.Len())
 	placement, groups := s.placementOf(s.catalog.View()), byStripe(keys)
@@ -30,7 +33,7 @@ func (s *Store) EverKept(ctx context.Context, dataset *catalog.Dataset, days day
 		readers.Go(func() error {
 			for _, node := range slices.Concat([]transport.NodeID{s.self}, placement.ranking(group)) {
 				for len(group) > 0 {
-					found, listed := s.askEverKept(ctx, node, group, filter)
+					found, listed := s.askEverKept(ctx, node, group, digests, filter)
 					if len(found) == 0 {
 						break
 					}
@@ -51,15 +54,17 @@ func (s *Store) EverKept(ctx context.Context, dataset *catalog.Dataset, days day
 	return lists, unread
 }
 
-func (s *Store) askEverKept(ctx context.Context, node transport.NodeID, keys []key, filter column.PatientFilter) ([]key, [][]byte) {
+func (s *Store) askEverKept(ctx context.Context, node transport.NodeID, keys []key, digests map[key]string, filter column.PatientFilter) ([]key, [][]byte) {
 	request := &blockstorepb.BlockRequest{Verb: blockstorepb.BlockRequest_EVER_KEPT, Keys: encodeKeys(keys), PatientFilter: filter}
+	// The other node's catalog may lack them, and any lacks those of the load that is being checked.
+	for _, k := range keys {
+		request.Digests = append(request.Digests, []byte(digests[k]))
+	}
 	if node == s.self {
 		return s.readEverKept(keys, request)
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	reply := new(blockstorepb.BlockReply)
-	if !s.transport.Up(node) || s.call(ctx, node, transport.Block, request, reply) != nil {
+	if !s.transport.Up(node) || s.ask(ctx, askTimeout, node, request, reply) != nil {
 		return nil, nil
 	}
 	return decodeKeys(reply.Keys), reply.Files
@@ -75,7 +80,7 @@ func (s *Store) readEverKept(keys []key, request *blockstorepb.BlockRequest) (fo
 	size := 0
 	for _, c := range copies {
 		opened, err := c.open(dataset, &s.memory)
-		if err != nil {
+		if digest := string(request.Digests[slices.Index(keys, c.key)]); err != nil || digest != "" && digest != *c.digest.Load() {
 			continue
 		}
 		list := opened.block.EverKept(request.PatientFilter)

@@ -21,7 +21,7 @@ func TestCoresAreSharedAndReturnedWhateverIsCancelled(t *testing.T) {
 	for d := range days.Last + 1 {
 		blocks[d] = block
 	}
-	c.must(store.Put(t.Context(), c.dataset(), 1, blocks))
+	c.must(store.Put(t.Context(), c.dataset(), Draft{ID: 1}, blocks))
 	c.commit(1, days)
 	scan := &column.Scan{Days: days, Measures: []column.Measure{{Kind: column.Count}, {Kind: column.Distinct}}}
 	for _, parallel := range []int{1, 2, 12} {

@@ -186,7 +186,7 @@ func (s *Store) collect(view *catalog.View, retired map[key]retirement) map[key]
 		covers := func(days day.Range) bool { return c.key.isIn(c.key.dataset, days) }
 		switch {
 		case !slices.ContainsFunc(committed[key{dataset: c.key.dataset, load: c.key.load}], covers):
-			if fresh && s.shelf.idle(c.key.load) > s.limits.lease {
+			if s.shelf.overtaken(view, c.key) || fresh && s.shelf.idle(c.key.load) > s.limits.lease {
 				garbage = append(garbage, c)
 			}
 		case isRetired || isCurrent(view.DatasetByID(c.key.dataset), c.key):
@@ -329,8 +329,9 @@ func (s *Store) vouch(keys []key, version uint64) []key {
 		return nil
 	}
 	p := s.placementOf(view)
-	return s.shelf.soundKeys(slices.DeleteFunc(keys, func(k key) bool {
+	vouched, _ := s.shelf.sound(slices.DeleteFunc(keys, func(k key) bool {
 		dataset := view.DatasetByID(k.dataset)
 		return dataset == nil || !p.wants(s.self, dataset, k)
 	}))
+	return vouched
 }

@@ -50,7 +50,7 @@ func TestSupersededAndAbandonedLoadsAreCollected(t *testing.T) {
 	c.load(2, day.Range{First: 6, Last: 15})
 	c.must(c.put(3, day.Range{First: 1, Last: 10}))
 	store := c.stores[1]
-	store.Close() // the test runs the rounds
+	store.stopLoops() // the test runs the rounds
 	collect := func(when string, want int) {
 		t.Helper()
 		view := c.Catalog(1).View()
@@ -68,7 +68,8 @@ func TestSupersededAndAbandonedLoadsAreCollected(t *testing.T) {
 	store.superseded.release(c.dataset().ID, allDays, c.dataset().Loads[1].Version)
 	collect("once no charge pins the first load", 25)
 	expire()
-	c.must(store.Confirm(t.Context(), c.dataset(), 3, day.Range{First: 1, Last: 10}))
+	_, err := store.Confirm(c.t.Context(), c.dataset(), Draft{ID: 3, Days: day.Range{First: 1, Last: 10}})
+	c.must(err)
 	c.eventually("the lease is renewed", func() bool { return store.shelf.idle(3) < store.limits.lease })
 	collect("after a renewal", 25)
 	expire()
@@ -92,7 +93,7 @@ func TestNodesNeverVouchForEachOther(t *testing.T) {
 	if len(keeper.vouch([]key{k}, version+1)) != 0 {
 		t.Error("a node vouched under a catalog that it has not seen")
 	}
-	c.stores[1].Close()
+	c.stores[1].stopLoops()
 	file, err := os.ReadFile(c.path(2, k))
 	c.must(err)
 	c.must(c.stores[1].shelf.write([]key{k}, [][]byte{file}))
@@ -107,7 +108,7 @@ func BenchmarkWarm(b *testing.B) {
 		c := startCluster(b, 1, 1, func(c *cluster) { c.cores = cores })
 		days, block := day.Range{Last: 269}, testBlock(b, c.dataset().Schema, 1, 1_000_000)
 		for d := days.First; d <= days.Last; d++ {
-			c.must(c.stores[1].Put(b.Context(), c.dataset(), 1, map[day.Day][]byte{d: block}))
+			c.must(c.stores[1].Put(b.Context(), c.dataset(), Draft{ID: 1}, map[day.Day][]byte{d: block}))
 		}
 		c.commit(1, days)
 		b.Run(fmt.Sprint(cores, "-cores"), func(b *testing.B) {

@@ -13,7 +13,7 @@ func TestNewestBlocksGetTheMemory(t *testing.T) {
 	c := newCluster(t, 1, 1, func(c *cluster) { c.memoryBytes = int64(len(block)) * 7 / 2 })
 	store := c.stores[1]
 	for d := range day.Day(6) {
-		c.must(store.Put(t.Context(), c.dataset(), uint64(d+1), map[day.Day][]byte{d: block}))
+		c.must(store.Put(t.Context(), c.dataset(), Draft{ID: uint64(d + 1)}, map[day.Day][]byte{d: block}))
 		c.commit(uint64(d+1), day.Range{First: d, Last: d})
 	}
 	days := day.Range{First: 0, Last: 5}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,20 +27,32 @@ const (
 	// seem down for a moment, and a failure would cost the steward the whole load.
 	patience   = 5 * time.Second
 	retryPause = 250 * time.Millisecond
+	// Loads leave one of this many parts of a disk free, and at most so many bytes.
+	reservedParts, mostReservedBytes = 10, 1 << 30
 )
 
-// Put stores blocks of a load that is not yet committed, as column.Build made
+var errNoRoom = errors.New("a node's disk is nearly full")
+
+// A Draft is a load that is not yet committed. Once it is overtaken its blocks are deleted.
+type Draft struct {
+	ID   uint64
+	Days day.Range
+	Base catalog.LoadBase
+}
+
+// Put stores blocks of a draft, as column.Build made
 // them. It returns once each is synced on enough nodes to survive what the
 // ledger survives. It may be repeated with the same bytes, through any node.
-func (s *Store) Put(ctx context.Context, dataset *catalog.Dataset, load uint64, blocks map[day.Day][]byte) error {
+func (s *Store) Put(ctx context.Context, dataset *catalog.Dataset, draft Draft, blocks map[day.Day][]byte) error {
 	var keys []key
 	for _, d := range slices.Sorted(maps.Keys(blocks)) {
 		if len(blocks[d]) > MaxBlockBytes {
 			return fmt.Errorf("%s: %w", d, ErrBlockTooLarge)
 		}
-		keys = append(keys, key{dataset.ID, d, load})
+		keys = append(keys, key{dataset.ID, d, draft.ID})
 	}
 	placement := s.placementOf(s.catalog.View())
+	base := &blockstorepb.Base{FirstDay: int32(draft.Days.First), LastDay: int32(draft.Days.Last), Begun: draft.Base.Begun, Alone: draft.Base.Alone}
 	batches, ctx := errgroup.WithContext(ctx)
 	batches.SetLimit(parallelBatches)
 	for _, group := range byStripe(keys) {
@@ -51,29 +64,51 @@ func (s *Store) Put(ctx context.Context, dataset *catalog.Dataset, load uint64, 
 			batch := group[:count]
 			group = group[count:]
 			batches.Go(func() error {
-				request := &blockstorepb.BlockRequest{Verb: blockstorepb.BlockRequest_STORE, Keys: encodeKeys(batch)}
+				request := &blockstorepb.BlockRequest{Verb: blockstorepb.BlockRequest_STORE, Keys: encodeKeys(batch), Base: base}
 				for _, k := range batch {
 					request.Files = append(request.Files, seal(k, blocks[k.day]))
 				}
-				return persist(ctx, func() error { return s.replicate(ctx, placement, placement.ranking(batch), request) })
+				return s.persist(ctx, dataset, draft, func() error { return s.replicate(ctx, placement, placement.ranking(batch), request) })
 			})
 		}
 	}
 	return batches.Wait()
 }
 
-// persist repeats an attempt that fails for lack of nodes, with limited patience.
-func persist(ctx context.Context, attempt func() error) error {
-	err := attempt()
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrIncomplete)); {
+// storeDraft leaves the ledger and the catalog room on the disk. Without them no load could be
+// decided, and so none of these blocks could ever be deleted.
+func (s *Store) storeDraft(keys []key, request *blockstorepb.BlockRequest) error {
+	size := int64(proto.Size(request))
+	arriving := s.shelf.arrivingBytes.Add(size)
+	defer s.shelf.arrivingBytes.Add(-size)
+	disk, err := s.shelf.disk.GetDiskUsage(s.shelf.dir)
+	if err == nil && disk.AvailBytes < uint64(arriving)+min(disk.TotalBytes/reservedParts, mostReservedBytes) {
+		return errNoRoom
+	}
+	if base := request.Base; base != nil && len(keys) > 0 {
+		days := day.Range{First: day.Day(base.FirstDay), Last: day.Day(base.LastDay)}
+		s.shelf.noteDraft(Draft{keys[0].load, days, catalog.LoadBase{Begun: base.Begun, Alone: base.Alone}})
+	}
+	return s.shelf.write(keys, request.Files)
+}
+
+// persist repeats an attempt that fails for lack of nodes, with limited patience, unless the draft is overtaken.
+func (s *Store) persist(ctx context.Context, dataset *catalog.Dataset, draft Draft, attempt func() error) error {
+	for deadline := time.Now().Add(patience); ; {
+		now := s.catalog.View().DatasetByID(dataset.ID)
+		if now != nil && now.Overtaken(draft.Days, draft.Base) {
+			return now.CheckBase(draft.Days, draft.Base)
+		}
+		err := attempt()
+		if time.Now().After(deadline) || !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrIncomplete) {
+			return err
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(retryPause):
-			err = attempt()
 		}
 	}
-	return err
 }
 
 // replicate writes to the head of the stripe's ranking, and moves down it for
@@ -83,19 +118,20 @@ func (s *Store) replicate(ctx context.Context, p *placement, ranking []transport
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
 		node transport.NodeID
 		err  error
 	}
+	ranking = append(slices.DeleteFunc(slices.Clone(ranking), func(node transport.NodeID) bool { return !p.IsActive(node) }), p.Draining...)
 	outcomes, flying := make(chan outcome, len(ranking)), 0
 	startNext := func() {
 		for ; len(ranking) > 0; ranking = ranking[1:] {
-			if node := ranking[0]; p.IsActive(node) && s.transport.Up(node) {
+			if node := ranking[0]; s.transport.Up(node) {
 				ranking, flying = ranking[1:], flying+1
 				go func() {
-					_, err := s.transport.Call(ctx, node, transport.Block, payload)
+					_, err := s.transport.CallWithin(ctx, transferTimeout, node, transport.Block, payload)
 					outcomes <- outcome{node, err}
 				}()
 				return
@@ -140,45 +176,64 @@ func (s *Store) replicate(ctx context.Context, p *placement, ranking []transport
 	return nil
 }
 
-// Confirm checks that a load has enough synced copies of every day, and renews
-// their lease. The load must be committed right afterwards, or confirmed again.
-func (s *Store) Confirm(ctx context.Context, dataset *catalog.Dataset, load uint64, days day.Range) error {
-	return persist(ctx, func() error { return s.countCopies(ctx, dataset, load, days) })
+// Confirm checks that a draft has enough synced and equal copies of every day, renews their lease,
+// and returns catalog.Load.Digests. The load must be committed right afterwards, or confirmed again.
+func (s *Store) Confirm(ctx context.Context, dataset *catalog.Dataset, draft Draft) (digests string, err error) {
+	err = s.persist(ctx, dataset, draft, func() (err error) {
+		digests, err = s.countCopies(ctx, appendKeys(nil, dataset.ID, draft.ID, draft.Days))
+		return err
+	})
+	return digests, err
 }
 
-func (s *Store) countCopies(ctx context.Context, dataset *catalog.Dataset, load uint64, days day.Range) error {
+// countCopies takes the keys of consecutive days.
+func (s *Store) countCopies(ctx context.Context, keys []key) (digests string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	view := s.catalog.View()
-	p, keys := s.placementOf(view), appendKeys(nil, dataset.ID, load, days)
 	type holding struct {
-		node transport.NodeID
-		keys []key
+		node    transport.NodeID
+		keys    []key
+		digests [][]byte
 	}
-	nodes := view.NodesIn(catalog.Active, catalog.Draining)
+	p, nodes := s.placementOf(view), view.NodesIn(catalog.Active, catalog.Draining)
 	holdings := make(chan holding, len(nodes))
 	for _, node := range nodes {
 		go func() {
-			held, _ := s.request(ctx, node.ID, blockstorepb.BlockRequest_RENEW, keys, 0)
-			holdings <- holding{node.ID, held}
+			held, digests := s.request(ctx, node.ID, blockstorepb.BlockRequest_RENEW, keys, 0)
+			holdings <- holding{node.ID, held, digests}
 		}()
 	}
-	holders, short := make([][]transport.NodeID, len(keys)), 0
-	for range nodes {
+	type variant struct {
+		day    day.Day
+		digest string
+	}
+	holders, safe := map[variant][]transport.NodeID{}, make([]string, len(keys))
+	for left := len(nodes) - 1; left >= 0; left-- {
 		h := <-holdings
-		for _, k := range h.keys {
-			holders[k.day-days.First] = append(holders[k.day-days.First], h.node)
+		for i, k := range h.keys {
+			v, chosen := variant{k.day, string(h.digests[i])}, &safe[k.day-keys[0].day]
+			holders[v] = append(holders[v], h.node)
+			if !p.Survives(holders[v]) {
+				continue
+			}
+			if *chosen != "" && *chosen != v.digest {
+				return "", ErrAltered
+			}
+			*chosen = v.digest
 		}
-		for short < len(keys) && p.Survives(holders[short]) {
-			short++
-		}
-		if short == len(keys) {
-			return nil
+		switch {
+		case slices.Contains(safe, ""):
+		case left < p.Quorum:
+			return strings.Join(safe, ""), nil
+		default:
+			// The others are enough to have taken other rows for this load, so they get a moment to say so.
+			defer time.AfterFunc(stragglerTime, cancel).Stop()
 		}
 	}
 	up := slices.DeleteFunc(slices.Clone(nodes), func(node catalog.Node) bool { return !s.transport.Up(node.ID) })
 	if 2*len(up) <= len(nodes) { // this node may be cut off, and another can then confirm the same uploads
-		return fmt.Errorf("%w: %d of %d", ErrUnavailable, len(up), len(nodes))
+		return "", fmt.Errorf("%w: %d of %d", ErrUnavailable, len(up), len(nodes))
 	}
-	return fmt.Errorf("%w: %s has %d reachable copies and needs %d", ErrIncomplete, keys[short].day, len(holders[short]), p.Quorum)
+	return "", fmt.Errorf("%w: %s has fewer than %d reachable copies", ErrIncomplete, keys[slices.Index(safe, "")].day, p.Quorum)
 }

@@ -64,7 +64,7 @@ func BenchmarkDistinctPatients(b *testing.B) {
 			blocks[d], err = column.Build(c.dataset().Schema, rows)
 			c.must(err)
 		}
-		c.must(c.stores[1].Put(b.Context(), c.dataset(), 1, blocks))
+		c.must(c.stores[1].Put(b.Context(), c.dataset(), Draft{ID: 1}, blocks))
 	}
 	c.commit(1, days)
 	c.settle(0)

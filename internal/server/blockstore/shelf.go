@@ -9,9 +9,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+
+	"ration/internal/catalog"
 )
 
 // parallelWrites lets the file system commit several syncs together.
@@ -22,17 +26,28 @@ type shelf struct {
 	dir    string
 	logger *slog.Logger
 	nudge  func() // asks for a round of maintenance
+	view   func() *catalog.View
+	disk   vfs.FS // tells the free space
+	// arrivingBytes counts the drafts' blocks that are being written.
+	arrivingBytes atomic.Int64
 	// changing is read-locked by writers of files and locked by their remover,
 	// so that a removal never takes a file that was just written.
 	changing sync.RWMutex
+	closed   bool // guarded by changing
 
 	mutex  sync.RWMutex
 	copies index
 	leases map[uint64]time.Time // by load: when it last showed signs of life
+	drafts map[uint64]Draft     // by load, of those that were put since the process started
+
+	// writing has the keys that are being written. With two writers at once, a
+	// copy could have the digest of one and the file of the other.
+	writing map[key]bool
+	written sync.Cond
 }
 
 // openShelf lists the files and reads none of them.
-func openShelf(dir string, logger *slog.Logger, nudge func()) (*shelf, error) {
+func openShelf(dir string, logger *slog.Logger, nudge func(), view func() *catalog.View) (*shelf, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -40,7 +55,11 @@ func openShelf(dir string, logger *slog.Logger, nudge func()) (*shelf, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &shelf{dir: dir, logger: logger, nudge: nudge, copies: index{}, leases: map[uint64]time.Time{}}
+	s := &shelf{
+		dir: dir, logger: logger, nudge: nudge, view: view, disk: vfs.Default,
+		copies: index{}, leases: map[uint64]time.Time{}, drafts: map[uint64]Draft{}, writing: map[key]bool{},
+	}
+	s.written.L = &s.mutex
 	for _, file := range files {
 		if k, ok := parseFileName(file.Name()); ok {
 			s.copies.put(&blockCopy{key: k, shelf: s})
@@ -81,8 +100,12 @@ func (s *shelf) write(keys []key, files [][]byte) error {
 	if len(keys) != len(files) {
 		return errors.New("the keys and the files differ in number")
 	}
+	defer s.lock(keys)()
 	s.changing.RLock()
 	defer s.changing.RUnlock()
+	if s.closed {
+		return os.ErrClosed
+	}
 	s.renew(keys)
 	written := make([]*blockCopy, len(keys))
 	var writers errgroup.Group
@@ -107,10 +130,51 @@ func (s *shelf) write(keys []key, files [][]byte) error {
 	return failure
 }
 
+// close waits for the writes that are under way, and refuses any more.
+func (s *shelf) close() {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	s.closed = true
+}
+
+// lock waits until nobody else is writing any of the keys.
+func (s *shelf) lock(keys []key) (unlock func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for slices.ContainsFunc(keys, func(k key) bool { return s.writing[k] }) {
+		s.written.Wait()
+	}
+	for _, k := range keys {
+		s.writing[k] = true
+	}
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for _, k := range keys {
+			delete(s.writing, k)
+		}
+		s.written.Broadcast()
+	}
+}
+
+// committed returns catalog.Load.Digest for a key, and whether the node's catalog has its load.
+func (s *shelf) committed(k key) (digest string, committed bool) {
+	if dataset := s.view().DatasetByID(k.dataset); dataset != nil {
+		if load := dataset.LoadOf(k.load, k.day); load != nil {
+			return load.Digest(k.day), true
+		}
+	}
+	return "", false
+}
+
 // writeOne returns the new copy, or nil if it made none.
 func (s *shelf) writeOne(k key, file []byte) (*blockCopy, error) {
 	if _, err := unseal(k, file); err != nil {
 		return nil, err
+	}
+	digest := digestOf(file)
+	if committed, _ := s.committed(k); committed != "" && committed != digest {
+		return nil, ErrAltered
 	}
 	if found, _ := s.find([]key{k}); len(found) > 0 {
 		if old, err := found[0].read(onHeap); err == nil && bytes.Equal(old, file) {
@@ -124,6 +188,7 @@ func (s *shelf) writeOne(k key, file []byte) (*blockCopy, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.digest.Store(&digest)
 	c.checked.Store(&check{time.Now(), info})
 	return c, nil
 }
@@ -155,6 +220,20 @@ func (s *shelf) renew(keys []key) {
 	}
 }
 
+func (s *shelf) noteDraft(draft Draft) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.drafts[draft.ID] = draft
+}
+
+// overtaken reports whether the uncommitted load of a key is known to have lost to another.
+func (s *shelf) overtaken(view *catalog.View, k key) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	dataset, draft := view.DatasetByID(k.dataset), s.drafts[k.load]
+	return dataset != nil && dataset.Overtaken(draft.Days, draft.Base)
+}
+
 // idle returns how long ago a load's lease was last renewed.
 func (s *shelf) idle(load uint64) time.Duration {
 	s.mutex.RLock()
@@ -162,13 +241,13 @@ func (s *shelf) idle(load uint64) time.Duration {
 	return time.Since(s.leases[load])
 }
 
-// soundKeys returns, in their order, the keys whose files are intact.
-func (s *shelf) soundKeys(keys []key) (sound []key) {
+// sound returns, in their order, the keys whose files are intact, and their digests.
+func (s *shelf) sound(keys []key) (sound []key, digests [][]byte) {
 	copies, _ := s.find(keys)
 	for _, c := range copies {
 		if c.sound(forever) {
-			sound = append(sound, c.key)
+			sound, digests = append(sound, c.key), append(digests, []byte(*c.digest.Load()))
 		}
 	}
-	return sound
+	return sound, digests
 }

@@ -128,7 +128,7 @@ func open(config Config, limits limits) (*Store, error) {
 		sightings:  sightings{blocks: map[key]sighting{}, wake: make(chan struct{}, 1)},
 	}
 	var err error
-	if s.shelf, err = openShelf(config.Dir, config.Logger, s.nudge); err != nil {
+	if s.shelf, err = openShelf(config.Dir, config.Logger, s.nudge, s.catalog.View); err != nil {
 		return nil, fmt.Errorf("opening the block store: %w", err)
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -150,8 +150,13 @@ func open(config Config, limits limits) (*Store, error) {
 	return s, nil
 }
 
-// Close stops maintenance. Calls from other nodes end with the transport.
+// Close stops maintenance and all writing. Other calls from other nodes end with the transport.
 func (s *Store) Close() {
+	s.stopLoops()
+	s.shelf.close()
+}
+
+func (s *Store) stopLoops() {
 	s.stop()
 	s.loops.Wait()
 }

@@ -140,13 +140,14 @@ func (c *cluster) put(load uint64, days day.Range) error {
 	for d := days.First; d <= days.Last; d++ {
 		blocks[d] = testBlock(c.t, c.dataset().Schema, load, rowsOn(d))
 	}
-	return c.stores[1].Put(c.t.Context(), c.dataset(), load, blocks)
+	return c.stores[1].Put(c.t.Context(), c.dataset(), Draft{ID: load}, blocks)
 }
 
 func (c *cluster) commit(load uint64, days day.Range) {
 	c.t.Helper()
-	c.must(c.stores[1].Confirm(c.t.Context(), c.dataset(), load, days))
-	_, err := c.Catalog(1).CommitLoad(c.t.Context(), "admin", "visits", catalog.Load{ID: load, Days: days}, catalog.LoadBase{})
+	digests, err := c.stores[1].Confirm(c.t.Context(), c.dataset(), Draft{ID: load, Days: days})
+	c.must(err)
+	_, err = c.Catalog(1).CommitLoad(c.t.Context(), "admin", "visits", catalog.Load{ID: load, Days: days, Digests: digests}, catalog.LoadBase{})
 	c.must(err)
 }
 

@@ -92,7 +92,7 @@ func TestAPinFreesNoBlockThatWasSupersededAfterTheViewThatAsked(t *testing.T) {
 	asking := c.Catalog(1).View()
 	c.load(2, allDays)
 	store := c.stores[1]
-	store.Close()
+	store.stopLoops()
 	store.superseded.follow(c.Catalog(1).View())
 	c.setPin(func(day.Range) (uint64, error) { return c.Catalog(1).View().Version, nil })
 	if !store.askPins(asking.Dataset("visits"), asking.Version) {

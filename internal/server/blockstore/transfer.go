@@ -20,6 +20,7 @@ const (
 	maxBatchBytes  = 8 << 20
 	maxBatchBlocks = 256
 
+	// These bound silence, and not the time that a slow link takes.
 	askTimeout      = 10 * time.Second // for a call that moves no file
 	transferTimeout = 2 * time.Minute
 )
@@ -35,9 +36,10 @@ func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, d day.Day) (*
 	if err != nil {
 		return nil, err
 	}
+	digest := dataset.LoadOf(keys[0].load, d).Digest(d)
 	for _, node := range slices.Concat([]transport.NodeID{s.self}, s.placementOf(s.catalog.View()).ranking(keys)) {
 		if _, files := s.request(ctx, node, blockstorepb.BlockRequest_FETCH, keys, 0); len(files) > 0 {
-			if block, err := unseal(keys[0], files[0]); err == nil {
+			if block, err := unseal(keys[0], files[0]); err == nil && (digest == "" || digest == digestOf(files[0])) {
 				return column.Open(dataset.Schema, block)
 			}
 		}
@@ -59,10 +61,8 @@ func (s *Store) request(ctx context.Context, node transport.NodeID, verb blockst
 	if verb == blockstorepb.BlockRequest_FETCH {
 		timeout = transferTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	reply := new(blockstorepb.BlockReply)
-	if s.call(ctx, node, transport.Block, &blockstorepb.BlockRequest{Verb: verb, Keys: encodeKeys(keys), CatalogVersion: version}, reply) != nil {
+	if s.ask(ctx, timeout, node, &blockstorepb.BlockRequest{Verb: verb, Keys: encodeKeys(keys), CatalogVersion: version}, reply) != nil {
 		return nil, nil
 	}
 	return decodeKeys(reply.Keys), reply.Files
@@ -79,6 +79,17 @@ func (s *Store) call(ctx context.Context, node transport.NodeID, kind transport.
 	return proto.Unmarshal(payload, reply)
 }
 
+func (s *Store) ask(ctx context.Context, silence time.Duration, node transport.NodeID, request *blockstorepb.BlockRequest, reply *blockstorepb.BlockReply) error {
+	payload, err := proto.Marshal(request)
+	if err != nil {
+		return err
+	}
+	if payload, err = s.transport.CallWithin(ctx, silence, node, transport.Block, payload); err != nil {
+		return err
+	}
+	return proto.Unmarshal(payload, reply)
+}
+
 func (s *Store) serveBlock(_ context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
 	request, reply := new(blockstorepb.BlockRequest), new(blockstorepb.BlockReply)
 	if err := proto.Unmarshal(payload, request); err != nil {
@@ -88,7 +99,7 @@ func (s *Store) serveBlock(_ context.Context, _ transport.NodeID, payload []byte
 	var done []key
 	switch request.Verb {
 	case blockstorepb.BlockRequest_STORE:
-		if err := s.shelf.write(keys, request.Files); err != nil {
+		if err := s.storeDraft(keys, request); err != nil {
 			s.shelf.logger.Error("cannot store blocks", "error", err)
 			return nil, err
 		}
@@ -98,7 +109,7 @@ func (s *Store) serveBlock(_ context.Context, _ transport.NodeID, payload []byte
 		done, reply.Files = s.readEverKept(keys, request)
 	case blockstorepb.BlockRequest_RENEW:
 		s.shelf.renew(keys)
-		done = s.shelf.soundKeys(keys)
+		done, reply.Files = s.shelf.sound(keys)
 	case blockstorepb.BlockRequest_VOUCH:
 		done = s.vouch(keys, request.CatalogVersion)
 	case blockstorepb.BlockRequest_SEEK, blockstorepb.BlockRequest_SEEK_STRAYS:

@@ -33,6 +33,9 @@ type Layout struct {
 	Rankings [][]transport.NodeID
 	Holders  int
 	Durable  int
+	// Draining lists the nodes that a write goes to once it has run out of active ones.
+	// Until their replacements run, they may be all that there is.
+	Draining []transport.NodeID
 	// A write needs copies on this many nodes, in this many zones, to survive any
 	// loss that leaves a ledger shard its majority.
 	Quorum, QuorumZones int
@@ -77,6 +80,9 @@ func New(view *catalog.View, shape Shape) *Layout {
 		}
 	}
 	draining, lost := view.NodesIn(catalog.Draining), view.NodesIn(catalog.Lost)
+	for _, node := range draining {
+		l.Draining = append(l.Draining, node.ID)
+	}
 	l.Rankings = make([][]transport.NodeID, shape.Stripes)
 	for stripe, nodes := range candidates {
 		for _, node := range slices.Concat(nodes[:l.Holders], draining, nodes[l.Holders:], lost) {

@@ -10,15 +10,23 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
+	"ration/internal/server/admission"
 	"ration/internal/server/blockstore"
 )
 
+// A merge has a day's rows stored, decoded, joined with the new ones, and chosen.
+const mergeCopies, patientBytes, codeBytes = 4, 8, 4
+
 // combine returns what a day holds once the uploaded rows are added to its stored ones, or replace them.
-func (s *Service) combine(ctx context.Context, dataset *catalog.Dataset, t ticket, of day.Day, rows column.Rows, counts *apitypes.Upload) (column.Rows, error) {
+// Once it knows the size of the stored day, it gives back the memory that it won't need.
+func (s *Service) combine(
+	ctx context.Context, dataset *catalog.Dataset, t ticket, of day.Day, rows column.Rows, counts *apitypes.Upload, memory *admission.Hold,
+) (column.Rows, error) {
 	if _, missing := dataset.Version(day.Range{First: of, Last: of}); missing != nil {
+		memory.Release()
 		// A day can't be taken back, and analysts could spend its budget before its visits exist.
 		if today := dataset.Schema.Day.Today(); of > today && len(rows.Patients) == 0 {
-			return rows, apitypes.Errorf(http.StatusBadRequest, "future_day",
+			return rows, apitypes.Errorf(http.StatusBadRequest, apitypes.CodeFutureDay,
 				"%s is after today (%s) and the file has no rows on it; check --to, since a loaded day can't be taken back", of, today)
 		}
 		if t.Appends {
@@ -34,9 +42,13 @@ func (s *Service) combine(ctx context.Context, dataset *catalog.Dataset, t ticke
 		return rows, explain(err)
 	case keepsRecord:
 		return rows, s.checkUnread(dataset, t, of)
+	case t.AllowFewer || s.store.Lost(dataset, day.Range{First: of, Last: of}):
+		return rows, nil // a day that is lost is restored by replacing it
 	default:
-		return rows, nil // a day that can't be read is restored by replacing it
+		return rows, apitypes.Errorf(http.StatusServiceUnavailable, "storage_unavailable", "no node that can be reached has %s, so this load might "+
+			`replace its rows with far fewer; check the nodes with "ration status", or give --allow-fewer`, of)
 	}
+	memory.Shrink(mergeCopies * int64(stored.Len()) * int64(patientBytes+codeBytes*len(rows.Codes)))
 	switch {
 	case t.Appends:
 		var merged ingest.Merged

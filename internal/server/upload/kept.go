@@ -52,9 +52,9 @@ func (s *Service) checkUnread(dataset *catalog.Dataset, t ticket, unread ...day.
 		switch {
 		case !s.store.Lost(dataset, day.Range{First: of, Last: of}):
 			return apitypes.Errorf(http.StatusServiceUnavailable, "storage_unavailable", "no node that can be reached has %s, and "+
-				`days_per_year needs to know who was kept on it; check the nodes with "ration status", and load again`, of)
+				`days_per_year needs to know who was kept on it; check the nodes with "ration status"`, of)
 		case t.Appends || !s.store.Lost(dataset, t.Days):
-			return apitypes.Errorf(http.StatusConflict, "day_lost", "every copy of %s is lost, and days_per_year needs to know "+
+			return apitypes.Errorf(http.StatusConflict, apitypes.CodeDayLost, "every copy of %s is lost, and days_per_year needs to know "+
 				"who was kept on it; first load that day again, from the rows that it had", of)
 		}
 	}

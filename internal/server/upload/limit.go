@@ -48,11 +48,7 @@ type limitCheck struct {
 }
 
 // checkLimit refuses a load that would give some patient more days than days_per_year allows.
-func (s *Service) checkLimit(ctx context.Context, t ticket, load catalog.Load) error {
-	base, err := s.base(ctx, t)
-	if err != nil {
-		return err
-	}
+func (s *Service) checkLimit(ctx context.Context, t ticket, base *catalog.Dataset, load catalog.Load) error {
 	memory, err := s.admission.Memory.Take(ctx, keptBytes)
 	if err != nil {
 		return err
@@ -163,7 +159,7 @@ func (c limitCheck) count(ctx context.Context, debts *ingest.Debts, batch []*ing
 					return ended
 				}
 				if passed != nil {
-					return apitypes.Errorf(http.StatusBadRequest, "too_many_patient_days", "nothing was published, as by %s a patient would have "+
+					return apitypes.Errorf(http.StatusBadRequest, apitypes.CodeTooManyDays, "by %s a patient would have "+
 						"more days than days_per_year and burst allow; load with the ration command of this cluster's version", passed)
 				}
 			}

@@ -3,7 +3,8 @@
 //
 // Blocks are stored under the load's own ID, where no job looks, and one change
 // to the catalog makes all of them current. So a load that fails at any earlier
-// point has changed nothing, and every step may be repeated on any node.
+// point has changed nothing, and every step may be repeated on any node. A commit
+// is refused only by the catalog, so that no node can contradict another.
 package upload
 
 import (
@@ -12,7 +13,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"ration/internal/apitypes"
@@ -27,9 +27,9 @@ import (
 // Store is the block store.
 type Store interface {
 	// Put returns once enough copies of the blocks are synced.
-	Put(ctx context.Context, dataset *catalog.Dataset, loadID uint64, blocks map[day.Day][]byte) error
-	// Confirm fails with blockstore.ErrIncomplete unless every day has been Put.
-	Confirm(ctx context.Context, dataset *catalog.Dataset, loadID uint64, days day.Range) error
+	Put(ctx context.Context, dataset *catalog.Dataset, draft blockstore.Draft, blocks map[day.Day][]byte) error
+	// Confirm returns the blocks' digests. It fails with blockstore.ErrIncomplete unless every day has been Put.
+	Confirm(ctx context.Context, dataset *catalog.Dataset, draft blockstore.Draft) (digests string, err error)
 	// Get returns the day's block as of that Dataset value.
 	Get(ctx context.Context, dataset *catalog.Dataset, of day.Day) (*column.Block, error)
 	// EverKept returns each day's column.Block.EverKept, and the loaded days that it could not read.
@@ -46,12 +46,14 @@ type Ledger interface {
 const (
 	// putBytes bounds the blocks that one upload holds before it stores them.
 	putBytes = 32 << 20
-	// uploadFloorBytes is the least that an upload counts for, as a small one may append to large days.
-	uploadFloorBytes = 4 << 20
+	// firstReadBytes is allocated before a body arrives.
+	firstReadBytes = 4 << 20
 	// uploadCopies counts the body, and the blocks that are built from it.
 	uploadCopies = 2
 	// codeTime is what building a block takes for each value.
 	codeTime = 10 * time.Nanosecond
+	// catchUpTime is how long a node waits for the version of the catalog at which a load began.
+	catchUpTime = 2 * time.Second
 )
 
 // Service takes the steps of loads. Its refusals are *apitypes.Error or *catalog.Error.
@@ -60,11 +62,18 @@ type Service struct {
 	store     Store
 	ledger    Ledger
 	admission *admission.Controller
+	// The memory of uploads, and of the stored days that they read. It follows
+	// the number of rows, so no metric shows these pools and no job shares them.
+	bodies, storedDays *admission.Pool
 }
 
 // NewService returns a node's service.
-func NewService(catalog *catalog.Catalog, store Store, ledger Ledger, admission *admission.Controller) *Service {
-	return &Service{catalog: catalog, store: store, ledger: ledger, admission: admission}
+func NewService(catalog *catalog.Catalog, store Store, ledger Ledger, controller *admission.Controller) *Service {
+	memory := controller.Memory.Usage().Capacity
+	return &Service{
+		catalog: catalog, store: store, ledger: ledger, admission: controller,
+		bodies: admission.NewPool(memory), storedDays: admission.NewPool(memory),
+	}
 }
 
 // Begin issues a ticket. It changes nothing.
@@ -83,9 +92,12 @@ func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request a
 	s.catalog.Refresh(ctx)
 	view := s.catalog.View()
 	dataset = view.DatasetByID(dataset.ID)
-	spans, version, _ := dataset.Resolve(days)
+	if err := checkAhead(dataset, days); err != nil {
+		return apitypes.LoadTicket{}, err
+	}
+	spans, _, _ := dataset.Resolve(days)
 	reply := apitypes.LoadTicket{
-		ID: newTicket(dataset.ID, days, request, version, view.Version).String(), Schema: dataset.Schema,
+		ID: newTicket(dataset, days, request, view.Version).String(), Schema: dataset.Schema,
 		HashKey: dataset.HashKey, IDForm: dataset.IDForm, Loaded: dataset.Loaded(),
 	}
 	for _, span := range spans {
@@ -104,13 +116,13 @@ func (s *Service) Upload(ctx context.Context, dataset *catalog.Dataset, id strin
 	if sizeBytes <= 0 || sizeBytes > apitypes.MaxUploadBytes {
 		return counts, apitypes.Errorf(http.StatusRequestEntityTooLarge, "bad_upload_size", "an upload needs a Content-Length of 1 to %d bytes; send fewer days at once", apitypes.MaxUploadBytes)
 	}
-	memory, err := s.admission.Memory.Take(ctx, uploadCopies*max(sizeBytes, uploadFloorBytes))
+	memory, err := s.bodies.Take(ctx, uploadCopies*sizeBytes+putBytes)
 	if err != nil {
 		return counts, err
 	}
 	defer memory.Release()
 	// Announcing a large body allocates little.
-	received := bytes.NewBuffer(make([]byte, 0, min(sizeBytes, uploadFloorBytes)+bytes.MinRead))
+	received := bytes.NewBuffer(make([]byte, 0, min(sizeBytes, firstReadBytes)+bytes.MinRead))
 	if _, err := io.CopyN(received, body, sizeBytes); err != nil {
 		return counts, apitypes.Errorf(http.StatusServiceUnavailable, "upload_cut_short", "the upload was cut short; send it again")
 	}
@@ -131,7 +143,7 @@ func (s *Service) Upload(ctx context.Context, dataset *catalog.Dataset, id strin
 			return counts, err
 		}
 		if heldBytes += len(blocks[of]); heldBytes >= putBytes || len(data) == 0 {
-			if err := s.store.Put(ctx, dataset, t.loadID(), blocks); err != nil {
+			if err := s.store.Put(ctx, dataset, t.draft(dataset), blocks); err != nil {
 				return counts, explain(err)
 			}
 			blocks, heldBytes = map[day.Day][]byte{}, 0
@@ -143,28 +155,25 @@ func (s *Service) Upload(ctx context.Context, dataset *catalog.Dataset, id strin
 // base returns the dataset that a load builds on. Every node merges an append
 // with the same blocks, so a repeated upload stores the same bytes.
 func (s *Service) base(ctx context.Context, t ticket) (*catalog.Dataset, error) {
-	if err := s.catalog.Await(ctx, t.Begun); err != nil {
-		return nil, err
+	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
+	defer cancel()
+	if s.catalog.Await(ctx, t.Begun) != nil {
+		return nil, apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeStale, "this node's catalog is older than the load: retry, or use another node")
 	}
 	dataset := s.catalog.View().DatasetByID(t.Dataset)
 	if published(dataset, t) != 0 {
 		return nil, apitypes.Errorf(http.StatusConflict, "load_published", "this load is already published; begin another")
 	}
-	if version, _ := dataset.Version(t.Days); t.Appends && version != t.BaseVersion || mustBeAlone(dataset) && dataset.LoadedSince(t.Begun) {
-		return nil, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadConflict, "another load of %s finished first, so this one changed nothing; run it again", dataset.Schema.Name)
+	if err := dataset.CheckBase(t.Days, t.draft(dataset).Base); err != nil {
+		return nil, err
 	}
-	return dataset, nil
+	return dataset, checkAhead(dataset, t.Days) // anybody may write a ticket
 }
-
-// mustBeAlone reports whether any load that commits first spoils another. A limit on a
-// patient's days makes each day's rows depend on all the others.
-func mustBeAlone(dataset *catalog.Dataset) bool { return dataset.Schema.Unit.ProtectsPatient() }
 
 // published returns the version of a load, or 0 if it isn't committed.
 func published(dataset *catalog.Dataset, t ticket) uint64 {
-	id := t.loadID()
-	if at := slices.IndexFunc(dataset.Loads, func(l catalog.Load) bool { return l.ID == id }); at >= 0 {
-		return dataset.Loads[at].Version
+	if load := dataset.LoadOf(t.loadID(), t.Days.First); load != nil {
+		return load.Version
 	}
 	return 0
 }
@@ -173,7 +182,13 @@ func (s *Service) build(ctx context.Context, dataset *catalog.Dataset, t ticket,
 	if len(rows.Codes) != len(dataset.Schema.Columns) {
 		return nil, badRows(of, errors.New("they don't have the schema's columns"))
 	}
-	rows, err := s.combine(ctx, dataset, t, of, rows, counts)
+	// An upload that is under way queues for as long as it takes.
+	memory, err := s.storedDays.Take(admission.For(ctx, admission.UserOf(ctx)), s.storedDays.LargestTake())
+	if err != nil {
+		return nil, err
+	}
+	defer memory.Release()
+	rows, err = s.combine(ctx, dataset, t, of, rows, counts, memory)
 	if err != nil {
 		return nil, err
 	}
@@ -195,49 +210,68 @@ func badRows(of day.Day, cause error) error {
 	return apitypes.Errorf(http.StatusBadRequest, "bad_rows", "the rows of %s are refused (%v); load with the ration command of this cluster's version", of, cause)
 }
 
-// Commit publishes a load, all of whose days must have been uploaded.
+// Commit publishes a load, all of whose days must have been uploaded. Only a refusal
+// among apitypes.LoadRefusals is final.
 func (s *Service) Commit(ctx context.Context, actor string, dataset *catalog.Dataset, id string, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
 	t, err := parseTicket(id, dataset.ID)
 	if err != nil {
 		return apitypes.LoadCommit{}, err
 	}
-	s.catalog.Refresh(ctx)
-	if published(s.catalog.View().DatasetByID(t.Dataset), t) == 0 {
-		err = s.publish(ctx, actor, dataset, t, request)
-	}
-	// An earlier try may have got there meanwhile, and then this one's failure means nothing.
+	s.catalog.Refresh(ctx) // which may save a repeated commit its checks
 	version := published(s.catalog.View().DatasetByID(t.Dataset), t)
 	if version == 0 {
-		return apitypes.LoadCommit{}, err
+		if version, err = s.decide(ctx, actor, dataset, t, request); err != nil {
+			return apitypes.LoadCommit{}, explain(err)
+		}
 	}
 	err = s.ledger.AwaitLoad(ctx, s.catalog.View().DatasetByID(t.Dataset), t.Days, version)
+	if apitypes.HasCode(err, apitypes.CodeNotInForce) {
+		err = errNotInForce
+	}
 	return apitypes.LoadCommit{Version: version, Ready: err == nil}, err
 }
 
-func (s *Service) publish(ctx context.Context, actor string, dataset *catalog.Dataset, t ticket, request apitypes.CommitRequest) error {
-	load := catalog.Load{ID: t.loadID(), Days: t.Days, Appends: t.Appends}
-	err := s.store.Confirm(ctx, dataset, load.ID, t.Days)
-	if err == nil && dataset.Schema.Unit.ProtectsPatient() {
-		err = s.checkLimit(ctx, t, load)
+var errNotInForce = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeNotInForce,
+	`the load is recorded, so don't load it again, but it is not yet in force on every ledger shard, and jobs may still be answered as before. `+
+		`It takes effect once they can reach the catalog: see "ration status"`)
+
+// decide puts what this node finds to the catalog, which returns an earlier outcome if there is one.
+func (s *Service) decide(ctx context.Context, actor string, dataset *catalog.Dataset, t ticket, request apitypes.CommitRequest) (version uint64, err error) {
+	draft := t.draft(dataset)
+	draft.Base.IDForm, draft.Base.Alone = request.IDForm, draft.Base.Alone || len(request.IDForm) > 0
+	load := catalog.Load{ID: draft.ID, Days: t.Days, Appends: t.Appends}
+	arranged := s.catalog.View().Arranged
+	base, err := s.base(ctx, t)
+	if err == nil {
+		load.Digests, err = s.store.Confirm(ctx, base, draft)
 	}
-	if err != nil {
-		return explain(err)
+	if err == nil && base.Schema.Unit.ProtectsPatient() {
+		err = s.checkLimit(ctx, t, base, load)
 	}
-	base := catalog.LoadBase{DaysVersion: t.BaseVersion, IDForm: request.IDForm}
-	if mustBeAlone(dataset) || len(request.IDForm) > 0 {
-		base.AloneSince = &t.Begun
+	if err == nil && s.catalog.View().Arranged != arranged {
+		return s.decide(ctx, actor, dataset, t, request) // the copies may have been on a node that is gone
 	}
-	_, err = s.catalog.CommitLoad(ctx, actor, dataset.Schema.Name, load, base)
-	return err
+	if err == nil {
+		return s.catalog.CommitLoad(ctx, actor, dataset.Schema.Name, load, draft.Base)
+	}
+	if refusal, ok := errors.AsType[*apitypes.Error](explain(err)); ok && !refusal.Retryable() {
+		return s.catalog.RefuseLoad(ctx, actor, dataset.Schema.Name, load, &catalog.Error{Code: refusal.Code, Message: refusal.Message})
+	}
+	return 0, err
 }
 
-// explain gives the block store's failures their codes.
+// explain gives the block store's failures their codes, and the catalog's refusals their status.
 func explain(err error) error {
+	if refusal, ok := errors.AsType[*catalog.Error](err); ok && apitypes.LoadRefusals[refusal.Code] != 0 {
+		return &apitypes.Error{Status: apitypes.LoadRefusals[refusal.Code], Code: refusal.Code, Message: refusal.Message}
+	}
 	switch {
 	case errors.Is(err, blockstore.ErrIncomplete):
-		return apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadIncomplete, "nothing was published, as %v; upload every day first", err)
+		return apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadIncomplete, "%v; begin another load, and upload every day before its commit", err)
+	case errors.Is(err, blockstore.ErrAltered):
+		return apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadIncomplete, "%v", err)
 	case errors.Is(err, blockstore.ErrUnavailable):
-		return apitypes.Errorf(http.StatusServiceUnavailable, "storage_unavailable", "%v; check the nodes with \"ration status\", and load again", err)
+		return apitypes.Errorf(http.StatusServiceUnavailable, "storage_unavailable", `%v; check the nodes with "ration status"`, err)
 	}
 	return err
 }

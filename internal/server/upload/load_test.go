@@ -45,6 +45,7 @@ type cluster struct {
 	*testing.T
 	catalogs *catalogtest.Cluster
 	stores   []*blockstore.Store
+	urls     []string
 	client   *client.Client
 	options  load.Options // besides the days
 	// intercept, if set, runs in place of each request, and may serve it.
@@ -56,7 +57,6 @@ func newCluster(t *testing.T) *cluster { return newClusterWith(t, "protect: day"
 func newClusterWith(t *testing.T, unit string) *cluster {
 	c := &cluster{T: t, catalogs: catalogtest.New(t, 3, 1, 3)}
 	logger := slog.New(slog.DiscardHandler)
-	var urls []string
 	for node := transport.NodeID(1); node <= 3; node++ {
 		store, err := blockstore.Open(blockstore.Config{
 			Dir: t.TempDir(), Transport: c.catalogs.Transport(node), Catalog: c.catalogs.Catalog(node), Logger: logger,
@@ -74,13 +74,13 @@ func newClusterWith(t *testing.T, unit string) *cluster {
 			}
 		}))
 		t.Cleanup(server.Close)
-		c.stores, urls = append(c.stores, store), append(urls, server.URL)
+		c.stores, c.urls = append(c.stores, store), append(c.urls, server.URL)
 	}
 	visits, err := schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, ` + unit + `}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 99}}}`))
 	c.check(err)
 	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", visits, budget.DefaultSettings())
 	c.check(err)
-	c.client, err = client.New(client.Config{URLs: urls, Token: c.catalogs.AdminToken})
+	c.client, err = client.New(client.Config{URLs: c.urls, Token: c.catalogs.AdminToken})
 	c.check(err)
 	return c
 }
@@ -180,23 +180,23 @@ func TestTheFirstLoadFixesTheFormOfIDs(t *testing.T) {
 	c.expect("[[1]]")
 }
 
-func TestADayInTheFutureNeedsRows(t *testing.T) {
+func TestADayInTheFutureNeedsRowsAndCannotBeFarOff(t *testing.T) {
 	c := newCluster(t)
-	path := filepath.Join(t.TempDir(), "visits.csv")
-	c.check(os.WriteFile(path, []byte("id,date,n\na,2990-01-01,1\n"), 0o600))
-	rowDay := day.Date(2990, 1, 1)
+	soon := c.dataset().Schema.Day.Today() + 10
 	for _, try := range []struct {
-		from, to day.Day
-		allowed  bool
+		from, to, row day.Day
+		allowed       bool
 	}{
-		{rowDay, rowDay + 365, false},
-		{rowDay + 365, rowDay + 365, false},
-		{rowDay, rowDay + 1, false},
-		{rowDay, rowDay, true},
+		{soon + 365, soon + 365, soon + 365, false},
+		{soon, soon + 1, soon, false},
+		{soon, soon, soon, true},
+		{soon + 100, soon + 100, soon + 100, false},
+		{soon, soon + 100, soon + 100, false},
+		{soon + 30, soon + 30, soon + 30, true},
 	} {
 		before := c.dataset().Newest
-		_, err := load.File(t.Context(), c.client, "visits", path, load.Options{From: try.from, To: try.to})
-		if moved := c.dataset().Newest != before; moved != try.allowed || (err == nil) != try.allowed {
+		_, err := c.loadRange(t.Context(), day.Range{First: try.from, Last: try.to}, true, fmt.Sprintf("a,%s,1", try.row))
+		if moved := c.dataset().Newest != before; moved != try.allowed || apitypes.HasCode(err, apitypes.CodeFutureDay) == try.allowed {
 			t.Errorf("%+v: the newest day is %s after %v", try, c.dataset().Newest, err)
 		}
 	}
@@ -317,6 +317,12 @@ func TestANodeTrustsNoUpload(t *testing.T) {
 	refused("an invented ID", "unknown_load", commit("abc"))
 	c.expect("[]")
 
+	c.check(upload(first+1, nil))
+	refused("a load that was refused before", apitypes.CodeLoadIncomplete, commit(ticket.ID))
+	ticket, err = service.Begin(t.Context(), c.dataset(), request)
+	c.check(err)
+	c.check(upload(first, []uint64{7}, 1))
+	refused("other rows for a day", apitypes.CodeLoadIncomplete, upload(first, []uint64{7}, 2))
 	c.check(upload(first+1, nil))
 	c.check(commit(ticket.ID))
 	refused("a day of a published load", "load_published", upload(first, []uint64{7}, 2))

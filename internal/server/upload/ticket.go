@@ -8,7 +8,9 @@ import (
 	"net/http"
 
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/server/blockstore"
 )
 
 // A ticket is all the state of a load in progress. The client carries it, so
@@ -21,16 +23,16 @@ type ticket struct {
 	Appends     bool
 	KeepRepeats bool
 	AllowFewer  bool
-	BaseVersion uint64 // of the days when the load began
-	Begun       uint64 // the catalog's version then
+	Begun       uint64 // the catalog's version when the load began
+	History     uint64 // the dataset's then
 }
 
 const ticketFormat = 2
 
-func newTicket(dataset uint32, days day.Range, request apitypes.LoadRequest, baseVersion, begun uint64) ticket {
+func newTicket(dataset *catalog.Dataset, days day.Range, request apitypes.LoadRequest, begun uint64) ticket {
 	t := ticket{
-		Format: ticketFormat, Dataset: dataset, Days: days, Appends: request.Append, KeepRepeats: request.KeepRepeats,
-		AllowFewer: request.AllowFewer, BaseVersion: baseVersion, Begun: begun,
+		Format: ticketFormat, Dataset: dataset.ID, Days: days, Appends: request.Append, KeepRepeats: request.KeepRepeats,
+		AllowFewer: request.AllowFewer, Begun: begun, History: dataset.History(begun),
 	}
 	rand.Read(t.Nonce[:])
 	return t
@@ -46,7 +48,7 @@ func parseTicket(text string, dataset uint32) (t ticket, err error) {
 	if err == nil {
 		_, err = binary.Decode(encoded, binary.LittleEndian, &t)
 	}
-	if err != nil || t.Format != ticketFormat || t.Dataset != dataset {
+	if err != nil || t.Format != ticketFormat || t.Dataset != dataset || t.Begun == 0 {
 		return t, apitypes.Errorf(http.StatusNotFound, "unknown_load", "this is not the ID of a load of this dataset; begin one first")
 	}
 	return t, checkDays(t.Days)
@@ -59,6 +61,13 @@ func (t ticket) loadID() uint64 {
 	return binary.LittleEndian.Uint64(sum[:])
 }
 
+// draft returns the load as the block store knows it. A limit on a patient's days makes each
+// day's rows depend on all the others, so then any load that commits first spoils this one.
+func (t ticket) draft(dataset *catalog.Dataset) blockstore.Draft {
+	base := catalog.LoadBase{Begun: t.Begun, History: t.History, Alone: dataset.Schema.Unit.ProtectsPatient()}
+	return blockstore.Draft{ID: t.loadID(), Days: t.Days, Base: base}
+}
+
 var calendar = day.Range{First: day.Date(1000, 1, 1), Last: day.Date(9999, 12, 31)}
 
 func checkDays(days day.Range) error {
@@ -69,6 +78,24 @@ func checkDays(days day.Range) error {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_date", "load only days from %s", calendar)
 	case days.Len() > apitypes.MaxLoadDays:
 		return apitypes.Errorf(http.StatusBadRequest, "too_many_days", "%s is %d days, and a load takes at most %d; check the years", days, days.Len(), apitypes.MaxLoadDays)
+	}
+	return nil
+}
+
+// A day's budget unlocks by its distance from the newest day, and no day can be taken back. So a load
+// may begin only so many days after both today and the newest day. A first one has no days to harm yet.
+const mostDaysAhead, mostDaysAheadAtFirst = 31, 300
+
+// checkAhead refuses a load that skips far into the future. Within a load, each day after today needs rows.
+func checkAhead(dataset *catalog.Dataset, days day.Range) error {
+	today := dataset.Schema.Day.Today()
+	latest := today + mostDaysAheadAtFirst
+	if len(dataset.Loads) > 0 {
+		latest = max(today, dataset.Newest) + mostDaysAhead
+	}
+	if days.First > latest {
+		return apitypes.Errorf(http.StatusBadRequest, apitypes.CodeFutureDay,
+			"%s is %d days after today (%s); check the year, since a loaded day can't be taken back", days.First, int(days.First-today), today)
 	}
 	return nil
 }

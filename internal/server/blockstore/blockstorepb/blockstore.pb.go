@@ -73,7 +73,7 @@ const (
 	BlockRequest_UNKNOWN     BlockRequest_Verb = 0
 	BlockRequest_STORE       BlockRequest_Verb = 1  // sync files
 	BlockRequest_FETCH       BlockRequest_Verb = 2  // return the files held, as many as fit one reply
-	BlockRequest_RENEW       BlockRequest_Verb = 3  // renew the leases of those held
+	BlockRequest_RENEW       BlockRequest_Verb = 3  // renew the leases of those held, and return the digest of each in place of its file
 	BlockRequest_VOUCH       BlockRequest_Verb = 4  // name those that the node will keep, as of catalog_version or later
 	BlockRequest_SEEK        BlockRequest_Verb = 5  // name those held
 	BlockRequest_SEEK_STRAYS BlockRequest_Verb = 6  // the same, for blocks that their keepers did not name
@@ -337,8 +337,11 @@ type BlockRequest struct {
 	Files          [][]byte               `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"` // one for each key
 	CatalogVersion uint64                 `protobuf:"varint,4,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	PatientFilter  []byte                 `protobuf:"bytes,10,opt,name=patient_filter,json=patientFilter,proto3" json:"patient_filter,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For EVER_KEPT, one for each key: the digest that the copy must have, or nothing.
+	Digests       [][]byte `protobuf:"bytes,11,rep,name=digests,proto3" json:"digests,omitempty"`
+	Base          *Base    `protobuf:"bytes,12,opt,name=base,proto3" json:"base,omitempty"` // for STORE
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockRequest) Reset() {
@@ -406,6 +409,89 @@ func (x *BlockRequest) GetPatientFilter() []byte {
 	return nil
 }
 
+func (x *BlockRequest) GetDigests() [][]byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *BlockRequest) GetBase() *Base {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+// Base is what an uncommitted load was made against. See catalog.LoadBase.
+type Base struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstDay      int32                  `protobuf:"zigzag32,1,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
+	LastDay       int32                  `protobuf:"zigzag32,2,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	Begun         uint64                 `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
+	Alone         bool                   `protobuf:"varint,4,opt,name=alone,proto3" json:"alone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Base) Reset() {
+	*x = Base{}
+	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Base) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Base) ProtoMessage() {}
+
+func (x *Base) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Base.ProtoReflect.Descriptor instead.
+func (*Base) Descriptor() ([]byte, []int) {
+	return file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Base) GetFirstDay() int32 {
+	if x != nil {
+		return x.FirstDay
+	}
+	return 0
+}
+
+func (x *Base) GetLastDay() int32 {
+	if x != nil {
+		return x.LastDay
+	}
+	return 0
+}
+
+func (x *Base) GetBegun() uint64 {
+	if x != nil {
+		return x.Begun
+	}
+	return 0
+}
+
+func (x *Base) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
 type BlockReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          *Keys                  `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"` // those for which the verb succeeded
@@ -417,7 +503,7 @@ type BlockReply struct {
 
 func (x *BlockReply) Reset() {
 	*x = BlockReply{}
-	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[4]
+	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +515,7 @@ func (x *BlockReply) String() string {
 func (*BlockReply) ProtoMessage() {}
 
 func (x *BlockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[4]
+	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +528,7 @@ func (x *BlockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReply.ProtoReflect.Descriptor instead.
 func (*BlockReply) Descriptor() ([]byte, []int) {
-	return file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{4}
+	return file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BlockReply) GetKeys() *Keys {
@@ -478,7 +564,7 @@ type Keys_Stretch struct {
 
 func (x *Keys_Stretch) Reset() {
 	*x = Keys_Stretch{}
-	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[5]
+	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +576,7 @@ func (x *Keys_Stretch) String() string {
 func (*Keys_Stretch) ProtoMessage() {}
 
 func (x *Keys_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[5]
+	mi := &file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,14 +638,16 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\rworked_micros\x18\x04 \x01(\x03R\fworkedMicros\"+\n" +
 	"\aOutcome\x12\v\n" +
 	"\aSCANNED\x10\x00\x12\r\n" +
-	"\tTOO_LARGE\x10\x02\"\x04\b\x01\x10\x01\"\xc6\x02\n" +
+	"\tTOO_LARGE\x10\x02\"\x04\b\x01\x10\x01\"\x8d\x03\n" +
 	"\fBlockRequest\x128\n" +
 	"\x04verb\x18\x01 \x01(\x0e2$.ration.blockstore.BlockRequest.VerbR\x04verb\x12+\n" +
 	"\x04keys\x18\x02 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x14\n" +
 	"\x05files\x18\x03 \x03(\fR\x05files\x12'\n" +
 	"\x0fcatalog_version\x18\x04 \x01(\x04R\x0ecatalogVersion\x12%\n" +
 	"\x0epatient_filter\x18\n" +
-	" \x01(\fR\rpatientFilter\"i\n" +
+	" \x01(\fR\rpatientFilter\x12\x18\n" +
+	"\adigests\x18\v \x03(\fR\adigests\x12+\n" +
+	"\x04base\x18\f \x01(\v2\x17.ration.blockstore.BaseR\x04base\"i\n" +
 	"\x04Verb\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +
@@ -569,7 +657,12 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\x04SEEK\x10\x05\x12\x0f\n" +
 	"\vSEEK_STRAYS\x10\x06\x12\r\n" +
 	"\tEVER_KEPT\x10\n" +
-	"\"k\n" +
+	"\"j\n" +
+	"\x04Base\x12\x1b\n" +
+	"\tfirst_day\x18\x01 \x01(\x11R\bfirstDay\x12\x19\n" +
+	"\blast_day\x18\x02 \x01(\x11R\alastDay\x12\x14\n" +
+	"\x05begun\x18\x03 \x01(\x04R\x05begun\x12\x14\n" +
+	"\x05alone\x18\x04 \x01(\bR\x05alone\"k\n" +
 	"\n" +
 	"BlockReply\x12+\n" +
 	"\x04keys\x18\x01 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x14\n" +
@@ -589,7 +682,7 @@ func file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDescGZIP()
 }
 
 var file_internal_server_blockstore_blockstorepb_blockstore_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_server_blockstore_blockstorepb_blockstore_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_server_blockstore_blockstorepb_blockstore_proto_goTypes = []any{
 	(ScanReply_Outcome)(0), // 0: ration.blockstore.ScanReply.Outcome
 	(BlockRequest_Verb)(0), // 1: ration.blockstore.BlockRequest.Verb
@@ -597,22 +690,24 @@ var file_internal_server_blockstore_blockstorepb_blockstore_proto_goTypes = []an
 	(*ScanRequest)(nil),    // 3: ration.blockstore.ScanRequest
 	(*ScanReply)(nil),      // 4: ration.blockstore.ScanReply
 	(*BlockRequest)(nil),   // 5: ration.blockstore.BlockRequest
-	(*BlockReply)(nil),     // 6: ration.blockstore.BlockReply
-	(*Keys_Stretch)(nil),   // 7: ration.blockstore.Keys.Stretch
+	(*Base)(nil),           // 6: ration.blockstore.Base
+	(*BlockReply)(nil),     // 7: ration.blockstore.BlockReply
+	(*Keys_Stretch)(nil),   // 8: ration.blockstore.Keys.Stretch
 }
 var file_internal_server_blockstore_blockstorepb_blockstore_proto_depIdxs = []int32{
-	7, // 0: ration.blockstore.Keys.stretches:type_name -> ration.blockstore.Keys.Stretch
+	8, // 0: ration.blockstore.Keys.stretches:type_name -> ration.blockstore.Keys.Stretch
 	2, // 1: ration.blockstore.ScanRequest.keys:type_name -> ration.blockstore.Keys
 	0, // 2: ration.blockstore.ScanReply.outcome:type_name -> ration.blockstore.ScanReply.Outcome
 	2, // 3: ration.blockstore.ScanReply.skipped:type_name -> ration.blockstore.Keys
 	1, // 4: ration.blockstore.BlockRequest.verb:type_name -> ration.blockstore.BlockRequest.Verb
 	2, // 5: ration.blockstore.BlockRequest.keys:type_name -> ration.blockstore.Keys
-	2, // 6: ration.blockstore.BlockReply.keys:type_name -> ration.blockstore.Keys
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 6: ration.blockstore.BlockRequest.base:type_name -> ration.blockstore.Base
+	2, // 7: ration.blockstore.BlockReply.keys:type_name -> ration.blockstore.Keys
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_server_blockstore_blockstorepb_blockstore_proto_init() }
@@ -626,7 +721,7 @@ func file_internal_server_blockstore_blockstorepb_blockstore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc), len(file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,110 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/day"
+)
+
+// The catalog alone decides a load, once. Every proposal about a load has the same ID, be it to
+// commit or to refuse, and the group keeps the first outcome. So a refusal stands for good, and no
+// node refuses a load that another has committed.
+
+// DigestBytes is the length of the hash of one day's block.
+const DigestBytes = 16
+
+// A LoadBase is what a load was made against. If that has changed, it is refused with CodeConflict.
+type LoadBase struct {
+	// Begun is the catalog's version when the load began, or 0 if it rests on nothing.
+	Begun uint64
+	// History is Dataset.History of that version.
+	History uint64
+	// Alone says that a load of any day changes the base, and not just one of the same days.
+	Alone bool
+	// IDForm, if not empty, replaces the dataset's.
+	IDForm []byte
+}
+
+// Overtaken reports whether another load has changed the base of a load of some days.
+// Once true, it is true of every later version.
+func (d *Dataset) Overtaken(days day.Range, base LoadBase) bool {
+	version, _ := d.Version(days)
+	return base.Begun != 0 && (version > base.Begun || base.Alone && d.LoadedSince(base.Begun))
+}
+
+// CheckBase returns the refusal of a load whose base has changed, or nil. The Dataset value must be
+// of version base.Begun or later.
+func (d *Dataset) CheckBase(days day.Range, base LoadBase) error {
+	if d.Overtaken(days, base) || d.History(base.Begun) != base.History {
+		return d.conflict()
+	}
+	return nil
+}
+
+func (d *Dataset) conflict() error {
+	return refuse(CodeConflict, "another load of %s finished first, so this one changed nothing: run it again", d.Schema.Name)
+}
+
+// Digest returns the hash of the load's block for a day. It is empty for a load of release 0.2.0 or earlier.
+func (l *Load) Digest(of day.Day) string {
+	if l.Digests == "" {
+		return ""
+	}
+	return l.Digests[int(of-l.Days.First)*DigestBytes:][:DigestBytes]
+}
+
+// LoadOf returns the load with this ID that includes a day, or nil.
+func (d *Dataset) LoadOf(id uint64, of day.Day) *Load {
+	for i := range slices.Backward(d.Loads) {
+		if load := &d.Loads[i]; load.ID == id && load.Days.Contains(of) {
+			return load
+		}
+	}
+	return nil
+}
+
+// CommitLoad makes a load's blocks the current ones for its days, all at once, and returns the
+// load's version. If the load was decided before, through any node, it returns that outcome.
+func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Load, base LoadBase) (version uint64, err error) {
+	return c.decideLoad(ctx, actor, dataset, load, &catalogpb.CommitLoad{
+		Appends: load.Appends, Digests: []byte(load.Digests),
+		Begun: base.Begun, History: base.History, Alone: base.Alone, IdForm: base.IDForm,
+	})
+}
+
+// RefuseLoad makes sure that a load is never committed, and returns the refusal. If the load
+// was decided before, it returns that outcome instead.
+func (c *Catalog) RefuseLoad(ctx context.Context, actor, dataset string, load Load, why *Error) (version uint64, err error) {
+	return c.decideLoad(ctx, actor, dataset, load, &catalogpb.CommitLoad{Refusal: &catalogpb.Outcome{Code: why.Code, Message: why.Message}})
+}
+
+func (c *Catalog) decideLoad(ctx context.Context, actor, dataset string, load Load, change *catalogpb.CommitLoad) (uint64, error) {
+	change.Dataset, change.LoadId, change.FirstDay, change.LastDay = dataset, load.ID, int32(load.Days.First), int32(load.Days.Last)
+	id := fmt.Appendf(nil, "load %s %d %s", dataset, load.ID, load.Days)
+	return c.commit(ctx, actor, &catalogpb.Entry{Id: id, Change: &catalogpb.Entry_CommitLoad{CommitLoad: change}})
+}
+
+func (d *Dataset) commitLoad(version uint64, change *catalogpb.CommitLoad) error {
+	days := day.Range{First: day.Day(change.FirstDay), Last: day.Day(change.LastDay)}
+	switch current, _ := d.Version(days); {
+	case change.Refusal != nil:
+		return &Error{change.Refusal.Code, change.Refusal.Message}
+	case days.Len() == 0:
+		return refuse(CodeInvalid, "a load needs at least one day")
+	case change.Begun >= version || change.BaseVersion != nil && current != *change.BaseVersion:
+		return d.conflict()
+	}
+	if err := d.CheckBase(days, LoadBase{Begun: change.Begun, History: change.History, Alone: change.Alone}); err != nil {
+		return err
+	}
+	if len(change.IdForm) > 0 {
+		d.IDForm = change.IdForm
+	}
+	d.add(Load{Version: version, ID: change.LoadId, Days: days, Appends: appends(change), Digests: string(change.Digests)})
+	return nil
+}
+
+func appends(change *catalogpb.CommitLoad) bool { return change.Appends || change.BaseVersion != nil }

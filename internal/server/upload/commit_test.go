@@ -1,0 +1,181 @@
+package upload_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"ration/client"
+	"ration/client/load"
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/ingest"
+	"ration/internal/schema"
+	"ration/internal/server/admission"
+	"ration/internal/server/admission/admissiontest"
+	"ration/internal/server/blockstore"
+	"ration/internal/server/upload"
+)
+
+// faultyStore is a node's store, some of whose calls a test takes over.
+type faultyStore struct {
+	upload.Store
+	confirm, get func() error
+}
+
+func (f faultyStore) Confirm(ctx context.Context, dataset *catalog.Dataset, draft blockstore.Draft) (string, error) {
+	digests, err := f.Store.Confirm(ctx, dataset, draft)
+	return digests, errors.Join(err, f.confirm())
+}
+
+func (f faultyStore) Get(context.Context, *catalog.Dataset, day.Day) (*column.Block, error) {
+	return nil, f.get()
+}
+
+// A oneRowLoad takes its steps through any service.
+type oneRowLoad struct {
+	*cluster
+	id string
+}
+
+func (c *cluster) service(store upload.Store, controller *admission.Controller) *upload.Service {
+	return upload.NewService(c.catalogs.Catalog(1), store, openLedger{}, controller)
+}
+
+func (c *cluster) begin(request apitypes.LoadRequest) oneRowLoad {
+	request.From, request.To, request.IDRules = &first, &first, schema.OneFormIDRules
+	ticket, err := c.client.BeginLoad(c.Context(), "visits", request)
+	c.check(err)
+	return oneRowLoad{c, ticket.ID}
+}
+
+func (l oneRowLoad) body() []byte {
+	body, err := ingest.AppendDay(nil, column.Rows{Patients: []uint64{7}, Codes: [][]uint32{{7}}})
+	l.check(err)
+	return body
+}
+
+func (l oneRowLoad) upload(store upload.Store) error {
+	_, err := l.service(store, admissiontest.New(2)).Upload(l.Context(), l.dataset(), l.id, first, bytes.NewReader(l.body()), int64(len(l.body())))
+	return err
+}
+
+func (l oneRowLoad) commit(store upload.Store) error {
+	_, err := l.service(store, admissiontest.New(2)).Commit(l.Context(), "admin", l.dataset(), l.id, apitypes.CommitRequest{})
+	return err
+}
+
+func TestNoNodeRefusesALoadThatAnotherCommits(t *testing.T) {
+	c := newCluster(t)
+	l := c.begin(apitypes.LoadRequest{Append: true, KeepRepeats: true})
+	c.check(l.upload(c.stores[0]))
+	// While one node sees that copies are missing, an earlier try gets through.
+	c.check(l.commit(faultyStore{Store: c.stores[0], confirm: func() error {
+		c.check(l.commit(c.stores[0]))
+		return blockstore.ErrIncomplete
+	}}))
+	c.expect("[[7]]")
+
+	// The earlier try is held up until after the refusal.
+	l = c.begin(apitypes.LoadRequest{Append: true, KeepRepeats: true})
+	c.check(l.upload(c.stores[0]))
+	var refusal error
+	late := l.commit(faultyStore{Store: c.stores[0], confirm: func() error {
+		refusal = l.commit(faultyStore{Store: c.stores[0], confirm: func() error { return blockstore.ErrIncomplete }})
+		return nil
+	}})
+	if !apitypes.HasCode(refusal, apitypes.CodeLoadIncomplete) || !apitypes.HasCode(late, apitypes.CodeLoadIncomplete) {
+		t.Errorf("one node said %v, and the other %v", refusal, late)
+	}
+	c.expect("[[7]]")
+}
+
+func TestALateCommitUndoesNoLoad(t *testing.T) {
+	c := newCluster(t)
+	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1")
+	c.check(err)
+	l := c.begin(apitypes.LoadRequest{})
+	c.check(l.upload(c.stores[0]))
+	late := l.commit(faultyStore{Store: c.stores[0], confirm: func() error {
+		_, err := c.load(t.Context(), 1, true, "b,2020-12-01,2")
+		return err
+	}})
+	if !apitypes.HasCode(late, apitypes.CodeLoadConflict) {
+		t.Errorf("got %v", late)
+	}
+	c.expect("[[1 2]]")
+}
+
+func TestADayOutOfReachIsNotReplacedUnseen(t *testing.T) {
+	c := newCluster(t)
+	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1", "b,2020-12-01,2", "c,2020-12-01,3")
+	c.check(err)
+	cutOff := faultyStore{Store: c.stores[0], get: func() error { return blockstore.ErrUnavailable }}
+	if err := c.begin(apitypes.LoadRequest{}).upload(cutOff); !apitypes.HasCode(err, "storage_unavailable") {
+		t.Errorf("got %v", err)
+	}
+	c.check(c.begin(apitypes.LoadRequest{AllowFewer: true}).upload(cutOff))
+}
+
+func TestALoadWhoseOutcomeIsUnknownCanBeResumed(t *testing.T) {
+	for _, arrives := range []bool{true, false} {
+		c := newCluster(t)
+		patient := c.client
+		impatient, err := client.New(client.Config{URLs: c.urls, Token: c.catalogs.AdminToken, RetryFor: -1})
+		c.check(err)
+		c.client, c.options.Repeats = impatient, load.KeepRepeats
+		c.intercept.Store(new(func(r *http.Request, serve func()) {
+			isCommit := strings.HasSuffix(r.URL.Path, "/commit")
+			if arrives || !isCommit {
+				serve()
+			}
+			if isCommit {
+				panic(http.ErrAbortHandler)
+			}
+		}))
+		var unknown *load.UnknownOutcome
+		for unknown == nil { // an earlier step may fail on a busy machine, as it is not retried
+			_, err = c.load(t.Context(), 1, true, "a,2020-12-01,1")
+			if !errors.As(err, &unknown) && (err == nil || !mayPass(err)) {
+				t.Fatalf("got %v", err)
+			}
+		}
+		c.intercept.Store(nil)
+		c.client, c.options.Resume = patient, unknown.ID
+		for range 2 {
+			_, err = c.load(t.Context(), 1, true, "a,2020-12-01,1")
+			c.check(err)
+			c.expect("[[1]]")
+		}
+	}
+}
+
+func mayPass(err error) bool {
+	refusal, ok := errors.AsType[*client.Error](err)
+	return ok && refusal.Retryable() || errors.Is(err, context.DeadlineExceeded)
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (r readerFunc) Read(data []byte) (int, error) { return r(data) }
+
+func TestAnUploadShowsInNoMetric(t *testing.T) {
+	c := newCluster(t)
+	l, controller := c.begin(apitypes.LoadRequest{}), admissiontest.New(2)
+	watched := io.MultiReader(readerFunc(func([]byte) (int, error) {
+		for name, usage := range controller.Usage() {
+			if usage.Used > 0 {
+				t.Errorf("%s reads %d", name, usage.Used)
+			}
+		}
+		return 0, io.EOF
+	}), bytes.NewReader(l.body()))
+	_, err := c.service(c.stores[0], controller).Upload(t.Context(), c.dataset(), l.id, first, watched, int64(len(l.body())))
+	c.check(err)
+}
