@@ -4,27 +4,41 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"regexp"
+	"strings"
 	"time"
+
+	"ration/internal/apitypes"
 )
 
 const (
 	// longestRequest is the most that a node gives one step of a load.
 	longestRequest = 30 * time.Minute
 	longSilence    = 15 * time.Second
-	probeInterval  = 2 * time.Second
+	// Behind a balancer a probe may reach any node, so one that misses is soon repeated.
+	probeInterval, missedProbeInterval = 2 * time.Second, 25 * time.Millisecond
 )
 
-// watchLong calls alive at each sign that a node is still at work on a request, until it is stopped.
+var loadInPath = regexp.MustCompile(`^/v1/datasets/[^/]*/loads/[^/]*`)
+
+// watchLong calls alive at each sign that a node is still at work on a step of a load, until it is stopped.
 func (c *Client) watchLong(ctx context.Context, node *node, outgoing *http.Request, alive func()) (stop func()) {
 	ctx, stop = context.WithTimeout(ctx, longestRequest)
+	load := loadInPath.FindString(strings.TrimPrefix(outgoing.URL.Path, node.url.Path))
 	if outgoing.Body != nil {
 		outgoing.Body = watchedBody{outgoing.Body, alive}
 	}
 	go func() {
-		for sleep(ctx, probeInterval) == nil {
-			reply, err := c.exchange(ctx, node, request{method: http.MethodGet, path: "/healthz", timeout: defaultTimeout})
-			if err == nil && reply.Status < http.StatusInternalServerError {
+		for pause := probeInterval; sleep(ctx, pause) == nil; {
+			var activity apitypes.LoadActivity
+			reply, err := c.exchange(ctx, node, request{method: http.MethodGet, path: load, timeout: longSilence / 3})
+			pause = probeInterval
+			switch {
+			case err != nil || reply.Err() != nil || decode(reply.Body, &activity) != nil:
+			case activity.Steps > 0:
 				alive()
+			default:
+				pause = missedProbeInterval
 			}
 		}
 	}()

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,7 +55,9 @@ func TestAnUploadMayTakeLongToSendAndToServe(t *testing.T) {
 			if r.Method == http.MethodPut {
 				time.Sleep(10 * time.Minute)
 			}
-			_, _ = io.WriteString(w, "{}")
+			if r.Method == http.MethodPut || r.URL.Path == "/v1/datasets/visits/loads/id" {
+				_, _ = io.WriteString(w, `{"steps": 1}`)
+			}
 		})
 		if _, err := c.UploadDays(t.Context(), "visits", "id", 0, make([]byte, 4<<20)); err != nil {
 			t.Error(err)
@@ -73,6 +76,23 @@ func TestACommitPassesTwoHungNodes(t *testing.T) {
 		})
 		c.retryFor = time.Second
 		c.nodes.turn.Store(2)
+		began := time.Now()
+		if _, err := c.CommitLoad(t.Context(), "visits", "id", CommitRequest{}); err != nil || time.Since(began) > time.Minute {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+func TestOtherNodesBehindABalancerKeepNoSilentStepAlive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var oneHung atomic.Bool
+		c := connectByPipes(t, []string{"http://localhost:1"}, func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			if !oneHung.Swap(true) {
+				<-r.Context().Done()
+			}
+			_, _ = io.WriteString(w, "{}")
+		})
 		began := time.Now()
 		if _, err := c.CommitLoad(t.Context(), "visits", "id", CommitRequest{}); err != nil || time.Since(began) > time.Minute {
 			t.Errorf("got %v after %v", err, time.Since(began))

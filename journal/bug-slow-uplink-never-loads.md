@@ -4,7 +4,7 @@ Found by the tester of loading. Over 6 Mbit/s, sixteen uploads at once all timed
 
 **Cause.** An upload's time limit came from its size, whether or not it was moving.
 
-**Fix.** The limit bounds silence. It starts again whenever more of the body is taken, or the node answers `/healthz`, for up to the 30 minutes
+**Fix.** The limit bounds silence. It starts again whenever more of the body is taken, or the node says that it is at work on the load, for up to the 30 minutes
 that a node gives the request. `TestAnUploadMayTakeLongToSendAndToServe` shows it. Interim replies (102) were set aside, since some proxies take one for the final reply.
 
 A node drops a body that comes at under 13 KiB/s, so uploads also start one at a time, and multiply only while they are quick.

@@ -3,6 +3,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -148,7 +149,7 @@ const (
 	flyingBytesEach     = 16 << 20
 	quickBytesPerSecond = 128 << 10 // ten times the least that a node accepts
 	// Of loads that collide, one always wins, so this many at once all get through.
-	conflictAttempts   = 100
+	mostRivals         = 100
 	incompleteAttempts = 20
 )
 
@@ -205,7 +206,7 @@ func retryConflicts(ctx context.Context, try func() error) error {
 		started := time.Now()
 		err := try()
 		passing := apitypes.HasCode(err, apitypes.CodeLoadConflict) || apitypes.HasCode(err, apitypes.CodeLoadIncomplete) && attempt < incompleteAttempts
-		if attempt == conflictAttempts || !passing {
+		if attempt > mostRivals || !passing {
 			return err
 		}
 		// A pause as long as an attempt lets rival loads finish one after another.
@@ -231,6 +232,8 @@ type loader struct {
 	options Options
 	days    day.Range
 	rows    *ingest.Days
+	// loadsBefore counts the dataset's loads at the first attempt. It is nil until then.
+	loadsBefore *int
 }
 
 func (l *loader) begin(ctx context.Context) (apitypes.LoadTicket, error) {
@@ -258,6 +261,11 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 			return report, err
 		}
 		l.options.Resume = ""
+	}
+	l.loadsBefore = cmp.Or(l.loadsBefore, &ticket.Loads)
+	if rivals := ticket.Loads - *l.loadsBefore; rivals >= mostRivals {
+		return nil, unchanged(ctx, fmt.Errorf("%d other loads of %s finished first, and each made this one start again; "+
+			"pause them until it is done", rivals, l.dataset))
 	}
 	if err := l.limitDays(ctx, ticket); err != nil {
 		return nil, unchanged(ctx, err)

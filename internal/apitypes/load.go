@@ -29,6 +29,7 @@ const (
 const (
 	CodeTooManyDays = "too_many_patient_days"
 	CodeDayLost     = "day_lost"
+	CodeBadIDForm   = "bad_id_form"
 	CodeFutureDay   = "future_day"
 )
 
@@ -36,7 +37,7 @@ const (
 // load was not published and never will be. After any other failure, commit it again to find out.
 var LoadRefusals = map[string]int{
 	CodeLoadConflict: http.StatusConflict, CodeLoadIncomplete: http.StatusConflict, CodeDayLost: http.StatusConflict,
-	CodeTooManyDays: http.StatusBadRequest, CodeFutureDay: http.StatusBadRequest,
+	CodeTooManyDays: http.StatusBadRequest, CodeFutureDay: http.StatusBadRequest, CodeBadIDForm: http.StatusBadRequest,
 }
 
 // LoadRequest begins a load.
@@ -56,6 +57,7 @@ type LoadTicket struct {
 	HashKey    []byte          `json:"hash_key" doc:"Secret key of the hashes of patient IDs."`
 	IDForm     json.RawMessage `json:"id_form,omitempty" doc:"What the dataset's IDs look like, once some are loaded."`
 	Loaded     []Span          `json:"loaded" doc:"All of the dataset's days."`
+	Loads      int             `json:"loads" doc:"How many loads the dataset has had."`
 	LoadedDays int             `json:"loaded_days" doc:"How many of the days are already loaded."`
 }
 
@@ -69,6 +71,11 @@ type Upload struct {
 // Add includes another upload's counts.
 func (u *Upload) Add(other Upload) {
 	u.Added, u.OverLimit, u.Repeats = u.Added+other.Added, u.OverLimit+other.OverLimit, u.Repeats+other.Repeats
+}
+
+// LoadActivity says what one node is doing for a load.
+type LoadActivity struct {
+	Steps int `json:"steps" doc:"How many of the load's requests the node is serving."`
 }
 
 // KeptRequest asks who was ever kept on some days.

@@ -242,9 +242,6 @@ func (p *planner) price(ask privacy.Ask) {
 	p.Fingerprint = sha256.Sum256(question)
 }
 
-// Revision returns that of the schema which the plan was made under.
-func (p *Plan) Revision() int { return p.table.Revision }
-
 // ColumnError is the accuracy of a noisy column.
 type ColumnError struct {
 	Column string

@@ -23,9 +23,6 @@ type Schema struct {
 	// PatientKey is the header of the patient ID in the patient file. It is
 	// empty when no column comes from such a file.
 	PatientKey string `json:"patient_key,omitempty"`
-
-	// Revision counts the updates that have changed what blocks hold or queries see.
-	Revision int `json:"revision,omitempty"`
 }
 
 // Unlock says when a block's budget becomes available.

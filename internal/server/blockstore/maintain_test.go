@@ -50,6 +50,10 @@ func TestSupersededAndAbandonedLoadsAreCollected(t *testing.T) {
 	c.load(2, day.Range{First: 6, Last: 15})
 	c.must(c.put(3, day.Range{First: 1, Last: 10}))
 	store := c.stores[1]
+	awaitCopies := func(count int) { // a put does not wait for a slow third copy, which may be this node's
+		c.eventually("node 1 has its copies", func() bool { return store.Status().Blocks == count })
+	}
+	awaitCopies(30)
 	store.stopLoops() // the test runs the rounds
 	collect := func(when string, want int) {
 		t.Helper()
@@ -60,6 +64,8 @@ func TestSupersededAndAbandonedLoadsAreCollected(t *testing.T) {
 		}
 	}
 	expire := func() {
+		store.shelf.mutex.Lock()
+		defer store.shelf.mutex.Unlock()
 		for load := range store.shelf.leases {
 			store.shelf.leases[load] = time.Now().Add(-2 * store.limits.lease)
 		}
@@ -76,6 +82,7 @@ func TestSupersededAndAbandonedLoadsAreCollected(t *testing.T) {
 	collect("after the lease", 15)
 
 	c.must(c.put(4, day.Range{First: 1, Last: 10}))
+	awaitCopies(25)
 	c.LoseMajority()
 	time.Sleep(10 * time.Millisecond)
 	store.limits.lease = time.Millisecond

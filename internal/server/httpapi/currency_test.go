@@ -18,7 +18,7 @@ import (
 // to go without a witness. The shards check the token of a job, and the catalog that of a change.
 var servedAlone = []string{
 	"submitJob", "getJob", "cancelJob", "listJobs", "quoteJob", "dryRunJob", "addUser",
-	"getMe", "listNodeURLs", "getOpenAPI", "getHealth", "getReadiness", "getStatus", "getMetrics", "getProfile",
+	"getMe", "getLoadActivity", "listNodeURLs", "getOpenAPI", "getHealth", "getReadiness", "getStatus", "getMetrics", "getProfile",
 }
 
 type silentShards struct{ Accounts }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"sync"
 	"time"
 
 	"ration/internal/apitypes"
@@ -21,8 +22,37 @@ const (
 // Store is what loading needs of the block store.
 type Store = upload.Store
 
+// loadSteps counts the requests that are being served, by their load's ID.
+type loadSteps struct {
+	mutex  sync.Mutex
+	counts map[string]int
+}
+
+func (l *loadSteps) add(c *call, steps int) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	id := c.request.PathValue("id")
+	l.counts[id] += steps
+	if l.counts[id] == 0 {
+		delete(l.counts, id)
+	}
+	return l.counts[id]
+}
+
+func (l *loadSteps) begin(c *call) (end func()) {
+	l.add(c, 1)
+	return func() { l.add(c, -1) }
+}
+
 func (s *Server) addLoadRoutes() {
-	loads := upload.NewService(s.Catalog, s.Store, s.Accounts, s.Admission)
+	loads, steps := upload.NewService(s.Catalog, s.Store, s.Accounts, s.Admission), &loadSteps{counts: map[string]int{}}
+
+	s.handle(route{
+		name: "getLoadActivity", method: http.MethodGet, path: "/v1/datasets/{name}/loads/{id}", roles: catalog.Steward, witness: nobody,
+		summary: "Say whether this node is at work on a load, for a client that waits for a slow step.", response: apitypes.LoadActivity{},
+	}, func(c *call) error {
+		return c.reply(apitypes.NewReply(http.StatusOK, apitypes.LoadActivity{Steps: steps.add(c, 0)}))
+	})
 
 	handleJSON(s, route{
 		name: "beginLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads", roles: catalog.Steward,
@@ -40,6 +70,7 @@ func (s *Server) addLoadRoutes() {
 		summary: "List who was ever kept on some days, so that a load can apply days_per_year.",
 		request: apitypes.KeptRequest{}, response: apitypes.Kept{}, wait: bulkWait, timeout: uploadTimeout,
 	}, func(c *call) error {
+		defer steps.begin(c)()
 		dataset, err := s.dataset(c)
 		if err != nil {
 			return err
@@ -60,6 +91,7 @@ func (s *Server) addLoadRoutes() {
 		summary: "Upload the coded rows of consecutive days, as the ration command and the Go client do.",
 		request: mediaType("application/octet-stream"), response: apitypes.Upload{}, wait: bulkWait, timeout: uploadTimeout,
 	}, func(c *call) error {
+		defer steps.begin(c)()
 		dataset, err := s.dataset(c)
 		if err != nil {
 			return err
@@ -80,6 +112,7 @@ func (s *Server) addLoadRoutes() {
 		name: "commitLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads/{id}/commit", roles: catalog.Steward,
 		summary: "Publish all of a load's days at once, unless a patient would pass days_per_year. Safe to repeat.", wait: bulkWait, timeout: uploadTimeout,
 	}, func(c *call, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
+		defer steps.begin(c)()
 		dataset, err := s.dataset(c)
 		if err != nil {
 			return apitypes.LoadCommit{}, err

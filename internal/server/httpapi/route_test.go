@@ -64,6 +64,7 @@ var access = map[string]string{
 	"POST /v1/datasets/{name}/loads":                  "steward",
 	"PUT /v1/datasets/{name}/loads/{id}/days/{first}": "steward",
 	"POST /v1/datasets/{name}/loads/{id}/commit":      "steward",
+	"GET /v1/datasets/{name}/loads/{id}":              "steward",
 	"POST /v1/datasets/{name}/loads/{id}/kept":        "steward",
 }
 

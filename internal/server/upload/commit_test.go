@@ -7,7 +7,10 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"ration/client"
 	"ration/client/load"
@@ -178,4 +181,74 @@ func TestAnUploadShowsInNoMetric(t *testing.T) {
 	}), bytes.NewReader(l.body()))
 	_, err := c.service(c.stores[0], controller).Upload(t.Context(), c.dataset(), l.id, first, watched, int64(len(l.body())))
 	c.check(err)
+}
+
+func TestACommitCanOnlyAddToTheFormOfIDs(t *testing.T) {
+	c := newCluster(t)
+	c.options.ExactIDs = true
+	_, err := c.load(t.Context(), 1, false, "P01,2020-12-01,1")
+	c.check(err)
+	stored := string(c.dataset().IDForm)
+	for form, isRefused := range map[string]bool{
+		"null": false, "{}": false, stored: false,
+		"5": true, `{"exact":true,"shapes":[{}]}`: true, strings.Replace(stored, "true", "false", 1): true,
+	} {
+		l := c.begin(apitypes.LoadRequest{Append: true})
+		c.check(l.upload(c.stores[0]))
+		_, err := c.client.CommitLoad(t.Context(), "visits", l.id, apitypes.CommitRequest{IDForm: []byte(form)})
+		if apitypes.HasCode(err, apitypes.CodeBadIDForm) != isRefused || string(c.dataset().IDForm) != stored {
+			t.Errorf("%s gave %v, and left %s", form, err, c.dataset().IDForm)
+		}
+	}
+}
+
+func TestALoadThatKeepsLosingSaysToPauseTheOthers(t *testing.T) {
+	c := newCluster(t)
+	var fed sync.Once
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if r.Method == http.MethodPut {
+			fed.Do(func() {
+				for id := range uint64(100) {
+					rival := catalog.Load{ID: id, Days: day.Range{First: first, Last: first}}
+					if _, err := c.catalogs.Catalog(1).CommitLoad(t.Context(), "admin", "visits", rival, catalog.LoadBase{}); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		serve()
+	}))
+	if _, err := c.load(t.Context(), 1, false, "a,2020-12-01,1"); err == nil || !strings.Contains(err.Error(), "pause them") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestANodeSaysWhetherItIsAtWorkOnALoad(t *testing.T) {
+	c := newCluster(t)
+	l := c.begin(apitypes.LoadRequest{})
+	send := func(method, step string, body io.Reader, size int) string {
+		request, _ := http.NewRequestWithContext(t.Context(), method, c.urls[0]+"/v1/datasets/visits/loads/"+l.id+step, body)
+		request.ContentLength, request.Header["Authorization"] = int64(size), []string{"Bearer " + c.catalogs.AdminToken}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err.Error()
+		}
+		defer response.Body.Close()
+		text, _ := io.ReadAll(response.Body)
+		return strings.TrimSpace(string(text))
+	}
+	if got := send(http.MethodGet, "", nil, 0); got != `{"steps":0}` {
+		t.Fatalf("before any step: %s", got)
+	}
+	var seen atomic.Bool
+	for deadline := time.Now().Add(2 * time.Minute); !seen.Load(); {
+		if time.Now().After(deadline) {
+			t.Fatal("an upload that is under way is not counted")
+		}
+		send(http.MethodPut, "/days/"+first.String(), readerFunc(func([]byte) (int, error) {
+			time.Sleep(50 * time.Millisecond)
+			seen.CompareAndSwap(false, send(http.MethodGet, "", nil, 0) == `{"steps":1}`)
+			return 0, io.ErrUnexpectedEOF
+		}), 1)
+	}
 }

@@ -10,9 +10,11 @@ package upload
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"ration/internal/apitypes"
@@ -89,7 +91,6 @@ func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request a
 	if err := checkDays(days); err != nil {
 		return apitypes.LoadTicket{}, err
 	}
-	s.catalog.Refresh(ctx)
 	view := s.catalog.View()
 	dataset = view.DatasetByID(dataset.ID)
 	if err := checkAhead(dataset, days); err != nil {
@@ -98,7 +99,7 @@ func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request a
 	spans, _, _ := dataset.Resolve(days)
 	reply := apitypes.LoadTicket{
 		ID: newTicket(dataset, days, request, view.Version).String(), Schema: dataset.Schema,
-		HashKey: dataset.HashKey, IDForm: dataset.IDForm, Loaded: dataset.Loaded(),
+		HashKey: dataset.HashKey, IDForm: dataset.IDForm, Loaded: dataset.Loaded(), Loads: len(dataset.Loads),
 	}
 	for _, span := range spans {
 		reply.LoadedDays += span.Days.Len()
@@ -217,7 +218,6 @@ func (s *Service) Commit(ctx context.Context, actor string, dataset *catalog.Dat
 	if err != nil {
 		return apitypes.LoadCommit{}, err
 	}
-	s.catalog.Refresh(ctx) // which may save a repeated commit its checks
 	version := published(s.catalog.View().DatasetByID(t.Dataset), t)
 	if version == 0 {
 		if version, err = s.decide(ctx, actor, dataset, t, request); err != nil {
@@ -238,10 +238,12 @@ var errNotInForce = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.Code
 // decide puts what this node finds to the catalog, which returns an earlier outcome if there is one.
 func (s *Service) decide(ctx context.Context, actor string, dataset *catalog.Dataset, t ticket, request apitypes.CommitRequest) (version uint64, err error) {
 	draft := t.draft(dataset)
-	draft.Base.IDForm, draft.Base.Alone = request.IDForm, draft.Base.Alone || len(request.IDForm) > 0
 	load := catalog.Load{ID: draft.ID, Days: t.Days, Appends: t.Appends}
 	arranged := s.catalog.View().Arranged
 	base, err := s.base(ctx, t)
+	if err == nil {
+		draft.Base, err = withIDForm(base, draft, request.IDForm)
+	}
 	if err == nil {
 		load.Digests, err = s.store.Confirm(ctx, base, draft)
 	}
@@ -258,6 +260,32 @@ func (s *Service) decide(ctx context.Context, actor string, dataset *catalog.Dat
 		return s.catalog.RefuseLoad(ctx, actor, dataset.Schema.Name, load, &catalog.Error{Code: refusal.Code, Message: refusal.Message})
 	}
 	return 0, err
+}
+
+// withIDForm adds a commit's form of IDs to the load's base. It may only add to the dataset's form,
+// since under another one a later load would give the same patients other hashes.
+func withIDForm(dataset *catalog.Dataset, draft blockstore.Draft, text []byte) (catalog.LoadBase, error) {
+	var stored, form ingest.IDForm
+	refusal := apitypes.Errorf(http.StatusBadRequest, apitypes.CodeBadIDForm, "id_form may only add to the one in the load's ticket; leave it out to change nothing")
+	if len(text) > 0 && json.Unmarshal(text, &form) != nil {
+		return draft.Base, refusal
+	}
+	if len(form.Shapes) == 0 {
+		return draft.Base, nil
+	}
+	draft.Base.IDForm, draft.Base.Alone = text, true
+	if err := dataset.CheckBase(draft.Days, draft.Base); err != nil {
+		return draft.Base, err
+	}
+	_ = json.Unmarshal(dataset.IDForm, &stored) // it has passed this check, or is empty
+	isKept := len(stored.Shapes) == 0 || form.Exact == stored.Exact
+	for _, shape := range stored.Shapes {
+		isKept = isKept && slices.Contains(form.Shapes, shape)
+	}
+	if !isKept {
+		return draft.Base, refusal
+	}
+	return draft.Base, nil
 }
 
 // explain gives the block store's failures their codes, and the catalog's refusals their status.
