@@ -121,6 +121,12 @@ func (v *View) Authenticate(token string, now time.Time) (*User, error) {
 // OwnerOf returns the user who was issued a token, even one that is no longer valid, or nil.
 func (v *View) OwnerOf(token string) *User { return v.indexed(tokenHash(sha256.Sum256([]byte(token)))) }
 
+// IsActiveAnalyst reports whether a user counts in Analysts.
+func (v *View) IsActiveAnalyst(id uint32) bool {
+	user := v.User(id)
+	return user != nil && user.activeAnalysts() > 0
+}
+
 // User returns the user with this ID, or nil.
 func (v *View) User(id uint32) *User {
 	if id == 0 || int(id) > len(v.users) {

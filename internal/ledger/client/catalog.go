@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -44,6 +45,7 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	for _, dataset := range view.Datasets() {
 		settings := proto.CloneOf(cmp.Or(dataset.Settings, &budget.Settings{}))
 		settings.Analysts = uint32(view.Analysts)
+		maps.DeleteFunc(settings.Weights, func(id, _ uint32) bool { return !view.IsActiveAnalyst(id) })
 		configure.Datasets = append(configure.Datasets, &pb.DatasetChange{
 			Id: dataset.ID, Cap: int64(dataset.Schema.DayCap()), Newest: int32(dataset.Newest),
 			Settings: pb.EncodeOrdered(settings), SettingsVersion: dataset.SettingsVersion, Changes: dayChanges(dataset, after),

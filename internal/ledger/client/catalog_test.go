@@ -1,0 +1,40 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogtest"
+	"ration/internal/ledger/budget"
+	"ration/internal/schema"
+)
+
+func TestOnlyLiveAnalystsWeighOnAShare(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	cat := catalogtest.New(t, 1, 1, 1).Catalog(1)
+	weights := map[uint32]uint32{}
+	for name, role := range map[string]catalog.Roles{"ada": catalog.Analyst, "intern": catalog.Analyst, "steward": catalog.Steward} {
+		must(cat.AddUser(t.Context(), "admin", name, role, apitypes.NewTokenText(), time.Time{}))
+		weights[cat.View().UserNamed(name).ID] = 10
+	}
+	table, err := schema.Parse([]byte("name: visits\ncap: {rho: 1}\nunit: {column: p, rows_per_day: 1, protect: day}\nday: {column: t}\ncolumns: {x: {type: boolean}}"))
+	must(err)
+	_, err = cat.CreateDataset(t.Context(), "admin", table, &budget.Settings{Weights: weights})
+	must(err)
+	must(cat.RevokeTokens(t.Context(), "admin", "intern"))
+
+	var settings budget.Settings
+	must(proto.Unmarshal(changesAfter(cat.View(), 0).Datasets[0].Settings, &settings))
+	if len(settings.Weights) != 1 || settings.Weights[cat.View().UserNamed("ada").ID] != 10 {
+		t.Errorf("the shards are given the weights %v", settings.Weights)
+	}
+}
