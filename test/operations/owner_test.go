@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"ration/internal/cluster/replica/raftlog"
@@ -116,11 +117,15 @@ func TestDisksThatAreMountedLateLoseNothing(t *testing.T) {
 			return err
 		})
 	}
+	cluster.Kill(1)
+	cluster.Signal(2, syscall.SIGSTOP) // its disk comes while it runs, and at one stroke
 	for _, id := range []int{1, 2} {
-		cluster.Kill(id)
 		swap(t, cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted")
 	}
 	cluster.Restart(1)
-	cluster.Restart(2)
+	cluster.Signal(2, syscall.SIGCONT)
 	wantSpentOnce(t, cluster, days)
+	if aside, _ := filepath.Glob(filepath.Join(cluster.Dir, "data/*/replica/set-aside")); len(aside) > 0 {
+		t.Errorf("nodes gave up their data: %q", aside)
+	}
 }

@@ -65,8 +65,13 @@ type node struct {
 
 // Run runs the node of a configuration folder, and logs to standard error. When
 // ctx ends it finishes its requests, hands over its leaderships and returns nil.
+// It makes data_dir the working directory.
 // scanCores bounds the threads that scan at once; 0 is all but one.
 func Run(ctx context.Context, dir string, scanCores int) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
 	for {
 		// Every part has acted on a forked catalog, so they all start again.
 		err := run(ctx, dir, scanCores)
@@ -131,7 +136,7 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 		return fmt.Errorf("%s is damaged: %w", IdentityFile, err)
 	}
 	n.catalog, err = catalog.Open(catalog.Config{
-		Dir: filepath.Join(n.config.DataDir, catalogFolder), MarkFile: n.config.MarkFile + catalogMarkSuffix,
+		Dir: catalogFolder, MarkFile: n.config.MarkFile + catalogMarkSuffix,
 		Release: catalog.ThisRelease, Stop: stop, Self: n.transport.Self(), Founding: founding,
 		Seeds: slices.Collect(maps.Keys(n.config.Peers)), Network: removalWatch{n.transport, n, stop},
 		FirstReceiptKey: identity.ReceiptKey,
@@ -151,7 +156,7 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 
 	first := n.catalog.FirstView()
 	n.host = replica.New(replica.Config{
-		Dir: filepath.Join(n.config.DataDir, replicaFolder), MarkFile: n.config.MarkFile,
+		Dir: replicaFolder, MarkFile: n.config.MarkFile,
 		FirstNodes: len(first.Nodes), Founding: first.Placement,
 		MayFound:  func() bool { return mayFound(dir, n.catalog.View()) },
 		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Logger: n.logger,
@@ -162,7 +167,7 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 	n.ledger.Frozen = n.frozenShards
 	n.accounts = account.New(n.catalog, n.ledger)
 	n.store, err = blockstore.Open(blockstore.Config{
-		Dir: filepath.Join(n.config.DataDir, blocksFolder), Transport: n.transport, Catalog: n.catalog,
+		Dir: blocksFolder, Transport: n.transport, Catalog: n.catalog,
 		Spared:      n.ledger.Spared,
 		OldestPin:   n.ledger.OldestPin,
 		MemoryBytes: blockMemory(n.config, size), Admission: n.admission, Logger: n.logger,
@@ -172,7 +177,7 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 	}
 	defer n.store.Close()
 	n.answers, err = answerstore.Open(answerstore.Config{
-		Cores: n.admission.Cores, Dir: filepath.Join(n.config.DataDir, answersFolder), Transport: n.transport, Catalog: n.catalog,
+		Cores: n.admission.Cores, Dir: answersFolder, Transport: n.transport, Catalog: n.catalog,
 		Linger: answerstore.DefaultLinger, OnLost: n.noteLostAnswer, Logger: n.logger,
 	})
 	if err != nil {
@@ -202,6 +207,7 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 	loops.Go(func() { n.reportLosses(ctx) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
+	loops.Go(func() { n.watchDisk(ctx, stop) })
 	loops.Go(func() { n.followFreeDisk(ctx) })
 	loops.Go(func() { returnMemoryWhenIdle(ctx) })
 	loops.Go(func() { n.limitHeap(ctx, size.MemoryBytes) })
@@ -222,8 +228,8 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 	if outdated, ok := errors.AsType[catalog.OutdatedError](context.Cause(ctx)); ok {
 		return outdated
 	}
-	if errors.Is(context.Cause(ctx), catalog.ErrForked) {
-		return context.Cause(ctx)
+	if cause := context.Cause(ctx); errors.Is(cause, catalog.ErrForked) || errors.Is(cause, errStartAgain) {
+		return cause
 	}
 	if errors.Is(context.Cause(ctx), ErrRemoved) {
 		return errors.Join(ErrRemoved, os.WriteFile(filepath.Join(dir, removedFile), nil, 0o600))

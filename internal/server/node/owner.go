@@ -1,12 +1,15 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,10 +26,17 @@ const (
 	ownerName   = ownerPrefix + "%d.cluster-%s.node-%d"
 )
 
+func (n *node) ownerFile() string {
+	return fmt.Sprintf(ownerName, ownerFormat, n.clusterID, n.transport.Self())
+}
+
 // claimDisk makes data_dir this node's, and shows that it and the marks can be written.
 // It changes nothing if the data is another's, or from a later release.
+//
+// The node then works inside that folder and not by its path, so that it writes nothing
+// to a disk which is mounted there later.
 func (n *node) claimDisk(identity Identity) error {
-	own := fmt.Sprintf(ownerName, ownerFormat, n.clusterID, n.transport.Self())
+	own := n.ownerFile()
 	if err := checkOwner(n.config, own, identity); err != nil {
 		return err
 	}
@@ -44,7 +54,25 @@ func (n *node) claimDisk(identity Identity) error {
 		}
 		_ = file.Close() // nothing was written
 	}
-	return nil
+	return os.Chdir(n.config.DataDir)
+}
+
+// watchDisk starts the node again if data_dir is no longer the folder that it claimed.
+func (n *node) watchDisk(ctx context.Context, stop context.CancelCauseFunc) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+		claimed, claimedErr := os.Stat(n.ownerFile())
+		present, err := os.Stat(filepath.Join(n.config.DataDir, n.ownerFile()))
+		err = cmp.Or(claimedErr, err)
+		if errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(claimed, present) {
+			n.logger.Warn("data_dir was emptied, moved or mounted over; starting again with what is there now")
+			stop(errStartAgain)
+		}
+	}
 }
 
 func checkOwner(config Config, own string, identity Identity) error {

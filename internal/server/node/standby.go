@@ -18,7 +18,7 @@ import (
 
 const standByInterval = 2 * time.Second
 
-// errStartAgain ends a run whose disk may now work.
+// errStartAgain ends a run whose disk has changed, or may now work.
 var errStartAgain = errors.New("the node must start again")
 
 // standBy is all that a node does while it cannot open its data for a fault of the disk.
