@@ -116,17 +116,26 @@ func renewAll(
 	}
 
 	after, err := cluster.Status(ctx)
-	for _, node := range after.Nodes {
+	confirmRenewals(results, fingerprints, before.Nodes, after.Nodes)
+	return results, err
+}
+
+// confirmRenewals settles the pending results by what the nodes serve.
+func confirmRenewals(results []renewedNode, fingerprints map[uint32]string, before, after []client.NodeStatus) {
+	var renewedBy uint64 // the least version of the catalog that can have every renewal
+	for _, node := range before {
+		renewedBy = max(renewedBy, node.CatalogVersion+uint64(len(fingerprints)))
+	}
+	for _, node := range after {
 		i := slices.IndexFunc(results, func(result renewedNode) bool { return result.ID == node.ID })
 		switch {
 		case i < 0 || results[i].Outcome != outcomePending || !node.Up:
 		case node.CertificateSHA256 == fingerprints[node.ID]:
 			results[i].Outcome = outcomeRenewed
-		case node.NotReady == "":
+		case node.NotReady == "" && node.CatalogVersion >= renewedBy:
 			results[i] = renewedNode{node.ID, node.CertificateEnds, outcomeForeign}
 		}
 	}
-	return results, err
 }
 
 func reportRenewal(command *cobra.Command, nodes []renewedNode) error {
