@@ -18,13 +18,16 @@ import (
 	"ration/internal/cluster/replica/raftlog"
 )
 
-// The files of stored format 2.
+// The files of stored format 3.
 const (
 	entriesName   = "entries.2"   // records of length, checksum and Entry, from version 2
 	confirmedName = "confirmed.1" // a version, and when it was known to be the newest
 	// barredName had the same records in format 1, and is now an empty folder. Version 0.1.0
 	// opens it before any other data, so it stops there and changes nothing.
 	barredName = "entries.1"
+	// formatName is empty. Version 0.2.0 stops at its number, and so never reads the
+	// newer entries here, nor the ledger's state as this release writes it.
+	formatName = "entries.3"
 	// setAsidePrefix, and then the time, names a file of entries that was found forked.
 	setAsidePrefix = "forked."
 	headerBytes    = 8
@@ -52,7 +55,7 @@ func openFile(config Config) (_ *file, entries [][]byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := barFormat1(folder); err != nil {
+	if err := barEarlierReleases(folder); err != nil {
 		return nil, nil, err
 	}
 	path := filepath.Join(config.Dir, entriesName)
@@ -84,15 +87,21 @@ func openFile(config Config) (_ *file, entries [][]byte, err error) {
 	return f, entries, nil
 }
 
-func barFormat1(folder raftlog.DiskFolder) error {
+func barEarlierReleases(folder raftlog.DiskFolder) error {
 	barred := filepath.Join(folder.Path, barredName)
 	if info, err := os.Stat(barred); err == nil && !info.IsDir() {
 		if err := os.Rename(barred, filepath.Join(folder.Path, entriesName)); err != nil {
 			return err
 		}
 	}
-	_, err := raftlog.MakeFolder(folder.FS, barred)
-	return err
+	if _, err := raftlog.MakeFolder(folder.FS, barred); err != nil {
+		return err
+	}
+	bar, _, err := folder.Open(formatName)
+	if err != nil {
+		return err
+	}
+	return bar.Close()
 }
 
 func (f *file) openMark(path string) error {

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -35,5 +37,19 @@ func TestAFailedWriteLeavesNoHole(t *testing.T) {
 	f, entries, err := openFile(config)
 	if err != nil || len(entries) != 2 || f.close() != nil {
 		t.Errorf("the file has %d entries: %v", len(entries), err)
+	}
+}
+
+// Release 0.2.0 refuses a file of entries with a number above 2, and 0.1.0 a folder in place of its own.
+func TestAnOpenedFolderStopsEarlierReleases(t *testing.T) {
+	config := Config{Dir: t.TempDir(), MarkFile: filepath.Join(t.TempDir(), "mark"), Release: ThisRelease}
+	f, _, err := openFile(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, for010 := os.ReadDir(filepath.Join(config.Dir, "entries.1"))
+	_, for020 := os.Stat(filepath.Join(config.Dir, "entries.3"))
+	if err := errors.Join(f.close(), for010, for020, CheckFormat(config.Dir)); err != nil {
+		t.Error(err)
 	}
 }

@@ -9,10 +9,10 @@ import (
 	"ration/internal/format"
 )
 
-// The name of the file of entries gives the format.
+// The highest number among the names of the files of entries gives the format.
 const (
 	entriesNamePattern = "entries.%d"
-	newestFileFormat   = 2
+	newestFileFormat   = 3
 )
 
 // CheckFormat returns format.ErrNewer if a later release has written a node's copy of
