@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"net/http"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
 	"ration/client"
+	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
 )
 
@@ -46,4 +48,22 @@ func TestAdminIsRecoveredOnANodesMachine(t *testing.T) {
 	must(t, json.Unmarshal([]byte(cluster.Run("user", "recover", "--config", cluster.ConfigDir(1), "--json")), &recovered))
 	_, err := cluster.Admin.WithToken(recovered.Token).Users(t.Context())
 	must(t, err)
+}
+
+func TestRecoveriesThatOverlapEachGetTheirToken(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
+	var recoveries sync.WaitGroup
+	for range 3 {
+		recoveries.Go(func() {
+			token, err := node.RecoverAdmin(t.Context(), cluster.ConfigDir(1))
+			if err == nil {
+				_, err = cluster.Admin.WithToken(token).Me(t.Context())
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	recoveries.Wait()
 }

@@ -3,9 +3,12 @@ package node
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"ration/internal/apitypes"
@@ -14,8 +17,8 @@ import (
 // A cluster whose operators have lost their tokens is opened from a node's machine. Whoever
 // can write to a node's configuration has its keys already, so this lets nobody else in.
 const (
-	// recoveryFile holds the SHA-256 of a new token for admin, until the node has issued it.
-	recoveryFile     = "recovery"
+	// recoveryPrefix, and then the SHA-256 of a new token for admin, names an empty file until the node has issued it.
+	recoveryPrefix   = "recovery."
 	recoveryInterval = time.Second
 )
 
@@ -24,10 +27,9 @@ func RecoverAdmin(ctx context.Context, dir string) (token string, err error) {
 	if _, err := readIdentity(dir); err != nil {
 		return "", err
 	}
-	token, path := apitypes.NewTokenText(), filepath.Join(dir, recoveryFile)
-	hash := sha256.Sum256([]byte(token))
-	// The node may run as another user, and a hash is no secret.
-	if err := errors.Join(os.WriteFile(path, hash[:], 0o600), os.Chmod(path, 0o644)); err != nil {
+	token = apitypes.NewTokenText()
+	path := filepath.Join(dir, fmt.Sprintf("%s%x", recoveryPrefix, sha256.Sum256([]byte(token))))
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		return "", err
 	}
 	for ctx.Err() == nil {
@@ -40,16 +42,19 @@ func RecoverAdmin(ctx context.Context, dir string) (token string, err error) {
 }
 
 func (n *node) followRecoveryFile(ctx context.Context, dir string) {
-	path := filepath.Join(dir, recoveryFile)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(recoveryInterval):
 		}
-		hash, _ := os.ReadFile(path) // nearly always, there is none
-		if len(hash) == sha256.Size && n.catalog.RecoverAdmin(ctx, hash) == nil {
-			n.logger.Warn("issued a token to admin, as asked on this machine", "error", os.Remove(path))
+		files, _ := os.ReadDir(dir) // after an error the command gives up, and says so
+		for _, file := range files {
+			encoded, asked := strings.CutPrefix(file.Name(), recoveryPrefix)
+			hash, _ := hex.DecodeString(encoded)
+			if asked && len(hash) == sha256.Size && n.catalog.RecoverAdmin(ctx, hash) == nil {
+				n.logger.Warn("issued a token to admin, as asked on this machine", "error", os.Remove(filepath.Join(dir, file.Name())))
+			}
 		}
 	}
 }
