@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"slices"
+	"time"
 
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/transport"
@@ -55,6 +56,9 @@ func (v *View) followArrangement(change *catalogpb.Arrange) {
 			v.custody[node.Id-1].Accounted = true
 		}
 	}
+	if change.LosesAnswers {
+		v.LostAnswersAcknowledged = time.Time{}
+	}
 	fewZones := !v.SpreadsOverZones()
 	for _, node := range v.NodesIn(Active) {
 		c := &v.custody[node.ID-1]
@@ -89,6 +93,12 @@ func (v *View) settle(change *catalogpb.Settle) error {
 	if change.BaseVersion != v.Arranged {
 		return errNodesChanged
 	}
-	v.custody = v.settled(change.Disks)
+	settled := v.settled(change.Disks)
+	for i, was := range v.custody {
+		if was.Disk != 0 && settled[i].Disk != 0 && was.Disk != settled[i].Disk {
+			v.LostAnswersAcknowledged = time.Time{} // more may have gone with that disk
+		}
+	}
+	v.custody = settled
 	return nil
 }

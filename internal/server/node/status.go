@@ -104,7 +104,23 @@ func (n *node) Status(ctx context.Context) apitypes.Status {
 		defer cancel()
 		stranded = n.jobs.Stranded(ctx)
 	})
-	status, found := n.examine(ctx, n.catalog.View())
+	view := n.catalog.View()
+	status, found := n.examine(ctx, view)
+	// A node that has just come back may not know of the loads whose blocks it lacks.
+	newest := view.Version
+	for _, node := range status.Nodes {
+		newest = max(newest, node.CatalogVersion)
+	}
+	if newest > view.Version {
+		catchingUp, cancel := context.WithTimeout(ctx, reportTimeout)
+		defer cancel()
+		_ = n.catalog.Await(catchingUp, newest) // the version shows a failure
+		view = n.catalog.View()
+		status, found = n.examine(ctx, view)
+	}
+	if newest > view.Version {
+		found.add(nothing, "node %d, which made this report, has yet to hear of the last changes", n.transport.Self())
+	}
 	asking.Wait()
 	switch {
 	case len(holds.Holds) > 0:
@@ -251,6 +267,11 @@ func frozen(view *catalog.View, group replica.GroupID, reports []report) bool {
 	// Only a node whose replicas are running, or that is gone for good, can be said to lack one.
 	accountedFor := func(node transport.NodeID) bool {
 		return int(node) <= len(reports) && (reports[node-1].isReady() || view.Node(node).State == catalog.Removed)
+	}
+	// The group may be on any of the silent nodes, wherever it is wanted by now or was last seen.
+	silent := slices.DeleteFunc(slices.Clone(view.Nodes), func(node catalog.Node) bool { return accountedFor(node.ID) })
+	if 2*len(silent) > view.Replicas {
+		return false
 	}
 	if newest.Applied == 0 {
 		return view.Version > 1 && !slices.ContainsFunc(view.Placement[group], func(node transport.NodeID) bool {

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"testing"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
+)
+
+// The shard was on nodes 4 to 6. They are lost, so it is wanted on nodes that never had it.
+func TestAShardIsNotFrozenWhileSilentNodesMayHaveItsMajority(t *testing.T) {
+	view := &catalog.View{Version: 9, Shards: 1, Replicas: 3, Placement: replica.Placement{1: {1, 2, 3}}}
+	for id := range transport.NodeID(6) {
+		view.Nodes = append(view.Nodes, catalog.Node{ID: id + 1})
+	}
+	for silent, want := range []bool{true, true, false, false} {
+		reports := make([]report, 6)
+		for i := range 6 - silent {
+			reports[i].Node = apitypes.NodeStatus{Up: true}
+		}
+		if got := frozen(view, 1, reports); got != want {
+			t.Errorf("with %d nodes silent, frozen is %v", silent, got)
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package faults
+
+import (
+	"fmt"
+	"testing"
+
+	"ration/client"
+	"ration/internal/testing/clustertest"
+	"ration/test/faults/traffic"
+)
+
+func TestANodeThatMissedALoadIsNotHealthyWithoutItsBlocks(t *testing.T) {
+	s := newScene(t, 6, 1, 3)
+	node := s.Others(traffic.Members(s.status.Catalog)...)[0]
+	if node == int(s.newestShard().Leader) {
+		node = s.Others(traffic.Members(s.status.Catalog)...)[1]
+	}
+	through, err := client.New(client.Config{URLs: s.URLs[node-1 : node], Token: s.Token})
+	clustertest.Must(t, err)
+	defer through.Close()
+	for next := s.days.Last + 1; next < s.days.Last+300; next += 100 {
+		heal := s.Split(node)
+		clustertest.Must(t, s.Load(t.Context(), s.dataset, client.Range{First: next, Last: next + 99}, 0))
+		heal()
+		clustertest.Await(t, func() error {
+			status, err := through.Status(t.Context())
+			if !status.Healthy {
+				return fmt.Errorf("%q, %w", status.Problems, err)
+			}
+			return nil
+		})
+		have := len(s.Blocks(node))
+		s.answer(s.job(0, client.Range{First: next, Last: next}), node) // so it knows of the load
+		s.awaitHealthy()
+		if want := len(s.Blocks(node)); have < want {
+			t.Fatalf("the cluster was healthy when node %d had %d of its %d blocks", node, have, want)
+		}
+	}
+}
