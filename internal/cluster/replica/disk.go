@@ -84,23 +84,28 @@ func (h *Host) openMarkFile() (raftlog.File, error) {
 
 // setAside leaves the node with no data, and a mark that stops it from founding.
 func (h *Host) setAside(cause error) error {
-	fs := h.config.FS
-	aside := fs.PathJoin(h.config.Dir, setAsideName)
-	h.config.Logger.Warn("setting this node's replicas aside; it will rejoin their groups as a learner", "cause", cause, "moved_to", aside)
+	h.config.Logger.Warn("setting this node's replicas aside; it will rejoin their groups as a learner", "cause", cause, "moved_to", h.asidePath())
 	// A mark that refuses an old copy must stay, for the true disk may yet come back.
 	if !errors.Is(cause, raftlog.ErrBehindMark) {
 		if err := raftlog.Condemn(h.markFile); err != nil {
 			return err
 		}
 	}
-	current := fs.PathJoin(h.config.Dir, currentName)
-	if _, err := fs.Stat(current); errors.Is(err, os.ErrNotExist) {
+	return h.moveAside(h.config.FS.PathJoin(h.config.Dir, currentName))
+}
+
+func (h *Host) asidePath() string { return h.config.FS.PathJoin(h.config.Dir, setAsideName) }
+
+// moveAside does nothing if the folder is missing.
+func (h *Host) moveAside(folder string) error {
+	fs, aside := h.config.FS, h.asidePath()
+	if _, err := fs.Stat(folder); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
 	if err := fs.RemoveAll(aside); err != nil {
 		return err
 	}
-	if err := fs.Rename(current, aside); err != nil {
+	if err := fs.Rename(folder, aside); err != nil {
 		return err
 	}
 	return raftlog.DiskFolder{FS: fs, Path: h.config.Dir}.Sync()

@@ -66,17 +66,10 @@ func TestNodeThatLostWritesDoesNotVote(t *testing.T) {
 			must(t, disk.RemoveAll(logDir))
 			return disk
 		},
-		"deleted state": func(t *testing.T, disk, _ *vfs.MemFS) *vfs.MemFS {
-			must(t, disk.RemoveAll(stateDir))
-			return disk
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
-			if name == "deleted state" { // a first replica would rebuild all of it from its log
-				c.reinstall(2)
-			}
 			c.add(1, 0, 5, 0)
 			c.settle(0, 1, 2, 3)
 			old := c.Disks[2].CrashClone(vfs.CrashCloneCfg{})
@@ -99,21 +92,65 @@ func TestNodeThatLostWritesDoesNotVote(t *testing.T) {
 	}
 }
 
-// A first replica still has every write in its log, so it may vote, but only with all of them.
-func TestFirstReplicaWithoutItsStateForgetsNothing(t *testing.T) {
+// A replica still has every write in its log, so it may vote, but only with all of them. A first
+// one rebuilds its state from that log, and a later one starts from the older state of node 3.
+func TestReplicaWithoutItsStateForgetsNothing(t *testing.T) {
 	t.Parallel()
-	c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
-	c.add(1, 0, 5, 0)
-	c.settle(0, 1, 2, 3)
-	c.Kill(3)
-	c.add(1, 0, 20, 0)
-	c.Kill(1)
-	c.Kill(2)
-	must(t, c.Disks[2].RemoveAll(stateDir))
-	c.Start(2)
-	c.Start(3)
-	c.add(3, 0, 1, 0)
-	c.verify(3)
+	for name, isFirst := range map[string]bool{"first": true, "later": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
+			if !isFirst {
+				c.reinstall(2)
+			}
+			c.add(1, 0, 5, 0)
+			c.settle(0, 1, 2, 3)
+			c.Kill(3)
+			c.add(1, 0, 20, 0)
+			c.Kill(1)
+			c.Kill(2)
+			must(t, c.Disks[2].RemoveAll(stateDir))
+			c.Start(2)
+			c.Start(3)
+			c.add(3, 0, 1, 0)
+			c.verify(3)
+		})
+	}
+}
+
+// Node 1's state is damaged when node 3 loses its disk. Node 2 has less than node 1, or more.
+func TestOneBadBitAndOneLostDiskFreezeNothing(t *testing.T) {
+	t.Parallel()
+	for name, behind := range map[string]replica.NodeID{"the sound node is behind": 2, "the damaged node is behind": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
+			c.reinstall(1) // so that its log lacks the start
+			c.add(3, 0, 300, 100)
+			c.settle(0, 1, 2, 3)
+			c.Stop(behind)
+			c.add(3, 0, 20, 0)
+			c.Kill(3)
+			c.Stop(3 - behind)
+			c.Disks[3] = nil
+			flipBit(t, c.Disks[1], stateDir, ".sst")
+			for node := range replica.NodeID(3) {
+				c.Start(node + 1)
+			}
+			replicatest.Eventually(t, "the damage to be found", func() bool {
+				_, err := c.Disks[1].Stat(replicatest.DataDir + "/set-aside")
+				return err == nil
+			})
+			c.add(3, 0, 1, 0)
+			c.settle(0, 1, 2, 3)
+			c.verify(1)
+			c.Kill(1) // what it fetched is durable
+			c.Kill(2)
+			c.Start(1)
+			c.add(3, 0, 1, 0)
+			c.verify(3)
+		})
+	}
 }
 
 func TestPeersExposeAMachineThatWasRolledBack(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"ration/internal/cluster/replica/core"
 	"ration/internal/cluster/replica/raftlog"
@@ -45,7 +47,10 @@ const (
 // LongestClose is how long Host.Close takes if the disk hangs.
 const LongestClose = handOverTimeout + 2*closeTimeout
 
-var errNotStarted = errors.New("the node is starting")
+var (
+	errNotStarted = errors.New("the node is starting")
+	errStopped    = errors.New("the node's replicas are stopped")
+)
 
 // Config is what a Host needs.
 type Config struct {
@@ -83,6 +88,7 @@ type Host struct {
 	config   Config
 	router   *core.Router
 	session  atomic.Pointer[session] // nil while the replicas are stopped
+	mender   atomic.Pointer[mender]  // nil unless their states are being fetched
 	markFile raftlog.File
 
 	ctx    context.Context // ends at Close
@@ -126,7 +132,7 @@ func (h *Host) Start() error {
 	network.OnChange(h.nodeChanged)
 	network.OnQuiet(h.nodeQuiet)
 	err = h.begin(nil)
-	if err != nil && !MayPass(err) {
+	if err != nil && !MayPass(err) && !errors.Is(err, raftlog.ErrStateLost) {
 		return errors.Join(err, h.markFile.Close(), lock.Close())
 	}
 	h.tasks.Go(h.tick)
@@ -237,13 +243,15 @@ func (h *Host) Abandon() {
 
 // begin opens a session. cause is why the last one ended.
 func (h *Host) begin(cause error) error {
-	if errors.Is(cause, raftlog.ErrUntrusted) {
-		if err := h.setAside(cause); err != nil {
-			return errors.Join(cause, err)
-		}
+	if err := h.repair(cause); err != nil {
+		return errors.Join(cause, err)
 	}
 	s, err := h.openSession()
-	if errors.Is(err, raftlog.ErrUntrusted) && !errors.Is(cause, raftlog.ErrUntrusted) {
+	switch stateLost := errors.Is(err, raftlog.ErrStateLost); {
+	case stateLost && errors.Is(cause, raftlog.ErrStateLost):
+		return h.begin(fmt.Errorf("%w: the fetched states are no better: %v", raftlog.ErrUntrusted, err))
+	case stateLost: // it may have to wait for peers, which Start must not
+	case errors.Is(err, raftlog.ErrUntrusted) && !errors.Is(cause, raftlog.ErrUntrusted):
 		return h.begin(err)
 	}
 	h.mutex.Lock()
@@ -259,6 +267,19 @@ func (h *Host) begin(cause error) error {
 	h.session.Store(s)
 	h.mutex.Unlock()
 	s.node.Tick(time.Now())
+	return nil
+}
+
+// repair gives up no more than it must of data that a session could not trust.
+func (h *Host) repair(cause error) error {
+	if errors.Is(cause, raftlog.ErrStateLost) {
+		if cause = h.mend(cause); !errors.Is(cause, raftlog.ErrUntrusted) {
+			return cause
+		}
+	}
+	if errors.Is(cause, raftlog.ErrUntrusted) {
+		return h.setAside(cause)
+	}
 	return nil
 }
 
@@ -280,8 +301,8 @@ func (h *Host) restart(cause error) bool {
 		<-h.ctx.Done()
 	}
 	failedAt := time.Now()
-	for err := cause; h.ctx.Err() == nil; {
-		if err != cause || !errors.Is(cause, raftlog.ErrUntrusted) {
+	for err, first := cause, true; h.ctx.Err() == nil; first = false {
+		if !first || !errors.Is(cause, raftlog.ErrUntrusted) {
 			h.config.Logger.Error("the replicas are stopped until the disk works again", "error", err)
 			select {
 			case <-time.After(min(max(time.Since(failedAt)/10, leastReopenPause), mostReopenPause)):
@@ -291,6 +312,9 @@ func (h *Host) restart(cause error) bool {
 		}
 		if err = h.begin(cause); err == nil {
 			return true
+		}
+		if !errors.Is(err, cause) { // that is dealt with, and must not be again
+			cause = err
 		}
 	}
 	return false
@@ -334,12 +358,22 @@ func (h *Host) receive(from NodeID, payload []byte) {
 }
 
 func (h *Host) receiveChunk(_ context.Context, from NodeID, payload []byte) ([]byte, error) {
+	chunk := new(SnapshotChunk)
+	if err := proto.Unmarshal(payload, chunk); err != nil {
+		return nil, err
+	}
+	if m := h.mender.Load(); m != nil {
+		return nil, m.receiveChunk(chunk)
+	}
 	s := h.session.Load()
 	if s == nil || !s.enter() {
-		return nil, errors.New("the node's replicas are stopped")
+		return nil, errStopped
 	}
 	defer s.tasks.Done()
-	return nil, s.receiveChunk(from, payload)
+	if chunk.Wanted != nil {
+		return nil, s.lend(from, chunk)
+	}
+	return nil, s.receiveChunk(from, chunk)
 }
 
 func (h *Host) nodeChanged(node NodeID, up bool) {

@@ -74,18 +74,20 @@ func (h *Host) openSession() (*session, error) {
 	return s, nil
 }
 
-func (s *session) open() error {
+func (h *Host) openLog(wake func()) (*raftlog.Log, error) {
+	folder, err := raftlog.MakeFolder(h.config.FS, h.config.FS.PathJoin(h.config.Dir, currentName, logName))
+	if err != nil {
+		return nil, err
+	}
+	return raftlog.Open(raftlog.Config{
+		Folder: folder, MarkFile: h.markFile, SegmentBytes: h.config.SegmentBytes, KeptSegments: keptSegments, Random: random, Wake: wake,
+	})
+}
+
+func (s *session) open() (err error) {
 	config := s.host.config
 	current := config.FS.PathJoin(config.Dir, currentName)
-	folder, err := raftlog.MakeFolder(config.FS, config.FS.PathJoin(current, logName))
-	if err != nil {
-		return err
-	}
-	s.log, err = raftlog.Open(raftlog.Config{
-		Folder: folder, MarkFile: s.host.markFile, SegmentBytes: config.SegmentBytes, KeptSegments: keptSegments,
-		Random: random, Wake: func() { nudge(s.syncDue) },
-	})
-	if err != nil {
+	if s.log, err = s.host.openLog(func() { nudge(s.syncDue) }); err != nil {
 		return err
 	}
 	if s.db, err = store.Open(config.FS, config.FS.PathJoin(current, stateName), config.Logger, s.Fail); err != nil {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"iter"
 	"sync"
 	"time"
 
@@ -24,7 +25,7 @@ const (
 // SendSnapshot streams a store to another node in the background.
 func (s *session) SendSnapshot(to NodeID, message []byte, at *pb.SnapshotMetadata, contents core.Export, done func(sent bool)) {
 	s.tasks.Go(func() {
-		err := s.sendChunks(to, message, at, contents)
+		err := s.sendChunks(to, random(), message, at, contents)
 		if err != nil && s.ctx.Err() == nil {
 			s.host.config.Logger.Warn("could not send a snapshot, and will try again", "peer", to, "error", err)
 		}
@@ -32,8 +33,8 @@ func (s *session) SendSnapshot(to NodeID, message []byte, at *pb.SnapshotMetadat
 	})
 }
 
-func (s *session) sendChunks(to NodeID, message []byte, at *pb.SnapshotMetadata, contents core.Export) (err error) {
-	chunk := &SnapshotChunk{Store: random()}
+func (s *session) sendChunks(to NodeID, store uint64, message []byte, at *pb.SnapshotMetadata, contents core.Export) (err error) {
+	chunk := &SnapshotChunk{Store: store}
 	var arena []byte
 	keep := func(data []byte) []byte {
 		arena = append(arena, data...)
@@ -90,28 +91,32 @@ type arrival struct {
 	lastAt time.Time
 }
 
-func (s *session) receiveChunk(from NodeID, payload []byte) error {
-	chunk := new(SnapshotChunk)
-	if err := proto.Unmarshal(payload, chunk); err != nil {
-		return err
+// contents returns a nil checkpoint unless the chunk is the last.
+func (chunk *SnapshotChunk) contents() (pairs iter.Seq2[[]byte, []byte], at *pb.SnapshotMetadata, err error) {
+	if len(chunk.Keys) != len(chunk.Values) {
+		return nil, nil, errors.New("the chunk has a key without a value")
 	}
+	if chunk.Checkpoint != nil {
+		at = new(pb.SnapshotMetadata)
+		err = proto.Unmarshal(chunk.Checkpoint, at)
+	}
+	return func(yield func(key, value []byte) bool) {
+		for i := 0; i < len(chunk.Keys) && yield(chunk.Keys[i], chunk.Values[i]); i++ {
+		}
+	}, at, err
+}
+
+func (s *session) receiveChunk(from NodeID, chunk *SnapshotChunk) error {
 	s.arrivals.mutex.Lock()
 	expected := s.arrivals.byStore[chunk.Store].chunks
 	delete(s.arrivals.byStore, chunk.Store)
 	s.arrivals.mutex.Unlock()
-	if chunk.Number != expected || len(chunk.Keys) != len(chunk.Values) {
+	if chunk.Number != expected {
 		return errors.New("the earlier part of the snapshot has been lost")
 	}
-	var at *pb.SnapshotMetadata
-	if chunk.Checkpoint != nil {
-		at = new(pb.SnapshotMetadata)
-		if err := proto.Unmarshal(chunk.Checkpoint, at); err != nil {
-			return err
-		}
-	}
-	pairs := func(yield func(key, value []byte) bool) {
-		for i := 0; i < len(chunk.Keys) && yield(chunk.Keys[i], chunk.Values[i]); i++ {
-		}
+	pairs, at, err := chunk.contents()
+	if err != nil {
+		return err
 	}
 	if err := s.db.Import(chunk.Store, pairs, at); err != nil {
 		s.Fail(err)

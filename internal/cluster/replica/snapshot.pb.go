@@ -31,8 +31,10 @@ type SnapshotChunk struct {
 	Keys   [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	Values [][]byte `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
 	// Only in the last chunk: a raftpb.SnapshotMetadata, and the message for the replica.
-	Checkpoint    []byte `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Message       []byte `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	Checkpoint []byte `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Message    []byte `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	// Makes this a request, with only the store set. It is answered once the chunks have been sent.
+	Wanted        *WantedState `protobuf:"bytes,7,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,11 +111,71 @@ func (x *SnapshotChunk) GetMessage() []byte {
 	return nil
 }
 
+func (x *SnapshotChunk) GetWanted() *WantedState {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+// WantedState is asked for by a node that has a group's log, and has lost its state.
+type WantedState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Lineage       uint64                 `protobuf:"fixed64,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WantedState) Reset() {
+	*x = WantedState{}
+	mi := &file_internal_cluster_replica_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WantedState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WantedState) ProtoMessage() {}
+
+func (x *WantedState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_replica_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WantedState.ProtoReflect.Descriptor instead.
+func (*WantedState) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_replica_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WantedState) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *WantedState) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
 var File_internal_cluster_replica_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_replica_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/replica/snapshot.proto\x12\x0eration.replica\"\xa3\x01\n" +
+	"'internal/cluster/replica/snapshot.proto\x12\x0eration.replica\"\xd8\x01\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -122,7 +184,11 @@ const file_internal_cluster_replica_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\fR\n" +
 	"checkpoint\x12\x18\n" +
-	"\amessage\x18\x06 \x01(\fR\amessageB!Z\x1fration/internal/cluster/replicab\x06proto3"
+	"\amessage\x18\x06 \x01(\fR\amessage\x123\n" +
+	"\x06wanted\x18\a \x01(\v2\x1b.ration.replica.WantedStateR\x06wanted\"=\n" +
+	"\vWantedState\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
+	"\alineage\x18\x02 \x01(\x06R\alineageB!Z\x1fration/internal/cluster/replicab\x06proto3"
 
 var (
 	file_internal_cluster_replica_snapshot_proto_rawDescOnce sync.Once
@@ -136,16 +202,18 @@ func file_internal_cluster_replica_snapshot_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_replica_snapshot_proto_rawDescData
 }
 
-var file_internal_cluster_replica_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_cluster_replica_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_cluster_replica_snapshot_proto_goTypes = []any{
 	(*SnapshotChunk)(nil), // 0: ration.replica.SnapshotChunk
+	(*WantedState)(nil),   // 1: ration.replica.WantedState
 }
 var file_internal_cluster_replica_snapshot_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: ration.replica.SnapshotChunk.wanted:type_name -> ration.replica.WantedState
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_replica_snapshot_proto_init() }
@@ -159,7 +227,7 @@ func file_internal_cluster_replica_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_replica_snapshot_proto_rawDesc), len(file_internal_cluster_replica_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,7 +43,7 @@ func (r *replica) openStore() {
 	case len(r.origin.Founders) > 0:
 		r.applied, r.appliedTerm, r.members = r.origin.Index, r.origin.Term, &pb.ConfState{Voters: r.origin.Founders}
 	default:
-		panic(Failure{fmt.Errorf("%w: the state of group %d is missing", raftlog.ErrUntrusted, r.group.id)})
+		panic(Failure{fmt.Errorf("%w: the state of group %d is missing", raftlog.ErrStateLost, r.group.id)})
 	}
 	r.store, r.machine = store, r.node.Machine(r.group.id, store)
 }

@@ -27,6 +27,20 @@ func (r *replica) sendSnapshot(m *pb.Message) {
 	})
 }
 
+// Export gives a copy of a replica's state to use, or nil if the node has none to give.
+func (n *Node) Export(group GroupID, use func(at *pb.SnapshotMetadata, contents Export)) {
+	g := n.group(group)
+	g.post(event{action: func() {
+		r := g.replica
+		if r == nil || r.store == nil || r.divergence != nil {
+			use(nil, nil)
+			return
+		}
+		r.machine.Checkpoint()
+		use(r.position(), r.store.Export())
+	}})
+}
+
 // receiveSnapshot offers Raft a store that is already durable, and reports
 // whether Raft took it.
 func (r *replica) receiveSnapshot(m *pb.Message, store uint64) (installed bool) {

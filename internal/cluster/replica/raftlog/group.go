@@ -178,7 +178,7 @@ func (g *Group) Follow(index, term uint64) error {
 	defer g.mutex.Unlock()
 	switch {
 	case index < g.base:
-		return fmt.Errorf("%w: group %d has its state up to entry %d, but its log starts after %d", ErrUntrusted, g.id, index, g.base)
+		return fmt.Errorf("%w: group %d has its state up to entry %d, but its log starts after %d", ErrStateLost, g.id, index, g.base)
 	case index > g.last() || index > g.base && g.at(index).term != term:
 		return fmt.Errorf("%w: the log of group %d lacks entry %d, which its state includes", ErrUntrusted, g.id, index)
 	case index == g.base:

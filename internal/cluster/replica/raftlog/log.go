@@ -20,6 +20,9 @@ import (
 // acknowledged. Its replicas must never vote or answer again.
 var ErrUntrusted = errors.New("the replicas' data is damaged or out of date")
 
+// ErrStateLost is the ErrUntrusted of a disk whose log is sound. With their states back, its replicas may go on.
+var ErrStateLost = fmt.Errorf("%w: a group's state is lost", ErrUntrusted)
+
 // Config is what a Log needs.
 type Config struct {
 	Folder   Folder

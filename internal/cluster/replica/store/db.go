@@ -92,7 +92,7 @@ func Open(fs vfs.FS, path string, logger *slog.Logger, fail func(error)) (*DB, e
 func classify(err error) error {
 	err = database.Classify(err)
 	if errors.Is(err, database.ErrDamaged) {
-		return fmt.Errorf("%w: %w", raftlog.ErrUntrusted, err)
+		return fmt.Errorf("%w: %w", raftlog.ErrStateLost, err)
 	}
 	return err
 }
