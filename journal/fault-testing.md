@@ -42,9 +42,7 @@ No run has shown a block over its cap, a lost or doubled charge, a wrong value o
 
 The first and third are one mistake: a node gave a definite no from a view that it had no reason to trust.
 
-The fourth is narrowed and not closed: a bit that rots between two daily readings, on the day that another of three replicas is lost, still
-freezes the shard. A node whose state is damaged still has its Raft log and its vote, so it could keep both and fetch only the state. That
-would close it, and is not built.
+The fix for the fourth only narrowed it. A node whose state is damaged now [keeps its log and its vote](bug-bad-bit-and-lost-disk.md).
 
 One alarm was mine. Two rounds lost their paused nodes to SIGHUP at the same instant, when the shell that had started the run in the
 background exited: the kernel hangs up an orphaned process group that has a stopped member.
