@@ -22,8 +22,6 @@ import (
 	"strings"
 	"time"
 	"unicode"
-
-	"ration/internal/apitypes"
 )
 
 // Config says where the cluster is and who is asking.
@@ -176,7 +174,7 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 		return Reply{}, err
 	}
 	attempt := c.attempt
-	if r.hedgeAfter > 0 && c.nodes.count() > 1 {
+	if r.hedgeAfter > 0 && (c.nodes.count() > 1 || r.isJob && c.retryFor > 0) {
 		attempt = c.hedgedAttempt
 	}
 	var last Reply
@@ -188,7 +186,7 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 		node := c.nodes.pickUntried(tried)
 		reply, err := attempt(ctx, node, r)
 		switch {
-		case err == nil && !apitypes.Retryable(reply.Status):
+		case err == nil && r.isDefinite(reply):
 			return reply, nil
 		case ctx.Err() != nil:
 			return Reply{}, context.Cause(ctx)
@@ -266,6 +264,7 @@ func (c *Client) attempt(ctx context.Context, node *node, r request) (Reply, err
 		}
 		return Reply{}, fmt.Errorf("%s: %w", node.url, err)
 	}
+	r.delivery.heard(reply)
 	if reply.Status < http.StatusInternalServerError || isFinishing(reply) {
 		node.served()
 	}

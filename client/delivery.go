@@ -19,16 +19,23 @@ var ErrNotSent = errors.New("the job was never sent")
 // Requests that submit no job have a nil one.
 type delivery struct {
 	sent atomic.Bool
+	open atomic.Int64 // the copies that were sent, and that no node has refused
 }
 
 // begin is called before a request is written, and returns an error if it must
 // not be. The caller of an attempt cancels it before asking explain, so an
 // attempt that is still under way either shows here or writes nothing.
 func (d *delivery) begin(ctx context.Context) error {
-	if d != nil {
-		d.sent.Store(true)
+	if d == nil {
+		return ctx.Err()
 	}
-	return ctx.Err()
+	d.sent.Store(true)
+	d.open.Add(1)
+	err := ctx.Err()
+	if err != nil {
+		d.open.Add(-1)
+	}
+	return err
 }
 
 // explain adds ErrNotSent to an error, if that is so.

@@ -23,7 +23,7 @@ import (
 func newEcho(t *testing.T) (*httptest.Server, *Client, *atomic.Int32) {
 	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
-		fmt.Fprintf(w, `{"id": %q,`, path.Base(r.URL.Path))
+		fmt.Fprintf(w, `{"id": %q, "state": "answered",`, path.Base(r.URL.Path))
 		http.NewResponseController(w).Flush()
 		fmt.Fprintf(w, `"unit": %q, "charged": %d}`, r.Header.Get("Authorization")+r.Header.Get("Injected"), len(body))
 	}))

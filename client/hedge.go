@@ -3,42 +3,66 @@ package client
 import (
 	"context"
 	"time"
-
-	"ration/internal/apitypes"
 )
 
 const (
 	// hedgeAfter is how long past its wait a job or a read may go unanswered
-	// before it is also sent to a second node.
+	// before it is also sent to another node.
 	hedgeAfter = 700 * time.Millisecond
 	// silentAfter is how long a node must have served nobody for that.
 	silentAfter = 500 * time.Millisecond
+	// balancedAfter is how much longer a job waits if there is no other URL. The one
+	// may be a load balancer's, which gives a new connection to another node.
+	balancedAfter = 5 * time.Second
+	// refusalsApart is how long one copy's refusal waits for the replies to the others.
+	refusalsApart = 3 * time.Second
 )
 
-// hedgedAttempt is attempt, helped by a second node if the first has fallen
+// hedgedAttempt is attempt, helped by the other nodes if the first has fallen
 // silent, as a paused or cut-off one does. An overloaded node still replies to
-// some requests, so hedging adds nothing to an overload.
+// some requests, so hedging adds nothing to an overload. The others are asked as
+// a cluster of their own, so they retry and hedge too, each time after a longer silence.
 func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	delay := r.hedgeAfter
+	if c.nodes.count() == 1 {
+		delay += balancedAfter
+	}
 	won := make(chan Reply, 1)
-	timer := time.AfterFunc(r.hedgeAfter, func() {
+	timer := time.AfterFunc(delay, func() {
 		for first.silentFor() < silentAfter {
 			if sleep(ctx, silentAfter/2) != nil {
 				return
 			}
 		}
-		if reply, err := c.attempt(ctx, c.nodes.pickOther(first), r); err == nil && !apitypes.Retryable(reply.Status) {
+		others, again := *c, r
+		others.nodes, again.hedgeAfter = c.nodes.besides(first), 2*delay
+		if reply, err := others.send(ctx, again); err == nil && r.isDefinite(reply) {
 			won <- reply
+			r.delivery.awaitOthers(ctx, reply)
 			cancel()
 		}
 	})
-	defer timer.Stop()
 
 	reply, err := c.attempt(ctx, first, r)
-	if err != nil && len(won) > 0 {
+	if !timer.Stop() && err == nil {
+		r.delivery.awaitOthers(ctx, reply)
+	}
+	switch {
+	case len(won) == 0:
+	case err != nil:
 		first.failed()
+		return <-won, nil
+	case !r.isDefinite(reply) || r.delivery.leavesOpen(reply):
 		return <-won, nil
 	}
 	return reply, err
+}
+
+// awaitOthers gives a node that was only slow the time to refuse its copy too, or to answer it.
+func (d *delivery) awaitOthers(ctx context.Context, reply Reply) {
+	for waited := time.Duration(0); waited < refusalsApart && d.leavesOpen(reply) && sleep(ctx, firstPause) == nil; {
+		waited += firstPause
+	}
 }

@@ -4,7 +4,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"ration/internal/apitypes"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -41,5 +43,54 @@ func TestASlowNodeThatServesOthersIsNotHedged(t *testing.T) {
 	reply, err := c.hedgedAttempt(t.Context(), c.nodes.all[0], request{method: http.MethodGet, path: "/", hedgeAfter: time.Millisecond})
 	if err != nil || reply.Status != http.StatusOK || len(other.asked()) != 0 {
 		t.Errorf("got %d, %v, and %d hedges", reply.Status, err, len(other.asked()))
+	}
+}
+
+func TestARefusalIsFinalOnceEveryCopyHasHadOne(t *testing.T) {
+	sent, refusal := new(delivery), apitypes.Errorf(http.StatusBadRequest, "syntax", "no").Reply()
+	for range 2 {
+		if err := sent.begin(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, want := range []int{http.StatusServiceUnavailable, http.StatusBadRequest} {
+		sent.heard(refusal)
+		if got := sent.outcome(refusal); got.Status != want || !apitypes.HasCode(got.Err(), "syntax") {
+			t.Errorf("got %d %s, want %d", got.Status, got.Body, want)
+		}
+	}
+}
+
+func TestAJobIsAnsweredWhileItsFirstCopyStillHangs(t *testing.T) {
+	for name, urls := range map[string]int{"behind a balancer": 1, "after the second node has failed": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var requests atomic.Int64
+			var gaveUp atomic.Bool
+			handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				switch number := requests.Add(1); {
+				case number == 1:
+					<-r.Context().Done()
+					gaveUp.Store(true)
+				case number == 2:
+					panic(http.ErrAbortHandler)
+				case gaveUp.Load():
+					w.WriteHeader(expired.Status)
+					_, _ = w.Write(expired.Body)
+				default:
+					_, _ = w.Write(answered.Body)
+				}
+			})
+			var config Config
+			for range urls {
+				node := httptest.NewServer(handler)
+				defer node.Close()
+				config.URLs = append(config.URLs, node.URL)
+			}
+			if _, err := connect(t, config).Query(t.Context(), countJob); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }

@@ -43,8 +43,8 @@ func (c *Client) Query(ctx context.Context, job JobRequest) (*Job, error) {
 	return c.Run(ctx, NewID(), job, nil)
 }
 
-// A JobError is a failure of Run or Query. Unless it wraps a refusal or
-// ErrNotSent, the job may have been charged: run it again with this ID to get
+// A JobError is a failure of Run or Query. Unless it wraps ErrNotSent or an *Error
+// that is not Retryable, the job may have been charged: run it again with this ID to get
 // its answer for free.
 type JobError struct {
 	ID  string
@@ -65,7 +65,7 @@ func (c *Client) Run(ctx context.Context, id string, job JobRequest, onWait func
 	for wait := time.Duration(0); ; wait = pollWait {
 		reply, err := c.sendJob(ctx, id, submit, wait)
 		if err == nil {
-			err = reply.Err()
+			err = submit.delivery.outcome(reply).Err()
 		}
 		result, err := decodeJob(reply, err)
 		if err != nil {
@@ -81,16 +81,25 @@ func (c *Client) Run(ctx context.Context, id string, job JobRequest, onWait func
 }
 
 // Submit submits or retries a job, and waits at most wait for it to end. A
-// refusal is an *Error.
+// refusal is an *Error. One that is Retryable leaves the outcome unknown.
 func (c *Client) Submit(ctx context.Context, id string, job JobRequest, wait time.Duration) (*Job, error) {
-	return decodeJob(c.SubmitRaw(ctx, id, job, wait))
+	sent := new(delivery)
+	reply, err := c.submit(ctx, id, job, wait, sent)
+	if err != nil {
+		return nil, err
+	}
+	return decodeJob(sent.outcome(reply), nil)
 }
 
 // SubmitRaw is Submit without decoding: any reply from a node is returned as it is.
 func (c *Client) SubmitRaw(ctx context.Context, id string, job JobRequest, wait time.Duration) (Reply, error) {
+	return c.submit(ctx, id, job, wait, new(delivery))
+}
+
+func (c *Client) submit(ctx context.Context, id string, job JobRequest, wait time.Duration, sent *delivery) (Reply, error) {
 	// Without a wait a node replies as soon as the job is answered or queued, so
 	// its silence can be told from a wait for budget.
-	submit := request{method: http.MethodPut, body: jobBody(job), delivery: new(delivery)}
+	submit := request{method: http.MethodPut, body: jobBody(job), delivery: sent}
 	submit.finishBy = time.Now().Add(wait)
 	reply, err := c.sendJob(ctx, id, submit, 0)
 	if err != nil || reply.Status != http.StatusAccepted || wait <= 0 {
@@ -159,8 +168,11 @@ func jobBody(job JobRequest) any {
 }
 
 func decodeJob(reply Reply, err error) (*Job, error) {
-	if err == nil && reply.Status != http.StatusGone {
+	if err == nil && (reply.Status != http.StatusGone || !isFromNode(reply)) {
 		err = reply.Err()
+	}
+	if err == nil && !isFromNode(reply) {
+		err = apitypes.NotRation(reply.Status)
 	}
 	if err != nil {
 		return nil, err

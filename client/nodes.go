@@ -121,11 +121,15 @@ func (n *nodes) nextFit() *node {
 	return n.next()
 }
 
-// pickOther returns the node, other than one, that served most recently. There
-// must be at least two.
-func (n *nodes) pickOther(one *node) *node {
-	others := slices.DeleteFunc(slices.Clone(n.all), func(candidate *node) bool { return candidate == one })
-	return slices.MaxFunc(others, func(a, b *node) int { return cmp.Compare(a.servedAt.Load(), b.servedAt.Load()) })
+// besides returns the nodes other than one, unless there are none. The one that served most recently has the first turn.
+func (n *nodes) besides(one *node) *nodes {
+	if len(n.all) == 1 {
+		return n
+	}
+	others := &nodes{all: slices.DeleteFunc(slices.Clone(n.all), func(candidate *node) bool { return candidate == one })}
+	latest := slices.MaxFunc(others.all, func(a, b *node) int { return cmp.Compare(a.servedAt.Load(), b.servedAt.Load()) })
+	others.turn.Store(uint32(slices.Index(others.all, latest)) - 1)
+	return others
 }
 
 func (n *nodes) next() *node { return n.all[n.turn.Add(1)%uint32(len(n.all))] }

@@ -9,9 +9,12 @@ import (
 )
 
 func TestABusyNodeIsSparedUnlessNoOtherIsWell(t *testing.T) {
-	busy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(apitypes.BusyHeader, "1") }))
+	busy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(apitypes.BusyHeader, "1")
+		_, _ = w.Write(answered.Body)
+	}))
 	defer busy.Close()
-	c := connect(t, Config{URLs: []string{busy.URL, newScript(t, me).URL}})
+	c := connect(t, Config{URLs: []string{busy.URL, newScript(t, answered).URL}})
 	for range 2 {
 		if _, err := c.SubmitRaw(t.Context(), "job", JobRequest{}, 0); err != nil {
 			t.Fatal(err)

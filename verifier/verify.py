@@ -727,7 +727,7 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
         release, charge = signed["release"], signed.get("charge")
         days, cost = to_days(release), to_units(release["cost"])
         answer = [(name, reply.get(name) or []) for name in ("columns", "rows", "intervals")]
-        answer += [(name, reply[name]) for name in ("partial", "unit", "notes") if reply.get(name)]
+        answer += [(name, reply[name]) for name in ("partial", "noisy", "unit", "notes") if reply.get(name)]
         alone = len(reply) == 1
         if not alone and (
             sha256(canonical_object(answer).encode()).hex() != release["answer_sha256"]

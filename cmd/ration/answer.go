@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/big"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -120,7 +122,7 @@ func describeCharge(cost client.Rho, from, to client.Day) string {
 }
 
 func isNoisy(job *client.Job, column int) bool {
-	return slices.ContainsFunc(job.Intervals, func(row []*client.Interval) bool { return row[column] != nil })
+	return slices.Contains(job.Noisy, column) || slices.ContainsFunc(job.Intervals, func(row []*client.Interval) bool { return row[column] != nil })
 }
 
 func cellText(cell any, null string) string {
@@ -158,14 +160,31 @@ func describeEstimate(cell any, interval *client.Interval) (value, margin string
 	}
 	given := max(decimals(e.value), decimals(e.low), decimals(e.high))
 	places := int(min(max(math.Ceil(1-math.Log10((e.high-e.low)/2)), 0), float64(given)))
-	format := func(x float64) string { return strconv.FormatFloat(x, 'f', places, 64) }
 	if given > 0 { // an integer keeps its text, which may have more digits than a float
-		value = format(e.value)
+		value = strconv.FormatFloat(e.value, 'f', places, 64)
 	}
-	if below, above := format(e.value-e.low), format(e.high-e.value); below == above {
-		return value, "± " + above
+	// What is printed must hold the interval, so its ends go outwards, and a margin is from the printed value.
+	low, high, middle := exactly(string(interval[0])), exactly(string(interval[1])), exactly(value)
+	if strconv.FormatFloat(e.value-e.low, 'f', places, 64) != strconv.FormatFloat(e.high-e.value, 'f', places, 64) {
+		low.Neg(roundUp(low.Neg(low), places))
+		return value, fmt.Sprintf("[%s, %s]", low.FloatString(places), roundUp(high, places).FloatString(places))
 	}
-	return value, fmt.Sprintf("[%s, %s]", format(e.low), format(e.high))
+	reach := slices.MaxFunc([]*big.Rat{low.Sub(middle, low), high.Sub(high, middle)}, (*big.Rat).Cmp)
+	return value, "± " + roundUp(reach, places).FloatString(places)
+}
+
+// exactly reads a number that is known to be valid.
+func exactly(number string) *big.Rat {
+	x, _ := new(big.Rat).SetString(number)
+	return x
+}
+
+func roundUp(x *big.Rat, places int) *big.Rat {
+	rounded := exactly(x.FloatString(places))
+	if rounded.Cmp(x) < 0 {
+		rounded.Add(rounded, exactly(fmt.Sprint("1e-", places)))
+	}
+	return rounded
 }
 
 func decimals(x float64) int {
@@ -234,11 +253,25 @@ func writeAnswerCSV(w io.Writer, job *client.Job) error {
 			records[1+r][len(records[0])-1] = "true"
 		}
 	}
-	return csv.NewWriter(w).WriteAll(records)
+	table := csv.NewWriter(w)
+	for _, record := range records {
+		if len(record) == 1 && record[0] == "" {
+			// encoding/csv would write a blank line, which readers skip.
+			table.Flush()
+			_, _ = io.WriteString(w, `""`)
+		}
+		_ = table.Write(record) // Error reports any failure
+	}
+	table.Flush()
+	return table.Error()
 }
+
+// innerFormula matches a formula that would start a cell in a spreadsheet that splits lines at semicolons or tabs.
+var innerFormula = regexp.MustCompile(`([;\t\r\n])( *"*[-=+@＝＋－＠])`)
 
 // defuseFormula puts an apostrophe before text that a spreadsheet would run.
 func defuseFormula(text string) string {
+	text = innerFormula.ReplaceAllString(text, "$1'$2")
 	if first, _ := utf8.DecodeRuneInString(strings.TrimLeft(text, " ")); strings.ContainsRune("=+-@\t\r\n＝＋－＠", first) {
 		return "'" + text
 	}

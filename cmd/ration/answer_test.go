@@ -44,7 +44,9 @@ func TestAnEstimateShowsOnlyMeaningfulDigits(t *testing.T) {
 		want     string
 	}{
 		{json.Number("12.345678"), client.Interval{"12.1", "12.8"}, "12.35 [12.10, 12.80]"},
-		{json.Number("1540.27"), client.Interval{"1527.1", "1553.4"}, "1540 ± 13"},
+		{json.Number("1540.27"), client.Interval{"1527.1", "1553.4"}, "1540 ± 14"},
+		{json.Number("10"), client.Interval{"-0.04", "30.48"}, "10 [-1, 31]"},
+		{json.Number("25.2"), client.Interval{"23.484", "27.429"}, "25.2 [23.4, 27.5]"},
 		{json.Number("0.7"), client.Interval{"0", "1.4"}, "0.7 ± 0.7"},
 		{json.Number("1.25e-9"), client.Interval{"1e-9", "1.5e-9"}, "0.00000000125 ± 0.00000000025"},
 		{json.Number("9007199254740993"), client.Interval{"9007199254740993", "9007199254740993"}, "9007199254740993 ± 0"},
@@ -73,5 +75,16 @@ func TestCSVKeepsTextAsTextAndNumbersAsNumbers(t *testing.T) {
 `
 	if got.String() != want {
 		t.Errorf("got\n%s\nwant\n%s", got.String(), want)
+	}
+}
+
+func TestCSVLosesNoRowAndNoColumn(t *testing.T) {
+	for answer, want := range map[string]string{
+		`{"columns": ["code"], "rows": [["a"], [null], ["x;=1+1"]], "intervals": [[null], [null], [null]]}`: "code\na\n\"\"\nx;'=1+1\n",
+	} {
+		var got strings.Builder
+		if err := writeAnswerCSV(&got, parseJob(t, answer)); err != nil || got.String() != want {
+			t.Errorf("got %q, %v; want %q", got.String(), err, want)
+		}
 	}
 }

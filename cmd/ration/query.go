@@ -101,6 +101,9 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 		var answer *client.Job
 		if noWait {
 			answer, err = cluster.Submit(command.Context(), id, request, 0)
+			if err != nil {
+				err = &client.JobError{ID: id, Err: err}
+			}
 		} else {
 			answer, err = cluster.Run(command.Context(), id, request, waitReporter(command, cluster, request))
 		}

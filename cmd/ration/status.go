@@ -41,11 +41,12 @@ func newStatusCommand() *cobra.Command {
 	})
 }
 
-// awaitHealthy returns the first healthy status, or the first after the deadline.
+// awaitHealthy returns the first healthy status or refusal, or the first status or error after the deadline.
 func awaitHealthy(ctx context.Context, cluster *client.Client, deadline time.Time) (client.Status, error) {
 	for {
 		status, err := cluster.Status(ctx)
-		if err != nil || status.Healthy || time.Now().After(deadline) {
+		refusal, replied := errors.AsType[*client.Error](err)
+		if status.Healthy || replied && !refusal.Retryable() || ctx.Err() != nil || time.Now().After(deadline) {
 			return status, err
 		}
 		time.Sleep(statusPollInterval)

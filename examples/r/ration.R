@@ -25,10 +25,11 @@ ration_query <- function(sql, ..., id = ration_new_id(), urls = Sys.getenv("RATI
   }
   body <- jsonlite::toJSON(list(sql = ration_utf8(sql), ...), auto_unbox = TRUE, digits = NA)
   if (nzchar(ca_file) && !file.exists(ca_file)) stop("RATION_CA names ", ca_file, ", which is not there", call. = FALSE)
-  job <- list2env(list(id = id, body = body, token = token, ca_file = ca_file, sent = FALSE))
+  job <- list2env(list(id = id, body = body, token = token, ca_file = ca_file, sent = 0))
   told <- FALSE
   repeat {
-    reply <- ration_submit(urls, job, if (told) 10 else 0, retry_seconds)
+    reply <- withCallingHandlers(ration_submit(urls, job, if (told) 10 else 0, retry_seconds),
+                                 interrupt = function(signal) message(ration_fate(job)))
     if (reply$state == "answered") {
       for (note in reply$notes) message("Note: ", note)
       return(ration_frame(reply))
@@ -58,6 +59,7 @@ ration_submit <- function(urls, job, wait_seconds, retry_seconds) {
     reasons <- list()
     for (url in urls) {
       reply <- ration_attempt(url, job, wait_seconds)
+      if (reply$state == "request_refused") return(ration_judge(job, reply$reason))
       if (reply$state != "unavailable") return(reply)
       reasons[[reply$reason$code]] <- reply$reason$message
       if (!reply$reason$code %in% c("unreachable", "untrusted")) stated <- reply$reason$message
@@ -74,16 +76,25 @@ ration_submit <- function(urls, job, wait_seconds, retry_seconds) {
   }
 }
 
-ration_fail <- function(job, problem) {
-  if (!job$sent) stop(problem, "\nThe job was never sent.", call. = FALSE)
-  stop(problem, "\nThe job may have been charged: run it again with id = \"", job$id, "\".", call. = FALSE)
+# A node that refuses one request, say for an expired token, knows nothing of
+# the job's other copies. So that is its outcome only if there is no other.
+ration_judge <- function(job, reason) {
+  if (job$sent <= 1 && reason$before_job) return(list(state = "refused", reason = reason))
+  ration_fail(job, paste0(reason$message, "\nThat is no verdict on the job, whose outcome is unknown."))
+}
+
+ration_fail <- function(job, problem) stop(problem, "\n", ration_fate(job), call. = FALSE)
+
+ration_fate <- function(job) {
+  if (job$sent == 0) return("The job was never sent.")
+  paste0("The job may have been charged: run it again with id = \"", job$id, "\".")
 }
 
 # Asks one node once. Whatever goes wrong, the result has a state and a reason.
 ration_attempt <- function(url, job, wait_seconds) {
   # curl reports each header that it writes, and a proxy's starts with CONNECT.
   header_out <- 2
-  note_sent <- function(type, data) if (type == header_out && startsWith(rawToChar(data), "PUT ")) job$sent <- TRUE
+  note_sent <- function(type, data) if (type == header_out && startsWith(rawToChar(data), "PUT ")) job$sent <- job$sent + 1
   request <- httr2::request(url) |>
     httr2::req_url_path_append("v1", "jobs", utils::URLencode(job$id, reserved = TRUE)) |>
     httr2::req_url_query(wait = wait_seconds) |>
@@ -98,7 +109,8 @@ ration_attempt <- function(url, job, wait_seconds) {
     request <- httr2::req_options(request, noproxy = "*")
   }
   if (nzchar(job$ca_file)) request <- httr2::req_options(request, cainfo = path.expand(job$ca_file))
-  tryCatch(ration_read(httr2::req_perform(request)), error = function(failure) {
+  # With any verbosity, httr2 would replace note_sent.
+  tryCatch(ration_read(httr2::req_perform(request, verbosity = 0)), error = function(failure) {
     # Only the message is the same in every version of httr2 and curl.
     problem <- paste0(url, ": ", conditionMessage(failure))
     if (!grepl("certificate", problem, ignore.case = TRUE)) return(ration_failure("unavailable", "unreachable", problem))
@@ -111,19 +123,19 @@ ration_attempt <- function(url, job, wait_seconds) {
   })
 }
 
-# The status says whether to try again, since a gateway may send a body of any kind.
+# A gateway may send any status and any body, and none of its own is final.
 ration_read <- function(response) {
   status <- httr2::resp_status(response)
-  state <- if (status == 429 || status >= 500) "unavailable" else "refused"
   reply <- tryCatch(httr2::resp_body_json(response), error = function(failure) NULL)
-  has_reason <- is.list(reply) && is.list(reply[["reason"]]) && is.character(reply[["reason"]][["code"]])
-  if (has_reason && state == "unavailable") return(ration_failure(state, reply$reason$code, reply$reason$message))
-  if (state != "unavailable" && is.list(reply) && is.character(reply[["state"]])) {
-    return(c(reply, raw = httr2::resp_body_string(response, "UTF-8")))
+  has_state <- is.list(reply) && is.character(reply[["state"]])
+  if (has_state && status < 300) return(c(reply, raw = httr2::resp_body_string(response, "UTF-8")))
+  if (!has_state || !is.list(reply[["reason"]]) || !is.character(reply[["reason"]][["code"]])) {
+    return(ration_failure("unavailable", "not_ration", "the server replied ", status, ", and not as a Ration node does"))
   }
-  # A success that can't be read may still have been charged.
-  if (status < 300) state <- "unavailable"
-  ration_failure(state, "not_ration", "the server replied ", status, ", and not as a Ration node does")
+  if (status == 429 || status >= 500) return(ration_failure("unavailable", reply$reason$code, reply$reason$message))
+  # The ledger's verdict names the job, or says that another request has its ID.
+  if (!is.null(reply[["id"]]) || reply$reason$code == "id_reused") return(reply)
+  list(state = "request_refused", reason = c(reply$reason, before_job = reply$state == "refused"))
 }
 
 ration_failure <- function(state, code, ...) list(state = state, reason = list(code = code, message = paste0(...)))
@@ -136,7 +148,7 @@ ration_frame <- function(reply) {
     name <- reply$columns[[i]]
     add(name, lapply(reply$rows, function(row) fill(row[[i]], NA)))
     intervals <- lapply(reply$intervals, `[[`, i)
-    if (any(lengths(intervals) > 0)) {
+    if (any(lengths(intervals) > 0) || (i - 1) %in% unlist(reply$noisy)) {
       add(paste0(name, "_low"), lapply(intervals, function(ends) fill(ends[[1]], -Inf)))
       add(paste0(name, "_high"), lapply(intervals, function(ends) fill(ends[[2]], Inf)))
     }

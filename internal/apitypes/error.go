@@ -22,7 +22,7 @@ type Reason struct {
 
 // Error is a request that was refused or could not be served.
 type Error struct {
-	Status   int // 429 and 5xx leave the outcome unknown; any other means that nothing was charged
+	Status   int // 429 and 5xx leave the outcome unknown; any other means that this request charged nothing, unless State is Unavailable
 	Code     string
 	Message  string
 	Position int    // in the SQL text, from 1; 0 if the fault has no place
@@ -47,7 +47,7 @@ func Retryable(status int) bool {
 
 // Failure is the body of every reply that reports an Error.
 type Failure struct {
-	State  State  `json:"state" enum:"refused,unavailable" doc:"refused: nothing was charged. unavailable: the outcome may be unknown, so retry with the same ID."`
+	State  State  `json:"state" enum:"refused,unavailable" doc:"refused: this request charged nothing. unavailable: the outcome may be unknown, so retry with the same ID."`
 	Reason Reason `json:"reason"`
 	Offer  *Offer `json:"offer,omitempty"`
 }
@@ -88,14 +88,8 @@ func (r Reply) Err() error {
 		return nil
 	}
 	var failure Failure
-	isForeign := json.Unmarshal(r.Body, &failure) != nil || failure.Reason.Code == ""
-	if isForeign && r.Status == http.StatusRequestEntityTooLarge {
-		return Errorf(r.Status, "not_ration", "a proxy refused the request as too large; let it pass bodies of %d MiB, "+
-			"as with nginx's client_max_body_size", MaxUploadBytes>>20)
-	}
-	if isForeign {
-		return Errorf(r.Status, "not_ration", "the server replied %d %s, and not as a Ration node does; check the URL",
-			r.Status, http.StatusText(r.Status))
+	if json.Unmarshal(r.Body, &failure) != nil || failure.Reason.Code == "" {
+		return NotRation(r.Status)
 	}
 	reason := failure.Reason
 	return &Error{
@@ -103,6 +97,23 @@ func (r Reply) Err() error {
 		Position: reason.Position, Offer: failure.Offer, State: failure.State,
 	}
 }
+
+// NotRation reports a reply that is not a node's.
+func NotRation(status int) *Error {
+	if status == http.StatusRequestEntityTooLarge {
+		return Errorf(status, CodeNotRation, "a proxy refused the request as too large; let it pass bodies of %d MiB, "+
+			"as with nginx's client_max_body_size", MaxUploadBytes>>20)
+	}
+	return Errorf(status, CodeNotRation, "the server replied %d %s, and not as a Ration node does; check the URL", status, http.StatusText(status))
+}
+
+// Codes that decide what a reply says of a job.
+const (
+	// CodeNotRation is a client's, for a reply from something other than a node.
+	CodeNotRation = "not_ration"
+	// CodeIDReused means that the ledger has another request under the job's ID.
+	CodeIDReused = "id_reused"
+)
 
 // HasCode reports whether err is, or wraps, an Error with this code.
 func HasCode(err error, code string) bool {

@@ -103,6 +103,7 @@ type Job struct {
 	Rows      [][]any         `json:"rows,omitempty" doc:"Group keys and noisy values, one array per row."`
 	Intervals [][]*Interval   `json:"intervals,omitempty" doc:"Shaped like rows: [low, high] for a noisy cell and null for a key."`
 	Partial   []int           `json:"partial,omitempty" doc:"Indexes of the rows whose week, month or other period is only partly in the range."`
+	Noisy     []int           `json:"noisy,omitempty" doc:"Only if there are no rows: indexes of the columns that would have intervals."`
 	Unit      string          `json:"unit,omitempty" doc:"What the noise protects."`
 	Notes     []string        `json:"notes,omitempty"`
 	Charged   privacy.Rho     `json:"charged" required:"false" doc:"ρ charged to each block; 0 if reused."`

@@ -61,6 +61,9 @@ func (r *result) encode(groups []int32, notes []string) []byte {
 	if partial != nil {
 		text = closeList(append(append(text, `,"partial":[`...), partial...))
 	}
+	if len(groups) == 0 && r.sampler > 1 {
+		text = r.appendNoisyColumns(text)
+	}
 	text = canonical.AppendString(append(text, `,"unit":`...), r.unit())
 	if len(notes) > 0 {
 		text = append(text, `,"notes":[`...)
@@ -70,6 +73,20 @@ func (r *result) encode(groups []int32, notes []string) []byte {
 		text = closeList(text)
 	}
 	return append(text, '}')
+}
+
+// appendNoisyColumns says which columns have intervals, in an answer with no row to show it.
+func (p *Plan) appendNoisyColumns(text []byte) []byte {
+	var noisy []byte
+	for i, o := range p.outputs {
+		if o.noisy && o.value.Type.IsNumber() {
+			noisy = append(strconv.AppendInt(noisy, int64(i), 10), ',')
+		}
+	}
+	if noisy == nil {
+		return text
+	}
+	return closeList(append(append(text, `,"noisy":[`...), noisy...))
 }
 
 func (p *Plan) unit() string {

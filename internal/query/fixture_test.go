@@ -131,6 +131,7 @@ type answer struct {
 	Intervals [][]*[2]*float64
 	Unit      string
 	Partial   []int
+	Noisy     []int
 	Notes     []string
 }
 

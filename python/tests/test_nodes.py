@@ -7,12 +7,14 @@ import socket
 import threading
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import pytest
 from conftest import Cluster
 
 import ration
+from ration.nodes import _Turns
 
 COUNT = "SELECT COUNT(*) FROM visits"
 
@@ -96,3 +98,19 @@ def test_a_wrong_token_is_refused(cluster: Cluster) -> None:
 def test_bad_urls_are_refused_before_any_request(url: str, message: str) -> None:
     with pytest.raises(ValueError, match=message):
         ration.Client(url, "token")
+
+
+def test_silent_nodes_cost_one_attempts_time_and_not_one_each(monkeypatch: pytest.MonkeyPatch) -> None:
+    now = 0.0
+    monkeypatch.setattr("ration.nodes.time", SimpleNamespace(monotonic=lambda: now))
+    for count in 1, 3, 200:
+        now = 0.0
+        turns, timeouts = _Turns(count, 0, 0, 30), list[tuple[float, int]]()
+        while not turns.are_over():
+            if (node := turns.take()) is not None:
+                timeouts.append((now + 60, node))
+            if timeouts and timeouts[0][0] <= now:
+                turns.heard_from(timeouts.pop(0)[1])
+            now += 0.5
+        assert turns.heard >= 3
+        assert now < 30 + 60 + 2

@@ -3,7 +3,7 @@ from __future__ import annotations
 import math
 from decimal import Decimal
 
-from ration import Job
+from ration import Job, Quote
 
 
 def test_nulls_unbounded_ends_and_part_periods() -> None:
@@ -28,3 +28,15 @@ def test_columns_of_one_name_and_no_rows() -> None:
     assert twice.frame().to_numpy().tolist() == [[1, 0, 2, 5, 4, 6]]
     empty = Job.of(b'{"state": "answered", "columns": ["sex", "n"], "rows": [], "intervals": []}')
     assert empty.frame().shape == (0, 2)
+
+
+def test_an_answer_without_rows_keeps_its_intervals_columns() -> None:
+    job = Job.of(b'{"state": "answered", "columns": ["sex", "n"], "rows": [], "intervals": [], "noisy": [1]}')
+    assert list(job.frame().columns) == ["sex", "n", "n_low", "n_high"]
+
+
+def test_a_quote_keeps_the_errors_of_columns_with_one_name() -> None:
+    errors = [{"column": name, "error": error} for error, name in enumerate(["sum", "sum", "sum.1", "sum"])]
+    days = {"from": "2026-12-01", "to": "2026-12-01"}
+    quote = Quote.of({"cost": 1, "errors": errors, "runs_now": True, "wait_seconds": 0} | days)
+    assert quote.errors == {"sum": 0, "sum.2": 1, "sum.1": 2, "sum.3": 3}

@@ -30,7 +30,7 @@ const countSQL = "SELECT COUNT(*) AS answered FROM visits WHERE visit_date = '20
 
 var programs = map[string]program{
 	"command": func(t *testing.T) []string {
-		script := `exec "$0" query "$1" --rho 0.0001 --retry-for "${RETRY_SECONDS}s"`
+		script := `exec "$0" query "$@" --rho 0.0001 --retry-for "${RETRY_SECONDS}s"`
 		return []string{"sh", "-c", script, clustertest.Binary(t), countSQL}
 	},
 	"Python": func(t *testing.T) []string {

@@ -153,6 +153,7 @@ func appendAnswer(json []byte, reply canonical.Value) []byte {
 	list("rows", true)
 	list("intervals", true)
 	list("partial", false)
+	list("noisy", false)
 	json = append(reply.Get("unit").Append(append(json, `"unit":`...)), ',')
 	list("notes", false)
 	return append(json[:len(json)-1], '}')

@@ -24,6 +24,8 @@ type call struct {
 	wait     time.Duration      // that the caller offers
 	admitted *admission.Request // nil if admission refused it
 	body     []byte             // that readBody is to return, if it has been read already
+	// jobMayLive says that the job which the call submits may be charged, however the call fails.
+	jobMayLive bool
 }
 
 func (c *call) context() context.Context { return c.ctx }
@@ -66,6 +68,7 @@ func (c *call) reply(reply apitypes.Reply, rest ...[]byte) error {
 func (c *call) settle(reply apitypes.Reply, rest [][]byte) (apitypes.Reply, [][]byte, int) {
 	if c.admitted != nil {
 		if revoked := c.admitted.Revoked(c.server.Catalog.View()); revoked != nil {
+			c.jobMayLive = c.request.Method == http.MethodPut && strings.HasPrefix(c.request.URL.Path, "/v1/jobs/")
 			reply, rest = c.server.explain(c, revoked).Reply(), nil
 		} else if reply.Status == http.StatusServiceUnavailable && c.ended() == admission.ErrDeadline {
 			reply = c.server.explain(c, admission.ErrDeadline).Reply()

@@ -38,6 +38,14 @@ var catalogStatuses = map[string]int{
 // explain turns a handler's error into what the caller is told. The text of an
 // unexpected error goes only to the log, as nobody has checked what it reveals.
 func (s *Server) explain(c *call, err error) *apitypes.Error {
+	failure := *s.classify(c, err)
+	if c.jobMayLive && failure.Code != apitypes.CodeIDReused {
+		failure.State = apitypes.Unavailable
+	}
+	return &failure
+}
+
+func (s *Server) classify(c *call, err error) *apitypes.Error {
 	if failure, ok := errors.AsType[*apitypes.Error](err); ok {
 		return failure
 	}

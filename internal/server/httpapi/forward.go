@@ -50,7 +50,7 @@ func (s *Server) forward(c *call, id string) (served bool, err error) {
 	fields := [forwardedFields][]byte{[]byte(id), []byte(r.URL.RawQuery), []byte(r.Header.Get("Authorization")), body}
 	reply, err := s.Forwarder.Forward(c.ctx, bytes.Join(fields[:], []byte("\n")))
 	if err != nil || len(reply) < statusBytes {
-		c.body = body
+		c.body, c.jobMayLive = body, true
 		return false, nil
 	}
 	return true, c.reply(apitypes.Reply{Status: int(binary.BigEndian.Uint16(reply)), Body: reply[statusBytes:]})

@@ -29,7 +29,7 @@ class NotAnsweredError(RationError):
 
 
 class UnavailableError(RationError):
-    """No node gave a definite reply in time, or none could be trusted.
+    """No node gave a definite reply in time, none could be trusted, or one refused only a job's retry.
 
     For a job, a note says whether it was sent. If so it may have been charged, and running it again
     under the same ID gets its answer for free.

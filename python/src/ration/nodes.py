@@ -6,6 +6,7 @@ import contextlib
 import http.client
 import ipaddress
 import itertools
+import math
 import queue
 import random
 import ssl
@@ -13,6 +14,7 @@ import threading
 import time
 from collections.abc import Sequence
 from http import HTTPStatus
+from typing import Any
 from urllib.parse import SplitResult, urlsplit
 
 from ration.connections import Connections
@@ -20,20 +22,29 @@ from ration.errors import RefusedError, UnavailableError
 from ration.replies import Offer, Reason, parse
 
 _HEDGE_SECONDS = 1.0
+_BALANCED_SECONDS = 5.0  # the same with one URL, which may be a load balancer's
+_REFUSALS_APART_SECONDS = 3.0  # how long one copy's refusal waits for the replies to the others
 _REPLY_SECONDS = 60.0
 _FIRST_PAUSE_SECONDS = 0.02
 _LONGEST_PAUSE_SECONDS = 1.0
 
 # A node gives this code for a job that is charged, and whose answer is on the way.
 _FINISHING = "finishing"
+# And this one if the ledger has another request under the job's ID.
+_ID_REUSED = "id_reused"
 
 
 class Delivery:
-    """Records whether any attempt at a request got as far as a connection."""
+    """Records the copies of a job that got as far as a connection.
+
+    A node that refuses one, say for an expired token, knows nothing of the others. So a refusal is the
+    job's outcome only if the ledger has logged it under the ID, or every copy has had one.
+    """
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._sent = self._ended = False
+        self._open = 0  # the copies that no node has refused
 
     def begin(self) -> None:
         """Is called before a request is written, and raises if it must not be."""
@@ -41,6 +52,14 @@ class Delivery:
             if self._ended:
                 raise ConnectionAbortedError("the call has ended")
             self._sent = True
+            self._open += 1
+
+    def refuse(self) -> bool:
+        """Notes that a node has refused one copy. If that was the last, ends the call and returns True."""
+        with self._lock:
+            self._open -= 1
+            self._ended = self._ended or self._open == 0
+            return self._open == 0
 
     def end(self) -> bool:
         """Stops the attempts that are still connecting, and returns whether a node may have the request."""
@@ -49,11 +68,76 @@ class Delivery:
             return self._sent
 
 
+class _Turns:
+    """Says which node one call asks next, and when, and when the call gives up."""
+
+    def __init__(self, count: int, first: int, wait_seconds: float, retry_seconds: float) -> None:
+        self._count, self._wait_seconds, self._retry_seconds = count, wait_seconds, retry_seconds
+        self._order = (turn % count for turn in itertools.count(first))
+        self._asked: list[int] = []  # and not yet heard from
+        self._next_at, self._pause = time.monotonic(), _FIRST_PAUSE_SECONDS
+        self.heard = 0
+        self.refusal: Reason | None = None  # of one copy of a job, while others are open
+        self._stop_at = math.inf
+        self.start_again()
+
+    def start_again(self) -> None:
+        """Asks for retry_seconds from now on, and for one attempt's time if some node has not been asked."""
+        waited = time.monotonic() + self._wait_seconds
+        self._retry_until, self._try_all_until = waited + self._retry_seconds, waited + _REPLY_SECONDS
+        self._untried = self._count
+
+    def stop(self, refusal: Reason) -> None:
+        """Asks no more, and gives the nodes that were only slow a moment to reply."""
+        if not self.refusal:
+            self._stop_at = time.monotonic() + _REFUSALS_APART_SECONDS
+        self.refusal = refusal
+
+    def _may_ask(self) -> bool:
+        now = time.monotonic()
+        in_time = now < self._retry_until or (self._untried > 0 and now < self._try_all_until)
+        return in_time and not self.refusal and (self._count == 1 or len(self._asked) < self._count)
+
+    def take(self) -> int | None:
+        """Returns a node if it is time to ask one."""
+        if not self._may_ask() or time.monotonic() < self._next_at:
+            return None
+        node = next(node for node in self._order if node not in self._asked or self._count == 1)
+        silence = _HEDGE_SECONDS if self._count > 1 else _BALANCED_SECONDS
+        self._next_at = time.monotonic() + self._wait_seconds + silence * 2 ** len(self._asked)
+        self._asked.append(node)
+        self._untried -= 1
+        return node
+
+    def heard_from(self, node: int) -> None:
+        """Notes a reply or a failure. The next node is asked at once, or after a pause if all have been."""
+        self._asked.remove(node)
+        self.heard += 1
+        self._next_at = time.monotonic()
+        self._retry_until = min(self._retry_until, self._next_at + self._retry_seconds)
+        if self.heard % self._count == 0:
+            self._next_at += self._pause * random.uniform(0.5, 1.5)
+            self._pause = min(2 * self._pause, _LONGEST_PAUSE_SECONDS)
+
+    def seconds_to_next(self) -> float | None:
+        """Returns how long to wait for a reply before looking again, or None if only a reply can matter."""
+        if self.refusal:
+            return max(0, self._stop_at - time.monotonic())
+        if self._asked and not self._may_ask():
+            return None
+        return max(0, self._next_at - time.monotonic())
+
+    def are_over(self) -> bool:
+        if self.refusal and time.monotonic() >= self._stop_at:
+            return True
+        return not self._asked and not self._may_ask()
+
+
 class Nodes:
     """Sends requests to one node for as long as it serves, and then to the next.
 
     A request that is unanswered a second after its wait also goes to a second node, in case the first
-    is paused or cut off.
+    is paused or cut off, and to further ones after ever longer silences.
     """
 
     def __init__(self, urls: Sequence[str], token: str, ca_file: str | None, retry_seconds: float) -> None:
@@ -83,7 +167,6 @@ class Nodes:
 
         A job that is finishing is asked for during finish_seconds, even beyond retry_seconds.
         """
-        finish_by = time.monotonic() + finish_seconds
         begin = (delivery or Delivery()).begin
         outcomes: queue.SimpleQueue[tuple[int, tuple[int, bytes] | Exception]] = queue.SimpleQueue()
 
@@ -94,54 +177,47 @@ class Nodes:
             except Exception as error:
                 outcomes.put((node, error))
 
-        count, first = len(self._nodes), self._current
-        turns = (turn % count for turn in itertools.count(first))
-        asked: set[int] = set()  # and not yet heard from
-        failures, pause = 0, _FIRST_PAUSE_SECONDS
-        give_up: float | None = None
+        count, finish_by = len(self._nodes), time.monotonic() + finish_seconds
+        turns = _Turns(count, self._current, wait_seconds, self._retry_seconds)
+        unreachable = Reason("unreachable", "no node answered")
         stated: Reason | None = None  # a node's own reason says more than a connection error
         hopeless: Reason | None = None  # that no retry can mend
-        finishing = False  # in this round of the nodes
         while True:
-            node = next(node for node in turns if node not in asked)
-            asked.add(node)
-            threading.Thread(target=ask, args=(node,), daemon=True).start()
-            may_hedge = len(asked) == 1 and count > 1
+            if (node := turns.take()) is not None:
+                threading.Thread(target=ask, args=(node,), daemon=True).start()
+            if turns.are_over():
+                raise UnavailableError(turns.refusal or stated or unreachable)
             try:
-                node, outcome = outcomes.get(timeout=wait_seconds + _HEDGE_SECONDS if may_hedge else None)
+                node, outcome = outcomes.get(timeout=turns.seconds_to_next())
             except queue.Empty:
                 continue
-            asked.remove(node)
+            turns.heard_from(node)
             if isinstance(outcome, OSError | http.client.HTTPException):
-                unreachable = Reason(
-                    "unreachable", f"no node answered: {self._nodes[node].url.geturl()}: {outcome}"
-                )
-                hopeless = _hopeless(self._nodes[node].url, outcome) or hopeless
-            elif isinstance(outcome, Exception):
-                raise outcome
-            else:
-                status, reply = outcome
-                if status < HTTPStatus.MULTIPLE_CHOICES or status == HTTPStatus.GONE:
-                    self._current = node
-                    return reply
-                stated, offer = _failure(status, reply)
-                if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
-                    raise RefusedError(stated, offer)
-                finishing = finishing or stated.code == _FINISHING
-            failures += 1
-            if failures % count == 0:
+                url = self._nodes[node].url
+                unreachable = Reason("unreachable", f"no node answered: {url.geturl()}: {outcome}")
+                hopeless = _hopeless(url, outcome) or hopeless
                 # One node with a bad certificate is passed over, as long as another replies.
-                if hopeless and not stated:
+                if hopeless and not stated and turns.heard >= count:
                     raise UnavailableError(hopeless)
-                if finishing and time.monotonic() < finish_by:
-                    give_up = None  # the cluster is well, and the answer is paid for
-                else:
-                    give_up = give_up or time.monotonic() + self._retry_seconds
-                    if time.monotonic() >= give_up:
-                        raise UnavailableError(stated or unreachable)
-                finishing = False
-                time.sleep(pause * random.uniform(0.5, 1.5))
-                pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
+                continue
+            if isinstance(outcome, Exception):
+                raise outcome
+            status, reply = outcome
+            if _is_result(status, reply, of_job=delivery is not None):
+                self._current = node
+                return reply
+            stated, offer, fields = _failure(status, reply)
+            if stated.code == _FINISHING and time.monotonic() < finish_by:
+                turns.start_again()  # the cluster is well, and the answer is paid for
+            may_pass = status >= HTTPStatus.INTERNAL_SERVER_ERROR or status == HTTPStatus.TOO_MANY_REQUESTS
+            if may_pass or (delivery and not fields):  # to a job, a gateway's own reply is never final
+                continue
+            self._current = node
+            is_logged = "id" in fields or stated.code == _ID_REUSED
+            if not delivery or is_logged or (fields.get("state") == "refused" and delivery.refuse()):
+                raise RefusedError(stated, offer)
+            doubt = "That is no verdict on the job, whose outcome is unknown."
+            turns.stop(Reason(stated.code, f"{stated.message}\n{doubt}"))
 
     def close(self) -> None:
         for node in self._nodes:
@@ -170,12 +246,21 @@ def _hopeless(url: SplitResult, error: Exception) -> Reason | None:
     return None
 
 
-def _failure(status: int, body: bytes) -> tuple[Reason, Offer | None]:
+def _is_result(status: int, body: bytes, *, of_job: bool) -> bool:
+    """Tells a success or a job that is gone from a failure, without parsing a large answer."""
+    is_job = body.startswith(b"{") and b'"state":' in body
+    if status == HTTPStatus.GONE:
+        return is_job
+    return status < HTTPStatus.MULTIPLE_CHOICES and (is_job or not of_job)
+
+
+def _failure(status: int, body: bytes) -> tuple[Reason, Offer | None, dict[str, Any]]:
+    """Returns a failure's reason and offer, and all its fields if it is a node's."""
     with contextlib.suppress(ValueError, KeyError, TypeError, AttributeError):
         reply = parse(body)
         if reason := Reason.of(reply):
-            return reason, Offer.of(reply)
-    return Reason("not_ration", f"the server replied {status}, and not as a Ration node does"), None
+            return reason, Offer.of(reply), reply
+    return Reason("not_ration", f"the server replied {status}, and not as a Ration node does"), None, {}
 
 
 def _check_url(text: str) -> SplitResult:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import json
 import math
 from dataclasses import dataclass, field
@@ -64,6 +65,18 @@ class Offer:
         return Offer(rho, _date(offer.get("from")), _date(offer.get("to")))
 
 
+def _errors(columns: list[dict[str, Any]]) -> dict[str, float | None]:
+    names = {column["column"] for column in columns}
+    errors: dict[str, float | None] = {}
+    for column in columns:
+        name = column["column"]
+        if name in errors:
+            numbered = (f"{column['column']}.{number}" for number in itertools.count(1))
+            name = next(other for other in numbered if other not in names and other not in errors)
+        errors[name] = _float(column["error"])
+    return errors
+
+
 @dataclass(frozen=True)
 class Quote:
     """What a job would cost on each day from start to end, and when it would run."""
@@ -72,7 +85,10 @@ class Quote:
     start: date
     end: date
     errors: dict[str, float | None]
-    """Each noisy column's 95% half-width, or None where that depends on the answer."""
+    """Each noisy column's 95% half-width, or None where that depends on the answer.
+
+    A second column named sum is sum.1, as pandas names it in a CSV file.
+    """
     reused: bool
     """An earlier release would answer it, free. cost is then the price of a new one."""
     runs_now: bool
@@ -89,7 +105,7 @@ class Quote:
             cost=Decimal(reply["cost"]),
             start=date.fromisoformat(reply["from"]),
             end=date.fromisoformat(reply["to"]),
-            errors={column["column"]: _float(column["error"]) for column in reply["errors"]},
+            errors=_errors(reply["errors"]),
             reused=reply.get("reused", False),
             runs_now=reply["runs_now"],
             wait_seconds=_float(reply["wait_seconds"]),
@@ -146,7 +162,7 @@ class Job:
         columns: list[Any] = []
         for index, name in enumerate(reply["columns"]):
             cells, bounds = [row[index] for row in rows], [row[index] for row in intervals]
-            if not any(bounds):
+            if not any(bounds) and index not in reply.get("noisy", []):
                 names.append(name)
                 columns.append(cells)
                 continue

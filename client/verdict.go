@@ -1,0 +1,67 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"ration/internal/apitypes"
+)
+
+// A job may be sent many times, and a copy that got no reply may still be on its way. A node
+// that refuses one request, say for an expired token, knows nothing of the others. So a refusal
+// is the job's outcome only if the ledger has logged it under the ID, or every copy has had one.
+
+// isDefinite reports whether a reply ends the retries. To a job, a gateway's own reply never does.
+func (r request) isDefinite(reply Reply) bool {
+	return !apitypes.Retryable(reply.Status) && (r.delivery == nil || isFromNode(reply))
+}
+
+// isFromNode reports whether a reply to a job is a node's. It doesn't decode an answer, which may be large.
+func isFromNode(reply Reply) bool {
+	if err := reply.Err(); err != nil {
+		return !apitypes.HasCode(err, apitypes.CodeNotRation)
+	}
+	return bytes.HasPrefix(reply.Body, []byte("{")) && bytes.Contains(reply.Body, []byte(`"state":`))
+}
+
+// unloggedRefusal returns the error of a node's reply that refuses one request for a job, or nil for any other reply.
+func unloggedRefusal(reply Reply) *Error {
+	refusal, ok := errors.AsType[*Error](reply.Err())
+	if !ok || refusal.Retryable() || refusal.Code == apitypes.CodeNotRation || refusal.Code == apitypes.CodeIDReused {
+		return nil
+	}
+	var logged struct{ ID string }
+	if json.Unmarshal(reply.Body, &logged) == nil && logged.ID != "" {
+		return nil
+	}
+	return refusal
+}
+
+// heard notes the reply to one copy.
+func (d *delivery) heard(reply Reply) {
+	if d == nil {
+		return
+	}
+	if refusal := unloggedRefusal(reply); refusal != nil && refusal.State == apitypes.Refused {
+		d.open.Add(-1)
+	}
+}
+
+// leavesOpen reports whether a reply is a refusal that some copy of the job may yet belie.
+func (d *delivery) leavesOpen(reply Reply) bool {
+	return d != nil && d.open.Load() > 0 && unloggedRefusal(reply) != nil
+}
+
+// outcome returns the last reply to a job, or in its place a 503 if it would falsely pass for final.
+func (d *delivery) outcome(reply Reply) Reply {
+	if isFromNode(reply) && !d.leavesOpen(reply) {
+		return reply
+	}
+	unknown, ok := errors.AsType[*Error](reply.Err())
+	if !ok {
+		unknown = apitypes.NotRation(reply.Status)
+	}
+	return apitypes.Errorf(http.StatusServiceUnavailable, unknown.Code, "%s\nThat is no verdict on the job, whose outcome is unknown.", unknown.Message).Reply()
+}

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ration/client"
+)
+
+func TestStatusWaitsForAClusterThatIsNotServingYet(t *testing.T) {
+	var asked atomic.Int64
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		switch asked.Add(1) {
+		case 1:
+			panic(http.ErrAbortHandler)
+		case 2:
+			w.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			fmt.Fprint(w, `{"healthy": true}`)
+		}
+	}))
+	defer node.Close()
+	cluster, err := client.New(client.Config{URLs: []string{node.URL}, RetryFor: -1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Close()
+	if status, err := awaitHealthy(t.Context(), cluster, time.Now().Add(time.Hour)); err != nil || !status.Healthy {
+		t.Errorf("got %+v, %v", status, err)
+	}
+}
