@@ -34,10 +34,14 @@ type gather struct {
 	total *column.Partial
 }
 
+// A scan may call as many nodes at once as helpersBytes has room for their results, and at least leastCallsAtOnce.
+const leastCallsAtOnce = 2
+
 // collect adds blocks to the total, from nodes that were not tried for them.
 func (g *gather) collect(ctx context.Context, keys []key, tried []transport.NodeID) error {
 	batches, unfound := g.assign(keys, tried)
 	var calls errgroup.Group
+	calls.SetLimit(max(leastCallsAtOnce, int(helpersBytes/max(1, g.checked.cost.PartialBytes()))))
 	for node, batch := range batches {
 		if node != g.store.self {
 			calls.Go(func() error { return g.collectFrom(ctx, node, batch, tried) })

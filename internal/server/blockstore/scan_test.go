@@ -217,3 +217,23 @@ func TestANodeThatScansForAnotherAddsTheJitter(t *testing.T) {
 		t.Errorf("ten scans took %v", took)
 	}
 }
+
+func TestFewLargeResultsAreFetchedAtOnce(t *testing.T) {
+	c := newCluster(t, 8, 1)
+	c.load(1, allDays)
+	c.settle(0)
+	var underWay atomic.Int32
+	for _, store := range c.stores {
+		store.transport.Serve(transport.Scan, func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
+			if calls := underWay.Add(1); calls > leastCallsAtOnce {
+				t.Errorf("%d results are on their way", calls)
+			}
+			defer underWay.Add(-1)
+			time.Sleep(50 * time.Millisecond) // so that calls which can overlap do
+			return store.serveScan(ctx, from, payload)
+		})
+	}
+	large := &column.Scan{Days: allDays, Keys: []column.Key{{Column: column.DayColumn, Groups: 1 << 19}}, Measures: []column.Measure{{}}}
+	_, err := c.stores[1].Scan(t.Context(), c.dataset(), large)
+	c.must(err)
+}
