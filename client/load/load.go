@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
+	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
 	"ration/internal/ingest/table"
@@ -62,6 +64,8 @@ type Options struct {
 	// ExactIDs vouches that IDs which differ are different people's, and that none was rounded.
 	ExactIDs bool
 
+	// PatientsDateFormat is to the patient file what DateFormat is to the other.
+	PatientsDateFormat string
 	// These replace DecimalMark and Encoding for the patient file.
 	PatientsDecimalMark byte
 	PatientsEncoding    string
@@ -189,7 +193,7 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
 	form, err := storedForm(ticket)
 	reading := ingest.Options{
-		Days: day.Range{First: o.From, Last: o.To}, PatientFile: o.PatientFile, DateFormat: o.DateFormat,
+		Days: day.Range{First: o.From, Last: o.To}, PatientFile: o.PatientFile, DateFormat: o.DateFormat, PatientsDateFormat: o.PatientsDateFormat,
 		DecimalMark: o.DecimalMark, PatientsDecimalMark: o.PatientsDecimalMark, Encoding: o.Encoding, PatientsEncoding: o.PatientsEncoding,
 		INT96: o.INT96, Quotes: o.Quotes, Multiline: o.Multiline, Midnight: o.Midnight, IDForm: form, ExactIDs: o.ExactIDs,
 		AllowBadValues: o.AllowBadValues, KeepRepeats: o.Repeats == KeepRepeats, Replaces: !o.Append && ticket.LoadedDays > 0,
@@ -270,7 +274,10 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 	if err := l.limitDays(ctx, ticket); err != nil {
 		return nil, unchanged(ctx, err)
 	}
-	counts, err := l.uploadAll(ctx, ticket.ID)
+	counts, err := l.uploadAll(ctx, ticket)
+	if err == nil {
+		err = l.rows.CheckCrowding()
+	}
 	if err != nil {
 		return nil, unchanged(ctx, err)
 	}
@@ -335,7 +342,7 @@ func (l *loader) checkIDs(ticket apitypes.LoadTicket) (commit apitypes.CommitReq
 
 func parallelRequests() int { return min(max(runtime.GOMAXPROCS(0), 4), 16) }
 
-func (l *loader) uploadAll(ctx context.Context, id string) (counts apitypes.Upload, err error) {
+func (l *loader) uploadAll(ctx context.Context, ticket apitypes.LoadTicket) (counts apitypes.Upload, err error) {
 	var mutex sync.Mutex
 	var doneDays int64
 	flyingBytes := flyingBytesEach * parallelRequests()
@@ -365,7 +372,7 @@ func (l *loader) uploadAll(ctx context.Context, id string) (counts apitypes.Uplo
 		uploads.Go(func() error {
 			defer memory.Release(weight)
 			began := time.Now()
-			reply, err := l.upload(running, id, days, size)
+			reply, err := l.upload(running, ticket, days, size)
 			mutex.Lock()
 			defer mutex.Unlock()
 			room <- struct{}{}
@@ -385,10 +392,10 @@ func (l *loader) uploadAll(ctx context.Context, id string) (counts apitypes.Uplo
 	return counts, ctx.Err()
 }
 
-func (l *loader) upload(ctx context.Context, id string, days day.Range, size int) (apitypes.Upload, error) {
+func (l *loader) upload(ctx context.Context, ticket apitypes.LoadTicket, days day.Range, size int) (apitypes.Upload, error) {
 	body := make([]byte, 0, size+days.Len()*64)
 	for of := days.First; of <= days.Last; of++ {
-		rows, err := l.rows.Rows(of)
+		rows, err := l.rowsOf(of, ticket)
 		if err == nil {
 			body, err = ingest.AppendDay(body, rows)
 		}
@@ -399,5 +406,14 @@ func (l *loader) upload(ctx context.Context, id string, days day.Range, size int
 	if l.options.DryRun {
 		return apitypes.Upload{}, nil
 	}
-	return l.cluster.UploadDays(ctx, l.dataset, id, days.First, body)
+	return l.cluster.UploadDays(ctx, l.dataset, ticket.ID, days.First, body)
+}
+
+// rowsOf leaves rows_per_day to the node where that must first take out the rows that repeat stored ones.
+func (l *loader) rowsOf(of day.Day, ticket apitypes.LoadTicket) (column.Rows, error) {
+	mayRepeat := l.options.Append && l.options.Repeats == SkipRepeats && ticket.Schema.Unit.RowsPerDay > 1
+	if mayRepeat && !l.options.DryRun && slices.ContainsFunc(ticket.Loaded, func(span apitypes.Span) bool { return span.From <= of && of <= span.To }) {
+		return l.rows.RowsToMerge(of)
+	}
+	return l.rows.Rows(of)
 }

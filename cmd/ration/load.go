@@ -60,6 +60,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 		"`name` of the encoding of CSV, such as windows-1252 (default UTF-8)")
 	flags.StringVar(&patientsDecimalMark, "patients-decimal-mark", "",
 		"`point` or comma, if the patient file's differs")
+	flags.StringVar(&options.PatientsDateFormat, "patients-date-format", "", "`format` of the patient file's dates, in place of the schema's")
 	flags.StringVar(&options.PatientsEncoding, "patients-encoding", "",
 		"`name` of the patient file's encoding, if it differs")
 	flags.StringVar((*string)(&options.INT96), "int96", "",
