@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/transport"
@@ -14,17 +15,17 @@ func (c *Catalog) RenewCertificate(ctx context.Context, actor string, renewal *c
 	return c.issue(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_RenewCertificate{RenewCertificate: renewal}})
 }
 
-// Renewal returns a node's newest renewal, or nil.
-func (v *View) Renewal(node transport.NodeID) *catalogpb.RenewCertificate { return v.renewals[node] }
+// Renewals returns a node's renewals, oldest first.
+func (v *View) Renewals(node transport.NodeID) []*catalogpb.RenewCertificate { return v.renewals[node] }
 
 func (v *View) renewCertificate(change *catalogpb.RenewCertificate) error {
 	id := transport.NodeID(change.Node)
 	if node := v.Node(id); node == nil || node.State == Removed {
 		return refuse(CodeUnknownNode, `there is no node %d; "ration status" lists the nodes`, id)
 	}
-	renewals := map[transport.NodeID]*catalogpb.RenewCertificate{}
+	renewals := map[transport.NodeID][]*catalogpb.RenewCertificate{}
 	maps.Copy(renewals, v.renewals)
-	renewals[id] = change
+	renewals[id] = append(slices.Clip(renewals[id]), change)
 	v.renewals = renewals
 	return nil
 }

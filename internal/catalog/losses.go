@@ -26,7 +26,10 @@ func (c *Catalog) AcknowledgeLosses(ctx context.Context, actor string, view *Vie
 }
 
 func (v *View) reportLoss(change *catalogpb.ReportLoss) {
-	if !slices.Contains(v.Losses, change.Loss) {
+	if change.Fork != nil {
+		v.Forks.add(v.Version, change.Fork)
+	}
+	if change.Loss != "" && !slices.Contains(v.Losses, change.Loss) {
 		v.Losses = append(slices.Clip(v.Losses), change.Loss)
 	}
 }

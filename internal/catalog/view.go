@@ -43,6 +43,7 @@ type View struct {
 	Losses []string
 	// LostAnswersAcknowledged is when LostAnswers last was. An older answer's loss is no news.
 	LostAnswersAcknowledged time.Time
+	Forks                   Forks
 
 	custody []Custody // of Nodes
 
@@ -50,7 +51,7 @@ type View struct {
 	userIndex *sync.Map // from a name or a tokenHash to an indexEntry
 	datasets  []*Dataset
 	rotations []rotation
-	renewals  map[transport.NodeID]*catalogpb.RenewCertificate
+	renewals  map[transport.NodeID][]*catalogpb.RenewCertificate
 }
 
 const maxUserNameBytes = 128
@@ -135,10 +136,13 @@ func (v *View) addUser(change *catalogpb.AddUser, release Release) error {
 	case v.indexed(decodeToken(change.Token).hash) != nil:
 		return errTokenTaken
 	}
-	user := &User{ID: uint32(len(v.users) + 1), Name: change.Name, Roles: roles, Tokens: []Token{decodeToken(change.Token)}}
+	user := &User{ID: uint32(len(v.users) + 1), Name: change.Name, Roles: roles}
 	v.users = append(v.users, user)
 	v.index(user.Name, user)
-	v.index(user.Tokens[0].hash, user)
+	if change.Token != nil { // a user of a lost history has none
+		user.Tokens = []Token{decodeToken(change.Token)}
+		v.index(user.Tokens[0].hash, user)
+	}
 	v.Analysts += user.activeAnalysts()
 	return nil
 }

@@ -228,3 +228,17 @@ func TestRenewingKeepsAFolderFromFoundingAgain(t *testing.T) {
 	_, err := os.Stat(filepath.Join(dir, "config", "node1", node.FoundedFile))
 	must(t, err)
 }
+
+func TestARenewalThatDoesNotFitLeavesTheLastInForce(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{TLS: true, Nodes: 2})
+	dir := operatorsCopy(t, cluster)
+	installCertificate(t, cluster, 2, time.Now().AddDate(-1, 0, 0), time.Now().AddDate(0, 1, 0))
+	cluster.Run("cluster", "renew", "--dir", dir)
+	path := func(node string) string { return filepath.Join(dir, "config", node, "tls.pem") }
+	must(t, os.Rename(path("node1"), path("node2")))
+	if said, err := cluster.Command("cluster", "renew", "--dir", dir).CombinedOutput(); err == nil {
+		t.Errorf("another node's key was renewed: %s", said)
+	}
+	wantFresh(t, cluster, 2, cluster.Roots())
+}

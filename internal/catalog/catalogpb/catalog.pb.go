@@ -1128,8 +1128,11 @@ func (x *Settle) GetDisks() map[uint32]uint64 {
 
 // ReportLoss says, for people, what a node has found to be lost for good.
 type ReportLoss struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Loss          string                 `protobuf:"bytes,1,opt,name=loss,proto3" json:"loss,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It may be empty if there is a fork.
+	Loss string `protobuf:"bytes,1,opt,name=loss,proto3" json:"loss,omitempty"`
+	// Set if the catalog has lost a history, which the shards may have logged.
+	Fork          *Fork `protobuf:"bytes,2,opt,name=fork,proto3" json:"fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1171,6 +1174,66 @@ func (x *ReportLoss) GetLoss() string {
 	return ""
 }
 
+func (x *ReportLoss) GetFork() *Fork {
+	if x != nil {
+		return x.Fork
+	}
+	return nil
+}
+
+// Fork lists the numbers that a lost history and the present one have both given out.
+type Fork struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SharedUsers    []uint32               `protobuf:"varint,1,rep,packed,name=shared_users,json=sharedUsers,proto3" json:"shared_users,omitempty"`
+	ClosedDatasets []uint32               `protobuf:"varint,2,rep,packed,name=closed_datasets,json=closedDatasets,proto3" json:"closed_datasets,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Fork) GetSharedUsers() []uint32 {
+	if x != nil {
+		return x.SharedUsers
+	}
+	return nil
+}
+
+func (x *Fork) GetClosedDatasets() []uint32 {
+	if x != nil {
+		return x.ClosedDatasets
+	}
+	return nil
+}
+
 type AcknowledgeLosses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Losses        []string               `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
@@ -1181,7 +1244,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1256,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1269,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -1235,7 +1298,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1310,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1323,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -1289,7 +1352,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1364,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1377,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -1342,7 +1405,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1417,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1430,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -1390,7 +1453,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1465,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1478,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -1452,7 +1515,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1527,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1540,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1525,7 +1588,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1600,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1613,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -1570,7 +1633,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1645,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1658,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -1619,7 +1682,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1694,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1707,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -1694,7 +1757,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1769,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1782,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -1851,10 +1914,14 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"DisksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\" \n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"J\n" +
 	"\n" +
 	"ReportLoss\x12\x12\n" +
-	"\x04loss\x18\x01 \x01(\tR\x04loss\"L\n" +
+	"\x04loss\x18\x01 \x01(\tR\x04loss\x12(\n" +
+	"\x04fork\x18\x02 \x01(\v2\x14.ration.catalog.ForkR\x04fork\"R\n" +
+	"\x04Fork\x12!\n" +
+	"\fshared_users\x18\x01 \x03(\rR\vsharedUsers\x12'\n" +
+	"\x0fclosed_datasets\x18\x02 \x03(\rR\x0eclosedDatasets\"L\n" +
 	"\x11AcknowledgeLosses\x12\x16\n" +
 	"\x06losses\x18\x01 \x03(\tR\x06losses\x12\x1f\n" +
 	"\vunix_millis\x18\x02 \x01(\x03R\n" +
@@ -1907,7 +1974,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: ration.catalog.Entry
 	(*Found)(nil),             // 1: ration.catalog.Found
@@ -1922,17 +1989,18 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Arrange)(nil),           // 10: ration.catalog.Arrange
 	(*Settle)(nil),            // 11: ration.catalog.Settle
 	(*ReportLoss)(nil),        // 12: ration.catalog.ReportLoss
-	(*AcknowledgeLosses)(nil), // 13: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 14: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 15: ration.catalog.Barrier
-	(*RotateKey)(nil),         // 16: ration.catalog.RotateKey
-	(*RenewCertificate)(nil),  // 17: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 18: ration.catalog.Node
-	(*Members)(nil),           // 19: ration.catalog.Members
-	(*Batch)(nil),             // 20: ration.catalog.Batch
-	(*Outcome)(nil),           // 21: ration.catalog.Outcome
-	(*Exchange)(nil),          // 22: ration.catalog.Exchange
-	nil,                       // 23: ration.catalog.Settle.DisksEntry
+	(*Fork)(nil),              // 13: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 14: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 15: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 16: ration.catalog.Barrier
+	(*RotateKey)(nil),         // 17: ration.catalog.RotateKey
+	(*RenewCertificate)(nil),  // 18: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 19: ration.catalog.Node
+	(*Members)(nil),           // 20: ration.catalog.Members
+	(*Batch)(nil),             // 21: ration.catalog.Batch
+	(*Outcome)(nil),           // 22: ration.catalog.Outcome
+	(*Exchange)(nil),          // 23: ration.catalog.Exchange
+	nil,                       // 24: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	1,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -1944,27 +2012,28 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	8,  // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
 	9,  // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
 	10, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	14, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	15, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	16, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	17, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	15, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	16, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	17, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	18, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
 	11, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
 	12, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	13, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	14, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
 	10, // 16: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
 	3,  // 17: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
 	2,  // 18: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
 	2,  // 19: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	21, // 20: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	18, // 21: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	19, // 22: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	23, // 23: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	0,  // 24: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	22, // 20: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	19, // 21: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	20, // 22: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	24, // 23: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	13, // 24: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	0,  // 25: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -1991,14 +2060,14 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_AcknowledgeLosses)(nil),
 	}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,15 +41,22 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	if view.Version <= after {
 		return nil
 	}
-	configure := &pb.Configure{CatalogVersion: view.Version}
+	configure := &pb.Configure{CatalogVersion: view.Version, Anew: after < view.Forks.Healed}
+	if configure.Anew {
+		after = 0
+	}
 	for _, dataset := range view.Datasets() {
 		settings := proto.CloneOf(cmp.Or(dataset.Settings, &budget.Settings{}))
 		settings.Analysts = uint32(view.Analysts)
 		maps.DeleteFunc(settings.Weights, func(id, _ uint32) bool { return !view.IsActiveAnalyst(id) })
-		configure.Datasets = append(configure.Datasets, &pb.DatasetChange{
+		change := &pb.DatasetChange{
 			Id: dataset.ID, Cap: int64(dataset.Schema.DayCap()), Newest: int32(dataset.Newest),
-			Settings: pb.EncodeOrdered(settings), SettingsVersion: dataset.SettingsVersion, Changes: dayChanges(dataset, after),
-		})
+			Settings: pb.EncodeOrdered(settings), SettingsVersion: dataset.SettingsVersion,
+		}
+		if !slices.Contains(view.Forks.ClosedDatasets, dataset.ID) { // without a load, nothing is charged
+			change.Changes = dayChanges(dataset, after)
+		}
+		configure.Datasets = append(configure.Datasets, change)
 	}
 	for _, user := range view.Users() {
 		if user.RevokedAt > after {

@@ -51,7 +51,11 @@ func (c *Client) recoverDataset(
 	for charges := range slices.Chunk(lost, chargesPerRecovery) {
 		recovery := &pb.Recover{Dataset: dataset.ID, Compared: length}
 		for _, charge := range charges {
-			recovery.Charges = append(recovery.Charges, kept.Lost(charge))
+			recovered := kept.Lost(charge)
+			if slices.Contains(c.host.View().Forks.SharedUsers, charge.Analyst) {
+				recovered.Record = nil // the job may be that of the user who was lost
+			}
+			recovery.Charges = append(recovery.Charges, recovered)
 		}
 		request := &pb.Request{Kind: &pb.Request_Recover{Recover: recovery}}
 		reply, callErr := c.ask(ctx, shard, required, request)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -15,6 +16,9 @@ import (
 // configure follows the catalog. From this entry on, every charge is under the
 // new revocations, limits and loads. A cap is read once, so nothing can raise it.
 func (s *Shard) configure(configure *pb.Configure) {
+	if configure.Anew {
+		s.forgetCatalog()
+	}
 	for _, change := range configure.Datasets {
 		d := s.datasets[change.Id]
 		if d == nil {
@@ -39,6 +43,20 @@ func (s *Shard) configure(configure *pb.Configure) {
 		s.store.Set(numberedKey(prefixRevocation, revocation.User), pb.Encode(revocation))
 	}
 	s.catalogVersion = configure.CatalogVersion
+}
+
+// forgetCatalog leaves every day its spend.
+func (s *Shard) forgetCatalog() {
+	for _, id := range s.DatasetIDs() {
+		for _, load := range s.datasets[id].loads {
+			s.store.Delete(numberedKey(prefixLoad, id, load.version))
+		}
+		s.datasets[id].loads = nil
+	}
+	for _, user := range slices.Sorted(maps.Keys(s.revocations)) {
+		s.store.Delete(numberedKey(prefixRevocation, user))
+	}
+	clear(s.revocations)
 }
 
 // load is small and flat, since a job on old days walks past a load for every night since.

@@ -49,13 +49,13 @@ func (n *node) certificate() *tls.Certificate {
 	if installed == nil || n.catalog == nil { // it is standing by
 		return installed
 	}
-	renewal := n.catalog.View().Renewal(n.transport.Self())
-	if renewal == nil {
-		return installed
-	}
+	renewals := n.catalog.View().Renewals(n.transport.Self())
 	choice := n.chosenCertificate.Load()
-	if choice == nil || choice.installed != installed || choice.renewal != renewal {
-		choice = &certificateChoice{installed, renewal, renew(installed, renewal)}
+	if choice == nil || choice.installed != installed || choice.renewals != len(renewals) {
+		choice = &certificateChoice{installed, len(renewals), installed}
+		for i := len(renewals) - 1; i >= 0 && choice.renewed == installed; i-- { // the newest that fits
+			choice.renewed = renew(installed, renewals[i])
+		}
 		n.chosenCertificate.Store(choice)
 	}
 	return newestThatHasBegun(installed, choice.renewed, time.Now())
@@ -73,7 +73,7 @@ func newestThatHasBegun(installed, renewed *tls.Certificate, now time.Time) *tls
 // certificateChoice spares each handshake the checks of renew.
 type certificateChoice struct {
 	installed *tls.Certificate
-	renewal   *catalogpb.RenewCertificate
+	renewals  int // how many it was made from
 	renewed   *tls.Certificate
 }
 

@@ -39,6 +39,9 @@ func (n *node) salvage(ctx context.Context, group replica.GroupID, kept kv.Store
 	if known, err := n.recoveries.settle(kept); known {
 		return err
 	}
+	if n.catalog.Healing(ctx) {
+		return errors.New("the catalog has yet to say whose the charges are")
+	}
 	differ, err := n.ledger.Recover(ctx, catalog.ShardOf(group), kept)
 	if err != nil || !differ {
 		return err

@@ -2398,8 +2398,11 @@ type Configure struct {
 	CatalogVersion uint64                 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	Datasets       []*DatasetChange       `protobuf:"bytes,2,rep,name=datasets,proto3" json:"datasets,omitempty"`
 	Revocations    []*Revocation          `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It has every load and revocation, and replaces those that the shard has logged,
+	// which may be of a history that the catalog has lost.
+	Anew          bool `protobuf:"varint,4,opt,name=anew,proto3" json:"anew,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
@@ -2451,6 +2454,13 @@ func (x *Configure) GetRevocations() []*Revocation {
 		return x.Revocations
 	}
 	return nil
+}
+
+func (x *Configure) GetAnew() bool {
+	if x != nil {
+		return x.Anew
+	}
+	return false
 }
 
 // Revocation is the last time that a user's tokens were revoked.
@@ -2919,11 +2929,12 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\bR\x04held\"Y\n" +
 	"\aResolve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\xab\x01\n" +
+	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\xbf\x01\n" +
 	"\tConfigure\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x128\n" +
 	"\bdatasets\x18\x02 \x03(\v2\x1c.ration.ledger.DatasetChangeR\bdatasets\x12;\n" +
-	"\vrevocations\x18\x03 \x03(\v2\x19.ration.ledger.RevocationR\vrevocations\"V\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x19.ration.ledger.RevocationR\vrevocations\x12\x12\n" +
+	"\x04anew\x18\x04 \x01(\bR\x04anew\"V\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\rR\x04user\x12\x18\n" +

@@ -1,0 +1,234 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/kv"
+)
+
+// The shards may have logged a history that the catalog has lost, and they know users, datasets
+// and changes only by number. So no number that it gave out may pass to anything new: its users and
+// datasets are added again in their places, the version is raised past its last, and the shards
+// then log the catalog anew. What is left are the numbers that both histories gave out meanwhile.
+
+// Forks is what the catalog knows of the histories that it has lost.
+type Forks struct {
+	// Healed is the version that last reported one, and is past all of its versions.
+	Healed uint64
+	// SharedUsers have the number of a lost user.
+	SharedUsers []uint32
+	// ClosedDatasets have the number of a lost dataset with a higher cap, which shards may enforce.
+	ClosedDatasets []uint32
+}
+
+func (f *Forks) add(version uint64, fork *catalogpb.Fork) {
+	f.Healed = version
+	f.SharedUsers, f.ClosedDatasets = union(f.SharedUsers, fork.SharedUsers), union(f.ClosedDatasets, fork.ClosedDatasets)
+}
+
+func union(a, b []uint32) []uint32 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+// salvageSetAside deals with the copies that noteFork has left, and then deletes them.
+func (c *Catalog) salvageSetAside() {
+	for _, path := range c.file.setAsidePaths() {
+		for c.salvageFile(path) != nil {
+			if !c.sleep(pollInterval) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Catalog) salvageFile(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	entries, _ := readRecords(data)
+	if err := c.salvage(c.ctx, entries); err != nil {
+		return err
+	}
+	return os.Remove(path)
+}
+
+// Healing reports whether this node may have had a lost history that Forks has yet to show.
+// It gives up asking once the group has been away for a minute.
+func (c *Catalog) Healing(ctx context.Context) bool {
+	c.Refresh(ctx)
+	unsure := !c.passBarrier(ctx) && min(c.Age(), time.Since(*c.wokeAt.Load())) < time.Minute
+	return unsure || c.forked.Load() || len(c.file.setAsidePaths()) > 0
+}
+
+// Salvage returns nil once every change in a replica's kept state is in the catalog, or
+// has been reported as lost.
+func (c *Catalog) Salvage(ctx context.Context, kept kv.Store) error {
+	return c.salvage(ctx, storedEntries(kept))
+}
+
+// salvage is given another history, from version 2. Several nodes may be given the same
+// one, so all that it does can be repeated.
+func (c *Catalog) salvage(ctx context.Context, history [][]byte) error {
+	c.accept(history) // if that only continues the copy, the group takes it from there
+	if !c.passBarrier(ctx) {
+		return errors.New("the group has yet to confirm this node's copy")
+	}
+	lost, kept := decodeEntries(history), decodeEntries(c.entriesAfter(1))
+	other := c.FirstView()
+	for _, entry := range lost {
+		other = other.replay(entry)
+	}
+	for len(lost) > 0 && len(kept) > 0 && bytes.Equal(lost[0].Id, kept[0].Id) {
+		lost, kept = lost[1:], kept[1:]
+	}
+	if len(lost) == 0 {
+		return nil
+	}
+	name := lost[len(lost)-1].Id
+	lost = slices.DeleteFunc(lost, func(entry *catalogpb.Entry) bool {
+		return entry.Actor == ClusterActor || slices.ContainsFunc(kept, func(again *catalogpb.Entry) bool { return bytes.Equal(again.Id, entry.Id) })
+	})
+	for _, entry := range lost {
+		if err := c.repeatRevocation(ctx, entry, kept); err != nil {
+			return err
+		}
+	}
+	if err := c.keepNumbers(ctx, other); err != nil {
+		return err
+	}
+	fork, shared := sharedNumbers(c.View(), other)
+	report := &catalogpb.ReportLoss{Fork: fork, Loss: c.describeLost(lost) + shared}
+	for i := 0; i == 0 || c.View().Forks.Healed <= other.Version; i++ {
+		entry := &catalogpb.Entry{Id: fmt.Appendf(nil, "lost %x %d", name, i), Change: &catalogpb.Entry_ReportLoss{ReportLoss: report}}
+		if _, err := c.commit(ctx, ClusterActor, entry); err != nil {
+			return err
+		}
+		report = &catalogpb.ReportLoss{Fork: new(catalogpb.Fork)} // the rest only use up versions
+	}
+	return nil
+}
+
+func decodeEntries(encoded [][]byte) (entries []*catalogpb.Entry) {
+	for _, entry := range encoded {
+		entries = append(entries, decodeEntry(entry))
+	}
+	return entries
+}
+
+const repeatPrefix = "again "
+
+// revokedBy returns the user whose earlier tokens a change has ended, or "".
+func revokedBy(entry *catalogpb.Entry) string {
+	if entry.GetAddToken().GetReplace() {
+		return entry.GetAddToken().User
+	}
+	return entry.GetRevokeTokens().GetUser()
+}
+
+// repeatRevocation makes a lost change again if it revoked tokens, unless a change that was kept has
+// settled that user's tokens since. It takes a new ID, so that every node finds the same changes lost.
+func (c *Catalog) repeatRevocation(ctx context.Context, lost *catalogpb.Entry, kept []*catalogpb.Entry) error {
+	user := revokedBy(lost)
+	settles := func(later *catalogpb.Entry) bool {
+		return cmp.Or(revokedBy(later), later.GetAddUser().GetName()) == user && !bytes.HasPrefix(later.Id, []byte(repeatPrefix))
+	}
+	if user == "" || slices.ContainsFunc(kept, settles) {
+		return nil
+	}
+	_, err := c.commit(ctx, lost.Actor, &catalogpb.Entry{Id: slices.Concat([]byte(repeatPrefix), lost.Id), Change: lost.Change})
+	refusal, isRefused := errors.AsType[*Error](err)
+	if isRefused && refusal.Code != CodeUnavailable {
+		return nil // such as for a user who was lost too
+	}
+	return err
+}
+
+// standInName is for a lost user or dataset whose name another has taken.
+func standInName(id uint32, name string) string { return fmt.Sprintf("lost_%d_%.40s", id, name) }
+
+// keepNumbers adds those of another history's users and datasets whose numbers are still free.
+// The users have no token, and the datasets no day.
+func (c *Catalog) keepNumbers(ctx context.Context, other *View) error {
+	for {
+		view, entry := c.View(), new(catalogpb.Entry)
+		switch user, dataset := other.User(uint32(len(view.users)+1)), other.DatasetByID(uint32(len(view.datasets)+1)); {
+		case user != nil:
+			change := &catalogpb.AddUser{Name: user.Name, Roles: uint32(user.Roles)}
+			if view.UserNamed(user.Name) != nil {
+				change.Name = standInName(user.ID, "user")
+			}
+			entry.Id, entry.Change = fmt.Appendf(nil, "lost user %d %s", user.ID, change.Name), &catalogpb.Entry_AddUser{AddUser: change}
+		case dataset != nil:
+			declared := *dataset.Schema
+			if view.Dataset(declared.Name) != nil {
+				declared.Name = standInName(dataset.ID, declared.Name)
+			}
+			encoded, err := json.Marshal(&declared)
+			if err != nil {
+				return err
+			}
+			change := &catalogpb.CreateDataset{SchemaJson: encoded, HashKey: dataset.HashKey, Settings: encode(dataset.Settings)}
+			entry.Id, entry.Change = fmt.Appendf(nil, "lost dataset %d %s", dataset.ID, declared.Name), &catalogpb.Entry_CreateDataset{CreateDataset: change}
+		default:
+			return nil
+		}
+		if _, err := c.commit(ctx, ClusterActor, entry); err != nil {
+			return err
+		}
+	}
+}
+
+// sharedNumbers compares what two histories have numbered alike, and says what follows.
+func sharedNumbers(view, other *View) (fork *catalogpb.Fork, said string) {
+	fork = new(catalogpb.Fork)
+	for _, lost := range other.users {
+		if user := view.User(lost.ID); user.Name != lost.Name && user.Name != standInName(lost.ID, "user") {
+			fork.SharedUsers = append(fork.SharedUsers, user.ID)
+			if len(fork.SharedUsers) <= mostNamed {
+				said += fmt.Sprintf(". The ledger cannot tell %s from the lost user %s", user.Name, lost.Name)
+			}
+		}
+	}
+	for _, lost := range other.datasets {
+		if dataset := view.DatasetByID(lost.ID); dataset.Schema.DayCap() < lost.Schema.DayCap() {
+			fork.ClosedDatasets = append(fork.ClosedDatasets, dataset.ID)
+			said += fmt.Sprintf(". The dataset %s is closed for good, as the ledger may give it the higher cap of the lost %s", dataset.Schema.Name, lost.Schema.Name)
+		}
+	}
+	return fork, said
+}
+
+// mostNamed bounds the lists in a report.
+const mostNamed = 10
+
+// describeLost logs every change, and returns a sentence with the first few, or "" for none.
+func (c *Catalog) describeLost(lost []*catalogpb.Entry) string {
+	var names []string
+	for _, entry := range lost {
+		r := c.newRecord(entry)
+		name := strings.TrimSpace(r.Kind + " " + r.User + r.Dataset)
+		if r.From != nil {
+			name += fmt.Sprintf(" from %s to %s", *r.From, *r.To)
+		}
+		names = append(names, name+" at "+r.Time.Format(time.RFC3339))
+		c.config.Logger.Error("the catalog has lost a change", "change", names[len(names)-1], "actor", r.Actor)
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	if len(names) > mostNamed {
+		names = append(names[:mostNamed], fmt.Sprintf("and %d more in the nodes' logs", len(names)-mostNamed))
+	}
+	return fmt.Sprintf("the catalog lost changes when a machine was rolled back (%s), and has repeated only the revocations", strings.Join(names, "; "))
+}

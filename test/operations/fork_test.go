@@ -1,0 +1,129 @@
+package operations
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"ration/client"
+	"ration/internal/day"
+	"ration/internal/lab/synth"
+	"ration/internal/privacy"
+	"ration/internal/schema"
+	"ration/internal/testing/clustertest"
+)
+
+// forkCatalog makes the catalog lose the changes of lost, and keep those of kept in their place.
+// It returns once that is healed. Only the catalog's majority is running during kept.
+func forkCatalog(t *testing.T, cluster *clustertest.Cluster, lost func(), kept func(*client.Client)) (problems string) {
+	status := cluster.AwaitHealthy()
+	// With five nodes these two have no replica of the shard, which so keeps what the catalog loses.
+	members := slices.SortedStableFunc(slices.Values(status.Catalog.Wanted), func(a, b uint32) int {
+		return slices.Index(status.Shards[0].Wanted, a) - slices.Index(status.Shards[0].Wanted, b)
+	})
+	rolledBack, away := int(members[0]), int(members[1])
+	cluster.Kill(away)
+	restore := copyMachine(t, cluster, rolledBack)
+	lost()
+	var others []int
+	for _, node := range status.Nodes {
+		if id := int(node.ID); id != rolledBack && id != away {
+			others = append(others, id)
+			cluster.Stop(id)
+		}
+	}
+	restore()
+	cluster.Restart(away)
+	cluster.AwaitServing(away)
+	kept(cluster.Through(away))
+	for _, id := range others {
+		cluster.Restart(id)
+	}
+	clustertest.Await(t, func() (err error) {
+		status, err = cluster.Through(away).Status(t.Context())
+		if problems = strings.Join(status.Problems, "\n"); !strings.Contains(problems, "the catalog lost changes") {
+			return fmt.Errorf("the problems are %q, %w", problems, err)
+		}
+		return nil
+	})
+	acknowledgeUntilHealthy(t, cluster)
+	return problems
+}
+
+func addAnalyst(t *testing.T, through *client.Client, name string) string {
+	credential, err := through.AddUser(t.Context(), client.NewUser{Name: name, Roles: []string{"analyst"}})
+	must(t, err)
+	return credential.Token
+}
+
+func TestNoUserGetsTheJobsOfOneWhomTheCatalogLost(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := loadVisits(t, cluster)
+	var eve string
+	forkCatalog(t, cluster, func() {
+		for _, name := range []string{"bob", "carl"} {
+			_, err := count(t.Context(), cluster.Admin.WithToken(addAnalyst(t, cluster.Admin, name)), days)
+			must(t, err)
+		}
+	}, func(through *client.Client) { eve = addAnalyst(t, through, "eve") })
+	for _, token := range []string{eve, addAnalyst(t, cluster.Admin, "dora")} {
+		if list, err := cluster.Admin.WithToken(token).Jobs(t.Context(), "", 10); err != nil || len(list.Jobs) > 0 {
+			t.Errorf("a user who has sent no job has %+v, %v", list.Jobs, err)
+		}
+	}
+}
+
+func TestALostReplacementOfTokensDoesNotUndoALaterRevocation(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	addAnalyst(t, cluster.Admin, "ada")
+	var replacement client.Credential
+	forkCatalog(t, cluster, func() {
+		must(t, json.Unmarshal([]byte(cluster.Run("user", "token", "ada", "--replace", "--json")), &replacement))
+	}, func(*client.Client) { cluster.Run("user", "revoke", "ada") })
+	if reply, err := cluster.Admin.WithToken(replacement.Token).SubmitRaw(t.Context(), "job", client.JobRequest{}, 0); reply.Status != http.StatusUnauthorized {
+		t.Errorf("a revoked user got %d, %v", reply.Status, err)
+	}
+}
+
+func TestAShardLeavesTheHistoryThatTheCatalogLost(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 5, Replicas: 3})
+	days := loadVisits(t, cluster)
+	declare := func(name string, limit privacy.Rho) *schema.Schema {
+		s := synth.Schema()
+		s.Name, s.Cap, s.Unlock = name, privacy.Cap{Rho: limit}, schema.Immediate
+		return s
+	}
+	spec := synth.Spec{From: day.Date(2026, 1, 1), Days: 1, Rows: 100}
+	problems := forkCatalog(t, cluster, func() {
+		cluster.LoadVisits(declare("practice", 1000*privacy.One), spec)
+		cluster.LoadVisits(declare("trial", 1000*privacy.One), spec)
+		cluster.LoadMore("visits", synth.Spec{From: days.Last + 1, Days: 1, Rows: 100})
+	}, func(through *client.Client) {
+		_, err := through.CreateDataset(t.Context(), declare("meanwhile", privacy.One))
+		must(t, err)
+	})
+	if !strings.Contains(problems, "meanwhile is closed") {
+		t.Errorf("the problems were %s", problems)
+	}
+	cluster.LoadMore("meanwhile", spec)
+	cluster.LoadVisits(declare("later", privacy.One), spec)
+	for name, want := range map[string]int{"meanwhile": 0, "later": 1} {
+		answered := 0
+		for i := range 3 {
+			request := client.JobRequest{SQL: "SELECT COUNT(*) FROM " + name, From: spec.From, To: spec.From, Rho: "0.9", Reuse: new(false)}
+			if reply, _ := cluster.Admin.SubmitRaw(t.Context(), fmt.Sprint(name, i), request, 0); reply.Status == http.StatusOK {
+				answered++
+			}
+		}
+		if answered != want {
+			t.Errorf("under a cap of 1, %s answered %d jobs of 0.9", name, answered)
+		}
+	}
+	days.Last++
+	cluster.LoadMore("visits", synth.Spec{From: days.Last, Days: 1, Rows: 100})
+	_, err := count(t.Context(), cluster.Admin, days)
+	must(t, err)
+}
