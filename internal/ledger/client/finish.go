@@ -34,8 +34,8 @@ var ErrHopeless = errors.New("the job's answer cannot be computed")
 type Worker interface {
 	// WorkOn returns the work for a release that a home has passed to this node.
 	WorkOn(release *Release) Work
-	// CanRead reports whether a stored answer can be read from here. It may block.
-	CanRead(answer StoredAnswer) bool
+	// CanRead reports whether a stored answer can be read from here. It may block, and fails if it cannot tell.
+	CanRead(answer StoredAnswer) (bool, error)
 	// CanScan reports, without blocking, whether each of some days has a copy within reach.
 	CanScan(dataset *catalog.Dataset, days day.Range) bool
 	// Hurry says that another node waits for an answer that this one is to store. It must not block.
@@ -176,8 +176,16 @@ func (c *Client) finishOverdue(record *pb.Record) {
 // check tells a home whether this node can read a stored answer.
 func (c *Client) check(home int, request *pb.Request) {
 	c.host.Go(func() {
+		worker := c.worker()
+		if worker == nil {
+			return
+		}
+		readable, err := worker.CanRead(*storedIn(request.GetCheck()))
+		if err != nil {
+			return // the home asks again
+		}
 		reply := &pb.Reply{Call: request.Call}
-		if worker := c.worker(); worker == nil || !worker.CanRead(*storedIn(request.GetCheck())) {
+		if !readable {
 			reply.Status = pb.Status_STATUS_UNREADABLE
 		}
 		c.relays.Send(home, pb.Encode(&pb.Message{Replies: []*pb.Reply{reply}}), false)

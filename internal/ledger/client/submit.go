@@ -25,7 +25,14 @@ func (c *Client) Submit(ctx context.Context, user *catalog.User, request *Reques
 	case reply.Status == pb.Status_STATUS_QUEUE_FULL:
 		return nil, errQueueFull
 	}
-	return request.own(jobIn(reply, job))
+	stored := jobIn(reply, job)
+	if stored.Unsent && c.Shards() > 1 {
+		// A cancellation that came too late for the ID's job has still reached every other shard.
+		if named, err := c.Find(ctx, user, request.ID); err == nil {
+			stored = named
+		}
+	}
+	return request.own(stored)
 }
 
 // own returns a job that has the request's ID, unless it is another request.

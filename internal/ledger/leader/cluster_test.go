@@ -38,6 +38,7 @@ type cluster struct {
 	// What the nodes find.
 	unreadable, noData bool
 	firstWithData      int32 // earlier days are out of reach
+	unchecking         bool  // no node says whether it can read an answer
 	checks             int   // how often a node was asked to read an answer
 	downNode           uint32
 	alarms             int
@@ -107,7 +108,9 @@ func (m *member) SendNode(node uint32, data []byte) {
 			reply.Status = pb.Status_STATUS_UNREADABLE
 		}
 		m.checks++
-		m.checked = append(m.checked, reply)
+		if !m.unchecking {
+			m.checked = append(m.checked, reply)
+		}
 	}
 	if message.Awaited {
 		m.hurried = append(m.hurried, node)

@@ -208,3 +208,38 @@ func TestAWorseAnswerFromAnOutageHidesNoBetterOne(t *testing.T) {
 	c.unreadable = false
 	ask("dear again", 600, pb.State_STATE_REUSED)
 }
+
+func TestASilentNodeMakesNobodyPayForAnAnswerAgain(t *testing.T) {
+	for _, cost := range []int64{100, 600} { // the second would be refused
+		c, first, again := newCluster(t, 1, immediate()), newJob("first", 0, 6, cost), newJob("again", 0, 6, cost)
+		c.notifyStored(first, c.submit(first).Release.Nonce)
+		again.Fingerprint, again.Reuse = first.Fingerprint, true
+		c.unchecking = true
+		c.begin(again)
+		c.run(30 * time.Second)
+		c.unchecking = false
+		c.run(30 * time.Second)
+		c.wantState(c.lookup(again), pb.State_STATE_REUSED)
+	}
+}
+
+func TestAJobPaysInTheEndIfNoNodeSaysWhetherItsSourceCanBeRead(t *testing.T) {
+	c, first, again := newCluster(t, 1, immediate()), newJob("first", 0, 6, 10), newJob("again", 0, 6, 10)
+	c.notifyStored(first, c.submit(first).Release.Nonce)
+	again.Fingerprint, again.Reuse, c.unchecking = first.Fingerprint, true, true
+	c.begin(again)
+	c.run(4 * time.Minute)
+	c.wantBalance(0, 6, 0, 20)
+}
+
+func TestAJobThatReusedAnAbandonedOneIsListedAsAbandoned(t *testing.T) {
+	c, first, again := newCluster(t, 1, immediate()), newJob("first", 0, 6, 10), newJob("again", 0, 6, 10)
+	again.Fingerprint, again.Reuse = first.Fingerprint, true
+	c.submit(first)
+	c.wantState(c.submit(again), pb.State_STATE_REUSED)
+	c.ask(0, &pb.Request{Kind: &pb.Request_Abandon{Abandon: first.Key().Message()}})
+	listed := c.ask(0, &pb.Request{Kind: &pb.Request_Lookup{Lookup: &pb.Lookup{Analyst: 1, Id: again.Id, Brief: true}}})
+	if state := pb.Decode[pb.Record](listed.Record).State; state != pb.State_STATE_ABANDONED {
+		t.Errorf("it is listed as %v", state)
+	}
+}

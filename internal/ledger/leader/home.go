@@ -33,23 +33,24 @@ type home struct {
 	// refusedAt has, by analyst, when another shard last refused one of their jobs for good.
 	refusedAt map[uint32]time.Time
 	// checking has who waits for each read of a stored answer.
-	checking map[sourceCheck][]func(readable bool)
+	checking map[sourceCheck][]func(readable, heard bool)
 }
 
 // note is what this leader has learned about a waiting job.
 type note struct {
-	obstacle  *pb.Obstacle
-	checkedAt time.Time
-	clashed   bool // a granted attempt lost to another job
-	dataless  bool // some of its days have no copy within reach
-	granted   bool // it is in planner.granted
-	watchers  watchers
+	obstacle       *pb.Obstacle
+	checkedAt      time.Time
+	uncheckedSince time.Time // when a check of its source first met silence
+	clashed        bool      // a granted attempt lost to another job
+	dataless       bool      // some of its days have no copy within reach
+	granted        bool      // it is in planner.granted
+	watchers       watchers
 }
 
 func newHome(s *state.Shard) home {
 	return home{
 		attempts: map[pb.Key]*attempt{}, undecided: map[uint64]struct{}{}, notes: map[pb.Key]*note{}, expiries: allExpiries(s),
-		refusedAt: map[uint32]time.Time{}, checking: map[sourceCheck][]func(bool){},
+		refusedAt: map[uint32]time.Time{}, checking: map[sourceCheck][]func(bool, bool){},
 	}
 }
 
@@ -118,6 +119,9 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 	reply, paid := &pb.Reply{Created: to.creating, CatalogVersion: l.CatalogVersion()}, record
 	if brief {
 		record.Release, record.Job.Noise = nil, nil
+		if record.Source != nil && l.Record(record.Source.Key()).State == pb.State_STATE_ABANDONED {
+			record.State = pb.State_STATE_ABANDONED
+		}
 	} else if record.Source != nil {
 		paid = l.Record(record.Source.Key())
 	}

@@ -20,8 +20,6 @@ const (
 	// outcomeDelay spaces the messages to a shard that have only commits to tell. Held budget is
 	// as good as spent, so nothing waits for those. It is well within overdueAfter.
 	outcomeDelay = 400 * time.Millisecond
-	// checkTimeout is how long a node has to say that it can read an answer.
-	checkTimeout = 2 * time.Second
 	// A home with busyAttempts jobs under way writes to each other shard
 	// at most once in busyGap, so that its messages grow with the number of
 	// shards and not with the number of wide jobs.
@@ -83,6 +81,7 @@ type link struct {
 
 type call struct {
 	shard   int // or toNode
+	node    uint32
 	request *pb.Request
 	epoch   uint64
 	// behind says that the shard has replied, and lacks a version of the catalog.
@@ -123,19 +122,20 @@ func (l *leader) call(shard int, request *pb.Request, done func(*pb.Reply)) {
 	l.tell(shard, request, true)
 }
 
-// callNode asks a node once. done is given nil if it does not reply within checkTimeout.
+// callNode asks a node once. done is given nil if it is down, or does not reply within longestCall.
 func (l *leader) callNode(node uint32, request *pb.Request, done func(*pb.Reply)) {
-	l.await(toNode, request, done)
+	l.await(toNode, request, done).node = node
 	l.tellNode(node, &pb.Message{Requests: []*pb.Request{request}})
 }
 
-func (l *leader) await(shard int, request *pb.Request, done func(*pb.Reply)) {
+func (l *leader) await(shard int, request *pb.Request, done func(*pb.Reply)) *call {
 	request.Call = l.firstCall + uint64(len(l.calls))
 	c := &call{shard: shard, request: request, madeAt: l.now, sentAt: l.now, resendAfter: firstResend, done: done}
 	if shard != toNode {
 		c.epoch, _ = l.env.Route(shard)
 	}
 	l.calls = append(l.calls, c)
+	return c
 }
 
 // callEach calls every one of shards, and then calls done once all have ended.
@@ -207,7 +207,7 @@ func (l *leader) tickCalls() {
 
 func (l *leader) hasFailed(c *call) bool {
 	if c.shard == toNode {
-		return !l.recently(c.madeAt, checkTimeout)
+		return !l.env.Up(c.node) || !l.recently(c.madeAt, longestCall)
 	}
 	stuck := c.behind || !l.recently(l.links[c.shard].heardAt, silence)
 	return l.isDown(c.shard) || stuck && !l.recently(c.madeAt, silence) || !l.recently(c.madeAt, longestCall)

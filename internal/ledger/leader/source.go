@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"time"
+
 	"ration/internal/ledger/internal/pb"
 )
 
@@ -13,7 +15,10 @@ type sourceCheck struct {
 // checkSource finds out whether a job can reuse another's release, and then goes on with its attempt.
 // A stored answer may be lost or cut off, so a node must read it first: the job's own, if it has one.
 func (l *leader) checkSource(a *attempt, source pb.Key) {
-	conclude := func(readable bool) {
+	conclude := func(readable, heard bool) {
+		if !heard && l.mayWaitForCheck(a) {
+			a.block().Unchecked = true
+		}
 		if readable {
 			a.readable = source.Message()
 			a.block() // it needs no budget
@@ -24,7 +29,7 @@ func (l *leader) checkSource(a *attempt, source pb.Key) {
 	}
 	paid := l.Record(source)
 	if paid.Release.AnswerSha256 == nil {
-		conclude(paid.State == pb.State_STATE_ANSWERED)
+		conclude(paid.State == pb.State_STATE_ANSWERED, true)
 		return
 	}
 	check := sourceCheck{source, l.nodeFor(a)}
@@ -36,9 +41,24 @@ func (l *leader) checkSource(a *attempt, source pb.Key) {
 		waiting := l.checking[check]
 		delete(l.checking, check)
 		for _, conclude := range waiting {
-			conclude(reply != nil && reply.Status == pb.Status_STATUS_OK)
+			conclude(reply != nil && reply.Status == pb.Status_STATUS_OK, reply != nil)
 		}
 	})
+}
+
+// longestUnchecked leaves a job that has to pay time to run within the promised five minutes.
+const longestUnchecked = 2 * time.Minute
+
+// mayWaitForCheck reports whether a job whose check met silence is to wait for another. Silence is no reason to pay.
+func (l *leader) mayWaitForCheck(a *attempt) bool {
+	if l.Waiter(a.key) == nil {
+		return true
+	}
+	note := l.noteOn(a.key)
+	if note.uncheckedSince.IsZero() {
+		note.uncheckedSince = l.now
+	}
+	return l.recently(note.uncheckedSince, longestUnchecked)
 }
 
 // nodeFor returns the node that waits for a job, or else any. It returns zero if none is up.
@@ -46,7 +66,7 @@ func (l *leader) nodeFor(a *attempt) uint32 {
 	if a.submitter != nil {
 		return a.submitter.node
 	}
-	if watchers := l.noteOn(a.key).watchers.list; len(watchers) > 0 {
+	if watchers := l.noteOn(a.key).watchers.list; len(watchers) > 0 && l.env.Up(watchers[len(watchers)-1].node) {
 		return watchers[len(watchers)-1].node
 	}
 	nodes := l.env.Nodes()

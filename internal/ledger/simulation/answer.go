@@ -53,9 +53,9 @@ func (w worker) WorkOn(release *client.Release) client.Work {
 // isUnreadable picks a quarter of all answers, which no node can read for a job that would reuse them.
 func isUnreadable(hash []byte) bool { return hash[0]%4 == 0 }
 
-func (w worker) CanRead(answer client.StoredAnswer) bool {
+func (w worker) CanRead(answer client.StoredAnswer) (bool, error) {
 	w.count("job: stored answer checked for reuse")
-	return !isUnreadable(answer.SHA256[:])
+	return !isUnreadable(answer.SHA256[:]), nil
 }
 
 func (worker) CanScan(*catalog.Dataset, day.Range) bool { return true }

@@ -49,7 +49,7 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	record.Obstacle = decide.Obstacle
 	if record.Obstacle == nil {
 		record.Obstacle = s.charge(job.Claim, decide.Attempt, (*budget.Book).Charge)
-	} else if bar := d.book.Bar(job.Claim.Budget()); bar.Final() && !record.Obstacle.Verdict.Final() {
+	} else if bar := d.book.Bar(job.Claim.Budget()); bar.Final() && !record.Obstacle.Verdict.Final() && !record.Obstacle.Unchecked {
 		record.Obstacle = &pb.Obstacle{Verdict: bar} // the entries that were ahead of it have spent its room
 	}
 	if arrives && !record.Obstacle.GetVerdict().Final() && d.book.Settings().Paced() {

@@ -19,9 +19,10 @@ func (s *Shard) Find(key pb.Key) *pb.Listing {
 	return nil
 }
 
-// findElsewhere is Find for the jobs of other homes.
+// findElsewhere is Find for the jobs that were listed by an entry of their own: those of other
+// homes, and in format 1 any wide one.
 func (s *Shard) findElsewhere(key pb.Key) *pb.Listing {
-	if s.shards == 1 {
+	if s.shards == 1 && s.format != FormatV1 {
 		return nil
 	}
 	return pb.Decode[pb.Listing](s.records.lookUp(s.records.keyOf(key, prefixIndex)))
@@ -38,9 +39,7 @@ func (s *Shard) list(listing *pb.Listing) pb.Status {
 		return pb.Status_STATUS_CONFLICT
 	}
 	s.listings.append(key, int(listing.Home))
-	if int(listing.Home) != s.index {
-		s.records.archive.Add(storageKey(key, prefixIndex), pb.Encode(&pb.Listing{Digest: listing.Digest, Home: listing.Home}))
-	}
+	s.records.archive.Add(storageKey(key, prefixIndex), pb.Encode(&pb.Listing{Digest: listing.Digest, Home: listing.Home}))
 	return pb.Status_STATUS_OK
 }
 

@@ -197,3 +197,19 @@ func TestAQuoteIsNotFreeOnceItsAnswerIsLost(t *testing.T) {
 		f.answers.Clear()
 	}
 }
+
+func TestACancelThatCameTooLateLeavesTheIDToItsJob(t *testing.T) {
+	f, other := newFixture(t, 4, immediate()), count()
+	other.To = 0
+	for i := range 100 {
+		id := fmt.Sprint("job", i)
+		var cancel sync.WaitGroup
+		cancel.Go(func() { _, _ = f.nodes[1].Cancel(t.Context(), f.user, id) })
+		outcome, err := f.submit(0, id, count())
+		cancel.Wait()
+		f.must(err)
+		if _, err := f.submit(2, id, other); outcome.State == apitypes.Answered && err != client.ErrConflict {
+			t.Fatalf("another request under the ID of an answered job got %v", err)
+		}
+	}
+}

@@ -7,11 +7,12 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
+	"ration/internal/server/admission"
 	"ration/internal/server/answerstore"
 )
 
 // checkPatience is a little less than a home waits to hear whether an answer can be read.
-const checkPatience = 1500 * time.Millisecond
+const checkPatience = 14 * time.Second
 
 // worker is a client.Worker.
 type worker struct{ *Service }
@@ -22,11 +23,16 @@ func (w worker) CanScan(dataset *catalog.Dataset, days day.Range) bool {
 	return w.Blocks.Reachable(dataset, days)
 }
 
-func (w worker) CanRead(answer client.StoredAnswer) bool {
-	ctx, cancel := context.WithTimeout(w.ctx, checkPatience)
+func (w worker) CanRead(answer client.StoredAnswer) (bool, error) {
+	ctx, cancel := context.WithTimeout(admission.For(w.ctx, admission.Absentees), checkPatience)
 	defer cancel()
-	_, err := w.Answers.Get(ctx, keyOf(answer))
-	return err == nil
+	memory, err := w.Admission.Memory.Take(ctx, readCopies*int64(answer.Bytes))
+	if err != nil {
+		return false, err
+	}
+	defer memory.Release()
+	_, err = w.Answers.Get(ctx, keyOf(answer))
+	return err == nil, ctx.Err()
 }
 
 func (w worker) Hurry() { w.Answers.Hurry() }

@@ -710,7 +710,9 @@ type Obstacle struct {
 	Verdict     *budget.Verdict        `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Unreachable []uint32               `protobuf:"varint,2,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// No copy of some of its days is within reach, so it could not be finished.
-	NoData        bool `protobuf:"varint,3,opt,name=no_data,json=noData,proto3" json:"no_data,omitempty"`
+	NoData bool `protobuf:"varint,3,opt,name=no_data,json=noData,proto3" json:"no_data,omitempty"`
+	// It may be free, and no node has yet said whether the answer that it would reuse can be read.
+	Unchecked     bool `protobuf:"varint,4,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +764,13 @@ func (x *Obstacle) GetUnreachable() []uint32 {
 func (x *Obstacle) GetNoData() bool {
 	if x != nil {
 		return x.NoData
+	}
+	return false
+}
+
+func (x *Obstacle) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
 	}
 	return false
 }
@@ -2797,11 +2806,12 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	" \x01(\rR\vanswerBytes\x12%\n" +
 	"\x0echarged_millis\x18\v \x01(\x03R\rchargedMillis\x12!\n" +
 	"\fdata_history\x18\r \x01(\x06R\vdataHistory\x12#\n" +
-	"\ranswer_stripe\x18\f \x01(\rR\fanswerStripe\"w\n" +
+	"\ranswer_stripe\x18\f \x01(\rR\fanswerStripe\"\x95\x01\n" +
 	"\bObstacle\x120\n" +
 	"\averdict\x18\x01 \x01(\v2\x16.ration.budget.VerdictR\averdict\x12 \n" +
 	"\vunreachable\x18\x02 \x03(\rR\vunreachable\x12\x17\n" +
-	"\ano_data\x18\x03 \x01(\bR\x06noData\"\x87\x03\n" +
+	"\ano_data\x18\x03 \x01(\bR\x06noData\x12\x1c\n" +
+	"\tunchecked\x18\x04 \x01(\bR\tunchecked\"\x87\x03\n" +
 	"\x06Record\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.ration.ledger.StateR\x05state\x12)\n" +
