@@ -93,6 +93,13 @@ func (x *sightings) lostAmong(keys []key) []key {
 	return slices.DeleteFunc(slices.Clone(keys), func(k key) bool { return x.blocks[k].standing != lost })
 }
 
+// unfoundAmong returns those of the keys that count as out of reach.
+func (x *sightings) unfoundAmong(keys []key) []key {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return slices.DeleteFunc(keys, func(k key) bool { return x.blocks[k].standing < unfound })
+}
+
 // suspect starts a search for those of the blocks that are not listed.
 func (x *sightings) suspect(keys []key) {
 	now, isNews := time.Now(), false

@@ -79,6 +79,21 @@ func TestEveryNodeLearnsOfALostDayWithoutAScan(t *testing.T) {
 	c.eventually("the pinned day is still lost", func() bool { return store.Lost(pinned, oneDay) && !store.Reachable(pinned, oneDay) })
 }
 
+func TestANodeThatStartsKnowsOfALostDayAtOnce(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	c.load(1, allDays)
+	c.settle(0)
+	d := c.awayFromNode1()
+	oneDay, holder := day.Range{First: d, Last: d}, c.holders(d)[0]
+	c.empty(holder)
+	c.eventually("the day is lost", func() bool { return c.stores[holder].Lost(c.dataset(), oneDay) })
+	c.stores[holder].stopLoops() // so that no search of its own tells the others
+	c.eventually("a new process knows it", func() bool {
+		c.open(1)
+		return !c.stores[1].Reachable(c.dataset(), oneDay)
+	})
+}
+
 func TestADayIsNotLostWhileANodeIsSilent(t *testing.T) {
 	c := newCluster(t, 4, 1)
 	c.load(1, allDays)

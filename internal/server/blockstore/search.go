@@ -18,6 +18,24 @@ const (
 	pausePerCall = 10 * time.Millisecond
 )
 
+// learnUnfound asks the keepers which blocks they cannot find. A node that has just started
+// would otherwise charge jobs on those, until it heard of their next search.
+func (s *Store) learnUnfound(view *catalog.View) {
+	ctx, cancel := context.WithTimeout(s.ctx, s.limits.learning)
+	defer cancel()
+	_, absent := s.shelf.find(allCurrentKeys(view))
+	var questions sync.WaitGroup
+	for _, keys := range byDatasetAndStripe(absent) {
+		for _, node := range s.placementOf(view).Keepers(keys[0].stripe()) {
+			questions.Go(func() {
+				unfound, _ := s.request(ctx, node, blockstorepb.BlockRequest_UNFOUND, keys, 0)
+				s.sightings.noteUnfound(unfound)
+			})
+		}
+	}
+	questions.Wait()
+}
+
 // searchForever looks for the listed blocks, whenever there is news and once in a round.
 func (s *Store) searchForever() {
 	for {

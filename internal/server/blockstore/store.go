@@ -71,12 +71,13 @@ type limits struct {
 	scrubAge time.Duration // before a file is read again
 	lease    time.Duration // for which a load that shows no sign of life may still commit
 	stuck    time.Duration // before the first call for a block is taken to be stuck
+	learning time.Duration // for which a node that starts waits to hear what is out of reach
 
 	entriesPerShare uint64
 }
 
 var standardLimits = limits{
-	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second,
+	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second, learning: time.Second,
 	entriesPerShare: entriesPerShare,
 }
 
@@ -144,6 +145,7 @@ func open(config Config, limits limits) (*Store, error) {
 		seen = view
 	})
 	s.transport.OnChange(func(transport.NodeID, bool) { s.noteStripesDown() })
+	s.learnUnfound(s.catalog.View())
 	s.loops.Go(s.followPins)
 	s.loops.Go(s.searchForever)
 	s.loops.Go(s.maintain)

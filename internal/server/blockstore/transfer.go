@@ -114,6 +114,8 @@ func (s *Store) serveBlock(_ context.Context, _ transport.NodeID, payload []byte
 		done = s.vouch(keys, request.CatalogVersion)
 	case blockstorepb.BlockRequest_SEEK, blockstorepb.BlockRequest_SEEK_STRAYS:
 		done = s.serveSeek(request.Verb, keys)
+	case blockstorepb.BlockRequest_UNFOUND:
+		done = s.sightings.unfoundAmong(keys)
 	default:
 		return nil, fmt.Errorf("node %d does not know the request: upgrade it", s.self)
 	}
