@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 # known: racy
 # known: slow
-"""A count of distinct patients takes time that grows with the square of the rows, once they outgrow a node's memory.
+"""The time of a distinct count grows with the square of the rows, once they outgrow a node's memory.
 
-Each pass holds one share of the patients and reads every row. A small node stands in for a large dataset here.
+Each pass holds one share of the patients and reads every row. A small node stands in for a large dataset.
 """
 
 import re
