@@ -26,7 +26,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 
 // AddNode gives a new node its ID and its share of replicas and blocks.
 func (c *Client) AddNode(ctx context.Context, node NewNode) (NodeState, error) {
-	return call[NodeState](ctx, c, request{method: http.MethodPost, path: "/v1/nodes", body: node})
+	return order[NodeState](ctx, c, request{method: http.MethodPost, path: "/v1/nodes", body: node})
 }
 
 // SetNodeState makes a node "active", "draining" or "removed". Removal is
@@ -42,7 +42,7 @@ func (c *Client) RemoveNode(ctx context.Context, id uint32, lose ...string) (Nod
 }
 
 func (c *Client) changeNode(ctx context.Context, id uint32, change apitypes.NodeChange) (NodeState, error) {
-	return call[NodeState](ctx, c, request{method: http.MethodPatch, path: fmt.Sprint("/v1/nodes/", id), body: change})
+	return order[NodeState](ctx, c, request{method: http.MethodPatch, path: fmt.Sprint("/v1/nodes/", id), body: change})
 }
 
 // Acknowledged lists the reports that AcknowledgeRollbacks has ended.
@@ -50,5 +50,5 @@ type Acknowledged = apitypes.Acknowledged
 
 // AcknowledgeRollbacks ends the status's reports of losses, and of charges that were recovered after a rollback.
 func (c *Client) AcknowledgeRollbacks(ctx context.Context) (Acknowledged, error) {
-	return call[Acknowledged](ctx, c, request{method: http.MethodDelete, path: "/v1/rollbacks"})
+	return order[Acknowledged](ctx, c, request{method: http.MethodDelete, path: "/v1/rollbacks"})
 }

@@ -29,7 +29,7 @@ func ReadSchema(path string) (*Schema, error) { return schema.ReadFile(path) }
 
 // CreateDataset creates an empty dataset.
 func (c *Client) CreateDataset(ctx context.Context, schema *Schema) (Dataset, error) {
-	return call[Dataset](ctx, c, request{method: http.MethodPost, path: "/v1/datasets", body: schema})
+	return order[Dataset](ctx, c, request{method: http.MethodPost, path: "/v1/datasets", body: schema})
 }
 
 // Datasets lists every dataset.
@@ -50,13 +50,13 @@ func (c *Client) Policy(ctx context.Context, dataset string) (Policy, error) {
 
 // ChangePolicy alters a dataset's policy and returns the new one.
 func (c *Client) ChangePolicy(ctx context.Context, dataset string, change PolicyChange) (Policy, error) {
-	return call[Policy](ctx, c, request{method: http.MethodPatch, path: "/v1/datasets/" + dataset + "/policy", body: change})
+	return order[Policy](ctx, c, request{method: http.MethodPatch, path: "/v1/datasets/" + dataset + "/policy", body: change})
 }
 
 // UnlockEarly unlocks each block of days to at least a fraction of its cap.
 func (c *Client) UnlockEarly(ctx context.Context, dataset string, days Range, fraction float64) error {
 	unlock := apitypes.EarlyUnlock{From: &days.First, To: &days.Last, Fraction: fraction}
-	_, err := call[apitypes.EarlyUnlock](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/unlock", body: unlock})
+	_, err := order[apitypes.EarlyUnlock](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/unlock", body: unlock})
 	return err
 }
 

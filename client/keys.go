@@ -25,6 +25,6 @@ func (c *Client) RotateReceiptKey(ctx context.Context) (ReceiptKey, error) {
 // RenewCertificate records a node's new certificate. Status shows whether the node uses it.
 func (c *Client) RenewCertificate(ctx context.Context, id uint32, renewal Renewal) error {
 	path := fmt.Sprintf("/v1/nodes/%d/certificate", id)
-	_, err := call[struct{}](ctx, c, request{method: http.MethodPut, path: path, body: renewal})
+	_, err := order[struct{}](ctx, c, request{method: http.MethodPut, path: path, body: renewal})
 	return err
 }

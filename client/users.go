@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 
 	"ration/internal/apitypes"
@@ -38,21 +39,29 @@ func (c *Client) AddUser(ctx context.Context, user NewUser) (Credential, error) 
 	return call[Credential](ctx, c, request{method: http.MethodPost, path: "/v1/users", body: user})
 }
 
-// AddToken gives a user another token.
+// AddToken gives a user another token. If it fails and the token may be in force all the same, it
+// returns the credential with the error. Keep it: with Replace, it may be the user's only one.
 func (c *Client) AddToken(ctx context.Context, name string, token NewToken) (Credential, error) {
 	token.Token = cmp.Or(token.Token, apitypes.NewTokenText())
 	add := request{method: http.MethodPost, path: "/v1/users/" + name + "/tokens", body: token}
-	issued, err := call[Credential](ctx, c, add)
+	issued, err := order[Credential](ctx, c, add)
+	if never, ok := errors.AsType[unsent](err); ok {
+		return Credential{}, never.error
+	}
 	if token.Replace && apitypes.HasCode(err, "token_revoked") {
 		// A first try whose reply was lost may have replaced the caller's own token.
-		if issued, err := call[Credential](ctx, c.WithToken(token.Token), add); !apitypes.HasCode(err, "unknown_token") {
-			return issued, err
+		again, againErr := order[Credential](ctx, c.WithToken(token.Token), add)
+		if !apitypes.HasCode(againErr, "unknown_token") {
+			issued, err = again, againErr
 		}
 	}
-	return issued, err
+	if failure, ok := errors.AsType[*apitypes.Error](err); err == nil || ok && !failure.Retryable() && failure.Code != "not_ration" {
+		return issued, err
+	}
+	return Credential{Name: name, Token: token.Token, Expires: token.Expires}, err
 }
 
 // RevokeTokens revokes all of a user's tokens. Their spend and their jobs stay.
 func (c *Client) RevokeTokens(ctx context.Context, name string) (User, error) {
-	return call[User](ctx, c, request{method: http.MethodDelete, path: "/v1/users/" + name + "/tokens"})
+	return order[User](ctx, c, request{method: http.MethodDelete, path: "/v1/users/" + name + "/tokens"})
 }

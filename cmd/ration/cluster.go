@@ -191,9 +191,6 @@ func newAcknowledgeCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, done, func(w io.Writer) {
-			if len(done.Shards) > 0 {
-				fmt.Fprintf(w, "Acknowledged the recovered charges of shards %v.\n", done.Shards)
-			}
 			for _, loss := range done.Losses {
 				fmt.Fprintf(w, "Acknowledged that %s.\n", printable(loss))
 			}

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
-	"ration/internal/apitypes"
 )
 
 func init() {
@@ -49,11 +48,10 @@ func newUserToken() *cobra.Command {
 	command.Flags().BoolVar(&replace, "replace", false, "revoke the user's other tokens in the same step")
 	command.Flags().Var(&expires, "expires", expiryUsage)
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
-		asked := client.NewToken{Token: apitypes.NewTokenText(), Expires: expires.at, Replace: replace}
-		credential, err := cluster.AddToken(command.Context(), args[0], asked)
-		if apitypes.HasCode(err, apitypes.CodeNotInForce) {
-			// The old tokens are revoked all the same, so this may be the operator's only one.
-			return errors.Join(printCredential(command, client.Credential{Name: args[0], Token: asked.Token, Expires: asked.Expires}), err)
+		credential, err := cluster.AddToken(command.Context(), args[0], client.NewToken{Expires: expires.at, Replace: replace})
+		if err != nil && credential.Token != "" {
+			fmt.Fprintln(command.ErrOrStderr(), `The command failed, but this token may be in force, now or later. Keep it, and try it with "ration whoami".`)
+			return errors.Join(printCredential(command, credential), err)
 		}
 		if err != nil {
 			return err

@@ -50,3 +50,8 @@ type ChangedNode struct {
 func Endorsed(successor ed25519.PublicKey) []byte {
 	return fmt.Appendf(nil, "ration next key %x", []byte(successor))
 }
+
+// Catalog says how far the record of users, datasets, loads and nodes has got.
+type Catalog struct {
+	Version uint64 `json:"version" doc:"It includes every change that was confirmed before the request."`
+}

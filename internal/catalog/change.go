@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -43,36 +42,50 @@ func Found(nodes []Node, shards, replicas int) (founding *catalogpb.Entry, admin
 // AddUser creates a user with a token from apitypes.NewTokenText. A zero expiry is never.
 func (c *Catalog) AddUser(ctx context.Context, actor, name string, roles Roles, token string, expires time.Time) error {
 	change := &catalogpb.AddUser{Name: name, Roles: uint32(roles), Token: storedToken(token, expires)}
-	return c.issue(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_AddUser{AddUser: change}})
+	entry := &catalogpb.Entry{Change: &catalogpb.Entry_AddUser{AddUser: change}}
+	_, err := c.commit(ctx, actor, entry)
+	return c.unlessRepeated(ctx, err, entry, name, func(user *User) bool { return user.Roles == roles && user.holds(change.Token) })
 }
 
 // AddToken gives a user another token. With replace, it revokes their others.
 func (c *Catalog) AddToken(ctx context.Context, actor, user, token string, expires time.Time, replace bool) error {
-	change := &catalogpb.AddToken{User: user, Token: storedToken(token, expires), Replace: replace}
-	return c.issue(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_AddToken{AddToken: change}})
+	return c.addToken(ctx, actor, &catalogpb.AddToken{User: user, Token: storedToken(token, expires), Replace: replace})
 }
 
 // RecoverAdmin gives the first user a token that never expires, by its SHA-256.
 func (c *Catalog) RecoverAdmin(ctx context.Context, hash []byte) error {
 	change := &catalogpb.AddToken{User: c.View().User(1).Name, Token: &catalogpb.Token{Hash: hash}}
-	return c.issue(ctx, fmt.Sprintf("(node %d)", c.config.Self), &catalogpb.Entry{Change: &catalogpb.Entry_AddToken{AddToken: change}})
+	return c.addToken(ctx, fmt.Sprintf("(node %d)", c.config.Self), change)
 }
 
-// issue commits a change that holds a new token. The change names itself, so it
-// applies once however often, and through whichever nodes, it is sent.
-func (c *Catalog) issue(ctx context.Context, actor string, entry *catalogpb.Entry) error {
-	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(entry) // commit reports a failure
-	id := sha256.Sum256(encoded)
-	entry.Id = id[:]
-	_, err := c.commit(ctx, actor, entry)
-	return err
+func (c *Catalog) addToken(ctx context.Context, actor string, change *catalogpb.AddToken) error {
+	entry := &catalogpb.Entry{Id: change.Token.Hash, Change: &catalogpb.Entry_AddToken{AddToken: change}}
+	return c.unlessRepeated(ctx, c.order(ctx, actor, entry), entry, change.User, func(user *User) bool {
+		return user.holds(change.Token) && (!change.Replace || c.View().replacedAllWith(user, change.Token))
+	})
+}
+
+// unlessRepeated returns the refusal of a change that issues a token, unless all that it asks
+// for is so. That makes the change safe to repeat, and a repeat never claims what is no longer true.
+func (c *Catalog) unlessRepeated(ctx context.Context, refusal error, entry *catalogpb.Entry, name string, isSo func(*User) bool) error {
+	if !hasCode(refusal, CodeUserExists) && !hasCode(refusal, CodeInvalid) {
+		return refusal
+	}
+	if err := c.Confirm(ctx); err != nil {
+		return err
+	}
+	view := c.View()
+	if user := view.UserNamed(name); user == nil || !isSo(user) {
+		return refusal
+	}
+	c.publish(ctx, entry, view.Version) // the first try may have ended before it could
+	return nil
 }
 
 // RevokeTokens revokes all of a user's tokens.
 func (c *Catalog) RevokeTokens(ctx context.Context, actor, user string) error {
 	change := &catalogpb.RevokeTokens{User: user}
-	_, err := c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_RevokeTokens{RevokeTokens: change}})
-	return err
+	return c.order(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_RevokeTokens{RevokeTokens: change}})
 }
 
 // CreateDataset creates a dataset. The caller has validated both arguments.
@@ -83,46 +96,38 @@ func (c *Catalog) CreateDataset(ctx context.Context, actor string, s *schema.Sch
 	}
 	change := &catalogpb.CreateDataset{SchemaJson: encoded, HashKey: make([]byte, 32), Settings: encode(settings)}
 	rand.Read(change.HashKey)
-	view, err := c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: change}})
-	if err != nil {
+	if err := c.order(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: change}}); err != nil {
 		return nil, err
 	}
-	return view.Dataset(s.Name), nil
+	return c.View().Dataset(s.Name), nil
 }
 
 // Configure alters a dataset's settings. edit gets a copy of the newest ones,
 // must leave them valid, and is called again if another edit commits first.
 func (c *Catalog) Configure(ctx context.Context, actor, name string, edit func(*budget.Settings) error) (*Dataset, error) {
-	view, err := c.retryConflicts(ctx, func(view *View) (*View, error) {
+	err := c.retryConflicts(ctx, func(view *View) error {
 		dataset := view.Dataset(name)
 		if dataset == nil {
-			return nil, unknownDataset(name)
+			return unknownDataset(name)
 		}
 		settings := proto.CloneOf(dataset.Settings)
 		if err := edit(settings); err != nil {
-			return nil, err
+			return err
 		}
 		change := &catalogpb.Configure{Dataset: name, Settings: encode(settings), BaseVersion: dataset.SettingsVersion}
-		return c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_Configure{Configure: change}})
+		_, err := c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_Configure{Configure: change}})
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return view.Dataset(name), nil
+	return c.View().Dataset(name), nil
 }
 
 // UnlockEarly records a steward's order to unlock, and returns its version.
 func (c *Catalog) UnlockEarly(ctx context.Context, actor, dataset string, days day.Range, partsPerMillion uint32) (version uint64, err error) {
 	change := &catalogpb.UnlockEarly{Dataset: dataset, FirstDay: int32(days.First), LastDay: int32(days.Last), PartsPerMillion: partsPerMillion}
-	return c.commit(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_UnlockEarly{UnlockEarly: change}})
-}
-
-// change commits an entry and returns a View that includes it.
-func (c *Catalog) change(ctx context.Context, actor string, entry *catalogpb.Entry) (*View, error) {
-	if _, err := c.commit(ctx, actor, entry); err != nil {
-		return nil, err
-	}
-	return c.View(), nil
+	return c.obey(ctx, actor, c.View(), &catalogpb.Entry{Change: &catalogpb.Entry_UnlockEarly{UnlockEarly: change}})
 }
 
 // commit returns once the entry is committed and every reachable node would act on it.
@@ -150,7 +155,7 @@ func (c *Catalog) submit(ctx context.Context, entry *catalogpb.Entry, timeout ti
 	decisions := make(chan decision, 1)
 	c.proposing.Store(decisions, string(entry.Id))
 	defer c.proposing.Delete(decisions)
-	for {
+	for deciding.Err() == nil { // the change of a caller who has gone may since have been undone
 		c.propose(proposal)
 		select {
 		case d := <-decisions:
@@ -165,9 +170,9 @@ func (c *Catalog) submit(ctx context.Context, entry *catalogpb.Entry, timeout ti
 			}
 		case <-time.After(resendInterval):
 		case <-deciding.Done():
-			return 0, refuse(CodeUnavailable, "the catalog has no reachable majority, and the change may or may not be made: see \"ration status\", and check before you repeat it")
 		}
 	}
+	return 0, refuse(CodeUnavailable, "the catalog has no reachable majority, and the change may or may not be made: see \"ration status\", and check before you repeat it")
 }
 
 type decision struct {

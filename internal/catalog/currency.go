@@ -70,7 +70,8 @@ func (c *Catalog) Confirm(ctx context.Context) error {
 	defer cancel()
 	for !c.passBarrier(ctx) {
 		if ctx.Err() != nil || c.ctx.Err() != nil {
-			return refuse(CodeUnavailable, `this node cannot reach the catalog's majority, which this request needs: use another node, or see "ration status"`)
+			return refuse(CodeUnavailable, `this node cannot reach the catalog's majority: use another node, or see "ration status". `+
+				"A change that was sent before may or may not be made")
 		}
 	}
 	return nil
@@ -83,10 +84,10 @@ func (c *Catalog) Confirm(ctx context.Context) error {
 func (c *Catalog) Recheck(ctx context.Context, what string) error {
 	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
 	defer cancel()
-	if c.Age() > recentAge {
+	if !c.IsRecent() {
 		c.Refresh(ctx)
 	}
-	if c.Age() > recentAge || !c.passBarrier(ctx) {
+	if !c.IsRecent() || !c.passBarrier(ctx) {
 		return refuse(CodeStale,
 			"this node knows no such %s, but cannot reach the catalog to be sure: check it, or use another node", what)
 	}
@@ -114,6 +115,9 @@ func (c *Catalog) pulse() {
 // Age returns how long ago View was last known to be the newest. It is the
 // largest duration if that has never been so.
 func (c *Catalog) Age() time.Duration { return time.Since(*c.confirmedAt.Load()) }
+
+// IsRecent reports whether View was known to be the newest a moment ago.
+func (c *Catalog) IsRecent() bool { return c.Age() <= recentAge }
 
 // Current returns why the node must not answer from its copy, or nil.
 func (c *Catalog) Current() error {

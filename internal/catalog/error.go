@@ -21,6 +21,7 @@ const (
 	CodeUnknownDataset = "unknown_dataset"
 	CodeUnknownNode    = "unknown_node"
 	CodeTooFewNodes    = "too_few_nodes"
+	CodeNoRollback     = "no_rollback"
 	CodeConflict       = "concurrent_change"
 	CodeUnknownToken   = "unknown_token"
 	CodeTokenRevoked   = "token_revoked"

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,11 +19,39 @@ func (c *Catalog) ReportLoss(ctx context.Context, loss string) error {
 	return err
 }
 
-// AcknowledgeLosses ends the reports that a view has.
-func (c *Catalog) AcknowledgeLosses(ctx context.Context, actor string, view *View) error {
-	change := &catalogpb.AcknowledgeLosses{Losses: view.Losses, UnixMillis: time.Now().UnixMilli()}
-	_, err := c.commit(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_AcknowledgeLosses{AcknowledgeLosses: change}})
-	return err
+// ReportRecovery adds to View.Losses that this node has logged again the charges which a shard had lost.
+// The time tells one rollback from the next.
+func (c *Catalog) ReportRecovery(ctx context.Context, shard int) error {
+	return c.ReportLoss(ctx, fmt.Sprintf(rollbackLoss+" when a machine was rolled back, and node %d has put their charges back (%s), so budget may have been spent twice",
+		shard, c.config.Self, time.Now().UTC().Format("2006-01-02 15:04 MST")))
+}
+
+// rollbackLoss begins the report of a recovery. Its text is stored, and must not change.
+const rollbackLoss = "shard %d lost committed entries"
+
+// RolledBack returns the shard of each of the losses that ReportRecovery has added.
+func RolledBack(losses []string) []int {
+	shards := []int{}
+	for _, loss := range losses {
+		var shard int
+		if _, err := fmt.Sscanf(loss, rollbackLoss, &shard); err == nil {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// AcknowledgeLosses ends the reports, and returns them.
+func (c *Catalog) AcknowledgeLosses(ctx context.Context, actor string) (losses []string, err error) {
+	err = c.retryConflicts(ctx, func(view *View) error {
+		change := &catalogpb.AcknowledgeLosses{Losses: view.Losses, UnixMillis: time.Now().UnixMilli()}
+		version, err := c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_AcknowledgeLosses{AcknowledgeLosses: change}})
+		if err == nil { // perhaps by an earlier copy of the request
+			losses = decodeEntry(c.entriesAfter(version - 1)[0]).GetAcknowledgeLosses().GetLosses()
+		}
+		return err
+	})
+	return losses, err
 }
 
 func (v *View) reportLoss(change *catalogpb.ReportLoss) {
@@ -34,11 +63,15 @@ func (v *View) reportLoss(change *catalogpb.ReportLoss) {
 	}
 }
 
-func (v *View) acknowledgeLosses(change *catalogpb.AcknowledgeLosses) {
+func (v *View) acknowledgeLosses(change *catalogpb.AcknowledgeLosses) error {
+	if len(change.Losses) == 0 {
+		return refuse(CodeNoRollback, `no loss or rollback is waiting to be acknowledged: see "ration status"`)
+	}
 	v.Losses = slices.DeleteFunc(slices.Clone(v.Losses), func(loss string) bool { return slices.Contains(change.Losses, loss) })
 	if slices.Contains(change.Losses, LostAnswers) {
 		v.LostAnswersAcknowledged = time.UnixMilli(change.UnixMillis)
 	}
+	return nil
 }
 
 // LostAnswers is the loss that a read reports if every node denies having an answer.

@@ -29,6 +29,7 @@ type machine struct {
 	catalog *Catalog
 	store   kv.Store
 	view    *View
+	changed subjects
 	// differs is true if the node's copy is of another history. Either may be the lost one,
 	// until this replica leads.
 	differs bool
@@ -43,12 +44,13 @@ type machine struct {
 
 // Machine returns the state machine of a replica of Group.
 func (c *Catalog) Machine(store kv.Store) replica.Machine {
-	m := &machine{catalog: c, store: store, view: new(View)}
+	m := &machine{catalog: c, store: store, view: new(View), changed: subjects{}}
 	entries := append([][]byte{encode(c.config.Founding)}, storedEntries(store)...)
 	for _, encoded := range entries {
 		entry := decodeEntry(encoded)
 		m.mustUnderstand(entry)
 		m.view = m.view.replay(entry)
+		m.changed.note(entry)
 	}
 	m.differs = c.accept(entries)
 	return m
@@ -112,12 +114,17 @@ func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
 	if entry.Change == nil {
 		m.mustUnderstand(entry)
 	}
-	next, err := m.view.Apply(entry)
+	var next *View
+	err := m.changed.check(entry, m.view.Version)
+	if err == nil {
+		next, err = m.view.Apply(entry)
+	}
 	if err != nil {
 		return &catalogpb.Outcome{Id: entry.Id, Code: err.(*Error).Code, Message: err.Error()}
 	}
 	m.mustUnderstand(entry) // a release that was refused is no reason to stop
 	m.view, entry.Version = next, next.Version
+	m.changed.note(entry)
 	encoded := encode(entry)
 	m.store.Set(entryKey(entry.Version), encoded)
 	m.differs = m.differs || m.catalog.accept([][]byte{encoded})

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"ration/internal/catalog/catalogpb"
@@ -70,6 +69,9 @@ var errNodesChanged = refuse(CodeConflict, "the cluster's nodes changed meanwhil
 func (v *View) arrange(change *catalogpb.Arrange) error {
 	if change.BaseVersion != v.Arranged {
 		return errNodesChanged
+	}
+	if len(change.Nodes)+len(change.Placement) == 0 {
+		return nil
 	}
 	v.Arranged, v.Nodes = v.Version, slices.Clone(v.Nodes)
 	for _, n := range change.Nodes {
@@ -149,18 +151,24 @@ func (c *Catalog) Remove(ctx context.Context, actor string, id transport.NodeID,
 }
 
 func (c *Catalog) rearrange(ctx context.Context, actor string, edit func(*View) (_ []Node, losesAnswers bool, _ error)) (*View, error) {
-	return c.retryConflicts(ctx, func(view *View) (*View, error) {
+	err := c.retryConflicts(ctx, func(view *View) error {
 		nodes, losesAnswers, err := edit(view)
 		if err != nil {
-			return nil, cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
+			return cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
 		}
 		change, err := view.arrangement(nodes)
-		if err != nil || len(change.Nodes) == 0 {
-			return view, cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
+		if err != nil || len(change.Nodes) == 0 && actor == ClusterActor {
+			return cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
 		}
 		change.LosesAnswers = losesAnswers
-		return c.change(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: change}})
+		if len(change.Nodes) == 0 {
+			// It is recorded all the same, so that an earlier order that is still on its way cannot undo it.
+			change = &catalogpb.Arrange{BaseVersion: view.Arranged}
+		}
+		_, err = c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: change}})
+		return err
 	})
+	return c.View(), err
 }
 
 // checkNodesAreCurrent is for an outcome that commits nothing, which the group
@@ -173,15 +181,4 @@ func (c *Catalog) checkNodesAreCurrent(ctx context.Context, view *View) error {
 		return errNodesChanged
 	}
 	return nil
-}
-
-// retryConflicts runs a read-alter-write on newer Views until it meets no rival.
-func (c *Catalog) retryConflicts(ctx context.Context, attempt func(*View) (*View, error)) (*View, error) {
-	for {
-		c.Refresh(ctx)
-		view, err := attempt(c.View())
-		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != CodeConflict {
-			return view, err
-		}
-	}
 }

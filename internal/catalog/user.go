@@ -76,6 +76,16 @@ type tokenHash [sha256.Size]byte
 
 func (t Token) isLasting() bool { return t.Expires.IsZero() }
 
+func (u *User) holds(stored *catalogpb.Token) bool {
+	return slices.Contains(u.Tokens, decodeToken(stored))
+}
+
+// replacedAllWith reports whether the issue of a token was the user's last revocation, and nothing has been issued since.
+func (v *View) replacedAllWith(user *User, stored *catalogpb.Token) bool {
+	issued, found := v.userIndex.Load(decodeToken(stored).hash)
+	return found && issued.(indexEntry).since == user.RevokedAt && len(user.Tokens) == 1
+}
+
 // Expired reports whether the token has run out.
 func (t Token) Expired(now time.Time) bool { return !t.Expires.IsZero() && !now.Before(t.Expires) }
 

@@ -99,7 +99,7 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_ReportLoss:
 		next.reportLoss(change.ReportLoss)
 	case *catalogpb.Entry_AcknowledgeLosses:
-		next.acknowledgeLosses(change.AcknowledgeLosses)
+		err = next.acknowledgeLosses(change.AcknowledgeLosses)
 	default:
 		panic("catalog: an entry was applied without asking Release.understands")
 	}

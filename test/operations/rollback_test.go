@@ -126,7 +126,8 @@ func TestWhatARollbackLostIsNotForgotten(t *testing.T) {
 
 	cluster.Restart(1)
 	awaitProblem(t, cluster.Through(3), "has put their charges back")
-	cluster.Stop(1) // the report outlasts a restart, and nothing is charged twice
+	cluster.Stop(1) // the report outlasts its node and a restart, and nothing is charged twice
+	awaitProblem(t, cluster.Through(3), "has put their charges back")
 	cluster.Restart(1)
 	awaitProblem(t, cluster.Through(3), "has put their charges back")
 	budget, err := cluster.Admin.Budget(t.Context(), "visits", days)

@@ -37,6 +37,8 @@ type Entry struct {
 	// Of the proposer. A replica decides its log again after a restart, so a change is
 	// always held to the rules of its own release. 0 is release 2, or an earlier one.
 	Release uint32 `protobuf:"varint,31,opt,name=release,proto3" json:"release,omitempty"`
+	// The version that the change was made against. It is refused if its subject has changed since.
+	Seen *uint64 `protobuf:"varint,32,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*Entry_Found
@@ -128,6 +130,13 @@ func (x *Entry) GetActorRevokedAt() uint64 {
 func (x *Entry) GetRelease() uint32 {
 	if x != nil {
 		return x.Release
+	}
+	return 0
+}
+
+func (x *Entry) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
 	}
 	return 0
 }
@@ -999,7 +1008,8 @@ func (x *UnlockEarly) GetPartsPerMillion() uint32 {
 	return 0
 }
 
-// Arrange adds or alters nodes, and places every Raft group.
+// Arrange adds or alters nodes, and places every Raft group. An empty one is an operator's order
+// that left the nodes as they were.
 type Arrange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the arrangement that this one was derived from.
@@ -1824,7 +1834,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xb8\t\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xda\t\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1832,7 +1842,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\vunix_millis\x18\x04 \x01(\x03R\n" +
 	"unixMillis\x12-\n" +
 	"\x10actor_revoked_at\x18\x1e \x01(\x04H\x01R\x0eactorRevokedAt\x88\x01\x01\x12\x18\n" +
-	"\arelease\x18\x1f \x01(\rR\arelease\x12-\n" +
+	"\arelease\x18\x1f \x01(\rR\arelease\x12\x17\n" +
+	"\x04seen\x18  \x01(\x04H\x02R\x04seen\x88\x01\x01\x12-\n" +
 	"\x05found\x18\x05 \x01(\v2\x15.ration.catalog.FoundH\x00R\x05found\x124\n" +
 	"\badd_user\x18\x06 \x01(\v2\x17.ration.catalog.AddUserH\x00R\aaddUser\x127\n" +
 	"\tadd_token\x18\a \x01(\v2\x18.ration.catalog.AddTokenH\x00R\baddToken\x12C\n" +
@@ -1854,7 +1865,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"reportLoss\x12R\n" +
 	"\x12acknowledge_losses\x18\x16 \x01(\v2!.ration.catalog.AcknowledgeLossesH\x00R\x11acknowledgeLossesB\b\n" +
 	"\x06changeB\x13\n" +
-	"\x11_actor_revoked_at\"\x9d\x01\n" +
+	"\x11_actor_revoked_atB\a\n" +
+	"\x05_seen\"\x9d\x01\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x121\n" +

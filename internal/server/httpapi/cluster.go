@@ -37,14 +37,14 @@ func (s *Server) addClusterRoutes() {
 		summary: "Describe the nodes, shards, leaders, lag and holds in doubt",
 	}, func(c *call, _ none) (apitypes.Status, error) { return s.Cluster.Status(c.context()), nil })
 
-	handleJSON(s, route{
+	handleChange(s, route{
 		name: "addNode", method: http.MethodPost, path: "/v1/nodes", roles: catalog.Operator,
 		summary: "Add a node",
 	}, func(c *call, node apitypes.NewNode) (apitypes.NodeState, error) {
 		return s.Cluster.AddNode(c.context(), c.user.Name, node)
 	})
 
-	handleJSON(s, route{
+	handleChange(s, route{
 		name: "setNodeState", method: http.MethodPatch, path: "/v1/nodes/{id}", roles: catalog.Operator,
 		summary: "Drain, resume or remove a node",
 	}, func(c *call, change apitypes.NodeChange) (apitypes.NodeState, error) {
@@ -55,7 +55,7 @@ func (s *Server) addClusterRoutes() {
 		return s.Cluster.SetNodeState(c.context(), c.user.Name, uint32(id), change)
 	})
 
-	handleJSON(s, route{
+	handleChange(s, route{
 		name: "acknowledgeRollbacks", method: http.MethodDelete, path: "/v1/rollbacks", roles: catalog.Steward,
 		summary: "Acknowledge reported losses, and the charges that were recovered after a rollback",
 	}, func(c *call, _ none) (apitypes.Acknowledged, error) {

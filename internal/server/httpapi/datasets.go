@@ -10,7 +10,7 @@ import (
 )
 
 func (s *Server) addDatasetRoutes() {
-	handleJSON(s, route{
+	handleChange(s, route{
 		name: "createDataset", method: http.MethodPost, path: "/v1/datasets", roles: catalog.Steward,
 		summary: "Create a dataset",
 	}, s.createDataset)

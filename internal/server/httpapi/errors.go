@@ -26,6 +26,7 @@ var catalogStatuses = map[string]int{
 	catalog.CodeUnknownUser:    http.StatusNotFound,
 	catalog.CodeUnknownDataset: http.StatusNotFound,
 	catalog.CodeUnknownNode:    http.StatusNotFound,
+	catalog.CodeNoRollback:     http.StatusNotFound,
 	catalog.CodeUserExists:     http.StatusConflict,
 	catalog.CodeDatasetExists:  http.StatusConflict,
 	catalog.CodeLastOperator:   http.StatusConflict,

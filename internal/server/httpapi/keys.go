@@ -20,7 +20,7 @@ func (s *Server) addKeyRoutes() {
 		summary: "Retire the key that signs receipts and exports, and put a new one in force",
 	}, s.rotateReceiptKey)
 
-	handleJSON(s, route{
+	handleChange(s, route{
 		name: "renewCertificate", method: http.MethodPut, path: "/v1/nodes/{id}/certificate", roles: catalog.Operator,
 		summary: "Give a node a new certificate for its present key",
 	}, s.renewCertificate)

@@ -19,11 +19,11 @@ func (s *Server) addPolicyRoutes() {
 		name: "getPolicy", method: http.MethodGet, path: policyPath, roles: catalog.Steward | catalog.Auditor,
 		summary: "Get a dataset's policy",
 	}, s.getPolicy)
-	handleJSON(s, route{
+	handleChange(s, route{
 		name: "changePolicy", method: http.MethodPatch, path: policyPath, roles: catalog.Steward,
 		summary: "Change a dataset's scheduler, weights, limits or reuse",
 	}, s.changePolicy)
-	handleJSON(s, route{
+	handleChange(s, route{
 		name: "unlockEarly", method: http.MethodPost, path: "/v1/datasets/{name}/unlock", roles: catalog.Steward,
 		summary: "Unlock part of some days' cap now",
 	}, s.unlockEarly)
@@ -38,6 +38,10 @@ func (s *Server) getPolicy(c *call, _ none) (apitypes.Policy, error) {
 }
 
 func (s *Server) changePolicy(c *call, change apitypes.PolicyChange) (apitypes.Policy, error) {
+	if limit := change.DefaultLimit; limit != nil && *limit == 0 && mayBeOldCommand(c.request) {
+		return apitypes.Policy{}, badRequest("old_client", "a default limit of 0 allows nothing, but release 0.1.0 sends it to remove the limit: "+
+			"use this release's ration command or Go client, or give the parameters change and seen")
+	}
 	dataset, err := s.dataset(c)
 	if err != nil {
 		return apitypes.Policy{}, err
@@ -52,6 +56,11 @@ func (s *Server) changePolicy(c *call, change apitypes.PolicyChange) (apitypes.P
 		return apitypes.Policy{}, err
 	}
 	return describePolicy(s.Catalog.View(), dataset.Settings), nil
+}
+
+// mayBeOldCommand reports whether a change may come from an earlier release's command or Go client, which named no release.
+func mayBeOldCommand(request *http.Request) bool {
+	return strings.HasPrefix(request.UserAgent(), "Go-http-client/") && !request.URL.Query().Has("change")
 }
 
 const reusePrefix = "REUSE_"

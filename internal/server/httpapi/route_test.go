@@ -38,6 +38,7 @@ var access = map[string]string{
 	"PATCH /v1/datasets/{name}/policy": "steward",
 	"POST /v1/datasets/{name}/unlock":  "steward",
 
+	"GET /v1/catalog":                    everyone,
 	"GET /v1/me":                         everyone,
 	"GET /v1/node-urls":                  everyone,
 	"GET /v1/users/{user}/receipts/{id}": "auditor",

@@ -77,6 +77,7 @@ func New(config Config) *Server {
 	s.addJobRoutes()
 	s.addDatasetRoutes()
 	s.addPolicyRoutes()
+	s.addCatalogRoute()
 	s.addUserRoutes()
 	s.addURLRoutes()
 	s.addLoadRoutes()

@@ -22,11 +22,11 @@ func (s *Server) addUserRoutes() {
 		name: "addUser", method: http.MethodPost, path: "/v1/users", roles: catalog.Operator, witness: nobody,
 		summary: "Create a user and get their token",
 	}, s.addUser)
-	handleJSON(s, route{
+	handleChange(s, route{
 		name: "addToken", method: http.MethodPost, path: "/v1/users/{user}/tokens", roles: catalog.Operator,
 		summary: "Issue another token to a user", changesTokens: true,
 	}, s.addToken)
-	handleJSON(s, route{
+	handleChange(s, route{
 		name: "revokeTokens", method: http.MethodDelete, path: "/v1/users/{user}/tokens", roles: catalog.Operator,
 		summary: "Revoke all of a user's tokens", changesTokens: true,
 	}, s.revokeTokens)

@@ -149,8 +149,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		}
 		gauge("shard_frozen", "Whether this node finds that the shard has lost too many disks.",
 			oneIf(g.isFrozen(group)), shard)
-		gauge("shard_rolled_back", "Whether this node has kept committed entries that the shard lost.",
-			oneIf(slices.Contains(rollbacks, group)), shard)
+		gauge("shard_rolled_back", "Whether the shard has lost committed entries, and no steward has acknowledged that.",
+			oneIf(slices.Contains(rollbacks, group) || slices.Contains(catalog.RolledBack(view.Losses), catalog.ShardOf(group))), shard)
 	}
 	for _, replica := range g.host.Status() {
 		if view.Placement[replica.Group] == nil {

@@ -56,7 +56,6 @@ type node struct {
 	jobs      *pipeline.Service
 	host      *replica.Host
 
-	recoveries           recoveries
 	answersLost          atomic.Bool // and the catalog has yet to be told
 	frozenGroups         atomic.Pointer[[]replica.GroupID]
 	installedCertificate atomic.Pointer[tls.Certificate] // from the files

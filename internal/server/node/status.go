@@ -37,15 +37,15 @@ type report struct {
 	Scrubbing     bool // it has just started, and not yet read all of its replicas' state
 	// Rollbacks are the groups that have lost committed entries which this node has kept.
 	Rollbacks []replica.GroupID
-	// Recovered are those of them whose charges are back, and wait for a steward.
-	Recovered []replica.GroupID
-	Answers   answersReport
-	LostDays  []blockstore.LostDays
+	// OutOfTouch is true if it has had no recent word that its catalog is the newest.
+	OutOfTouch bool
+	Answers    answersReport
+	LostDays   []blockstore.LostDays
 }
 
 func (r report) isReady() bool { return r.Node.Up && r.Node.NotReady == "" }
 
-func (n *node) serveReport(_ context.Context, _ transport.NodeID, request []byte) ([]byte, error) {
+func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]byte, error) {
 	blocks := n.store.Status()
 	r := report{BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
 		Up: true, URL: n.config.URL, Version: Version(), Started: n.started.UTC().Truncate(time.Second),
@@ -61,7 +61,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, request []byte
 	r.Disk = n.host.Disk()
 	r.Answers, r.LostDays = n.reportAnswers(), blocks.Lost
 	r.Node.AnswersMissing = r.Answers.Missing
-	r.Recovered = n.recoveries.groups(string(request) == acknowledgement)
+	r.OutOfTouch = !n.catalog.IsRecent()
 	if _, err := n.Readiness(); err != nil {
 		r.Node.NotReady = err.Error()
 	}
@@ -70,16 +70,14 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, request []byte
 
 // gather asks the nodes for their reports, and returns them in order of ID. A
 // node that doesn't answer gets the zero report, which is not Up.
-func (n *node) gather(ctx context.Context, view *catalog.View) []report { return n.ask(ctx, view, nil) }
-
-func (n *node) ask(ctx context.Context, view *catalog.View, request []byte) []report {
+func (n *node) gather(ctx context.Context, view *catalog.View) []report {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	reports := make([]report, len(view.Nodes))
 	var calls sync.WaitGroup
 	for id := range view.Peers() {
 		calls.Go(func() {
-			if reply, err := n.transport.Call(ctx, id, transport.Status, request); err == nil {
+			if reply, err := n.transport.Call(ctx, id, transport.Status, nil); err == nil {
 				_ = json.Unmarshal(reply, &reports[id-1])
 			}
 		})
@@ -192,12 +190,8 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 
 func checkNode(view *catalog.View, node catalog.Node, r report) (found problems) {
 	for _, group := range r.Rollbacks {
-		outcome := "has kept them"
-		if slices.Contains(r.Recovered, group) {
-			outcome = `has put their charges back: check the audit, then run "ration cluster acknowledge"`
-		}
 		found.addOn([]uint32{uint32(node.ID)}, replicas,
-			"%s lost committed entries when a machine was rolled back, and node %d %s", catalog.GroupName(group), node.ID, outcome)
+			"%s lost committed entries when a machine was rolled back, and node %d has kept them", catalog.GroupName(group), node.ID)
 	}
 	switch {
 	case node.State != catalog.Active: // what is still needed of it shows in the groups and the other nodes
@@ -205,6 +199,8 @@ func checkNode(view *catalog.View, node catalog.Node, r report) (found problems)
 		found.add(everything, "node %d is down", node.ID)
 	case r.Node.NotReady != "":
 		found.add(everything, "node %d is not ready: %s", node.ID, r.Node.NotReady)
+	case r.OutOfTouch && r.Node.CatalogVersion < view.Version:
+		found.add(everything, "node %d is behind on the catalog", node.ID)
 	case r.Node.BlocksMissing > 0:
 		found.add(blocks, "node %d is fetching %d blocks", node.ID, r.Node.BlocksMissing)
 	case r.BlocksVersion < max(view.Arranged, newestLoad(view)):

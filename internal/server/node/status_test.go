@@ -11,7 +11,7 @@ import (
 
 func TestSummarize(t *testing.T) {
 	view := &catalog.View{
-		Shards: 1, Replicas: 2, Arranged: 7,
+		Version: 1, Shards: 1, Replicas: 2, Arranged: 7,
 		Nodes:     []catalog.Node{{ID: 1}, {ID: 2}, {ID: 3, State: catalog.Draining}},
 		Placement: replica.Placement{0: {1, 2}, 1: {2, 1}},
 	}
@@ -29,8 +29,9 @@ func TestSummarize(t *testing.T) {
 			r[0].Replicas[0].Leading, r[1].Replicas[0].Leading, r[1].Replicas[0].Leader = false, true, 2
 			r[0].Replicas[0].Members = append(r[0].Replicas[0].Members, replica.Member{Node: 3})
 		},
-		"node 2 is down":              func(r []report) { r[1].Node.Up = false },
-		"node 1 is fetching 4 blocks": func(r []report) { r[0].Node.BlocksMissing = 4 },
+		"node 2 is behind on the catalog": func(r []report) { r[1].OutOfTouch = true },
+		"node 2 is down":                  func(r []report) { r[1].Node.Up = false },
+		"node 1 is fetching 4 blocks":     func(r []report) { r[0].Node.BlocksMissing = 4 },
 		"node 1 has yet to check its blocks since the last load or change of nodes": func(r []report) { r[0].BlocksVersion = 6 },
 	} {
 		reports := make([]report, 3)

@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"ration/internal/catalog/catalogpb"
+)
+
+// A request may reach the group twice, or long after its sender has given up and made another.
+// So a change that a person asks for has an ID, by which it applies once, and the version that it
+// was made against, by which it never applies over a later change to the same subject.
+
+// An Order is a change as its client has named it.
+type Order struct {
+	ID   []byte
+	Seen uint64
+}
+
+type orderKey struct{}
+
+// WithOrder returns a context for the one change that an order asks for. Without it a
+// change counts as made now, for as long as its context lasts.
+func WithOrder(ctx context.Context, order Order) context.Context {
+	return context.WithValue(ctx, orderKey{}, order)
+}
+
+// subjectOf names what a change sets, or is empty if no later change could set it otherwise.
+func subjectOf(entry *catalogpb.Entry) string {
+	switch change := entry.Change.(type) {
+	case *catalogpb.Entry_AddToken:
+		return "the tokens of " + change.AddToken.User
+	case *catalogpb.Entry_RevokeTokens:
+		return "the tokens of " + change.RevokeTokens.User
+	case *catalogpb.Entry_Configure:
+		return "the policy of " + change.Configure.Dataset
+	case *catalogpb.Entry_RenewCertificate:
+		return fmt.Sprint("the certificate of node ", change.RenewCertificate.Node)
+	case *catalogpb.Entry_ReportLoss, *catalogpb.Entry_AcknowledgeLosses:
+		return "the reported losses"
+	case *catalogpb.Entry_Arrange:
+		if entry.Actor != ClusterActor {
+			return "the nodes"
+		}
+	}
+	return ""
+}
+
+// subjects has the version at which each subject last changed.
+type subjects map[string]uint64
+
+func (s subjects) note(entry *catalogpb.Entry) {
+	if subject := subjectOf(entry); subject != "" {
+		s[subject] = entry.Version
+	}
+}
+
+// check refuses a proposal that has been overtaken. One that has seen more than the newest
+// version is from a history that was lost, and could overtake anything.
+func (s subjects) check(proposal *catalogpb.Entry, newest uint64) error {
+	subject := subjectOf(proposal)
+	if subject == "" || proposal.Seen == nil || s[subject] <= *proposal.Seen && *proposal.Seen <= newest {
+		return nil
+	}
+	return refuse(CodeConflict, "%s changed after this request was made, so it changed nothing: make it anew if it is still wanted", subject)
+}
+
+// obey commits a change that was made against a view, or against what the context's order has
+// seen. Under one order, entries that come with different IDs are different changes.
+func (c *Catalog) obey(ctx context.Context, actor string, view *View, entry *catalogpb.Entry) (version uint64, err error) {
+	entry.Seen = new(view.Version)
+	if order, ok := ctx.Value(orderKey{}).(Order); ok {
+		id := sha256.Sum256(slices.Concat(order.ID, entry.Id))
+		entry.Id, entry.Seen = id[:], &order.Seen
+	} else {
+		entry.Id = nil
+	}
+	return c.commit(ctx, actor, entry)
+}
+
+// retryConflicts runs a read-alter-write on newer Views until it meets no rival. An order
+// is tried once, since only its client knows whether it is still wanted.
+func (c *Catalog) retryConflicts(ctx context.Context, attempt func(*View) error) error {
+	for {
+		err := attempt(c.View())
+		if !hasCode(err, CodeConflict) || ctx.Value(orderKey{}) != nil {
+			return err
+		}
+		if err := c.Confirm(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// order is obey for a change that is the same whatever the View.
+func (c *Catalog) order(ctx context.Context, actor string, entry *catalogpb.Entry) error {
+	return c.retryConflicts(ctx, func(view *View) error {
+		_, err := c.obey(ctx, actor, view, entry)
+		return err
+	})
+}
+
+func hasCode(err error, code string) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && refusal.Code == code
+}

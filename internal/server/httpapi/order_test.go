@@ -1,0 +1,81 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"ration/internal/apitypes"
+)
+
+const visitsPolicy = "/v1/datasets/visits/policy"
+
+// ordered adds to a request an ID and the present version.
+func (f *fixture) ordered(request, id string) string {
+	return fmt.Sprintf("%s?change=%s&seen=%d", request, id, succeed[apitypes.Catalog](f, "admin", "GET /v1/catalog", "").Version)
+}
+
+func (f *fixture) wantLimit(want string) {
+	f.t.Helper()
+	if limit := succeed[apitypes.Policy](f, "steward", "GET "+visitsPolicy, "").DefaultLimit; limit == nil || limit.String() != want {
+		f.t.Errorf("the limit is %v, want %s", limit, want)
+	}
+}
+
+func TestALateChangeOfPolicyUndoesNothing(t *testing.T) {
+	f := newFixture(t)
+	repeated, overtaken := f.ordered("PATCH "+visitsPolicy, "a"), f.ordered("PATCH "+visitsPolicy, "b")
+	succeed[apitypes.Policy](f, "steward", repeated, `{"default_limit": 5}`)
+	succeed[apitypes.Policy](f, "steward", "PATCH "+visitsPolicy, `{"default_limit": 0}`)
+
+	succeed[apitypes.Policy](f, "steward", repeated, `{"default_limit": 5}`)
+	f.refuse("steward", repeated, `{"default_limit": 6}`, http.StatusConflict, "concurrent_change")
+	f.refuse("steward", overtaken, `{"default_limit": 7}`, http.StatusConflict, "concurrent_change")
+	f.refuse("steward", "PATCH "+visitsPolicy+"?change=c&seen=1000", `{"default_limit": 8}`, http.StatusConflict, "concurrent_change")
+	f.refuse("steward", "PATCH "+visitsPolicy+"?change=c", `{"default_limit": 9}`, http.StatusBadRequest, "bad_change")
+	f.wantLimit("0")
+}
+
+func TestALateRevocationOrTokenUndoesNothing(t *testing.T) {
+	f := newFixture(t)
+	const tokens = "/v1/users/analyst/tokens"
+	repeated, overtaken := f.ordered("DELETE "+tokens, "a"), f.ordered("DELETE "+tokens, "b")
+	succeed[apitypes.User](f, "operator", repeated, "")
+	f.tokens["newer"] = succeed[apitypes.Credential](f, "operator", "POST "+tokens, "{}").Token
+	succeed[apitypes.User](f, "operator", repeated, "")
+	f.refuse("operator", overtaken, "", http.StatusConflict, "concurrent_change")
+	succeed[apitypes.User](f, "newer", "GET /v1/me", "")
+
+	issue := f.ordered("POST "+tokens, "c")
+	succeed[apitypes.User](f, "operator", "DELETE "+tokens, "")
+	f.refuse("operator", issue, "{}", http.StatusConflict, "concurrent_change")
+}
+
+func TestARepeatedTokenSucceedsOnlyWhileItsRequestHolds(t *testing.T) {
+	f := newFixture(t)
+	const issue = "POST /v1/users/ada/tokens"
+	add := fmt.Sprintf(`{"name": "ada", "roles": ["analyst"], "token": %q}`, apitypes.NewTokenText())
+	replace := fmt.Sprintf(`{"replace": true, "token": %q}`, apitypes.NewTokenText())
+	f.refuse("operator", issue, replace, http.StatusNotFound, "unknown_user")
+	for _, step := range [][2]string{{"POST /v1/users", add}, {"POST /v1/users", add}, {issue, replace}, {issue, replace}, {issue, "{}"}} {
+		succeed[apitypes.Credential](f, "operator", step[0], step[1])
+	}
+	f.refuse("operator", issue, replace, http.StatusBadRequest, "invalid_change")
+	f.refuse("operator", "POST /v1/users", add, http.StatusConflict, "user_exists")
+}
+
+func TestAPlainChangeIsDroppedIfItsCallerHasGoneOrMayMeanTheOpposite(t *testing.T) {
+	f := newFixture(t)
+	succeed[apitypes.Policy](f, "steward", "PATCH "+visitsPolicy, `{"default_limit": 5}`)
+	gone, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	for agent, ctx := range map[string]context.Context{"curl/8": gone, "Go-http-client/1.1": t.Context()} {
+		request := httptest.NewRequestWithContext(ctx, http.MethodPatch, visitsPolicy, strings.NewReader(`{"default_limit": 0}`))
+		request.Header = http.Header{"Authorization": {"Bearer " + f.tokens["steward"]}, "User-Agent": {agent}}
+		f.ServeHTTP(httptest.NewRecorder(), request)
+		f.wantLimit("5")
+	}
+}
