@@ -1,8 +1,11 @@
 package ingest
 
 import (
+	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"unicode/utf8"
@@ -24,11 +27,11 @@ type coder struct {
 	typed       numberReader // for Parquet's numbers, which no decimal mark concerns
 	ids         idSpeller
 	shapes      sightings
-	*habits                        // of the batch's file
-	byFile      map[string]*habits // by a file's name in the folder
-	headers     []int64            // the lines that repeat the header
-	rows, coded int64              // all that it saw, and those whose fields it read
-	recent      []recentCodes      // for each field
+	*habits                   // the last of runs
+	runs        []*habits     // of each run of lines that it has read
+	headers     []int64       // the lines that repeat the header
+	rows, coded int64         // all that it saw, and those whose fields it read
+	recent      []recentCodes // for each field
 
 	// findings has an entry for each field, then each of the schema's columns
 	// (used by the derived ones), and last for whole rows.
@@ -37,6 +40,7 @@ type coder struct {
 	batch    *table.Batch
 	selected []int32    // the batch's rows that are still wanted
 	hashes   []uint64   // of the selected rows' patients
+	suspects []int      // positions in hashes, for checkStayApart
 	vectors  [][]uint32 // for each field, the selected rows' values
 }
 
@@ -50,7 +54,6 @@ func newCoder(plan *plan, layout *layout) *coder {
 		},
 		shapes:  newSightings(),
 		habits:  newHabits(layout),
-		byFile:  map[string]*habits{},
 		recent:  make([]recentCodes, len(layout.fields)),
 		vectors: make([][]uint32, len(layout.fields)),
 	}
@@ -76,11 +79,12 @@ func (c *coder) start(batch *table.Batch) error {
 	for row := range batch.Lines {
 		c.selected = append(c.selected, int32(row))
 	}
-	name, _ := c.layout.file.Locate(batch.Lines[0])
-	if c.byFile[name] == nil {
-		c.byFile[name] = newHabits(c.layout)
+	// A repeated header leaves a gap in the lines, and the next file starts them again.
+	if _, inFile := c.layout.file.Locate(batch.Lines[0]); len(c.runs) == 0 || batch.Lines[0] != c.lastLine+1 || inFile == 1 {
+		c.habits = newHabits(c.layout)
+		c.firstLine, c.runs = batch.Lines[0], append(c.runs, c.habits)
 	}
-	c.habits = c.byFile[name]
+	c.lastLine = batch.Lines[len(batch.Lines)-1]
 	if batch.Unended {
 		c.ofRows().note(Unended, batch.Lines[len(batch.Lines)-1], nil)
 	}
@@ -89,17 +93,42 @@ func (c *coder) start(batch *table.Batch) error {
 			return fmt.Errorf("%s: %w", c.layout.file.Where(batch.Lines[0]), err)
 		}
 	}
-	if c.plan.options.ExactIDs {
-		return nil
+	if err := c.checkFixedBytes(); err != nil || c.plan.options.ExactIDs {
+		return err
 	}
 	return checkRounding(batch, c.layout)
 }
+
+// checkFixedBytes refuses text in a column of IDs that is spelled in hexadecimal, since the same
+// IDs from any other kind of file would be other patients.
+func (c *coder) checkFixedBytes() error {
+	const convincingBytes = 8 // random ones are letters and digits one time in 50,000
+	key, text := len(c.layout.fields), 0
+	if c.batch.Kinds[key] != table.FixedBytes || c.ids.rules != schema.OneFormIDRules {
+		return nil
+	}
+	for _, id := range c.batch.Columns[key] {
+		raw, _ := hex.AppendDecode(nil, id)
+		raw = bytes.TrimRight(raw, " \x00")
+		if !plainID.Match(raw) {
+			return nil
+		}
+		text += len(raw)
+	}
+	if text < convincingBytes {
+		return nil
+	}
+	return fmt.Errorf("%s: %s holds text as bytes of a fixed length; export it as a column of strings", c.layout.file.Where(c.batch.Lines[0]), c.layout.key)
+}
+
+var plainID = regexp.MustCompile(`^[\w./-]*$`)
 
 // hashPatients fills in hashes, and drops the rows that name no patient.
 func (c *coder) hashPatients() error {
 	key := len(c.layout.fields)
 	ids, kind, kept := c.batch.Columns[key], c.batch.Kinds[key], c.selected[:0]
-	c.hashes = c.hashes[:0]
+	c.hashes, c.suspects = c.hashes[:0], c.suspects[:0]
+	mayJoin := !c.ids.exact && !c.plan.options.AllowBadValues
 	for _, row := range c.selected {
 		written, line := ids[row], c.batch.Lines[row]
 		if isBlank(written) {
@@ -113,6 +142,10 @@ func (c *coder) hashPatients() error {
 		if err != nil {
 			return fmt.Errorf("%s: %s is %q, %w", c.layout.file.Where(line), c.layout.key, written, c.explain(err))
 		}
+		isBase62 := shape.Letters == lowerCase|upperCase && shape.Marks == 0 && c.ids.rules == schema.OneFormIDRules
+		if mayJoin && (c.ids.vouched || isBase62) {
+			c.suspects = append(c.suspects, len(kept))
+		}
 		kept, c.hashes = append(kept, row), append(c.hashes, c.plan.hash(id))
 		c.shapes.note(shape, written, line, c.layout)
 		if kind < table.ExactNumber && !c.ids.vouched {
@@ -121,10 +154,7 @@ func (c *coder) hashPatients() error {
 	}
 	c.selected = kept
 	c.coded += int64(len(kept))
-	if c.ids.vouched && !c.ids.exact && !c.plan.options.AllowBadValues {
-		return c.checkStayApart()
-	}
-	return nil
+	return c.checkStayApart()
 }
 
 // These complete a sentence that starts with a value.

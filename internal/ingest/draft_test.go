@@ -37,6 +37,7 @@ func TestARecordIsNotTakenForAHeader(t *testing.T) {
 		"Zyx,,F\nWvu,2026-12-02,M\n",
 		"patient_17,no date,F\npatient_204,2026-12-02,M\n",
 		"Zyx Wvu,F,asthma,unknown\nTsr,M,gout,2026-12-02\n",
+		"patient_id,name,visit_date,note\nab,Zyx,,patient left\ncd,Tsr,2026-12-02,\n",
 		"Zyx,unknown,F\nWvu,2026-12-02,M\nTsr,2026-12-02,F\n",
 	} {
 		if text, err := Draft(write(t, content), "", 0); err == nil {
@@ -49,6 +50,7 @@ func TestATitleIsNotTakenForAHeader(t *testing.T) {
 	for _, content := range []string{
 		"Patient visits,Zyx,ward,start date\npatient_id,visit_date,A1C,NA\n1,2026-12-02,7,140\n",
 		"Patient,Run date,Zyx\nZyx,2026-12-05,\n\nMRN,Visit Date,A1C,NA\n1,2026-12-02,7,140\n",
+		"patient_id,name,visit_date,A1C\n1,Wvu,2026-12-01,7\nab,Zyx,,patient left\n3,Tsr,2026-12-02,7\n",
 		"Patientennr;Datum;A1C\n1;02.12.2026;7\n",
 		"patient_id,visit_date,A1C\n",
 	} {

@@ -1,15 +1,16 @@
 package ingest
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 )
 
 // habits are what one file shows of the program that wrote it. They settle the values that have
-// two readings. Each of a folder's files may be from another program, so each is judged alone.
+// two readings. Each file of a folder, or of several that were joined, may be from another program,
+// so each is judged alone.
 type habits struct {
+	firstLine, lastLine int64 // of a run within one file
+
 	numbers   numberReader
 	midnights []midnights // for each field
 	exponents exponents
@@ -37,17 +38,31 @@ func (h *habits) merge(other *habits) {
 	}
 }
 
+// partStarts returns the line on which each file starts, also where files were joined.
+func partStarts(coders []*coder) []int64 {
+	starts := coders[0].layout.file.Starts()
+	for _, coder := range coders {
+		starts = append(starts, coder.headers...)
+	}
+	slices.Sort(starts)
+	return starts
+}
+
 // checkHabits refuses a value that its own file leaves in doubt.
 func checkHabits(coders []*coder) error {
-	plan, layout, byFile := coders[0].plan, coders[0].layout, map[string]*habits{}
+	plan, layout, starts := coders[0].plan, coders[0].layout, partStarts(coders)
+	parts := make([]*habits, len(starts))
+	for i := range parts {
+		parts[i] = newHabits(layout)
+	}
 	for _, coder := range coders {
-		for name, seen := range coder.byFile {
-			byFile[name] = cmp.Or(byFile[name], newHabits(layout))
-			byFile[name].merge(seen)
+		for _, run := range coder.runs {
+			after, _ := slices.BinarySearch(starts, run.firstLine+1)
+			parts[after-1].merge(run)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(byFile)) {
-		if err := byFile[name].check(plan, layout); err != nil {
+	for _, part := range parts {
+		if err := part.check(plan, layout); err != nil {
 			return err
 		}
 	}

@@ -24,7 +24,7 @@ func headerOnLine(top []table.Row, line int64) ([]string, error) {
 // findHeader picks the header among the first rows of CSV, where no schema gives its names. A
 // title or a record may hold a patient's name, which must not get into a public schema. So a
 // header must name the patient or the day, have no value in it, and have a dated row right below.
-// Titles come first, so the last such row wins.
+// Titles come first, so the last such row wins, unless the table has begun above it.
 func findHeader(top []table.Row) ([]string, error) {
 	parser, err := dates.NewParser("", time.UTC)
 	if err != nil {
@@ -42,6 +42,15 @@ func findHeader(top []table.Row) ([]string, error) {
 		names := row.Fields
 		hasUnit, hasDay := likeliest(names, unitPatterns) != "", likeliest(names, dayPatterns) != ""
 		if !hasUnit && !hasDay || slices.ContainsFunc(names, isValue) {
+			continue
+		}
+		// A record without a date may have the word "patient" in a note.
+		if slices.ContainsFunc(top[:i], func(above table.Row) bool {
+			filled := slices.DeleteFunc(slices.Clone(above.Fields), func(text string) bool { return text == "" })
+			isRecord := slices.ContainsFunc(filled, isDate) && 2*len(filled) > len(names)
+			isSurer := hasUnit != hasDay && likeliest(filled, unitPatterns) != "" && likeliest(filled, dayPatterns) != ""
+			return len(above.Fields) == len(names) && (isRecord || isSurer)
+		}) {
 			continue
 		}
 		if i == len(top)-1 {

@@ -25,9 +25,9 @@ type idShape struct {
 	Marks   uint64     `json:"marks,omitempty"` // a bit for each kind of punctuation
 	Letters letterCase `json:"letters,omitempty"`
 	Length  uint8      `json:"length,omitempty"`
-	UUID    bool       `json:"uuid,omitempty"`    // 32 hexadecimal digits, bare or with a UUID's hyphens
-	Padded  bool       `json:"padded,omitempty"`  // some run of its digits starts with a needless zero
-	NotHex  bool       `json:"not_hex,omitempty"` // it has more than hexadecimal digits and hyphens
+	UUID    bool       `json:"uuid,omitempty"`   // 32 hexadecimal digits, bare or with a UUID's hyphens
+	Padded  bool       `json:"padded,omitempty"` // its only digits end it, and start with a needless zero
+	Hex     bool       `json:"hex,omitempty"`    // it is hexadecimal, with a letter after a digit, so the letters are no mere prefix
 
 	beyondASCII bool // never set in a shape that is kept
 }
@@ -83,7 +83,7 @@ func shapeOf(id []byte) idShape {
 	}
 	shape := idShape{
 		Marks: all & traitMarks, Letters: letterCase(all) & (lowerCase | upperCase),
-		Length: uint8(min(len(id), math.MaxUint8)), NotHex: all&traitNotHex != 0, beyondASCII: all&traitBeyondASCII != 0,
+		Length: uint8(min(len(id), math.MaxUint8)), beyondASCII: all&traitBeyondASCII != 0,
 	}
 	if shape.beyondASCII {
 		for _, r := range string(id) {
@@ -100,24 +100,30 @@ func shapeOf(id []byte) idShape {
 	}
 	hyphenated := len(id) == uuidBytes && id[8] == '-' && id[13] == '-' && id[18] == '-' && id[23] == '-'
 	shape.UUID = all&traitNotHex == 0 && (hyphenated || len(id) == uuidDigits && shape.Marks == 0)
-	for i := 0; i < len(id)-1 && !shape.Padded; i++ {
-		shape.Padded = id[i] == '0' && id[i+1]-'0' <= 9 && (i == 0 || id[i-1]-'0' > 9)
+	first := 0
+	for first < len(id) && id[first]-'0' > 9 {
+		first++
 	}
+	endsInDigits := allDigits(id[first:])
+	shape.Padded = first < len(id)-1 && id[first] == '0' && endsInDigits
+	shape.Hex = all&traitNotHex == 0 && shape.Letters != 0 && !endsInDigits
 	return shape
 }
 
 // agrees reports whether IDs of two shapes that differ are surely different people's.
-func (a idShape) agrees(b idShape) bool {
+// all holds every shape of the dataset.
+func (a idShape) agrees(b idShape, all []idShape) bool {
 	sameLength := a.Length == b.Length
 	// Among hexadecimal IDs of one length, some have no letter.
-	sameLetters := a.Letters == b.Letters || sameLength && min(a.Letters, b.Letters) == 0 && !a.NotHex && !b.NotHex
+	sameLetters := a.Letters == b.Letters || sameLength && min(a.Letters, b.Letters) == 0 &&
+		slices.ContainsFunc(all, func(other idShape) bool { return other.Hex && other.Length == a.Length })
 	return a.UUID == b.UUID && a.Marks == b.Marks && sameLetters && (sameLength || !a.Padded && !b.Padded)
 }
 
 func (a idShape) compare(b idShape) int {
 	flags := func(s idShape) int {
 		bits := 0
-		for i, set := range [...]bool{s.UUID, s.Padded, s.NotHex} {
+		for i, set := range [...]bool{s.UUID, s.Padded, s.Hex} {
 			if set {
 				bits |= 1 << i
 			}
@@ -174,11 +180,13 @@ func (s *sightings) extend(form IDForm, vouched bool) (IDForm, error) {
 		"or give --exact-ids if IDs that differ in any way are different people"
 	fresh := slices.SortedFunc(maps.Keys(s.first), func(a, b idShape) int { return cmp.Compare(s.first[a].line, s.first[b].line) })
 	fresh = slices.DeleteFunc(fresh, func(shape idShape) bool { return slices.Contains(form.Shapes, shape) })
-	if len(form.Shapes)+len(fresh) > maxShapes {
-		return form, errors.New("the IDs have too many forms to be identifiers; check the unit's column in the schema")
+	all := slices.Concat(form.Shapes, fresh)
+	if len(all) > maxShapes && !vouched {
+		return form, errors.New("the IDs have too many forms to be identifiers; check the unit's column in the schema, " +
+			"or give --exact-ids if they are raw bytes")
 	}
 	for i := 0; i < len(fresh) && !vouched; i++ {
-		disagrees := func(other idShape) bool { return !fresh[i].agrees(other) }
+		disagrees := func(other idShape) bool { return !fresh[i].agrees(other, all) }
 		if slices.ContainsFunc(form.Shapes, disagrees) {
 			return form, fmt.Errorf("the ID %v has another form than those of earlier loads, %s", s.first[fresh[i]], advice)
 		}
@@ -186,7 +194,7 @@ func (s *sightings) extend(form IDForm, vouched bool) (IDForm, error) {
 			return form, fmt.Errorf("the IDs %v and %v have different forms, %s", s.first[fresh[at]], s.first[fresh[i]], advice)
 		}
 	}
-	form.Shapes = slices.Concat(form.Shapes, fresh)
+	form.Shapes = all[:min(len(all), maxShapes)]
 	slices.SortFunc(form.Shapes, idShape.compare)
 	return form, nil
 }

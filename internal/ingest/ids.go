@@ -17,8 +17,8 @@ import (
 //
 //   - a whole number is its digits, however a program wrote it: 17.0 and 1.7e+01 are 17;
 //   - a UUID is in lower case, with hyphens and without braces;
-//   - each word of an ID whose letters all have one case is in lower case;
-//   - a number that is the whole ID, or all of it after a prefix, has no leading zeros.
+//   - letters are in lower case;
+//   - a word with one run of digits, such as 017 or p017 in h1-p017, has no leading zeros there.
 //
 // Only the first holds if the dataset's IDs are exact. Any other difference makes another
 // patient, so IDForm stops a load whose IDs differ in a way that may be mere spelling.
@@ -110,12 +110,9 @@ func (s *idSpeller) spell(id []byte, kind table.Kind) ([]byte, idShape, error) {
 		return s.spellUUID(id), idShape{UUID: true}, nil
 	}
 	switch {
-	case shape.Letters == lowerCase|upperCase && shape.Marks != 0:
-		id = s.lowerWords(id)
-		shape.Letters = shapeOf(id).Letters
-	case shape.Letters != upperCase:
+	case shape.Letters&upperCase == 0:
 	case shape.beyondASCII:
-		id, shape.Letters = bytes.ToLower(id), lowerCase
+		id = bytes.ToLower(id)
 	default:
 		s.buffer = append(s.buffer[:0], id...)
 		for i, b := range id {
@@ -123,12 +120,13 @@ func (s *idSpeller) spell(id []byte, kind table.Kind) ([]byte, idShape, error) {
 				s.buffer[i] |= caseBit
 			}
 		}
-		id, shape.Letters = s.buffer, lowerCase
+		id = s.buffer
 	}
-	if shape.Padded && allDigits(id[bytes.IndexAny(id, "0123456789"):]) {
-		id, shape.Padded = s.cutPadding(id), false
+	if shape.Letters == upperCase {
+		shape.Letters = lowerCase
 	}
-	return id, shape, nil
+	shape.Padded = false
+	return s.cutPadding(id), shape, nil
 }
 
 // undoExport undoes what programs do to an ID on its way into a file.
@@ -183,31 +181,28 @@ func (s *idSpeller) lower(id []byte) []byte {
 	return s.buffer
 }
 
-// lowerWords turns Patient/AB17 into Patient/ab17.
-func (s *idSpeller) lowerWords(id []byte) []byte {
+// cutPadding turns 0017 into 17, and h01-p0017 into h1-p17. It leaves a word with several runs of
+// digits alone, or the hexadecimal 0a01b and 00a1b would be one. The ID may be in the buffer.
+func (s *idSpeller) cutPadding(id []byte) []byte {
+	if bytes.IndexByte(id, '0') < 0 {
+		return id
+	}
+	isDigit := func(at int) bool { return at >= 0 && at < len(id) && id[at]-'0' <= 9 }
 	s.buffer = s.buffer[:0]
 	for len(id) > 0 {
-		end, all := 0, uint64(0)
-		for ; end < len(id) && all&traitMarks == 0; end++ {
-			all |= traits[id[end]]
+		var end, runs, start int
+		for marked := false; end < len(id) && !marked; end++ {
+			marked = traits[id[end]]&traitMarks != 0
+			if isDigit(end) && !isDigit(end-1) {
+				runs, start = runs+1, end
+			}
 		}
-		word := id[:end]
-		if letterCase(all)&lowerCase == 0 {
-			word = bytes.ToLower(word)
+		rest := start
+		for runs == 1 && id[rest] == '0' && isDigit(rest+1) {
+			rest++
 		}
-		s.buffer, id = append(s.buffer, word...), id[end:]
+		s.buffer, id = append(append(s.buffer, id[:start]...), id[rest:end]...), id[end:]
 	}
-	return s.buffer
-}
-
-// cutPadding turns 0017 into 17, and p0017 into p17. The ID's only digits end it, and start with a zero.
-func (s *idSpeller) cutPadding(id []byte) []byte {
-	start := bytes.IndexByte(id, '0')
-	end := start
-	for end < len(id)-1 && id[end] == '0' {
-		end++
-	}
-	s.buffer = append(append(s.buffer[:0], id[:start]...), id[end:]...)
 	return s.buffer
 }
 

@@ -102,6 +102,8 @@ func TestSpellingsOfOneIDAreOnePatient(t *testing.T) {
 		{"100000", "1e+05", "1.00000E+05"},
 		{"p17", "P17", "P0017"},
 		{"é-1", "É-01"},
+		{"H1-00017", "H1-17"},
+		{"00017A", "17A"},
 		{"Patient/3edac2e3-d223-6fae-d515-daf96ef6bc76", "Patient/3EDAC2E3-D223-6FAE-D515-DAF96EF6BC76"},
 		{"00013d2efd8e45d1", "00013D2EFD8E45D1"},
 		{"3EDAC2E3-D223-6FAE-D515-DAF96EF6BC76", "3edac2e3d2236faed515daf96ef6bc76", "{3edac2e3-d223-6fae-d515-daf96ef6bc76}"},
@@ -116,7 +118,8 @@ func TestSpellingsOfOneIDAreOnePatient(t *testing.T) {
 func TestDifferentIDsStayDifferent(t *testing.T) {
 	for _, ids := range [][]string{
 		{"17", "-17", "170", "0", "880000000000000000", "880000000000000001"},
-		{"1-11", "11-1", "1-01"}, {"0a1", "a01", "101", "1e5"}, {"P1", "q1", "é1", "e1"}, {"aB1", "Ab1"},
+		{"1-11", "11-1", "1-01"}, {"0a1", "a01", "101", "1e5"}, {"P1", "q1", "é1", "e1"},
+		{"1-0017", "12-0017"}, {"east-3edac2e3-d223-6fae-0515-daf96ef6bc76", "north-3edac2e3-d223-6fae-0515-daf96ef6bc76"}, {"0a01b", "00a1b"},
 	} {
 		hashes, err := hashesOf(t, schema.OneFormIDRules, Options{}, ids...)
 		if slices.Sort(hashes); err != nil || len(slices.Compact(hashes)) != len(ids) {
@@ -143,7 +146,7 @@ func TestIDsOfTwoFormsStopALoadOrTheNext(t *testing.T) {
 		schema.OneFormIDRules: {
 			{"17", "+17"}, {"17", "'17"}, {"17", `="17"`}, {"17", "MRN17"}, {"1234", "1,234"}, {"123456789", "123-45-6789"},
 			{"AB 12", "AB\u00a012"}, {"ab7", "aB7"}, {uuid, "Patient/" + uuid}, {uuid, "urn:uuid:" + uuid},
-			{"00000017", "MRN00017"}, {"H1-00017", "H1-17"}, {"00017A", "17A"},
+			{"00000017", "MRN00017"}, {"00000017", "E0000017"},
 		},
 		schema.WideIDRules:   {{"p17", "P17"}, {"é1", "É1"}, {"17", "0000017"}},
 		schema.NarrowIDRules: {{"00013d2efd8e45d1", "00013D2EFD8E45D1"}, {"M\u00fcller", "Mu\u0308ller"}},
@@ -249,5 +252,41 @@ func TestFloatsTooLargeForEveryIDStopTheLoad(t *testing.T) {
 		}
 		_, _, err = readDays(s, large, Options{Days: december})
 		expectError(t, err, "may have rounded")
+	}
+}
+
+func TestIDsOfMixedCaseAreOnePatientUnlessAFileHasBoth(t *testing.T) {
+	one, _ := hashesOf(t, schema.OneFormIDRules, Options{}, "McCoy17")
+	if other, err := hashesOf(t, schema.OneFormIDRules, Options{}, "Mccoy17"); err != nil || !slices.Equal(one, other) {
+		t.Errorf("got %x and %x, %v", one, other, err)
+	}
+	_, err := hashesOf(t, schema.OneFormIDRules, Options{}, "aB1", "Ab1")
+	expectError(t, err, "give --exact-ids if they are two people")
+}
+
+func TestTextInBytesOfAFixedLengthStopsTheLoad(t *testing.T) {
+	type row struct {
+		Date string  `parquet:"date"`
+		ID   [8]byte `parquet:"id"`
+	}
+	path := writeParquet(t, []row{{"2026-12-01", [8]byte([]byte("00000017"))}, {"2026-12-01", [8]byte{'1', '8'}}})
+	_, _, err := readDays(testSchema(t, ""), path, Options{Days: december})
+	expectError(t, err, "id holds text as bytes of a fixed length")
+}
+
+func TestAnOldDatasetStillTakesItsBinaryIDs(t *testing.T) {
+	type row struct {
+		Date string   `parquet:"date"`
+		ID   [16]byte `parquet:"id"`
+	}
+	rows, random := make([]row, 5000), rand.NewChaCha8([32]byte{})
+	for i := range rows {
+		rows[i].Date = "2026-12-01"
+		_, _ = random.Read(rows[i].ID[:])
+	}
+	s := testSchema(t, "")
+	s.Unit.IDRules = schema.WideIDRules
+	if _, report, err := readDays(s, writeParquet(t, rows), Options{Days: december, ExactIDs: true}); err != nil || report.Kept != 5000 {
+		t.Errorf("kept %d, %v", report.Kept, err)
 	}
 }

@@ -143,15 +143,10 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 			d.report.EmptyDays++
 		}
 	}
-	starts := file.Starts()
-	for _, coder := range coders {
-		starts = append(starts, coder.headers...)
-	}
-	slices.Sort(starts)
 	if d.plan.schema.Unit.RowsPerDay == 1 || d.plan.options.KeepRepeats {
 		return nil // a repeated row is dropped, or has been vouched for
 	}
-	if err := d.checkRepeatedParts(starts); err != nil {
+	if err := d.checkRepeatedParts(partStarts(coders)); err != nil {
 		return err
 	}
 	return d.checkSomeRowIsAlone()

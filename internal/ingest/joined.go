@@ -7,8 +7,9 @@ import (
 	"ration/internal/schema"
 )
 
-// joinedIDs finds two IDs of a file that are stored as one patient. That matters if the steward
-// vouches that they are two people, after the dataset has settled that case and zeros don't count.
+// joinedIDs finds two IDs of a file that are stored as one patient, but may be two people. They
+// may if the steward vouches for that after the dataset has settled that case and zeros don't
+// count, or if they are words of mixed case, as IDs in base 62 are.
 type joinedIDs struct {
 	mutex sync.Mutex
 	first map[uint64]writtenID // by the patient's hash
@@ -19,8 +20,11 @@ type writtenID struct {
 	line int64
 }
 
-// checkStayApart checks the selected rows, whose patients have been hashed.
+// checkStayApart checks the rows in suspects.
 func (c *coder) checkStayApart() error {
+	if len(c.suspects) == 0 {
+		return nil
+	}
 	key, joined := len(c.layout.fields), &c.layout.joined
 	exactly := idSpeller{rules: schema.OneFormIDRules, exact: true, vouched: true}
 	joined.mutex.Lock()
@@ -28,7 +32,8 @@ func (c *coder) checkStayApart() error {
 	if joined.first == nil {
 		joined.first = map[uint64]writtenID{}
 	}
-	for i, row := range c.selected {
+	for _, i := range c.suspects {
+		row := c.selected[i]
 		id, shape, err := exactly.spell(c.batch.Columns[key][row], c.batch.Kinds[key])
 		if err != nil || shape.UUID {
 			continue // only an earlier release's rules let it in, or no spelling of it is another's
@@ -37,11 +42,18 @@ func (c *coder) checkStayApart() error {
 		if first, seen := joined.first[c.hashes[i]]; !seen {
 			joined.first[c.hashes[i]] = this
 		} else if first.hash != this.hash {
-			return fmt.Errorf("the IDs on %s and %s differ, so --exact-ids says that they are two people, but this dataset's earlier "+
-				"loads have settled that they are one patient; write them alike if they are, give them IDs that differ in more than "+
-				"case or zeros if they aren't, %s",
-				c.layout.file.Where(min(first.line, this.line)), c.layout.file.Where(max(first.line, this.line)), confirmBadValues)
+			return c.errJoined(min(first.line, this.line), max(first.line, this.line))
 		}
 	}
 	return nil
+}
+
+func (c *coder) errJoined(first, second int64) error {
+	advice := "this dataset's earlier loads have settled that they are one patient, whatever --exact-ids says; " +
+		"write them alike if they are, give them IDs that differ in more than that if they aren't"
+	if !c.ids.vouched && len(c.plan.options.IDForm.Shapes) == 0 {
+		advice = "would be stored as one patient; give --exact-ids if they are two people, write them alike if they aren't"
+	}
+	return fmt.Errorf("the IDs on %s and %s differ in case or zeros, and %s, %s",
+		c.layout.file.Where(first), c.layout.file.Where(second), advice, confirmBadValues)
 }

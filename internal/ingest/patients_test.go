@@ -27,7 +27,7 @@ e,2026-12-06,2026-12-07
 	if got, want := spell(s, days), "1:F,59,3 2:F,60,0 3:M,90,0 4:,36, 5:M,,0 6:,,1"; err != nil || got != want {
 		t.Errorf("got %s, %v; want %s", got, err, want)
 	}
-	if got, want := spellFindings(report), "gender/undeclared@4 born/empty@5 left/empty@5 age/above_max@4 stay/below_min@4 /unknown_patient@7"; got != want {
+	if got, want := spellFindings(report), "gender/undeclared@4 born/empty@5 left/empty@5 age/above_max@4 stay/missing_code@4 /unknown_patient@7"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }

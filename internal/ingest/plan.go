@@ -106,11 +106,13 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 	p.add(dayHeader, field{dates: dayDates})
 	for i := range s.Columns {
 		column := &s.Columns[i]
+		// Datasets of earlier releases had no such setting, and were promised a match in any case.
+		ignoreCase := column.IgnoreCase || s.Unit.IDRules < schema.OneFormIDRules
 		for position, source := range column.Sources() {
 			from := input{}
 			switch {
 			case !column.Derived():
-				from = p.add(source, field{column: column, vocabulary: newVocabulary(column), nullable: column.Nullable})
+				from = p.add(source, field{column: column, vocabulary: newVocabulary(column, ignoreCase), nullable: column.Nullable})
 			case table.Identifier(source) != table.Identifier(dayHeader) && source != s.Day.Column:
 				format := options.DateFormat
 				if _, ofPatient := schema.PatientHeader(source); ofPatient {
@@ -159,7 +161,10 @@ func findEncoding(name string) (encoding.Encoding, error) {
 // open opens a layout's file, whose batches hold the fields in order, and then the key.
 func (p *plan) open(l *layout, path string) (err error) {
 	options := table.Options{
-		Encoding: l.encoding, INT96: p.options.INT96, Quotes: p.options.Quotes, Multiline: p.options.Multiline, IsRecord: l.isRecord,
+		Encoding: l.encoding, INT96: p.options.INT96, Quotes: p.options.Quotes, Multiline: p.options.Multiline, IsRecord: l.isRecord, Key: l.key,
+	}
+	if !p.options.AllowBadValues {
+		options.IsSurelyRecord = l.isSurelyRecord
 	}
 	if p.schema.Unit.IDRules == schema.OneFormIDRules {
 		options.ID = l.key // earlier rules hash the bytes
@@ -203,6 +208,16 @@ func (l *layout) isRecord(values [][]byte) bool {
 		}
 	}
 	return false
+}
+
+// isSurelyRecord reports whether values have an ID, and nothing that can't be read.
+func (l *layout) isSurelyRecord(values [][]byte) bool {
+	for i := range l.fields {
+		if !isBlank(values[i]) && !l.fields[i].canRead(values[i]) {
+			return false
+		}
+	}
+	return !isBlank(values[len(l.fields)])
 }
 
 func (f *field) canRead(text []byte) bool {

@@ -27,7 +27,7 @@ func TestAFileThatWouldBeMisreadStopsTheLoad(t *testing.T) {
 		"line 12 has 5 fields and the header has 4":  header + good + "1,2026-12-02,1,250,\n",
 		"line 12 has 2 fields":                       header + good + "1,2026-",
 		"line 1 is a row of data above the header":   good + header,
-		"line 12: \"mrn\" and \"day\" look like":     header + good + "mrn,day,code,x\n",
+		"line 12: \"mrn\" and \"day\" look like":     header + good + "mrn,day,icd,cost\n",
 		"line 2 opens a quotation mark":              header + "1,2026-12-02,5,\"a\n2,2026-12-02,5,b\"\n",
 		"give --midnight date":                       header + repeated("%d,2026-12-02T00:00:00Z,5,H33"),
 		"may be the end of an appointment":           header + "1,2026-12-02 09:00-10:00,5,H33\n",

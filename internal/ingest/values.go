@@ -17,8 +17,9 @@ type vocabulary struct {
 	// named holds a category's values, and any column's missing and map.
 	named map[string]uint32
 	// loose holds the same by their looseKey, or ambiguous where several have one key.
-	loose map[string]uint32
-	other *uint32 // the code of every further text
+	loose      map[string]uint32
+	ignoreCase bool
+	other      *uint32 // the code of every further text
 	// lowerCase holds the texts that stand for a value, in that case. If none is among them, None may not be missing.
 	lowerCase map[string]bool
 	// listed holds those of a number's missing and map that are numbers, which match in any spelling.
@@ -35,8 +36,8 @@ type listedNumber struct {
 
 const ambiguous = ^uint32(0)
 
-func newVocabulary(column *schema.Column) vocabulary {
-	v, codeOf := vocabulary{named: map[string]uint32{}, loose: map[string]uint32{}, lowerCase: map[string]bool{}}, column.Coder()
+func newVocabulary(column *schema.Column, ignoreCase bool) vocabulary {
+	v, codeOf := vocabulary{named: map[string]uint32{}, loose: map[string]uint32{}, lowerCase: map[string]bool{}, ignoreCase: ignoreCase}, column.Coder()
 	byNumber := map[float64]string{}
 	for code, value := range column.Values {
 		v.named[value], v.lowerCase[strings.ToLower(value)] = uint32(code), true
@@ -56,7 +57,7 @@ func newVocabulary(column *schema.Column) vocabulary {
 		v.lowerCase[strings.ToLower(text)] = true
 	}
 	for text, code := range v.named {
-		key := looseKey([]byte(text), column.IgnoreCase)
+		key := looseKey([]byte(text), ignoreCase)
 		if earlier, taken := v.loose[key]; taken && earlier != code {
 			code = ambiguous
 		}
@@ -92,14 +93,14 @@ func (f *field) checkKind(kind table.Kind) error {
 func (f *field) respelled(text []byte) (code uint32, found bool) {
 	text = plainText(text)
 	if !f.hasPoints && charsetOf(text)&numberMarks != 0 {
-		if _, named := f.loose[looseKey(text, f.column.IgnoreCase)]; !named {
+		if _, named := f.loose[looseKey(text, f.ignoreCase)]; !named {
 			text = bytes.TrimSuffix(cutZeroFraction(text), []byte(",0"))
 			if number, isNumber := readScientific(text); isNumber && !number.doubtful && !number.rounded {
 				text = number.full
 			}
 		}
 	}
-	code, found = f.loose[looseKey(text, f.column.IgnoreCase)]
+	code, found = f.loose[looseKey(text, f.ignoreCase)]
 	return code, found && code != ambiguous
 }
 
@@ -170,23 +171,27 @@ func (r *numberReader) code(f *field, text []byte, line int64) (uint32, Problem)
 		}
 	}
 	code, problem := clamp(f.column, value)
-	if problem == BelowMin && value < 0 && f.column.Min >= 0 || problem == AboveMax && isNines(text) {
+	if problem == BelowMin && value < 0 && f.column.Min >= 0 || problem != 0 && isNines(readFinely(text, r.mark, f.column), f.column) {
 		problem = MissingCode
 	}
 	return code, problem
 }
 
+const morePlaces = 4
+
 // readFinely keeps more places than a column does, which tells a listed 99.9 from a 99.8 that also rounds to 100.
 func readFinely(text []byte, mark byte, column *schema.Column) int64 {
-	const morePlaces = 4
 	value, _ := (&numberReader{mark: mark}).read(plainText(text), &field{column: &schema.Column{Places: column.Places + morePlaces}}, 1)
 	return value
 }
 
-// isNines reports whether a number is 99, 999, 999.9 or the like.
-func isNines(text []byte) bool {
-	text = cutZeroFraction(text)
-	return len(text) > 1 && len(bytes.Trim(text, "9.")) == 0
+// isNines reports whether a number from readFinely is 99, -999, 999.9 or the like.
+func isNines(finely int64, column *schema.Column) bool {
+	for places := column.Places + morePlaces; places > 0 && finely%10 == 0; places-- {
+		finely /= 10
+	}
+	digits := strconv.FormatInt(finely, 10)
+	return len(digits) > 1 && strings.Trim(digits, "-9") == ""
 }
 
 func clamp(column *schema.Column, value int64) (uint32, Problem) {

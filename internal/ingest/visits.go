@@ -131,6 +131,11 @@ func (v *visitCoder) vector(from input) []uint32 {
 	return v.vectors[from.field]
 }
 
+// isPlaceholder reports whether a date is one that databases write for none, such as 1900-01-01 or 9999-12-31.
+func isPlaceholder(date day.Day) bool {
+	return date <= day.Date(1900, 1, 1) || date >= day.Date(9999, 1, 1)
+}
+
 // derive computes the column at a position in the schema from its two dates.
 func (v *visitCoder) derive(position int, from, to []uint32) {
 	column, codes := &v.plan.schema.Columns[position], v.columns[position][:0]
@@ -145,6 +150,9 @@ func (v *visitCoder) derive(position int, from, to []uint32) {
 		}
 		code, problem := clamp(column, value)
 		if problem != 0 {
+			if value < 0 && column.Min >= 0 || isPlaceholder(day.Day(from[i])) || isPlaceholder(day.Day(to[i])) {
+				problem = MissingCode
+			}
 			v.findings[len(v.layout.fields)+position].note(problem, v.lines[i], strconv.AppendInt(nil, value, 10))
 		}
 		codes = append(codes, code)

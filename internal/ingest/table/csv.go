@@ -101,6 +101,7 @@ func fill(text io.Reader, buffer []byte) (size int, ended bool, err error) {
 
 func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error) error {
 	unended := rows.more() && rows.text[len(rows.text)-1] != rows.newline
+	key := slices.Index(p.options.Wanted, p.options.Key)
 	for rows.more() {
 		line := rows.line
 		fields, err := rows.next()
@@ -111,11 +112,23 @@ func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error)
 			continue
 		}
 		if p.repeatsHeader(fields) {
+			// No batch has rows from both sides of it.
 			batch.Headers = append(batch.Headers, line)
+			if err := batch.flush(consume); err != nil {
+				return err
+			}
 			continue
 		}
 		if len(fields) != len(p.header) {
 			return p.errFieldCount(line, fields)
+		}
+		if key >= 0 && p.isOtherHeader(fields, p.positions[key]) {
+			return fmt.Errorf("line %d is a second header, with other columns or another order than the first; "+
+				"put the files that were joined in a folder, and load that", line)
+		}
+		if lastLine := rows.line - 1; lastLine > line && p.holdsRecords(rows.dialect, fields) {
+			return fmt.Errorf("line %d opens a quotation mark that line %d closes, and what is between looks like rows; "+
+				"if the marks are part of the text, then %s. If it is all one field, give --allow-bad-values", line, lastLine, quotesAdvice)
 		}
 		batch.Unended = unended && !rows.more()
 		for i, position := range p.positions {
@@ -149,6 +162,50 @@ func (p *part) repeatsHeader(fields [][]byte) bool {
 		}
 	}
 	return true
+}
+
+// isOtherHeader reports whether a row has a column's name for its key, or else no digit there and two names elsewhere.
+func (p *part) isOtherHeader(fields [][]byte, key int) bool {
+	if key == inPath || len(fields[key]) == 0 || fields[key][0]-'0' <= 9 {
+		return false
+	}
+	isName := func(field []byte) bool {
+		field = bytes.TrimPrefix(trim(field), []byte("\ufeff"))
+		return slices.ContainsFunc(p.header, func(name string) bool {
+			return name != "" && len(name) == len(field) && strings.EqualFold(name, string(field))
+		})
+	}
+	if isName(fields[key]) {
+		return true
+	}
+	if bytes.ContainsAny(fields[key], "0123456789") {
+		return false
+	}
+	first := slices.IndexFunc(fields, isName)
+	return first >= 0 && slices.ContainsFunc(fields[first+1:], isName)
+}
+
+// holdsRecords reports whether a row with line breaks would be several whole rows without its quotation marks.
+func (p *part) holdsRecords(d dialect, fields [][]byte) bool {
+	if p.options.IsSurelyRecord == nil {
+		return false
+	}
+	records := 0
+	for line := range bytes.SplitSeq(bytes.Join(fields, []byte{d.delimiter}), []byte{d.newline}) {
+		if bytes.Count(line, []byte{d.delimiter})+1 != len(p.header) {
+			continue
+		}
+		split, values := bytes.Split(line, []byte{d.delimiter}), make([][]byte, len(p.positions))
+		for i, position := range p.positions {
+			if position != inPath {
+				values[i] = trim(split[position])
+			}
+		}
+		if p.options.IsSurelyRecord(values) {
+			records++
+		}
+	}
+	return records > 1
 }
 
 // errFieldCount refuses a row whose values can't be matched to their columns.

@@ -32,6 +32,10 @@ type Options struct {
 	Multiline bool
 	// ID, if set, names the column whose bytes are an identifier, where Parquet doesn't call them text.
 	ID string
+	// Key, if set, is the wanted column in which no row of data has the name of a column.
+	Key string
+	// IsSurelyRecord, if set, tells the lines of a quoted field that are whole rows, so that its marks must be stray.
+	IsSurelyRecord func(values [][]byte) bool
 	// IsRecord reports whether values of the wanted columns look like a row's, and not like a title's.
 	IsRecord func(values [][]byte) bool
 }
