@@ -12,4 +12,5 @@ By reading, a large cluster could also send one job dozens of 64 MiB results at 
 **Test.** `TestAScanTakesTheMemoryThatItsPlanReserves` and `TestAProgramStaysWithinItsMemory`. At ρ = 0.5, 45 jobs, quotes and dry runs at once of each of seven hungry queries took a 4 GiB node to 448 MiB.
 33 jobs that had killed three nodes of 0.2.0 twice over were all answered after the upgrade, in 138 MiB.
 
-**Cost.** A job whose plan is not kept is compiled once more. Results of over 8 MiB come from two nodes at a time. Neither was timed.
+**Cost.** A job whose plan is not kept is compiled once more. On a busy machine, twelve of the benchmark's queries took up to 0.1 ms longer to plan than under 0.2.0.
+Results of over 8 MiB come from two nodes at a time, which was not timed.
