@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -132,19 +131,6 @@ type Report struct {
 	apitypes.LoadCommit
 }
 
-// UnknownOutcome means that a load's commit was sent, and the cluster has not said yes or no to it.
-type UnknownOutcome struct {
-	ID    string // for Options.Resume
-	Cause error
-}
-
-func (u *UnknownOutcome) Error() string {
-	return fmt.Sprintf("%v\nEither all of the days were loaded or none was. To find out, and load the file only if it wasn't, "+
-		"add to the same command: --resume %s", u.Cause, u.ID)
-}
-
-func (u *UnknownOutcome) Unwrap() error { return u.Cause }
-
 const (
 	uploadBytes = 4 << 20 // days are sent together up to this size
 	// flyingBytesEach, times the number of parallel requests, bounds the uploads in progress. Each
@@ -165,7 +151,7 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 		options.Progress = func(Stage, int64, int64) {}
 	}
 	days := day.Range{First: options.From, Last: options.To}
-	l := &loader{cluster: cluster, dataset: dataset, options: options, days: days}
+	l := &loader{cluster: cluster, dataset: dataset, path: path, options: options, days: days}
 	ticket, err := l.begin(ctx)
 	if err != nil {
 		return nil, err
@@ -233,6 +219,7 @@ func unchanged(ctx context.Context, err error) error {
 type loader struct {
 	cluster *client.Client
 	dataset string
+	path    string
 	options Options
 	days    day.Range
 	rows    *ingest.Days
@@ -260,7 +247,7 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 	if l.options.Resume != "" && !l.options.DryRun {
 		report := l.report(ticket)
 		report.Resumed = true
-		report.LoadCommit, err = l.commit(ctx, l.options.Resume, commit)
+		report.LoadCommit, err = l.resume(ctx, commit)
 		if !isRefusal(err) {
 			return report, err
 		}
@@ -299,25 +286,6 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 
 func (l *loader) report(ticket apitypes.LoadTicket) *Report {
 	return &Report{Dataset: ticket.Schema.Name, From: l.days.First, To: l.days.Last, LoadedDays: ticket.LoadedDays, Report: l.rows.Report()}
-}
-
-func (l *loader) commit(ctx context.Context, id string, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
-	// Once the commit is sent, an interruption could only leave its outcome unknown.
-	committed, err := l.cluster.CommitLoad(context.WithoutCancel(ctx), l.dataset, id, request)
-	switch {
-	case err == nil || apitypes.HasCode(err, apitypes.CodeNotInForce): // whose message gives the outcome
-		return committed, err
-	case isRefusal(err):
-		return committed, fmt.Errorf("nothing was loaded: %w", err)
-	}
-	return committed, &UnknownOutcome{ID: id, Cause: err}
-}
-
-// isRefusal reports whether a commit's error is the catalog's no. Any other may come from a
-// node or a gateway that knows nothing of an earlier try.
-func isRefusal(err error) bool {
-	refusal, ok := errors.AsType[*client.Error](err)
-	return ok && apitypes.LoadRefusals[refusal.Code] != 0
 }
 
 func storedForm(ticket apitypes.LoadTicket) (form ingest.IDForm, err error) {

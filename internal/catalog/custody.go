@@ -21,7 +21,7 @@ type Custody struct {
 	Disk uint64
 	// Accounted is true if the node is out of service, and the others have all that it had.
 	Accounted bool
-	// FewZones is true if the node has served since then in a cluster of under three zones.
+	// FewZones is true if the node has served since then in a cluster whose writes need only one zone.
 	// Only then can one of its answers have all of its copies in the node's zone.
 	FewZones bool
 }
@@ -38,14 +38,16 @@ func (v *View) CustodyOf(id transport.NodeID) Custody {
 // replicas is raised, that stays a majority of the old number until the cluster has settled.
 func (v *View) FewestCopies() int { return v.Replicas/2 + 1 }
 
-// SpreadsOverZones reports whether a write must reach two zones. With two zones in all,
-// one holds a ledger majority, and writes must go on without the other.
+// SpreadsOverZones reports whether a write must reach two zones. That takes three zones, and enough
+// nodes outside each for a majority. Otherwise one zone holds a ledger majority, and writes must go
+// on without the others.
 func (v *View) SpreadsOverZones() bool {
-	zones := map[string]bool{}
-	for _, node := range v.NodesIn(Active) {
-		zones[node.Zone] = true
+	active, zones, largest := v.NodesIn(Active), map[string]int{}, 0
+	for _, node := range active {
+		zones[node.Zone]++
+		largest = max(largest, zones[node.Zone])
 	}
-	return len(zones) > 2 && v.Replicas > 1
+	return len(zones) > 2 && v.Replicas > 1 && len(active)-largest > v.Replicas/2
 }
 
 // followArrangement brings the custody in line with nodes that have just been arranged.

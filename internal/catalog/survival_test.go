@@ -38,6 +38,9 @@ func TestALayoutSaysWhatItSurvives(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		if view.SpreadsOverZones() != c.want.Zone {
+			t.Errorf("zones %q: whether a write needs two differs from whether one can be spared", c.zones)
+		}
 		warnings := strings.Join(view.Warnings(), ";")
 		if view.Survives() != c.want || !strings.Contains(warnings, c.warning) || c.warning == "" && warnings != "" {
 			t.Errorf("hosts %q in zones %q give %+v and %q", c.hosts, c.zones, view.Survives(), warnings)

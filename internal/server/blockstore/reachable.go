@@ -81,7 +81,11 @@ func (s *Store) Lost(dataset *catalog.Dataset, days day.Range) bool {
 // absentKeys returns the keys of the blocks that this node lacks. A day that is not
 // loaded is the caller's to refuse.
 func (s *Store) absentKeys(dataset *catalog.Dataset, days day.Range) []key {
-	keys, _ := currentKeys(dataset, days)
+	var keys []key
+	spans, _, _ := dataset.Resolve(days)
+	for _, span := range spans {
+		keys = appendKeys(keys, dataset.ID, span.Load.ID, span.Days)
+	}
 	_, absent := s.shelf.find(keys)
 	return absent
 }

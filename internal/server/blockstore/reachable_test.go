@@ -62,6 +62,9 @@ func TestEveryNodeLearnsOfALostDayWithoutAScan(t *testing.T) {
 		c.eventually("the day is out of reach", func() bool { return !store.Reachable(pinned, oneDay) })
 		c.eventually("the day is lost", func() bool { return store.Lost(pinned, oneDay) })
 	}
+	c.eventually("it is lost among days that were never loaded", func() bool {
+		return c.stores[1].Lost(pinned, day.Range{First: d, Last: allDays.Last + 1})
+	})
 	c.eventually("its keeper reports it", func() bool {
 		status := c.stores[holder].Status()
 		return status.Missing == 0 && len(status.Lost) > 0 && status.Lost[0].Days.First == d

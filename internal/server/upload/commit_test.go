@@ -151,6 +151,9 @@ func TestALoadWhoseOutcomeIsUnknownCanBeResumed(t *testing.T) {
 		}
 		c.intercept.Store(nil)
 		c.client, c.options.Resume = patient, unknown.ID
+		if _, err := c.load(t.Context(), 1, true, "a,2020-12-01,2"); err == nil {
+			t.Error("another file passed for the one that was loaded")
+		}
 		for range 2 {
 			_, err = c.load(t.Context(), 1, true, "a,2020-12-01,1")
 			c.check(err)

@@ -1,0 +1,82 @@
+package load
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"ration/client"
+	"ration/internal/apitypes"
+)
+
+// UnknownOutcome means that a load's commit was sent, and the cluster has not said yes or no to it.
+type UnknownOutcome struct {
+	ID    string // for Options.Resume
+	Cause error
+}
+
+func (u *UnknownOutcome) Error() string {
+	return fmt.Sprintf("%v\nEither all of the days were loaded or none was. To find out, and load the file only if it wasn't, "+
+		"add to the same command: --resume %s", u.Cause, u.ID)
+}
+
+func (u *UnknownOutcome) Unwrap() error { return u.Cause }
+
+func (l *loader) commit(ctx context.Context, id string, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
+	// Once the commit is sent, an interruption could only leave its outcome unknown.
+	committed, err := l.cluster.CommitLoad(context.WithoutCancel(ctx), l.dataset, id, request)
+	switch {
+	case err == nil || apitypes.HasCode(err, apitypes.CodeNotInForce): // whose message gives the outcome
+		return committed, err
+	case isRefusal(err):
+		return committed, fmt.Errorf("nothing was loaded: %w", err)
+	}
+	return committed, &UnknownOutcome{ID: l.mark() + id, Cause: err}
+}
+
+// isRefusal reports whether a commit's error is the catalog's no. Any other may come from a
+// node or a gateway that knows nothing of an earlier try.
+func isRefusal(err error) bool {
+	refusal, ok := errors.AsType[*client.Error](err)
+	return ok && apitypes.LoadRefusals[refusal.Code] != 0
+}
+
+// resume repeats the commit of an earlier try.
+func (l *loader) resume(ctx context.Context, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
+	id, isSame := strings.CutPrefix(l.options.Resume, l.mark())
+	if !isSame {
+		return apitypes.LoadCommit{}, errors.New("this command loaded nothing, as the ID after --resume is of a load with another file, " +
+			"other days or other flags; give it to the command that printed it")
+	}
+	return l.commit(ctx, id, request)
+}
+
+// mark tells this load from one of another file or other days, which must not pass for it.
+// Of a pipe, or a file that can't be read again, it knows only how many rows each day has.
+func (l *loader) mark() string {
+	hash := sha256.New()
+	fmt.Fprintln(hash, l.days, l.options.Append, l.options.Repeats == KeepRepeats)
+	for of := l.days.First; of <= l.days.Last; of++ {
+		fmt.Fprintln(hash, l.rows.Bytes(of))
+	}
+	root, _ := filepath.EvalSymlinks(l.path)
+	_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		_, err = io.Copy(hash, file)
+		return err
+	})
+	return fmt.Sprintf("%.6x", hash.Sum(nil))
+}
