@@ -42,10 +42,11 @@ func checkAnswers(view *catalog.View, reports []report) (found problems) {
 	if !allReady || len(found) > 0 {
 		return found // the rest follows from that
 	}
+	_, mayBeNeeded := lostDisks(view, reports)
 	for _, node := range view.NodesIn(catalog.Active, catalog.Draining) {
 		r := reports[node.ID-1]
 		switch {
-		case view.CustodyOf(node.ID).Accounted || isSilent(node, r):
+		case !mayBeNeeded(node.ID) || isSilent(node, r):
 		case r.Answers.Missing > 0:
 			found.add(answers, "node %d is fetching %d answers", node.ID, r.Answers.Missing)
 		case r.Answers.Surplus > 0:
@@ -62,18 +63,27 @@ func isSilent(node catalog.Node, r report) bool {
 	return node.State == catalog.Lost || node.State == catalog.Draining && (!r.Node.Up || r.Answers.Fault != "")
 }
 
-// checkSilentNodes applies the count that catalog.Custody explains.
-func checkSilentNodes(view *catalog.View, reports []report) (found problems) {
-	var silent, gone []transport.NodeID
+// lostDisks lists the nodes whose answers have gone since the cluster settled. If those could have
+// held every copy of one, even a node that was accounted for may have its last copy.
+func lostDisks(view *catalog.View, reports []report) (gone []transport.NodeID, mayBeNeeded func(transport.NodeID) bool) {
 	for _, node := range view.Nodes {
 		custody, r := view.CustodyOf(node.ID), reports[node.ID-1]
 		hasNewDisk := r.isReady() && custody.Disk != 0 && custody.Disk != r.Answers.Disk
-		switch {
-		case custody.Accounted:
-		case isSilent(node, r):
-			silent = append(silent, node.ID)
-		case hasNewDisk || node.State == catalog.Removed:
+		if !custody.Accounted && !isSilent(node, r) && (hasNewDisk || node.State == catalog.Removed) {
 			gone = append(gone, node.ID)
+		}
+	}
+	anyMayBeLost := couldHoldEveryCopy(view, gone)
+	return gone, func(id transport.NodeID) bool { return anyMayBeLost || !view.CustodyOf(id).Accounted }
+}
+
+// checkSilentNodes applies the count that catalog.Custody explains.
+func checkSilentNodes(view *catalog.View, reports []report) (found problems) {
+	gone, mayBeNeeded := lostDisks(view, reports)
+	var silent []transport.NodeID
+	for _, node := range view.Nodes {
+		if isSilent(node, reports[node.ID-1]) && mayBeNeeded(node.ID) {
+			silent = append(silent, node.ID)
 		}
 	}
 	// Without a silent node, waiting can save nothing.
