@@ -64,6 +64,8 @@ type User struct {
 	// RevokedAt is the version that last revoked the user's tokens, or zero. What
 	// a token began is revoked once this has risen past its value at the time.
 	RevokedAt uint64
+	// Until is when the token that Authenticate accepted expires. It is zero if that is never.
+	Until time.Time
 }
 
 // Token is what the cluster keeps of a bearer token.
@@ -123,7 +125,12 @@ func (v *View) Authenticate(token string, now time.Time) (*User, error) {
 		if t.Expired(now) {
 			return nil, &Error{CodeTokenExpired, fmt.Sprintf("the token expired at %s: ask an operator for a new one", t.Expires.Format(time.RFC3339))}
 		}
-		return user, nil
+		if t.isLasting() {
+			return user, nil
+		}
+		bearer := *user
+		bearer.Until = t.Expires
+		return &bearer, nil
 	}
 	return nil, ErrRevokedToken
 }

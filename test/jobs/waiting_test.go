@@ -72,3 +72,24 @@ func TestAnotherAnalystReusesAnAnswerButCannotSeeTheJob(t *testing.T) {
 	}
 	wantSpent(t, cluster, days, "0.001")
 }
+
+func TestAWaitingJobEndsWhenItsTokenExpires(t *testing.T) {
+	cluster, days := start(t, 2, 40, schema.Paced)
+	admin := cluster.Admin
+	for life := 2 * time.Second; ; life *= 2 { // until the job arrives while the token lasts
+		brief, err := admin.AddToken(t.Context(), "admin", client.NewToken{Expires: time.Now().Add(life)})
+		if err == nil {
+			_, err = admin.WithToken(brief.Token).Submit(t.Context(), "waits", count(days, "0.8"), 0)
+		}
+		if !apitypes.HasCode(err, "bad_expiry") && !apitypes.HasCode(err, "token_expired") {
+			clustertest.Must(t, err)
+			time.Sleep(time.Until(brief.Expires))
+			break
+		}
+	}
+	clustertest.Must(t, admin.UnlockEarly(t.Context(), "visits", days, 1))
+	if job, err := admin.Job(t.Context(), "waits", time.Minute); err != nil || job.State != client.Cancelled {
+		t.Fatalf("got %+v, %v", job, err)
+	}
+	wantSpent(t, cluster, days, "0")
+}

@@ -27,6 +27,8 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	switch {
 	case !arrives && (record.State != pb.State_STATE_WAITING || !bytes.Equal(record.Job.Request, job.Request)):
 		return Result{Record: stored}
+	case !arrives && s.hasOutlivedToken(record.Job):
+		return Result{Record: s.finishRevoked(record)}
 	case !arrives && s.IsRevoked(job.Claim.Analyst, record.Job.RevokedAt):
 		return Result{Record: s.finishRevoked(record)}
 	case s.IsRevoked(job.Claim.Analyst, job.RevokedAt):
@@ -127,7 +129,7 @@ func (s *Shard) end(end *pb.End) []byte {
 		return s.finish(&pb.Record{Job: unsent, SubmittedMillis: s.nowMillis}, end.State)
 	case record == nil || record.State != pb.State_STATE_WAITING:
 		return stored
-	case s.IsRevoked(end.Analyst, record.Job.RevokedAt):
+	case s.IsRevoked(end.Analyst, record.Job.RevokedAt) || s.hasOutlivedToken(record.Job):
 		return s.finishRevoked(record)
 	case end.State == pb.State_STATE_EXPIRED && s.reuse(record, nil):
 		return s.finish(record, pb.State_STATE_REUSED)
@@ -136,6 +138,11 @@ func (s *Shard) end(end *pb.End) []byte {
 		record.Obstacle = end.Obstacle
 	}
 	return s.finish(record, end.State)
+}
+
+// hasOutlivedToken reports whether the token that sent a waiting job has expired by the leader's clock.
+func (s *Shard) hasOutlivedToken(job *pb.Job) bool {
+	return job.UntilMillis != 0 && s.nowMillis >= job.UntilMillis
 }
 
 func (s *Shard) finishRevoked(record *pb.Record) []byte {

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"ration/internal/kv"
 	"ration/internal/ledger"
@@ -56,6 +57,10 @@ func (s *Shard) enqueue(record *pb.Record) []byte {
 	patience := job.PatienceMillis
 	if ledger.SpansShards(job.Claim.Days(), s.shards) {
 		patience = max(patience, conflictGraceMillis)
+	}
+	if job.UntilMillis != 0 {
+		// It leaves the queue just after its token has expired, whatever the two clocks' rounding.
+		patience = min(patience, job.UntilMillis-s.nowMillis+time.Second.Milliseconds())
 	}
 	s.waiting.tickets++
 	waiter := &pb.Waiter{

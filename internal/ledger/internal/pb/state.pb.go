@@ -359,7 +359,9 @@ type Job struct {
 	// From format 3 on.
 	DataHistory uint64 `protobuf:"fixed64,15,opt,name=data_history,json=dataHistory,proto3" json:"data_history,omitempty"`
 	// The hash of the logical plan. Nothing is computed for the job under another.
-	Plan          []byte `protobuf:"bytes,16,opt,name=plan,proto3" json:"plan,omitempty"`
+	Plan []byte `protobuf:"bytes,16,opt,name=plan,proto3" json:"plan,omitempty"`
+	// When its token expires, as a time of day, or 0. It is cancelled if it is waiting then.
+	UntilMillis   int64 `protobuf:"varint,30,opt,name=until_millis,json=untilMillis,proto3" json:"until_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +499,13 @@ func (x *Job) GetPlan() []byte {
 		return x.Plan
 	}
 	return nil
+}
+
+func (x *Job) GetUntilMillis() int64 {
+	if x != nil {
+		return x.UntilMillis
+	}
+	return 0
 }
 
 // Pin names the data of a charge by its content.
@@ -2767,7 +2776,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xdb\x03\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xfe\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -2786,7 +2795,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"revoked_at\x18\x0e \x01(\x04R\trevokedAt\x12!\n" +
 	"\fdata_history\x18\x0f \x01(\x06R\vdataHistory\x12\x12\n" +
-	"\x04plan\x18\x10 \x01(\fR\x04planJ\x04\b\x03\x10\x04\"9\n" +
+	"\x04plan\x18\x10 \x01(\fR\x04plan\x12!\n" +
+	"\funtil_millis\x18\x1e \x01(\x03R\vuntilMillisJ\x04\b\x03\x10\x04\"9\n" +
 	"\x03Pin\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\"\x83\x03\n" +
