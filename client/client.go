@@ -116,6 +116,8 @@ type request struct {
 	// hedgeAfter, if set, is when an unanswered attempt may also go to a second
 	// node. call sets it for every GET.
 	hedgeAfter time.Duration
+	// arrival, if set, learns when each part of the reply's body came.
+	arrival *arrival
 	// isJob marks a request for /v1/jobs/{id}, the hot path.
 	isJob bool
 	// delivery, if set, learns whether the request may have reached a node.
@@ -312,7 +314,7 @@ func (c *Client) exchange(ctx context.Context, node *node, r request) (Reply, er
 		}
 		return Reply{Status: response.StatusCode}, nil
 	}
-	return readReply(response)
+	return readReply(response, r.arrival)
 }
 
 // timedBody runs a timer only while it waits for more of a body.
@@ -331,10 +333,10 @@ func (b timedBody) Read(data []byte) (int, error) {
 // stepBytes bounds one read of a body, since a read from a chunked one waits to fill its buffer.
 const stepBytes = 64 << 10
 
-func readReply(response *http.Response) (Reply, error) {
+func readReply(response *http.Response, arrival *arrival) (Reply, error) {
 	const largestPresize = 1 << 20
 	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), largestPresize)+bytes.MinRead))
-	if _, err := buffer.ReadFrom(response.Body); err != nil {
+	if _, err := buffer.ReadFrom(io.TeeReader(response.Body, arrival)); err != nil {
 		return Reply{}, err
 	}
 	return Reply{Status: response.StatusCode, Body: buffer.Bytes()}, nil

@@ -12,8 +12,8 @@ import (
 	"ration/internal/apitypes"
 )
 
-// ErrNotSent is wrapped by the error of a job that no node can have received.
-var ErrNotSent = errors.New("the job was never sent")
+// ErrNotSent is wrapped by the error of a job that no node can have received from this call.
+var ErrNotSent = errors.New("the job was never sent by this call")
 
 // A delivery records whether any attempt at a job got as far as a connection.
 // Requests that submit no job have a nil one.

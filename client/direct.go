@@ -146,7 +146,7 @@ func (c *Client) exchangeOn(ctx context.Context, conn *connection, deadline time
 	if response.ContentLength < 0 || response.ContentLength > int64(conn.reader.Buffered()) {
 		response.Body = io.NopCloser(steadyBody{response.Body, conn, r.timeout})
 	}
-	reply, err := readReply(response)
+	reply, err := readReply(response, r.arrival)
 	reusable = err == nil && !response.Close && response.StatusCode >= http.StatusOK && conn.reader.Buffered() == 0
 	return reply, err
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,8 @@ const (
 	// balancedAfter is how much longer a job waits if there is no other URL. The one
 	// may be a load balancer's, which gives a new connection to another node.
 	balancedAfter = 5 * time.Second
+	// stalledAfter is how long a reply that has begun must have stood still.
+	stalledAfter = 5 * time.Second
 	// refusalsApart is how long one copy's refusal waits for the replies to the others.
 	refusalsApart = 3 * time.Second
 )
@@ -30,8 +33,9 @@ func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Rep
 		delay += balancedAfter
 	}
 	won := make(chan Reply, 1)
+	r.arrival = new(arrival)
 	timer := time.AfterFunc(delay, func() {
-		for first.silentFor() < silentAfter {
+		for first.silentFor() < silentAfter || r.arrival.isUnderWay() {
 			if sleep(ctx, silentAfter/2) != nil {
 				return
 			}
@@ -59,6 +63,19 @@ func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Rep
 	}
 	return reply, err
 }
+
+// arrival is when a part of a reply last came, in Unix nanoseconds. A second copy of a long
+// answer would only share the line with the first.
+type arrival struct{ last atomic.Int64 }
+
+func (a *arrival) Write(part []byte) (int, error) {
+	if a != nil {
+		a.last.Store(time.Now().UnixNano())
+	}
+	return len(part), nil
+}
+
+func (a *arrival) isUnderWay() bool { return time.Since(time.Unix(0, a.last.Load())) < stalledAfter }
 
 // awaitOthers gives a node that was only slow the time to refuse its copy too, or to answer it.
 func (d *delivery) awaitOthers(ctx context.Context, reply Reply) {

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"ration/internal/apitypes"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -92,5 +93,32 @@ func TestAJobIsAnsweredWhileItsFirstCopyStillHangs(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestAReplyThatIsArrivingIsNotHedged(t *testing.T) {
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", strconv.Itoa(len(answered.Body)))
+		for _, b := range answered.Body {
+			_, _ = w.Write([]byte{b})
+			w.(http.Flusher).Flush()
+			time.Sleep(30 * time.Millisecond)
+		}
+	}))
+	defer slow.Close()
+	for _, isJob := range []bool{true, false} {
+		// On a machine that is too busy to start the reply within a second, a hedge is right.
+		hedged := true
+		for tries := 0; hedged && tries < 5; tries++ {
+			other := newScript(t, answered)
+			c := connect(t, Config{URLs: []string{slow.URL, other.URL}})
+			if _, err := c.hedgedAttempt(t.Context(), c.nodes.all[0], request{method: http.MethodGet, path: "/", hedgeAfter: time.Second, isJob: isJob}); err != nil {
+				t.Fatal(err)
+			}
+			hedged = len(other.asked()) > 0
+		}
+		if hedged {
+			t.Error("the answer was fetched twice")
+		}
 	}
 }

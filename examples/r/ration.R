@@ -86,7 +86,7 @@ ration_judge <- function(job, reason) {
 ration_fail <- function(job, problem) stop(problem, "\n", ration_fate(job), call. = FALSE)
 
 ration_fate <- function(job) {
-  if (job$sent == 0) return("The job was never sent.")
+  if (job$sent == 0) return("The job was never sent by this call.")
   paste0("The job may have been charged: run it again with id = \"", job$id, "\".")
 }
 

@@ -26,7 +26,7 @@ type idShape struct {
 	Letters letterCase `json:"letters,omitempty"`
 	Length  uint8      `json:"length,omitempty"`
 	UUID    bool       `json:"uuid,omitempty"`   // 32 hexadecimal digits, bare or with a UUID's hyphens
-	Padded  bool       `json:"padded,omitempty"` // its only digits end it, and start with a needless zero
+	Padded  bool       `json:"padded,omitempty"` // it is short, and some of its digits start with a needless zero
 	Hex     bool       `json:"hex,omitempty"`    // it is hexadecimal, with a letter after a digit, so the letters are no mere prefix
 
 	beyondASCII bool // never set in a shape that is kept
@@ -104,10 +104,19 @@ func shapeOf(id []byte) idShape {
 	for first < len(id) && id[first]-'0' > 9 {
 		first++
 	}
-	endsInDigits := allDigits(id[first:])
-	shape.Padded = first < len(id)-1 && id[first] == '0' && endsInDigits
-	shape.Hex = all&traitNotHex == 0 && shape.Letters != 0 && !endsInDigits
+	shape.Hex = all&traitNotHex == 0 && shape.Letters != 0 && !allDigits(id[first:])
+	shape.Padded = isPadded(id)
 	return shape
+}
+
+// isPadded passes over an ID that is long enough to hold a UUID or a hash, as most of those have such a zero by chance.
+func isPadded(id []byte) bool {
+	for i := 0; i < len(id)-1 && len(id) < uuidDigits; i++ {
+		if id[i] == '0' && id[i+1]-'0' <= 9 && (i == 0 || id[i-1]-'0' > 9) {
+			return true
+		}
+	}
+	return false
 }
 
 // agrees reports whether IDs of two shapes that differ are surely different people's.

@@ -125,8 +125,9 @@ func (s *idSpeller) spell(id []byte, kind table.Kind) ([]byte, idShape, error) {
 	if shape.Letters == upperCase {
 		shape.Letters = lowerCase
 	}
-	shape.Padded = false
-	return s.cutPadding(id), shape, nil
+	id = s.cutPadding(id)
+	shape.Padded = shape.Padded && isPadded(id)
+	return id, shape, nil
 }
 
 // undoExport undoes what programs do to an ID on its way into a file.

@@ -146,7 +146,7 @@ func TestIDsOfTwoFormsStopALoadOrTheNext(t *testing.T) {
 		schema.OneFormIDRules: {
 			{"17", "+17"}, {"17", "'17"}, {"17", `="17"`}, {"17", "MRN17"}, {"1234", "1,234"}, {"123456789", "123-45-6789"},
 			{"AB 12", "AB\u00a012"}, {"ab7", "aB7"}, {uuid, "Patient/" + uuid}, {uuid, "urn:uuid:" + uuid},
-			{"00000017", "MRN00017"}, {"00000017", "E0000017"},
+			{"00000017", "MRN00017"}, {"00000017", "E0000017"}, {"H1P017", "H1P17"},
 		},
 		schema.WideIDRules:   {{"p17", "P17"}, {"é1", "É1"}, {"17", "0000017"}},
 		schema.NarrowIDRules: {{"00013d2efd8e45d1", "00013D2EFD8E45D1"}, {"M\u00fcller", "Mu\u0308ller"}},

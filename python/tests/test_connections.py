@@ -1,6 +1,7 @@
 from __future__ import annotations
 
 import contextlib
+import http.client
 import os
 import ssl
 import threading
@@ -14,17 +15,17 @@ from ration.connections import Connections
 
 
 class Peers(BaseHTTPRequestHandler):
-    """Replies with the caller's port, and hangs up unannounced after /last."""
+    """Replies with the caller's port, and hangs up unannounced after /last or a byte short of /cut."""
 
     protocol_version = "HTTP/1.1"
 
     def do_GET(self) -> None:
         port = str(self.client_address[1]).encode()
         self.send_response(200)
-        self.send_header("Content-Length", str(len(port)))
+        self.send_header("Content-Length", str(len(port) + (self.path == "/cut")))
         self.end_headers()
         self.wfile.write(port)
-        self.close_connection = self.path == "/last"
+        self.close_connection = self.path in ("/last", "/cut")
 
 
 @pytest.fixture
@@ -38,7 +39,7 @@ def node() -> Iterator[Connections]:
 
 
 def port(node: Connections, path: str = "/") -> bytes:
-    return node.exchange("GET", path, None, 60, lambda: None)[1]
+    return node.exchange("GET", path, None, 60, lambda: None, lambda: None)[1]
 
 
 def test_a_connection_is_kept_until_the_node_drops_it(node: Connections) -> None:
@@ -51,3 +52,8 @@ def test_a_forked_process_opens_its_own(node: Connections, monkeypatch: pytest.M
     parents, child = port(node), os.getpid() + 1
     monkeypatch.setattr("os.getpid", lambda: child)
     assert port(node) != parents
+
+
+def test_a_reply_that_is_cut_short_fails(node: Connections) -> None:
+    with pytest.raises(http.client.IncompleteRead):
+        port(node, "/cut")

@@ -114,3 +114,16 @@ def test_silent_nodes_cost_one_attempts_time_and_not_one_each(monkeypatch: pytes
             now += 0.5
         assert turns.heard >= 3
         assert now < 30 + 60 + 2
+
+
+def test_a_reply_that_is_arriving_is_not_hedged(monkeypatch: pytest.MonkeyPatch) -> None:
+    now = 0.0
+    monkeypatch.setattr("ration.nodes.time", SimpleNamespace(monotonic=lambda: now))
+    turns = _Turns(3, 0, 0, 30)
+    assert turns.take() == 0
+    while now < 20:
+        turns.arriving(0)
+        now += 2
+        assert turns.take() is None
+    now += 5
+    assert turns.take() == 1

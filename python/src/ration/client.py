@@ -178,7 +178,7 @@ def _delivering(id: str) -> Iterator[Delivery]:
         if delivery.end():
             error.add_note(f"The job may have been charged. client.job({id!r}) fetches its answer, free.")
         else:
-            error.add_note("The job was never sent.")
+            error.add_note("The job was never sent by this call.")
         raise
 
 

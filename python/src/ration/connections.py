@@ -12,6 +12,7 @@ from collections.abc import Callable
 from urllib.parse import SplitResult
 
 _CONNECT_SECONDS = 2.0
+_PART_BYTES = 16 << 10
 _IDLE_SECONDS = 60.0  # less than a node's
 
 
@@ -28,11 +29,18 @@ class Connections:
         _close_all(self._idle)
 
     def exchange(
-        self, method: str, path: str, body: bytes | None, silence_seconds: float, begin: Callable[[], None]
+        self,
+        method: str,
+        path: str,
+        body: bytes | None,
+        silence_seconds: float,
+        begin: Callable[[], None],
+        arriving: Callable[[], None],
     ) -> tuple[int, bytes]:
         """Returns a reply's status and body. The request must be safe to repeat.
 
-        begin is called before the request is written. A reply may take any time, as long as it keeps coming.
+        begin is called before the request is written, and arriving for each part of the reply. That may take
+        any time, as long as it keeps coming.
         """
 
         def exchange_on(connection: http.client.HTTPConnection) -> tuple[int, bytes]:
@@ -43,7 +51,7 @@ class Connections:
                 connection.sock.settimeout(silence_seconds)
                 connection.request(method, self.url.path.rstrip("/") + path, body, self._headers)
                 response = connection.getresponse()
-                reply = response.status, response.read()
+                reply = response.status, _read(response, arriving)
             except BaseException:
                 connection.close()  # or the next request could be given this one's reply
                 raise
@@ -75,6 +83,16 @@ class Connections:
             if process == os.getpid() and time.monotonic() - last_use < _IDLE_SECONDS:
                 return connection
             connection.close()
+
+
+def _read(response: http.client.HTTPResponse, arriving: Callable[[], None]) -> bytes:
+    parts = []
+    while part := response.read(_PART_BYTES):
+        arriving()
+        parts.append(part)
+    if response.length:  # which reading in parts doesn't check
+        raise http.client.IncompleteRead(b"", response.length)
+    return b"".join(parts)
 
 
 def _close_all(idle: deque[tuple[http.client.HTTPConnection, int, float]]) -> None:

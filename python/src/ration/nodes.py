@@ -24,6 +24,7 @@ from ration.replies import Offer, Reason, parse
 _HEDGE_SECONDS = 1.0
 _BALANCED_SECONDS = 5.0  # the same with one URL, which may be a load balancer's
 _REFUSALS_APART_SECONDS = 3.0  # how long one copy's refusal waits for the replies to the others
+_STALLED_SECONDS = 5.0  # how long a reply that has begun must stand still before another node is asked
 _REPLY_SECONDS = 60.0
 _FIRST_PAUSE_SECONDS = 0.02
 _LONGEST_PAUSE_SECONDS = 1.0
@@ -76,6 +77,7 @@ class _Turns:
         self._order = (turn % count for turn in itertools.count(first))
         self._asked: list[int] = []  # and not yet heard from
         self._next_at, self._pause = time.monotonic(), _FIRST_PAUSE_SECONDS
+        self._stalls_at = [0.0] * count  # of each node whose reply is arriving
         self.heard = 0
         self.refusal: Reason | None = None  # of one copy of a job, while others are open
         self._stop_at = math.inf
@@ -98,9 +100,16 @@ class _Turns:
         in_time = now < self._retry_until or (self._untried > 0 and now < self._try_all_until)
         return in_time and not self.refusal and (self._count == 1 or len(self._asked) < self._count)
 
+    def arriving(self, node: int) -> None:
+        """Puts off the next node, whose copy of a long answer would only share the line with this one."""
+        self._stalls_at[node] = time.monotonic() + _STALLED_SECONDS
+
+    def _seconds_to_ask(self) -> float:
+        return max(0, max(self._next_at, *self._stalls_at) - time.monotonic())
+
     def take(self) -> int | None:
         """Returns a node if it is time to ask one."""
-        if not self._may_ask() or time.monotonic() < self._next_at:
+        if not self._may_ask() or self._seconds_to_ask() > 0:
             return None
         node = next(node for node in self._order if node not in self._asked or self._count == 1)
         silence = _HEDGE_SECONDS if self._count > 1 else _BALANCED_SECONDS
@@ -112,6 +121,7 @@ class _Turns:
     def heard_from(self, node: int) -> None:
         """Notes a reply or a failure. The next node is asked at once, or after a pause if all have been."""
         self._asked.remove(node)
+        self._stalls_at[node] = 0
         self.heard += 1
         self._next_at = time.monotonic()
         self._retry_until = min(self._retry_until, self._next_at + self._retry_seconds)
@@ -125,7 +135,7 @@ class _Turns:
             return max(0, self._stop_at - time.monotonic())
         if self._asked and not self._may_ask():
             return None
-        return max(0, self._next_at - time.monotonic())
+        return self._seconds_to_ask()
 
     def are_over(self) -> bool:
         if self.refusal and time.monotonic() >= self._stop_at:
@@ -172,7 +182,9 @@ class Nodes:
 
         def ask(node: int) -> None:
             try:
-                reply = self._nodes[node].exchange(method, path, body, wait_seconds + _REPLY_SECONDS, begin)
+                reply = self._nodes[node].exchange(
+                    method, path, body, wait_seconds + _REPLY_SECONDS, begin, lambda: turns.arriving(node)
+                )
                 outcomes.put((node, reply))
             except Exception as error:
                 outcomes.put((node, error))
