@@ -32,8 +32,10 @@ func (l *loader) commit(ctx context.Context, id string, request apitypes.CommitR
 	// Once the commit is sent, an interruption could only leave its outcome unknown.
 	committed, err := l.cluster.CommitLoad(context.WithoutCancel(ctx), l.dataset, id, request)
 	switch {
-	case err == nil || apitypes.HasCode(err, apitypes.CodeNotInForce): // whose message gives the outcome
-		return committed, err
+	case err == nil:
+		return committed, nil
+	case apitypes.HasCode(err, apitypes.CodeNotInForce):
+		return committed, fmt.Errorf("%w\nTo make sure later, add to the same command: --resume %s", err, l.mark()+id)
 	case isRefusal(err):
 		return committed, fmt.Errorf("nothing was loaded: %w", err)
 	}

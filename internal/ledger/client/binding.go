@@ -45,7 +45,7 @@ func (c *Client) AwaitLoad(ctx context.Context, dataset *catalog.Dataset, days d
 	if replaced, _ := dataset.AsOf(version - 1).Version(days); replaced > 0 {
 		shards = c.homesOf(dataset, days)
 	}
-	return c.await(ctx, "The load", shards, version)
+	return errNotInForce("The load", c.lacking(ctx, shards, version), "don't load the rows again")
 }
 
 // homesOf lists the shards that can be home to a job on any of days.
@@ -57,12 +57,12 @@ func (c *Client) homesOf(dataset *catalog.Dataset, days day.Range) []int {
 }
 
 func (c *Client) await(ctx context.Context, change string, shards []int, version uint64) error {
-	return errNotInForce(change, c.lacking(ctx, shards, version))
+	return errNotInForce(change, c.lacking(ctx, shards, version), repeatAdvice)
 }
 
 // awaitLiving waits for every shard but the frozen ones, which can charge nothing under any state.
 func (c *Client) awaitLiving(ctx context.Context, change string, version uint64) error {
-	return errNotInForce(change, c.withoutFrozen(ctx, c.lacking(ctx, c.everyShard(), version)))
+	return errNotInForce(change, c.withoutFrozen(ctx, c.lacking(ctx, c.everyShard(), version)), repeatAdvice)
 }
 
 func (c *Client) lacking(ctx context.Context, shards []int, version uint64) (lacking []int) {
@@ -75,14 +75,16 @@ func (c *Client) lacking(ctx context.Context, shards []int, version uint64) (lac
 	return lacking
 }
 
-func errNotInForce(change string, lacking []int) error {
+const repeatAdvice = "repeat this command to be sure"
+
+func errNotInForce(change string, lacking []int, advice string) error {
 	if len(lacking) == 0 {
 		return nil
 	}
 	return &apitypes.Error{Status: http.StatusServiceUnavailable, Code: apitypes.CodeNotInForce, Message: fmt.Sprintf(
 		"%s is recorded, but is not yet in force on ledger shards %v, which may still charge jobs as before. "+
-			`It takes effect there once they can reach the catalog: see "ration status", and repeat this command to be sure.`,
-		change, lacking)}
+			`It takes effect there once they can reach the catalog: see "ration status", and %s.`,
+		change, lacking, advice)}
 }
 
 // OldestPin returns a catalog version that no job on any of days, whose answer is

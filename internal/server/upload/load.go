@@ -225,15 +225,8 @@ func (s *Service) Commit(ctx context.Context, actor string, dataset *catalog.Dat
 		}
 	}
 	err = s.ledger.AwaitLoad(ctx, s.catalog.View().DatasetByID(t.Dataset), t.Days, version)
-	if apitypes.HasCode(err, apitypes.CodeNotInForce) {
-		err = errNotInForce
-	}
 	return apitypes.LoadCommit{Version: version, Ready: err == nil}, err
 }
-
-var errNotInForce = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeNotInForce,
-	`the load is recorded, so don't load it again, but it is not yet in force on every ledger shard, and jobs may still be answered as before. `+
-		`It takes effect once they can reach the catalog: see "ration status"`)
 
 // decide puts what this node finds to the catalog, which returns an earlier outcome if there is one.
 func (s *Service) decide(ctx context.Context, actor string, dataset *catalog.Dataset, t ticket, request apitypes.CommitRequest) (version uint64, err error) {
