@@ -23,11 +23,11 @@ export async function jobsPage({ argument: id, signal }) {
   const refresh = () => load("").catch(showFailure(place));
   const cancel = (job) => call("DELETE", jobPath(job.id), { signal }).then(refresh, showFailure(place));
   const row = (job) => [
-    el("a", { href: `#/jobs/${encodeURIComponent(job.id)}`, title: job.id }, moment(job.submitted)),
+    el("a", { href: `#/jobs/${encodeURIComponent(job.id)}`, title: job.id }, job.submitted ? moment(job.submitted) : job.id),
     stateBadge(job.state),
     [el("code.clamp", { title: job.sql }, job.sql), job.reason && el("p.muted.small", job.reason.message)],
     range(job),
-    rho(job.charged),
+    job.charged === undefined ? "unknown" : rho(job.charged),
     job.state === "waiting" && button("Cancel", () => cancel(job)),
   ];
 
