@@ -146,10 +146,21 @@ func (l *leader) noteWorking(from caller, key pb.Key) {
 	}
 }
 
+// noteUnable passes a job on at once if the node had asked for it. That node's client will ask
+// again, perhaps before each rest is over, and no other node would ever have a turn.
 func (l *leader) noteUnable(from caller, key pb.Key) {
-	if e := l.leaseOf(key); e != nil && e.node == from.node && e.stored == nil {
-		l.fail(e)
+	e := l.leaseOf(key)
+	if e == nil || e.node != from.node || e.stored != nil {
+		return
 	}
+	others := slices.DeleteFunc(slices.Clone(l.env.Nodes()), func(node uint32) bool { return node == from.node })
+	if e.handed || len(others) == 0 || l.canSleep(e) {
+		l.fail(e)
+		return
+	}
+	e.failures++
+	l.nextNode++
+	l.hand(e, others[l.nextNode%len(others)])
 }
 
 func (l *leader) fail(e *lease) {
@@ -278,11 +289,15 @@ func (l *leader) handOut() {
 		case l.canSleep(e):
 			l.dormant = append(l.dormant, e)
 		default:
-			l.send(e, node)
-			e.handed = true
-			l.handed[node]++
+			l.hand(e, node)
 		}
 	}
+}
+
+func (l *leader) hand(e *lease, node uint32) {
+	l.send(e, node)
+	e.handed = true
+	l.handed[node]++
 }
 
 // canSleep reports whether a job can be left until somebody reads it: it has outlasted a leader, its

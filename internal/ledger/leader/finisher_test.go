@@ -67,6 +67,18 @@ func TestANodeThatIsStillWorkingKeepsItsJob(t *testing.T) {
 	}
 }
 
+func TestANodeThatKeepsAskingAndFailingDoesNotKeepTheJob(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	job := newJob("job", 0, 6, 10)
+	for range 10 {
+		c.submit(job)
+		c.send(0, &pb.Request{Kind: &pb.Request_Unable{Unable: job.Key().Message()}})
+	}
+	if len(c.reminded[2])+len(c.reminded[3]) == 0 {
+		t.Fatal("no other node was given the job")
+	}
+}
+
 func TestARevokedUsersJobIsFinished(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	c.submit(newJob("job", 0, 6, 10))

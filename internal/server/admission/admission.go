@@ -88,8 +88,8 @@ type Controller struct {
 	Memory *Pool
 	// Patients is the bytes of the sets of distinct patients that this node gathers.
 	Patients *Pool
-	// Serving is the bytes of the scans that this node runs for others. It is apart
-	// from the rest so that two nodes never wait for each other.
+	// Serving is the bytes of the scans and checks of answers that this node runs for others.
+	// Jobs wait for those while they hold Memory, so it is apart from the rest.
 	Serving *Pool
 	Cores   *Cores
 

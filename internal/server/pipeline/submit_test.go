@@ -3,6 +3,7 @@ package pipeline
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"sync"
 	"testing"
@@ -195,6 +196,20 @@ func TestAQuoteIsNotFreeOnceItsAnswerIsLost(t *testing.T) {
 			t.Errorf("the quote is %+v, %v, want reused to be %v", quote, err, want)
 		}
 		f.answers.Clear()
+	}
+}
+
+func TestACheckOfAnAnswerWaitsForNoJobsMemory(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	key, size, err := f.Put(t.Context(), 1, sha256.Sum256([]byte("answer")), []byte("answer"))
+	f.must(err)
+	memory := f.nodes[0].Admission.Memory
+	for range 8 {
+		defer memory.Count(t.Context(), memory.LargestTake()).Release()
+	}
+	stored := client.StoredAnswer{Millis: key.Millis, SHA256: key.SHA256, Stripe: key.Stripe, Bytes: size}
+	if readable, err := (worker{f.nodes[0]}).CanRead(stored); !readable || err != nil {
+		t.Fatalf("the check says %v, %v", readable, err)
 	}
 }
 

@@ -26,7 +26,7 @@ func (w worker) CanScan(dataset *catalog.Dataset, days day.Range) bool {
 func (w worker) CanRead(answer client.StoredAnswer) (bool, error) {
 	ctx, cancel := context.WithTimeout(admission.For(w.ctx, admission.Absentees), checkPatience)
 	defer cancel()
-	memory, err := w.Admission.Memory.Take(ctx, readCopies*int64(answer.Bytes))
+	memory, err := w.Admission.Serving.Take(ctx, readCopies*int64(answer.Bytes))
 	if err != nil {
 		return false, err
 	}
