@@ -16,7 +16,7 @@ base 62. Zeros are cut in every word that has one run of digits. Cutting every r
 **Tests.** `TestSpellingsOfOneIDAreOnePatient`, `TestDifferentIDsStayDifferent`, `TestIDsOfTwoFormsStopALoadOrTheNext` and
 `TestIDsOfMixedCaseAreOnePatientUnlessAFileHasBoth`.
 
-**Cost.** A file whose IDs are words of mixed case holds a table of its patients in memory. Base-62 IDs without `--exact-ids` are merged if
-they differ only in case and never meet in a file.
+**Cost.** A file whose IDs are words of mixed case holds a table of its patients in memory. Folding
+[merged some people](bug-folded-ids-merge-people.md) at first.
 
 Padding that is not cut, as in `H1P017`, makes IDs of two lengths two forms, unless they are long enough to hold a UUID.

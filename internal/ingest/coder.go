@@ -142,8 +142,12 @@ func (c *coder) hashPatients() error {
 		if err != nil {
 			return fmt.Errorf("%s: %s is %q, %w", c.layout.file.Where(line), c.layout.key, written, c.explain(err))
 		}
-		isBase62 := shape.Letters == lowerCase|upperCase && shape.Marks == 0 && c.ids.rules == schema.OneFormIDRules
-		if mayJoin && (c.ids.vouched || isBase62) {
+		foldsMixedCase := mayJoin && shape.Letters == lowerCase|upperCase && c.ids.rules == schema.OneFormIDRules
+		if foldsMixedCase && len(c.plan.options.IDForm.Shapes) == 0 && hasBothCasesAfterADigit(written) {
+			return fmt.Errorf("%s: %s is %q, which looks like base 62, and the first load settles for good whether case tells patients "+
+				"apart; give --exact-ids if it does, write the IDs in one case if it doesn't, %s", c.layout.file.Where(line), c.layout.key, written, confirmBadValues)
+		}
+		if mayJoin && c.ids.vouched || foldsMixedCase && shape.Marks == 0 {
 			c.suspects = append(c.suspects, len(kept))
 		}
 		kept, c.hashes = append(kept, row), append(c.hashes, c.plan.hash(id))

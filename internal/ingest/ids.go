@@ -18,7 +18,8 @@ import (
 //   - a whole number is its digits, however a program wrote it: 17.0 and 1.7e+01 are 17;
 //   - a UUID is in lower case, with hyphens and without braces;
 //   - letters are in lower case;
-//   - a word with one run of digits, such as 017 or p017 in h1-p017, has no leading zeros there.
+//   - a word with one run of digits, such as 017 or p017 in h1-p017, has no leading zeros
+//     there, unless it follows a point.
 //
 // Only the first holds if the dataset's IDs are exact. Any other difference makes another
 // patient, so IDForm stops a load whose IDs differ in a way that may be mere spelling.
@@ -183,7 +184,8 @@ func (s *idSpeller) lower(id []byte) []byte {
 }
 
 // cutPadding turns 0017 into 17, and h01-p0017 into h1-p17. It leaves a word with several runs of
-// digits alone, or the hexadecimal 0a01b and 00a1b would be one. The ID may be in the buffer.
+// digits alone, or the hexadecimal 0a01b and 00a1b would be one, and so it does after a point,
+// where 17.01 is not 17.1. The ID may be in the buffer.
 func (s *idSpeller) cutPadding(id []byte) []byte {
 	if bytes.IndexByte(id, '0') < 0 {
 		return id
@@ -191,6 +193,7 @@ func (s *idSpeller) cutPadding(id []byte) []byte {
 	isDigit := func(at int) bool { return at >= 0 && at < len(id) && id[at]-'0' <= 9 }
 	s.buffer = s.buffer[:0]
 	for len(id) > 0 {
+		afterPoint := bytes.HasSuffix(s.buffer, []byte("."))
 		var end, runs, start int
 		for marked := false; end < len(id) && !marked; end++ {
 			marked = traits[id[end]]&traitMarks != 0
@@ -199,7 +202,7 @@ func (s *idSpeller) cutPadding(id []byte) []byte {
 			}
 		}
 		rest := start
-		for runs == 1 && id[rest] == '0' && isDigit(rest+1) {
+		for runs == 1 && !afterPoint && id[rest] == '0' && isDigit(rest+1) {
 			rest++
 		}
 		s.buffer, id = append(append(s.buffer, id[:start]...), id[rest:end]...), id[end:]

@@ -290,3 +290,16 @@ func TestAnOldDatasetStillTakesItsBinaryIDs(t *testing.T) {
 		t.Errorf("kept %d, %v", report.Kept, err)
 	}
 }
+
+func TestFoldingAsksBeforeItMayMergePeople(t *testing.T) {
+	for want, ids := range map[string][]string{"have different forms": {"17.01", "17.1"}, "looks like base 62": {"003Dn0000x17aB"}} {
+		_, err := hashesOf(t, schema.OneFormIDRules, Options{}, ids...)
+		expectError(t, err, want)
+		if hashes, err := hashesOf(t, schema.OneFormIDRules, Options{ExactIDs: true}, ids...); err != nil || len(slices.Compact(hashes)) != len(ids) {
+			t.Errorf("%q, vouched for: got %x, %v", ids, hashes, err)
+		}
+	}
+	if _, err := hashesOf(t, schema.OneFormIDRules, Options{}, "H1-Smith", "Pat-6A8F"); err != nil {
+		t.Error(err)
+	}
+}

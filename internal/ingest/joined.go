@@ -57,3 +57,23 @@ func (c *coder) errJoined(first, second int64) error {
 	return fmt.Errorf("the IDs on %s and %s differ in case or zeros, and %s, %s",
 		c.layout.file.Where(first), c.layout.file.Where(second), advice, confirmBadValues)
 }
+
+// hasBothCasesAfterADigit tells an ID in base 62 from one that only has a prefix or a name in it.
+func hasBothCasesAfterADigit(id []byte) bool {
+	var cases letterCase
+	afterDigit := false
+	for _, b := range id {
+		switch {
+		case traits[b]&traitMarks != 0:
+			cases, afterDigit = 0, false
+		case b-'0' <= 9:
+			afterDigit = true
+		case afterDigit:
+			cases |= letterCase(traits[b]) & (lowerCase | upperCase)
+		}
+		if cases == lowerCase|upperCase {
+			return true
+		}
+	}
+	return false
+}
