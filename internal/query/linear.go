@@ -156,6 +156,7 @@ func (p *planner) inequality(n *expr.Node, wanted expr.Truths) *column.Filter {
 	strict := n.Function == expr.Less
 	f, opposite := p.atMost(left, right, strict), p.atMost(right, left, !strict)
 	if f == nil || opposite == nil {
+		p.revised = p.revised || f != opposite // earlier releases used two evaluators here, and could leak
 		return nil
 	}
 	if wanted&expr.False != 0 {
