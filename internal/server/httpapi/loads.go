@@ -109,7 +109,7 @@ func (s *Server) addLoadRoutes() {
 	})
 
 	handleJSON(s, route{
-		name: "commitLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads/{id}/commit", roles: catalog.Steward,
+		name: "commitLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads/{id}/commit", roles: catalog.Steward, bodyIsOptional: true,
 		summary: "Publish all of a load's days at once, unless a patient would pass days_per_year. Safe to repeat.", wait: bulkWait, timeout: uploadTimeout,
 	}, func(c *call, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
 		defer steps.begin(c)()

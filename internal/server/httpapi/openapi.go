@@ -94,7 +94,7 @@ func (s *Server) document(r route) {
 		operation.Parameters = append(operation.Parameters, &huma.Param{Name: p.name, In: "query", Description: p.doc, Schema: s.schemaOf(p.example)})
 	}
 	if r.request != nil {
-		operation.RequestBody = &huma.RequestBody{Required: true, Content: s.content(r.request)}
+		operation.RequestBody = &huma.RequestBody{Required: !r.bodyIsOptional, Content: s.content(r.request)}
 	}
 	s.openAPI.AddOperation(operation)
 }

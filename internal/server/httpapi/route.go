@@ -27,6 +27,8 @@ type route struct {
 	wait time.Duration
 	// timeout replaces admission.WorkTimeout, if it is not zero.
 	timeout time.Duration
+	// bodyIsOptional takes no body for an empty object.
+	bodyIsOptional bool
 	// changesTokens lets a request finish although it revokes its own token.
 	changesTokens bool
 	// servesStale accepts a token by the node's copy of the catalog, however old that is.
@@ -81,7 +83,7 @@ func handleJSON[In, Out any](s *Server, r route, handler func(*call, In) (Out, e
 	r.response = *new(Out)
 	s.add(r, func(c *call) error {
 		var in In
-		if takesBody {
+		if takesBody && (!r.bodyIsOptional || c.request.ContentLength != 0) {
 			if err := c.decode(&in, maxBodyBytes); err != nil {
 				return err
 			}

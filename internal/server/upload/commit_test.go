@@ -229,18 +229,7 @@ func TestALoadThatKeepsLosingSaysToPauseTheOthers(t *testing.T) {
 func TestANodeSaysWhetherItIsAtWorkOnALoad(t *testing.T) {
 	c := newCluster(t)
 	l := c.begin(apitypes.LoadRequest{})
-	send := func(method, step string, body io.Reader, size int) string {
-		request, _ := http.NewRequestWithContext(t.Context(), method, c.urls[0]+"/v1/datasets/visits/loads/"+l.id+step, body)
-		request.ContentLength, request.Header["Authorization"] = int64(size), []string{"Bearer " + c.catalogs.AdminToken}
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return err.Error()
-		}
-		defer response.Body.Close()
-		text, _ := io.ReadAll(response.Body)
-		return strings.TrimSpace(string(text))
-	}
-	if got := send(http.MethodGet, "", nil, 0); got != `{"steps":0}` {
+	if got := l.send(http.MethodGet, "", nil, 0); got != `{"steps":0}` {
 		t.Fatalf("before any step: %s", got)
 	}
 	var seen atomic.Bool
@@ -248,10 +237,36 @@ func TestANodeSaysWhetherItIsAtWorkOnALoad(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("an upload that is under way is not counted")
 		}
-		send(http.MethodPut, "/days/"+first.String(), readerFunc(func([]byte) (int, error) {
+		l.send(http.MethodPut, "/days/"+first.String(), readerFunc(func([]byte) (int, error) {
 			time.Sleep(50 * time.Millisecond)
-			seen.CompareAndSwap(false, send(http.MethodGet, "", nil, 0) == `{"steps":1}`)
+			seen.CompareAndSwap(false, l.send(http.MethodGet, "", nil, 0) == `{"steps":1}`)
 			return 0, io.ErrUnexpectedEOF
 		}), 1)
+	}
+}
+
+// send takes a step as a program of one's own would, and returns the reply.
+func (l oneRowLoad) send(method, step string, body io.Reader, size int) string {
+	request, _ := http.NewRequestWithContext(l.Context(), method, l.urls[0]+"/v1/datasets/visits/loads/"+l.id+step, body)
+	request.ContentLength, request.Header["Authorization"] = int64(size), []string{"Bearer " + l.catalogs.AdminToken}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return strings.TrimSpace(string(text))
+}
+
+func TestACommitNeedsNoBody(t *testing.T) {
+	c := newCluster(t)
+	l := c.begin(apitypes.LoadRequest{})
+	c.check(l.upload(c.stores[0]))
+	reply := l.send(http.MethodPost, "/commit", nil, 0)
+	for strings.Contains(reply, `"unavailable"`) { // as on a starved machine
+		reply = l.send(http.MethodPost, "/commit", nil, 0)
+	}
+	if !strings.Contains(reply, `"ready":true`) {
+		t.Errorf("got %s", reply)
 	}
 }
