@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"strings"
 	"sync"
 
 	"ration/internal/column"
@@ -112,7 +113,13 @@ func (p *planner) partition(nodes []*expr.Node, most int) (d dimension, ok bool)
 		}
 		group := -1
 		if slices.ContainsFunc(sorted[:equal], func(c *class) bool { return c.listed }) || equal == len(sorted) && d.values == nil {
-			group, d.values = d.key.Groups, append(d.values, sorted[0].tuple...)
+			group = d.key.Groups
+			for _, v := range sorted[0].tuple {
+				if v.Text() != "" { // which may be a small part of a long text
+					v = expr.String(strings.Clone(v.Text()))
+				}
+				d.values = append(d.values, v)
+			}
 			d.key.Groups++
 		}
 		for _, c := range sorted[:equal] {

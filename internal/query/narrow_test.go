@@ -3,6 +3,8 @@ package query
 import (
 	"math/rand/v2"
 	"testing"
+
+	"ration/internal/lab/synth"
 )
 
 func TestConditionsAndCapsNarrowEverySum(t *testing.T) {
@@ -26,5 +28,17 @@ func TestConditionsAndCapsNarrowEverySum(t *testing.T) {
 			t.Errorf("%s: a row adds up to %v, want %v", item, got, want)
 		}
 		checkSensitivities(t, random, item, plan)
+	}
+}
+
+func TestAProductOfColumnsCanBeCapped(t *testing.T) {
+	table := synth.Schema()
+	for item, want := range map[string]float64{
+		"SUM(LEAST(cost * length_of_stay, 1000))": 100_000, "SUM(LEAST(1000, length_of_stay * wait_minutes))": 1000, "SUM(LEAST(age * length_of_stay, 300))": 300,
+	} {
+		plan, err := prepare("SELECT "+item+" FROM visits", table, threeYears, hugeRho)
+		if err != nil || plan.Noises[0].Sensitivity != want*float64(table.Unit.RowsPerDay) {
+			t.Errorf("%s: got %v", item, err)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -178,7 +179,9 @@ func (p *planner) appendParts(parts []part, n *expr.Node, when *column.Filter, s
 	}
 
 	var branches []branch
-	if choice := n.Find((*expr.Node).IsChoice); choice != nil {
+	if factor := p.cappedFactor(n); factor != nil && p.revise() {
+		branches = p.splitOn(n, factor)
+	} else if choice := n.Find((*expr.Node).IsChoice); choice != nil {
 		// Sampler 1 keeps the shape of its filters, which decided the statistics that it paid for.
 		branches = p.splitChoice(n, choice, p.sampler > 1)
 	} else if n.Reads == expr.ManyVariables {
@@ -191,12 +194,27 @@ func (p *planner) appendParts(parts []part, n *expr.Node, when *column.Filter, s
 		for i, v := range d.values {
 			d.values[i] = asDecimal(v)
 		}
-		return append(parts, part{when: when, buckets: &d.key, table: d.values})
+		return append(parts, part{when: when, buckets: new(d.key), table: d.values})
 	}
 	for _, b := range branches {
 		parts = p.appendParts(parts, b.value, p.all(when, b.when), squares)
 	}
 	return parts
+}
+
+// cappedFactor returns the narrower side of a product of two columns inside LEAST or GREATEST, or nil.
+// Were the cap split first, each value of that side would carry a filter with all of its values.
+func (p *planner) cappedFactor(n *expr.Node) *expr.Node {
+	isProduct := func(part *expr.Node) bool {
+		return part.Function == expr.Times && part.Reads == expr.ManyVariables && part.Args[0].Reads >= 0 && part.Args[1].Reads >= 0
+	}
+	limit := n.Find(func(part *expr.Node) bool {
+		return part.IsChoice() && part.Op != expr.Case && part.Reads == expr.ManyVariables
+	})
+	if limit == nil || limit.Find(isProduct) == nil {
+		return nil
+	}
+	return slices.MinFunc(limit.Find(isProduct).Args, func(a, b *expr.Node) int { return cmp.Compare(p.breadth(a), p.breadth(b)) })
 }
 
 func refuseMeasures(offset int) {

@@ -33,6 +33,8 @@ const (
 	valueBytes, nodeBytes, spanBytes, noisyCellBytes = 32, 256, 16, 48
 	// The memory of a column.Filter with its place in a list, and of a term.
 	filterBytes, termBytes = 128, 32
+	// stepBytes is for the spare room in the lists that planning leaves behind.
+	stepBytes = 2
 	// answerCopies counts an answer, its intervals while they are apart, and its stored form.
 	answerCopies = 2
 
@@ -77,7 +79,7 @@ func (p *planner) weigh() {
 }
 
 func (p *planner) planBytes(scan column.Cost) int64 {
-	bytes := p.bound*nodeBytes + scan.Spans*spanBytes + scan.Filters*filterBytes + len(p.tree.SQL)
+	bytes := p.bound*nodeBytes + scan.Spans*spanBytes + scan.Filters*filterBytes + p.pauser.total*stepBytes + len(p.tree.SQL)
 	for i := range p.dimensions {
 		for _, v := range p.dimensions[i].values {
 			bytes += valueBytes + len(v.Text())
@@ -160,10 +162,11 @@ const stepsPerPause = 2_500
 type pauser struct {
 	sharer Sharer
 	steps  int // since the last pause
+	total  int
 }
 
 func (p *pauser) count(steps int) {
-	p.steps += steps
+	p.steps, p.total = p.steps+steps, p.total+steps
 	if p.steps >= stepsPerPause && p.sharer != nil {
 		p.steps = 0
 		syntax.Abandon(p.sharer.Pause())

@@ -189,3 +189,29 @@ func TestAScanTakesTheMemoryThatItsPlanReserves(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanKeepsNoMoreMemoryThanItSays(t *testing.T) {
+	live := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	table, long := synth.Schema(), strings.Repeat("a", 1000)
+	for _, sql := range append(hungryQueries(),
+		"SELECT SUM(wait_minutes * wait_minutes * (1 + age % 9)) FROM visits WHERE wait_minutes < 2",
+		"SELECT COUNT(*) FROM visits GROUP BY LEFT(diagnosis || '"+long+"', 3)",
+		"SELECT COUNT(*) FROM visits WHERE wait_minutes * length_of_stay = 1",
+		"SELECT MEDIAN(wait_minutes * wait_minutes) FROM visits WHERE age < 2",
+	) {
+		plans, before := make([]*Plan, 8), live()
+		for i := range plans {
+			plans[i] = must(prepare(sql, table, day.Range{First: threeYears.Last, Last: threeYears.Last}, hugeRho))
+		}
+		const slack = 32 << 10
+		if kept, said := (live()-before)/int64(len(plans)), plans[0].Work.PlanBytes; kept > 2*said+slack {
+			t.Errorf("%.100s: it keeps %d bytes, and says %d", sql, kept, said)
+		}
+	}
+}
