@@ -19,4 +19,4 @@ The test instead requires that the page *was* brought back.
 ## When the node is silent
 
 The page may call only its own node, by its content security policy, and a token is kept for one origin. Failing over in the page would need every node to accept
-other origins. So it shows links to other nodes, whose URLs it learns at sign-in, and keeps trying.
+other origins. So it shows links to other nodes, whose URLs it learns at sign-in, and keeps reading.

@@ -122,9 +122,37 @@ func (b *tab) await(condition string) {
 	})
 }
 
+// click finds and clicks in one step, since a page may move or disable a button between two.
 func (b *tab) click(selector string) {
 	b.t.Helper()
-	b.do(chromedp.Click(chromedp.CSS(selector + ":not(:disabled)")))
+	b.await(fmt.Sprintf(`Array.from(document.querySelectorAll(%q)).some((e) => !e.disabled && e.checkVisibility() && (e.click(), true))`, selector))
+}
+
+// run clicks Run, and waits for the ledger's word. On a busy machine the page may hear nothing in
+// time, and then Run sends the same job again.
+func (b *tab) run() {
+	b.t.Helper()
+	b.click("#run")
+	b.await(`(document.querySelector("#unknown") && document.querySelector("#run").click(), document.querySelector("#result .card:not(#unknown)"))`)
+}
+
+// doubleClick clicks twice at one spot, and calls between in between.
+func (b *tab) doubleClick(selector string, between func()) {
+	b.t.Helper()
+	b.await(fmt.Sprintf(`document.querySelector(%q)`, selector))
+	spot, err := chromedp.Run(b.ctx, chromedp.Evaluate[[2]float64](fmt.Sprintf(`{ const target = document.querySelector(%q);
+		target.scrollIntoView({ block: "center" }); const box = target.getBoundingClientRect(); [box.x + box.width / 2, box.y + box.height / 2] }`, selector)))
+	clustertest.Must(b.t, err)
+	b.do(chromedp.MouseClickXY(spot[0], spot[1]))
+	between()
+	b.do(chromedp.MouseClickXY(spot[0], spot[1], chromedp.ClickCount(2)))
+}
+
+// write replaces the value of a field, key by key.
+func (b *tab) write(selector, value string) {
+	b.t.Helper()
+	b.set(selector, "")
+	b.do(chromedp.SendKeys(chromedp.CSS(selector), value))
 }
 
 // set replaces the value of a field, as pasting would.
@@ -149,7 +177,7 @@ func (b *tab) signOut() {
 // download clicks a button and returns the file that it saves.
 func (b *tab) download(selector, pattern string) string {
 	b.t.Helper()
-	b.click(selector)
+	b.do(chromedp.Click(chromedp.CSS(selector))) // a download needs a real click
 	var content []byte
 	clustertest.Await(b.t, func() (err error) {
 		paths, _ := filepath.Glob(filepath.Join(b.downloads, pattern))

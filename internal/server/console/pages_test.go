@@ -79,6 +79,10 @@ func TestPages(t *testing.T) {
 	b.signIn(analyst)
 	b.signOut()
 
+	b.signIn(addUser("dashboard", "monitor"))
+	b.expect("#cluster", "3 of 3")
+	b.signOut()
+
 	b.signIn(addUser("on-call", "operator"))
 	b.expect("#cluster", "3 of 3", "4 of 4", "catalog")
 	cluster.Kill(3)
@@ -132,7 +136,7 @@ func checkAnswers(b *tab) {
 	b.expect("#dummy", "dummy data")
 
 	b.set("#sql", "SELECT payer, COUNT(*) AS visits FROM visits GROUP BY payer")
-	b.click("#run")
+	b.run()
 	b.expect("#answer", "95% interval", "medicare", markup, "Charged ρ = ")
 	b.do(chromedp.WaitVisible(chromedp.CSS("#answer canvas")))
 	b.expect("#price", "free: an earlier release")
@@ -146,7 +150,7 @@ func checkAnswers(b *tab) {
 	b.set("#from", "2025-01-06")
 	b.set("#to", "2026-12-27")
 	b.set("#amount", "15")
-	b.click("#run")
+	b.run()
 	b.expect("#answer .u-legend", "Day", "child", "senior")
 	b.screenshot("query")
 
@@ -157,7 +161,7 @@ func checkAnswers(b *tab) {
 	} {
 		b.set("#amount", "5000")
 		b.set("#sql", c.sql)
-		b.click("#run")
+		b.run()
 		b.expect("#answer", c.sql, c.want)
 		b.screenshot(name)
 	}
@@ -181,7 +185,7 @@ func checkWaitsAndRefusals(b *tab) {
 	b.set("#kind", "rho")
 	b.set("#amount", "0.9")
 	b.expect("#price", "ρ = 0.9 on 1 day", "instead")
-	b.click("#run")
+	b.run()
 	b.expect("#waiting", "2026-12-27", "Cancel job")
 	b.screenshot("waiting")
 

@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -30,18 +31,30 @@ func (f *form) signInAs(name string) {
 	f.expect("#price", "Cost")
 }
 
-// wantJobs compares the analyst's jobs, oldest first.
-func (f *form) wantJobs(want ...apitypes.State) {
-	f.t.Helper()
-	list, err := f.cluster.Admin.WithToken(f.token).Jobs(f.t.Context(), "", 10)
-	clustertest.Must(f.t, err)
+// compareJobs compares the analyst's jobs, oldest first.
+func (f *form) compareJobs(want []apitypes.State) error {
+	list, err := f.cluster.Admin.WithToken(f.token).Jobs(f.t.Context(), "", 100)
+	if err != nil {
+		return err
+	}
 	var states []apitypes.State
 	for _, job := range slices.Backward(list.Jobs) {
 		states = append(states, job.State)
 	}
 	if !slices.Equal(states, want) {
-		f.t.Fatalf("the jobs are %v, want %v", states, want)
+		return fmt.Errorf("the jobs are %v, want %v", states, want)
 	}
+	return nil
+}
+
+func (f *form) wantJobs(want ...apitypes.State) {
+	f.t.Helper()
+	clustertest.Must(f.t, f.compareJobs(want))
+}
+
+func (f *form) awaitJobs(want ...apitypes.State) {
+	f.t.Helper()
+	clustertest.Await(f.t, func() error { return f.compareJobs(want) })
 }
 
 // askTooMuch fills in a job that has to wait.
@@ -54,7 +67,7 @@ func (f *form) askTooMuch() {
 
 func (f *form) leaveAJobWaiting() {
 	f.askTooMuch()
-	f.click("#run")
+	f.run()
 	f.expect("#waiting", "Cancel job")
 }
 
@@ -88,7 +101,7 @@ func TestTheForm(t *testing.T) {
 	}
 
 	run("pays-once", func(f *form) {
-		f.click("#run")
+		f.run()
 		for range 2 {
 			f.expect("#price", "Ask again") // by now the form has been priced again
 			f.do(chromedp.Evaluate[chromedp.Void](`document.querySelector("#run").click()`))
@@ -112,7 +125,7 @@ func TestTheForm(t *testing.T) {
 		"another-query": func(f *form) []apitypes.State {
 			f.set("#sql", "SELECT COUNT(*) FROM visits")
 			f.set("#amount", "0.0001")
-			f.click("#run")
+			f.run()
 			f.expect("#answer", "Charged")
 			f.askTooMuch()
 			return []apitypes.State{client.Answered}
@@ -129,7 +142,7 @@ func TestTheForm(t *testing.T) {
 			between := meanwhile(f)
 			f.set("#amount", "0.0001")
 			f.expect("#price", "runs now", "Cancel your earlier job")
-			f.click("#run")
+			f.run()
 			f.expect("#answer", "90")
 			f.expect("#replaced", "Cancelled your earlier job")
 			f.wantJobs(slices.Concat([]apitypes.State{client.Cancelled}, between, []apitypes.State{client.Answered})...)
@@ -140,12 +153,12 @@ func TestTheForm(t *testing.T) {
 		f.leaveAJobWaiting()
 		f.set("#from", "2024-01-09")
 		f.expect("#price", "2 days")
-		f.click("#run")
+		f.run()
 		f.expect("#waiting", "2024-01-09")
 		f.set("#amount", "0.0001")
 		f.expect("#price", "runs now")
 		f.click("#replace")
-		f.click("#run")
+		f.run()
 		f.expect("#answer", "Charged")
 		f.wantJobs(client.Waiting, client.Waiting, client.Answered)
 	})
@@ -159,7 +172,7 @@ func TestTheForm(t *testing.T) {
 		f.signIn(f.token)
 		f.expect("#result", "has not reached the cluster")
 		f.wantJobs()
-		f.click("#run")
+		f.run()
 		f.expect("#answer", "age > 90")
 		f.wantJobs(client.Answered)
 
@@ -175,7 +188,7 @@ func TestTheForm(t *testing.T) {
 
 	run("leaves-nothing-behind-the-back-button", func(f *form) {
 		f.set("#sql", oldPatients)
-		f.click("#run")
+		f.run()
 		f.expect("#answer", "age > 90")
 		f.do(chromedp.Evaluate[chromedp.Void](`{ addEventListener("pageshow", (event) => { window.broughtBack = event.persisted; }); }`),
 			chromedp.Navigate(url+"/healthz"), chromedp.Navigate(url))
@@ -190,12 +203,67 @@ func TestTheForm(t *testing.T) {
 		}
 	})
 
+	run("reads-no-number-as-another", func(f *form) {
+		f.set("#kind", "rho")
+		for _, text := range []string{"0,01", "1/100", "0.0.1", "0x1", "1 0", "1e999"} {
+			f.write("#amount", "0.001")
+			f.expect("#price", "ρ = 0.001")
+			f.write("#amount", text)
+			f.expect("#amount-problem", "digits and a point")
+			f.await(`document.querySelector("#run").disabled`)
+		}
+		f.set("#kind", "error")
+		f.write("#amount", "1e2")
+		f.expect("#price", "± 100")
+		f.write("#size", "1,5")
+		f.expect("#size-problem", "whole number")
+	})
+
+	run("says-that-an-answer-is-old", func(f *form) {
+		f.set("#from", "2024-01-01")
+		f.set("#to", "2024-01-01")
+		f.leaveAJobWaiting()
+		f.set("#sql", "SELECT COUNT(*) FROM visits")
+		f.set("#amount", "0.0001")
+		f.run()
+		first := client.Date(2024, 1, 1)
+		clustertest.Must(f.t, cluster.Admin.UnlockEarly(f.t.Context(), "visits", client.Range{First: first, Last: first}, 1))
+		f.awaitJobs(client.Answered, client.Answered)
+		f.set("#sql", oldPatients)
+		f.set("#amount", "0.9")
+		f.expect("#price", "Buy nothing, and show the answer that your earlier job")
+		f.run()
+		f.expect("#replaced", "answered already")
+		f.wantJobs(client.Answered, client.Answered)
+	})
+
+	run("cancels-and-lists-once-at-a-double-click", func(f *form) {
+		const jobs, page = 54, 50
+		analyst := cluster.Admin.WithToken(f.token)
+		for i := range jobs {
+			day := client.Date(2024, 1, 2)
+			_, err := analyst.Submit(f.t.Context(), fmt.Sprint("job-", i), client.JobRequest{SQL: oldPatients, From: day, To: day, Rho: "0.9"}, 0)
+			clustertest.Must(f.t, err)
+		}
+		f.click(`nav [href="#/jobs"]`)
+		f.doubleClick("#jobs .card > div > button", func() {})
+		f.await(fmt.Sprintf(`document.querySelectorAll("#jobs tbody tr").length === %d`, jobs))
+		f.doubleClick(fmt.Sprintf("#jobs tbody tr:nth-child(%d) button", page+1), func() { f.expect("#jobs", "cancelled") })
+		f.click("#jobs tbody tr:first-child button")
+		f.expect("#jobs tbody tr:first-child", "cancelled")
+		want := slices.Repeat([]apitypes.State{client.Waiting}, jobs)
+		want[jobs-page-1], want[jobs-1] = client.Cancelled, client.Cancelled
+		f.wantJobs(want...)
+		f.await(fmt.Sprintf(`document.querySelectorAll("#jobs tbody tr").length === %d`, jobs))
+		f.replaceToken() // which cancels the rest
+	})
+
 	run("takes-the-offer", func(f *form) {
 		f.leaveAJobWaiting()
 		f.do(chromedp.Reload())
 		f.click("#price .notice button")
 		f.expect("#price", "runs now", "most or all of what is open to you")
-		f.click("#run")
+		f.run()
 		f.expect("#answer", "age > 90")
 		f.wantJobs(client.Cancelled, client.Answered)
 	})

@@ -1,41 +1,65 @@
 // One job: its answer, or why it has none.
 
-import { call, jobPath, replySeconds, sleep } from "./api.js";
-import { badge, button, download, el, fill, notice, refill, select, showFailure, table } from "./dom.js";
+import { sleep } from "./api.js";
+import { badge, button, download, el, fill, notice, select, table } from "./dom.js";
 import { count, dayCount, estimate, number, range, rho } from "./format.js";
 import { plot } from "./plot.js";
+import { askLedger, cancelJob, retryMillis } from "./verdict.js";
 
 const mostRows = 1000;
+const resendMillis = 20000;
 const tones = { answered: "good", waiting: "warn" };
 
 export const stateBadge = (state) => badge(tones[state] ?? "", state);
 export const describeCharge = (cost, days) => `ρ = ${rho(cost)} on ${days.from === days.to ? "" : "each of "}${count(dayCount(days), "day")}`;
 
-// follow shows a job in place until it ends, and returns it. With a body it submits the
-// job, and keeps submitting it under the same ID, which can't charge twice.
-export async function follow(place, id, body, signal) {
-  for (let wait = 0; ; wait = 10) {
+// follow shows a job in place until it ends, and returns it. With a body it first submits the job, and does so again only
+// for a short while, to a node that says that it is busy. A later copy could be charged after the analyst has asked elsewhere.
+// It tells heard the job's state after each reply, or undefined if the reply gave none.
+export async function follow(place, id, { body, signal, heard }) {
+  const sendUntil = Date.now() + resendMillis;
+  const cancelling = el("div", { id: "cancelling" });
+  const cancel = button("Cancel job", () => {
+    [cancel.disabled, body] = [true, undefined];
+    cancelJob(id, (message) => fill(cancelling, notice("bad", message)));
+  }, { id: "cancel" });
+  const [heading, reason] = [el("h2"), el("div.stack")];
+  const unended = el("section.card", el("div.row", heading, cancel), cancelling, reason);
+  function show(state, messages, meaning) {
+    unended.id = state;
+    fill(heading, `Job ${id} `, stateBadge(state));
+    fill(reason, notice("warn", messages.filter(Boolean).map((message) => el("p", message))), el("p.muted.small", meaning));
+    if (!place.contains(unended)) fill(place, unended);
+  }
+
+  let [wait, sendFailure] = [0, ""];
+  for (;;) {
+    const method = body ? "PUT" : "GET";
     try {
-      const job = await call(body ? "PUT" : "GET", `${jobPath(id)}?wait=${wait}`, { body, signal, seconds: wait + replySeconds });
-      refill(place, job.state === "answered" ? answerCard(job) : unansweredCard(job));
-      if (job.state !== "waiting") return job;
+      const job = await askLedger(method, id, { body, signal, wait });
+      if (job.state !== "waiting") {
+        fill(place, job.state === "answered" ? answerCard(job) : endedCard(job));
+        return job;
+      }
+      [body, wait, sendFailure] = [undefined, 10, ""];
+      show(job.state, [job.reason.message], "It holds no budget while it waits, and stays queued if you leave this page.");
+      heard?.(job.state);
     } catch (error) {
-      if (!error.retryable) throw error;
-      fill(place, notice("warn", `${error.message} Trying again. Job ${id} is charged once at most, and its answer is kept under Jobs.`));
-      await sleep(1000, signal);
+      signal.throwIfAborted();
+      if (method === "PUT") sendFailure = `When it was sent: ${error.message}`;
+      if (![429, 503].includes(error.status)) body = undefined;
+      show("unknown",
+        [method === "GET" && (error.reason?.code === "unknown_job" ? "It has not reached the cluster so far." : error.message), sendFailure],
+        `Its outcome is unknown. It may be charged, once at most. ${body ? "Sending it again." : "This page keeps looking for it, and does not send it again by itself."}`);
+      heard?.(undefined);
+      wait = 0;
+      await sleep(retryMillis, signal);
+      if (Date.now() > sendUntil) body = undefined;
     }
   }
 }
 
-function unansweredCard(job) {
-  const waiting = job.state === "waiting";
-  const reason = el("div", notice(waiting ? "warn" : "", job.reason.message));
-  const cancel = () => call("DELETE", jobPath(job.id)).catch(showFailure(reason));
-  return el("section.card", { id: job.state },
-    el("div.row", el("h2", `Job ${job.id} `, stateBadge(job.state)), waiting && button("Cancel job", cancel, { id: "cancel" })),
-    reason,
-    waiting && el("p.muted.small", "It holds no budget while it waits, and stays queued if you leave this page."));
-}
+const endedCard = (job) => el("section.card", { id: job.state }, el("h2", `Job ${job.id} `, stateBadge(job.state)), notice("", job.reason.message));
 
 // answerCard shows an answer. A dry run has no receipt to name its query, so that is given as dummy.
 export function answerCard(job, dummy) {

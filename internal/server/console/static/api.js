@@ -2,7 +2,8 @@
 
 const tokenKey = "ration-token";
 
-export const signedIn = () => sessionStorage.getItem(tokenKey) !== null;
+export const currentToken = () => sessionStorage.getItem(tokenKey);
+export const signedIn = () => currentToken() !== null;
 export const signIn = (token) => sessionStorage.setItem(tokenKey, token);
 export const signOut = () => sessionStorage.removeItem(tokenKey);
 
@@ -16,9 +17,9 @@ export const onSilence = (watcher) => (silenceWatcher = watcher);
 
 // Failure is a refusal, or a cluster that is unavailable. Its status is 0 if the node didn't answer.
 export class Failure extends Error {
-  constructor(status, { reason, offer }) {
+  constructor(status, { id, reason, offer }) {
     super(reason.message);
-    Object.assign(this, { status, reason, offer });
+    Object.assign(this, { status, id, reason, offer });
   }
 
   get retryable() {
@@ -35,7 +36,7 @@ export async function send(method, path, { body, signal, seconds = replySeconds 
   const silence = new AbortController();
   const timer = setTimeout(() => silence.abort(), seconds * 1000);
   try {
-    const token = sessionStorage.getItem(tokenKey);
+    const token = currentToken();
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
     const either = AbortSignal.any(signal ? [signal, silence.signal] : [silence.signal]);
     const response = await fetch(path, { method, headers, signal: either, body: body && JSON.stringify(body) });
@@ -43,7 +44,7 @@ export async function send(method, path, { body, signal, seconds = replySeconds 
     silenceWatcher(false);
     if (response.ok || response.status === 410) return await response.blob();
     const failure = new Failure(response.status, await response.json());
-    if (failure.status === 401 && token === sessionStorage.getItem(tokenKey)) refusalWatcher(failure);
+    if (failure.status === 401 && token === currentToken()) refusalWatcher(failure);
     throw failure;
   } catch (error) {
     if (error instanceof Failure || signal?.aborted) throw error;
@@ -55,20 +56,23 @@ export async function send(method, path, { body, signal, seconds = replySeconds 
 // call returns a decoded reply, with the bytes that it came as in raw.
 export async function call(method, path, options) {
   const raw = await send(method, path, options);
-  const reply = JSON.parse(await raw.text());
+  const reply = await new Response(raw).json().catch(() => undefined);
   options?.signal?.throwIfAborted();
+  if (!reply) throw notANode();
   return { ...reply, raw };
 }
+
+export const notANode = () => new Failure(0, { reason: { message: "The reply was not a node's." } });
 
 export const get = (path, signal, seconds) => call("GET", path, { signal, seconds });
 export const jobPath = (id) => `/v1/jobs/${encodeURIComponent(id)}`;
 
-export function newJobID() {
+export function newID() {
   const random = Array.from(crypto.getRandomValues(new Uint8Array(10)), (byte) => byte.toString(16).padStart(2, "0"));
   return `${new Date().toISOString().slice(0, 10).replaceAll("-", "")}-${random.join("")}`;
 }
 
 export async function sleep(millis, signal) {
   await new Promise((resolve) => setTimeout(resolve, millis));
-  signal.throwIfAborted();
+  signal?.throwIfAborted();
 }

@@ -14,7 +14,7 @@ const pages = [
   { name: "query", title: "Query", roles: ["analyst"], render: queryPage },
   { name: "jobs", title: "Jobs", roles: ["analyst"], render: jobsPage },
   { name: "budget", title: "Budget", roles: ["analyst", "steward", "auditor"], render: budgetPage },
-  { name: "cluster", title: "Cluster", roles: ["operator"], render: clusterPage },
+  { name: "cluster", title: "Cluster", roles: ["operator", "monitor"], render: clusterPage },
 ];
 
 const [nav, account, main] = ["pages", "account", "page"].map((id) => document.getElementById(id));

@@ -57,11 +57,13 @@ export async function budgetPage({ user, argument, signal }) {
   }
 
   await read();
+  const steward = user.is("steward") ? await stewardCards(path, whole, refresh, signal) : undefined;
+  const refreshAll = () => Promise.all([read(), steward?.reread()]).catch(showFailure(view));
   return [
     heading,
-    el("div.row.fields", el("label", "From", from), el("label", "To", to), button("All days", () => zoomTo(whole)), button("Refresh", refresh), asOf),
+    el("div.row.fields", el("label", "From", from), el("label", "To", to), button("All days", () => zoomTo(whole)), button("Refresh", refreshAll, { id: "refresh" }), asOf),
     view,
-    user.is("steward") && (await stewardCards(path, whole, refresh, signal)),
+    steward?.cards,
   ];
 }
 

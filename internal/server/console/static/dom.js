@@ -40,11 +40,13 @@ export function table(headers, rows, empty) {
 }
 
 export const card = (title, ...children) => el("section.card", el("h2", title), children);
-export const button = (label, onclick, properties) => el("button", { type: "button", onclick, ...properties }, label);
 export const badge = (tone, text) => el(`span.badge.${tone}`, text);
 export const notice = (tone, ...children) => el(`div.notice.${tone}`, { role: tone === "bad" ? "alert" : "status" }, children);
 export const facts = (pairs) => el("dl", pairs.map(([name, value]) => [el("dt", name), el("dd", value)]));
 export const figure = (title, value, detail) => el("div.card", el("span.muted", title), el("strong", value), el("span.muted.small", detail));
+
+// A button ignores the second half of a double click, by when it may have taken the place of the one that was meant.
+export const button = (label, act, properties) => el("button", { type: "button", onclick: (event) => event.detail > 1 || act(), ...properties }, label);
 
 export function select(names, onchange, properties) {
   return el("select", { onchange, ...properties }, names.map((name) => el("option", name)));

@@ -2,6 +2,7 @@
 
 import { get, onSilence } from "./api.js";
 import { el, fill, notice } from "./dom.js";
+import { recall } from "./work.js";
 
 const urlsKey = "ration-nodes";
 const mostLinks = 5;
@@ -13,15 +14,21 @@ export async function learnNodes(signal) {
 }
 
 export function warnOfSilence(banner) {
+  let shown;
   onSilence((silent) => {
     if (!silent) return fill(banner);
-    if (banner.hasChildNodes()) return;
+    // Only this tab knows of a job that may lie at the silent node, so the links tell the next one.
+    const doubtful = recall().open.filter((job) => !job.state).map((job) => job.id);
+    const hash = doubtful.length > 0 ? `#/query/${doubtful.join(",")}` : location.hash;
+    if (banner.hasChildNodes() && hash === shown) return;
+    shown = hash;
     const others = (JSON.parse(sessionStorage.getItem(urlsKey)) ?? []).filter((url) => /^https?:/.test(url) && !`${url}/`.startsWith(`${location.origin}/`));
     // Each user starts somewhere else in the list, so that they don't all turn to one node.
     const first = Math.floor(Math.random() * others.length);
-    const links = [...others.slice(first), ...others.slice(0, first)].slice(0, mostLinks).map((url) => el("a", { href: `${url}/${location.hash}` }, url));
+    const links = [...others.slice(first), ...others.slice(0, first)].slice(0, mostLinks).map((url) => el("a", { href: `${url}/${hash}` }, url));
     fill(banner, notice("bad",
-      el("p", "This node does not answer, and the page keeps trying. What it shows may be out of date."),
-      links.length > 0 && el("p.row", "Or sign in at another node, which has all your jobs:", links)));
+      el("p", "This node does not answer. What the page shows may be out of date."),
+      doubtful.length > 0 && el("p", `The outcome of job ${doubtful.join(" and ")} is unknown. Ask again only here or through these links, so as to pay once.`),
+      links.length > 0 && el("p.row", "You can sign in at another node:", links)));
   });
 }

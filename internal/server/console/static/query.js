@@ -1,19 +1,25 @@
 // Write a query, see its price, and run it.
 
 import { answerCard, describeCharge, follow } from "./answer.js";
-import { call, get, newJobID, retryPauseMillis, sleep } from "./api.js";
+import { call, get, newID, retryPauseMillis, sleep } from "./api.js";
 import { badge, button, card, el, facts, fill, notice, showFailure, table } from "./dom.js";
 import { count, dateOf, daySeconds, number, range, rho, secondsOf } from "./format.js";
 import { blame, mistakeIn } from "./mistakes.js";
+import { numberField, readNumber } from "./numbers.js";
 import { asking, sameBody, unendedJobs, withdraw } from "./replace.js";
-import { closed, opened, recall, remember } from "./work.js";
+import { closed, learned, opened, recall, remember } from "./work.js";
 
 const costKinds = { error: "Error (±, 95%)", rho: "Cost as ρ", epsilon: "Cost as ε" };
 const patiences = { 600: "10 minutes", 86400: "1 day", 2592000: "30 days" };
 const typingPauseMillis = 250;
 
 // Only a click on Run ever submits a job. A page that is opened again reads how its job stands.
-export async function queryPage({ signal }) {
+// The argument lists the jobs that another node's page sent, and heard no more of.
+export async function queryPage({ argument, signal }) {
+  if (argument) {
+    for (const id of argument.match(/[\w-]{1,64}/g) ?? []) opened({ id });
+    history.replaceState(null, "", "#/query");
+  }
   const { datasets } = await get("/v1/datasets", signal);
   const draft = recall().draft ?? firstDraft(datasets.find((dataset) => dataset.loaded.length > 0));
   const inputs = {
@@ -22,19 +28,19 @@ export async function queryPage({ signal }) {
     to: el("input", { id: "to", type: "date" }),
     kind: choice("kind", costKinds),
     patience: choice("patience", patiences),
-    amount: el("input", { id: "amount", type: "number", step: "any", min: 0 }),
-    size: el("input.short", { id: "size", type: "number", step: 1, min: 1, placeholder: "rows", title: "The error is then that of the means and rates, in groups of at least so many rows" }),
+    amount: numberField({ id: "amount" }),
+    size: numberField({ id: "size", placeholder: "rows", title: "The error is then that of the means and rates, in groups of at least so many rows" }),
   };
   const problems = Object.fromEntries(Object.keys(inputs).map((name) => [name, el("div.problem", { id: `${name}-problem` })]));
   const price = el("div.stack", { id: "price", ariaLive: "polite" });
   const [replaced, dummy, result] = ["replaced", "dry-result", "result"].map((id) => el("div.stack", { id }));
-  const runButton = el("button.primary", { id: "run", type: "button", onclick: run, title: "Ctrl+Enter" }, "Run");
+  const runButton = button("Run", run, { id: "run", className: "primary", title: "Ctrl+Enter" });
   const replace = el("input", { id: "replace", type: "checkbox" });
   let pricing = new AbortController();
   let running = new AbortController();
   // priced is what the price on show is for, and so what Run sends: { body, days, again, earlier }.
   let priced;
-  // undelivered is set while the cluster doesn't know the latest job.
+  // undelivered is set while the cluster is not known to have the latest job. Run then sends it again, under its ID.
   let undelivered = false;
 
   function edit(changes) {
@@ -62,13 +68,14 @@ export async function queryPage({ signal }) {
       const sent = latest !== undefined && sameBody(latest.body, body) && !undelivered;
       const days = { from: quote.from, to: quote.to };
       const same = sent ? [] : asking(unended.jobs, body.sql, [days, body, draft.insteadOf]);
-      const again = same.find((job) => job.body && sameBody(job.body, body));
+      const again = same.find((job) => job.body && sameBody(job.body, body) && !isAnswered(job));
       priced = { body, days, again, earlier: same.filter((job) => job !== again) };
       replace.checked = true;
       showMistake();
       fill(price,
         describeQuote(quote, (changes) => edit({ insteadOf: draft.insteadOf ?? days, ...changes })),
-        priced.earlier.length > 0 && notice("warn", el("label.check", replace, `Cancel ${describeJobs(priced.earlier)} first, so that this question is paid for once.`)),
+        again && notice("info", `Run takes up ${describeJobs([again])}, which asks the same and is charged once at most.`),
+        priced.earlier.length > 0 && notice("warn", el("label.check", replace, describeReplacing(priced.earlier))),
         !unended.complete && notice("warn", "Your jobs can't be listed now, so one from another tab may be waiting with the same question."),
         sent && latest.answered && el("div", button("Ask again", askAgain, { id: "again" })));
       runButton.disabled = sent;
@@ -111,11 +118,13 @@ export async function queryPage({ signal }) {
     runButton.disabled = true;
     const [current, { body, days, again, earlier }] = [takeResult(), priced];
     try {
+      if (!replace.checked) earlier.filter(isAnswered).forEach((job) => closed(job.id));
       const { answered, cancelled } = await withdraw(replace.checked ? earlier : [], current);
       fill(replaced,
         cancelled.length > 0 && notice("info", `Cancelled ${describeJobs(cancelled)}, at no charge.`),
-        answered && notice("info", "Your earlier job had been answered already, so nothing more was bought. Here is its answer."));
-      const job = answered ?? again ?? { id: newJobID(), body, sql: body.sql, ...days };
+        answered && notice("info", "Your earlier job had been answered already, so nothing more was bought. Here is its answer."),
+        !answered && again && notice("info", `This is ${describeJobs([again])}, and no new one.`));
+      const job = answered ?? again ?? { id: newID(), body, sql: body.sql, ...days };
       if (!answered) opened(job);
       remember({ latest: { id: job.id, body }, draft: Object.assign(draft, { insteadOf: undefined }) });
       showLatest(current, answered ? undefined : job.body);
@@ -129,25 +138,29 @@ export async function queryPage({ signal }) {
   async function showLatest(current, body) {
     const { latest } = recall();
     undelivered = false;
-    let ended = true;
+    let delivered = recall().open.every((job) => job.id !== latest.id || job.state);
+    function heard(state) {
+      if (state) learned(latest.id, { state });
+      delivered ||= state !== undefined;
+      if (undelivered !== delivered) return;
+      undelivered = !delivered;
+      requote();
+    }
     try {
-      const job = await follow(result, latest.id, body, current);
-      latest.answered = job.state === "answered";
-      if (body) result.scrollIntoView({ block: "nearest" });
+      latest.answered = isAnswered(await follow(result, latest.id, { body, signal: current, heard }));
     } catch (error) {
-      if (current.aborted) return;
-      undelivered = error.status === 404 && !body;
-      ended = !undelivered;
-      showFailure(result)(undelivered ? new Error("Your last job has not reached the cluster, and nothing was charged. Run sends it.") : error);
+      return showFailure(result)(error);
     }
-    if (ended) {
-      closed(latest.id);
-      remember({ latest: latest.answered ? latest : undefined });
-    }
+    if (body) result.scrollIntoView({ block: "nearest" });
+    undelivered = false;
+    closed(latest.id);
+    remember({ latest: latest.answered ? latest : undefined });
     requote();
   }
 
   function dryRun() {
+    const mistake = mistakeIn(draft, inputs);
+    if (mistake) return showMistake(mistake);
     const body = request(draft);
     call("POST", "/v1/dry-run", { body, signal })
       .then((job) => fill(dummy, answerCard(job, body.sql)), showFailure(dummy))
@@ -182,15 +195,22 @@ export async function queryPage({ signal }) {
   ];
 }
 
-const describeJobs = (jobs) => jobs.map((job) => `your earlier job ${job.id} (${range(job)})`).join(" and ");
+const isAnswered = (job) => job.state === "answered";
+const describeJobs = (jobs) => jobs.map((job) => `your earlier job ${job.id} (${job.sql ? range(job) : "sent at another node"})`).join(" and ");
+
+function describeReplacing(jobs) {
+  const [answered, unended] = [jobs.findLast(isAnswered), jobs.filter((job) => !isAnswered(job))];
+  if (!answered) return `Cancel ${describeJobs(unended)} first, so that this question is paid for once.`;
+  return `Buy nothing, and show the answer that ${describeJobs([answered])} got already.${unended.length > 0 ? ` Cancel ${describeJobs(unended)}.` : ""}`;
+}
 
 function choice(id, titles) {
   return el("select", { id }, Object.entries(titles).map(([value, title]) => el("option", { value }, title)));
 }
 
 function request({ sql, from, to, kind, amount, size, patience }) {
-  const least = kind === "error" && size ? Number(size) : undefined;
-  return { sql, from: from || undefined, to: to || undefined, [kind]: amount === "" ? undefined : Number(amount), min_group_size: least, patience: Number(patience) };
+  const least = kind === "error" && size.trim() ? readNumber(size) : undefined;
+  return { sql, from: from || undefined, to: to || undefined, [kind]: readNumber(amount), min_group_size: least, patience: Number(patience) };
 }
 
 function firstDraft(dataset) {

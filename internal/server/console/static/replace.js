@@ -1,8 +1,9 @@
 // One question is paid for once: a job takes the place of the analyst's earlier jobs
-// that ask the same and have not ended.
+// that ask the same, and whose end they have not seen.
 
-import { call, get, jobPath } from "./api.js";
-import { closed, recall } from "./work.js";
+import { get } from "./api.js";
+import { askLedger } from "./verdict.js";
+import { closed, learned, recall } from "./work.js";
 
 const listSeconds = 3;
 const tokenPattern = /'(?:[^']|'')*'|"(?:[^"]|"")*"|--.*|\/\*[^]*?\*\/|\w+|\S/g;
@@ -17,34 +18,34 @@ function words(sql) {
 
 export const sameBody = (a, b) => JSON.stringify({ ...a, sql: words(a.sql) }) === JSON.stringify({ ...b, sql: words(b.sql) });
 
-// unendedJobs returns the jobs that may yet be charged. The cluster knows those that wait, from any
-// tab or program, and only this tab knows those on their way. complete is false if the cluster didn't say.
+// unendedJobs returns the jobs that may yet be charged, or were answered unseen. The cluster knows those that wait,
+// from any tab or program, and only this tab knows the rest. complete is false if the cluster didn't say.
 export async function unendedJobs(signal) {
   const list = await get("/v1/jobs?limit=200", signal, listSeconds).catch(() => signal.throwIfAborted());
   const listed = list?.jobs ?? [];
-  for (const { id, state } of listed) {
+  for (const { id, state, sql, from, to } of listed) {
     if (["cancelled", "expired", "abandoned", "refused"].includes(state)) closed(id);
+    else if (state !== "unavailable") learned(id, { state, sql, from, to });
   }
   const { open } = recall();
   const others = listed.filter(({ id, state }) => state === "waiting" && !open.some((job) => job.id === id));
   return { jobs: [...open, ...others], complete: list !== undefined };
 }
 
-// asking returns the jobs that ask a query about one of the ranges.
+// asking returns the jobs that ask a query, or may, about one of the ranges.
 export const asking = (jobs, sql, ranges) =>
-  jobs.filter((job) => words(job.sql) === words(sql) && ranges.some((days) => days?.from === job.from && days?.to === job.to));
+  jobs.filter((job) => !job.sql || (words(job.sql) === words(sql) && ranges.some((days) => days?.from === job.from && days?.to === job.to)));
 
 // withdraw cancels jobs, also any that are still on their way, and tells which was answered first.
 export async function withdraw(jobs, signal) {
   const outcome = { cancelled: [] };
   for (const job of jobs) {
-    try {
-      const { state } = await call("DELETE", jobPath(job.id), { signal });
-      if (state === "answered") outcome.answered = job;
-      if (state === "cancelled") outcome.cancelled.push(job);
-    } catch (error) {
-      if (error.status !== 422) throw error; // it was refused
-    }
+    const { state } = await askLedger("DELETE", job.id, { signal }).catch((error) => {
+      signal.throwIfAborted();
+      throw new Error(`No new job was sent, since the outcome of your earlier job ${job.id} is unknown. ${error.message}`);
+    });
+    if (state === "answered") outcome.answered = job;
+    if (state === "cancelled") outcome.cancelled.push(job);
     if (outcome.answered !== job) closed(job.id);
   }
   return outcome;

@@ -1,0 +1,124 @@
+package console_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"ration/client"
+	"ration/internal/lab/synth"
+	"ration/internal/testing/clustertest"
+)
+
+// sendInVain clicks Run, and returns the ID that the page gives for the job whose outcome is unknown.
+func (f *form) sendInVain() string {
+	f.click("#run")
+	f.expect("#unknown", "outcome is unknown")
+	return strings.Fields(f.text("#unknown h2"))[1]
+}
+
+func TestOutages(t *testing.T) {
+	chromium := findChromium(t)
+	cluster := clustertest.Start(t, clustertest.Options{})
+	cluster.LoadVisits(synth.Schema(), synth.Spec{From: client.Date(2024, 1, 1), Days: 10, Rows: 1000, Seed: 1})
+	_, err := cluster.Admin.ChangePolicy(t.Context(), "visits", client.PolicyChange{Reuse: new("off")})
+	clustertest.Must(t, err)
+	url := cluster.Node(1).URL
+	run := func(name string, test func(*form, *gateway)) {
+		t.Run(name, func(t *testing.T) {
+			g := startGateway(t, url)
+			f := &form{tab: openTab(t, chromium, g.url), cluster: cluster}
+			f.signInAs(name)
+			f.await(`sessionStorage.getItem("ration-nodes") && !document.querySelector("#run").disabled`)
+			test(f, g)
+		})
+	}
+
+	run("sends-nothing-when-the-node-is-back", func(f *form, g *gateway) {
+		g.fail(hangUp, "PUT", "GET", "POST")
+		id := f.sendInVain()
+		g.mend()
+		f.expect("#unknown", "has not reached the cluster")
+		f.set("#amount", "50")
+		f.click(`nav [href="#/jobs"]`)
+		f.expect("#jobs", "no jobs yet")
+		f.click(`nav [href="#/query"]`)
+		f.expect("#unknown", id, "has not reached the cluster")
+		f.wantJobs()
+
+		f.set("#amount", "100")
+		f.run()
+		f.expect("#answer", id)
+		g.deliverLate("PUT")
+		f.wantJobs(client.Answered)
+	})
+
+	run("pays-once-at-another-node", func(f *form, g *gateway) {
+		g.fail(hangUp, "PUT", "GET", "POST")
+		id := f.sendInVain()
+		f.expect("#banner", id)
+		link, err := chromedp.Run(f.ctx, chromedp.Evaluate[string](`document.querySelector("#banner a").hash`))
+		clustertest.Must(f.t, err)
+		other := openTab(f.t, chromium, url)
+		other.do(chromedp.Evaluate[chromedp.Void](`{ location.hash = "` + link + `"; location.reload(); }`))
+		other.await(`performance.getEntriesByType("navigation")[0].type === "reload"`)
+		other.signIn(f.token)
+		other.expect("#price", "Cancel your earlier job "+id)
+		other.run()
+		other.expect("#answer", "Charged")
+
+		g.mend()
+		if status := g.deliverLate("PUT"); status != http.StatusGone {
+			f.t.Errorf("the first job got %d", status)
+		}
+		f.expect("#cancelled", id)
+	})
+
+	for name, failure := range map[string]http.HandlerFunc{
+		"refusal":       replyWith(http.StatusBadRequest, `{"state":"refused","reason":{"code":"day_not_loaded","message":"Not loaded."}}`),
+		"gateways-410":  replyWith(http.StatusGone, `{"message":"gone"}`),
+		"gateways-page": replyWith(http.StatusOK, `<html>Please sign in</html>`),
+	} {
+		run("takes-no-verdict-from-a-"+name, func(f *form, g *gateway) {
+			g.fail(failure, "PUT")
+			id := f.sendInVain()
+			g.deliverLate("PUT")
+			f.expect("#answer", id, "Charged")
+		})
+	}
+
+	run("retries-the-cancellation-and-not-the-job", func(f *form, g *gateway) {
+		f.leaveAJobWaiting()
+		g.fail(noMajority, "PUT", "DELETE")
+		f.click("#cancel")
+		f.expect("#cancelling", "not yet known to be cancelled")
+		f.click(`nav [href="#/jobs"]`)
+		f.expect("#jobs", "waiting")
+		g.mend()
+		f.awaitJobs(client.Cancelled)
+	})
+
+	run("cancels-a-job-that-is-on-its-way", func(f *form, g *gateway) {
+		g.fail(noMajority, "PUT")
+		id := f.sendInVain()
+		f.click("#cancel")
+		f.expect("#cancelled", id)
+		if status := g.deliverLate("PUT"); status != http.StatusGone {
+			f.t.Errorf("the job got %d", status)
+		}
+	})
+
+	run("shows-no-slow-answer-for-other-days", func(f *form, g *gateway) {
+		g.fail(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }, "PUT")
+		f.click("#run")
+		clustertest.Await(f.t, g.hasFailedOne)
+		g.mend()
+		f.set("#from", "2024-01-09")
+		f.run()
+		g.deliverLate("PUT")
+		f.awaitJobs(client.Answered, client.Answered)
+		f.expect("#answer", "2024-01-09 to 2024-01-10")
+	})
+}

@@ -1,0 +1,32 @@
+// Only what the ledger has logged under a job's ID says how the job stands. Any other
+// reply, a refusal too, is about one request, and another copy may still be on its way.
+
+import { call, currentToken, jobPath, notANode, replySeconds, sleep } from "./api.js";
+
+export const retryMillis = 1000;
+
+// askLedger returns the job as it is logged, or throws: the outcome is then unknown.
+export async function askLedger(method, id, { body, signal, wait = 0 } = {}) {
+  try {
+    const job = await call(method, `${jobPath(id)}?wait=${wait}`, { body, signal, seconds: wait + replySeconds });
+    if (job.id === id && job.state) return job;
+  } catch (error) {
+    if (error.id === id && error.status === 422) return { id, state: "refused", reason: error.reason };
+    throw error;
+  }
+  throw notANode();
+}
+
+// cancelJob returns the job once it has ended. It tells report of each failure, and goes on
+// trying on other pages too, for as long as the user is signed in.
+export async function cancelJob(id, report) {
+  const token = currentToken();
+  while (currentToken() === token) {
+    try {
+      return await askLedger("DELETE", id);
+    } catch (error) {
+      report(`Job ${id} is not yet known to be cancelled, and may still be charged. This tab keeps trying to cancel it. ${error.message}`);
+      await sleep(retryMillis);
+    }
+  }
+}
