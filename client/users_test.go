@@ -18,6 +18,7 @@ import (
 // noShards is a ledger on which every revocation is in force at once.
 type noShards struct{ httpapi.Accounts }
 
+func (noShards) ConfirmToken(context.Context, *catalog.User) error    { return nil }
 func (noShards) AwaitRevocation(context.Context, *catalog.User) error { return nil }
 
 func TestALostReplyLosesNoToken(t *testing.T) {

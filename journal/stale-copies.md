@@ -8,8 +8,8 @@ Now a route names its witness, and the default is the strictest.
 |---|---|
 | The catalog's majority, by a barrier | Changes, loads, the key for patients' IDs, policies and users |
 | That, or else every shard of the days | Datasets, budgets, usage, and the refusal of a day as not loaded |
-| That, or else any one shard | Exports, receipts, holds and stranded jobs, which need only a valid token |
-| Nobody | Jobs, whose shards check the token; one's own name; status, metrics and profiles |
+| That, or else any one shard | Exports, receipts, holds, stranded jobs and anybody else's own name, which need only a valid token |
+| Nobody | Jobs, whose shards check the token; an operator's own name; status, metrics and profiles |
 
 The shards will do because a load is confirmed only once its days' shards have logged it, and a revocation once all have. A barrier for
 everything was simpler, but a cluster that has lost its catalog for good could then no longer show a budget or export its ledger. Frozen

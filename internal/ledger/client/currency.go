@@ -18,19 +18,22 @@ import (
 // before the call. It fails with catalog.ErrRevokedToken if the user's token is revoked.
 func (c *Client) LoggedCatalog(ctx context.Context, user *catalog.User, days day.Range) (uint64, error) {
 	version, silent, err := c.askForCatalog(ctx, user, ledger.ShardsOf(days, c.Shards()))
-	if err == nil && len(silent) > 0 {
-		err = errNoMajority(silent[0])
+	if lacking := c.withoutFrozen(ctx, silent); len(lacking) > 0 {
+		return 0, errNoMajority(lacking[0])
 	}
 	return version, err
 }
 
 // CheckToken returns nil once any shard has shown that the user's token is not revoked.
 func (c *Client) CheckToken(ctx context.Context, user *catalog.User) error {
-	version, silent, err := c.askForCatalog(ctx, user, c.everyShard())
-	if err == nil && version == 0 && len(silent) > 0 {
-		return errNoMajority(silent[0])
+	_, silent, err := c.askForCatalog(ctx, user, c.everyShard())
+	if len(silent) < c.Shards() {
+		return err
 	}
-	return err
+	if lacking := c.withoutFrozen(ctx, silent); len(lacking) > 0 {
+		return errNoMajority(lacking[0])
+	}
+	return nil
 }
 
 // askForCatalog returns the newest version that any of the shards has logged.
@@ -50,7 +53,7 @@ func (c *Client) askForCatalog(ctx context.Context, user *catalog.User, shards [
 		}
 		version = max(version, reply.GetCatalogVersion())
 	}
-	return version, c.withoutFrozen(ctx, silent), nil
+	return version, silent, nil
 }
 
 func (c *Client) withoutFrozen(ctx context.Context, shards []int) []int {

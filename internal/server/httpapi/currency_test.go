@@ -50,5 +50,6 @@ func TestANodeWithNoWitnessTellsNothingFromItsCopy(t *testing.T) {
 			t.Errorf("%s got %d %s", r.name, reply.Code, reply.Body)
 		}
 	}
+	f.refuse("analyst", "GET /v1/me", "", http.StatusServiceUnavailable, "no_majority")
 	succeed[apitypes.JobList](f, "analyst", "GET /v1/jobs", "")
 }

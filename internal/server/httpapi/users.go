@@ -13,7 +13,7 @@ func (s *Server) addUserRoutes() {
 	handleJSON(s, route{
 		name: "getMe", method: http.MethodGet, path: "/v1/me", roles: catalog.AllRoles | catalog.Monitor, witness: nobody,
 		summary: "Get the user whose token this is",
-	}, func(c *call, _ none) (apitypes.User, error) { return describeUser(c.user), nil })
+	}, s.getMe)
 	handleJSON(s, route{
 		name: "listUsers", method: http.MethodGet, path: "/v1/users", roles: catalog.Operator | catalog.Steward | catalog.Auditor,
 		summary: "List the users",
@@ -30,6 +30,14 @@ func (s *Server) addUserRoutes() {
 		name: "revokeTokens", method: http.MethodDelete, path: "/v1/users/{user}/tokens", roles: catalog.Operator,
 		summary: "Revoke all of a user's tokens", changesTokens: true,
 	}, s.revokeTokens)
+}
+
+// getMe takes the node's word only for those who may read the status, and must sign in to see an outage.
+func (s *Server) getMe(c *call, _ none) (apitypes.User, error) {
+	if c.user.Roles.Has(catalog.Operator | catalog.Monitor) {
+		return describeUser(c.user), nil
+	}
+	return describeUser(c.user), s.hear(c, route{witness: anyShard})
 }
 
 func (s *Server) listUsers(*call, none) (apitypes.UserList, error) {
