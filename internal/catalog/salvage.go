@@ -23,6 +23,8 @@ import (
 
 // Forks is what the catalog knows of the histories that it has lost.
 type Forks struct {
+	// Common is the last version that all of them share with the catalog.
+	Common uint64
 	// Healed is the version that last reported one, and is past all of its versions.
 	Healed uint64
 	// SharedUsers have the number of a lost user.
@@ -32,7 +34,7 @@ type Forks struct {
 }
 
 func (f *Forks) add(version uint64, fork *catalogpb.Fork) {
-	f.Healed = version
+	f.Common, f.Healed = min(cmp.Or(f.Common, fork.Common), fork.Common), version
 	f.SharedUsers, f.ClosedDatasets = union(f.SharedUsers, fork.SharedUsers), union(f.ClosedDatasets, fork.ClosedDatasets)
 }
 
@@ -95,7 +97,7 @@ func (c *Catalog) salvage(ctx context.Context, history [][]byte) error {
 	if len(lost) == 0 {
 		return nil
 	}
-	name := lost[len(lost)-1].Id
+	common, name := lost[0].Version-1, lost[len(lost)-1].Id
 	lost = slices.DeleteFunc(lost, func(entry *catalogpb.Entry) bool {
 		return entry.Actor == ClusterActor || slices.ContainsFunc(kept, func(again *catalogpb.Entry) bool { return bytes.Equal(again.Id, entry.Id) })
 	})
@@ -108,13 +110,14 @@ func (c *Catalog) salvage(ctx context.Context, history [][]byte) error {
 		return err
 	}
 	fork, shared := sharedNumbers(c.View(), other)
+	fork.Common = common
 	report := &catalogpb.ReportLoss{Fork: fork, Loss: c.describeLost(lost) + shared}
 	for i := 0; i == 0 || c.View().Forks.Healed <= other.Version; i++ {
 		entry := &catalogpb.Entry{Id: fmt.Appendf(nil, "lost %x %d", name, i), Change: &catalogpb.Entry_ReportLoss{ReportLoss: report}}
 		if _, err := c.commit(ctx, ClusterActor, entry); err != nil {
 			return err
 		}
-		report = &catalogpb.ReportLoss{Fork: new(catalogpb.Fork)} // the rest only use up versions
+		report = &catalogpb.ReportLoss{Fork: &catalogpb.Fork{Common: common}} // the rest only use up versions
 	}
 	return nil
 }

@@ -2,8 +2,10 @@ package operations
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -126,4 +128,44 @@ func TestAShardLeavesTheHistoryThatTheCatalogLost(t *testing.T) {
 	cluster.LoadMore("visits", synth.Spec{From: days.Last, Days: 1, Rows: 100})
 	_, err := count(t.Context(), cluster.Admin, days)
 	must(t, err)
+}
+
+func TestNoAnswerOfALostLoadIsReusedForTheLoadWithItsVersion(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 5, Replicas: 3})
+	days := loadVisits(t, cluster)
+	next := days.Last + 1
+	ask := func(on day.Day) *client.Job {
+		job, err := cluster.Admin.Query(t.Context(), client.JobRequest{SQL: countSQL, From: on, To: on, Rho: "1"})
+		must(t, err)
+		return job
+	}
+	ask(days.First)
+	holders := cluster.AwaitHealthy().Shards[0].Wanted
+	rows := filepath.Join(t.TempDir(), "visits.csv")
+	generator, err := synth.New(synth.Spec{From: next, Days: 1, Rows: 500})
+	must(t, errors.Join(err, generator.WriteFile(rows, nil)))
+	forkCatalog(t, cluster, func() {
+		cluster.LoadMore("visits", synth.Spec{From: next, Days: 1, Rows: 100})
+		// Only one node can answer before the answer is stored. Unstored, the job would be stranded.
+		id := ask(next).ID
+		for _, node := range holders {
+			_, err := cluster.Through(int(node)).Run(t.Context(), id, client.JobRequest{SQL: countSQL, From: next, To: next, Rho: "1"}, nil)
+			must(t, err)
+		}
+	}, func(through *client.Client) {
+		clustertest.Await(t, func() error {
+			// The command fails even if the load is recorded, since the shard is away.
+			said, _ := cluster.Command("load", "visits", rows, "--from", next.String(), "--to", next.String(), "--retry-for", "2s").CombinedOutput()
+			if dataset, err := through.Dataset(t.Context(), "visits"); err != nil || dataset.Loaded[0].To != next {
+				return fmt.Errorf("the load said %s: %w", said, err)
+			}
+			return nil
+		})
+	})
+	if job := ask(next); job.Reused {
+		t.Errorf("the job got the lost load's answer: %s", job.Raw)
+	}
+	if job := ask(days.First); !job.Reused {
+		t.Errorf("an answer from before the fork was paid for again: %s", job.Raw)
+	}
 }

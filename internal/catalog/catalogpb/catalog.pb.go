@@ -1196,8 +1196,10 @@ type Fork struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SharedUsers    []uint32               `protobuf:"varint,1,rep,packed,name=shared_users,json=sharedUsers,proto3" json:"shared_users,omitempty"`
 	ClosedDatasets []uint32               `protobuf:"varint,2,rep,packed,name=closed_datasets,json=closedDatasets,proto3" json:"closed_datasets,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last version that they have in common.
+	Common        uint64 `protobuf:"varint,3,opt,name=common,proto3" json:"common,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fork) Reset() {
@@ -1242,6 +1244,13 @@ func (x *Fork) GetClosedDatasets() []uint32 {
 		return x.ClosedDatasets
 	}
 	return nil
+}
+
+func (x *Fork) GetCommon() uint64 {
+	if x != nil {
+		return x.Common
+	}
+	return 0
 }
 
 type AcknowledgeLosses struct {
@@ -1930,10 +1939,11 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"ReportLoss\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12(\n" +
-	"\x04fork\x18\x02 \x01(\v2\x14.ration.catalog.ForkR\x04fork\"R\n" +
+	"\x04fork\x18\x02 \x01(\v2\x14.ration.catalog.ForkR\x04fork\"j\n" +
 	"\x04Fork\x12!\n" +
 	"\fshared_users\x18\x01 \x03(\rR\vsharedUsers\x12'\n" +
-	"\x0fclosed_datasets\x18\x02 \x03(\rR\x0eclosedDatasets\"L\n" +
+	"\x0fclosed_datasets\x18\x02 \x03(\rR\x0eclosedDatasets\x12\x16\n" +
+	"\x06common\x18\x03 \x01(\x04R\x06common\"L\n" +
 	"\x11AcknowledgeLosses\x12\x16\n" +
 	"\x06losses\x18\x01 \x03(\tR\x06losses\x12\x1f\n" +
 	"\vunix_millis\x18\x02 \x01(\x03R\n" +

@@ -41,9 +41,9 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	if view.Version <= after {
 		return nil
 	}
-	configure := &pb.Configure{CatalogVersion: view.Version, Anew: after < view.Forks.Healed}
-	if configure.Anew {
-		after = 0
+	configure := &pb.Configure{CatalogVersion: view.Version}
+	if after < view.Forks.Healed {
+		configure.Fork, after = &pb.Fork{After: view.Forks.Common, Through: view.Forks.Healed}, 0
 	}
 	for _, dataset := range view.Datasets() {
 		settings := proto.CloneOf(cmp.Or(dataset.Settings, &budget.Settings{}))

@@ -16,7 +16,8 @@ import (
 // configure follows the catalog. From this entry on, every charge is under the
 // new revocations, limits and loads. A cap is read once, so nothing can raise it.
 func (s *Shard) configure(configure *pb.Configure) {
-	if configure.Anew {
+	if configure.Fork != nil {
+		s.fork = configure.Fork
 		s.forgetCatalog()
 	}
 	for _, change := range configure.Datasets {

@@ -59,7 +59,11 @@ func (s *Shard) questionOf(job *pb.Job) []byte {
 	}
 	var buffer [64]byte
 	text := binary.BigEndian.AppendUint32(append(buffer[:0], job.Fingerprint...), job.Claim.Dataset)
-	question := sha256.Sum256(binary.BigEndian.AppendUint64(text, version))
+	text = binary.BigEndian.AppendUint64(text, version)
+	if version > s.fork.GetAfter() && version <= s.fork.GetThrough() { // a lost load may have had this version
+		text = binary.BigEndian.AppendUint64(text, s.fork.Through)
+	}
+	question := sha256.Sum256(text)
 	return question[:questionBytes]
 }
 

@@ -23,6 +23,7 @@ type Shard struct {
 
 	format         uint32
 	catalogVersion uint64
+	fork           *pb.Fork                  // nil unless the catalog has lost a history
 	revocations    map[uint32]*pb.Revocation // by user
 	datasets       map[uint32]*Dataset
 	holds          map[pb.AttemptID]*pb.Hold
@@ -88,7 +89,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 		return s
 	}
 	requireFormat(header.Format)
-	s.format, s.clockMillis = header.Format, header.ClockMillis
+	s.format, s.clockMillis, s.fork = header.Format, header.ClockMillis, header.Fork
 	s.catalogVersion, s.waiting.tickets, s.listings.old = header.CatalogVersion, header.Tickets, header.Listings
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
@@ -128,7 +129,7 @@ func (s *Shard) DatasetIDs() []uint32 { return slices.Sorted(maps.Keys(s.dataset
 // Checkpoint writes to the store all state that is only in memory.
 func (s *Shard) Checkpoint() {
 	header := &pb.Header{
-		Format: s.format, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis,
+		Format: s.format, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis, Fork: s.fork,
 		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(),
 	}
 	for _, id := range s.DatasetIDs() {

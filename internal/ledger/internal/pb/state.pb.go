@@ -1353,6 +1353,7 @@ type Header struct {
 	Datasets      []*DatasetHeader `protobuf:"bytes,5,rep,name=datasets,proto3" json:"datasets,omitempty"`
 	Holds         []*Hold          `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`
 	ClockMillis   int64            `protobuf:"varint,7,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
+	Fork          *Fork            `protobuf:"bytes,15,opt,name=fork,proto3" json:"fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1434,6 +1435,13 @@ func (x *Header) GetClockMillis() int64 {
 		return x.ClockMillis
 	}
 	return 0
+}
+
+func (x *Header) GetFork() *Fork {
+	if x != nil {
+		return x.Fork
+	}
+	return nil
 }
 
 // YoungJobs are the unfinished jobs that were charged since the checkpoint before the last.
@@ -2416,9 +2424,8 @@ type Configure struct {
 	CatalogVersion uint64                 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	Datasets       []*DatasetChange       `protobuf:"bytes,2,rep,name=datasets,proto3" json:"datasets,omitempty"`
 	Revocations    []*Revocation          `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	// It has every load and revocation, and replaces those that the shard has logged,
-	// which may be of a history that the catalog has lost.
-	Anew          bool `protobuf:"varint,4,opt,name=anew,proto3" json:"anew,omitempty"`
+	// If set, this has every load and revocation, and replaces those that the shard has logged.
+	Fork          *Fork `protobuf:"bytes,4,opt,name=fork,proto3" json:"fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2474,11 +2481,64 @@ func (x *Configure) GetRevocations() []*Revocation {
 	return nil
 }
 
-func (x *Configure) GetAnew() bool {
+func (x *Configure) GetFork() *Fork {
 	if x != nil {
-		return x.Anew
+		return x.Fork
 	}
-	return false
+	return nil
+}
+
+// Fork has the versions that a history which the catalog has lost may have given out too.
+type Fork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Fork) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Fork) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
 }
 
 // Revocation is the last time that a user's tokens were revoked.
@@ -2494,7 +2554,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2566,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2579,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Revocation) GetUser() uint32 {
@@ -2560,7 +2620,7 @@ type DatasetChange struct {
 
 func (x *DatasetChange) Reset() {
 	*x = DatasetChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2632,7 @@ func (x *DatasetChange) String() string {
 func (*DatasetChange) ProtoMessage() {}
 
 func (x *DatasetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2645,7 @@ func (x *DatasetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetChange.ProtoReflect.Descriptor instead.
 func (*DatasetChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DatasetChange) GetId() uint32 {
@@ -2643,7 +2703,7 @@ type DayChange struct {
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2715,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2728,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -2710,7 +2770,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2782,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2795,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -2868,7 +2928,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04cost\x18\x03 \x01(\x03R\x04cost\x12\x1d\n" +
 	"\n" +
 	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\x12\x1a\n" +
-	"\breplaces\x18\x05 \x01(\bR\breplaces\"\x87\x02\n" +
+	"\breplaces\x18\x05 \x01(\bR\breplaces\"\xb0\x02\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -2876,7 +2936,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\blistings\x18\x04 \x01(\x04R\blistings\x128\n" +
 	"\bdatasets\x18\x05 \x03(\v2\x1c.ration.ledger.DatasetHeaderR\bdatasets\x12)\n" +
 	"\x05holds\x18\x06 \x03(\v2\x13.ration.ledger.HoldR\x05holds\x12!\n" +
-	"\fclock_millis\x18\a \x01(\x03R\vclockMillis\"=\n" +
+	"\fclock_millis\x18\a \x01(\x03R\vclockMillis\x12'\n" +
+	"\x04fork\x18\x0f \x01(\v2\x13.ration.ledger.ForkR\x04fork\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
 	"\x06places\x18\x02 \x03(\x04R\x06places\"\xac\x01\n" +
@@ -2949,12 +3010,15 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\bR\x04held\"Y\n" +
 	"\aResolve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\xbf\x01\n" +
+	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\xd4\x01\n" +
 	"\tConfigure\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x128\n" +
 	"\bdatasets\x18\x02 \x03(\v2\x1c.ration.ledger.DatasetChangeR\bdatasets\x12;\n" +
-	"\vrevocations\x18\x03 \x03(\v2\x19.ration.ledger.RevocationR\vrevocations\x12\x12\n" +
-	"\x04anew\x18\x04 \x01(\bR\x04anew\"V\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x19.ration.ledger.RevocationR\vrevocations\x12'\n" +
+	"\x04fork\x18\x04 \x01(\v2\x13.ration.ledger.ForkR\x04fork\"6\n" +
+	"\x04Fork\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"V\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\rR\x04user\x12\x18\n" +
@@ -3002,7 +3066,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),          // 0: ration.ledger.Indexing
 	(State)(0),             // 1: ration.ledger.State
@@ -3033,17 +3097,18 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*LostCharge)(nil),     // 26: ration.ledger.LostCharge
 	(*Resolve)(nil),        // 27: ration.ledger.Resolve
 	(*Configure)(nil),      // 28: ration.ledger.Configure
-	(*Revocation)(nil),     // 29: ration.ledger.Revocation
-	(*DatasetChange)(nil),  // 30: ration.ledger.DatasetChange
-	(*DayChange)(nil),      // 31: ration.ledger.DayChange
-	(*Unlock)(nil),         // 32: ration.ledger.Unlock
-	(*budget.Verdict)(nil), // 33: ration.budget.Verdict
-	(*budget.Step)(nil),    // 34: ration.budget.Step
+	(*Fork)(nil),           // 29: ration.ledger.Fork
+	(*Revocation)(nil),     // 30: ration.ledger.Revocation
+	(*DatasetChange)(nil),  // 31: ration.ledger.DatasetChange
+	(*DayChange)(nil),      // 32: ration.ledger.DayChange
+	(*Unlock)(nil),         // 33: ration.ledger.Unlock
+	(*budget.Verdict)(nil), // 34: ration.budget.Verdict
+	(*budget.Step)(nil),    // 35: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
-	33, // 2: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	34, // 2: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
 	5,  // 3: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 4: ration.ledger.Record.state:type_name -> ration.ledger.State
 	7,  // 5: ration.ledger.Record.release:type_name -> ration.ledger.Release
@@ -3057,42 +3122,44 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 13: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
 	18, // 14: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
 	13, // 15: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	11, // 16: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	21, // 17: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	23, // 18: ration.ledger.Command.end:type_name -> ration.ledger.End
-	13, // 19: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	27, // 20: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 21: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	14, // 22: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	14, // 23: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	28, // 24: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	32, // 25: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	22, // 26: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	24, // 27: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	25, // 28: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	5,  // 29: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	7,  // 30: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
-	3,  // 31: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	8,  // 32: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	6,  // 33: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 34: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 35: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 36: ration.ledger.End.state:type_name -> ration.ledger.State
-	8,  // 37: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	26, // 38: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 39: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	24, // 40: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	9,  // 41: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 42: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	30, // 43: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	29, // 44: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	31, // 45: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	34, // 46: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	29, // 16: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	11, // 17: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	21, // 18: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	23, // 19: ration.ledger.Command.end:type_name -> ration.ledger.End
+	13, // 20: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	27, // 21: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 22: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	14, // 23: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	14, // 24: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	28, // 25: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	33, // 26: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	22, // 27: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	24, // 28: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	25, // 29: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	5,  // 30: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	7,  // 31: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
+	3,  // 32: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	8,  // 33: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	6,  // 34: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 35: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 36: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 37: ration.ledger.End.state:type_name -> ration.ledger.State
+	8,  // 38: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	26, // 39: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 40: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	24, // 41: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	9,  // 42: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 43: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	31, // 44: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	30, // 45: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	29, // 46: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	32, // 47: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	35, // 48: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -3120,7 +3187,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
