@@ -155,29 +155,47 @@ type Charge struct {
 	Sampler uint32
 	Days    day.Range // those that paid
 	Noises  []privacy.Noise
+	// Waited is set for a job that was priced under an earlier sampler, and charged by a release with
+	// this one. No answer of the earlier one can have been sent, so the job need not keep its faults.
+	Waited bool
 }
+
+const earlierRulesNote = "This job was priced before an upgrade, and is answered by the earlier release's rules, which were wrong for some queries like it. See the changelog of 0.3.0."
 
 // PrepareCharged plans a job that has been charged, and does not price it again,
 // so the plan has no Cost or Fingerprint. Such a job must be finished, even if it
 // came in under an earlier release's limits on work. It fails unless the noises
 // were made for this plan, since they might then protect too little.
-func PrepareCharged(statement *Statement, table *schema.Schema, charge Charge) (plan *Plan, err error) {
-	defer syntax.Catch(statement.tree.SQL, &err)
-	p := newPlanner(statement, table, charge.Days)
-	p.sampler = charge.Sampler
-	p.accepted, p.bindSteps, p.steps = true, acceptedSteps, acceptedSteps
-	p.plan()
-	return p.pin(charge)
+func PrepareCharged(statement *Statement, table *schema.Schema, charge Charge) (*Plan, error) {
+	if !charge.Waited {
+		return prepareUnder(charge.Sampler, statement, table, charge)
+	}
+	plan, err := prepareUnder(Sampler, statement, table, charge)
+	if _, refused := errors.AsType[*Error](err); !refused && !errors.Is(err, errOtherNoise) {
+		return plan, err
+	}
+	if plan, err = prepareUnder(charge.Sampler, statement, table, charge); err == nil {
+		plan.Notes = append(plan.Notes, earlierRulesNote)
+	}
+	return plan, err
 }
 
-func (p *planner) pin(charge Charge) (*Plan, error) {
+var errOtherNoise = errors.New("the job was charged under a plan that this version of Ration does not make")
+
+func prepareUnder(sampler uint32, statement *Statement, table *schema.Schema, charge Charge) (plan *Plan, err error) {
+	defer syntax.Catch(statement.tree.SQL, &err)
+	p := newPlanner(statement, table, charge.Days)
+	p.sampler = sampler
+	p.accepted, p.bindSteps, p.steps = true, acceptedSteps, acceptedSteps
+	p.plan()
 	covers := func(noise privacy.Noise, s statistic) bool {
-		return noise.Sensitivity == s.sensitivity.Bound(noise.Mechanism) && noise.Days >= s.sensitivity.Days
+		bound := s.sensitivity.Bound(noise.Mechanism) // which a later sampler may have narrowed
+		return (noise.Sensitivity == bound || noise.Sensitivity > bound && sampler > charge.Sampler) && noise.Days >= s.sensitivity.Days
 	}
 	if charge.Sampler < 1 || charge.Sampler > Sampler || charge.Days != p.Days || !slices.EqualFunc(charge.Noises, p.statistics, covers) {
-		return nil, errors.New("the job was charged under a plan that this version of Ration does not make")
+		return nil, errOtherNoise
 	}
-	p.sampler, p.Noises, p.Scan.Jitter = charge.Sampler, charge.Noises, privacy.MostJitter
+	p.Noises, p.Scan.Jitter = charge.Noises, privacy.MostJitter
 	return p.Plan, nil
 }
 

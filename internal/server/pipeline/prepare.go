@@ -157,7 +157,7 @@ func (s *Service) replan(ctx context.Context, release *client.Release) (plan *qu
 		return nil, err
 	}
 	err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		plan, err = planCharged(&release.Request, dataset, planning)
+		plan, err = planCharged(release, dataset, planning)
 		return err
 	})
 	// This is the schema that the job paid under, so only a later release could do better.
@@ -167,13 +167,15 @@ func (s *Service) replan(ctx context.Context, release *client.Release) (plan *qu
 	return plan, err
 }
 
-func planCharged(job *client.Request, dataset *catalog.Dataset, sharer query.Sharer) (*query.Plan, error) {
+func planCharged(release *client.Release, dataset *catalog.Dataset, sharer query.Sharer) (*query.Plan, error) {
+	job := &release.Request
 	var request apitypes.JobRequest
 	var noises []privacy.Noise
 	if err := errors.Join(json.Unmarshal(job.Text, &request), json.Unmarshal(job.Noise, &noises)); err != nil {
 		return nil, err
 	}
 	charge := query.Charge{Sampler: job.Sampler, Days: job.Claim.Days, Noises: noises}
+	charge.Waited = job.Sampler == 1 && release.Data.History != 0 // no charge of the releases with that sampler has one
 	statement, err := query.ParseSharing(request.SQL, sharer)
 	if err != nil {
 		return nil, err
