@@ -167,17 +167,23 @@ const earlierRulesNote = "This job was priced before an upgrade, and is answered
 // came in under an earlier release's limits on work. It fails unless the noises
 // were made for this plan, since they might then protect too little.
 func PrepareCharged(statement *Statement, table *schema.Schema, charge Charge) (*Plan, error) {
-	if !charge.Waited {
-		return prepareUnder(charge.Sampler, statement, table, charge)
+	priced, err := prepareUnder(charge.Sampler, statement, table, charge)
+	if err != nil || !charge.Waited {
+		return priced, err
 	}
-	plan, err := prepareUnder(Sampler, statement, table, charge)
-	if _, refused := errors.AsType[*Error](err); !refused && !errors.Is(err, errOtherNoise) {
-		return plan, err
+	mended, err := prepareUnder(Sampler, statement, table, charge)
+	// A noise is in whole units, so it must go to the same aggregate in the same units.
+	sameNoise := func(a, b aggregate) bool {
+		return a.scale == b.scale && a.rows == b.rows && a.sum == b.sum && a.squares == b.squares
 	}
-	if plan, err = prepareUnder(charge.Sampler, statement, table, charge); err == nil {
-		plan.Notes = append(plan.Notes, earlierRulesNote)
+	if err == nil && slices.EqualFunc(mended.aggregates, priced.aggregates, sameNoise) {
+		return mended, nil
 	}
-	return plan, err
+	if _, refused := errors.AsType[*Error](err); err != nil && !refused && !errors.Is(err, errOtherNoise) {
+		return nil, err
+	}
+	priced.Notes = append(priced.Notes, earlierRulesNote)
+	return priced, nil
 }
 
 var errOtherNoise = errors.New("the job was charged under a plan that this version of Ration does not make")

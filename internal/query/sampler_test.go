@@ -143,9 +143,10 @@ func TestAnswersUseNoArithmeticThatVariesByProcessor(t *testing.T) {
 func TestAJobThatWaitedThroughAnUpgradeIsAnsweredRightly(t *testing.T) {
 	data := evenData()
 	for sql, sampler := range map[string]uint32{
-		"SELECT SUM(readmitted::int), AVG(readmitted::int) FROM visits": Sampler,
-		"SELECT AVG(age * age) FROM visits WHERE age < 18":              Sampler,
-		"SELECT COUNT(*) FROM visits WHERE SUBSTRING(sex, '2') IS NULL": 1,
+		"SELECT SUM(readmitted::int), AVG(readmitted::int) FROM visits":                            Sampler,
+		"SELECT SUM(CASE WHEN readmitted THEN cost ELSE 500 END) FROM visits WHERE NOT readmitted": 1,
+		"SELECT AVG(age * age) FROM visits WHERE age < 18":                                         Sampler,
+		"SELECT COUNT(*) FROM visits WHERE SUBSTRING(sex, '2') IS NULL":                            1,
 	} {
 		priced := planOfSampler(1, sql)
 		plan := must(PrepareCharged(must(Parse(sql)), clinic, Charge{1, priced.Days, priced.Noises, true}))
