@@ -14,6 +14,7 @@ import (
 	"ration/client"
 	"ration/client/load"
 	"ration/internal/apitypes"
+	"ration/internal/lab/synth"
 	"ration/internal/testing/clustertest"
 	"ration/test/faults/record"
 	"ration/test/faults/traffic"
@@ -111,4 +112,23 @@ func (w *ward) patient(nodes ...int) *client.Client {
 	clustertest.Must(w.t, err)
 	w.t.Cleanup(c.Close)
 	return c
+}
+
+// Otherwise the shard could vouch for a list of datasets that lacks it.
+func TestADatasetThatNoShardKnowsIsNotConfirmed(t *testing.T) {
+	w := newWard(t, 6, 1, 3, "immediate")
+	shard := traffic.Members(w.newestShard())
+	w.Kill(shard...)
+	steward := w.through(w.Others(shard...)[0], w.Token)
+	for i := 0; ; i++ { // until the catalog answers in time
+		table := synth.Schema()
+		table.Name = fmt.Sprint("labs", i)
+		_, err := steward.CreateDataset(t.Context(), table)
+		if apitypes.HasCode(err, apitypes.CodeNotInForce) {
+			return
+		}
+		if err == nil || i == 20 {
+			t.Fatalf("got %v", err)
+		}
+	}
 }

@@ -50,7 +50,7 @@ func (s *Server) createDataset(c *call, declared schema.Schema) (apitypes.Datase
 	if err != nil {
 		return apitypes.Dataset{}, err
 	}
-	return describeDataset(dataset), nil
+	return describeDataset(dataset), s.Accounts.AwaitCreation(c.context(), dataset)
 }
 
 func (s *Server) listDatasets(c *call, _ none) (apitypes.DatasetList, error) {

@@ -57,13 +57,21 @@ export async function budgetPage({ user, argument, signal }) {
   }
 
   await read();
-  const steward = user.is("steward") ? await stewardCards(path, whole, refresh, signal) : undefined;
-  const refreshAll = () => Promise.all([read(), steward?.reread()]).catch(showFailure(view));
+  // The steward's cards need the catalog's majority, and the budget must not wait for them.
+  const controls = el("div");
+  let steward;
+  async function readControls() {
+    if (steward) return steward.reread();
+    const made = await stewardCards(path, whole, refresh, signal).catch(showFailure(controls));
+    if (made && !steward) fill(controls, (steward = made).cards);
+  }
+  const refreshAll = () => Promise.all([read(), user.is("steward") && readControls()]).catch(showFailure(view));
+  if (user.is("steward")) readControls();
   return [
     heading,
     el("div.row.fields", el("label", "From", from), el("label", "To", to), button("All days", () => zoomTo(whole)), button("Refresh", refreshAll, { id: "refresh" }), asOf),
     view,
-    steward?.cards,
+    user.is("steward") && controls,
   ];
 }
 
