@@ -110,7 +110,7 @@ func New(config Config) *Host {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	h := &Host{config: config, stopped: errNotStarted, leaderDue: make(chan struct{}, 1)}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.router = core.NewRouter(config.Transport.Self(), config.Transport, config.Founding, h.noteLeader)
+	h.router = core.NewRouter(config.Transport.Self(), config.Transport, config.Founding, config.Transport.Peers, h.noteLeader)
 	return h
 }
 

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -125,6 +126,13 @@ func (t *Transport) SetPeers(addresses map[NodeID]string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.addresses = addresses
+}
+
+// Peers lists, in order, the nodes that have an address.
+func (t *Transport) Peers() []NodeID {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Sorted(maps.Keys(t.addresses))
 }
 
 // Exclude replaces the nodes that have been removed from the cluster, and keeps

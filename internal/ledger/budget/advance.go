@@ -18,7 +18,9 @@ const (
 	advanceParts = 4
 	// Until a step has seen demand, the level is the cap over firstLevelParts.
 	firstLevelParts = 10
-	// An analyst who has ceilingLevels times the level gets nothing more by it.
+	// An analyst can have the level over floorParts whatever their appetite, and
+	// nothing more once they have ceilingLevels times the level.
+	floorParts    = 8
 	ceilingLevels = 4
 )
 
@@ -90,8 +92,8 @@ func (b *Book) termsFor(claim Claim) terms {
 // What is unlocked and unused is anyone's. Beyond that, an analyst may draw in
 // advance:
 //
-//   - a modest claim, with which they have asked the block for no more than an
-//     equal share, and in any case half of that share;
+//   - up to an equal share, or half of one once they have asked the block for more
+//     than that (which counts the claim itself, if it has waited over a step);
 //   - within the bound on the block's advance, what its level entitles them to.
 //
 // A lower level, a higher rate or more spend never gives more room, which is
@@ -100,9 +102,13 @@ func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 	used, mine := r.used[i]+r.proposed[i], own.taken(i)
 	room := r.unlocked[i] - used
 	if t.advances {
-		room = max(room, t.share-max(mine, own.asked[i]), t.share/2-mine)
+		modest := t.share
+		if own.asked[i] > t.share {
+			modest /= 2
+		}
+		room = max(room, modest-mine)
 		if room < t.cost {
-			room = max(room, min(t.entitlement(r.levels[i], mine, own.asked[i]), t.ceiling(r.unlocked[i], r.levels[i])-used))
+			room = max(room, min(t.entitlement(r.levels[i], mine, own.asked[i]), t.ceiling(r.unlocked[i])-used))
 		}
 	}
 	return min(room, t.cap-used, t.limit-mine)
@@ -111,13 +117,8 @@ func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 // ceiling returns how much of a block may be in use once the level has let a
 // claim draw on it. Half of what is locked stays for modest claims, whatever
 // the scheduler has said.
-func (t *terms) ceiling(unlocked, level privacy.Rho) privacy.Rho {
-	return unlocked + min(t.mostAdvanced(level), (t.cap-unlocked)/2)
-}
-
-// mostAdvanced is less under a low level, and the first level is one.
-func (t *terms) mostAdvanced(level privacy.Rho) privacy.Rho {
-	return min(t.MaxAdvance(), max(level, t.cap/firstLevelParts))
+func (t *terms) ceiling(unlocked privacy.Rho) privacy.Rho {
+	return unlocked + min(t.MaxAdvance(), (t.cap-unlocked)/2)
 }
 
 // entitlement returns the largest cost that a block's level allows an analyst
@@ -126,7 +127,7 @@ func (t *terms) entitlement(level, mine, asked privacy.Rho) privacy.Rho {
 	if t.weight != OrdinaryWeight {
 		level = min(scale(level, t.weight, OrdinaryWeight), OpenLevel)
 	}
-	var most privacy.Rho
+	most := level/floorParts - mine
 	if asked <= t.share/2 {
 		// Someone who has asked little of this block is judged by cost alone, so
 		// that small jobs from those who have had more cannot starve a large one.

@@ -21,6 +21,18 @@ func TestFirstQueryOnFreshDataRuns(t *testing.T) {
 	}
 }
 
+func TestAWaitingJobDoesNotCountAgainstItself(t *testing.T) {
+	b, claim := openBook(1000, &Settings{Analysts: 20}), Claim{1, days(0, 9), 120}
+	b.Unlock(&Step{Number: 1, Unlocked: make([]int64, 10), Levels: slices.Repeat([]int64{1}, 10), Outlook: &Outlook{BaseRate: 1000}, Asks: []*Ask{{Analyst: 1, Last: 9, Cost: 120}}})
+	if b.Fits(claim) {
+		t.Fatal("it fits a share of 50")
+	}
+	b.Configure(&Settings{Analysts: 20, Weights: map[uint32]uint32{1: 4 * OrdinaryWeight}})
+	if verdict := b.Grant(claim); verdict != nil || b.Fits(claim) {
+		t.Fatalf("with a share of %d it gets %v, and a second fits: %v", b.Share(1), verdict, b.Fits(claim))
+	}
+}
+
 func TestReleaseUndoesAnAdvance(t *testing.T) {
 	b, claim := openBook(1000, nil), Claim{1, days(5, 5), 30}
 	before := b.Blocks(claim.Days)[0]
@@ -47,14 +59,14 @@ func TestWhatALevelAllows(t *testing.T) {
 	if got := largest(Claim{1, days(0, 9), 100_000}); got != 16_000 {
 		t.Errorf("having asked nothing, an analyst can have %d, want the level", got)
 	}
-	if got := largest(Claim{1, days(60, 69), 100_000}); got != 500 {
-		t.Errorf("with a large appetite, an analyst can have %d, want half a share", got)
+	if got := largest(Claim{1, days(60, 69), 100_000}); got != 2000 {
+		t.Errorf("with a large appetite, an analyst can have %d, want an eighth of the level", got)
 	}
-	b.Grant(Claim{1, days(60, 69), 500})
-	b.Grant(Claim{2, days(60, 69), 1000})
+	b.Grant(Claim{1, days(60, 69), 2000})
+	b.Grant(Claim{2, days(60, 69), 4000})
 	for analyst, want := range map[Analyst]privacy.Rho{1: 160, 2: 320} {
 		if got := largest(Claim{analyst, days(60, 69), 100_000}); got != want || !b.Fits(Claim{analyst, days(60, 69), want}) {
-			t.Errorf("past half a share, analyst %d can have %d, want %d", analyst, got, want)
+			t.Errorf("past the floor, analyst %d can have %d, want %d", analyst, got, want)
 		}
 	}
 }

@@ -97,6 +97,9 @@ func (b *Book) Settings() *Settings { return b.settings }
 // Newest returns the dataset's newest loaded day, whichever shard holds it.
 func (b *Book) Newest() day.Day { return b.newest }
 
+// HasDays reports whether any shard holds a day of the dataset.
+func (b *Book) HasDays() bool { return b.newest != math.MinInt32 }
+
 // Span returns the days from the book's oldest run to the newest day.
 func (b *Book) Span() day.Range {
 	if len(b.runs) == 0 {

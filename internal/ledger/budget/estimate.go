@@ -35,7 +35,7 @@ func (t *terms) estimate(r *run, i int, own *account) estimate {
 	if t.advances && !byLevel {
 		// Steps repay advances first, and then only surplus raises the ceiling.
 		unlocked := max(r.unlocked[i], spent)
-		steps = min(steps, stepsFor(max(t.cost-t.mostAdvanced(r.levels[i])+spent, 2*(spent+t.cost)-t.cap)-unlocked))
+		steps = min(steps, stepsFor(max(t.cost-t.MaxAdvance()+spent, 2*(spent+t.cost)-t.cap)-unlocked))
 	}
 	return estimate{uint32(min(steps, math.MaxInt32)), byLevel}
 }

@@ -76,10 +76,18 @@ func (e *environment) Catalog(after uint64) *pb.Configure {
 	return changesAfter(e.client.host.View(), after)
 }
 
-func (e *environment) Nodes() (nodes []uint32) {
-	for _, node := range e.client.host.View().NodesIn(catalog.Active) {
-		if e.Up(uint32(node.ID)) {
-			nodes = append(nodes, uint32(node.ID))
+func (e *environment) Nodes() []uint32 { return workers(e.client.host.View(), e.Up) }
+
+// workers lists the active nodes that are up, or if there is none the draining ones.
+func workers(view *catalog.View, up func(uint32) bool) (nodes []uint32) {
+	for _, state := range []catalog.NodeState{catalog.Active, catalog.Draining} {
+		for _, node := range view.NodesIn(state) {
+			if up(uint32(node.ID)) {
+				nodes = append(nodes, uint32(node.ID))
+			}
+		}
+		if len(nodes) > 0 {
+			break
 		}
 	}
 	return nodes

@@ -13,7 +13,7 @@ func TestAnIndexCatchesUpAndListsNewestFirst(t *testing.T) {
 	c := newCluster(t, 2, immediate())
 	c.members[1].down = true
 	for i := range 5 {
-		job := newJob(fmt.Sprint(i), 0, 6, 1)
+		job := newJob(fmt.Sprint(i*2%5), 0, 6, 1)
 		c.wantState(c.submit(job), pb.State_STATE_ANSWERED)
 	}
 	c.members[0].restart()
@@ -29,7 +29,7 @@ func TestAnIndexCatchesUpAndListsNewestFirst(t *testing.T) {
 			break
 		}
 	}
-	if !slices.Equal(ids, []string{"4", "3", "2", "1", "0"}) || len(slices.Collect(c.members[0].machine.shard.Unlisted(1))) != 0 {
+	if !slices.Equal(ids, []string{"3", "1", "4", "2", "0"}) || len(slices.Collect(c.members[0].machine.shard.Unlisted(1))) != 0 {
 		t.Fatalf("listed %v", ids)
 	}
 }

@@ -181,7 +181,7 @@ func (l *leader) handle(from caller, request *pb.Request) {
 	case *pb.Request_Survey:
 		l.survey(from, request.Survey)
 	case *pb.Request_Unlock:
-		l.propose(&pb.Command{Kind: &pb.Command_Unlock{Unlock: request.Unlock}}, func(state.Result) { l.reply(from, &pb.Reply{}) })
+		l.acceptStep(from, request.Unlock)
 	case *pb.Request_Recover:
 		l.recoverFor(from, request.Recover)
 	case *pb.Request_Grant:

@@ -9,7 +9,6 @@ import (
 	"ration/internal/kv"
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
-	"ration/internal/ledger/scheduler"
 	"ration/internal/ledger/state"
 )
 
@@ -77,11 +76,8 @@ func (m *Machine) Checkpoint() { m.shard.Checkpoint() }
 // so that every earlier attempt's outcome is in the state.
 func (m *Machine) Lead(term uint64) {
 	m.Follow()
-	// Demand that this replica saw as a follower was the last leader's to report.
-	for _, id := range m.shard.DatasetIDs() {
-		*m.shard.Dataset(id).Demand() = scheduler.Demand{}
-	}
 	m.leader = newLeader(m.shard, term, m.env)
+	m.leader.recountArrivals()
 }
 
 // Follow drops all that the leader had under way. Senders try again elsewhere.

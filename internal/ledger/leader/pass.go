@@ -99,11 +99,15 @@ func surveyRequest(survey *pb.Survey) *pb.Request {
 	return &pb.Request{Kind: &pb.Request_Survey{Survey: survey}}
 }
 
+func unlockRequest(unlock *pb.Unlock) *pb.Request {
+	return &pb.Request{Kind: &pb.Request_Unlock{Unlock: unlock}}
+}
+
 // unlock makes one step of unlocking, and then schedules what it made room for.
 func (p *pass) unlock(steppedMillis int64) {
 	var demand scheduler.Demand
 	unlock := &pb.Unlock{Dataset: p.dataset, SteppedMillis: steppedMillis}
-	request := func(int) *pb.Request { return &pb.Request{Kind: &pb.Request_Unlock{Unlock: unlock}} }
+	request := func(int) *pb.Request { return unlockRequest(unlock) }
 	p.collect(func(_ int, reply *pb.Reply) *pb.Request {
 		if reply == nil {
 			return surveyRequest(&pb.Survey{Dataset: p.dataset, Blocks: true, Demand: true})
@@ -123,6 +127,9 @@ func (p *pass) schedule() {
 		if reply == nil {
 			return surveyRequest(&pb.Survey{Dataset: p.dataset, Blocks: true, Waiters: p.central || shard == p.index})
 		}
+		if p.central && reply.Snapshot != nil {
+			p.catchUp(shard, reply.Snapshot.Step)
+		}
 		for _, waiter := range reply.Waiters {
 			p.jobs = append(p.jobs, scheduler.Job{Claim: waiter.Claim.Budget(), ArrivalMillis: waiter.ArrivalMillis})
 			p.places = append(p.places, place{shard, waiter.Ticket})
@@ -132,6 +139,17 @@ func (p *pass) schedule() {
 		}
 		return surveyRequest(&pb.Survey{Dataset: p.dataset, Waiters: true, AfterTicket: reply.Next})
 	}, p.readSpend)
+}
+
+// catchUp gives a shard that missed the last step its rates, and unlocks nothing. A pass
+// judges by the newest rates, and would go on granting jobs that the shard turns down.
+func (p *pass) catchUp(shard int, step uint64) {
+	d := p.Dataset(p.dataset)
+	if last, _ := d.Book().LastStep(); step < last {
+		own := d.Book().Survey(true)
+		missed := &budget.Step{Number: last, Forecast: own.Forecast, Outlook: own.Outlook}
+		p.call(shard, unlockRequest(&pb.Unlock{Dataset: p.dataset, Step: missed, SteppedMillis: d.SteppedMillis()}), func(*pb.Reply) {})
+	}
 }
 
 // readSpend fetches the spend of only those analysts who have a job that may

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/scheduler"
 	"ration/internal/ledger/state"
@@ -27,7 +28,8 @@ const (
 )
 
 // planner decides when passes run, and acts on their advice. The leader of the
-// shard with a dataset's newest day schedules it, since most jobs wait there.
+// shard with a dataset's newest day schedules it, since most jobs wait there. While
+// that shard is down, the next older one that is up does.
 type planner struct {
 	plans   map[uint32]*plan
 	passes  int
@@ -60,6 +62,9 @@ func (l *leader) tickPlans() {
 	for _, id := range l.DatasetIDs() {
 		d, p := l.Dataset(id), l.planFor(id)
 		central := d.Book().Newest().Run().Shard(l.shards)
+		for l.isDown(central) {
+			central = (central + l.shards - 1) % l.shards
+		}
 		l.nudge(id, p, central)
 		if p.running || l.passes == maxPasses {
 			continue
@@ -103,13 +108,42 @@ func (l *leader) stepDue(d *state.Dataset, p *plan) (steppedMillis int64, due bo
 	between := scheduler.StepMillis(settings)
 	least := time.Duration(between) * time.Millisecond / 2
 	elapsed := nowMillis - d.SteppedMillis()
-	if !settings.Paced() || d.Book().Span().Len() == 0 || -between < elapsed && elapsed < between || l.pending(p.steppedAt.Add(least), least) {
+	if !settings.Paced() || !d.Book().HasDays() || -between < elapsed && elapsed < between || l.pending(p.steppedAt.Add(least), least) {
 		return 0, false
 	}
 	if 0 < elapsed && elapsed < 2*between {
 		return d.SteppedMillis() + between, true // so that lateness does not add up
 	}
 	return nowMillis, true
+}
+
+// acceptStep logs a step, unless it is a second one for the same time. Two shards
+// that cannot reach each other may both schedule. Arrivals are counted by only one.
+func (l *leader) acceptStep(from caller, unlock *pb.Unlock) {
+	if d := l.Dataset(unlock.Dataset); d != nil && len(unlock.Step.GetUnlocked()) > 0 && d.Book().Settings().GetPolicy() != budget.PolicyDPFN {
+		if apart := unlock.SteppedMillis - d.SteppedMillis(); 2*max(apart, -apart) < scheduler.StepMillis(d.Book().Settings()) {
+			l.reply(from, &pb.Reply{})
+			return
+		}
+	}
+	l.propose(&pb.Command{Kind: &pb.Command_Unlock{Unlock: unlock}}, func(state.Result) { l.reply(from, &pb.Reply{}) })
+}
+
+// recountArrivals makes up for the demand that the last leader had yet to report. Under
+// DPF-N a job's own arrival unlocks its budget, so it would otherwise wait for somebody else's.
+func (l *leader) recountArrivals() {
+	for _, id := range l.DatasetIDs() {
+		d := l.Dataset(id)
+		*d.Demand() = scheduler.Demand{}
+		if d.Book().Settings().GetPolicy() != budget.PolicyDPFN {
+			continue
+		}
+		for waiter := range l.WaitersFrom(0) {
+			if waiter.Claim.Dataset == id && waiter.ArrivalMillis >= d.SteppedMillis() {
+				d.Demand().Observe(waiter.Claim.Budget())
+			}
+		}
+	}
 }
 
 // survey shows a pass this shard's blocks, demand or waiting jobs.

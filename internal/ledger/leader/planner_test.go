@@ -1,12 +1,16 @@
 package leader
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/privacy"
 )
 
 // locked has no advances, and unlocks next to nothing by itself.
@@ -46,6 +50,56 @@ func TestAHomeSchedulesItsOwnJobsWithoutTheScheduler(t *testing.T) {
 	}
 }
 
+func TestDaysUnlockWithoutTheNewestDaysShard(t *testing.T) {
+	c := newCluster(t, 4, &budget.Settings{Policy: budget.PolicyDPFT, Parameter: 40, DaySeconds: 24})
+	c.members[3].down = true
+	c.run(10 * time.Second)
+	before := c.block(0).Unlocked
+	c.run(10 * time.Second)
+	if got, step := c.block(0).Unlocked-before, privacy.Rho(testCap/(40*budget.StepsPerDay)+1); got != 10*step {
+		t.Fatalf("%d was unlocked in ten steps of %d", got, step)
+	}
+}
+
+func TestTwoSchedulersUnlockNoFasterThanOne(t *testing.T) {
+	c := newCluster(t, 2, &budget.Settings{Policy: budget.PolicyDPFT, Parameter: 10})
+	c.run(time.Minute)
+	before, book := c.block(0).Unlocked, c.members[0].machine.shard.Dataset(1).Book()
+	last, _ := book.LastStep()
+	second := &pb.Unlock{Dataset: 1, SteppedMillis: c.now.UnixMilli(), Step: &budget.Step{Number: last + 1, Unlocked: []int64{int64(2 * before)}}}
+	c.ask(0, &pb.Request{Kind: &pb.Request_Unlock{Unlock: second}})
+	if got := c.block(0).Unlocked; got != before {
+		t.Fatalf("%d is unlocked, and %d was a minute before", got, before)
+	}
+}
+
+func TestAShardThatMissedAStepJudgesJobsAsTheSchedulerDoes(t *testing.T) {
+	c := newCluster(t, 4, &budget.Settings{Analysts: 100})
+	c.wantState(c.submit(newJob("large", 0, 6, testCap/2)), pb.State_STATE_WAITING)
+	c.submit(newJob("small", testDays-1, testDays-1, 1))
+	c.members[0].down = true
+	c.now = c.now.Add(time.Hour)
+	c.run(time.Minute)
+	c.members[0].down = false
+	c.run(10 * time.Second)
+	returned, central := c.members[0].machine.shard.Dataset(1).Book().Survey(true), c.members[3].machine.shard.Dataset(1).Book().Survey(true)
+	if len(central.Outlook.Rates) == 0 || !proto.Equal(returned.Outlook, central.Outlook) || !bytes.Equal(returned.Forecast, central.Forecast) {
+		t.Fatalf("the shard goes by %v, and the scheduler by %v", returned.Outlook, central.Outlook)
+	}
+}
+
+func TestArrivalsUnlockThoughTheLeaderChanges(t *testing.T) {
+	c := newCluster(t, 1, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 100})
+	for i := range 5 {
+		c.wantState(c.submit(newJob(fmt.Sprint(i), 0, 0, testCap/100)), pb.State_STATE_WAITING)
+	}
+	c.members[0].restart()
+	c.run(5 * time.Second)
+	if block := c.block(0); block.Spent != 5*testCap/100 || block.Unlocked != block.Spent {
+		t.Fatalf("after five arrivals the day is %+v", block)
+	}
+}
+
 func TestAClockThatJumpsUnlocksOneStep(t *testing.T) {
 	c := newCluster(t, 2, &budget.Settings{Policy: budget.PolicyDPFT, Parameter: 10})
 	c.run(time.Second)
@@ -60,7 +114,7 @@ func TestAClockThatJumpsUnlocksOneStep(t *testing.T) {
 func TestAWideJobKeepsItsPlaceAheadOfANarrowOne(t *testing.T) {
 	for _, narrowLast := range []int32{testDays - 1, 6} { // with the same home, and with another
 		c := newCluster(t, 4, &budget.Settings{Analysts: 1000, Weights: map[uint32]uint32{2: 20, 3: 7}})
-		wide, narrow := newJob("wide", 0, testDays-1, 280), newJob("narrow", narrowLast, narrowLast, 110)
+		wide, narrow := newJob("wide", 0, testDays-1, 280), newJob("narrow", narrowLast, narrowLast, 260)
 		narrow.Claim.Analyst, wide.Claim.Analyst = 3, 2
 		c.wantState(c.submit(wide), pb.State_STATE_WAITING)
 		c.wantState(c.submit(narrow), pb.State_STATE_WAITING)

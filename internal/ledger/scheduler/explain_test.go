@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/day"
 	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 )
@@ -55,7 +56,7 @@ func TestExplainNamesOnlyWhatUnlockingWillDo(t *testing.T) {
 		{privacy.One / 20, 2 * time.Hour, "one such job in about 60 minutes, and other waiting jobs may go first. A", true},
 		{privacy.One / 20, time.Minute, "may go first, so it will probably expire, at no cost. A", true},
 	} {
-		book.Grant(claim(2, 0, 99, privacy.One/10))
+		book.Charge(claim(2, 0, 99, privacy.One/4-book.Blocks(day.Range{})[0].Spent))
 		wide := claim(1, 0, 99, c.cost)
 		if _, message, wait := Explain(book.Check(wide), wide, c.patience, book.Settings()); !strings.Contains(message, c.want) || (wait > 0) != c.named {
 			t.Errorf("got %q and %v, want %q", message, wait, c.want)

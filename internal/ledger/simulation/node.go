@@ -62,6 +62,13 @@ type process struct {
 // crash is the panic that ends a process in the middle of a step.
 type crash struct{}
 
+func (w *world) nodeIDs() (ids []core.NodeID) {
+	for _, n := range w.nodes {
+		ids = append(ids, n.id)
+	}
+	return ids
+}
+
 func (n *node) start() {
 	if n.process != nil || n.keptDown > 0 || n.spare {
 		return
@@ -72,7 +79,7 @@ func (n *node) start() {
 	p.client = client.New(n.id, host{p}, n.relays)
 	p.client.Serve(worker{p})
 	p.client.ArrangeRelays(n.view)
-	p.router = core.NewRouter(n.id, p, n.placement, func(group core.GroupID) { p.client.LeaderChanged(shardOf(group)) })
+	p.router = core.NewRouter(n.id, p, n.placement, n.nodeIDs, func(group core.GroupID) { p.client.LeaderChanged(shardOf(group)) })
 	p.step(func() {
 		if p.failure = p.openDisk(); p.failure == nil {
 			p.tick()

@@ -2,6 +2,8 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
@@ -54,6 +56,9 @@ func (s *Shard) listNewJob(job *pb.Job) bool {
 		s.listings.append(job.Key(), s.index)
 	case pb.Indexing_INDEXING_LATER:
 		listing := job.Listing(s.shards)
+		if s.format >= FormatV3 {
+			listing.MissedMillis = s.nowMillis
+		}
 		s.store.Set(s.unlistedKey(listing), pb.Encode(listing))
 		s.unlisted[ledger.IndexShard(listing.Analyst, s.shards)]++
 	}
@@ -61,7 +66,12 @@ func (s *Shard) listNewJob(job *pb.Job) bool {
 }
 
 func (s *Shard) unlistedKey(listing *pb.Listing) []byte {
-	return storageKey(listing.Key(), numberedKey(prefixUnlisted, uint32(ledger.IndexShard(listing.Analyst, s.shards)))...)
+	prefix := numberedKey(prefixUnlisted, uint32(ledger.IndexShard(listing.Analyst, s.shards)))
+	if listing.MissedMillis != 0 {
+		// The mark sorts these after the keys of earlier formats, and apart from them.
+		prefix = binary.BigEndian.AppendUint64(append(prefix, math.MaxUint8), uint64(listing.MissedMillis))
+	}
+	return storageKey(listing.Key(), prefix...)
 }
 
 // markListed notes that an index has caught up with one job.

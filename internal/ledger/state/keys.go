@@ -39,7 +39,7 @@ const (
 	prefixUnfinished = 'a' // analyst, ID → Unfinished, unless it is young
 	prefixLoad       = 'd' // dataset, version → DayChange
 	prefixRevocation = 'v' // user → Revocation
-	prefixUnlisted   = 'u' // index shard, analyst, ID → Listing
+	prefixUnlisted   = 'u' // index shard, from format 3 on a mark and the time, analyst, ID → Listing
 	prefixForward    = 'f' // shard, term, sequence → Forward
 )
 

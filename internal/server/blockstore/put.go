@@ -188,7 +188,7 @@ func (s *Store) Confirm(ctx context.Context, dataset *catalog.Dataset, draft Dra
 
 // countCopies takes the keys of consecutive days.
 func (s *Store) countCopies(ctx context.Context, keys []key) (digests string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	view := s.catalog.View()
 	type holding struct {

@@ -45,6 +45,16 @@ func TestLoadOutlivesANodeThatDiesInIt(t *testing.T) {
 	c.settle(0) // the substitutes' copies move home
 }
 
+func TestALoadIsConfirmedBySlowNodes(t *testing.T) {
+	c, days := newCluster(t, 3, 3), day.Range{First: allDays.Last, Last: allDays.Last}
+	c.must(c.put(1, days))
+	for _, store := range c.stores {
+		store.shelf.mutex.Lock()
+		time.AfterFunc(askTimeout+time.Second, store.shelf.mutex.Unlock)
+	}
+	c.commit(1, days)
+}
+
 func TestLoadDoesNotWaitForAStuckDisk(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	c.Transport(2).Serve(transport.Block, func(ctx context.Context, _ transport.NodeID, _ []byte) ([]byte, error) {

@@ -21,7 +21,7 @@ const (
 	maxBatchBlocks = 256
 
 	// These bound silence, and not the time that a slow link takes.
-	askTimeout      = 10 * time.Second // for a call that moves no file
+	askTimeout      = 10 * time.Second // for a call that neither moves files nor checks a load's
 	transferTimeout = 2 * time.Minute
 )
 
@@ -58,7 +58,7 @@ func (s *Store) request(ctx context.Context, node transport.NodeID, verb blockst
 		return nil, nil
 	}
 	timeout := askTimeout
-	if verb == blockstorepb.BlockRequest_FETCH {
+	if verb == blockstorepb.BlockRequest_FETCH || verb == blockstorepb.BlockRequest_RENEW {
 		timeout = transferTimeout
 	}
 	reply := new(blockstorepb.BlockReply)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -109,9 +110,15 @@ func (s *Service) List(ctx context.Context, user *catalog.User, before string, l
 			list.Jobs, bytes = append(list.Jobs, s.summary(listed.Job)), bytes+len(listed.Job.Text)
 		}
 		if next == 0 {
-			return list, nil
+			break
 		}
 	}
-	list.Next = strconv.FormatUint(next, 10)
+	if next != 0 {
+		list.Next = strconv.FormatUint(next, 10)
+	}
+	// An index that was away hears from one home after another.
+	if !slices.ContainsFunc(list.Jobs, func(job apitypes.JobSummary) bool { return job.State == apitypes.Unavailable }) {
+		slices.SortStableFunc(list.Jobs, func(a, b apitypes.JobSummary) int { return b.Submitted.Compare(a.Submitted) })
+	}
 	return list, nil
 }

@@ -20,6 +20,7 @@ const (
 type Router struct {
 	self     NodeID
 	network  Network
+	nodes    func() []NodeID // all that may have a replica
 	onLeader func(GroupID)
 	lineage  atomic.Uint64 // 0 until the node's disk has a charter
 
@@ -51,8 +52,8 @@ type route struct {
 
 // NewRouter returns a Router that calls onLeader whenever it has found a group's
 // leader, as messages sent before may have been lost.
-func NewRouter(self NodeID, network Network, placement Placement, onLeader func(GroupID)) *Router {
-	return &Router{self: self, network: network, onLeader: onLeader, placement: placement, routes: map[GroupID]*route{}}
+func NewRouter(self NodeID, network Network, placement Placement, nodes func() []NodeID, onLeader func(GroupID)) *Router {
+	return &Router{self: self, network: network, nodes: nodes, onLeader: onLeader, placement: placement, routes: map[GroupID]*route{}}
 }
 
 // SetPlacement changes where leaders are looked for, and keeps the map.
@@ -143,7 +144,9 @@ func (r *Router) Tick() {
 			route.waiting, route.waitingBytes = nil, 0
 		}
 		// A new leader announces itself to those who have asked.
-		if route.searchTicks%2 == 0 && route.searchTicks < unreachableTicks || route.searchTicks%slowSearchTicks == 0 {
+		if route.searchTicks%unreachableTicks == unreachableTicks/2 {
+			r.askEach(route, r.nodes()) // a group stays on its old nodes until the wanted ones have joined it
+		} else if route.searchTicks%2 == 0 && route.searchTicks < unreachableTicks || route.searchTicks%slowSearchTicks == 0 {
 			r.ask(route)
 		}
 	}
@@ -251,8 +254,10 @@ func (r *Router) search(route *route) {
 	r.ask(route)
 }
 
-func (r *Router) ask(route *route) {
-	for _, node := range r.placement[route.group] {
+func (r *Router) ask(route *route) { r.askEach(route, r.placement[route.group]) }
+
+func (r *Router) askEach(route *route, nodes []NodeID) {
+	for _, node := range nodes {
 		if node != r.self {
 			r.send(node, message{verb: verbAskLeader, group: route.group})
 		}

@@ -32,7 +32,7 @@ func (r *recorder) expect(t *testing.T, want ...string) {
 
 func newTestRouter() (*Router, *recorder) {
 	r := new(recorder)
-	return NewRouter(9, r, Placement{0: {1, 2}}, func(GroupID) { r.lines = append(r.lines, "found") }), r
+	return NewRouter(9, r, Placement{0: {1, 2}}, func() []NodeID { return []NodeID{1, 2, 3, 9} }, func(GroupID) { r.lines = append(r.lines, "found") }), r
 }
 
 func TestRouterFindsAndFollowsTheLeader(t *testing.T) {
@@ -61,6 +61,17 @@ func TestRouterFindsAndFollowsTheLeader(t *testing.T) {
 	}
 	if router.Reachable(0) {
 		t.Fatal("a group that does not answer counts as reachable")
+	}
+}
+
+func TestRouterFindsALeaderWhereTheGroupIsNoLongerWanted(t *testing.T) {
+	router, sent := newTestRouter()
+	router.Send(0, []byte("a"))
+	for range unreachableTicks / 2 {
+		router.Tick()
+	}
+	if !slices.Contains(sent.lines, "ask 3") {
+		t.Fatalf("the router has sent only %q", sent.lines)
 	}
 }
 

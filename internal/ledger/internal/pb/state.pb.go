@@ -1196,11 +1196,13 @@ func (x *Hold) GetSinceMillis() int64 {
 
 // Listing is one job in its analyst's index.
 type Listing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Analyst       uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	Home          uint32                 `protobuf:"varint,4,opt,name=home,proto3" json:"home,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Analyst uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
+	Id      string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Digest  []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Home    uint32                 `protobuf:"varint,4,opt,name=home,proto3" json:"home,omitempty"`
+	// When a job that its index missed arrived, so that the index hears of them in order. From format 3 on.
+	MissedMillis  int64 `protobuf:"varint,5,opt,name=missed_millis,json=missedMillis,proto3" json:"missed_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1259,6 +1261,13 @@ func (x *Listing) GetDigest() []byte {
 func (x *Listing) GetHome() uint32 {
 	if x != nil {
 		return x.Home
+	}
+	return 0
+}
+
+func (x *Listing) GetMissedMillis() int64 {
+	if x != nil {
+		return x.MissedMillis
 	}
 	return 0
 }
@@ -2916,12 +2925,13 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04Hold\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
-	"\fsince_millis\x18\x03 \x01(\x03R\vsinceMillis\"_\n" +
+	"\fsince_millis\x18\x03 \x01(\x03R\vsinceMillis\"\x84\x01\n" +
 	"\aListing\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x12\n" +
-	"\x04home\x18\x04 \x01(\rR\x04home\"\x81\x01\n" +
+	"\x04home\x18\x04 \x01(\rR\x04home\x12#\n" +
+	"\rmissed_millis\x18\x05 \x01(\x03R\fmissedMillis\"\x81\x01\n" +
 	"\x06Source\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +

@@ -961,6 +961,11 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissedMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedMillis))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Home != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Home))
 		i--
@@ -2889,6 +2894,9 @@ func (m *Listing) SizeVT() (n int) {
 	}
 	if m.Home != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Home))
+	}
+	if m.MissedMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissedMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6132,6 +6140,25 @@ func (m *Listing) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Home |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedMillis", wireType)
+			}
+			m.MissedMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedMillis |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12254,6 +12281,25 @@ func (m *Listing) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Home |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedMillis", wireType)
+			}
+			m.MissedMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedMillis |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
