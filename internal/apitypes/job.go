@@ -125,8 +125,8 @@ type Offer struct {
 type JobSummary struct {
 	ID        string      `json:"id"`
 	SQL       string      `json:"sql" required:"false"`
-	From      day.Day     `json:"from" required:"false"`
-	To        day.Day     `json:"to" required:"false"`
+	From      day.Day     `json:"from" required:"false" doc:"First day that pays."`
+	To        day.Day     `json:"to" required:"false" doc:"Last day that pays."`
 	State     State       `json:"state" doc:"If it is unavailable, the job's shard cannot be reached. Only id and reason are then given, and the job may have been charged."`
 	Charged   privacy.Rho `json:"charged" required:"false"`
 	Reason    *Reason     `json:"reason,omitempty"`

@@ -136,6 +136,13 @@ func (b *tab) run() {
 	b.await(`(document.querySelector("#unknown") && document.querySelector("#run").click(), document.querySelector("#result .card:not(#unknown)"))`)
 }
 
+// submit sends a form until it shows an outcome, since a busy machine may fail a try. It then expects the other texts.
+func (b *tab) submit(form, outcome string, texts ...string) {
+	b.t.Helper()
+	b.await(fmt.Sprintf(`((form) => form.innerText.includes(%q) || form.querySelector("button").click())(document.querySelector(%q))`, outcome, form))
+	b.expect(form, texts...)
+}
+
 // doubleClick clicks twice at one spot, and calls between in between.
 func (b *tab) doubleClick(selector string, between func()) {
 	b.t.Helper()

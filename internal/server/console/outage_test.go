@@ -103,11 +103,23 @@ func TestOutages(t *testing.T) {
 	run("cancels-a-job-that-is-on-its-way", func(f *form, g *gateway) {
 		g.fail(noMajority, "PUT")
 		id := f.sendInVain()
+		f.await(`document.querySelector("#unknown a").hash === "#/query/` + id + `"`)
 		f.click("#cancel")
 		f.expect("#cancelled", id)
 		if status := g.deliverLate("PUT"); status != http.StatusGone {
 			f.t.Errorf("the job got %d", status)
 		}
+	})
+
+	run("outlasts-a-reply-that-stops-halfway", func(f *form, g *gateway) {
+		g.fail(func(w http.ResponseWriter, r *http.Request) {
+			replyWith(http.StatusOK, `{"id":`)(w, r)
+			_ = http.NewResponseController(w).Flush() // the page fails either way
+			<-r.Context().Done()
+		}, "PUT")
+		id := f.sendInVain()
+		g.deliverLate("PUT")
+		f.expect("#answer", id)
 	})
 
 	run("shows-no-slow-answer-for-other-days", func(f *form, g *gateway) {

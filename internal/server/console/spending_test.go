@@ -258,6 +258,20 @@ func TestTheForm(t *testing.T) {
 		f.replaceToken() // which cancels the rest
 	})
 
+	run("lists-the-days-that-paid", func(f *form) {
+		const paid = "2024-01-05 to 2024-01-06"
+		f.set("#sql", "SELECT COUNT(*) FROM visits WHERE visit_date BETWEEN '2024-01-05' AND '2024-01-06'")
+		f.run()
+		f.expect("#answer", paid)
+		f.click(`nav [href="#/jobs"]`)
+		f.expect("#jobs", paid)
+		command := cluster.Command("jobs")
+		command.Env = append(command.Env, "RATION_TOKEN="+f.token)
+		if list, err := command.Output(); err != nil || !strings.Contains(string(list), paid) {
+			f.t.Errorf("the command lists\n%s%v", list, err)
+		}
+	})
+
 	run("takes-the-offer", func(f *form) {
 		f.leaveAJobWaiting()
 		f.do(chromedp.Reload())

@@ -37,42 +37,35 @@ func TestTheStewardsForms(t *testing.T) {
 
 	run("read-no-number-as-another", func(b *tab, _ *gateway, _ string) {
 		b.write("#shares [name=limit]", "0,01")
-		b.click("#shares button")
-		b.expect("#shares", "Limit must be a number")
+		b.submit("#shares", "Limit must be a number")
 		b.write("#shares [name=limit]", "0.01")
 		b.write("#shares [name=weight]", "1/2")
-		b.click("#shares button")
-		b.expect("#shares", "Weight must be a number")
+		b.submit("#shares", "Weight must be a number")
 		b.set("#unlock [name=from]", "2024-01-01")
 		b.set("#unlock [name=to]", "2024-01-01")
 		b.write("#unlock [name=percent]", "7,5")
-		b.click("#unlock button")
-		b.expect("#unlock", "must be a number from 0.01 to 100")
+		b.submit("#unlock", "must be a number from 0.01 to 100")
 	})
 
 	run("save-only-what-was-typed", func(b *tab, _ *gateway, analyst string) {
 		forbid(analyst)
 		b.write("#shares [name=weight]", "0.5")
-		b.click("#shares button")
-		b.expect("#shares", "Saved", analyst+"\t0.5\t0")
+		b.submit("#shares", "Saved", analyst+"\t0.5\t0")
 		wantForbidden(b.t, analyst)
 	})
 
 	run("replace-no-unseen-limit", func(b *tab, _ *gateway, analyst string) {
 		b.write("#shares [name=limit]", "0.5")
 		forbid(analyst)
-		b.click("#shares button")
-		b.expect("#shares", "Nothing was saved", analyst+"\t1\t0")
+		b.submit("#shares", "Nothing was saved", analyst+"\t1\t0")
 		wantForbidden(b.t, analyst)
-		b.click("#shares button")
-		b.expect("#shares", "Saved", analyst+"\t1\t0.5")
+		b.submit("#shares", "Saved", analyst+"\t1\t0.5")
 	})
 
 	run("undo-nothing-by-coming-late", func(b *tab, g *gateway, analyst string) {
 		g.fail(hangUp, "PATCH")
 		b.write("#shares [name=limit]", "0.5")
-		b.click("#shares button")
-		b.expect("#shares", "may have been made")
+		b.submit("#shares", "may have been made")
 		forbid(analyst)
 		if status := g.deliverLate("PATCH"); status != http.StatusConflict {
 			b.t.Errorf("the late change got %d", status)

@@ -113,7 +113,7 @@ func (s *Service) summary(stored *client.Job) apitypes.JobSummary {
 		settings = dataset.Settings
 	}
 	return apitypes.JobSummary{
-		ID: stored.ID, SQL: request.SQL, From: request.From, To: request.To, State: states[stored.State],
+		ID: stored.ID, SQL: request.SQL, From: stored.Claim.Days.First, To: stored.Claim.Days.Last, State: states[stored.State],
 		Charged: stored.Cost(), Reason: reasonFor(stored, settings), Submitted: time.UnixMilli(stored.SubmittedMillis).UTC(),
 	}
 }

@@ -3,6 +3,7 @@
 import { sleep } from "./api.js";
 import { badge, button, download, el, fill, notice, select, table } from "./dom.js";
 import { count, dayCount, estimate, number, range, rho } from "./format.js";
+import { linksToOthers } from "./nodes.js";
 import { plot } from "./plot.js";
 import { askLedger, cancelJob, retryMillis } from "./verdict.js";
 
@@ -23,12 +24,15 @@ export async function follow(place, id, { body, signal, heard }) {
     [cancel.disabled, body] = [true, undefined];
     cancelJob(id, (message) => fill(cancelling, notice("bad", message)));
   }, { id: "cancel" });
-  const [heading, reason] = [el("h2"), el("div.stack")];
-  const unended = el("section.card", el("div.row", heading, cancel), cancelling, reason);
+  const [heading, reason, elsewhere] = [el("h2"), el("div.stack"), el("div")];
+  const unended = el("section.card", el("div.row", heading, cancel), cancelling, reason, elsewhere);
   function show(state, messages, meaning) {
     unended.id = state;
     fill(heading, `Job ${id} `, stateBadge(state));
     fill(reason, notice("warn", messages.filter(Boolean).map((message) => el("p", message))), el("p.muted.small", meaning));
+    // A node without a majority advises asking another, which must then be told of this job.
+    if (state !== "unknown") fill(elsewhere);
+    else if (!elsewhere.hasChildNodes()) fill(elsewhere, linksToOthers(`#/query/${id}`));
     if (!place.contains(unended)) fill(place, unended);
   }
 
@@ -48,10 +52,16 @@ export async function follow(place, id, { body, signal, heard }) {
       signal.throwIfAborted();
       if (method === "PUT") sendFailure = `When it was sent: ${error.message}`;
       if (![429, 503].includes(error.status)) body = undefined;
-      show("unknown",
-        [method === "GET" && (error.reason?.code === "unknown_job" ? "It has not reached the cluster so far." : error.message), sendFailure],
-        `Its outcome is unknown. It may be charged, once at most. ${body ? "Sending it again." : "This page keeps looking for it, and does not send it again by itself."}`);
-      heard?.(undefined);
+      if (error.reason?.code === "finishing") {
+        body = undefined;
+        show("charged", ["Its answer is on the way."], "It is kept under Jobs if you leave this page.");
+        heard?.("charged");
+      } else {
+        show("unknown",
+          [method === "GET" && (error.reason?.code === "unknown_job" ? "It has not reached the cluster so far." : error.message), sendFailure],
+          `Its outcome is unknown. It may be charged, once at most. ${body ? "Sending it again." : "This page keeps looking for it, and does not send it again by itself."}`);
+        heard?.(undefined);
+      }
       wait = 0;
       await sleep(retryMillis, signal);
       if (Date.now() > sendUntil) body = undefined;
@@ -64,22 +74,23 @@ const endedCard = (job) => el("section.card", { id: job.state }, el("h2", `Job $
 // answerCard shows an answer. A dry run has no receipt to name its query, so that is given as dummy.
 export function answerCard(job, dummy) {
   const indexes = job.columns.map((_, index) => index);
-  const measures = indexes.filter((index) => job.intervals.some((row) => row[index]));
+  const measures = indexes.filter((index) => job.noisy?.includes(index) || job.intervals.some((row) => row[index]));
   const keys = indexes.filter((index) => !measures.includes(index));
 
+  const sql = dummy ?? job.receipt.request.sql;
   const picture = el("div");
   const choice = select(measures.map((index) => job.columns[index]), () => draw(), { ariaLabel: "Column to chart" });
-  const draw = () => fill(picture, plot(job, keys, measures[choice.selectedIndex]));
-  if (measures.length > 0) draw();
+  const draw = () => fill(picture, plot(job, sql, keys, measures[choice.selectedIndex]));
+  if (measures.length > 0 && job.rows.length > 0) draw();
 
   const cost = job.reused ? "An earlier release, free" : `Charged ${describeCharge(job.charged, job)}`;
   return el("section.card", { id: dummy ? "dummy" : "answer" },
     el("div.row",
       el("h2", dummy ? ["Dry run ", badge("warn", "dummy data")] : "Answer"),
-      measures.length > 1 && choice,
+      measures.length > 1 && job.rows.length > 0 && choice,
       !dummy && button("CSV", () => download(`${job.id}.csv`, toCSV(job, measures)), { id: "csv" }),
       !dummy && button("JSON with receipt", () => download(`${job.id}.json`, job.raw))),
-    el("pre.sql.muted", dummy ?? job.receipt.request.sql),
+    el("pre.sql.muted", sql),
     el("p.muted.small", range(job)),
     (job.notes ?? []).map((note) => notice("info", note)),
     picture,
@@ -98,13 +109,16 @@ function answerTable(job, measures) {
   return table(headers, rows, "No row is left after HAVING and LIMIT.");
 }
 
-// toCSV writes what `ration query --csv` does: text that a spreadsheet would run gets an apostrophe.
+// defuse puts an apostrophe before text that a spreadsheet would run, also one that splits lines at semicolons or tabs.
+const defuse = (text) => text.replace(/(?<=[;\t\r\n])(?= *"*[-=+@＝＋－＠])/g, "'").replace(/^(?= *[=+\-@\t\r\n＝＋－＠])/, "'");
+
+// toCSV writes what `ration query --csv` does. A lone NULL is quoted, since readers skip a blank line.
 function toCSV(job, measures) {
-  const field = (cell) => (typeof cell === "string" ? `"${cell.replace(/^(?= *[=+\-@\t\r\n＝＋－＠])/, "'").replaceAll('"', '""')}"` : (cell ?? ""));
+  const field = (cell) => (typeof cell === "string" ? `"${defuse(cell).replaceAll('"', '""')}"` : (cell ?? ""));
   const line = (cells, ends, partial) => [
     ...cells.flatMap((cell, index) => (measures.includes(index) ? [cell, ...(ends(index) ?? [null, null])] : [cell])),
     ...(job.partial ? [partial] : []),
-  ].map(field).join(",") + "\n";
+  ].map(field).join(",").replace(/^$/, '""') + "\n";
   return new Blob([
     line(job.columns, (index) => [`${job.columns[index]}_low`, `${job.columns[index]}_high`], "partial_period"),
     ...job.rows.map((row, r) => line(row, (index) => job.intervals[r][index], job.partial?.includes(r))),

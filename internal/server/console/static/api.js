@@ -27,29 +27,40 @@ export class Failure extends Error {
   }
 }
 
-// A node that is well begins every reply within this time, apart from any wait that was asked for.
+// A node that is well is never silent for this long, apart from any wait that was asked for.
 export const replySeconds = 12;
 export const retryPauseMillis = 2000;
 
 // send returns the body, as a Blob, of a success or of a job that is gone.
 export async function send(method, path, { body, signal, seconds = replySeconds } = {}) {
   const silence = new AbortController();
-  const timer = setTimeout(() => silence.abort(), seconds * 1000);
+  let timer;
+  function awaitMore() {
+    clearTimeout(timer);
+    timer = setTimeout(() => silence.abort(), seconds * 1000);
+  }
+  awaitMore();
   try {
     const token = currentToken();
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
     const either = AbortSignal.any(signal ? [signal, silence.signal] : [silence.signal]);
     const response = await fetch(path, { method, headers, signal: either, body: body && JSON.stringify(body) });
-    clearTimeout(timer);
+    function transform(chunk, stream) {
+      awaitMore();
+      stream.enqueue(chunk);
+    }
+    const raw = await new Response(response.body.pipeThrough(new TransformStream({ start: awaitMore, transform })), response).blob();
+    const failure = response.ok || response.status === 410 ? undefined : new Failure(response.status, JSON.parse(await raw.text()));
     silenceWatcher(false);
-    if (response.ok || response.status === 410) return await response.blob();
-    const failure = new Failure(response.status, await response.json());
+    if (!failure) return raw;
     if (failure.status === 401 && token === currentToken()) refusalWatcher(failure);
     throw failure;
   } catch (error) {
     if (error instanceof Failure || signal?.aborted) throw error;
     if (seconds >= replySeconds) silenceWatcher(true); // a shorter wait says nothing of the node
     throw new Failure(0, { reason: { message: "This node does not answer." } });
+  } finally {
+    clearTimeout(timer);
   }
 }
 

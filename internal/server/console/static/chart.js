@@ -14,7 +14,13 @@ export const axis = (options) => ({
   ...options,
 });
 
-export const numberAxis = () => axis({ size: 60, values: (_, ticks) => ticks.map(compact) });
+export const letterPixels = 7.5;
+
+// The axis is as wide as its longest label, which would otherwise lose its sign.
+export const numberAxis = () => axis({
+  size: (_, labels) => Math.max(60, ...(labels ?? []).map((label) => letterPixels * (label.length + 1))),
+  values: (_, ticks) => ticks.map(compact),
+});
 
 const dayTicks = [1, 2, 7, 14, 30, 60, 90, 180, 365, 730, 1825, 3650].map((days) => days * daySeconds);
 export const dayAxis = () => axis({ space: 90, incrs: dayTicks, values: (_, ticks) => ticks.map(dateOf) });
@@ -24,7 +30,8 @@ export const daySeries = { label: "Day", value: (_, seconds) => (seconds == null
 export function chart(description, options, data) {
   const height = 270;
   const holder = el("div.chart", { role: "img", ariaLabel: description });
-  const tzDate = (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC");
+  // Days are plain numbers to uPlot, whose own dates go through the reader's zone.
+  const scales = { ...options.scales, x: { time: false, ...options.scales?.x } };
   let plot;
   const observer = new ResizeObserver(() => requestAnimationFrame(() => {
     const width = holder.clientWidth;
@@ -35,7 +42,7 @@ export function chart(description, options, data) {
     } else if (plot) {
       plot.setSize({ width, height });
     } else {
-      plot = new uPlot({ width, height, tzDate, padding: [10, 36, 0, 0], ...options }, data, holder);
+      plot = new uPlot({ width, height, padding: [10, 36, 0, 0], ...options, scales }, data, holder);
     }
   }));
   observer.observe(holder);

@@ -2,10 +2,13 @@
 
 const formatter = (options) => new Intl.NumberFormat("en-US", options).format;
 
-export const number = formatter({ maximumFractionDigits: 6 });
-const everyDigit = formatter({ maximumFractionDigits: 20 });
+export const number = formatter({ maximumFractionDigits: 6, maximumSignificantDigits: 6, roundingPriority: "morePrecision" });
+const everyDigit = formatter({ maximumSignificantDigits: 21 });
+const isTiny = (x) => x !== 0 && Math.abs(x) < 1e-6;
+export const exact = (x) => (isTiny(x) ? x.toExponential() : everyDigit(x + 0));
 export const rough = formatter({ maximumSignificantDigits: 3 });
-export const compact = formatter({ notation: "compact", maximumSignificantDigits: 4 });
+const abridged = formatter({ notation: "compact", maximumSignificantDigits: 15 });
+export const compact = (x) => (isTiny(x) ? exact(Number(x.toPrecision(15))) : abridged(x + 0));
 export const percent = formatter({ style: "percent", maximumSignificantDigits: 3 });
 export const rho = formatter({ maximumFractionDigits: 12, useGrouping: false });
 
@@ -27,11 +30,13 @@ export function duration(seconds) {
   return count(Math.round(seconds / size), unit);
 }
 
-// estimate formats a noisy value and its interval, without decimals far below the noise.
+// estimate formats a noisy value and its interval, without decimals far below the noise. The ends are rounded outwards.
 export function estimate(value, interval) {
   const [low, high] = interval ?? [];
   const halfWidth = low == null || high == null ? 0 : (high - low) / 2;
-  const places = Math.min(Math.max(Math.ceil(1 - Math.log10(halfWidth)), 0), 20);
-  const text = (x, missing) => (x == null ? missing : everyDigit(Number(x.toFixed(places)) + 0));
-  return [text(value, "NULL"), interval ? `${text(low, "−∞")} to ${text(high, "∞")}` : ""];
+  const places = Math.max(Math.ceil(1 - Math.log10(halfWidth)), 0);
+  const round = (x) => (places > 100 ? x : Number(x.toFixed(places)));
+  const roundUp = (x) => (round(x) < x ? round(round(x) + 10 ** -places) : round(x));
+  const ends = [low == null ? "−∞" : exact(-roundUp(-low)), high == null ? "∞" : exact(roundUp(high))];
+  return [value == null ? "NULL" : exact(round(value)), interval ? ends.join(" to ") : ""];
 }

@@ -13,6 +13,14 @@ export async function learnNodes(signal) {
   if (urls) sessionStorage.setItem(urlsKey, JSON.stringify(urls));
 }
 
+export function linksToOthers(hash) {
+  const others = (JSON.parse(sessionStorage.getItem(urlsKey)) ?? []).filter((url) => /^https?:/.test(url) && !`${url}/`.startsWith(`${location.origin}/`));
+  // Each user starts somewhere else in the list, so that they don't all turn to one node.
+  const first = Math.floor(Math.random() * others.length);
+  const links = [...others.slice(first), ...others.slice(0, first)].slice(0, mostLinks).map((url) => el("a", { href: `${url}/${hash}` }, url));
+  return links.length > 0 && el("p.row", "You can sign in at another node:", links);
+}
+
 export function warnOfSilence(banner) {
   let shown;
   onSilence((silent) => {
@@ -22,13 +30,9 @@ export function warnOfSilence(banner) {
     const hash = doubtful.length > 0 ? `#/query/${doubtful.join(",")}` : location.hash;
     if (banner.hasChildNodes() && hash === shown) return;
     shown = hash;
-    const others = (JSON.parse(sessionStorage.getItem(urlsKey)) ?? []).filter((url) => /^https?:/.test(url) && !`${url}/`.startsWith(`${location.origin}/`));
-    // Each user starts somewhere else in the list, so that they don't all turn to one node.
-    const first = Math.floor(Math.random() * others.length);
-    const links = [...others.slice(first), ...others.slice(0, first)].slice(0, mostLinks).map((url) => el("a", { href: `${url}/${hash}` }, url));
     fill(banner, notice("bad",
       el("p", "This node does not answer. What the page shows may be out of date."),
       doubtful.length > 0 && el("p", `The outcome of job ${doubtful.join(" and ")} is unknown. Ask again only here or through these links, so as to pay once.`),
-      links.length > 0 && el("p.row", "You can sign in at another node:", links)));
+      linksToOthers(hash)));
   });
 }

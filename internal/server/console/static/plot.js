@@ -1,33 +1,48 @@
-// An answer's chart: lines with bands if it is grouped by date, and otherwise bars with whiskers.
+// An answer's chart: lines with bands if it has a value for every period, and otherwise bars with whiskers.
 
-import { axis, chart, color, dayAxis, daySeries, numberAxis } from "./chart.js";
+import { axis, chart, color, dayAxis, daySeries, letterPixels, numberAxis } from "./chart.js";
 import { el, fill, select } from "./dom.js";
-import { estimate, secondsOf } from "./format.js";
+import { daySeconds, estimate, secondsOf } from "./format.js";
 
 const lineColors = ["#2f74d9", "#d9730d", "#1a9a6c", "#c2418f", "#7d5bd6", "#8a8f1c", "#1b9cb5", "#d14343"];
 // Past this, bars and their whiskers run together, so groups are shown a page at a time.
 const barsPerPage = 60;
 
 // plot charts the noisy column measure against the key columns. All are indexes.
-export function plot(job, keys, measure) {
-  const isDate = (key) => job.rows.every((row) => /^\d{4}-\d\d-\d\d/.test(row[key]));
-  const dateKey = keys.find(isDate);
-  const points = job.rows.map((row, index) => ({
-    label: keys.filter((key) => key !== dateKey).map((key) => String(row[key] ?? "NULL")).join(" · "),
-    date: row[dateKey]?.slice(0, 10),
+export function plot(job, sql, keys, measure) {
+  const dateKey = keys.find((key) => job.rows.every((row) => isDate(row[key])));
+  const pointsBy = (keys) => job.rows.map((row, index) => ({
+    label: keys.map((key) => String(row[key] ?? "NULL")).join(" · "),
+    date: row[dateKey],
     value: row[measure],
     interval: job.intervals[index][measure],
   }));
   const name = job.columns[measure];
-  const groups = Map.groupBy(points, (point) => point.label);
+  const points = pointsBy(keys);
   // A key that is grouped but not selected gives a line two values on one day, so such rows stay bars.
-  const distinct = new Set(points.map((point) => JSON.stringify([point.date, point.label]))).size === points.length;
-  const unlabelled = !distinct && el("p.muted.small", "Some rows have the same label. Select every column of GROUP BY to tell them apart.");
-  if (dateKey !== undefined && distinct && groups.size < points.length) {
-    return paged([...groups], lineColors.length, ([label]) => label, (page) => lines(name, points, page));
+  const distinct = new Set(points.map((point) => point.label)).size === points.length;
+  if (dateKey !== undefined && distinct) {
+    const groups = [...Map.groupBy(pointsBy(keys.filter((key) => key !== dateKey)), (point) => point.label)];
+    const dates = [...new Set(points.map((point) => point.date))].sort();
+    // A line claims a value wherever it passes, so it may skip no period.
+    const whole = points.length === groups.length * dates.length && points.every((point) => point.value !== null);
+    if (whole && dates.length > 1 && areConsecutive(dates, sql)) return paged(groups, lineColors.length, ([label]) => label, (page) => lines(name, dates, page));
   }
-  const labelled = points.map((point) => ({ ...point, label: [point.date, point.label].filter(Boolean).join(" · ") }));
-  return [unlabelled, paged(labelled, barsPerPage, (point) => point.label, (page) => bars(name, page))];
+  const unlabelled = !distinct && el("p.muted.small", "Some rows have the same label. Select every column of GROUP BY to tell them apart.");
+  return [unlabelled, paged(points, barsPerPage, (point) => point.label, (page) => bars(name, page))];
+}
+
+const isDate = (cell) => /^\d{4}-\d\d-\d\d$/.test(cell) && new Date(cell).toJSON()?.startsWith(cell);
+
+const daysAfter = (days) => (date) => secondsOf(date) + days * daySeconds;
+const monthsAfter = (months) => (date) => new Date(date).setUTCMonth(new Date(date).getUTCMonth() + months) / 1000;
+const nextPeriod = { day: daysAfter(1), week: daysAfter(7), epiweek: daysAfter(7), month: monthsAfter(1), quarter: monthsAfter(3), year: monthsAfter(12) };
+
+// areConsecutive needs the query, since the dates alone don't tell ten weeks from the ten busiest days, all Mondays.
+function areConsecutive(dates, sql) {
+  const named = Array.from(sql.toLowerCase().matchAll(/date_trunc\s*\(\s*'(day|week|epiweek|month|quarter|year)/g), ([, period]) => period);
+  const period = named.length > 0 && named.every((other) => other === named[0]) ? named[0] : "day";
+  return dates.slice(1).every((date, index) => secondsOf(date) === nextPeriod[period](dates[index]));
 }
 
 // paged draws at most size items at a time, in pages of equal length, with a choice of page.
@@ -52,8 +67,7 @@ function describe(point) {
 const columnsOf = (points) => [(p) => p?.value, (p) => p?.interval?.[0], (p) => p?.interval?.[1]].map((read) => points.map((p) => read(p) ?? null));
 const edge = { class: "edge", width: 0, stroke: "transparent", points: { show: false } };
 
-function lines(name, points, groups) {
-  const dates = [...new Set(points.map((point) => point.date))].sort();
+function lines(name, dates, groups) {
   const [data, series, bands] = [[dates.map(secondsOf)], [daySeries], []];
   for (const [label, members] of groups) {
     const byDate = new Map(members.map((point) => [point.date, point]));
@@ -69,7 +83,6 @@ function lines(name, points, groups) {
 
 function bars(name, points) {
   const labelAt = (index) => points[index]?.label ?? "";
-  const letterPixels = 7.5;
   const fewestLetters = Math.min(12, Math.max(...points.map((point) => point.label.length)));
   const labels = (plot, ticks) => {
     const room = Math.max(fewestLetters, Math.floor(plot.bbox.width / devicePixelRatio / ticks.length / letterPixels) - 1);
@@ -77,7 +90,7 @@ function bars(name, points) {
   };
   const options = {
     scales: {
-      x: { time: false, range: (_, low, high) => [Math.max(low, 0) - 0.5, Math.min(high, points.length - 1) + 0.5] },
+      x: { range: (_, low, high) => [Math.max(low, 0) - 0.5, Math.min(high, points.length - 1) + 0.5] },
       y: { range: (_, low, high) => uPlot.rangeNum(Math.min(low, 0), Math.max(high, 0), 0.08, true) },
     },
     axes: [

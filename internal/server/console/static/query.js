@@ -3,7 +3,7 @@
 import { answerCard, describeCharge, follow } from "./answer.js";
 import { call, get, newID, retryPauseMillis, sleep } from "./api.js";
 import { badge, button, card, el, facts, fill, notice, showFailure, table } from "./dom.js";
-import { count, dateOf, daySeconds, number, range, rho, secondsOf } from "./format.js";
+import { count, dateOf, daySeconds, exact, number, range, rho, secondsOf } from "./format.js";
 import { blame, mistakeIn } from "./mistakes.js";
 import { numberField, readNumber } from "./numbers.js";
 import { asking, sameBody, unendedJobs, withdraw } from "./replace.js";
@@ -17,7 +17,7 @@ const typingPauseMillis = 250;
 // The argument lists the jobs that another node's page sent, and heard no more of.
 export async function queryPage({ argument, signal }) {
   if (argument) {
-    for (const id of argument.match(/[\w-]{1,64}/g) ?? []) opened({ id });
+    for (const id of argument.match(/[\w.:@+=~-]{1,128}/g) ?? []) opened({ id });
     history.replaceState(null, "", "#/query");
   }
   const { datasets } = await get("/v1/datasets", signal);
@@ -261,7 +261,7 @@ function describeDataset({ name, schema, loaded }) {
   const days = loaded.length === 0 ? "nothing loaded" : range({ from: loaded[0].from, to: loaded.at(-1).to });
   const domain = ({ type, values, min = 0, max = 0, places = 0 }) => {
     if (type === "boolean") return "true, false";
-    if (type !== "category") return `${number(min / 10 ** places)} to ${number(max / 10 ** places)}`;
+    if (type !== "category") return `${exact(min / 10 ** places)} to ${exact(max / 10 ** places)}`;
     return values.length > 12 ? `${values.slice(0, 6).join(", ")} … (${count(values.length, "value")})` : values.join(", ");
   };
   const rows = schema.columns.map((column) => [el("code", column.name), column.type, domain(column)]);
