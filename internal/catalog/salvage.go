@@ -149,11 +149,18 @@ func (c *Catalog) repeatRevocation(ctx context.Context, lost *catalogpb.Entry, k
 	if user == "" || slices.ContainsFunc(kept, settles) {
 		return nil
 	}
-	_, err := c.commit(ctx, lost.Actor, &catalogpb.Entry{Id: slices.Concat([]byte(repeatPrefix), lost.Id), Change: lost.Change})
+	id := slices.Concat([]byte(repeatPrefix), lost.Id)
+	_, err := c.commit(ctx, lost.Actor, &catalogpb.Entry{Id: id, Change: lost.Change})
 	refusal, isRefused := errors.AsType[*Error](err)
-	if isRefused && refusal.Code != CodeUnavailable {
-		return nil // such as for a user who was lost too
+	switch {
+	case !isRefused || refusal.Code == CodeUnavailable:
+		return err
+	case refusal.Code == CodeUnknownUser: // who was lost too
+		return nil
 	}
+	c.config.Logger.Error(`revoking a user's tokens again; if no operator is left with one, run "ration user recover"`, "user", user)
+	change := &catalogpb.Entry_RevokeTokens{RevokeTokens: &catalogpb.RevokeTokens{User: user, Repeated: true}}
+	_, err = c.commit(ctx, lost.Actor, &catalogpb.Entry{Id: append(id, " in any case"...), Change: change})
 	return err
 }
 

@@ -174,10 +174,10 @@ func (v *View) revokeTokens(change *catalogpb.RevokeTokens, release Release) err
 		return unknownUser(change.User)
 	}
 	anotherOperator := func(other *User) bool { return other != user && other.Roles.Has(Operator) && len(other.Tokens) > 0 }
-	if user.Roles.Has(Operator) && !slices.ContainsFunc(v.users, anotherOperator) {
+	if !change.Repeated && user.Roles.Has(Operator) && !slices.ContainsFunc(v.users, anotherOperator) {
 		return refuse(CodeLastOperator, "%s is the last operator with a token: add another operator first, or replace the token instead", user.Name)
 	}
-	if release > Release020 && v.hasLastLastingToken(user) {
+	if !change.Repeated && release > Release020 && v.hasLastLastingToken(user) {
 		return errLastLastingToken(user)
 	}
 	v.setTokens(user, nil, v.Version)

@@ -169,3 +169,28 @@ func TestNoAnswerOfALostLoadIsReusedForTheLoadWithItsVersion(t *testing.T) {
 		t.Errorf("an answer from before the fork was paid for again: %s", job.Raw)
 	}
 }
+
+func TestALostRevocationOfTheLastOperatorIsRepeatedToo(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	cluster.AwaitHealthy()
+	cluster.Kill(3)
+	restore := copyMachine(t, cluster, 2)
+	olga, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "olga", Roles: []string{"operator"}})
+	must(t, err)
+	revoke := cluster.Command("user", "revoke", "admin")
+	revoke.Env = append(revoke.Env, "RATION_TOKEN="+olga.Token)
+	must(t, revoke.Run())
+	cluster.Stop(1)
+	restore()
+	cluster.Restart(3)
+	cluster.AwaitServing(3)
+	addAnalyst(t, cluster.Through(3), "ada")
+	cluster.Restart(1)
+	through := cluster.Through(3)
+	clustertest.Await(t, func() error {
+		if reply, err := through.SubmitRaw(t.Context(), "job", client.JobRequest{}, 0); reply.Status != http.StatusUnauthorized {
+			return fmt.Errorf("the revoked token got %d, %w", reply.Status, err)
+		}
+		return nil
+	})
+}

@@ -637,8 +637,10 @@ func (x *AddToken) GetReplace() bool {
 }
 
 type RevokeTokens struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// It was confirmed once and then lost, so it is made even if it leaves no operator a token.
+	Repeated      bool `protobuf:"varint,8,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,6 +680,13 @@ func (x *RevokeTokens) GetUser() string {
 		return x.User
 	}
 	return ""
+}
+
+func (x *RevokeTokens) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
 }
 
 type CreateDataset struct {
@@ -1891,9 +1900,10 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\bAddToken\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12+\n" +
 	"\x05token\x18\x02 \x01(\v2\x15.ration.catalog.TokenR\x05token\x12\x18\n" +
-	"\areplace\x18\x03 \x01(\bR\areplace\"\"\n" +
+	"\areplace\x18\x03 \x01(\bR\areplace\">\n" +
 	"\fRevokeTokens\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\"g\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
+	"\brepeated\x18\b \x01(\bR\brepeated\"g\n" +
 	"\rCreateDataset\x12\x1f\n" +
 	"\vschema_json\x18\x01 \x01(\fR\n" +
 	"schemaJson\x12\x19\n" +
