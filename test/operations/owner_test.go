@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -31,6 +32,14 @@ func swap(t *testing.T, a, b string) {
 	must(t, os.Rename(a, a+".swapped"))
 	must(t, os.Rename(b, a))
 	must(t, os.Rename(a+".swapped", b))
+}
+
+// awaitOpened waits until a node has marked a new data folder as its disk.
+func awaitOpened(t *testing.T, dir string) {
+	clustertest.Await(t, func() error {
+		_, err := os.Stat(filepath.Join(dir, "replica", "current", "state"))
+		return err
+	})
 }
 
 func TestANodeRefusesAnothersDataAndChangesNothing(t *testing.T) {
@@ -83,6 +92,14 @@ func TestDataThatNamesNoOwnerIsAdoptedOnlyByTheNodeThatRanOnIt(t *testing.T) {
 	wantRefused(t, cluster, reason)
 	must(t, os.Rename(mark+".away", mark))
 
+	// Its first start comes before its disk is mounted.
+	dir := cluster.Node(1).Dir
+	must(t, os.Rename(dir, dir+".unmounted"))
+	cluster.Restart(1)
+	awaitOpened(t, dir)
+	cluster.Kill(1)
+	swap(t, dir, dir+".unmounted")
+
 	cluster.Restart(1)
 	wantSpentOnce(t, cluster, days)
 	if len(owners(cluster)) != 1 {
@@ -112,10 +129,7 @@ func TestDisksThatAreMountedLateLoseNothing(t *testing.T) {
 		cluster.Restart(id)
 	}
 	for _, id := range []int{1, 2} {
-		clustertest.Await(t, func() error {
-			_, err := os.Stat(filepath.Join(cluster.Node(id).Dir, "replica", "current", "state"))
-			return err
-		})
+		awaitOpened(t, cluster.Node(id).Dir)
 	}
 	cluster.Kill(1)
 	cluster.Signal(2, syscall.SIGSTOP) // its disk comes while it runs, and at one stroke
@@ -128,4 +142,31 @@ func TestDisksThatAreMountedLateLoseNothing(t *testing.T) {
 	if aside, _ := filepath.Glob(filepath.Join(cluster.Dir, "data/*/replica/set-aside")); len(aside) > 0 {
 		t.Errorf("nodes gave up their data: %q", aside)
 	}
+}
+
+// Two nodes in turn have healed onto their bare mount points, which so have most of the votes.
+func TestNodesGoBackToTheirDisksOneAtATime(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := spendOnce(t, cluster)
+	for _, id := range []int{2, 3} {
+		cluster.AwaitHealthy()
+		cluster.Kill(id)
+		must(t, os.Rename(cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted"))
+		cluster.Restart(id)
+	}
+	cluster.AwaitHealthy()
+	for _, id := range []int{2, 3} {
+		cluster.Signal(id, syscall.SIGSTOP)
+		swap(t, cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted")
+		cluster.Signal(id, syscall.SIGCONT)
+	}
+	clustertest.Await(t, func() error {
+		for _, id := range []int{2, 3} {
+			if strings.Count(cluster.Log(id), `"msg":"started"`) < 3 {
+				return fmt.Errorf("node %d has not started again", id)
+			}
+		}
+		return nil
+	})
+	wantSpentOnce(t, cluster, days)
 }

@@ -40,18 +40,17 @@ func CheckFormat(fs vfs.FS, dir string, checks FormatChecks) error {
 	return store.CheckFormat(fs, fs.PathJoin(dir, currentName, stateName), checks.State)
 }
 
-// IsMarked reports whether a mark file has been in use, and on no other data than that in
-// a folder, as far as that can be read. It changes nothing.
-func IsMarked(fs vfs.FS, dir, markFile string) (bool, error) {
+// MarkOf is raftlog.MarkOf for the replicas in a folder.
+func MarkOf(fs vfs.FS, dir, markFile string) (place int, err error) {
 	marks, err := fs.Open(markFile)
 	if errors.Is(err, os.ErrNotExist) {
-		return false, nil
+		return -1, nil
 	}
 	if err != nil {
-		return false, err
+		return -1, err
 	}
 	defer marks.Close()
-	return raftlog.IsMarked(raftlog.DiskFolder{FS: fs, Path: fs.PathJoin(dir, currentName, logName)}, marks)
+	return raftlog.MarkOf(raftlog.DiskFolder{FS: fs, Path: fs.PathJoin(dir, currentName, logName)}, marks)
 }
 
 // MayPass reports whether an error is that of a full or failing disk, which is tried again.

@@ -40,21 +40,22 @@ var ErrRemoved = errors.New("this node was removed from the cluster: unless that
 
 // node is the running parts. It implements httpapi.Cluster.
 type node struct {
-	config    Config
-	clusterID string
-	logger    *slog.Logger
-	started   time.Time
-	stopping  atomic.Bool
-	metrics   *metrics
-	admission *admission.Controller
-	transport *transport.Transport
-	catalog   *catalog.Catalog
-	store     *blockstore.Store
-	answers   *answerstore.Store
-	ledger    *client.Client
-	accounts  *account.Service
-	jobs      *pipeline.Service
-	host      *replica.Host
+	config      Config
+	clusterID   string
+	logger      *slog.Logger
+	started     time.Time
+	stopping    atomic.Bool
+	leavingDisk atomic.Bool
+	metrics     *metrics
+	admission   *admission.Controller
+	transport   *transport.Transport
+	catalog     *catalog.Catalog
+	store       *blockstore.Store
+	answers     *answerstore.Store
+	ledger      *client.Client
+	accounts    *account.Service
+	jobs        *pipeline.Service
+	host        *replica.Host
 
 	answersLost          atomic.Bool // and the catalog has yet to be told
 	frozenGroups         atomic.Pointer[[]replica.GroupID]

@@ -1,15 +1,12 @@
 package node
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -57,24 +54,6 @@ func (n *node) claimDisk(identity Identity) error {
 	return os.Chdir(n.config.DataDir)
 }
 
-// watchDisk starts the node again if data_dir is no longer the folder that it claimed.
-func (n *node) watchDisk(ctx context.Context, stop context.CancelCauseFunc) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(time.Second):
-		}
-		claimed, claimedErr := os.Stat(n.ownerFile())
-		present, err := os.Stat(filepath.Join(n.config.DataDir, n.ownerFile()))
-		err = cmp.Or(claimedErr, err)
-		if errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(claimed, present) {
-			n.logger.Warn("data_dir was emptied, moved or mounted over; starting again with what is there now")
-			stop(errStartAgain)
-		}
-	}
-}
-
 func checkOwner(config Config, own string, identity Identity) error {
 	const remedy = "Nothing was changed. Keep that data, as it may be the last copy of a ledger: " +
 		"mount the right disk, install the configuration that it belongs to, or set data_dir to a new folder"
@@ -99,14 +78,15 @@ func checkOwner(config Config, own string, identity Identity) error {
 	if named || !holdsData(config.DataDir) {
 		return nil
 	}
-	// The data is from before 0.3.0, or has lost its name. It is this node's if the mark shows that
-	// they have run together, unless a newer configuration has been copied in beside an old mark.
-	mark, err := os.Stat(config.MarkFile)
-	if identity.Format == identityWithoutOwner || err == nil && mark.Size() > raftlog.MarkBytes {
-		marked, err := replica.IsMarked(vfs.Default, filepath.Join(config.DataDir, replicaFolder), config.MarkFile)
-		if marked || err != nil {
-			return err
-		}
+	// The data is from before 0.3.0, or has lost its name. It is this node's if the mark shows that they
+	// have run together. A newer configuration may have been copied in beside an old mark, so for that
+	// only the disk in use counts, and only by a mark that was written after a claim.
+	place, err := replica.MarkOf(vfs.Default, filepath.Join(config.DataDir, replicaFolder), config.MarkFile)
+	if err != nil || place >= 0 && identity.Format == identityWithoutOwner {
+		return err
+	}
+	if mark, err := os.Stat(config.MarkFile); place == 0 && err == nil && mark.Size() > raftlog.MarkBytes {
+		return nil
 	}
 	return fmt.Errorf("%s has data that names no cluster, and nothing shows that this configuration has run on it. %s. "+
 		"Only if you are sure that this very node wrote it, create the empty file %s", config.DataDir, remedy, filepath.Join(config.DataDir, own))

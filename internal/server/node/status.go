@@ -35,6 +35,7 @@ type report struct {
 	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
 	BlocksVersion uint64
 	Scrubbing     bool // it has just started, and not yet read all of its replicas' state
+	LeavingDisk   bool // it may be about to start again on another
 	// Rollbacks are the groups that have lost committed entries which this node has kept.
 	Rollbacks []replica.GroupID
 	// OutOfTouch is true if it has had no recent word that its catalog is the newest.
@@ -60,7 +61,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 	}
 	r.Disk = n.host.Disk()
 	r.Answers, r.LostDays = n.reportAnswers(), blocks.Lost
-	r.Node.AnswersMissing = r.Answers.Missing
+	r.Node.AnswersMissing, r.LeavingDisk = r.Answers.Missing, n.leavingDisk.Load()
 	r.OutOfTouch = !n.catalog.IsRecent()
 	if _, err := n.Readiness(); err != nil {
 		r.Node.NotReady = err.Error()
