@@ -9,4 +9,4 @@
 **Test.** `TestAProductOfColumnsCanBeCapped`. The test of neighbours has such forms too.
 
 **Cost.** See [revised plans](revised-plans.md).
-Of 9,000 generated queries, 97 that 0.2.0 refused are now planned, and one that it planned is refused as too complex.
+Of 9,000 generated queries, 47 that 0.2.0 refused are now planned, and two that it planned are refused as too complex.

@@ -293,3 +293,25 @@ func (p *planner) sameFilter(a, b *column.Filter) bool {
 	return a == b || a != nil && b != nil && a.Op == b.Op && a.Column == b.Column && a.Bound == b.Bound &&
 		slices.Equal(a.Spans, b.Spans) && slices.Equal(a.Terms, b.Terms) && slices.EqualFunc(a.Children, b.Children, p.sameFilter)
 }
+
+// isReordered reports whether two filters differ at most in the order of their terms and children.
+func (p *planner) isReordered(a, b *column.Filter) bool {
+	p.spend(nowhere, 1)
+	return a == b || a.Op == b.Op && a.Column == b.Column && a.Bound == b.Bound && slices.Equal(a.Spans, b.Spans) &&
+		isPermutation(a.Terms, b.Terms, func(x, y column.Term) bool { return x == y }) && isPermutation(a.Children, b.Children, p.isReordered)
+}
+
+func isPermutation[T any](a, b []T, same func(x, y T) bool) bool {
+	if len(a) != len(b) {
+		return false
+	}
+	unmatched := slices.Clone(b)
+	for _, x := range a {
+		i := slices.IndexFunc(unmatched, func(y T) bool { return same(x, y) })
+		if i < 0 {
+			return false
+		}
+		unmatched = slices.Delete(unmatched, i, i+1)
+	}
+	return true
+}

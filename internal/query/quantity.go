@@ -182,8 +182,7 @@ func (p *planner) appendParts(parts []part, n *expr.Node, when *column.Filter, s
 	if factor := p.cappedFactor(n); factor != nil && p.revise() {
 		branches = p.splitOn(n, factor)
 	} else if choice := n.Find((*expr.Node).IsChoice); choice != nil {
-		// Sampler 1 keeps the shape of its filters, which decided the statistics that it paid for.
-		branches = p.splitChoice(n, choice, p.sampler > 1)
+		branches = p.splitChoice(n, choice, true)
 	} else if n.Reads == expr.ManyVariables {
 		branches = p.split(n)
 	} else if d, ok := p.partition([]*expr.Node{n}, maxTable); !ok {

@@ -46,18 +46,20 @@ func (p *planner) breadth(n *expr.Node) uint32 {
 
 // splitChoice has a branch for each arm. With negate set, the later arms are left the negation of
 // the very filter that an arm got, so no row is in two however the condition was evaluated. A sum's
-// sensitivity rests on that. Otherwise the condition is planned again for its other outcomes, which
-// shows better which NULLs a branch needs.
+// sensitivity rests on that.
 func (p *planner) splitChoice(n, choice *expr.Node, negate bool) (branches []branch) {
 	remaining, arms := everyRow, choice.Arms()
 	for ; len(arms) > 1; arms = arms[2:] {
 		passing := p.filter(arms[0], expr.True)
 		branches = p.appendBranch(branches, p.all(remaining, passing), n, choice, arms[1])
+		// Other aggregates have the other rows in this form, and share a total only if it is kept.
+		others := p.filter(arms[0], expr.False|expr.Unknown)
 		if negate {
-			remaining = p.all(remaining, p.not(passing))
-		} else {
-			remaining = p.all(remaining, p.filter(arms[0], expr.False|expr.Unknown))
+			if negation := p.not(passing); !p.isReordered(negation, others) && p.revise() {
+				others = negation
+			}
 		}
+		remaining = p.all(remaining, others)
 	}
 	return p.appendBranch(branches, remaining, n, choice, arms[0])
 }

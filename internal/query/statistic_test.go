@@ -107,15 +107,16 @@ func planOfSampler(sampler uint32, sql string) *Plan {
 
 func TestAggregatesShareStatistics(t *testing.T) {
 	for items, want := range map[string][]float64{ // the sensitivities, per row
-		"COUNT(*), COUNT(1), COUNT(patient_id), COUNT(*) * 2 FROM visits":                         {1},
-		"COUNT(*) FILTER (WHERE age > 5), SUM(CASE WHEN age >= 6 THEN 1 ELSE 0 END) FROM visits":  {1},
-		"COUNT(age), SUM(age), AVG(age), VARIANCE(age), STDDEV(age) FROM visits":                  {1, 110, 110 * 110},
-		"COUNT(*), AVG(age) FROM visits WHERE age BETWEEN 20 AND 29":                              {1, 9},
-		"SUM(change), SUM(LEAST(cost, 100)), SUM(cost) FILTER (WHERE cost < 5) FROM visits":       {30, 10000, 499},
-		"MEDIAN(age), PERCENTILE_DISC(0.9) WITHIN GROUP (ORDER BY age) FROM visits":               {1, 1},
-		"COUNT(DISTINCT patient_id) FROM visits GROUP BY date_trunc('week', visit_date)":          {1.0 / 3},
-		"COUNT(DISTINCT patient_id) FROM visits GROUP BY diagnosis":                               {math.Sqrt(3) / 3},
-		"sex, COUNT(*) FROM visits GROUP BY 1 HAVING COUNT(*) > 5 ORDER BY COUNT(*) DESC LIMIT 1": {1},
+		"COUNT(*), COUNT(1), COUNT(patient_id), COUNT(*) * 2 FROM visits":                                           {1},
+		"COUNT(*) FILTER (WHERE age > 5), SUM(CASE WHEN age >= 6 THEN 1 ELSE 0 END) FROM visits":                    {1},
+		"SUM(CASE WHEN stay > age THEN 0 ELSE 1 END), COUNT(CASE WHEN stay > age THEN NULL ELSE 1 END) FROM visits": {1},
+		"COUNT(age), SUM(age), AVG(age), VARIANCE(age), STDDEV(age) FROM visits":                                    {1, 110, 110 * 110},
+		"COUNT(*), AVG(age) FROM visits WHERE age BETWEEN 20 AND 29":                                                {1, 9},
+		"SUM(change), SUM(LEAST(cost, 100)), SUM(cost) FILTER (WHERE cost < 5) FROM visits":                         {30, 10000, 499},
+		"MEDIAN(age), PERCENTILE_DISC(0.9) WITHIN GROUP (ORDER BY age) FROM visits":                                 {1, 1},
+		"COUNT(DISTINCT patient_id) FROM visits GROUP BY date_trunc('week', visit_date)":                            {1.0 / 3},
+		"COUNT(DISTINCT patient_id) FROM visits GROUP BY diagnosis":                                                 {math.Sqrt(3) / 3},
+		"sex, COUNT(*) FROM visits GROUP BY 1 HAVING COUNT(*) > 5 ORDER BY COUNT(*) DESC LIMIT 1":                   {1},
 	} {
 		var got []float64
 		for _, noise := range must(prepare("SELECT "+items, clinic, clinicDays, hugeRho)).Noises {
