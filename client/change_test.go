@@ -18,7 +18,6 @@ import (
 	"ration/internal/server/httpapi"
 )
 
-func (noShards) AwaitCreation(context.Context, *catalog.Dataset) error { return nil }
 func (noShards) AwaitSettings(context.Context, *catalog.Dataset) error { return nil }
 
 // proxied is a real API behind a proxy that can mishandle the next change.

@@ -4,6 +4,7 @@
 
 **Cause.** [The shards vouch](stale-copies.md) for that list, and a dataset's creation did not wait for any of them.
 
-**Fix.** It succeeds once one shard has logged it. The list asks them all. With no shard in reach it fails with `not_in_force`, and the dataset exists.
+**Fix.** The whole list needs the catalog's majority. The shards vouch for one dataset, or for the list of those with loaded days, which the console falls back on.
+A first fix made the creation wait for a shard. It was taken back, since a dataset could then not be created while the shards were down, which a test of forks does.
 
-**Test.** `TestADatasetThatNoShardKnowsIsNotConfirmed`.
+**Test.** `TestTheShardsVouchOnlyForDatasetsWithDays`.

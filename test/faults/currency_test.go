@@ -14,7 +14,6 @@ import (
 	"ration/client"
 	"ration/client/load"
 	"ration/internal/apitypes"
-	"ration/internal/lab/synth"
 	"ration/internal/testing/clustertest"
 	"ration/test/faults/record"
 	"ration/test/faults/traffic"
@@ -93,7 +92,7 @@ func TestWithoutTheCatalogTheShardsVouchForDaysAndTokens(t *testing.T) {
 	w.Kill(traffic.Members(w.status.Catalog)[1:]...)
 	ctx, admin := t.Context(), w.patient(traffic.Members(w.newestShard())...)
 	clustertest.Must(t, errors.Join(
-		errOf(admin.Datasets(ctx)), errOf(admin.Budget(ctx, "ward", client.AllDays())), errOf(admin.Usage(ctx, "ward", client.AllDays())),
+		errOf(admin.Dataset(ctx, "ward")), errOf(admin.Budget(ctx, "ward", client.AllDays())), errOf(admin.Usage(ctx, "ward", client.AllDays())),
 		admin.ExportAudit(ctx, "ward", io.Discard)))
 	job := w.count("1")
 	job.To++
@@ -112,23 +111,4 @@ func (w *ward) patient(nodes ...int) *client.Client {
 	clustertest.Must(w.t, err)
 	w.t.Cleanup(c.Close)
 	return c
-}
-
-// Otherwise the shard could vouch for a list of datasets that lacks it.
-func TestADatasetThatNoShardKnowsIsNotConfirmed(t *testing.T) {
-	w := newWard(t, 6, 1, 3, "immediate")
-	shard := traffic.Members(w.newestShard())
-	w.Kill(shard...)
-	steward := w.through(w.Others(shard...)[0], w.Token)
-	for i := 0; ; i++ { // until the catalog answers in time
-		table := synth.Schema()
-		table.Name = fmt.Sprint("labs", i)
-		_, err := steward.CreateDataset(t.Context(), table)
-		if apitypes.HasCode(err, apitypes.CodeNotInForce) {
-			return
-		}
-		if err == nil || i == 20 {
-			t.Fatalf("got %v", err)
-		}
-	}
 }

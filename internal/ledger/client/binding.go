@@ -28,16 +28,6 @@ func (c *Client) AwaitRotation(ctx context.Context, version uint64) error {
 	return c.awaitLiving(ctx, "The new key", version)
 }
 
-// AwaitCreation waits for any one shard to log a new dataset, since a node that lists the
-// datasets on the shards' word asks them all.
-func (c *Client) AwaitCreation(ctx context.Context, dataset *catalog.Dataset) error {
-	lacking := c.lacking(ctx, c.everyShard(), dataset.SettingsVersion)
-	if len(lacking) < c.Shards() {
-		return nil
-	}
-	return errNotInForce("The dataset", c.withoutFrozen(ctx, lacking), "don't create it again")
-}
-
 // AwaitSettings waits for a dataset's settings.
 func (c *Client) AwaitSettings(ctx context.Context, dataset *catalog.Dataset) error {
 	// A shard that has none of the days yet will log the settings before its first load.

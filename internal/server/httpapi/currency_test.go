@@ -12,6 +12,8 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/lab/synth"
+	"ration/internal/ledger/budget"
 )
 
 // servedAlone is written apart from the routes, so that a new endpoint needs a second decision
@@ -52,4 +54,18 @@ func TestANodeWithNoWitnessTellsNothingFromItsCopy(t *testing.T) {
 	}
 	f.refuse("analyst", "GET /v1/me", "", http.StatusServiceUnavailable, "no_majority")
 	succeed[apitypes.JobList](f, "analyst", "GET /v1/jobs", "")
+}
+
+func TestTheShardsVouchOnlyForDatasetsWithDays(t *testing.T) {
+	f := newFixture(t)
+	labs := synth.Schema()
+	labs.Name = "labs"
+	if _, err := f.Catalog.CreateDataset(t.Context(), "admin", labs, budget.DefaultSettings()); err != nil {
+		t.Fatal(err)
+	}
+	f.catalogs.LoseMajority()
+	f.refuse("analyst", "GET /v1/datasets", "", http.StatusServiceUnavailable, catalog.CodeUnavailable)
+	if list := succeed[apitypes.DatasetList](f, "analyst", "GET /v1/datasets?loaded=true", ""); len(list.Datasets) != 1 {
+		t.Errorf("got %+v", list)
+	}
 }

@@ -17,6 +17,7 @@ func (s *Server) addDatasetRoutes() {
 	handleJSON(s, route{
 		name: "listDatasets", method: http.MethodGet, path: "/v1/datasets", roles: catalog.AllRoles, witness: nobody,
 		summary: "List the datasets",
+		query:   []parameter{{"loaded", "If true, only those with a loaded day, which can be listed while the catalog has no majority.", false}},
 	}, s.listDatasets)
 	handleJSON(s, route{
 		name: "getDataset", method: http.MethodGet, path: "/v1/datasets/{name}", roles: catalog.AllRoles, witness: nobody,
@@ -50,16 +51,25 @@ func (s *Server) createDataset(c *call, declared schema.Schema) (apitypes.Datase
 	if err != nil {
 		return apitypes.Dataset{}, err
 	}
-	return describeDataset(dataset), s.Accounts.AwaitCreation(c.context(), dataset)
+	return describeDataset(dataset), nil
 }
 
 func (s *Server) listDatasets(c *call, _ none) (apitypes.DatasetList, error) {
-	if err := s.confirmDays(c, allDays); err != nil {
-		return apitypes.DatasetList{}, err
+	var err error
+	onlyLoaded := c.request.URL.Query().Get("loaded") == "true"
+	if onlyLoaded {
+		err = s.confirmDays(c, allDays)
+	} else {
+		err = s.hear(c, route{witness: catalogMajority}) // no shard need know of a dataset with no days
 	}
 	list := apitypes.DatasetList{Datasets: []apitypes.Dataset{}}
+	if err != nil {
+		return list, err
+	}
 	for _, dataset := range s.Catalog.View().Datasets() {
-		list.Datasets = append(list.Datasets, describeDataset(dataset))
+		if !onlyLoaded || len(dataset.Loads) > 0 {
+			list.Datasets = append(list.Datasets, describeDataset(dataset))
+		}
 	}
 	return list, nil
 }

@@ -44,7 +44,6 @@ type Accounts interface {
 	ConfirmToken(ctx context.Context, user *catalog.User) error
 	AwaitRevocation(ctx context.Context, user *catalog.User) error
 	AwaitRotation(ctx context.Context, version uint64) error
-	AwaitCreation(ctx context.Context, dataset *catalog.Dataset) error
 	AwaitSettings(ctx context.Context, dataset *catalog.Dataset) error
 	AwaitUnlock(ctx context.Context, days day.Range, version uint64) error
 	AwaitLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, version uint64) error

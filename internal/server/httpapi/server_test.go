@@ -105,7 +105,6 @@ func (j *recordingJobs) AwaitLoad(context.Context, *catalog.Dataset, day.Range, 
 
 func (j *recordingJobs) AwaitRevocation(context.Context, *catalog.User) error  { return j.err }
 func (j *recordingJobs) AwaitRotation(context.Context, uint64) error           { return j.err }
-func (j *recordingJobs) AwaitCreation(context.Context, *catalog.Dataset) error { return j.err }
 func (j *recordingJobs) AwaitSettings(context.Context, *catalog.Dataset) error { return j.err }
 func (j *recordingJobs) AwaitUnlock(context.Context, day.Range, uint64) error  { return j.err }
 

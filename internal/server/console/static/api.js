@@ -76,6 +76,11 @@ export async function call(method, path, options) {
 export const notANode = () => new Failure(0, { reason: { message: "The reply was not a node's." } });
 
 export const get = (path, signal, seconds) => call("GET", path, { signal, seconds });
+
+// listDatasets gives only those with loaded days while the catalog has no majority.
+export const listDatasets = (signal) =>
+  get("/v1/datasets", signal).catch((error) => (error.reason?.code === "catalog_unavailable" ? get("/v1/datasets?loaded=true", signal) : Promise.reject(error)));
+
 export const jobPath = (id) => `/v1/jobs/${encodeURIComponent(id)}`;
 
 export function newID() {

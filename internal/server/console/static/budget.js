@@ -1,6 +1,6 @@
 // A dataset's budget: every block in one picture, who spends it, and how long it will last.
 
-import { get, send } from "./api.js";
+import { get, listDatasets, send } from "./api.js";
 import { axis, chart, color, dayAxis, daySeries } from "./chart.js";
 import { badge, button, card, download, el, figure, fill, meter, refill, select, showFailure, table } from "./dom.js";
 import { count, dateOf, daySeconds, duration, moment, number, percent, range, rho, rough, secondsOf } from "./format.js";
@@ -9,7 +9,7 @@ import { stewardCards } from "./steward.js";
 const mostRows = 200;
 
 export async function budgetPage({ user, argument, signal }) {
-  const { datasets } = await get("/v1/datasets", signal);
+  const { datasets } = await listDatasets(signal);
   if (datasets.length === 0) return card("Budget", el("p.muted", "There is no dataset yet. A steward makes one with ", el("code", "ration dataset create"), "."));
   const { name, schema, loaded } = datasets.find((dataset) => dataset.name === argument) ?? datasets[0];
   const path = `/v1/datasets/${encodeURIComponent(name)}`;

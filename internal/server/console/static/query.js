@@ -1,7 +1,7 @@
 // Write a query, see its price, and run it.
 
 import { answerCard, describeCharge, follow } from "./answer.js";
-import { call, get, newID, retryPauseMillis, sleep } from "./api.js";
+import { call, listDatasets, newID, retryPauseMillis, sleep } from "./api.js";
 import { badge, button, card, el, facts, fill, notice, showFailure, table } from "./dom.js";
 import { count, dateOf, daySeconds, exact, number, range, rho, secondsOf } from "./format.js";
 import { blame, mistakeIn } from "./mistakes.js";
@@ -20,7 +20,7 @@ export async function queryPage({ argument, signal }) {
     for (const id of argument.match(/[\w.:@+=~-]{1,128}/g) ?? []) opened({ id });
     history.replaceState(null, "", "#/query");
   }
-  const { datasets } = await get("/v1/datasets", signal);
+  const { datasets } = await listDatasets(signal);
   const draft = recall().draft ?? firstDraft(datasets.find((dataset) => dataset.loaded.length > 0));
   const inputs = {
     sql: el("textarea", { id: "sql", rows: 4, spellcheck: false, ariaLabel: "SQL" }),
