@@ -86,6 +86,12 @@ type Request struct {
 	holds []*Hold // guarded by the account's mutex
 }
 
+// Keep counts bytes that an open request keeps while it waits, among its user's open requests.
+// It returns nil if they leave no room.
+func (c *Controller) Keep(ctx context.Context, bytes int) *Hold {
+	return c.open.TryTake(ctx, int64(bytes))
+}
+
 // Enter opens a request, and waits until its user's pace allows it. The context
 // that it returns ends with Leave, at the deadline, or when the token is revoked,
 // and its cause says which.

@@ -91,7 +91,11 @@ func (s *Service) decide(ctx context.Context, user *catalog.User, p prepared, re
 	}
 	stored, err := s.Ledger.Submit(ctx, user, request)
 	if err == nil && stored.Created { // the home keeps the request whatever it decides
-		s.Admission.Stored(ctx, recordBytes+len(request.ID)+len(request.Text)+len(request.Noise))
+		size := recordBytes + len(request.ID) + len(request.Text) + len(request.Noise)
+		if stored.State == client.Waiting {
+			size += int(p.Work.AnswerBytes) // nothing asks again before it is charged
+		}
+		s.Admission.Stored(ctx, size)
 	}
 	return stored, err
 }

@@ -2,9 +2,12 @@ package pipeline
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +15,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/client"
+	"ration/internal/server/admission"
 )
 
 func TestOneIDThroughEveryNodeAtOnceIsChargedAndScannedOnce(t *testing.T) {
@@ -210,6 +214,38 @@ func TestACheckOfAnAnswerWaitsForNoJobsMemory(t *testing.T) {
 	stored := client.StoredAnswer{Millis: key.Millis, SHA256: key.SHA256, Stripe: key.Stripe, Bytes: size}
 	if readable, err := (worker{f.nodes[0]}).CanRead(stored); !readable || err != nil {
 		t.Fatalf("the check says %v, %v", readable, err)
+	}
+}
+
+func TestAWaitingJobCountsItsAnswerAgainstTheAllowance(t *testing.T) {
+	f := newFixture(t, 1, &budget.Settings{Policy: budget.PolicyDPFT, Parameter: 30_000})
+	f.nodes[0].Admission.FollowDisk(0) // which leaves the least allowance
+	large := count()
+	large.SQL = "SELECT day, sex" + strings.Repeat(", COUNT(*)", 50) + " FROM visits GROUP BY day, sex"
+	for i := range 1000 {
+		outcome, err := f.nodes[0].Submit(t.Context(), f.user, fmt.Sprint(i), large, 0)
+		if errors.Is(err, admission.ErrStorageSpent) {
+			return
+		}
+		if err != nil || outcome.State != apitypes.Waiting {
+			t.Fatalf("job %d is %+v, %v", i, outcome.Job, err)
+		}
+	}
+	t.Fatal("answers with ten million values between them are waiting")
+}
+
+func TestPollsOfALongQueryWaitOnlyWhileThereIsRoom(t *testing.T) {
+	f := newFixture(t, 1, &budget.Settings{Policy: budget.PolicyDPFT, Parameter: 30_000})
+	long := count()
+	long.SQL += " -- " + strings.Repeat("x", 60_000)
+	_, err := f.nodes[0].Submit(t.Context(), f.user, "long", long, 0)
+	f.must(err)
+	for f.nodes[0].Admission.Keep(t.Context(), len(long.SQL)) != nil { // as other polls do
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if outcome, err := f.nodes[0].Get(ctx, f.user, "long", time.Hour); ctx.Err() != nil || outcome.State != apitypes.Waiting {
+		t.Fatalf("the poll ended with %+v, %v", outcome.Job, cmp.Or(ctx.Err(), err))
 	}
 }
 

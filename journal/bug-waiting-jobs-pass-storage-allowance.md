@@ -1,0 +1,16 @@
+# Waiting jobs stored answers past the storage allowance
+
+**Found by:** The tester of limits and access.
+
+**How it showed:** Two hundred jobs waited, were charged together, and stored five times the allowance.
+
+**Cause:** The allowance was asked when a job arrived, and an answer was counted only once it was stored.
+
+**Fix:** A job that has to wait counts at once for the largest answer that it could have.
+
+**Test:** `TestAWaitingJobCountsItsAnswerAgainstTheAllowance` in `internal/server/pipeline`.
+
+**Cost:** Such a job counts twice if it runs, and once if it expires.
+
+**Tries that failed:** The first script passed without any fix, but only because its cost of 1e-12 is now refused as too low. It was run again at a
+cost that is accepted.
