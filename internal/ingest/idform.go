@@ -28,6 +28,7 @@ type idShape struct {
 	UUID    bool       `json:"uuid,omitempty"`   // 32 hexadecimal digits, bare or with a UUID's hyphens
 	Padded  bool       `json:"padded,omitempty"` // it is short, and some of its digits start with a needless zero
 	Hex     bool       `json:"hex,omitempty"`    // it is hexadecimal, with a letter after a digit, so the letters are no mere prefix
+	Word    bool       `json:"word,omitempty"`   // it has letters and no digit
 
 	beyondASCII bool // never set in a shape that is kept
 }
@@ -105,7 +106,7 @@ func shapeOf(id []byte) idShape {
 		first++
 	}
 	shape.Hex = all&traitNotHex == 0 && shape.Letters != 0 && !allDigits(id[first:])
-	shape.Padded = isPadded(id)
+	shape.Padded, shape.Word = isPadded(id), first == len(id) && shape.Letters != 0
 	return shape
 }
 
@@ -122,6 +123,9 @@ func isPadded(id []byte) bool {
 // agrees reports whether IDs of two shapes that differ are surely different people's.
 // all holds every shape of the dataset.
 func (a idShape) agrees(b idShape, all []idShape) bool {
+	if a.Word && b.Letters == 0 || b.Word && a.Letters == 0 {
+		return true // no spelling turns a number into a word
+	}
 	sameLength := a.Length == b.Length
 	// Among hexadecimal IDs of one length, some have no letter.
 	sameLetters := a.Letters == b.Letters || sameLength && min(a.Letters, b.Letters) == 0 &&
@@ -132,7 +136,7 @@ func (a idShape) agrees(b idShape, all []idShape) bool {
 func (a idShape) compare(b idShape) int {
 	flags := func(s idShape) int {
 		bits := 0
-		for i, set := range [...]bool{s.UUID, s.Padded, s.Hex} {
+		for i, set := range [...]bool{s.UUID, s.Padded, s.Hex, s.Word} {
 			if set {
 				bits |= 1 << i
 			}

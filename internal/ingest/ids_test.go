@@ -303,3 +303,13 @@ func TestFoldingAsksBeforeItMayMergePeople(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAWordIsNoSpellingOfANumber(t *testing.T) {
+	form, _ := formOf(t, schema.OneFormIDRules, Options{}, "17")
+	if _, err := formOf(t, schema.OneFormIDRules, Options{IDForm: form}, "late"); err != nil {
+		t.Error(err)
+	}
+	partlyMasked := "id,date\n" + repeated("%d,2026-12-01") + repeated("%d,2026-12-02") + strings.Repeat("withheld,2026-12-01\n", 8)
+	_, _, err := readDays(testSchema(t, ""), write(t, partlyMasked), Options{Days: december})
+	expectError(t, err, "the IDs may be masked")
+}

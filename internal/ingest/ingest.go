@@ -186,7 +186,7 @@ func (d *Days) rows(of day.Day, limitsRows bool) (column.Rows, error) {
 		return column.Rows{}, err
 	}
 	kept, dropped, _ := choose(rows, 0, d.rowsPerDay, of, false)
-	crowded := countCrowded(rows.Patients, dropped)
+	crowded := countCrowded(rows.Patients, dropped, d.hasWordsAmongNumbers())
 	if !limitsRows {
 		kept, dropped, _ = choose(rows, 0, len(rows.Patients), of, false)
 	}
