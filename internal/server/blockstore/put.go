@@ -94,12 +94,16 @@ func (s *Store) storeDraft(keys []key, request *blockstorepb.BlockRequest) error
 
 // persist repeats an attempt that fails for lack of nodes, with limited patience, unless the draft is overtaken.
 func (s *Store) persist(ctx context.Context, dataset *catalog.Dataset, draft Draft, attempt func() error) error {
-	for deadline := time.Now().Add(patience); ; {
+	var deadline time.Time // counted from the first failure
+	for {
 		now := s.catalog.View().DatasetByID(dataset.ID)
 		if now != nil && now.Overtaken(draft.Days, draft.Base) {
 			return now.CheckBase(draft.Days, draft.Base)
 		}
 		err := attempt()
+		if deadline.IsZero() {
+			deadline = time.Now().Add(patience)
+		}
 		if time.Now().After(deadline) || !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrIncomplete) {
 			return err
 		}

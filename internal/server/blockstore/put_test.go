@@ -55,6 +55,18 @@ func TestALoadIsConfirmedBySlowNodes(t *testing.T) {
 	c.commit(1, days)
 }
 
+func TestASlowFirstAttemptLeavesTimeForAnother(t *testing.T) {
+	c, attempts := newCluster(t, 1, 1), 0
+	c.must(c.stores[1].persist(t.Context(), c.dataset(), Draft{}, func() error {
+		attempts++
+		if attempts > 1 {
+			return nil
+		}
+		time.Sleep(patience)
+		return ErrUnavailable
+	}))
+}
+
 func TestLoadDoesNotWaitForAStuckDisk(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	c.Transport(2).Serve(transport.Block, func(ctx context.Context, _ transport.NodeID, _ []byte) ([]byte, error) {
