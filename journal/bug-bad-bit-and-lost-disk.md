@@ -5,10 +5,13 @@ sound logs and votes. With a second disk gone, no majority was left.
 
 **Fix.** Such a node now keeps its log. While its replicas are stopped it fetches each group's state from any other replica, into a new
 database. It takes a state that ends on an entry which its log has, or after its log's end, and then starts as if it had been down. It waits for
-peers that cannot answer. A first replica whose log is whole needs no peer. If every peer says no, it sets its data aside as before.
+peers that cannot answer. A first replica whose log is whole needs no peer. If every node says no, it gives up that one replica.
 
 My first plan was the one for a rollback: keep the vote, drop the log, and wait for a snapshot. It fails on paper in the very case that was seen.
 The damaged node is the leader that was sending the snapshot, so its log is the longest, and it could vote for nobody.
+
+A tester found three ways in which the first version gave up too soon: [a peer that had just started](bug-power-cut-mend-gives-up-votes.md),
+[one that was being replaced](bug-mend-skips-draining-peer.md) and [a log with a stale end](bug-mend-refuses-state-over-stale-tail.md).
 
 **Still so.** A flipped bit in the *log* or the mark counts as a lost disk, since what the node promised is then unknown. So does a damaged state
 whose only sound peer is behind the start of its log.

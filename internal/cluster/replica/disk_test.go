@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
@@ -275,4 +276,67 @@ func TestDisksThatComeBackWholeAreKept(t *testing.T) {
 	}
 	c.verify(3)
 	c.add(1, 0, 1, 0)
+}
+
+// Node 1's state is lost when node 3 loses its disk. In each case its one sound peer is harder to use.
+func TestALostStateIsFetchedFromAnyPeerThatHasOne(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(c *counters){
+		"the peer has yet to apply its log": func(c *counters) {
+			c.Kill(1)
+			c.Kill(2)
+			must(c.t, c.Disks[2].RemoveAll(stateDir)) // as if none had been flushed before a power cut
+		},
+		"the peer is no longer wanted": func(c *counters) {
+			c.Kill(1)
+			c.Stop(2)
+			c.SetPlacement(replica.Placement{0: {1, 3}})
+		},
+		"the log ends in entries that never committed": func(c *counters) {
+			c.Network.Isolate(1, true)
+			for key := range uint64(10) { // while it still leads, each in an entry of its own
+				c.Node(1).Host.Send(0, binary.BigEndian.AppendUint64([]byte{0, 0, 0, 1}, 1000+key))
+				time.Sleep(20 * time.Millisecond)
+			}
+			c.Kill(1)
+			c.add(2, 0, 1, 0)
+			c.Stop(2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
+			c.add(1, 0, 20, 0)
+			c.reinstall(1)
+			c.add(1, 0, 5, 0)
+			c.settle(0, 1, 2, 3)
+			prepare(c)
+			c.Kill(3)
+			c.Disks[3] = nil
+			must(t, c.Disks[1].RemoveAll(stateDir))
+			for _, node := range []replica.NodeID{2, 1, 3} {
+				c.Start(node)
+			}
+			c.add(3, 0, 1, 0)
+			c.verify(3)
+		})
+	}
+}
+
+func TestAStateThatNobodyHasCostsNoOtherGroupItsVote(t *testing.T) {
+	t.Parallel()
+	c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replica.Placement{0: {1, 2, 3}, 1: {2}}})
+	c.reinstall(1)
+	c.SetPlacement(replica.Placement{0: {1, 2, 3}, 1: {1}})
+	c.settle(1, 1)
+	replicatest.Eventually(t, "node 2 to drop group 1", func() bool { return len(c.Node(2).Host.Status()) == 1 })
+	c.add(1, 0, 5, 0)
+	c.Kill(1)
+	c.Kill(3)
+	c.Disks[3] = nil
+	must(t, c.Disks[1].RemoveAll(stateDir))
+	c.Start(1)
+	c.Start(3)
+	c.add(3, 0, 1, 0)
+	c.verify(3)
 }

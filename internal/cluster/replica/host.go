@@ -63,6 +63,8 @@ type Config struct {
 	// It is founded once all of those are up and blank.
 	FirstNodes int
 	Founding   Placement
+	// Nodes returns a new list of the nodes that may have replicas.
+	Nodes func() []NodeID
 	// MayFound is false if the rest of the node knows that the cluster was founded.
 	MayFound func() bool
 	// NoProbation is that of core.Config.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -26,7 +25,7 @@ const (
 	// mendInterval is the pause before peers that could not answer are asked again.
 	mendInterval = time.Second
 	// errNoState is a peer's word that it has nothing to give.
-	errNoState = transport.RemoteError("the node has no state of that group")
+	errNoState = transport.RemoteError("the node has no state of that group that is recent enough")
 )
 
 // A mender fills a new database with a state for each replica in a log.
@@ -47,7 +46,7 @@ type transfer struct {
 	at          *pb.SnapshotMetadata // nil until the last chunk
 }
 
-// mend replaces the states. It fails with raftlog.ErrUntrusted if they are not to be had.
+// mend replaces the states, and deletes the replicas for which there is none.
 func (h *Host) mend(cause error) error {
 	fs := h.config.FS
 	h.config.Logger.Warn("fetching this node's states anew; it keeps its log and its votes", "cause", cause, "moved_to", h.asidePath())
@@ -112,7 +111,7 @@ func (m *mender) fetch(group GroupID) error {
 	for {
 		var unanswered bool
 		for _, peer := range m.host.peersOf(group) {
-			at, err := m.ask(peer, group, origin.Store)
+			at, err := m.ask(peer, group, log)
 			if err == nil && m.join(log, at) {
 				m.kept = append(m.kept, origin.Store)
 				return nil
@@ -126,7 +125,9 @@ func (m *mender) fetch(group GroupID) error {
 			return nil // the log has the group's whole history
 		}
 		if !unanswered {
-			return fmt.Errorf("%w: no peer has a state of group %d that fits the log", raftlog.ErrUntrusted, group)
+			m.host.config.Logger.Warn("no peer has a state that fits this node's log; it will rejoin that group as a learner", "group", group)
+			m.log.Append(raftlog.Write{Group: log, Origin: new(raftlog.Origin), HardState: new(pb.HardState), Done: func() {}})
+			return nil
 		}
 		select {
 		case <-time.After(mendInterval):
@@ -136,9 +137,11 @@ func (m *mender) fetch(group GroupID) error {
 	}
 }
 
-func (m *mender) ask(peer NodeID, group GroupID, store uint64) (*pb.SnapshotMetadata, error) {
-	t := &transfer{name: random(), store: store}
-	request, err := proto.Marshal(&SnapshotChunk{Store: t.name, Wanted: &WantedState{Group: uint32(group), Lineage: m.log.Lineage()}})
+func (m *mender) ask(peer NodeID, group GroupID, log *raftlog.Group) (*pb.SnapshotMetadata, error) {
+	t := &transfer{name: random(), store: log.Origin().Store}
+	first, _ := log.FirstIndex()
+	wanted := &WantedState{Group: uint32(group), Lineage: m.log.Lineage(), LeastIndex: first - 1}
+	request, err := proto.Marshal(&SnapshotChunk{Store: t.name, Wanted: wanted})
 	if err != nil {
 		return nil, err
 	}
@@ -174,21 +177,22 @@ func (m *mender) receiveChunk(chunk *SnapshotChunk) error {
 	return err
 }
 
-// join reports whether a log can go on from a state. One that ends before the state starts
+// join reports whether a log can go on from a state. One that lacks the state's last entry starts
 // afresh after it, as it would for a leader's snapshot.
 func (m *mender) join(log *raftlog.Group, at *pb.SnapshotMetadata) bool {
-	if last, _ := log.LastIndex(); at.GetIndex() <= last {
-		term, err := log.Term(at.GetIndex())
-		return err == nil && term == at.GetTerm()
+	if term, err := log.Term(at.GetIndex()); err == nil && term == at.GetTerm() {
+		return true
 	}
 	state, origin := log.HardState(), log.Origin()
-	if log.Contradicts(state.GetCommit(), at.GetIndex(), at.GetTerm()) {
+	if first, _ := log.FirstIndex(); at.GetIndex() < first || log.Contradicts(state.GetCommit(), at.GetIndex(), at.GetTerm()) {
 		return false
 	}
 	if state.GetTerm() < at.GetTerm() {
 		state = &pb.HardState{Term: at.Term}
 	}
 	state.Commit = at.Index
+	// The store keeps its ID, so the entries go by a write of their own, in the same frame.
+	m.log.Append(raftlog.Write{Group: log, Origin: new(raftlog.Origin), HardState: new(pb.HardState), Done: func() {}})
 	m.log.Append(raftlog.Write{
 		Group: log, HardState: state, Done: func() {},
 		Origin: &raftlog.Origin{Replica: origin.Replica, Created: origin.Created, Store: origin.Store, Index: at.GetIndex(), Term: at.GetTerm()},
@@ -196,11 +200,13 @@ func (m *mender) join(log *raftlog.Group, at *pb.SnapshotMetadata) bool {
 	return true
 }
 
-// peersOf lists the other nodes on which a group should be.
+// peersOf lists the other nodes, first those on which a group should be.
 func (h *Host) peersOf(group GroupID) []NodeID {
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(h.placement[group]), func(node NodeID) bool { return node == h.config.Transport.Self() })
+	wanted := h.placement[group]
+	h.mutex.Unlock()
+	others := slices.DeleteFunc(h.config.Nodes(), func(node NodeID) bool { return slices.Contains(wanted, node) })
+	return slices.DeleteFunc(slices.Concat(wanted, others), func(node NodeID) bool { return node == h.config.Transport.Self() })
 }
 
 // lend sends a replica's state to a node that is mending, and returns once that has it.
@@ -209,12 +215,15 @@ func (s *session) lend(to NodeID, request *SnapshotChunk) error {
 		return errNoState
 	}
 	sent := make(chan error, 1)
-	s.node.Export(GroupID(request.Wanted.Group), func(at *pb.SnapshotMetadata, contents core.Export) {
-		if contents == nil {
+	s.node.Export(GroupID(request.Wanted.Group), request.Wanted.LeastIndex, func(at *pb.SnapshotMetadata, contents core.Export, later bool) {
+		switch {
+		case contents != nil:
+			s.tasks.Go(func() { sent <- s.sendChunks(to, request.Store, nil, at, contents) })
+		case later:
+			sent <- errors.New("the replica is still applying its log")
+		default:
 			sent <- errNoState
-			return
 		}
-		s.tasks.Go(func() { sent <- s.sendChunks(to, request.Store, nil, at, contents) })
 	})
 	select {
 	case err := <-sent:

@@ -120,9 +120,11 @@ func (x *SnapshotChunk) GetWanted() *WantedState {
 
 // WantedState is asked for by a node that has a group's log, and has lost its state.
 type WantedState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Lineage       uint64                 `protobuf:"fixed64,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Lineage uint64                 `protobuf:"fixed64,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The state must include this entry, after which the log starts.
+	LeastIndex    uint64 `protobuf:"varint,3,opt,name=least_index,json=leastIndex,proto3" json:"least_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +173,13 @@ func (x *WantedState) GetLineage() uint64 {
 	return 0
 }
 
+func (x *WantedState) GetLeastIndex() uint64 {
+	if x != nil {
+		return x.LeastIndex
+	}
+	return 0
+}
+
 var File_internal_cluster_replica_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_replica_snapshot_proto_rawDesc = "" +
@@ -185,10 +194,12 @@ const file_internal_cluster_replica_snapshot_proto_rawDesc = "" +
 	"checkpoint\x18\x05 \x01(\fR\n" +
 	"checkpoint\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\fR\amessage\x123\n" +
-	"\x06wanted\x18\a \x01(\v2\x1b.ration.replica.WantedStateR\x06wanted\"=\n" +
+	"\x06wanted\x18\a \x01(\v2\x1b.ration.replica.WantedStateR\x06wanted\"^\n" +
 	"\vWantedState\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
-	"\alineage\x18\x02 \x01(\x06R\alineageB!Z\x1fration/internal/cluster/replicab\x06proto3"
+	"\alineage\x18\x02 \x01(\x06R\alineage\x12\x1f\n" +
+	"\vleast_index\x18\x03 \x01(\x04R\n" +
+	"leastIndexB!Z\x1fration/internal/cluster/replicab\x06proto3"
 
 var (
 	file_internal_cluster_replica_snapshot_proto_rawDescOnce sync.Once

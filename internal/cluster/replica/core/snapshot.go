@@ -27,17 +27,20 @@ func (r *replica) sendSnapshot(m *pb.Message) {
 	})
 }
 
-// Export gives a copy of a replica's state to use, or nil if the node has none to give.
-func (n *Node) Export(group GroupID, use func(at *pb.SnapshotMetadata, contents Export)) {
+// Export gives use a copy of a replica's state, or nil if the node has none that includes an entry.
+// It then says whether its own log may yet take it there.
+func (n *Node) Export(group GroupID, index uint64, use func(at *pb.SnapshotMetadata, contents Export, later bool)) {
 	g := n.group(group)
 	g.post(event{action: func() {
-		r := g.replica
-		if r == nil || r.store == nil || r.divergence != nil {
-			use(nil, nil)
-			return
+		switch r := g.replica; {
+		case r == nil || r.store == nil || r.divergence != nil:
+			use(nil, nil, false)
+		case r.applied < index:
+			use(nil, nil, r.commit >= index)
+		default:
+			r.machine.Checkpoint()
+			use(r.position(), r.store.Export(), false)
 		}
-		r.machine.Checkpoint()
-		use(r.position(), r.store.Export())
 	}})
 }
 

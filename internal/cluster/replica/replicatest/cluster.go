@@ -101,6 +101,12 @@ func (c *Cluster) start(id replica.NodeID, network *transport.Transport) *Node {
 	config := replica.Config{
 		FS: c.Disks[id], Dir: DataDir, MarkFile: MarkFile, SegmentBytes: 256 << 10, Transport: network,
 		FirstNodes: c.options.Nodes, Founding: c.options.Placement, MayFound: func() bool { return true }, NoProbation: true,
+		Nodes: func() (nodes []replica.NodeID) {
+			for node := range replica.NodeID(c.options.Nodes) {
+				nodes = append(nodes, node+1)
+			}
+			return nodes
+		},
 		Machine: func(group replica.GroupID, store kv.Store) replica.Machine { return factory(group, store) },
 	}
 	if c.options.Configure != nil {
