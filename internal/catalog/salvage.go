@@ -29,7 +29,8 @@ type Forks struct {
 	Healed uint64
 	// SharedUsers have the number of a lost user.
 	SharedUsers []uint32
-	// ClosedDatasets have the number of a lost dataset with a higher cap, which shards may enforce.
+	// ClosedDatasets have the number of a lost dataset with a higher cap, which shards may enforce,
+	// or the name of one whose spend is under another number.
 	ClosedDatasets []uint32
 }
 
@@ -168,11 +169,18 @@ func (c *Catalog) repeatRevocation(ctx context.Context, lost *catalogpb.Entry, k
 func standInName(id uint32, name string) string { return fmt.Sprintf("lost_%d_%.40s", id, name) }
 
 // keepNumbers adds those of another history's users and datasets whose numbers are still free.
-// The users have no token, and the datasets no day.
+// The users have no token, and the datasets no day. A loaded dataset whose number is taken keeps
+// its name at least, so that nobody creates it again with a fresh cap.
 func (c *Catalog) keepNumbers(ctx context.Context, other *View) error {
 	for {
 		view, entry := c.View(), new(catalogpb.Entry)
-		switch user, dataset := other.User(uint32(len(view.users)+1)), other.DatasetByID(uint32(len(view.datasets)+1)); {
+		dataset := other.DatasetByID(uint32(len(view.datasets) + 1))
+		for _, lost := range other.datasets {
+			if dataset == nil && len(lost.Loads) > 0 && view.Dataset(lost.Schema.Name) == nil {
+				dataset = lost
+			}
+		}
+		switch user := other.User(uint32(len(view.users) + 1)); {
 		case user != nil:
 			change := &catalogpb.AddUser{Name: user.Name, Roles: uint32(user.Roles)}
 			if view.UserNamed(user.Name) != nil {
@@ -211,9 +219,17 @@ func sharedNumbers(view, other *View) (fork *catalogpb.Fork, said string) {
 		}
 	}
 	for _, lost := range other.datasets {
-		if dataset := view.DatasetByID(lost.ID); dataset.Schema.DayCap() < lost.Schema.DayCap() {
-			fork.ClosedDatasets = append(fork.ClosedDatasets, dataset.ID)
-			said += fmt.Sprintf(". The dataset %s is closed for good, as the ledger may give it the higher cap of the lost %s", dataset.Schema.Name, lost.Schema.Name)
+		heir, namesake := view.DatasetByID(lost.ID), view.Dataset(lost.Schema.Name)
+		if !bytes.Equal(heir.HashKey, lost.HashKey) {
+			said += fmt.Sprintf(". The ledger counts what the lost dataset %s spent as spent by %s", lost.Schema.Name, heir.Schema.Name)
+		}
+		if heir.Schema.DayCap() < lost.Schema.DayCap() {
+			fork.ClosedDatasets = append(fork.ClosedDatasets, heir.ID)
+			said += fmt.Sprintf(". %s is closed for good, as the ledger may give it that higher cap", heir.Schema.Name)
+		}
+		if namesake != heir && len(lost.Loads) > 0 {
+			fork.ClosedDatasets = append(fork.ClosedDatasets, namesake.ID)
+			said += fmt.Sprintf(". %s is closed for good, as it lacks that spend: don't load its old days under a fresh cap", namesake.Schema.Name)
 		}
 	}
 	return fork, said

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ration/client"
 	"ration/internal/day"
@@ -104,15 +106,22 @@ func TestAShardLeavesTheHistoryThatTheCatalogLost(t *testing.T) {
 		cluster.LoadVisits(declare("trial", 1000*privacy.One), spec)
 		cluster.LoadMore("visits", synth.Spec{From: days.Last + 1, Days: 1, Rows: 100})
 	}, func(through *client.Client) {
-		_, err := through.CreateDataset(t.Context(), declare("meanwhile", privacy.One))
-		must(t, err)
+		clustertest.Await(t, func() error {
+			// It fails even if it is recorded, since the shard is away.
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			_, _ = through.CreateDataset(ctx, declare("meanwhile", privacy.One))
+			_, err := through.Dataset(t.Context(), "meanwhile")
+			return err
+		})
 	})
-	if !strings.Contains(problems, "meanwhile is closed") {
+	if !strings.Contains(problems, "meanwhile is closed") || !strings.Contains(problems, "practice is closed") {
 		t.Errorf("the problems were %s", problems)
 	}
 	cluster.LoadMore("meanwhile", spec)
 	cluster.LoadVisits(declare("later", privacy.One), spec)
-	for name, want := range map[string]int{"meanwhile": 0, "later": 1} {
+	cluster.LoadMore("practice", spec)
+	for name, want := range map[string]int{"meanwhile": 0, "practice": 0, "later": 1} {
 		answered := 0
 		for i := range 3 {
 			request := client.JobRequest{SQL: "SELECT COUNT(*) FROM " + name, From: spec.From, To: spec.From, Rho: "0.9", Reuse: new(false)}
@@ -121,7 +130,7 @@ func TestAShardLeavesTheHistoryThatTheCatalogLost(t *testing.T) {
 			}
 		}
 		if answered != want {
-			t.Errorf("under a cap of 1, %s answered %d jobs of 0.9", name, answered)
+			t.Errorf("%s answered %d jobs of 0.9", name, answered)
 		}
 	}
 	days.Last++
