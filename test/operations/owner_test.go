@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -168,5 +169,17 @@ func TestNodesGoBackToTheirDisksOneAtATime(t *testing.T) {
 		}
 		return nil
 	})
+	wantSpentOnce(t, cluster, days)
+}
+
+func TestARelativeConfigurationIsFoundAsTheKernelFindsIt(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
+	days := spendOnce(t, cluster)
+	cluster.Stop(1)
+	link := filepath.Join(t.TempDir(), "etc", "ration")
+	must(t, errors.Join(os.Mkdir(filepath.Dir(link), 0o700), os.Symlink(cluster.ConfigDir(1), link)))
+	command := ration(t, []string{"PWD=" + link}, "node", "--config", ".")
+	command.Dir = link
+	background(t, command)
 	wantSpentOnce(t, cluster, days)
 }

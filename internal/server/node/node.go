@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -68,9 +69,12 @@ type node struct {
 // It makes data_dir the working directory.
 // scanCores bounds the threads that scan at once; 0 is all but one.
 func Run(ctx context.Context, dir string, scanCores int) error {
-	dir, err := filepath.Abs(dir)
-	if err != nil {
-		return err
+	if !filepath.IsAbs(dir) {
+		working, err := syscall.Getwd() // not the shell's, whose links would give ".." another meaning
+		if err != nil {
+			return err
+		}
+		dir = filepath.Join(working, dir)
 	}
 	for {
 		// Every part has acted on a forked catalog, so they all start again.
@@ -158,6 +162,7 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 	n.host = replica.New(replica.Config{
 		Dir: replicaFolder, MarkFile: n.config.MarkFile,
 		FirstNodes: len(first.Nodes), Founding: first.Placement,
+		Nodes:     func() []replica.NodeID { return slices.Collect(maps.Keys(n.catalog.View().Peers())) },
 		MayFound:  func() bool { return mayFound(dir, n.catalog.View()) },
 		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Logger: n.logger,
 	})
