@@ -4,6 +4,6 @@
 
 **Cause.** A node went to a newly mounted disk at once, whatever its present folder held.
 
-**Fix.** It waits until its groups are whole and the copies have settled, and says that it is leaving before it asks, so two members never go together. The manual says to delete nothing until the cluster is healthy.
+**Fix.** It waits until its groups have a majority without it and the copies have settled, and says that it is leaving before it asks, so no other counts on it. The manual says to delete nothing until the cluster is healthy.
 
 **Test.** `TestNodesGoBackToTheirDisksOneAtATime`. An operator who restarts both nodes at once still stops the shard, until the disks are unmounted again. With under three replicas, a node that has a vote stays until it is restarted.

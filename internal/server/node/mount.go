@@ -51,19 +51,22 @@ func (n *node) mayLeaveDisk(ctx context.Context) (may bool) {
 	return view.Node(self) != nil && reports[self-1].Node.Up && canSpare(uint32(self), groups, reports, found)
 }
 
+// canSpare is given the groups in the order of their IDs.
 func canSpare(node uint32, groups []apitypes.GroupStatus, reports []report, found problems) bool {
-	isBusy := func(other apitypes.MemberStatus) bool {
-		return other.Node != node && (int(other.Node) > len(reports) || !reports[other.Node-1].isReady() || reports[other.Node-1].LeavingDisk)
+	cannotVote := func(m apitypes.MemberStatus) bool {
+		return m.Node == node || m.Learner || int(m.Node) > len(reports) || !reports[m.Node-1].isReady() || reports[m.Node-1].LeavingDisk
 	}
-	var leaderless bool
+	own, leaderless := reports[node-1], false
 	for id, group := range groups {
 		leaderless = leaderless || group.Leader == 0
 		// The group's own list may name this node for a replica on the other disk.
-		votes := slices.ContainsFunc(reports[node-1].Replicas, func(r replica.Status) bool { return int(r.Group) == id && r.Applied > 0 })
-		if votes && (len(group.Members) < 3 || groupFault(group) != "" || slices.ContainsFunc(group.Members, isBusy)) {
+		votes := slices.ContainsFunc(own.Replicas, func(r replica.Status) bool { return int(r.Group) == id && r.Applied > 0 })
+		others := slices.DeleteFunc(slices.Clone(group.Members), cannotVote)
+		if votes && (group.Leader == 0 || 2*len(others) <= len(group.Members)) {
 			return false
 		}
 	}
-	// A group without a leader may be waiting for this very disk, and nothing settles until it has one.
-	return leaderless || !slices.ContainsFunc(found, func(p problem) bool { return p.stakes&(answers|blocks) != nothing })
+	// The copies never settle while this folder fails, or a group waits for the other disk.
+	return leaderless || !own.isReady() || own.Answers.Fault != "" ||
+		!slices.ContainsFunc(found, func(p problem) bool { return p.stakes&(answers|blocks) != nothing })
 }
