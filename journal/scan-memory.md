@@ -62,6 +62,6 @@ Worked out and not built: a second count in a sum's word, which would save 2% of
 A node that is full of varied queries spends 66% of its time in scans: scatters 31%, the circuit 10%, decoding 8% and pairs 4%. Noise and the answer take about 6%, and the jitter
 that a job [pays for](scan-time.md) about 3%. The one large saving is to skip the rows that fail a filter, which are most of them. A job's time would then follow its count.
 
-In [whole jobs](../docs/performance.md#peak-rates), long filters reached 1.4 to 2.3 times release 0.2.0, and all aggregates 1.2 to 1.7, so **that aim of 2 is missed.** Totals do not
+In whole jobs, long filters reached 1.4 to 2.3 times release 0.2.0, and all aggregates 1.2 to 1.7, so **that aim of 2 is missed.** Totals do not
 mend it: five runs of all aggregates in a row, 80 seconds in all, went from 1,278 to 1,332 jobs a second, since thousands of kinds each see too few wide jobs.
 A lone week takes about 4 ms against an aim of 3, and its scan is 0.03 to 0.15 ms of that.

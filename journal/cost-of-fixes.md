@@ -1,0 +1,16 @@
+# What the fixes after 0.2.0 cost in speed
+
+Many fixes touch a job's path: compiling before the charge, the checks of reused answers, the catalog's word on stale copies, the sign of life of each
+connection, and the clients' hedging. They were timed together, on an otherwise idle machine of 32 virtual cores, with the two builds taking turns. Nothing was tuned.
+
+    EXACT=0 SEED=1 CLIENTS=160 WAIT=30s bench/cluster mix:10000:3 varied:4000:2
+
+| Rows | Builds | Mix, jobs/s, by run | Varied queries |
+|---|---|---|---|
+| 12 million, at twice those offered rates | `2aaa840`, before most of the fixes | 7,701; 9,001; 8,279 | 3,789; 3,852; 4,102 |
+| | `6a90551` | 8,190; 8,451; 8,517 | 3,973; 3,909; 4,207 |
+| 60 million | `1f58b1b`, release 0.2.0 | 3,134; 2,913; 3,127 | 1,031; 1,096; 1,355 |
+| | `6a90551` | 2,834; 3,308; 3,012 | 1,178; 1,500; 1,205 |
+
+No cost shows beyond the spread of the runs. The worst was the mix at 2,834 a second, with a p99 of 524 ms against 383 to 465 for release 0.2.0. Loading the 60 million rows took
+7.2 to 7.6 s, against 6.6 to 6.8 and once 10.4. The fixes were not timed one by one, so a small cost may hide behind a small gain.
