@@ -133,6 +133,9 @@ func (c *Catalog) Current() error {
 	return nil
 }
 
+// BehindMark reports whether this node once had a newer version than View.
+func (c *Catalog) BehindMark() bool { return c.View().Version < c.file.markedAtOpen.Load() }
+
 // doubtMark asks the group's majority about a mark that the copy has not reached. If they have
 // no such version, the mark is damaged or another cluster's, and nothing would ever reach it.
 func (c *Catalog) doubtMark() {
@@ -151,7 +154,7 @@ func (c *Catalog) doubtMark() {
 // confirm notes that View was the newest at some time. The first note is on disk
 // before it lets the node serve, or a restart could make it need the catalog's majority.
 func (c *Catalog) confirm(at time.Time) {
-	if c.View().Version < c.file.markedAtOpen.Load() {
+	if c.BehindMark() {
 		return // whoever said so is behind what this node once had
 	}
 	if c.confirmedAt.Load().IsZero() {

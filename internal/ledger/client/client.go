@@ -49,6 +49,9 @@ type Client struct {
 	// Frozen, if it is set before any call, lists the shards that have lost most of their disks.
 	Frozen func(context.Context) []int
 
+	// behindMark, if set, reports whether the node has had a newer catalog than it has now.
+	behindMark func() bool
+
 	self   transport.NodeID
 	host   Host
 	relays *relay.Node

@@ -44,6 +44,10 @@ func (m machine) Follow() {
 }
 
 func (m machine) Turn(now time.Time) []byte {
+	// A revocation does not wait for a frozen shard, whose disks may yet come back. Their nodes' marks then show what they lack.
+	if behind := m.environment.client.behindMark; behind != nil && behind() {
+		return nil
+	}
 	if rest := m.environment.relay.Rest(); rest > 0 {
 		m.environment.Wake(rest)
 		return nil

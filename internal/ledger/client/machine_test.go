@@ -1,18 +1,42 @@
 package client
 
 import (
-	"slices"
+	"errors"
+	"os"
 	"testing"
+	"time"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/catalog/catalogtest"
+	"ration/internal/cluster/replica"
+	"ration/internal/kv"
 )
 
-func TestDrainingNodesAreGivenJobsOnlyIfNoOtherIsUp(t *testing.T) {
-	view := &catalog.View{Nodes: []catalog.Node{{ID: 1, State: catalog.Draining}, {ID: 2, State: catalog.Active}}}
-	if got := workers(view, func(uint32) bool { return true }); !slices.Equal(got, []uint32{2}) {
-		t.Errorf("with both up, jobs go to %v", got)
+func TestALeaderDecidesNothingOnAnOlderCatalogThanItsNodeHasHad(t *testing.T) {
+	cluster := catalogtest.New(t, 2, 1, 1)
+	err := errors.Join(
+		cluster.Catalog(2).AddUser(t.Context(), "admin", "ada", catalog.Analyst, apitypes.NewTokenText(), time.Time{}),
+		cluster.Catalog(2).RevokeTokens(t.Context(), "admin", "ada"),
+		cluster.Catalog(2).Close(), os.RemoveAll(cluster.Dir(2)))
+	if err != nil {
+		t.Fatal(err)
 	}
-	if got := workers(view, func(node uint32) bool { return node == 1 }); !slices.Equal(got, []uint32{1}) {
-		t.Errorf("with the active node down, jobs go to %v", got)
+	cluster.Network.Isolate(2, true)
+	old := cluster.Open(2)
+	c, stop := Connect(cluster.Transport(2), old, replica.New(replica.Config{Transport: cluster.Transport(2)}))
+	defer stop()
+	shard := c.Machine(catalog.ShardGroup(0), kv.Memory{})
+	shard.Lead(1)
+	defer shard.Follow()
+	if shard.Turn(time.Now()) != nil {
+		t.Fatal("it has proposed an entry")
+	}
+	cluster.Network.Isolate(2, false)
+	if err := old.Await(t.Context(), cluster.Catalog(1).View().Version); err != nil {
+		t.Fatal(err)
+	}
+	if shard.Turn(time.Now()) == nil {
+		t.Error("it has caught up, and does not log the revocation")
 	}
 }
