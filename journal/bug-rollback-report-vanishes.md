@@ -6,4 +6,7 @@
 
 **Fix.** That node reports the recovery to the catalog, as other losses are, and only then deletes the kept state. The nodes' own list of recoveries is gone. A rollback now fires `DataLost` as well as `Rollback`.
 
-**Test.** `TestWhatARollbackLostIsNotForgotten`.
+The first version reported again, after the acknowledgement, if the node restarted before it had deleted the kept state. That failed the first test below
+once. A report is now named by the kept charges, so it is made once.
+
+**Test.** `TestWhatARollbackLostIsNotForgotten`, `TestARecoveryThatIsRepeatedIsNotReportedAgain`.

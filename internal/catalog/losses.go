@@ -20,10 +20,13 @@ func (c *Catalog) ReportLoss(ctx context.Context, loss string) error {
 }
 
 // ReportRecovery adds to View.Losses that this node has logged again the charges which a shard had lost.
-// The time tells one rollback from the next.
-func (c *Catalog) ReportRecovery(ctx context.Context, shard int) error {
-	return c.ReportLoss(ctx, fmt.Sprintf(rollbackLoss+" when a machine was rolled back, and node %d has put their charges back (%s), so budget may have been spent twice",
-		shard, c.config.Self, time.Now().UTC().Format("2006-01-02 15:04 MST")))
+// It does so once for the hash of a kept state, which a restart may find again after the acknowledgement.
+func (c *Catalog) ReportRecovery(ctx context.Context, shard int, kept []byte) error {
+	loss := fmt.Sprintf(rollbackLoss+" when a machine was rolled back, and node %d has put their charges back (%s), so budget may have been spent twice",
+		shard, c.config.Self, time.Now().UTC().Format("2006-01-02 15:04 MST"))
+	change := &catalogpb.Entry_ReportLoss{ReportLoss: &catalogpb.ReportLoss{Loss: loss}}
+	_, err := c.commit(ctx, ClusterActor, &catalogpb.Entry{Id: fmt.Appendf(nil, "recovered %d %x", shard, kept), Change: change})
+	return err
 }
 
 // rollbackLoss begins the report of a recovery. Its text is stored, and must not change.

@@ -38,14 +38,14 @@ func TestALateDrainDoesNotUndoAResumeThatChangedNothing(t *testing.T) {
 func TestALateAcknowledgementEndsNoNewerReport(t *testing.T) {
 	cluster := catalogtest.New(t, 1, 4, 1)
 	c := cluster.Catalog(1)
-	must(t, c.ReportRecovery(t.Context(), 2))
+	must(t, c.ReportRecovery(t.Context(), 2, []byte("a")))
 	repeated, overtaken := orderNow(t, c, "a"), orderNow(t, c, "b")
 	for range 2 {
 		ended, err := c.AcknowledgeLosses(repeated, "admin")
 		if err != nil || !slices.Equal(catalog.RolledBack(ended), []int{2}) {
 			t.Fatalf("got %q, %v", ended, err)
 		}
-		must(t, c.ReportRecovery(t.Context(), 3))
+		must(t, c.ReportRecovery(t.Context(), 3, []byte("b")))
 	}
 	cluster.Upgrade(1, catalog.ThisRelease) // a restart forgets nothing of this
 	c = cluster.Catalog(1)
@@ -53,5 +53,20 @@ func TestALateAcknowledgementEndsNoNewerReport(t *testing.T) {
 	wantCode(t, err, catalog.CodeConflict)
 	if !slices.Contains(catalog.RolledBack(c.View().Losses), 3) {
 		t.Errorf("the reports are %q", c.View().Losses)
+	}
+}
+
+func TestARecoveryThatIsRepeatedIsNotReportedAgain(t *testing.T) {
+	c := catalogtest.New(t, 1, 1, 1).Catalog(1)
+	must(t, c.ReportRecovery(t.Context(), 0, []byte("a")))
+	_, err := c.AcknowledgeLosses(t.Context(), "admin")
+	must(t, err)
+	must(t, c.ReportRecovery(t.Context(), 0, []byte("a")))
+	if losses := c.View().Losses; len(losses) > 0 {
+		t.Errorf("the reports are %q", losses)
+	}
+	must(t, c.ReportRecovery(t.Context(), 0, []byte("b")))
+	if len(c.View().Losses) != 1 {
+		t.Error("another rollback is not reported")
 	}
 }

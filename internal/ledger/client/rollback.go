@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -34,6 +36,17 @@ func (c *Client) Recover(ctx context.Context, shard int, store kv.Store) (differ
 		differ = differ || differs
 	}
 	return differ, nil
+}
+
+// HashKept names a kept state by its charges.
+func HashKept(store kv.Store) []byte {
+	kept, hash := state.OpenKept(store), sha256.New()
+	for _, id := range kept.Datasets() {
+		for charge := range kept.Charges(id) {
+			fmt.Fprint(hash, id, charge.Identity())
+		}
+	}
+	return hash.Sum(nil)
 }
 
 func (c *Client) recoverDataset(

@@ -8,6 +8,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/kv"
+	"ration/internal/ledger/client"
 )
 
 // salvage deals with a state that has committed entries which its group has lost. The state
@@ -25,7 +26,7 @@ func (n *node) salvage(ctx context.Context, group replica.GroupID, kept kv.Store
 		return err
 	}
 	n.logger.Error("charges that a rollback lost are back in the ledger; budget may have been spent twice", "group", group)
-	return n.catalog.ReportRecovery(ctx, shard)
+	return n.catalog.ReportRecovery(ctx, shard, client.HashKept(kept))
 }
 
 // AcknowledgeRollbacks ends the reports of losses and of recovered charges.
