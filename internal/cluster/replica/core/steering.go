@@ -42,7 +42,7 @@ func nextChange(self uint64, seats []seat, wanted []NodeID, offered map[NodeID]u
 		}
 	}
 	switch {
-	case outgoing != nil && voters > len(wanted):
+	case outgoing != nil && voters > len(wanted) && canSpare(self, seats, outgoing.id):
 		return changes(pb.ConfChangeRemoveNode, outgoing.id)
 	case ready != nil && outgoing != nil && voters == len(wanted):
 		return append(changes(pb.ConfChangeAddNode, ready.id), changes(pb.ConfChangeRemoveNode, outgoing.id)...)
@@ -51,6 +51,20 @@ func nextChange(self uint64, seats []seat, wanted []NodeID, offered map[NodeID]u
 		return changes(pb.ConfChangeAddNode, ready.id)
 	}
 	return nil
+}
+
+// canSpare reports whether the other voters would have a majority that is caught up.
+func canSpare(self uint64, seats []seat, outgoing uint64) bool {
+	var voters, sound int
+	for _, s := range seats {
+		if s.learner || s.id == outgoing {
+			continue
+		}
+		if voters++; s.id == self || s.caughtUp && !s.gone {
+			sound++
+		}
+	}
+	return 2*sound > voters
 }
 
 func (s seat) uselessness() int {

@@ -23,6 +23,7 @@ func TestNextChange(t *testing.T) {
 		"an unwanted learner is removed":   {[]seat{voter(1), learner(5, well)}, []NodeID{1}, "remove the old replica on node 5"},
 		"a group grows":                    {[]seat{voter(1), learner(2, well)}, []NodeID{1, 2, 3}, "promote the learner on node 2"},
 		"a group shrinks":                  {[]seat{voter(1), voter(2), voter(3)}, []NodeID{1, 3}, "remove the old replica on node 2"},
+		"but not to a silent majority":     {[]seat{voter(1), voter(2), {id: id(3)}}, []NodeID{1, 3}, ""},
 		"the leader never removes its own": {[]seat{voter(1), voter(2)}, []NodeID{2}, ""},
 	} {
 		if got := describe(nextChange(id(1), c.seats, c.wanted, map[NodeID]uint64{4: id(4)})); got != c.want {
