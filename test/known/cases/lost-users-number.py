@@ -7,26 +7,20 @@ and the shard, which was never rolled back, has his job under it. The control do
 
 # known: racy
 
-import json
-import shutil
 import time
 
-from lab import CONTROL, TMP, Cluster, verdict, write
+from lab import CONTROL, Cluster, verdict
+from steps import DAY, copy_machine, healthy, restore_machine, visits
 
-DAY = "2026-01-01"
 cluster = Cluster(nodes=5)
-cluster.create("visits", {"age": {"type": "integer", "min": 0, "max": 110}})
-rows = write("visits.csv", f"patient_id,visit_date,age\n1,{DAY},30\n")
-cluster.cli("load", "visits", rows, "--from", DAY, "--to", DAY)
-status = json.loads(cluster.cli("status", "--json", "--wait", "2m").stdout)
+visits(cluster)
+status = healthy(cluster)
 shard = [node - 1 for node in status["shards"][0]["wanted"]]
 restored, away = (node - 1 for node in status["catalog"]["wanted"] if node - 1 not in shard)
-machine = [cluster.dir / part / f"node{restored + 1}" for part in ("config", "data")]
 
 cluster.kill(away)
 cluster.kill(restored)
-for folder in machine:
-    shutil.copytree(folder, TMP / folder.parent.name)
+copy_machine(cluster, restored)
 cluster.start(restored)
 job = {"sql": "SELECT COUNT(*) FROM visits", "from": DAY, "to": DAY, "rho": 1}
 assert cluster.http("PUT", "/v1/jobs/private?wait=20", cluster.user("bob"), job, shard[0])[0] == 200
@@ -34,9 +28,7 @@ assert cluster.http("PUT", "/v1/jobs/private?wait=20", cluster.user("bob"), job,
 for node in [restored, *shard]:
     cluster.kill(node)
 if not CONTROL:
-    for folder in machine:
-        shutil.rmtree(folder)
-        shutil.copytree(TMP / folder.parent.name, folder)
+    restore_machine(cluster, restored)
 cluster.start(restored)
 cluster.start(away)
 eve = cluster.user("eve")

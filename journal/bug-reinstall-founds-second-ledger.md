@@ -1,0 +1,11 @@
+# Reinstalling every first node founds a second ledger
+
+**Found by** the work on [founding a cluster once](founding.md#when-every-first-node-forgets).
+
+**How it shows.** All three machines lose their data and marks, and start from their old configuration. The cluster is healthy and empty, under the same ID. A steward who loads the old days again gets a fresh cap.
+
+**Cause.** Nothing on those machines differs from their first start.
+
+**Open.** The charter, the `founded` file and [the owner's name in `data_dir`](bug-init-again-refills-budget.md) close the cases in which something remembers. No fix was tried for this one, which needs a record outside the machines.
+
+**Test.** `test/known/cases/reinstall-founds-second-ledger.py`, which is expected to fail.

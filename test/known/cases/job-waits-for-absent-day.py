@@ -1,0 +1,40 @@
+"""A job that fits doesn't run while every copy of its day is down, although its shard has a majority.
+
+Of seven nodes, the three that hold one day are killed. The job is not charged, and is told why. The
+case retries it for 15 seconds, and sees it run once a copy is back. The control leaves one copy up.
+"""
+
+# known: racy
+
+import datetime
+from collections import defaultdict
+
+from lab import CONTROL, Cluster, verdict
+from steps import DAY, charged, folder, healthy, members, spend, until, visits
+
+cluster = Cluster(nodes=7)
+visits(cluster, "2023-01-01", DAY)
+ann = cluster.user("ann")
+shard = set(members(healthy(cluster)["shards"][0]))
+
+holders = defaultdict(set)
+for node in range(7):
+    for block in folder(cluster, node).glob("blocks/*.block"):
+        holders[int(block.name.split("_")[1])].add(node)
+number, nodes = next(
+    (n, nodes) for n, nodes in holders.items() if len(nodes) == 3 and len(shard - nodes) >= 2
+)
+day, up = str(datetime.date(1970, 1, 1) + datetime.timedelta(number)), min(shard - nodes)
+
+down = sorted(nodes)[1:] if CONTROL else sorted(nodes)
+for node in down:
+    cluster.kill(node)
+assert until(
+    lambda: sum(not n["up"] for n in cluster.http("GET", "/v1/status", node=up)[1]["nodes"]) == len(down)
+)
+code, job = spend(cluster, ann, "count", day, up, seconds=15)
+if code == 200:
+    verdict(True, "the job ran")
+cluster.start(down[0])
+assert until(lambda: charged(spend(cluster, ann, "count", day, up)))
+verdict(False, f"the job got {code} ({job['reason']['code']}) until a copy of its day was back")
