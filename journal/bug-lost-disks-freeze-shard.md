@@ -1,11 +1,11 @@
 # A shard that loses most of its disks stays frozen
 
-**Found by** the design for [lost disks](lost-disks.md), which chose it.
+**Found by** reading the manual against the promises. It follows from the design for [lost disks](lost-disks.md).
 
 **How it shows.** Two nodes of three come back with empty disks. All three run, the status calls the shard frozen, and no job on its days runs again.
 
 **Cause.** The surviving replica may lack the last charges, so promoting it could bring spent budget back.
 
-**Open.** This release has no way to restart such a shard.
+**Open.** A way to restart such a shard was built and [taken out](unreleased-work.md): the simulation had found two faults in it, one of them an overspend.
 
 **Test.** `test/known/cases/lost-disks-freeze-shard.py`, which is expected to fail.
