@@ -76,6 +76,14 @@ func TestOutages(t *testing.T) {
 		f.expect("#cancelled", id)
 	})
 
+	run("tells-another-node-of-a-job-that-was-waiting", func(f *form, g *gateway) {
+		f.leaveAJobWaiting()
+		id := strings.Fields(f.text("#waiting h2"))[1]
+		g.fail(hangUp, "GET", "POST")
+		f.click(`nav [href="#/jobs"]`)
+		f.await(`document.querySelector("#banner a").hash === "#/query/` + id + `"`)
+	})
+
 	for name, failure := range map[string]http.HandlerFunc{
 		"refusal":       replyWith(http.StatusBadRequest, `{"state":"refused","reason":{"code":"day_not_loaded","message":"Not loaded."}}`),
 		"gateways-410":  replyWith(http.StatusGone, `{"message":"gone"}`),

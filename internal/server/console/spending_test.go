@@ -170,7 +170,7 @@ func TestTheForm(t *testing.T) {
 		f.click("#run")
 		f.expect("form", "Sign in", "revoked")
 		f.signIn(f.token)
-		f.expect("#result", "has not reached the cluster")
+		f.expect("#price", "Cost")
 		f.wantJobs()
 		f.run()
 		f.expect("#answer", "age > 90")
@@ -270,6 +270,20 @@ func TestTheForm(t *testing.T) {
 		if list, err := command.Output(); err != nil || !strings.Contains(string(list), paid) {
 			f.t.Errorf("the command lists\n%s%v", list, err)
 		}
+	})
+
+	run("sees-a-job-that-came-after-the-price", func(f *form) {
+		f.set("#from", "2024-01-10")
+		f.askTooMuch()
+		f.expect("#price", "on 1 day")
+		day := client.Date(2024, 1, 10)
+		_, err := cluster.Admin.WithToken(f.token).Submit(f.t.Context(), "elsewhere", client.JobRequest{SQL: oldPatients, From: day, To: day, Rho: "0.8"}, 0)
+		clustertest.Must(f.t, err)
+		f.click("#run")
+		f.expect("#price", "Cancel your earlier job elsewhere")
+		f.wantJobs(client.Waiting)
+		f.run()
+		f.wantJobs(client.Cancelled, client.Waiting)
 	})
 
 	run("takes-the-offer", func(f *form) {

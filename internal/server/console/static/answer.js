@@ -32,7 +32,7 @@ export async function follow(place, id, { body, signal, heard }) {
     fill(reason, notice("warn", messages.filter(Boolean).map((message) => el("p", message))), el("p.muted.small", meaning));
     // A node without a majority advises asking another, which must then be told of this job.
     if (state !== "unknown") fill(elsewhere);
-    else if (!elsewhere.hasChildNodes()) fill(elsewhere, linksToOthers(`#/query/${id}`));
+    else if (!elsewhere.hasChildNodes()) fill(elsewhere, linksToOthers());
     if (!place.contains(unended)) fill(place, unended);
   }
 

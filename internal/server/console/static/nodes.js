@@ -13,7 +13,14 @@ export async function learnNodes(signal) {
   if (urls) sessionStorage.setItem(urlsKey, JSON.stringify(urls));
 }
 
-export function linksToOthers(hash) {
+// Only this tab knows the jobs whose end it has not shown, so the links tell the next node of them.
+function handOver() {
+  const { open } = recall();
+  return open.length > 0 ? `#/query/${open.map((job) => job.id).join(",")}` : location.hash;
+}
+
+export function linksToOthers() {
+  const hash = handOver();
   const others = (JSON.parse(sessionStorage.getItem(urlsKey)) ?? []).filter((url) => /^https?:/.test(url) && !`${url}/`.startsWith(`${location.origin}/`));
   // Each user starts somewhere else in the list, so that they don't all turn to one node.
   const first = Math.floor(Math.random() * others.length);
@@ -25,14 +32,13 @@ export function warnOfSilence(banner) {
   let shown;
   onSilence((silent) => {
     if (!silent) return fill(banner);
-    // Only this tab knows of a job that may lie at the silent node, so the links tell the next one.
-    const doubtful = recall().open.filter((job) => !job.state).map((job) => job.id);
-    const hash = doubtful.length > 0 ? `#/query/${doubtful.join(",")}` : location.hash;
+    const hash = handOver();
+    const doubtful = recall().open.map((job) => job.id);
     if (banner.hasChildNodes() && hash === shown) return;
     shown = hash;
     fill(banner, notice("bad",
       el("p", "This node does not answer. What the page shows may be out of date."),
       doubtful.length > 0 && el("p", `The outcome of job ${doubtful.join(" and ")} is unknown. Ask again only here or through these links, so as to pay once.`),
-      linksToOthers(hash)));
+      linksToOthers()));
   });
 }

@@ -12,6 +12,8 @@ import { closed, learned, opened, recall, remember } from "./work.js";
 const costKinds = { error: "Error (±, 95%)", rho: "Cost as ρ", epsilon: "Cost as ε" };
 const patiences = { 600: "10 minutes", 86400: "1 day", 2592000: "30 days" };
 const typingPauseMillis = 250;
+// How long to wait for the list of jobs, before going on without it.
+const listSeconds = { price: 3, run: 8 };
 
 // Only a click on Run ever submits a job. A page that is opened again reads how its job stands.
 // The argument lists the jobs that another node's page sent, and heard no more of.
@@ -63,7 +65,7 @@ export async function queryPage({ argument, signal }) {
       const mistake = mistakeIn(draft, inputs);
       if (mistake) return showMistake(mistake);
       const body = request(draft);
-      const [quote, unended] = await Promise.all([call("POST", "/v1/quote", { body, signal: current }), unendedJobs(current)]);
+      const [quote, unended] = await Promise.all([call("POST", "/v1/quote", { body, signal: current }), unendedJobs(current, listSeconds.price)]);
       const { latest } = recall();
       const sent = latest !== undefined && sameBody(latest.body, body) && !undelivered;
       const days = { from: quote.from, to: quote.to };
@@ -117,9 +119,13 @@ export async function queryPage({ argument, signal }) {
     pricing.abort();
     runButton.disabled = true;
     const [current, { body, days, again, earlier }] = [takeResult(), priced];
+    const [replacing, ranges] = [replace.checked, [days, body, draft.insteadOf]];
     try {
-      if (!replace.checked) earlier.filter(isAnswered).forEach((job) => closed(job.id));
-      const { answered, cancelled } = await withdraw(replace.checked ? earlier : [], current);
+      // The price may be hours old, and another tab may have asked since.
+      const unseen = asking((await unendedJobs(current, listSeconds.run)).jobs, body.sql, ranges).filter(({ id }) => ![again, ...earlier].some((job) => job?.id === id));
+      if (unseen.length > 0) throw new Error(`Nothing was sent, since ${describeJobs(unseen)} asks the same. See the price, and choose Run again.`);
+      if (!replacing) earlier.filter(isAnswered).forEach((job) => closed(job.id));
+      const { answered, cancelled } = await withdraw(replacing ? earlier : [], current);
       fill(replaced,
         cancelled.length > 0 && notice("info", `Cancelled ${describeJobs(cancelled)}, at no charge.`),
         answered && notice("info", "Your earlier job had been answered already, so nothing more was bought. Here is its answer."),

@@ -5,7 +5,6 @@ import { get } from "./api.js";
 import { askLedger } from "./verdict.js";
 import { closed, learned, recall } from "./work.js";
 
-const listSeconds = 3;
 const tokenPattern = /'(?:[^']|'')*'|"(?:[^"]|"")*"|--.*|\/\*[^]*?\*\/|\w+|\S/g;
 
 // words leaves out of a query what can't change its meaning: spacing, comments and case.
@@ -20,8 +19,8 @@ export const sameBody = (a, b) => JSON.stringify({ ...a, sql: words(a.sql) }) ==
 
 // unendedJobs returns the jobs that may yet be charged, or were answered unseen. The cluster knows those that wait,
 // from any tab or program, and only this tab knows the rest. complete is false if the cluster didn't say.
-export async function unendedJobs(signal) {
-  const list = await get("/v1/jobs?limit=200", signal, listSeconds).catch(() => signal.throwIfAborted());
+export async function unendedJobs(signal, seconds) {
+  const list = await get("/v1/jobs?limit=200", signal, seconds).catch(() => signal.throwIfAborted());
   const listed = list?.jobs ?? [];
   for (const { id, state, sql, from, to } of listed) {
     if (["cancelled", "expired", "abandoned", "refused"].includes(state)) closed(id);
