@@ -46,19 +46,30 @@ func (s *Service) Kept(ctx context.Context, dataset *catalog.Dataset, id string,
 }
 
 // checkUnread says whether a load may go on without some days' record. Only one that restores lost
-// days may: their own file is the last evidence of who was kept on them.
+// days may: their own file is the last evidence of who was kept on them. Earlier days go first, so it
+// can also do without later ones, unless it has a day that is not lost, which could take their room.
 func (s *Service) checkUnread(dataset *catalog.Dataset, t ticket, unread ...day.Day) error {
 	for _, of := range unread {
 		switch {
 		case !s.store.Lost(dataset, day.Range{First: of, Last: of}):
 			return apitypes.Errorf(http.StatusServiceUnavailable, "storage_unavailable", "no node that can be reached has %s, and "+
 				`days_per_year needs to know who was kept on it; check the nodes with "ration status"`, of)
-		case t.Appends || !s.store.Lost(dataset, t.Days):
+		case t.Appends || of < t.Days.First || of > t.Days.Last && !s.allLost(dataset, t.Days):
 			return apitypes.Errorf(http.StatusConflict, apitypes.CodeDayLost, "every copy of %s is lost, and days_per_year needs to know "+
-				"who was kept on it; first load that day again, from the rows that it had", of)
+				"who was kept on it; first load the lost days again from the rows that they had, all in one load, "+
+				"or oldest first in loads of no other day", of)
 		}
 	}
 	return nil
+}
+
+func (s *Service) allLost(dataset *catalog.Dataset, days day.Range) bool {
+	for of := days.First; of <= days.Last; of++ {
+		if !s.store.Lost(dataset, day.Range{First: of, Last: of}) {
+			return false
+		}
+	}
+	return true
 }
 
 // formerPatients returns those who were ever kept on a day, and have none of its new rows.

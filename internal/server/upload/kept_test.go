@@ -118,28 +118,39 @@ func TestLoadsAtOnceShareAPatientsDays(t *testing.T) {
 	}
 }
 
-// losingStore has lost every copy of one day.
+// losingStore has lost every copy of some days.
 type losingStore struct {
 	upload.Store
-	day day.Day
+	lost day.Range
 }
 
-func (s losingStore) Lost(_ *catalog.Dataset, days day.Range) bool { return days.Contains(s.day) }
+func (s losingStore) Lost(_ *catalog.Dataset, days day.Range) bool {
+	return days.Intersect(s.lost).Len() > 0
+}
 
 func (s losingStore) EverKept(_ context.Context, _ *catalog.Dataset, days day.Range, _ column.PatientFilter) ([][]byte, []day.Day) {
-	return make([][]byte, days.Len()), []day.Day{s.day}
+	return make([][]byte, days.Len()), []day.Day{s.lost.First, s.lost.Last}
 }
 
 func TestOnlyARestoringLoadGoesOnWithoutALostDay(t *testing.T) {
 	c := newClusterWith(t, "days_per_year: 24")
-	_, err := c.load(t.Context(), 2, false, "a,2020-12-01,1")
+	_, err := c.load(t.Context(), 3, false, "a,2020-12-01,1")
 	c.check(err)
-	service := upload.NewService(c.catalogs.Catalog(1), losingStore{c.stores[0], first}, openLedger{}, admissiontest.New(2))
+	store := losingStore{c.stores[0], day.Range{First: first, Last: first + 1}}
+	service := upload.NewService(c.catalogs.Catalog(1), store, openLedger{}, admissiontest.New(2))
 	for _, try := range []struct {
-		of               day.Day
+		from, to         day.Day
 		appends, allowed bool
-	}{{first + 1, false, false}, {first, true, false}, {first, false, true}} {
-		request := apitypes.LoadRequest{From: &try.of, To: &try.of, Append: try.appends, IDRules: schema.OneFormIDRules}
+	}{
+		{first + 2, first + 2, false, false},
+		{first, first, true, false},
+		{first, first, false, true},
+		{first, first + 3, false, true},
+		{first + 1, first + 1, false, false},
+		{first + 1, first + 3, false, false},
+		{first - 1, first, false, false},
+	} {
+		request := apitypes.LoadRequest{From: &try.from, To: &try.to, Append: try.appends, IDRules: schema.OneFormIDRules}
 		ticket, err := service.Begin(t.Context(), c.dataset(), request)
 		c.check(err)
 		_, err = service.Kept(t.Context(), c.dataset(), ticket.ID, apitypes.KeptRequest{From: first, To: first + 1})
