@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"ration/client"
 	"ration/internal/apitypes"
@@ -35,11 +34,11 @@ func (l *loader) commit(ctx context.Context, id string, request apitypes.CommitR
 	case err == nil:
 		return committed, nil
 	case apitypes.HasCode(err, apitypes.CodeNotInForce):
-		return committed, fmt.Errorf("%w\nTo make sure later, add to the same command: --resume %s", err, l.mark()+id)
+		return committed, fmt.Errorf("%w\nTo make sure later, add to the same command: --resume %s", err, l.mark(id)+id)
 	case isRefusal(err):
 		return committed, fmt.Errorf("nothing was loaded: %w", err)
 	}
-	return committed, &UnknownOutcome{ID: l.mark() + id, Cause: err}
+	return committed, &UnknownOutcome{ID: l.mark(id) + id, Cause: err}
 }
 
 // isRefusal reports whether a commit's error is the catalog's no. Any other may come from a
@@ -51,23 +50,35 @@ func isRefusal(err error) bool {
 
 // resume repeats the commit of an earlier try.
 func (l *loader) resume(ctx context.Context, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
-	id, isSame := strings.CutPrefix(l.options.Resume, l.mark())
-	if !isSame {
-		return apitypes.LoadCommit{}, errors.New("this command loaded nothing, as the ID after --resume is of a load with another file, " +
-			"other days or other flags; give it to the command that printed it")
+	id := l.options.Resume[min(2*markBytes, len(l.options.Resume)):]
+	if l.mark(id)+id != l.options.Resume {
+		return apitypes.LoadCommit{}, errors.New("this command did nothing, as the ID after --resume is mistyped, or is of a load with " +
+			"other files, days or flags; give it to the command that printed it")
 	}
 	return l.commit(ctx, id, request)
 }
 
-// mark tells this load from one of another file or other days, which must not pass for it.
+const markBytes = 6
+
+// mark tells this load, under a ticket's ID, from any other, which must not pass for it.
 // Of a pipe, or a file that can't be read again, it knows only how many rows each day has.
-func (l *loader) mark() string {
-	hash := sha256.New()
-	fmt.Fprintln(hash, l.days, l.options.Append, l.options.Repeats == KeepRepeats)
+func (l *loader) mark(id string) string {
+	hash, o := sha256.New(), l.options
+	fmt.Fprintln(hash, id, l.days, o.Append, o.Repeats == KeepRepeats, o.ExactIDs, o.INT96, o.Quotes, o.Multiline, o.Midnight,
+		o.DateFormat, o.DecimalMark, o.Encoding, o.PatientsDateFormat, o.PatientsDecimalMark, o.PatientsEncoding)
 	for of := l.days.First; of <= l.days.Last; of++ {
 		fmt.Fprintln(hash, l.rows.Bytes(of))
 	}
-	root, _ := filepath.EvalSymlinks(l.path)
+	copyFiles(hash, l.path)
+	if o.PatientFile != "" {
+		copyFiles(hash, o.PatientFile)
+	}
+	return fmt.Sprintf("%x", hash.Sum(nil)[:markBytes])
+}
+
+// copyFiles writes out a file, or those of a folder, as far as they can be read.
+func copyFiles(to io.Writer, path string) {
+	root, _ := filepath.EvalSymlinks(path)
 	_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return err
@@ -77,8 +88,7 @@ func (l *loader) mark() string {
 			return err
 		}
 		defer file.Close()
-		_, err = io.Copy(hash, file)
+		_, err = io.Copy(to, file)
 		return err
 	})
-	return fmt.Sprintf("%.6x", hash.Sum(nil))
 }

@@ -126,7 +126,7 @@ type Report struct {
 	LoadedDays int        `json:"days_loaded_before"`
 	ingest.Report
 	Appended *Appended `json:"appended,omitempty"`
-	// Resumed says that the load of Options.Resume went through, so that this one added nothing.
+	// Resumed says that the load of Options.Resume went through, so that this one added nothing and counts no rows.
 	Resumed bool `json:"resumed,omitempty"`
 	apitypes.LoadCommit
 }
@@ -162,11 +162,11 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 	}
 	l.rows, err = ingest.Read(ctx, ticket.Schema, ticket.HashKey, path, reading)
 	if err != nil {
-		return nil, unchanged(ctx, err)
+		return nil, l.failed(ctx, err)
 	}
 	defer l.rows.Close()
 	var report *Report
-	err = retryConflicts(ctx, func() (err error) {
+	err = l.retryConflicts(ctx, func() (err error) {
 		report, err = l.publish(ctx)
 		return err
 	})
@@ -182,7 +182,7 @@ func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
 		Days: day.Range{First: o.From, Last: o.To}, PatientFile: o.PatientFile, DateFormat: o.DateFormat, PatientsDateFormat: o.PatientsDateFormat,
 		DecimalMark: o.DecimalMark, PatientsDecimalMark: o.PatientsDecimalMark, Encoding: o.Encoding, PatientsEncoding: o.PatientsEncoding,
 		INT96: o.INT96, Quotes: o.Quotes, Multiline: o.Multiline, Midnight: o.Midnight, IDForm: form, ExactIDs: o.ExactIDs,
-		AllowBadValues: o.AllowBadValues, KeepRepeats: o.Repeats == KeepRepeats, Replaces: !o.Append && ticket.LoadedDays > 0,
+		AllowBadValues: o.AllowBadValues, KeepRepeats: o.Repeats == KeepRepeats,
 	}
 	if o.Progress != nil {
 		reading.Progress = func(done, total int64) { o.Progress(Reading, done, total) }
@@ -191,7 +191,7 @@ func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
 }
 
 // retryConflicts repeats an attempt at a load for as long as others get in its way.
-func retryConflicts(ctx context.Context, try func() error) error {
+func (l *loader) retryConflicts(ctx context.Context, try func() error) error {
 	for attempt := 1; ; attempt++ {
 		started := time.Now()
 		err := try()
@@ -203,14 +203,18 @@ func retryConflicts(ctx context.Context, try func() error) error {
 		select {
 		case <-time.After(rand.N(time.Duration(attempt)*time.Since(started) + 1)):
 		case <-ctx.Done():
-			return unchanged(ctx, err)
+			return l.failed(ctx, err)
 		}
 	}
 }
 
-func unchanged(ctx context.Context, err error) error {
+// failed words an error that came before a commit.
+func (l *loader) failed(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
+	}
+	if l.options.Resume != "" { // the catalog has not refused the earlier try
+		return &UnknownOutcome{ID: l.options.Resume, Cause: err}
 	}
 	return fmt.Errorf("nothing was loaded: %w", err)
 }
@@ -238,38 +242,41 @@ func (l *loader) begin(ctx context.Context) (apitypes.LoadTicket, error) {
 func (l *loader) publish(ctx context.Context) (*Report, error) {
 	ticket, err := l.begin(ctx)
 	if err != nil {
-		return nil, unchanged(ctx, err)
+		return nil, l.failed(ctx, err)
 	}
 	commit, err := l.checkIDs(ticket)
 	if err != nil {
-		return nil, unchanged(ctx, err)
+		return nil, l.failed(ctx, err)
 	}
 	if l.options.Resume != "" && !l.options.DryRun {
 		report := l.report(ticket)
-		report.Resumed = true
+		report.Report, report.Resumed = ingest.Report{Findings: []Finding{}}, true
 		report.LoadCommit, err = l.resume(ctx, commit)
 		if !isRefusal(err) {
 			return report, err
 		}
 		l.options.Resume = ""
 	}
+	if err := l.rows.CheckReplacing(); err != nil && !l.options.Append && ticket.LoadedDays > 0 {
+		return nil, l.failed(ctx, err)
+	}
 	l.loadsBefore = cmp.Or(l.loadsBefore, &ticket.Loads)
 	if rivals := ticket.Loads - *l.loadsBefore; rivals >= mostRivals {
-		return nil, unchanged(ctx, fmt.Errorf("%d other loads of %s finished first, and each made this one start again; "+
+		return nil, l.failed(ctx, fmt.Errorf("%d other loads of %s finished first, and each made this one start again; "+
 			"pause them until it is done", rivals, l.dataset))
 	}
 	if err := l.limitDays(ctx, ticket); err != nil {
-		return nil, unchanged(ctx, err)
+		return nil, l.failed(ctx, err)
 	}
 	counts, err := l.uploadAll(ctx, ticket)
 	if err == nil {
 		err = l.rows.CheckCrowding()
 	}
 	if err != nil {
-		return nil, unchanged(ctx, err)
+		return nil, l.failed(ctx, err)
 	}
 	if counts.Repeats > 0 && counts.Added > 0 && l.options.Repeats == "" {
-		return nil, unchanged(ctx, fmt.Errorf("beside %d new rows, the file has %d that equal stored ones "+
+		return nil, l.failed(ctx, fmt.Errorf("beside %d new rows, the file has %d that equal stored ones "+
 			"in patient, day and every declared column; give --repeats skip if it overlaps an earlier file, "+
 			"or --repeats keep if they are further visits", counts.Added, counts.Repeats))
 	}

@@ -35,7 +35,6 @@ type Options struct {
 	// AllowBadValues stores undeclared values as NULL, and lets a load lose any number of values and rows.
 	AllowBadValues bool
 	KeepRepeats    bool // rows that are in several of a folder's files, or under several headers, are further visits
-	Replaces       bool // some of the days are loaded, and will lose their rows
 
 	// PatientsDateFormat is to the patient file what DateFormat is to the other.
 	PatientsDateFormat string
@@ -62,8 +61,9 @@ type Days struct {
 	rowsPerDay int
 	plan       *plan
 	// beyondDays holds the sorted patients whom days_per_year keeps out of each day. It is nil until History.Limit.
-	beyondDays map[day.Day][]uint64
-	shapes     sightings
+	beyondDays  map[day.Day][]uint64
+	shapes      sightings
+	ifReplacing error // see CheckReplacing
 
 	mutex   sync.Mutex
 	report  Report

@@ -157,5 +157,11 @@ func (d *Days) gather(coders []*coder) error {
 	if _, err := d.IDForm(options.IDForm); err != nil || options.AllowBadValues {
 		return err
 	}
-	return layout.checkValues(found, rows, coded, options.Replaces)
+	if d.ifReplacing == nil {
+		d.ifReplacing = layout.checkValues(found, rows, coded, true)
+	}
+	return layout.checkValues(found, rows, coded, false)
 }
+
+// CheckReplacing refuses a file that is fit for new days, but not to take the place of stored rows.
+func (d *Days) CheckReplacing() error { return d.ifReplacing }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -126,40 +127,67 @@ func TestADayOutOfReachIsNotReplacedUnseen(t *testing.T) {
 	c.check(c.begin(apitypes.LoadRequest{AllowFewer: true}).upload(cutOff))
 }
 
+// loseCommit loads a day with an unknown outcome, and has later loads resume that one.
+func (c *cluster) loseCommit(arrives, appends bool, rows ...string) {
+	patient := c.client
+	impatient, err := client.New(client.Config{URLs: c.urls, Token: c.catalogs.AdminToken, RetryFor: -1})
+	c.check(err)
+	c.client = impatient
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		isCommit := strings.HasSuffix(r.URL.Path, "/commit")
+		if arrives || !isCommit {
+			serve()
+		}
+		if isCommit {
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	var unknown *load.UnknownOutcome
+	for unknown == nil { // an earlier step may fail on a busy machine, as it is not retried
+		_, err = c.load(c.Context(), 1, appends, rows...)
+		if !errors.As(err, &unknown) && (err == nil || !mayPass(err)) {
+			c.Fatalf("got %v", err)
+		}
+	}
+	c.intercept.Store(nil)
+	c.client, c.options.Resume = patient, unknown.ID
+}
+
 func TestALoadWhoseOutcomeIsUnknownCanBeResumed(t *testing.T) {
 	for _, arrives := range []bool{true, false} {
 		c := newCluster(t)
-		patient := c.client
-		impatient, err := client.New(client.Config{URLs: c.urls, Token: c.catalogs.AdminToken, RetryFor: -1})
-		c.check(err)
-		c.client, c.options.Repeats = impatient, load.KeepRepeats
-		c.intercept.Store(new(func(r *http.Request, serve func()) {
-			isCommit := strings.HasSuffix(r.URL.Path, "/commit")
-			if arrives || !isCommit {
-				serve()
-			}
-			if isCommit {
-				panic(http.ErrAbortHandler)
-			}
-		}))
-		var unknown *load.UnknownOutcome
-		for unknown == nil { // an earlier step may fail on a busy machine, as it is not retried
-			_, err = c.load(t.Context(), 1, true, "a,2020-12-01,1")
-			if !errors.As(err, &unknown) && (err == nil || !mayPass(err)) {
-				t.Fatalf("got %v", err)
-			}
-		}
-		c.intercept.Store(nil)
-		c.client, c.options.Resume = patient, unknown.ID
+		c.options.Repeats = load.KeepRepeats
+		c.loseCommit(arrives, true, "a,2020-12-01,1")
 		if _, err := c.load(t.Context(), 1, true, "a,2020-12-01,2"); err == nil {
 			t.Error("another file passed for the one that was loaded")
 		}
+		same := c.options
+		for _, slip := range []func(){
+			func() { c.options.DateFormat = "YYYY-MM-DD" },
+			func() { c.options.Resume = mistype(same.Resume, len(same.Resume)-50) },
+		} {
+			slip()
+			if _, err := c.load(t.Context(), 1, true, "a,2020-12-01,1"); err == nil {
+				t.Errorf("%+v passed for the load that was tried", c.options)
+			}
+			c.options = same
+		}
 		for range 2 {
-			_, err = c.load(t.Context(), 1, true, "a,2020-12-01,1")
+			report, err := c.load(t.Context(), 1, true, "a,2020-12-01,1")
 			c.check(err)
+			if report.Resumed && report.Kept != 0 {
+				t.Errorf("a load that added nothing kept %d rows", report.Kept)
+			}
 			c.expect("[[1]]")
 		}
 	}
+}
+
+func mistype(id string, at int) string {
+	if id[at] == 'B' {
+		return id[:at] + "C" + id[at+1:]
+	}
+	return id[:at] + "B" + id[at+1:]
 }
 
 func mayPass(err error) bool {
@@ -268,5 +296,24 @@ func TestACommitNeedsNoBody(t *testing.T) {
 	}
 	if !strings.Contains(reply, `"ready":true`) {
 		t.Errorf("got %s", reply)
+	}
+}
+
+func TestResumingNeverDeniesALoadThatWentThrough(t *testing.T) {
+	c := newCluster(t)
+	var rows []string
+	for patient := range 100 {
+		rows = append(rows, fmt.Sprintf("%d,2020-12-01,", patient))
+	}
+	c.loseCommit(true, false, rows...)
+	var unknown *load.UnknownOutcome
+	if _, err := c.load(t.Context(), 1, false, "a,\"garbled"); !errors.As(err, &unknown) || unknown.ID != c.options.Resume {
+		t.Errorf("an unreadable file: got %v", err)
+	}
+	_, err := c.load(t.Context(), 1, false, rows...)
+	c.check(err)
+	c.options.Resume = ""
+	if _, err := c.load(t.Context(), 1, false, rows...); err == nil || !strings.Contains(err.Error(), "has no value in any") {
+		t.Errorf("replacing the day with an empty column: got %v", err)
 	}
 }

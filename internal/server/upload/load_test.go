@@ -76,7 +76,7 @@ func newClusterWith(t *testing.T, unit string) *cluster {
 		t.Cleanup(server.Close)
 		c.stores, c.urls = append(c.stores, store), append(c.urls, server.URL)
 	}
-	visits, err := schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, ` + unit + `}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 99}}}`))
+	visits, err := schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, ` + unit + `}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 99, nullable: true}}}`))
 	c.check(err)
 	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", visits, budget.DefaultSettings())
 	c.check(err)
