@@ -128,7 +128,7 @@ func (c *coder) hashPatients() error {
 	key := len(c.layout.fields)
 	ids, kind, kept := c.batch.Columns[key], c.batch.Kinds[key], c.selected[:0]
 	c.hashes, c.suspects = c.hashes[:0], c.suspects[:0]
-	mayJoin := !c.ids.exact && !c.plan.options.AllowBadValues
+	mayJoin := !c.ids.exact
 	for _, row := range c.selected {
 		written, line := ids[row], c.batch.Lines[row]
 		if isBlank(written) {
@@ -145,9 +145,9 @@ func (c *coder) hashPatients() error {
 		foldsMixedCase := mayJoin && shape.Letters == lowerCase|upperCase && c.ids.rules == schema.OneFormIDRules
 		if foldsMixedCase && len(c.plan.options.IDForm.Shapes) == 0 && hasBothCasesAfterADigit(written) {
 			return fmt.Errorf("%s: %s is %q, which looks like base 62, and the first load settles for good whether case tells patients "+
-				"apart; give --exact-ids if it does, write the IDs in one case if it doesn't, %s", c.layout.file.Where(line), c.layout.key, written, confirmBadValues)
+				"apart; give --exact-ids if it does, or write the IDs in one case if it doesn't", c.layout.file.Where(line), c.layout.key, written)
 		}
-		if mayJoin && c.ids.vouched || foldsMixedCase && shape.Marks == 0 {
+		if mayJoin && c.ids.vouched || foldsMixedCase && !endsInHash(id) {
 			c.suspects = append(c.suspects, len(kept))
 		}
 		kept, c.hashes = append(kept, row), append(c.hashes, c.plan.hash(id))

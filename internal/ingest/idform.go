@@ -25,10 +25,12 @@ type idShape struct {
 	Marks   uint64     `json:"marks,omitempty"` // a bit for each kind of punctuation
 	Letters letterCase `json:"letters,omitempty"`
 	Length  uint8      `json:"length,omitempty"`
-	UUID    bool       `json:"uuid,omitempty"`   // 32 hexadecimal digits, bare or with a UUID's hyphens
-	Padded  bool       `json:"padded,omitempty"` // it is short, and some of its digits start with a needless zero
-	Hex     bool       `json:"hex,omitempty"`    // it is hexadecimal, with a letter after a digit, so the letters are no mere prefix
-	Word    bool       `json:"word,omitempty"`   // it has letters and no digit
+	Head    uint8      `json:"head,omitempty"` // its length up to and with the last mark; the rest is its tail
+	UUID    bool       `json:"uuid,omitempty"` // 32 hexadecimal digits, bare or with a UUID's hyphens
+	Padded  padding    `json:"padded,omitempty"`
+	Hex     bool       `json:"hex,omitempty"`   // it has letters, and is hexadecimal
+	Inner   bool       `json:"inner,omitempty"` // it has a letter after a digit, so the letters are no mere prefix
+	Word    bool       `json:"word,omitempty"`  // it has letters and no digit
 
 	beyondASCII bool // never set in a shape that is kept
 }
@@ -38,6 +40,15 @@ type letterCase uint8
 const (
 	lowerCase letterCase = 1 << iota
 	upperCase
+	eitherCase // of a script that has no case, or of hexadecimal that release 0.2 stores alike in both
+)
+
+// A padding says which parts of an ID have digits that start with a needless zero.
+type padding uint8
+
+const (
+	paddedHead padding = 1 << iota
+	paddedTail
 )
 
 // maxShapes keeps the form small enough for the catalog. Text that has more is no ID.
@@ -87,6 +98,7 @@ func shapeOf(id []byte) idShape {
 		Length: uint8(min(len(id), math.MaxUint8)), beyondASCII: all&traitBeyondASCII != 0,
 	}
 	if shape.beyondASCII {
+		var caseless letterCase
 		for _, r := range string(id) {
 			switch {
 			case r < utf8.RuneSelf:
@@ -94,10 +106,13 @@ func shapeOf(id []byte) idShape {
 				shape.Letters |= upperCase
 			case unicode.IsLower(r):
 				shape.Letters |= lowerCase
-			case !unicode.IsLetter(r):
+			case unicode.IsLetter(r):
+				caseless = eitherCase
+			default:
 				shape.Marks |= traitOtherMark
 			}
 		}
+		shape.Letters = cmp.Or(shape.Letters, caseless)
 	}
 	hyphenated := len(id) == uuidBytes && id[8] == '-' && id[13] == '-' && id[18] == '-' && id[23] == '-'
 	shape.UUID = all&traitNotHex == 0 && (hyphenated || len(id) == uuidDigits && shape.Marks == 0)
@@ -105,45 +120,84 @@ func shapeOf(id []byte) idShape {
 	for first < len(id) && id[first]-'0' > 9 {
 		first++
 	}
-	shape.Hex = all&traitNotHex == 0 && shape.Letters != 0 && !allDigits(id[first:])
-	shape.Padded, shape.Word = isPadded(id), first == len(id) && shape.Letters != 0
+	shape.Hex = shape.Letters != 0 && all&traitNotHex == 0
+	shape.Inner = shape.Letters != 0 && slices.ContainsFunc(id[first:], func(b byte) bool { return charsets[b]&letters != 0 })
+	shape.Padded, shape.Word = paddingOf(id), first == len(id) && shape.Letters != 0
+	if shape.Marks != 0 && len(id) < uuidDigits {
+		shape.Head = uint8(headOf(id))
+	}
 	return shape
 }
 
-// isPadded passes over an ID that is long enough to hold a UUID or a hash, as most of those have such a zero by chance.
-func isPadded(id []byte) bool {
-	for i := 0; i < len(id)-1 && len(id) < uuidDigits; i++ {
-		if id[i] == '0' && id[i+1]-'0' <= 9 && (i == 0 || id[i-1]-'0' > 9) {
-			return true
+func headOf(id []byte) int {
+	head := len(id)
+	for head > 0 && traits[id[head-1]]&traitMarks == 0 {
+		head--
+	}
+	return head
+}
+
+// endsInHash reports whether an ID's tail is long and hexadecimal, as a UUID's is.
+func endsInHash(id []byte) bool {
+	const leastDigits = 12
+	tail := id[headOf(id):]
+	return len(tail) >= leastDigits && charsetOf(tail)&^hexLetters == 0
+}
+
+// paddingOf passes over the inside of a hash, and of an ID that is long enough to hold a UUID,
+// as most of those have such a zero by chance.
+func paddingOf(id []byte) (padded padding) {
+	if len(id) >= uuidDigits {
+		if id[0] == '0' && headOf(id) == 0 {
+			return paddedTail
+		}
+		return 0
+	}
+	for i := range len(id) - 1 {
+		if id[i] != '0' || id[i+1]-'0' > 9 || i > 0 && id[i-1]-'0' <= 9 {
+			continue
+		}
+		switch head := headOf(id); {
+		case i < head:
+			padded = paddedHead
+		case i == head || !endsInHash(id):
+			return padded | paddedTail
 		}
 	}
-	return false
+	return padded
 }
 
 // agrees reports whether IDs of two shapes that differ are surely different people's.
 // all holds every shape of the dataset.
 func (a idShape) agrees(b idShape, all []idShape) bool {
-	if a.Word && b.Letters == 0 || b.Word && a.Letters == 0 {
+	if a.Letters > b.Letters {
+		a, b = b, a
+	}
+	if a.Letters == 0 && b.Word {
 		return true // no spelling turns a number into a word
 	}
-	sameLength := a.Length == b.Length
-	// Among hexadecimal IDs of one length, some have no letter.
-	sameLetters := a.Letters == b.Letters || sameLength && min(a.Letters, b.Letters) == 0 &&
-		slices.ContainsFunc(all, func(other idShape) bool { return other.Hex && other.Length == a.Length })
-	return a.UUID == b.UUID && a.Marks == b.Marks && sameLetters && (sameLength || !a.Padded && !b.Padded)
+	sameLetters := a.Letters == b.Letters || a.Letters != 0 && b.Letters == eitherCase
+	if a.Letters == 0 && b.Letters != 0 && (b.Inner || b.Hex || a.Length == b.Length) {
+		// A letter that makes an ID no longer stands for a digit, as in hexadecimal or a check character.
+		sameLetters = slices.ContainsFunc(all, func(other idShape) bool { return other.Inner && other.Length <= a.Length })
+	}
+	padded := a.Padded | b.Padded
+	sameWidths := (padded&paddedHead == 0 || a.Head == b.Head) && (padded&paddedTail == 0 || a.Length-a.Head == b.Length-b.Head)
+	return a.UUID == b.UUID && a.Marks == b.Marks && sameLetters && sameWidths
 }
 
 func (a idShape) compare(b idShape) int {
 	flags := func(s idShape) int {
 		bits := 0
-		for i, set := range [...]bool{s.UUID, s.Padded, s.Hex, s.Word} {
+		for i, set := range [...]bool{s.UUID, s.Hex, s.Inner, s.Word} {
 			if set {
 				bits |= 1 << i
 			}
 		}
 		return bits
 	}
-	return cmp.Or(cmp.Compare(a.Marks, b.Marks), cmp.Compare(a.Letters, b.Letters), cmp.Compare(a.Length, b.Length), flags(a)-flags(b))
+	return cmp.Or(cmp.Compare(a.Marks, b.Marks), cmp.Compare(a.Letters, b.Letters), cmp.Compare(a.Length, b.Length),
+		cmp.Compare(a.Head, b.Head), cmp.Compare(a.Padded, b.Padded), flags(a)-flags(b))
 }
 
 // A sighting is the first ID of some shape.

@@ -93,7 +93,11 @@ func (s *idSpeller) spell(id []byte, kind table.Kind) ([]byte, idShape, error) {
 	}
 	if s.rules < schema.OneFormIDRules {
 		spelled, err := s.spellAsBefore(id)
-		return spelled, shapeOf(spelled), err
+		shape := shapeOf(spelled)
+		if s.rules == schema.WideIDRules && shape.Letters != 0 && isHexadecimal(spelled, charsetOf(spelled)) {
+			shape.Letters = eitherCase
+		}
+		return spelled, shape, err
 	}
 	shape := shapeOf(id)
 	if shape.Marks != 0 || shape.beyondASCII {
@@ -127,7 +131,9 @@ func (s *idSpeller) spell(id []byte, kind table.Kind) ([]byte, idShape, error) {
 		shape.Letters = lowerCase
 	}
 	id = s.cutPadding(id)
-	shape.Padded = shape.Padded && isPadded(id)
+	if shape.Padded != 0 {
+		shape.Padded &= paddingOf(id)
+	}
 	return id, shape, nil
 }
 

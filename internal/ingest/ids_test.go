@@ -146,9 +146,11 @@ func TestIDsOfTwoFormsStopALoadOrTheNext(t *testing.T) {
 		schema.OneFormIDRules: {
 			{"17", "+17"}, {"17", "'17"}, {"17", `="17"`}, {"17", "MRN17"}, {"1234", "1,234"}, {"123456789", "123-45-6789"},
 			{"AB 12", "AB\u00a012"}, {"ab7", "aB7"}, {uuid, "Patient/" + uuid}, {uuid, "urn:uuid:" + uuid},
-			{"00000017", "MRN00017"}, {"00000017", "E0000017"}, {"H1P017", "H1P17"},
+			{"00000017", "MRN00017"}, {"00000017", "E0000017"}, {"H1P017", "H1P17"}, {"17", "17A"},
+			{"17", "患者17"}, {"07" + strings.Repeat("a1", 31), "7" + strings.Repeat("a1", 31)},
+			{"H1P017-3", "H1P17-3"}, {"0769654f9f0003a1", "769654f9f0003a1"},
 		},
-		schema.WideIDRules:   {{"p17", "P17"}, {"é1", "É1"}, {"17", "0000017"}},
+		schema.WideIDRules:   {{"p17", "P17"}, {"é1", "É1"}, {"17", "0000017"}, {"0017-3", "17-3"}, {"A0001234", "A1234"}},
 		schema.NarrowIDRules: {{"00013d2efd8e45d1", "00013D2EFD8E45D1"}, {"M\u00fcller", "Mu\u0308ller"}},
 	} {
 		for _, pair := range pairs {
@@ -262,6 +264,8 @@ func TestIDsOfMixedCaseAreOnePatientUnlessAFileHasBoth(t *testing.T) {
 	}
 	_, err := hashesOf(t, schema.OneFormIDRules, Options{}, "aB1", "Ab1")
 	expectError(t, err, "give --exact-ids if they are two people")
+	_, err = hashesOf(t, schema.OneFormIDRules, Options{}, "usr_auQz", "usr_AUQz")
+	expectError(t, err, "give --exact-ids if they are two people")
 }
 
 func TestTextInBytesOfAFixedLengthStopsTheLoad(t *testing.T) {
@@ -312,4 +316,34 @@ func TestAWordIsNoSpellingOfANumber(t *testing.T) {
 	partlyMasked := "id,date\n" + repeated("%d,2026-12-01") + repeated("%d,2026-12-02") + strings.Repeat("withheld,2026-12-01\n", 8)
 	_, _, err := readDays(testSchema(t, ""), write(t, partlyMasked), Options{Days: december})
 	expectError(t, err, "the IDs may be masked")
+}
+
+func TestAllowingBadValuesJoinsNoIDs(t *testing.T) {
+	_, err := hashesOf(t, schema.OneFormIDRules, Options{AllowBadValues: true}, "003Dn0000x17aB")
+	expectError(t, err, "looks like base 62")
+	form, _ := formOf(t, schema.OneFormIDRules, Options{}, "17")
+	_, err = hashesOf(t, schema.OneFormIDRules, Options{AllowBadValues: true, ExactIDs: true, IDForm: form}, "17", "017")
+	expectError(t, err, "differ in case or zeros")
+}
+
+func TestTheIDsOfOneSystemHaveOneForm(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, next := range []func(i int) string{
+		func(i int) string { return fmt.Sprintf("%c%d", 'A'+i%26, 1000000+i) },
+		func(i int) string { return fmt.Sprintf("110105%011d%c", i, "0123456789X"[i%11]) },
+		func(i int) string { return fmt.Sprintf("%d-%c", 9999000+i, "0123456789K"[i%11]) },
+		func(i int) string { return fmt.Sprintf("%d.%02d", 1+i/12, 1+i%12) },
+		func(int) string { return fmt.Sprintf("%x", random.Uint64()) },
+		func(i int) string { return fmt.Sprintf("%s-%08x", []string{"east", "north"}[i%2], random.Uint32()) },
+	} {
+		ids := make([]string, 50000)
+		for i := range ids {
+			ids[i] = next(i)
+		}
+		for _, rules := range []schema.IDRules{schema.NarrowIDRules, schema.WideIDRules, schema.OneFormIDRules} {
+			if _, err := formOf(t, rules, Options{}, ids...); err != nil {
+				t.Errorf("rules %d: %v", rules, err)
+			}
+		}
+	}
 }

@@ -50,12 +50,12 @@ func (c *coder) checkStayApart() error {
 
 func (c *coder) errJoined(first, second int64) error {
 	advice := "this dataset's earlier loads have settled that they are one patient, whatever --exact-ids says; " +
-		"write them alike if they are, give them IDs that differ in more than that if they aren't"
+		"write them alike if they are, or give them IDs that differ in more than that if they aren't"
 	if !c.ids.vouched && len(c.plan.options.IDForm.Shapes) == 0 {
-		advice = "would be stored as one patient; give --exact-ids if they are two people, write them alike if they aren't"
+		advice = "would be stored as one patient; give --exact-ids if they are two people, or write them alike if they aren't"
 	}
-	return fmt.Errorf("the IDs on %s and %s differ in case or zeros, and %s, %s",
-		c.layout.file.Where(first), c.layout.file.Where(second), advice, confirmBadValues)
+	return fmt.Errorf("the IDs on %s and %s differ in case or zeros, and %s",
+		c.layout.file.Where(first), c.layout.file.Where(second), advice)
 }
 
 // hasBothCasesAfterADigit tells an ID in base 62 from one that only has a prefix or a name in it.
