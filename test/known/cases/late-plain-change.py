@@ -1,25 +1,35 @@
-#!/usr/bin/env python3
-"""A change in plain HTTP, without `change` and `seen`, undoes a newer one if it is delivered late.
+"""A plain HTTP change that a proxy delivers late undoes a newer one.
 
-Its bytes are those of a new request, so nothing can tell the two apart while its connection stays open.
+A limit of 5 is sent to a proxy that has stalled, and its client gives up. A limit of 0 is then confirmed. The
+proxy recovers, passes the first request on, and waits for its reply. The control gives `change` and `seen`.
 """
 
-from lab import Cluster, verdict
+# known: racy
 
-PATH = "/v1/datasets/visits/policy"
-c = Cluster(nodes=1, replicas=1)
-c.create("visits", {"age": {"type": "integer", "min": 0, "max": 110}})
+import http.client
+import json
+import socket
 
+from lab import CONTROL, PORT, Cluster, verdict
+from steps import visits
 
-def confirm(limit: int) -> None:
-    for _ in range(20):
-        if c.http("PATCH", PATH, body={"default_limit": limit})[0] == 200:
-            return
-    raise RuntimeError("the policy could not be changed")
+POLICY = "/v1/datasets/visits/policy"
+cluster = Cluster(nodes=1, replicas=1)
+visits(cluster)
+cluster.user("intern")
+named = f"?change=five&seen={cluster.http('GET', '/v1/catalog')[1]['version']}" if CONTROL else ""
 
+proxy = socket.create_server(("127.0.0.1", PORT + 50))
+client = http.client.HTTPConnection(*proxy.getsockname())
+headers = {"Authorization": f"Bearer {cluster.admin}", "Content-Type": "application/json"}
+client.request("PATCH", POLICY + named, json.dumps({"limits": {"intern": 5}}), headers)
+client.close()
 
-confirm(5)
-confirm(0)
-confirm(5)  # the first try, which a proxy has held back
-limit = c.http("GET", PATH)[1]["default_limit"]
-verdict(limit == 0, f"the last limit that the steward confirmed is 0, and the policy says {limit}")
+cluster.cli("dataset", "policy", "visits", "--limit", "intern=0")
+
+with socket.create_connection(("127.0.0.1", PORT), timeout=60) as node:
+    node.sendall(proxy.accept()[0].makefile("rb").read())
+    late = node.makefile().readline().split()[1]
+assert late in ("200", "409"), late
+limit = cluster.http("GET", POLICY)[1]["limits"]["intern"]
+verdict(limit == 0, f"the last confirmed limit is 0, the late request gets {late}, and the limit is {limit}")
