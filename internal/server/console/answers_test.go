@@ -74,6 +74,11 @@ func TestAnswersAreShownTruly(t *testing.T) {
 			name: "below-zero", answer: `"columns":["a"],"rows":[[-0.0000052]],"intervals":[[[-0.0000061,-0.0000043]]]`,
 			chart: bars, labels: `labels.some((label) => label.startsWith("-0.00000")) && !labels.includes("cut off")`,
 		},
+		{
+			name: "nearly-flat", chart: lines, labels: `labels.some((label) => label.startsWith("0.9999998"))`,
+			answer: `"columns":["a","b"],"rows":[["2026-01-01",0.99999988],["2026-01-02",0.99999976]],` +
+				`"intervals":[[null,[0.999999879,0.999999881]],[null,[0.999999759,0.999999761]]]`,
+		},
 		{name: "ends-go-outwards", answer: `"columns":["a"],"rows":[[50.1]],"intervals":[[[39.8,60.4]]]`, chart: bars, table: "50\t39 to 61"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -19,6 +19,20 @@ func (f *form) sendInVain() string {
 	return strings.Fields(f.text("#unknown h2"))[1]
 }
 
+// followTheLinkTo signs in, in a new tab, at what the banner's links would lead to at this node.
+func (f *form) followTheLinkTo(chromium, url string) *tab {
+	var link string
+	clustertest.Await(f.t, func() (err error) {
+		link, err = chromedp.Run(f.ctx, chromedp.Evaluate[string](`document.querySelector("#banner a").hash`))
+		return err
+	})
+	other := openTab(f.t, chromium, url)
+	other.do(chromedp.Evaluate[chromedp.Void](`{ location.hash = "` + link + `"; location.reload(); }`))
+	other.await(`performance.getEntriesByType("navigation")[0].type === "reload"`)
+	other.signIn(f.token)
+	return other
+}
+
 func TestOutages(t *testing.T) {
 	chromium := findChromium(t)
 	cluster := clustertest.Start(t, clustertest.Options{})
@@ -59,12 +73,7 @@ func TestOutages(t *testing.T) {
 		g.fail(hangUp, "PUT", "GET", "POST")
 		id := f.sendInVain()
 		f.expect("#banner", id)
-		link, err := chromedp.Run(f.ctx, chromedp.Evaluate[string](`document.querySelector("#banner a").hash`))
-		clustertest.Must(f.t, err)
-		other := openTab(f.t, chromium, url)
-		other.do(chromedp.Evaluate[chromedp.Void](`{ location.hash = "` + link + `"; location.reload(); }`))
-		other.await(`performance.getEntriesByType("navigation")[0].type === "reload"`)
-		other.signIn(f.token)
+		other := f.followTheLinkTo(chromium, url)
 		other.expect("#price", "Cancel your earlier job "+id)
 		other.run()
 		other.expect("#answer", "Charged")
@@ -106,6 +115,33 @@ func TestOutages(t *testing.T) {
 		f.expect("#jobs", "waiting")
 		g.mend()
 		f.awaitJobs(client.Cancelled)
+	})
+
+	run("hands-a-cancellation-to-another-node", func(f *form, g *gateway) {
+		f.leaveAJobWaiting()
+		g.fail(hangUp, "GET", "POST", "DELETE")
+		f.click("#cancel")
+		f.expect("#cancelling", "not yet known to be cancelled")
+		f.followTheLinkTo(chromium, url)
+		f.awaitJobs(client.Cancelled)
+	})
+
+	run("finds-a-waiting-job-on-a-later-page", func(f *form, g *gateway) {
+		day := client.Date(2024, 1, 10)
+		_, err := cluster.Admin.WithToken(f.token).Submit(f.t.Context(), "early", client.JobRequest{SQL: oldPatients, From: day, To: day, Rho: "0.8"}, 0)
+		clustertest.Must(f.t, err)
+		g.fail(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/jobs" && r.FormValue("before") == "" {
+				replyWith(http.StatusOK, `{"jobs":[],"next":"0"}`)(w, r)
+			} else {
+				g.node.ServeHTTP(w, r)
+			}
+		}, "GET")
+		f.set("#from", "2024-01-10")
+		f.askTooMuch()
+		f.expect("#price", "on 1 day")
+		f.await(`document.querySelector("#price").innerText.includes("Cancel your earlier job early") || document.querySelector("#run").click()`)
+		f.wantJobs(client.Waiting)
 	})
 
 	run("cancels-a-job-that-is-on-its-way", func(f *form, g *gateway) {

@@ -23,6 +23,7 @@ export async function follow(place, id, { body, signal, heard }) {
   const cancel = button("Cancel job", () => {
     [cancel.disabled, body] = [true, undefined];
     cancelJob(id, (message) => fill(cancelling, notice("bad", message)));
+    if (elsewhere.hasChildNodes()) fill(elsewhere, linksToOthers());
   }, { id: "cancel" });
   const [heading, reason, elsewhere] = [el("h2"), el("div.stack"), el("div")];
   const unended = el("section.card", el("div.row", heading, cancel), cancelling, reason, elsewhere);

@@ -8,6 +8,7 @@ import { button, el, fill, notice, showFailure } from "./dom.js";
 import { jobsPage } from "./jobs.js";
 import { learnNodes, warnOfSilence } from "./nodes.js";
 import { queryPage } from "./query.js";
+import { resumeCancelling } from "./verdict.js";
 import { forget, keepOnlyFor } from "./work.js";
 
 const pages = [
@@ -33,6 +34,7 @@ async function show() {
   try {
     const user = await get("/v1/me", signal);
     keepOnlyFor(user.name);
+    resumeCancelling();
     learnNodes(signal);
     user.is = (...roles) => roles.some((role) => user.roles.includes(role));
     const allowed = pages.filter((page) => user.is(...page.roles));

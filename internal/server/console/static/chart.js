@@ -19,6 +19,9 @@ export const letterPixels = 7.5;
 // The axis is as wide as its longest label, which would otherwise lose its sign.
 export const numberAxis = () => axis({
   size: (_, labels) => Math.max(60, ...(labels ?? []).map((label) => letterPixels * (label.length + 1))),
+  // uPlot's own ticks are found by adding up steps, which never ends if a step is lost in rounding.
+  splits: (_plot, _axis, low, high, step) =>
+    Array.from({ length: Math.floor(high / step) - Math.ceil(low / step) + 1 }, (_, index) => Number(((Math.ceil(low / step) + index) * step).toPrecision(15))),
   values: (_, ticks) => ticks.map(compact),
 });
 

@@ -2,7 +2,7 @@
 
 import { get, onSilence } from "./api.js";
 import { el, fill, notice } from "./dom.js";
-import { recall } from "./work.js";
+import { recall, unwanted } from "./work.js";
 
 const urlsKey = "ration-nodes";
 const mostLinks = 5;
@@ -14,9 +14,10 @@ export async function learnNodes(signal) {
 }
 
 // Only this tab knows the jobs whose end it has not shown, so the links tell the next node of them.
+// A job that is to be cancelled is marked with "!".
 function handOver() {
-  const { open } = recall();
-  return open.length > 0 ? `#/query/${open.map((job) => job.id).join(",")}` : location.hash;
+  const ids = [...recall().open.map((job) => job.id).filter((id) => !unwanted().includes(id)), ...unwanted().map((id) => `!${id}`)];
+  return ids.length > 0 ? `#/query/${ids.join(",")}` : location.hash;
 }
 
 export function linksToOthers() {

@@ -67,6 +67,12 @@ function describe(point) {
 const columnsOf = (points) => [(p) => p?.value, (p) => p?.interval?.[0], (p) => p?.interval?.[1]].map((read) => points.map((p) => read(p) ?? null));
 const edge = { class: "edge", width: 0, stroke: "transparent", points: { show: false } };
 
+// padded stands in for uPlot's own range, which rounds 0.9999998 to 1.
+function padded(_plot, low, high) {
+  const margin = Math.max(0.08 * (high - low), 1e-9 * Math.max(Math.abs(low), Math.abs(high))) || 1;
+  return [low - margin, high + margin];
+}
+
 function lines(name, dates, groups) {
   const [data, series, bands] = [[dates.map(secondsOf)], [daySeries], []];
   for (const [label, members] of groups) {
@@ -77,7 +83,7 @@ function lines(name, dates, groups) {
     series.push({ label: label || name, stroke, width: 2, value: (_plot, _value, _series, index) => describe(ordered[index]) }, edge, edge);
     data.push(...columnsOf(ordered));
   }
-  const options = { series, bands, axes: [dayAxis(), numberAxis()], cursor: { points: { show: false } } };
+  const options = { series, bands, scales: { y: { range: padded } }, axes: [dayAxis(), numberAxis()], cursor: { points: { show: false } } };
   return chart(`${name} over time, with 95% bands`, options, data);
 }
 

@@ -7,6 +7,7 @@ import { count, dateOf, daySeconds, exact, number, range, rho, secondsOf } from 
 import { blame, mistakeIn } from "./mistakes.js";
 import { numberField, readNumber } from "./numbers.js";
 import { asking, sameBody, unendedJobs, withdraw } from "./replace.js";
+import { cancelJob } from "./verdict.js";
 import { closed, learned, opened, recall, remember } from "./work.js";
 
 const costKinds = { error: "Error (±, 95%)", rho: "Cost as ρ", epsilon: "Cost as ε" };
@@ -19,7 +20,10 @@ const listSeconds = { price: 3, run: 8 };
 // The argument lists the jobs that another node's page sent, and heard no more of.
 export async function queryPage({ argument, signal }) {
   if (argument) {
-    for (const id of argument.match(/[\w.:@+=~-]{1,128}/g) ?? []) opened({ id });
+    for (const [, cancelled, id] of argument.matchAll(/(!?)([\w.:@+=~-]{1,128})/g)) {
+      opened({ id });
+      if (cancelled) cancelJob(id, () => {});
+    }
     history.replaceState(null, "", "#/query");
   }
   const { datasets } = await listDatasets(signal);
@@ -123,6 +127,7 @@ export async function queryPage({ argument, signal }) {
     try {
       // The price may be hours old, and another tab may have asked since.
       const unseen = asking((await unendedJobs(current, listSeconds.run)).jobs, body.sql, ranges).filter(({ id }) => ![again, ...earlier].some((job) => job?.id === id));
+      unseen.forEach(opened);
       if (unseen.length > 0) throw new Error(`Nothing was sent, since ${describeJobs(unseen)} asks the same. See the price, and choose Run again.`);
       if (!replacing) earlier.filter(isAnswered).forEach((job) => closed(job.id));
       const { answered, cancelled } = await withdraw(replacing ? earlier : [], current);

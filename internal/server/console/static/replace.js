@@ -20,8 +20,13 @@ export const sameBody = (a, b) => JSON.stringify({ ...a, sql: words(a.sql) }) ==
 // unendedJobs returns the jobs that may yet be charged, or were answered unseen. The cluster knows those that wait,
 // from any tab or program, and only this tab knows the rest. complete is false if the cluster didn't say.
 export async function unendedJobs(signal, seconds) {
-  const list = await get("/v1/jobs?limit=200", signal, seconds).catch(() => signal.throwIfAborted());
-  const listed = list?.jobs ?? [];
+  const inTime = AbortSignal.any([signal, AbortSignal.timeout(seconds * 1000)]);
+  const listed = [];
+  let list;
+  do {
+    list = await get(`/v1/jobs?${new URLSearchParams({ limit: 1000, before: list?.next ?? "" })}`, inTime).catch(() => signal.throwIfAborted());
+    listed.push(...(list?.jobs ?? []));
+  } while (list?.next);
   for (const { id, state, sql, from, to } of listed) {
     if (["cancelled", "expired", "abandoned", "refused"].includes(state)) closed(id);
     else if (state !== "unavailable") learned(id, { state, sql, from, to });

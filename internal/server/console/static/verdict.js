@@ -2,6 +2,7 @@
 // reply, a refusal too, is about one request, and another copy may still be on its way.
 
 import { call, currentToken, jobPath, notANode, replySeconds, sleep } from "./api.js";
+import { remember, unwanted } from "./work.js";
 
 export const retryMillis = 1000;
 
@@ -17,13 +18,24 @@ export async function askLedger(method, id, { body, signal, wait = 0 } = {}) {
   throw notANode();
 }
 
+// underWay has the token with which this page last set about cancelling each job.
+const underWay = new Map();
+
+export function resumeCancelling() {
+  for (const id of unwanted().filter((id) => underWay.get(id) !== currentToken())) cancelJob(id, () => {});
+}
+
 // cancelJob returns the job once it has ended. It tells report of each failure, and goes on
-// trying on other pages too, for as long as the user is signed in.
+// trying on other pages too, and after a reload, for as long as the user is signed in.
 export async function cancelJob(id, report) {
   const token = currentToken();
+  remember({ unwanted: [...new Set([...unwanted(), id])] });
+  underWay.set(id, token);
   while (currentToken() === token) {
     try {
-      return await askLedger("DELETE", id);
+      const job = await askLedger("DELETE", id);
+      if (currentToken() === token) remember({ unwanted: unwanted().filter((other) => other !== id) });
+      return job;
     } catch (error) {
       report(`Job ${id} is not yet known to be cancelled, and may still be charged. This tab keeps trying to cancel it. ${error.message}`);
       await sleep(retryMillis);

@@ -6,6 +6,7 @@
 //   latest  the last job that the form sent, as { id, body, answered }, unless it ended uncharged
 //   open    the jobs that the form sent and whose end it has not shown, as { id, body, sql, from, to, state }.
 //           state is the last that the cluster gave, if any. A job that was sent at another node has only an id at first.
+//   unwanted  the IDs of the jobs that the user has cancelled, until they are known to have ended
 
 const workKey = "ration-work";
 
@@ -21,4 +22,5 @@ export function keepOnlyFor(owner) {
 
 export const opened = (job) => remember({ open: [...recall().open.filter(({ id }) => id !== job.id), job] });
 export const learned = (id, facts) => remember({ open: recall().open.map((job) => (job.id === id ? { ...job, ...facts } : job)) });
+export const unwanted = () => recall().unwanted ?? [];
 export const closed = (id) => remember({ open: recall().open.filter((job) => job.id !== id) });
