@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 
@@ -29,30 +30,39 @@ type (
 
 // BeginLoad starts a load. Nothing changes until CommitLoad.
 func (c *Client) BeginLoad(ctx context.Context, dataset string, load LoadRequest) (LoadTicket, error) {
-	return call[LoadTicket](ctx, c, request{method: http.MethodPost, path: loadsPath(dataset), body: load})
+	return call[LoadTicket](ctx, c, request{method: http.MethodPost, path: loadsPath(dataset), body: load, isForeign: isEarlierTicket})
 }
 
 // KeptPatients returns what a load needs to limit patients' days.
 func (c *Client) KeptPatients(ctx context.Context, dataset, loadID string, days KeptRequest) (Kept, error) {
 	path := loadsPath(dataset) + "/" + loadID + "/kept"
-	return call[Kept](ctx, c, request{method: http.MethodPost, path: path, body: days, isLong: true, timeout: longSilence})
+	return call[Kept](ctx, c, request{method: http.MethodPost, path: path, body: days, isLong: true, timeout: longSilence, isForeign: isUnknownLoad})
 }
 
 // UploadDays sends the coded rows of consecutive days, from first on.
 func (c *Client) UploadDays(ctx context.Context, dataset, loadID string, first Day, body []byte) (Upload, error) {
 	return call[Upload](ctx, c, request{
-		method:  http.MethodPut,
-		path:    loadsPath(dataset) + "/" + loadID + "/days/" + first.String(),
-		body:    body,
-		isLong:  true,
-		timeout: longSilence,
+		method:    http.MethodPut,
+		path:      loadsPath(dataset) + "/" + loadID + "/days/" + first.String(),
+		body:      body,
+		isLong:    true,
+		timeout:   longSilence,
+		isForeign: isUnknownLoad,
 	})
 }
 
 // CommitLoad makes all of a load's days change at once.
 func (c *Client) CommitLoad(ctx context.Context, dataset, loadID string, commit CommitRequest) (LoadCommit, error) {
 	path := loadsPath(dataset) + "/" + loadID + "/commit"
-	return call[LoadCommit](ctx, c, request{method: http.MethodPost, path: path, body: commit, isLong: true, timeout: longSilence})
+	return call[LoadCommit](ctx, c, request{method: http.MethodPost, path: path, body: commit, isLong: true, timeout: longSilence, isForeign: isUnknownLoad})
 }
 
 func loadsPath(dataset string) string { return "/v1/datasets/" + dataset + "/loads" }
+
+// While nodes are upgraded one at a time, those of each release refuse the other's tickets.
+
+func isEarlierTicket(reply Reply) bool {
+	return reply.Status == http.StatusOK && !bytes.Contains(reply.Body, []byte(`"loads":`))
+}
+
+func isUnknownLoad(reply Reply) bool { return apitypes.HasCode(reply.Err(), apitypes.CodeUnknownLoad) }

@@ -100,3 +100,6 @@ type LoadCommit struct {
 	Version uint64 `json:"version" doc:"The new version of each of the load's blocks."`
 	Ready   bool   `json:"ready" doc:"Always true: a load that is not yet in force on every shard gets 503."`
 }
+
+// CodeUnknownLoad is for an ID that the node can't read as a load's.
+const CodeUnknownLoad = "unknown_load"

@@ -49,7 +49,7 @@ func parseTicket(text string, dataset uint32) (t ticket, err error) {
 		_, err = binary.Decode(encoded, binary.LittleEndian, &t)
 	}
 	if err != nil || t.Format != ticketFormat || t.Dataset != dataset || t.Begun == 0 {
-		return t, apitypes.Errorf(http.StatusNotFound, "unknown_load", "this is not the ID of a load of this dataset; begin one first")
+		return t, apitypes.Errorf(http.StatusNotFound, apitypes.CodeUnknownLoad, "this is not the ID of a load of this dataset; begin one first")
 	}
 	return t, checkDays(t.Days)
 }
