@@ -79,6 +79,7 @@ func TestAnswersAreShownTruly(t *testing.T) {
 			answer: `"columns":["a","b"],"rows":[["2026-01-01",0.99999988],["2026-01-02",0.99999976]],` +
 				`"intervals":[[null,[0.999999879,0.999999881]],[null,[0.999999759,0.999999761]]]`,
 		},
+		{name: "unbounded", answer: `"columns":["a","b"],"rows":[["2026-01-01",34],["2026-01-02",5]],"intervals":[[null,[null,null]],[null,[4,6]]]`, chart: bars},
 		{name: "ends-go-outwards", answer: `"columns":["a"],"rows":[[50.1]],"intervals":[[[39.8,60.4]]]`, chart: bars, table: "50\t39 to 61"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -144,6 +144,35 @@ func TestOutages(t *testing.T) {
 		f.wantJobs(client.Waiting)
 	})
 
+	run("names-its-jobs-after-a-reload", func(f *form, g *gateway) {
+		g.fail(noMajority, "PUT")
+		id := f.sendInVain()
+		g.fail(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, "/v1/") {
+				noMajority(w, r)
+			} else {
+				g.node.ServeHTTP(w, r)
+			}
+		}, "GET", "PUT")
+		f.do(chromedp.Reload())
+		f.expect("#page", id, "another node")
+
+		// The link is not followed, so that the tab can be asked what it has kept.
+		f.do(chromedp.Evaluate[chromedp.Void](`{ addEventListener("click", (event) => event.preventDefault()); }`))
+		f.click("#page a")
+		f.await(`!sessionStorage.getItem("ration-token")`)
+	})
+
+	run("pays-nothing-at-a-price-that-was-free", func(f *form, g *gateway) {
+		g.fail(replyWith(http.StatusOK, `{"cost":1,"from":"2024-01-04","to":"2024-01-10","errors":[],"reused":true,"runs_now":true}`), "POST")
+		f.set("#amount", "50")
+		f.expect("#price", "free")
+		g.mend()
+		f.click("#run")
+		f.expect("#result", "Nothing was sent")
+		f.wantJobs()
+	})
+
 	run("cancels-a-job-that-is-on-its-way", func(f *form, g *gateway) {
 		g.fail(noMajority, "PUT")
 		id := f.sendInVain()

@@ -4,9 +4,9 @@
 import { get, onRefusedToken, retryPauseMillis, signedIn, signIn, signOut } from "./api.js";
 import { budgetPage } from "./budget.js";
 import { clusterPage } from "./cluster.js";
-import { button, el, fill, notice, showFailure } from "./dom.js";
+import { button, el, fill, notice } from "./dom.js";
 import { jobsPage } from "./jobs.js";
-import { learnNodes, warnOfSilence } from "./nodes.js";
+import { learnNodes, linksToOthers, warnOfOpenJobs, warnOfSilence } from "./nodes.js";
 import { queryPage } from "./query.js";
 import { resumeCancelling } from "./verdict.js";
 import { forget, keepOnlyFor } from "./work.js";
@@ -48,7 +48,8 @@ async function show() {
     fill(main, el("div.stack", { id: page.name }, await page.render({ user, argument, signal })));
   } catch (error) {
     if (signal.aborted) return;
-    showFailure(main)(error);
+    // The banner says all this of a node that is silent.
+    fill(main, notice("bad", error.message, error.status === 503 && [warnOfOpenJobs(), linksToOthers()]));
     if (error.retryable) setTimeout(() => signal.aborted || show(), retryPauseMillis);
   }
 }

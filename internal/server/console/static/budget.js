@@ -61,7 +61,12 @@ export async function budgetPage({ user, argument, signal }) {
   const controls = el("div");
   let steward;
   async function readControls() {
-    if (steward) return steward.reread();
+    if (steward) {
+      return steward.reread().catch((error) => {
+        steward = undefined;
+        showFailure(controls)(error);
+      });
+    }
     const made = await stewardCards(path, whole, refresh, signal).catch(showFailure(controls));
     if (made && !steward) fill(controls, (steward = made).cards);
   }

@@ -1,6 +1,6 @@
 // When the node that served this page falls silent, a banner links to the others.
 
-import { get, onSilence } from "./api.js";
+import { get, onSilence, signOut } from "./api.js";
 import { el, fill, notice } from "./dom.js";
 import { recall, unwanted } from "./work.js";
 
@@ -20,12 +20,22 @@ function handOver() {
   return ids.length > 0 ? `#/query/${ids.join(",")}` : location.hash;
 }
 
+// Signing out at the next node can't reach this one's storage, to which Back would return.
+function leaveNoToken({ ctrlKey, metaKey, shiftKey }) {
+  if (!ctrlKey && !metaKey && !shiftKey) signOut();
+}
+
+export function warnOfOpenJobs() {
+  const ids = recall().open.map((job) => job.id);
+  return ids.length > 0 && el("p", `The outcome of job ${ids.join(" and ")} is unknown. Ask again only here or through these links, so as to pay once.`);
+}
+
 export function linksToOthers() {
   const hash = handOver();
   const others = (JSON.parse(sessionStorage.getItem(urlsKey)) ?? []).filter((url) => /^https?:/.test(url) && !`${url}/`.startsWith(`${location.origin}/`));
   // Each user starts somewhere else in the list, so that they don't all turn to one node.
   const first = Math.floor(Math.random() * others.length);
-  const links = [...others.slice(first), ...others.slice(0, first)].slice(0, mostLinks).map((url) => el("a", { href: `${url}/${hash}` }, url));
+  const links = [...others.slice(first), ...others.slice(0, first)].slice(0, mostLinks).map((url) => el("a", { href: `${url}/${hash}`, onclick: leaveNoToken }, url));
   return links.length > 0 && el("p.row", "You can sign in at another node:", links);
 }
 
@@ -34,12 +44,11 @@ export function warnOfSilence(banner) {
   onSilence((silent) => {
     if (!silent) return fill(banner);
     const hash = handOver();
-    const doubtful = recall().open.map((job) => job.id);
     if (banner.hasChildNodes() && hash === shown) return;
     shown = hash;
     fill(banner, notice("bad",
       el("p", "This node does not answer. What the page shows may be out of date."),
-      doubtful.length > 0 && el("p", `The outcome of job ${doubtful.join(" and ")} is unknown. Ask again only here or through these links, so as to pay once.`),
+      warnOfOpenJobs(),
       linksToOthers()));
   });
 }

@@ -24,8 +24,8 @@ export function plot(job, sql, keys, measure) {
   if (dateKey !== undefined && distinct) {
     const groups = [...Map.groupBy(pointsBy(keys.filter((key) => key !== dateKey)), (point) => point.label)];
     const dates = [...new Set(points.map((point) => point.date))].sort();
-    // A line claims a value wherever it passes, so it may skip no period.
-    const whole = points.length === groups.length * dates.length && points.every((point) => point.value !== null);
+    // A line claims a value wherever it passes, so it may skip no period. Its band can't show an unbounded end.
+    const whole = points.length === groups.length * dates.length && points.every((point) => point.value !== null && point.interval?.every((end) => end !== null));
     if (whole && dates.length > 1 && areConsecutive(dates, sql)) return paged(groups, lineColors.length, ([label]) => label, (page) => lines(name, dates, page));
   }
   const unlabelled = !distinct && el("p.muted.small", "Some rows have the same label. Select every column of GROUP BY to tell them apart.");

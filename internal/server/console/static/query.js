@@ -44,7 +44,7 @@ export async function queryPage({ argument, signal }) {
   const replace = el("input", { id: "replace", type: "checkbox" });
   let pricing = new AbortController();
   let running = new AbortController();
-  // priced is what the price on show is for, and so what Run sends: { body, days, again, earlier }.
+  // priced is what the price on show is for, and so what Run sends: { body, days, free, again, earlier }.
   let priced;
   // undelivered is set while the cluster is not known to have the latest job. Run then sends it again, under its ID.
   let undelivered = false;
@@ -75,7 +75,7 @@ export async function queryPage({ argument, signal }) {
       const days = { from: quote.from, to: quote.to };
       const same = sent ? [] : asking(unended.jobs, body.sql, [days, body, draft.insteadOf]);
       const again = same.find((job) => job.body && sameBody(job.body, body) && !isAnswered(job));
-      priced = { body, days, again, earlier: same.filter((job) => job !== again) };
+      priced = { body, days, free: quote.reused, again, earlier: same.filter((job) => job !== again) };
       replace.checked = true;
       showMistake();
       fill(price,
@@ -122,13 +122,16 @@ export async function queryPage({ argument, signal }) {
   async function run() {
     pricing.abort();
     runButton.disabled = true;
-    const [current, { body, days, again, earlier }] = [takeResult(), priced];
+    const [current, { body, days, free, again, earlier }] = [takeResult(), priced];
     const [replacing, ranges] = [replace.checked, [days, body, draft.insteadOf]];
     try {
       // The price may be hours old, and another tab may have asked since.
       const unseen = asking((await unendedJobs(current, listSeconds.run)).jobs, body.sql, ranges).filter(({ id }) => ![again, ...earlier].some((job) => job?.id === id));
       unseen.forEach(opened);
       if (unseen.length > 0) throw new Error(`Nothing was sent, since ${describeJobs(unseen)} asks the same. See the price, and choose Run again.`);
+      if (free && !(await call("POST", "/v1/quote", { body, signal: current }).catch(() => current.throwIfAborted()))?.reused) {
+        throw new Error("Nothing was sent, since the answer may no longer be free. See the price, and choose Run again.");
+      }
       if (!replacing) earlier.filter(isAnswered).forEach((job) => closed(job.id));
       const { answered, cancelled } = await withdraw(replacing ? earlier : [], current);
       fill(replaced,
@@ -182,6 +185,8 @@ export async function queryPage({ argument, signal }) {
     // Days that the analyst chose are a new question. Days that were offered stand for the old one.
     input.oninput = () => edit({ [name]: input.value, ...(input.type === "date" && { insteadOf: undefined }) });
   }
+  // A date that goes from half written to empty has the same value, so it gives no input event.
+  for (const name of ["from", "to"]) inputs[name].onkeyup = () => problems[name].hasChildNodes() && requote();
   inputs.sql.onkeydown = (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) runButton.click();
   };

@@ -1,0 +1,9 @@
+# Back returned to a node where the analyst was still signed in
+
+**Found by** the tester of the console's fixes. She had followed a link to another node, and signed out there.
+
+**Cause.** Each node's origin has its own storage.
+
+**Fix.** Following such a link drops the token. The form stays in the first node's storage, shown only to its owner.
+
+**Test.** `TestOutages/names-its-jobs-after-a-reload`.
