@@ -1,12 +1,14 @@
-# Two shards that made the same step apart starve a job
+# Two shards that made a step apart kept a job that fitted waiting
 
-**Found by** a tester of the scheduler's fixes. It came with the fix that lets a second shard make unlock steps while the newest is away.
+**Found by:** The tester of the ledger's fixes.
 
-**How it shows.** Two shards cannot reach each other while a step falls due. Afterwards the cluster is healthy, and a job that fits the unlocked budget does not run. By reading, that lasts until the next step, up to an hour.
+**How it showed:** After a partition of 12 s across a step, a job of 0.02 waited in a healthy cluster while 0.03 was free.
 
-**Cause.** Each side makes the step from its own demand, so they have the same step number and different rates, and neither catches the other up. A pass then grants
-an advance that the job's shard refuses, and leaves no room for the job that fits.
+**Cause:** The fix for `unlocking-stops-with-newest-shard` lets each side make the step, from its own demand. Their numbers were then equal, so the
+fix for `missed-step-starves-job` saw nothing to catch up.
 
-**Open.** No fix was tried. A step could be named by its maker too, and shards that differ at one number be sent the same rates.
+**Fix:** A pass compares the rates, and not the numbers. If the other shard's number is no lower, the scheduler's shard takes a higher one first.
 
-**Test.** `test/known/cases/split-step-starves-job.py`, which is expected to fail.
+**Test:** `TestShardsThatMadeOneStepApartComeToAgree` in `internal/ledger/leader`.
+
+**Cost:** The other side's view of the demand in the partition is dropped.

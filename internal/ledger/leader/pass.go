@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/scheduler"
@@ -123,12 +125,13 @@ func (p *pass) unlock(steppedMillis int64) {
 }
 
 func (p *pass) schedule() {
+	own := p.Dataset(p.dataset).Book().Survey(true)
 	p.collect(func(shard int, reply *pb.Reply) *pb.Request {
 		if reply == nil {
 			return surveyRequest(&pb.Survey{Dataset: p.dataset, Blocks: true, Waiters: p.central || shard == p.index})
 		}
 		if p.central && reply.Snapshot != nil {
-			p.catchUp(shard, reply.Snapshot.Step)
+			p.catchUp(shard, own, reply.Snapshot)
 		}
 		for _, waiter := range reply.Waiters {
 			p.jobs = append(p.jobs, scheduler.Job{Claim: waiter.Claim.Budget(), ArrivalMillis: waiter.ArrivalMillis})
@@ -141,15 +144,18 @@ func (p *pass) schedule() {
 	}, p.readSpend)
 }
 
-// catchUp gives a shard that missed the last step its rates, and unlocks nothing. A pass
-// judges by the newest rates, and would go on granting jobs that the shard turns down.
-func (p *pass) catchUp(shard int, step uint64) {
-	d := p.Dataset(p.dataset)
-	if last, _ := d.Book().LastStep(); step < last {
-		own := d.Book().Survey(true)
-		missed := &budget.Step{Number: last, Forecast: own.Forecast, Outlook: own.Outlook}
-		p.call(shard, unlockRequest(&pb.Unlock{Dataset: p.dataset, Step: missed, SteppedMillis: d.SteppedMillis()}), func(*pb.Reply) {})
+// catchUp gives this shard's rates to one that has others, and unlocks nothing. A pass judges by
+// one shard's rates, and would go on granting jobs that another turns down.
+func (p *pass) catchUp(shard int, own, theirs *budget.Snapshot) {
+	if shard == p.index || proto.Equal(theirs.Outlook, own.Outlook) {
+		return
 	}
+	step := &budget.Step{Number: own.Step, Forecast: own.Forecast, Outlook: own.Outlook}
+	if theirs.Step >= own.Step {
+		// It made steps of its own. This shard gets ahead first, and the next pass brings the others along.
+		shard, step.Number = p.index, theirs.Step+1
+	}
+	p.call(shard, unlockRequest(&pb.Unlock{Dataset: p.dataset, Step: step, SteppedMillis: p.Dataset(p.dataset).SteppedMillis()}), func(*pb.Reply) {})
 }
 
 // readSpend fetches the spend of only those analysts who have a job that may

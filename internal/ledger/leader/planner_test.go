@@ -88,6 +88,27 @@ func TestAShardThatMissedAStepJudgesJobsAsTheSchedulerDoes(t *testing.T) {
 	}
 }
 
+func TestShardsThatMadeOneStepApartComeToAgree(t *testing.T) {
+	c := newCluster(t, 2, &budget.Settings{Analysts: 100})
+	c.wantState(c.submit(newJob("large", 0, 6, testCap/2)), pb.State_STATE_WAITING)
+	c.run(time.Second)
+	book := func(shard int) *budget.Book { return c.members[shard].machine.shard.Dataset(1).Book() }
+	last, _ := book(0).LastStep()
+	for shard := range 2 {
+		own := &budget.Step{Number: last + 1, Outlook: &budget.Outlook{Analysts: []uint32{1}, Rates: []uint64{uint64(1 + shard)}}}
+		c.ask(shard, unlockRequest(&pb.Unlock{Dataset: 1, Step: own, SteppedMillis: c.now.UnixMilli()}))
+	}
+	c.run(10 * time.Second)
+	agreed := book(0).Survey(false)
+	if other := book(1).Survey(false); !proto.Equal(agreed.Outlook, other.Outlook) {
+		t.Fatalf("one shard goes by %v, and the other by %v", agreed.Outlook, other.Outlook)
+	}
+	c.run(time.Minute)
+	if later, _ := book(0).LastStep(); later != agreed.Step {
+		t.Errorf("steps went on from %d to %d", agreed.Step, later)
+	}
+}
+
 func TestArrivalsUnlockThoughTheLeaderChanges(t *testing.T) {
 	c := newCluster(t, 1, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 100})
 	for i := range 5 {
