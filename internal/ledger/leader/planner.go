@@ -121,7 +121,7 @@ func (l *leader) stepDue(d *state.Dataset, p *plan) (steppedMillis int64, due bo
 // that cannot reach each other may both schedule. Arrivals are counted by only one.
 func (l *leader) acceptStep(from caller, unlock *pb.Unlock) {
 	if d := l.Dataset(unlock.Dataset); d != nil && len(unlock.Step.GetUnlocked()) > 0 && d.Book().Settings().GetPolicy() != budget.PolicyDPFN {
-		if apart := unlock.SteppedMillis - d.SteppedMillis(); 2*max(apart, -apart) < scheduler.StepMillis(d.Book().Settings()) {
+		if apart := unlock.SteppedMillis - d.SteppedMillis(); max(apart, -apart) < scheduler.StepMillis(d.Book().Settings()) {
 			l.reply(from, &pb.Reply{})
 			return
 		}

@@ -64,12 +64,13 @@ func TestDaysUnlockWithoutTheNewestDaysShard(t *testing.T) {
 func TestTwoSchedulersUnlockNoFasterThanOne(t *testing.T) {
 	c := newCluster(t, 2, &budget.Settings{Policy: budget.PolicyDPFT, Parameter: 10})
 	c.run(time.Minute)
+	c.now = c.now.Add(50 * time.Minute)
 	before, book := c.block(0).Unlocked, c.members[0].machine.shard.Dataset(1).Book()
 	last, _ := book.LastStep()
 	second := &pb.Unlock{Dataset: 1, SteppedMillis: c.now.UnixMilli(), Step: &budget.Step{Number: last + 1, Unlocked: []int64{int64(2 * before)}}}
 	c.ask(0, &pb.Request{Kind: &pb.Request_Unlock{Unlock: second}})
 	if got := c.block(0).Unlocked; got != before {
-		t.Fatalf("%d is unlocked, and %d was a minute before", got, before)
+		t.Fatalf("%d is unlocked, and %d was before", got, before)
 	}
 }
 

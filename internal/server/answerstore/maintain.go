@@ -24,8 +24,8 @@ func (s *Store) maintain(shelf *shelf) {
 	scrubbed := make(chan struct{})
 	scrubber.Go(func() {
 		shelf.scrub()
-		s.scrubbed.Store(shelf.ctx.Err() == nil)
 		close(scrubbed)
+		s.nudge()
 		for shelf.ctx.Err() == nil {
 			sleep(shelf.ctx, s.limits.scrub)
 			shelf.scrub()
@@ -37,7 +37,16 @@ func (s *Store) maintain(shelf *shelf) {
 	}
 	compared := map[transport.NodeID]comparison{}
 	for shelf.ctx.Err() == nil {
+		var afterScrub bool
+		select {
+		case <-scrubbed:
+			afterScrub = true
+		default:
+		}
 		s.report.Store(s.runRound(shelf, compared))
+		if afterScrub && shelf.ctx.Err() == nil {
+			s.scrubbed.Store(true)
+		}
 		status := s.Status()
 		pause := s.limits.round
 		if status.Version == 0 || status.Missing+status.Surplus > 0 || status.Fault != nil {

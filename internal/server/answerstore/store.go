@@ -229,7 +229,7 @@ func (s *Store) Status() Status {
 	return status
 }
 
-// Scrubbed reports whether every copy has been read since the node started.
+// Scrubbed reports whether every copy has been read since the node started, and Status shows what that found.
 func (s *Store) Scrubbed() bool { return s.scrubbed.Load() }
 
 func (s *Store) layoutOf(view *catalog.View) *layout.Layout {

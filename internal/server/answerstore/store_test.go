@@ -245,9 +245,9 @@ func (c *cluster) settle(except ...transport.NodeID) {
 			}
 		}
 		c.eventually(fmt.Sprintf("node %d has its %d answers", node, want.Answers), func() bool {
-			got := store.Status()
+			checked, got := store.Scrubbed(), store.Status()
 			want.Version, want.Folder = max(got.Version, l.Arranged), got.Folder
-			return got == want
+			return checked && got == want
 		})
 		intact := c.intact(node)
 		for key := range c.answers {
