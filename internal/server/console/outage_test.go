@@ -33,6 +33,17 @@ func (f *form) followTheLinkTo(chromium, url string) *tab {
 	return other
 }
 
+// failTheList answers for the list of jobs alone.
+func (g *gateway) failTheList(failure http.HandlerFunc) {
+	g.fail(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/jobs" {
+			failure(w, r)
+		} else {
+			g.node.ServeHTTP(w, r)
+		}
+	}, "GET")
+}
+
 func TestOutages(t *testing.T) {
 	chromium := findChromium(t)
 	cluster := clustertest.Start(t, clustertest.Options{})
@@ -90,7 +101,22 @@ func TestOutages(t *testing.T) {
 		id := strings.Fields(f.text("#waiting h2"))[1]
 		g.fail(hangUp, "GET", "POST")
 		f.click(`nav [href="#/jobs"]`)
-		f.await(`document.querySelector("#banner a").hash === "#/query/` + id + `"`)
+		f.await(`document.querySelector("#banner a").hash.startsWith("#/query/` + id + `;")`)
+	})
+
+	run("cancels-no-other-question-at-another-node", func(f *form, g *gateway) {
+		f.leaveAJobWaiting()
+		g.fail(hangUp, "GET", "POST")
+		f.click(`nav [href="#/jobs"]`)
+		next := startGateway(f.t, url)
+		next.failTheList(noMajority)
+		other := f.followTheLinkTo(chromium, next.url)
+		other.expect("#price", "can't be listed")
+		other.run()
+		other.expect("#answer", "Charged")
+		f.awaitJobs(client.Waiting, client.Answered)
+		other.set("#sql", strings.ToLower(oldPatients))
+		other.expect("#price", "Cancel your earlier job")
 	})
 
 	for name, failure := range map[string]http.HandlerFunc{
@@ -176,7 +202,7 @@ func TestOutages(t *testing.T) {
 	run("cancels-a-job-that-is-on-its-way", func(f *form, g *gateway) {
 		g.fail(noMajority, "PUT")
 		id := f.sendInVain()
-		f.await(`document.querySelector("#unknown a").hash === "#/query/` + id + `"`)
+		f.await(`document.querySelector("#unknown a").hash.startsWith("#/query/` + id + `;")`)
 		f.click("#cancel")
 		f.expect("#cancelled", id)
 		if status := g.deliverLate("PUT"); status != http.StatusGone {
@@ -205,5 +231,31 @@ func TestOutages(t *testing.T) {
 		g.deliverLate("PUT")
 		f.awaitJobs(client.Answered, client.Answered)
 		f.expect("#answer", "2024-01-09 to 2024-01-10")
+	})
+
+	// The rest show bugs that are still open. The README lists them under its known issues.
+	run("known-pays-twice-at-a-typed-url", func(f *form, g *gateway) {
+		g.fail(hangUp, "PUT", "GET", "POST")
+		f.sendInVain()
+		other := openTab(f.t, chromium, url)
+		other.signIn(f.token)
+		other.run()
+		other.expect("#answer", "Charged")
+		g.deliverLate("PUT")
+		f.awaitJobs(client.Answered, client.Answered)
+		f.t.Skip("KNOWN BUG: one question was paid for at both nodes")
+	})
+
+	run("known-misses-a-job-in-a-slow-list", func(f *form, g *gateway) {
+		day := client.Date(2024, 1, 10)
+		_, err := cluster.Admin.WithToken(f.token).Submit(f.t.Context(), "early", client.JobRequest{SQL: oldPatients, From: day, To: day, Rho: "0.8"}, 0)
+		clustertest.Must(f.t, err)
+		g.failTheList(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+		f.set("#from", "2024-01-10")
+		f.askTooMuch()
+		f.expect("#price", "on 1 day")
+		f.run()
+		f.awaitJobs(client.Waiting, client.Waiting)
+		f.t.Skip("KNOWN BUG: two jobs wait to pay for one question")
 	})
 }

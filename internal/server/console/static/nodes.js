@@ -2,6 +2,7 @@
 
 import { get, onSilence, signOut } from "./api.js";
 import { el, fill, notice } from "./dom.js";
+import { digestOf } from "./replace.js";
 import { recall, unwanted } from "./work.js";
 
 const urlsKey = "ration-nodes";
@@ -14,10 +15,11 @@ export async function learnNodes(signal) {
 }
 
 // Only this tab knows the jobs whose end it has not shown, so the links tell the next node of them.
-// A job that is to be cancelled is marked with "!".
+// A job that is to be cancelled is marked with "!". After a ";" comes the digest of its question, if that is known.
 function handOver() {
-  const ids = [...recall().open.map((job) => job.id).filter((id) => !unwanted().includes(id)), ...unwanted().map((id) => `!${id}`)];
-  return ids.length > 0 ? `#/query/${ids.join(",")}` : location.hash;
+  const jobs = new Map([...unwanted().map((id) => [id]), ...recall().open.map((job) => [job.id, digestOf(job)])]);
+  const marked = [...jobs].map(([id, digest = ""]) => `${unwanted().includes(id) ? "!" : ""}${id};${digest}`);
+  return marked.length > 0 ? `#/query/${marked.join(",")}` : location.hash;
 }
 
 // Signing out at the next node can't reach this one's storage, to which Back would return.

@@ -20,8 +20,8 @@ const listSeconds = { price: 3, run: 8 };
 // The argument lists the jobs that another node's page sent, and heard no more of.
 export async function queryPage({ argument, signal }) {
   if (argument) {
-    for (const [, cancelled, id] of argument.matchAll(/(!?)([\w.:@+=~-]{1,128})/g)) {
-      opened({ id });
+    for (const [, cancelled, id, digest] of argument.matchAll(/(!?)([\w.:@+=~-]{1,128})(?:;(\w*))?/g)) {
+      opened({ id, digest });
       if (cancelled) cancelJob(id, () => {});
     }
     history.replaceState(null, "", "#/query");

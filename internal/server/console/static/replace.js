@@ -15,6 +15,10 @@ function words(sql) {
     .join(" ");
 }
 
+// digest stands for a question in a link, whose text stays in the browser's history.
+const digest = (sql, days) => [...`${words(sql)} ${days?.from} ${days?.to}`].reduce((sum, letter) => (sum * 65599 + letter.codePointAt(0)) % 68719476731, 0).toString(36);
+export const digestOf = (job) => (job.sql ? digest(job.sql, job) : job.digest);
+
 export const sameBody = (a, b) => JSON.stringify({ ...a, sql: words(a.sql) }) === JSON.stringify({ ...b, sql: words(b.sql) });
 
 // unendedJobs returns the jobs that may yet be charged, or were answered unseen. The cluster knows those that wait,
@@ -38,7 +42,9 @@ export async function unendedJobs(signal, seconds) {
 
 // asking returns the jobs that ask a query, or may, about one of the ranges.
 export const asking = (jobs, sql, ranges) =>
-  jobs.filter((job) => !job.sql || (words(job.sql) === words(sql) && ranges.some((days) => days?.from === job.from && days?.to === job.to)));
+  jobs.filter((job) => (job.sql
+    ? words(job.sql) === words(sql) && ranges.some((days) => days?.from === job.from && days?.to === job.to)
+    : !job.digest || ranges.some((days) => digest(sql, days) === job.digest)));
 
 // withdraw cancels jobs, also any that are still on their way, and tells which was answered first.
 export async function withdraw(jobs, signal) {

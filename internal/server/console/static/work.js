@@ -5,7 +5,7 @@
 //   draft   the form
 //   latest  the last job that the form sent, as { id, body, answered }, unless it ended uncharged
 //   open    the jobs that the form sent and whose end it has not shown, as { id, body, sql, from, to, state }.
-//           state is the last that the cluster gave, if any. A job that was sent at another node has only an id at first.
+//           state is the last that the cluster gave, if any. A job that was sent at another node has only { id, digest } at first.
 //   unwanted  the IDs of the jobs that the user has cancelled, until they are known to have ended
 
 const workKey = "ration-work";
