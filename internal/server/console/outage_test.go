@@ -1,8 +1,10 @@
 package console_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -241,7 +243,9 @@ func TestOutages(t *testing.T) {
 		other.signIn(f.token)
 		other.run()
 		other.expect("#answer", "Charged")
-		g.deliverLate("PUT")
+		if g.deliverLate("PUT") == http.StatusServiceUnavailable {
+			f.t.Skip("the node was too busy for the first job, so the bug did not show this time")
+		}
 		f.awaitJobs(client.Answered, client.Answered)
 		f.t.Skip("KNOWN BUG: one question was paid for at both nodes")
 	})
@@ -257,5 +261,27 @@ func TestOutages(t *testing.T) {
 		f.run()
 		f.awaitJobs(client.Waiting, client.Waiting)
 		f.t.Skip("KNOWN BUG: two jobs wait to pay for one question")
+	})
+
+	run("known-reads-every-job-at-each-edit", func(f *form, g *gateway) {
+		var reads atomic.Int32 // of the oldest page
+		g.failTheList(func(w http.ResponseWriter, r *http.Request) {
+			if r.FormValue("before") == "" {
+				replyWith(http.StatusOK, `{"jobs":[],"next":"0"}`)(w, r)
+			} else {
+				reads.Add(1)
+				replyWith(http.StatusOK, `{"jobs":[{"id":"old","state":"answered"}]}`)(w, r)
+			}
+		})
+		f.set("#kind", "rho")
+		for digit := 1; digit <= 9; digit++ {
+			amount := fmt.Sprint("0.01", digit)
+			f.set("#amount", amount)
+			f.expect("#price", "ρ = "+amount)
+			if reads.Load() > 1 {
+				f.t.Skip("KNOWN BUG: an edit reads the oldest jobs again")
+			}
+		}
+		f.t.Error("the bug has gone, so take it out of the README's known issues")
 	})
 }
