@@ -12,3 +12,6 @@ step for the same period.
 **Test:** `TestDaysUnlockWithoutTheNewestDaysShard` and `TestTwoSchedulersUnlockNoFasterThanOne` in `internal/ledger/leader`.
 
 **Cost:** The steps that the absent shard missed are not made up, so its days open that much later.
+
+**Also:** the simulation's planted bug "a home depends on the scheduler" was no longer caught in 20,000 seeds, since the stand-in now ran the
+jobs that the home would not. It now takes out both.

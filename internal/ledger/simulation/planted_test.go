@@ -54,6 +54,8 @@ var plantedBugs = map[string][]patch{
 	}},
 	"a home depends on the scheduler": {{
 		"ledger/leader/planner.go", "(p.wanted || p.alone)", "p.wanted",
+	}, {
+		"ledger/leader/planner.go", "for l.isDown(central) {", "for false {",
 	}},
 	"vote from an empty disk": {{
 		"cluster/replica/core/group.go", "	if g.replica == nil || g.replica.id != body.GetTo() {",
