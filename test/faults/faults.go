@@ -66,5 +66,6 @@ func drive(ctx context.Context, target traffic.Target, dir string, log *record.W
 	both.Go(func() { harm(running, crowd) })
 	both.Wait()
 	log.Fail(session.Settle(ctx))
+	log.Fail(crowd.Tally(ctx))
 	return ctx.Err()
 }

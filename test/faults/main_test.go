@@ -27,6 +27,7 @@ type scene struct {
 	*traffic.Session
 	t       *testing.T
 	now     func() time.Duration // on the record's clock
+	note    func(record.Event)
 	dataset *traffic.Dataset
 	days    client.Range
 	status  client.Status // from before any fault
@@ -45,7 +46,7 @@ func newSceneWithSpares(t *testing.T, nodes, shards, replicas, spares int) *scen
 	clustertest.Must(t, err)
 	options := inject.Options{Binary: clustertest.Binary(t), Dir: filepath.Join(dir, "cluster"), Nodes: nodes, Shards: shards, Replicas: replicas}
 	options.Spares, options.Port = spares, clustertest.FreePort(t, nodes+spares)
-	s := &scene{t: t, now: log.Now, days: client.Range{First: 700 * record.RunDays, Last: client.Day(700+shards)*record.RunDays + 2}}
+	s := &scene{t: t, now: log.Now, note: log.Add, days: client.Range{First: 700 * record.RunDays, Last: client.Day(700+shards)*record.RunDays + 2}}
 	s.Cluster, err = inject.Start(options, log)
 	clustertest.Must(t, err)
 	t.Cleanup(func() {

@@ -41,6 +41,7 @@ func TestMinorityGrantsNothingAndSaysWhyWhileMajorityCarriesOn(t *testing.T) {
 }
 
 func TestJobsOnAHealthyShardNeedNoOtherGroup(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 7, 6, 3)
 	// Every node has the newest 35 days, so these need no other node's data. They
 	// are in the run before the newest, so their shard is not the scheduler's.
@@ -59,11 +60,13 @@ func TestJobsOnAHealthyShardNeedNoOtherGroup(t *testing.T) {
 
 	s.Kill(s.Others(survivors...)...)
 	// The analysts' indexes are on every shard in turn, so most of them are down.
-	for analyst := range s.Shards {
-		job := s.job(analyst, days)
-		s.answer(job, survivors[0])
-		s.answer(job, survivors[1])
-	}
+	throughOutage(func() {
+		for analyst := range s.Shards {
+			job := s.job(analyst, days)
+			s.answer(job, survivors[0])
+			s.answer(job, survivors[1])
+		}
+	})
 	blocked := s.job(0, traffic.Last(1, s.days))
 	s.withhold(blocked, survivors[0])
 	if reply := s.job(0, days).Get(survivors[0], 0); reply.Status == http.StatusNotFound {

@@ -1,11 +1,9 @@
 package check
 
 import (
-	"bytes"
 	"cmp"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"ration/client"
@@ -51,6 +49,18 @@ func (c *checker) takeRevocation(event record.Event) {
 	}
 }
 
+// takeLate requires that a change is refused if a later one came first.
+func (c *checker) takeLate(event record.Event) {
+	switch event.Status {
+	case http.StatusConflict:
+		c.report.Counts["late changes refused"]++
+	case 0, http.StatusTooManyRequests, http.StatusServiceUnavailable:
+	default:
+		c.violate("late_change", "at %v node %d replied %d to a late %s about %s: %s",
+			event.End, event.Node, event.Status, event.Method, event.Analyst, event.Body)
+	}
+}
+
 // revokedAt returns when a token's revocation was first confirmed.
 func (c *checker) revokedAt(analyst string, token int) time.Duration {
 	for _, revocation := range c.revocations[analyst] {
@@ -64,9 +74,7 @@ func (c *checker) revokedAt(analyst string, token int) time.Duration {
 // mayBeRevoked reports whether any try at a revocation can have ended a token by some moment.
 func (c *checker) mayBeRevoked(analyst string, token int, by time.Duration) bool {
 	return slices.ContainsFunc(c.revocations[analyst], func(try record.Event) bool {
-		over := try.Status == http.StatusOK || bytes.Contains(try.Body, []byte(`"not_in_force"`)) ||
-			strings.Contains(try.Error, "connection refused")
-		return try.Start < by && (try.Token >= token || try.Method == http.MethodDelete && !over)
+		return try.Start < by && try.Token >= token
 	})
 }
 

@@ -17,6 +17,11 @@ func revocation(second int, method string, status int) *record.Event {
 	return at(second, event)
 }
 
+func late(status int) *record.Event {
+	body := []byte(reasonBody("", refused, "concurrent_change"))
+	return at(20, record.Event{Kind: record.Late, Analyst: "a", Method: "DELETE", Status: status, Body: body})
+}
+
 // reissue gives the analyst a second token, which every request from some second on has.
 func (s story) reissue(second int) {
 	s["revocation"] = revocation(second, "POST", 200)
@@ -82,10 +87,12 @@ func TestDoctoredChangesBreakExactlyTheirRule(t *testing.T) {
 		}},
 		{"a token that nobody revoked", "token_denied", func(s story) { s["denied"] = denial(21, 0) }},
 		{"a new token denied", "token_denied", func(s story) { s.reissue(20); s["denied"] = denial(21, 1) }},
-		{"the same with a revocation astray", "", func(s story) {
+		{"the same with an earlier revocation astray", "token_denied", func(s story) {
 			s.reissue(20)
 			s["denied"], s["astray"] = denial(21, 1), revocation(19, "DELETE", 503)
 		}},
+		{"a late change that is refused", "", func(s story) { s["late"] = late(409) }},
+		{"one that is accepted", "late_change", func(s story) { s["late"] = late(200) }},
 		{"a revocation that is refused", "bad_reply", func(s story) { s["revocation"] = revocation(20, "DELETE", 404) }},
 		{"a waiting job that a revocation cancels", "", func(s story) { delete(s, "cancel"); s.reissue(20) }},
 		{"one that a later token sent", "ended_early", func(s story) { delete(s, "cancel"); s.reissue(11) }},

@@ -32,6 +32,7 @@ type checker struct {
 	faults   []record.Event
 	splits   []record.Event
 	holds    []record.Event
+	appends  []record.Event // that no tally has covered yet
 	calm     time.Duration
 	began    time.Time
 
@@ -65,6 +66,9 @@ func Events(events iter.Seq2[record.Event, error]) (Report, error) {
 	}
 	if c.calm == never {
 		c.violate("unsettled", "the record ends before the run did")
+	}
+	if len(c.appends) > 0 {
+		c.violate("unsettled", "the appended rows were never counted")
 	}
 	for _, j := range c.jobs {
 		if j.request != nil {
@@ -108,6 +112,12 @@ func (c *checker) take(event record.Event) error {
 		c.datasets[name] = &dataset{limit: event.Cap, limits: map[string]record.Event{}}
 	case record.Revocation:
 		c.takeRevocation(event)
+	case record.Late:
+		c.takeLate(event)
+	case record.Append:
+		c.appends = append(c.appends, event)
+	case record.Tally:
+		return c.checkAppends(event)
 	case record.Limit:
 		d.limits[event.Analyst] = event
 	case record.Load:

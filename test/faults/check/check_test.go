@@ -112,6 +112,13 @@ func (s story) reply(status int, body string, names ...string) {
 	}
 }
 
+// appended adds a confirmed append and an unconfirmed one, and the count of their rows.
+func (s story) appended(counts string) {
+	s["append"] = at(40, record.Event{Kind: record.Append})
+	s["failed append"] = at(41, record.Event{Kind: record.Append, Generation: 1, Error: "unknown"})
+	s["tally"] = at(103, record.Event{Kind: record.Tally, Body: []byte(counts)})
+}
+
 func (s story) broken(t *testing.T) []string {
 	report, err := Events(func(yield func(record.Event, error) bool) {
 		for _, event := range slices.SortedFunc(maps.Values(s), func(a, b *record.Event) int { return cmp.Compare(a.End, b.End) }) {
@@ -167,14 +174,27 @@ func TestDoctoredRecordsBreakExactlyTheirRule(t *testing.T) {
 		{"a grant with a majority of its home only", "minority_granted", func(s story) { s["split"] = lasting(3, 7, record.Split, 1, 4) }},
 		{"a hold in doubt for too long", "hold_outlived", func(s story) { s["long"] = doubt(51) }},
 		{"the same without a majority", "", func(s story) { s["long"], s["fault"] = doubt(51), lasting(19, 25, record.Fault, 1, 2) }},
+		{"the same while another shard has none", "hold_outlived", func(s story) { s["long"], s["fault"] = doubt(51), lasting(19, 25, record.Fault, 4, 5) }},
 		{"an abandoned hold that ends", "", func(s story) { bait(s, 59) }},
 		{"one that ends too late", "hold_outlived", func(s story) { bait(s, 61) }},
+		{"the same while its home has no majority", "", func(s story) { bait(s, 62); s["fault"] = lasting(31, 40, record.Fault, 4, 5) }},
+		{"the same while a third shard has none", "hold_outlived", func(s story) {
+			s["layout"].Members = [][]int{{1, 2, 3}, {1, 4, 5}, {1, 6, 7}, {1, 6, 7}}
+			bait(s, 62)
+			s["fault"] = lasting(31, 40, record.Fault, 6, 7)
+		}},
 		{"one that outlasts the calm", "hold_outlived", func(s story) { s["late"] = balance(131, record.Balance, cost, cost, cost) }},
 		{"a job that fits and waits on", "starved unresolved", func(s story) {
 			delete(s, "cancel")
 			s["late"] = balance(401, record.Balance, 0, cost, cost)
 			s["cancelled again"] = exchange(402, "waits", nil, 202, reasonBody("waits", waiting, "awaiting_pass"))
 		}},
+		{"appends that are stored once", "", func(s story) { s.appended("[1,1,0]") }},
+		{"an unconfirmed one that is not stored", "", func(s story) { s.appended("[1,0,0]") }},
+		{"a confirmed one that is lost", "append_miscounted", func(s story) { s.appended("[0,1,0]") }},
+		{"one that is stored twice", "append_miscounted", func(s story) { s.appended("[1,2,0]") }},
+		{"a row that nobody appended", "append_miscounted", func(s story) { s.appended("[1,1,1]") }},
+		{"appends that are never counted", "unsettled", func(s story) { s.appended(""); delete(s, "tally") }},
 		{"a job that was not read again", "unresolved", func(s story) { delete(s, "paid again") }},
 		{"no closing balance", "unsettled", func(s story) { delete(s, "closing") }},
 		{"a node that died", "problem", func(s story) { s["died"] = at(50, record.Event{Kind: record.Problem, Error: "exit status 2"}) }},

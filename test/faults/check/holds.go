@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ration/client"
+	"ration/test/faults/record"
 )
 
 // checkBaits bounds the holds that each strike abandoned: they began no sooner
@@ -27,12 +28,31 @@ func (c *checker) checkBaits(name string, d *dataset) {
 		if seen {
 			c.report.Counts["strikes whose holds outlasted a read"]++
 		}
-		c.checkHold(name, bait.Start, freed)
+		c.checkHold(name, bait.Start, freed, nil) // a balance needs every shard, so the end may have been hidden
+		for _, r := range d.readings {
+			if r.start >= bait.End && r.start < freed {
+				c.checkHoldsShown(name, d, bait.Start, r)
+			}
+		}
 	}
 	for _, r := range d.readings {
 		if r.start-holdLimit > c.calm && r.holds() && !slices.ContainsFunc(d.jobs, func(j *job) bool { return j.answer != nil && j.final.end > r.start }) {
 			c.violate("hold_outlived", "%s has holds at %v, and the faults ended at %v", name, r.start, c.calm)
 		}
+	}
+}
+
+// checkHoldsShown checks the holds that a balance still showed, each against its own two shards.
+func (c *checker) checkHoldsShown(name string, d *dataset, from time.Duration, r reading) {
+	shards := len(c.layouts[0].Members)
+	home, holders := record.Shard(d.loads[0].Days.Last, shards), map[int]bool{}
+	for _, block := range r.blocks {
+		if block.Held != 0 {
+			holders[record.Shard(block.Day, shards)] = true
+		}
+	}
+	for holder := range holders {
+		c.checkHold(name, from, r.start, []int{home, holder})
 	}
 }
 
@@ -52,29 +72,29 @@ func (c *checker) checkDoubts() {
 	}
 	for hold, life := range lives {
 		c.report.Counts["holds in doubt"]++
-		c.checkHold(hold.Dataset, life[0], life[1])
+		c.checkHold(hold.Dataset, life[0], life[1], []int{hold.Home, hold.Shard})
 	}
 }
 
-// checkHold is promise 2. The clock starts again whenever a shard regains its
-// majority, since until then a hold can't be ended, or can't be seen to have.
-func (c *checker) checkHold(dataset string, from, to time.Duration) {
+// checkHold is promise 2. The clock starts again whenever one of some shards regains its majority,
+// or any if they are nil. A hold can't end while its home or its holder has none.
+func (c *checker) checkHold(dataset string, from, to time.Duration, shards []int) {
 	since := from
 	if len(c.faults) == 0 { // they came from elsewhere, and any of them may have cost a majority
 		since = max(from, min(to, c.calm))
 	}
 	for _, fault := range c.faults {
-		if moment := min(fault.End, to); moment > since && fault.Start < to && c.lacksMajority(moment) {
+		if moment := min(fault.End, to); moment > since && fault.Start < to && c.lacksMajority(moment, shards) {
 			since = moment
 		}
 	}
 	c.report.LongestHold, c.report.LongestHoldWithMajority = max(c.report.LongestHold, to-from), max(c.report.LongestHoldWithMajority, to-since)
 	if to-since > holdLimit {
-		c.violate("hold_outlived", "a hold on %s lasted from %v to %v, with every majority there from %v", dataset, from, to, since)
+		c.violate("hold_outlived", "a hold on %s lasted from %v to %v, with its majorities there from %v", dataset, from, to, since)
 	}
 }
 
-func (c *checker) lacksMajority(moment time.Duration) bool {
+func (c *checker) lacksMajority(moment time.Duration, shards []int) bool {
 	disturbed := map[int]bool{}
 	for _, fault := range c.faults {
 		for _, node := range fault.Nodes {
@@ -83,7 +103,11 @@ func (c *checker) lacksMajority(moment time.Duration) bool {
 	}
 	var groups [][]int
 	for _, layout := range c.layoutsDuring(moment, moment) {
-		groups = append(groups, layout.Members...)
+		for shard, members := range layout.Members {
+			if shards == nil || slices.Contains(shards, shard) {
+				groups = append(groups, members)
+			}
+		}
 	}
 	return slices.ContainsFunc(groups, func(members []int) bool {
 		return 2*len(slices.DeleteFunc(slices.Clone(members), func(node int) bool { return disturbed[node] })) <= len(members)

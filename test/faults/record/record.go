@@ -43,11 +43,16 @@ const (
 	Calm    Kind = "calm"    // faults and traffic have stopped
 	Problem Kind = "problem" // Error is a failure that leaves no other trace
 
-	// Revocation is one try at revoking Analyst's tokens up to Token. A DELETE names no
-	// token, so one that is held up on its way may revoke later ones too.
+	// Revocation is one try at revoking Analyst's tokens up to Token.
 	Revocation Kind = "revocation"
 	// Limit gave Analyst their only limit on Dataset, which is Cap. Without Error it was confirmed.
 	Limit Kind = "limit"
+	// Late is a change that is first sent once a later one to the same thing is confirmed.
+	Late Kind = "late"
+	// Append added one row, tagged Generation. Without Error it was confirmed.
+	Append Kind = "append"
+	// Tally has in Body how many rows each tag has, once every append is over.
+	Tally Kind = "tally"
 )
 
 // Event is something that lasted from Start to End, counted from the start of the run.

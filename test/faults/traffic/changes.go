@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -57,10 +58,16 @@ func (c *Crowd) revoke(ctx context.Context, visitor int) {
 			event.Method = http.MethodPost
 			body, _ = json.Marshal(replacement) // these fields always encode
 		}
+		path := "/v1/users/" + user.name + "/tokens"
+		seen, err := c.catalogVersion(ctx)
+		if err != nil {
+			continue
+		}
+		named := nameChange(path, seen)
 		// The run's end does not cut this short, or it could revoke the token that Settle issues.
-		err := Persist(context.Background(), func() error {
+		err = Persist(context.Background(), func() error {
 			event.Node = c.anyNode()
-			reply := c.exchange(event, c.target.Token, "/v1/users/"+user.name+"/tokens", body, 2*replyTimeout)
+			reply := c.exchange(event, c.target.Token, named, body, 2*replyTimeout)
 			if reply.Status != http.StatusOK {
 				return fmt.Errorf("revoking a token: %d %s%s", reply.Status, reply.Body, reply.Error)
 			}
@@ -75,7 +82,33 @@ func (c *Crowd) revoke(ctx context.Context, visitor int) {
 		} else {
 			c.log.Fail(c.issue(context.Background(), user))
 		}
+		probes.Go(func() { c.sendLate(http.MethodDelete, user, nameChange(path, seen), nil) })
 	}
+}
+
+func (s *Session) catalogVersion(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	status, reply, err := s.send(ctx, http.MethodGet, s.target.URLs[s.anyNode()-1]+"/v1/catalog", s.target.Token, nil)
+	if err != nil || status != http.StatusOK {
+		return 0, errors.Join(fmt.Errorf("reading the catalog's version: %d %s", status, reply), err)
+	}
+	var catalog apitypes.Catalog
+	err = json.Unmarshal(reply, &catalog)
+	return catalog.Version, err
+}
+
+// nameChange gives a change an ID, and the version of the catalog that it is made against.
+func nameChange(path string, seen uint64) string {
+	return fmt.Sprintf("%s?change=c%d&seen=%d", path, rand.Uint64(), seen)
+}
+
+// sendLate delivers to every node a change that was made before one that is now confirmed.
+func (s *Session) sendLate(method string, about *analyst, path string, body []byte) {
+	s.throughEach(func(node int) {
+		event := record.Event{Kind: record.Late, Node: node, Method: method, Analyst: about.name}
+		s.exchange(event, s.target.Token, path, body, replyTimeout)
+	})
 }
 
 func (s *Session) issue(ctx context.Context, user *analyst) error {
@@ -87,8 +120,7 @@ func (s *Session) issue(ctx context.Context, user *analyst) error {
 	return err
 }
 
-// limit gives a visitor a limit in each era. It never gives a second, since a try
-// at the first could still be on its way, and nobody could say which one stands.
+// limit gives a visitor a limit in each era, after which an earlier change arrives that would lift it.
 func (c *Crowd) limit(ctx context.Context, visitor int) {
 	var limited *Dataset
 	user := c.analysts[visitor]
@@ -97,11 +129,15 @@ func (c *Crowd) limit(ctx context.Context, visitor int) {
 		if era == limited {
 			continue
 		}
+		seen, err := c.catalogVersion(ctx)
+		if err != nil {
+			continue
+		}
 		limited = era
 		limit := rand.N[client.Rho](40) * record.LeastCost
 		event := record.Event{Kind: record.Limit, Start: c.log.Now(), Dataset: era.Name, Analyst: user.name, Cap: limit}
 		change := client.PolicyChange{Limits: map[string]*client.Rho{user.name: &limit}}
-		err := Persist(ctx, func() error { _, err := c.Admin.ChangePolicy(ctx, era.Name, change); return err })
+		err = Persist(ctx, func() error { _, err := c.Admin.ChangePolicy(ctx, era.Name, change); return err })
 		if err != nil {
 			event.Error = err.Error()
 		}
@@ -111,6 +147,10 @@ func (c *Crowd) limit(ctx context.Context, visitor int) {
 		}
 		request := record.Request{Dataset: era.Name, Days: Last(1+rand.N(eraDays), c.Days(era)), Cost: record.LeastCost}
 		c.probe(visitor, user.newestToken(), request)
+		if err == nil {
+			lift, _ := json.Marshal(client.PolicyChange{Limits: map[string]*client.Rho{user.name: nil}}) // these fields always encode
+			c.sendLate(http.MethodPatch, user, nameChange("/v1/datasets/"+era.Name+"/policy", seen), lift)
+		}
 	}
 }
 
@@ -123,7 +163,7 @@ func (c *Crowd) revise(ctx context.Context) {
 	days := client.Range{First: firstDay, Last: firstDay + revisedDays - 1}
 	for generation := 1; Sleep(ctx, rand.N(changeInterval)); generation++ {
 		var err error
-		if revised == nil || c.isDoubted(revised) {
+		if revised == nil {
 			revised, err = c.NewDataset(ctx, LargestCap, "immediate", days)
 		} else {
 			first := days.First + rand.N[client.Day](revisedDays)

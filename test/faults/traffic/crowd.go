@@ -31,6 +31,7 @@ type Crowd struct {
 	archive, bait *Dataset
 	era           atomic.Pointer[Dataset]
 	turnedAway    atomic.Int64 // from the era, since the last supply
+	fed           atomic.Int64 // how many appends have begun
 }
 
 // NewCrowd loads the datasets that the traffic starts with.
@@ -41,6 +42,9 @@ func NewCrowd(ctx context.Context, s *Session) (*Crowd, error) {
 		return nil, err
 	}
 	if c.bait, err = s.NewDataset(ctx, LargestCap, "immediate", days); err != nil {
+		return nil, err
+	}
+	if err := c.declareFeed(ctx); err != nil {
 		return nil, err
 	}
 	return c, c.newEra(ctx, "paced")
@@ -64,6 +68,9 @@ func (c *Crowd) Run(ctx context.Context, jobsPerSecond float64) {
 	defer running.Wait()
 	running.Go(func() { c.steward(ctx) })
 	running.Go(func() { c.revise(ctx) })
+	for range feeders {
+		running.Go(func() { c.feed(ctx) })
+	}
 	for visitor := Analysts; visitor < Analysts+visitors; visitor++ {
 		running.Go(func() { c.revoke(ctx, visitor) })
 		running.Go(func() { c.limit(ctx, visitor) })
@@ -158,7 +165,7 @@ func (c *Crowd) steward(ctx context.Context) {
 			err = c.newEra(ctx, map[bool]string{true: "paced", false: "immediate"}[paced])
 		case chance(3):
 			err = c.Load(ctx, era, client.Range{First: days.Last + 1, Last: days.Last + 1}, 0)
-		case chance(2) && !reloaded && !c.isDoubted(era):
+		case chance(2) && !reloaded:
 			reloaded = true
 			err = c.Load(ctx, era, Last(record.RunDays+2, days), 1)
 		}

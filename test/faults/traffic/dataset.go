@@ -33,11 +33,7 @@ type Dataset struct {
 	// abandoned is set if it is only for clients that never return.
 	abandoned bool
 
-	// Guarded by the session's mutex.
-	days client.Range // that are known to be loaded
-	// doubted is set once a load has failed. It may yet take effect, so other
-	// rows must not be loaded over it, or nobody could say which are right.
-	doubted bool
+	days client.Range // that are known to be loaded; guarded by the session's mutex
 }
 
 // NewDataset creates a dataset and loads its first days. Unlock is "paced" or "immediate".
@@ -47,16 +43,7 @@ func (s *Session) NewDataset(ctx context.Context, limit client.Rho, unlock strin
 
 func (s *Session) create(ctx context.Context, d *Dataset, limit client.Rho, unlock string) (*Dataset, error) {
 	d.Name = fmt.Sprint(s.prefix, "_", s.log.Now().Nanoseconds())
-	path := filepath.Join(s.dir, d.Name+".yaml")
-	defer os.Remove(path)
-	if err := os.WriteFile(path, fmt.Appendf(nil, schemaText, d.Name, limit, unlock, record.MaxAmount), 0o600); err != nil {
-		return nil, err
-	}
-	schema, err := client.ReadSchema(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := Persist(ctx, func() error { _, err := s.Admin.CreateDataset(ctx, schema); return err }); err != nil {
+	if err := s.declare(ctx, d.Name, fmt.Appendf(nil, schemaText, d.Name, limit, unlock, record.MaxAmount)); err != nil {
 		return nil, err
 	}
 	if err := s.load(ctx, d, d.days, 0, &record.Event{Kind: record.Dataset, Dataset: d.Name, Cap: limit}); err != nil {
@@ -66,6 +53,19 @@ func (s *Session) create(ctx context.Context, d *Dataset, limit client.Rho, unlo
 	defer s.mutex.Unlock()
 	s.datasets = append(s.datasets, d)
 	return d, nil
+}
+
+func (s *Session) declare(ctx context.Context, name string, text []byte) error {
+	path := filepath.Join(s.dir, name+".yaml")
+	defer os.Remove(path)
+	if err := os.WriteFile(path, text, 0o600); err != nil {
+		return err
+	}
+	schema, err := client.ReadSchema(path)
+	if err != nil {
+		return err
+	}
+	return Persist(ctx, func() error { _, err := s.Admin.CreateDataset(ctx, schema); return err })
 }
 
 // Load loads days that touch or overlap the dataset's, and retries until that is confirmed.
@@ -81,10 +81,9 @@ func (s *Session) load(ctx context.Context, d *Dataset, days client.Range, gener
 		return err
 	}
 	event := record.Event{Kind: record.Load, Start: s.log.Now(), Dataset: d.Name, Days: days, Generation: generation}
-	failed := false
 	err := Persist(ctx, func() error {
 		report, err := load.File(ctx, s.Admin, d.Name, path, load.Options{From: days.First, To: days.Last, AllowFewer: true})
-		event.Ready, failed = err == nil && report.Ready, failed || err != nil
+		event.Ready = err == nil && report.Ready
 		return err
 	})
 	switch {
@@ -98,7 +97,7 @@ func (s *Session) load(ctx context.Context, d *Dataset, days client.Range, gener
 	s.log.Add(event)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if d.doubted = d.doubted || failed; err == nil {
+	if err == nil {
 		d.days.Last = max(d.days.Last, days.Last)
 	}
 	return err
@@ -123,12 +122,6 @@ func (s *Session) Days(d *Dataset) client.Range {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return d.days
-}
-
-func (s *Session) isDoubted(d *Dataset) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return d.doubted
 }
 
 func (s *Session) allDatasets() []*Dataset {
