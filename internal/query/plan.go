@@ -12,10 +12,8 @@ package query
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -74,6 +72,7 @@ type Plan struct {
 	// Fingerprint is the same for plans whose answers differ only by the scale
 	// of their noise, so that a dearer one can stand in for a cheaper one.
 	Fingerprint [32]byte
+	Alikes      []Alike
 	// Notes tell the analyst what may surprise them.
 	Notes []string
 
@@ -247,23 +246,7 @@ func (p *planner) price(ask privacy.Ask) {
 		syntax.Refuse(syntax.BadCost, syntax.Nowhere, "%v", err)
 	}
 	p.TimeCost, p.Scan.Jitter = privacy.TimePart(p.LeastTimeCost, p.Cost), privacy.Jitter(p.LeastTimeCost, p.Cost)
-
-	question := append(make([]byte, 0, 64), p.tree.Digest[:]...)
-	question = binary.BigEndian.AppendUint32(question, uint32(p.Days.First))
-	question = binary.BigEndian.AppendUint32(question, uint32(p.Days.Last))
-	question = append(question, p.Noises[0].Mechanism...)
-	if ask.Error != "" && len(p.Noises) > 1 {
-		question = append(question, '=') // equal errors, where other costs are divided equally
-	}
-	if ask.MinGroupSize > 0 { // such noises don't rise together, so only the same ones will do
-		for _, s := range sensitivities {
-			question = binary.BigEndian.AppendUint64(question, math.Float64bits(s.HalfWidth))
-		}
-	}
-	if p.revised {
-		question = append(question, Sampler)
-	}
-	p.Fingerprint = sha256.Sum256(question)
+	p.nameQuestion(ask, sensitivities)
 }
 
 // ColumnError is the accuracy of a noisy column.

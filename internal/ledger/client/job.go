@@ -20,6 +20,7 @@ type Request struct {
 	Text []byte
 	// Fingerprint is equal for jobs that one release can answer, if it is accurate enough.
 	Fingerprint []byte
+	Alikes      []Alike
 	Reuse       bool
 	Patience    time.Duration
 	// Noise is what the cost pays for, as a receipt gives it. NoiseSize is ledger.NoiseSize of that.
@@ -30,6 +31,14 @@ type Request struct {
 	Data Pin
 	// Plan is the hash of the logical plan. It is nil for a job from before format 3.
 	Plan []byte
+}
+
+// Alike is a request's question under the fingerprint of another kind of noise.
+type Alike struct {
+	Fingerprint []byte
+	// Wants is the largest noise size under it that is accurate enough for the request.
+	// Unless Gives is zero, the request's release is noted under it too, with that size.
+	Wants, Gives float64
 }
 
 // Pin names the data of some days by its content.
@@ -119,9 +128,15 @@ type StoredAnswer struct {
 }
 
 func (r *Request) message(user *catalog.User) *pb.Job {
+	var alikes []*pb.Alike
+	for _, alike := range r.Alikes {
+		if r.Reuse || alike.Gives > 0 {
+			alikes = append(alikes, &pb.Alike{Fingerprint: alike.Fingerprint, Wants: alike.Wants, Gives: alike.Gives})
+		}
+	}
 	return &pb.Job{
 		Id: r.ID, Claim: pb.NewClaim(r.Dataset, r.Claim), Request: r.Text, RevokedAt: user.RevokedAt, UntilMillis: max(0, user.Until.UnixMilli()),
-		Fingerprint: r.Fingerprint, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
+		Fingerprint: r.Fingerprint, Alikes: alikes, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
 		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
 		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan,
 	}

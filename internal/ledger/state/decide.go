@@ -173,7 +173,7 @@ func (s *Shard) leaveQueue(record *pb.Record, state pb.State) {
 		}
 	}
 	record.State, record.Job.Fingerprint, record.Job.NoiseSize = state, nil, 0
-	record.Job.DataHistory = 0
+	record.Job.DataHistory, record.Job.Alikes = 0, nil
 	if s.format != FormatV1 {
 		record.CatalogVersion = s.catalogVersion
 	}

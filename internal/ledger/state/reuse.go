@@ -48,17 +48,17 @@ func (s *Shard) accuracyOfSource(source *pb.Source) accuracy {
 	return accuracy{source.Cost, ledger.NoiseSize(noises)}
 }
 
-// questionOf names what a job asks of the data as it is now. It may return nil.
-func (s *Shard) questionOf(job *pb.Job) []byte {
+// questionOf names what a job asks, under one of its fingerprints, of the data as it is now. It may return nil.
+func (s *Shard) questionOf(job *pb.Job, fingerprint []byte) []byte {
 	version := s.DataVersion(job.Claim)
-	if job.Fingerprint == nil {
+	if fingerprint == nil {
 		if version > job.DataVersion {
 			return nil
 		}
 		return job.Question
 	}
 	var buffer [64]byte
-	text := binary.BigEndian.AppendUint32(append(buffer[:0], job.Fingerprint...), job.Claim.Dataset)
+	text := binary.BigEndian.AppendUint32(append(buffer[:0], fingerprint...), job.Claim.Dataset)
 	text = binary.BigEndian.AppendUint64(text, version)
 	if version > s.fork.GetAfter() && version <= s.fork.GetThrough() { // a lost load may have had this version
 		text = binary.BigEndian.AppendUint64(text, s.fork.Through)
@@ -69,8 +69,8 @@ func (s *Shard) questionOf(job *pb.Job) []byte {
 
 // sourceKeys returns where the releases for a job's question are noted: those that anyone may be
 // given, and its own analyst's. Both are nil if it has no question.
-func (s *Shard) sourceKeys(job *pb.Job) (shared, own []byte) {
-	question := s.questionOf(job)
+func (s *Shard) sourceKeys(job *pb.Job, fingerprint []byte) (shared, own []byte) {
+	question := s.questionOf(job, fingerprint)
 	if question == nil {
 		return nil, nil
 	}
@@ -82,34 +82,44 @@ func (s *Shard) scopeOf(job *pb.Job) budget.Reuse {
 	return s.datasets[job.Claim.Dataset].book.Settings().GetReuse()
 }
 
-// SourceFor returns an earlier release that can answer the job, or nil. From format 3 on, an
-// analyst's own will do under whichever scope it was paid for.
+// SourceFor returns an earlier release that can answer the job, or nil.
 func (s *Shard) SourceFor(job *pb.Job) *pb.Source {
-	scope := s.scopeOf(job)
-	if !job.Reuse || scope == budget.Reuse_REUSE_OFF {
+	if !job.Reuse || s.scopeOf(job) == budget.Reuse_REUSE_OFF {
 		return nil
 	}
-	first, second := s.sourceKeys(job)
+	source := s.sourceWith(job, job.Fingerprint, accuracyOf(job))
+	for _, alike := range job.Alikes {
+		if source == nil && alike.Wants > 0 {
+			source = s.sourceWith(job, alike.Fingerprint, accuracy{job.Claim.Cost, alike.Wants})
+		}
+	}
+	return source
+}
+
+// sourceWith looks under one fingerprint. From format 3 on, an analyst's own release
+// will do under whichever scope it was paid for.
+func (s *Shard) sourceWith(job *pb.Job, fingerprint []byte, wanted accuracy) *pb.Source {
+	first, second := s.sourceKeys(job, fingerprint)
 	if first == nil {
 		return nil
 	}
-	if scope == budget.Reuse_REUSE_OWN {
+	if s.scopeOf(job) == budget.Reuse_REUSE_OWN {
 		first, second = second, first
 	}
-	if source := s.sourceUnder(first, job); source != nil || s.format < FormatV3 {
+	if source := s.sourceUnder(first, wanted); source != nil || s.format < FormatV3 {
 		return source
 	}
-	if source := s.sourceUnder(second, job); source.GetAnalyst() == job.Claim.Analyst {
+	if source := s.sourceUnder(second, wanted); source.GetAnalyst() == job.Claim.Analyst {
 		return source
 	}
 	return nil
 }
 
 // sourceUnder returns the best release that will do, unless that could not be read and a later one will do too.
-func (s *Shard) sourceUnder(key []byte, job *pb.Job) (best *pb.Source) {
+func (s *Shard) sourceUnder(key []byte, wanted accuracy) (best *pb.Source) {
 	consider := func(offered *pb.Source) {
 		given := s.accuracyOfSource(offered)
-		if s.satisfies(given, accuracyOf(job)) && (offered.Replaces || !s.satisfies(s.accuracyOfSource(best), given)) {
+		if s.satisfies(given, wanted) && (offered.Replaces || !s.satisfies(s.accuracyOfSource(best), given)) {
 			best = offered
 		}
 	}
@@ -135,26 +145,35 @@ func (s *Shard) reuse(record *pb.Record, readable *pb.JobKey) bool {
 	return true
 }
 
-// offerForReuse notes a release as a source for its question. One that is paid for while the scope
-// is narrower than anyone stays its analyst's own for good.
+// offerForReuse notes a release as a source for its question.
 func (s *Shard) offerForReuse(job *pb.Job, unreadable bool) {
-	shared, own := s.sourceKeys(job)
+	s.offerWith(job, job.Fingerprint, accuracyOf(job), unreadable)
+	for _, alike := range job.Alikes {
+		if alike.Gives > 0 {
+			s.offerWith(job, alike.Fingerprint, accuracy{job.Claim.Cost, alike.Gives}, unreadable)
+		}
+	}
+}
+
+// offerWith notes a release under one fingerprint. One that is paid for while the scope
+// is narrower than anyone stays its analyst's own for good.
+func (s *Shard) offerWith(job *pb.Job, fingerprint []byte, offered accuracy, unreadable bool) {
+	shared, own := s.sourceKeys(job, fingerprint)
 	if shared == nil {
 		return
 	}
 	if s.scopeOf(job) == budget.Reuse_REUSE_ANYONE {
-		s.offerUnder(shared, job, unreadable)
+		s.offerUnder(shared, job, offered, unreadable)
 	}
 	if s.scopeOf(job) == budget.Reuse_REUSE_OWN || s.format >= FormatV3 {
-		s.offerUnder(own, job, unreadable)
+		s.offerUnder(own, job, offered, unreadable)
 	}
 }
 
 // offerUnder does not read the earlier
 // sources: SourceFor chooses among them. It leaves out one that is known to lose that choice, so
 // that a popular question has few. Replicas may differ in what they know, and not in the choice.
-func (s *Shard) offerUnder(key []byte, job *pb.Job, unreadable bool) {
-	offered := accuracyOf(job)
+func (s *Shard) offerUnder(key []byte, job *pb.Job, offered accuracy, unreadable bool) {
 	var name sourceName
 	copy(name[:], key)
 	if !unreadable && offered.noiseSize > 0 && s.satisfies(s.knownSources[name], offered) {

@@ -41,6 +41,19 @@ func TestNoPlanIsKeptIfAnalystsMayNotLearnWhatOthersAsk(t *testing.T) {
 	}
 }
 
+func TestAKeptPlanIsNotUsedOnceAnalystsMayNotLearnWhatOthersAsk(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	first := f.planOf(count())
+	_, err := f.catalog.Configure(t.Context(), "admin", "visits", func(settings *budget.Settings) error {
+		settings.Reuse = budget.Reuse_REUSE_OWN
+		return nil
+	})
+	f.must(err)
+	if f.planOf(count()) == first {
+		t.Error("the plan was used again")
+	}
+}
+
 func TestJobsThatShareAPlanHaveTheirOwnNoise(t *testing.T) {
 	f, request := newFixture(t, 1, immediate()), count()
 	request.SQL, request.Reuse = "SELECT sex, COUNT(*), COUNT(*) / 3.0 FROM visits WHERE sex LIKE 'F%' GROUP BY 1 ORDER BY 2", new(false)

@@ -81,7 +81,7 @@ func (s *Service) prepare(ctx context.Context, request apitypes.JobRequest) (pre
 func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes.JobRequest) (*query.Plan, *catalog.Dataset, error) {
 	key := planKey{request.SQL, request.Days(), askOf(request)}
 	if kept := s.plans.find(key); kept != nil {
-		if dataset := view.Dataset(kept.table.Name); dataset != nil && dataset.Schema == kept.table {
+		if dataset := view.Dataset(kept.table.Name); dataset != nil && dataset.Schema == kept.table && sharesPlans(dataset) {
 			return kept.plan, dataset, nil
 		}
 	}
@@ -102,11 +102,15 @@ func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes
 	if err != nil {
 		return nil, nil, refusal(err)
 	}
-	// A kept plan is quicker, which shows that somebody asked. A steward can forbid that.
-	if dataset.Settings.GetReuse() == budget.Reuse_REUSE_ANYONE {
+	if sharesPlans(dataset) {
 		s.plans.keep(key, dataset.Schema, plan)
 	}
 	return plan, dataset, nil
+}
+
+// A kept plan is quicker, which shows that somebody asked. A steward can forbid that.
+func sharesPlans(dataset *catalog.Dataset) bool {
+	return dataset.Settings.GetReuse() == budget.Reuse_REUSE_ANYONE
 }
 
 func (s *Service) prepareWith(ctx context.Context, view *catalog.View, request apitypes.JobRequest) (prepared, error) {
@@ -141,12 +145,17 @@ func (p prepared) claim(user *catalog.User) budget.Claim {
 // request returns the job as its home is to store it.
 func (p prepared) request(user *catalog.User, id string, request apitypes.JobRequest) *client.Request {
 	identity, plan := identityOf(request), p.Hash()
+	alikes := make([]client.Alike, len(p.Alikes))
+	for i := range p.Alikes {
+		alike := &p.Alikes[i]
+		alikes[i] = client.Alike{Fingerprint: alike.Fingerprint[:], Wants: ledger.NoiseSize(alike.Wants), Gives: ledger.NoiseSize(alike.Gives)}
+	}
 	return &client.Request{
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identity,
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: plan[:],
 		Reuse: request.MayReuse(), Patience: request.PatienceOrDefault(),
 		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: query.Sampler,
-		Fingerprint: p.Fingerprint[:], NoiseSize: ledger.NoiseSize(p.Noises),
+		Fingerprint: p.Fingerprint[:], NoiseSize: ledger.NoiseSize(p.Noises), Alikes: alikes,
 	}
 }
 

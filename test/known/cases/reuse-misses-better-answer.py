@@ -1,39 +1,28 @@
-"""A question that was answered far more accurately is charged again, if its cost was given another way.
+"""Means of very different ranges, answered for a `min_group_size`, are charged again for another size.
 
-Each question is asked accurately, and then with `error` 20. The control's first jobs ask for `error` 10.
+Their noises are out of proportion, so beyond its own size the answer counts as its worst noise. The
+control's second job keeps the size, and asks for a larger error.
 """
 
 from typing import Any
 
 from lab import CONTROL, Cluster, verdict
-from steps import COUNT, until, visits
+from steps import DAY, until, visits
 
-TWO_COUNTS = "SELECT COUNT(*), COUNT(*) FILTER (WHERE age > 65) FROM visits"
-QUESTIONS = {
-    "2026-01-01": (COUNT, {"error": 2}),
-    "2026-01-02": (COUNT, {"epsilon": 1}),
-    "2026-01-03": (TWO_COUNTS, {"rho": 0.5}),
-}
+MEANS = "SELECT AVG(age), AVG((age > 65)::int) FROM visits"
 cluster = Cluster(nodes=1, replicas=1)
-visits(cluster, min(QUESTIONS), max(QUESTIONS), cap={"epsilon": 10, "delta": 1e-7})
+visits(cluster)
 ann = cluster.user("ann")
 
 
-def ask(name: str, sql: str, day: str, cost: Any) -> tuple[float, float]:
-    """The widest error of the answer, and its charge."""
-
+def ask(name: str, error: float, size: int) -> Any:
     def answered() -> Any:
-        code, answer = cluster.job(ann, f"{name}-{day}", sql, day, day, reuse=True, **cost)
+        code, answer = cluster.job(ann, name, MEANS, DAY, DAY, reuse=True, error=error, min_group_size=size)
         return code == 200 and answer
 
-    answer = until(answered, 300)
-    return max(high - low for low, high in answer["intervals"][0]) / 2, answer["charged"]
+    return until(answered, 300)
 
 
-seen, paid = [], 0.0
-for day, (sql, cost) in QUESTIONS.items():
-    good, _ = ask("good", sql, day, {"error": 10} if CONTROL else cost)
-    rough, charge = ask("rough", sql, day, {"error": 20})
-    seen.append(f"after an answer within {good:g}, one within {rough:g} is charged {charge}")
-    paid += charge
-verdict(not paid, "; ".join(seen))
+ask("good", 1, 1000)
+charge = (ask("rough", 2, 1000) if CONTROL else ask("rough", 1, 2000))["charged"]
+verdict(not charge, f"the rougher question is charged {charge}")

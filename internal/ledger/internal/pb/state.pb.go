@@ -361,7 +361,8 @@ type Job struct {
 	// The hash of the logical plan. Nothing is computed for the job under another.
 	Plan []byte `protobuf:"bytes,16,opt,name=plan,proto3" json:"plan,omitempty"`
 	// When its token expires, as a time of day, or 0. It is cancelled if it is waiting then.
-	UntilMillis   int64 `protobuf:"varint,30,opt,name=until_millis,json=untilMillis,proto3" json:"until_millis,omitempty"`
+	UntilMillis   int64    `protobuf:"varint,30,opt,name=until_millis,json=untilMillis,proto3" json:"until_millis,omitempty"`
+	Alikes        []*Alike `protobuf:"bytes,17,rep,name=alikes,proto3" json:"alikes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +509,76 @@ func (x *Job) GetUntilMillis() int64 {
 	return 0
 }
 
+func (x *Job) GetAlikes() []*Alike {
+	if x != nil {
+		return x.Alikes
+	}
+	return nil
+}
+
+// Alike is a job's question under the fingerprint of another kind of noise.
+type Alike struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The largest noise size under it that is accurate enough for the job.
+	Wants float64 `protobuf:"fixed64,2,opt,name=wants,proto3" json:"wants,omitempty"`
+	// Unless it is zero, the job's release is noted under it too, with this noise size.
+	Gives         float64 `protobuf:"fixed64,3,opt,name=gives,proto3" json:"gives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Alike) Reset() {
+	*x = Alike{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Alike) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Alike) ProtoMessage() {}
+
+func (x *Alike) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Alike.ProtoReflect.Descriptor instead.
+func (*Alike) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Alike) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *Alike) GetWants() float64 {
+	if x != nil {
+		return x.Wants
+	}
+	return 0
+}
+
+func (x *Alike) GetGives() float64 {
+	if x != nil {
+		return x.Gives
+	}
+	return 0
+}
+
 // Pin names the data of a charge by its content.
 type Pin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -522,7 +593,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[4]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +605,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[4]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +618,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pin) GetVersion() uint64 {
@@ -593,7 +664,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[5]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +676,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[5]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +689,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Release) GetAnswer() []byte {
@@ -728,7 +799,7 @@ type Obstacle struct {
 
 func (x *Obstacle) Reset() {
 	*x = Obstacle{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[6]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +811,7 @@ func (x *Obstacle) String() string {
 func (*Obstacle) ProtoMessage() {}
 
 func (x *Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[6]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +824,7 @@ func (x *Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
 func (*Obstacle) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Obstacle) GetVerdict() *budget.Verdict {
@@ -809,7 +880,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[7]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +892,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[7]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +905,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Record) GetJob() *Job {
@@ -916,7 +987,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +999,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1012,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Unfinished) GetId() string {
@@ -997,7 +1068,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1080,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1093,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Head) GetCharges() uint64 {
@@ -1057,7 +1128,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1140,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1153,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Waiter) GetTicket() uint64 {
@@ -1145,7 +1216,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1228,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1241,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -1209,7 +1280,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[12]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1292,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[12]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1305,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Listing) GetAnalyst() uint32 {
@@ -1288,7 +1359,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[13]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1371,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[13]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1384,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Source) GetAnalyst() uint32 {
@@ -1369,7 +1440,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1452,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1465,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Header) GetFormat() uint32 {
@@ -1466,7 +1537,7 @@ type YoungJobs struct {
 
 func (x *YoungJobs) Reset() {
 	*x = YoungJobs{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1549,7 @@ func (x *YoungJobs) String() string {
 func (*YoungJobs) ProtoMessage() {}
 
 func (x *YoungJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1562,7 @@ func (x *YoungJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungJobs.ProtoReflect.Descriptor instead.
 func (*YoungJobs) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *YoungJobs) GetRecords() [][]byte {
@@ -1521,7 +1592,7 @@ type DatasetHeader struct {
 
 func (x *DatasetHeader) Reset() {
 	*x = DatasetHeader{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1604,7 @@ func (x *DatasetHeader) String() string {
 func (*DatasetHeader) ProtoMessage() {}
 
 func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1617,7 @@ func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetHeader.ProtoReflect.Descriptor instead.
 func (*DatasetHeader) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DatasetHeader) GetId() uint32 {
@@ -1602,7 +1673,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1685,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1698,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Batch) GetFormat() uint32 {
@@ -1688,7 +1759,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1771,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1784,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1934,7 +2005,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2017,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2030,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Decide) GetJob() *Job {
@@ -2047,7 +2118,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2130,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2143,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Stored) GetJob() *JobKey {
@@ -2124,7 +2195,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2207,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2220,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *End) GetAnalyst() uint32 {
@@ -2195,7 +2266,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2278,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2291,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Recover) GetDataset() uint32 {
@@ -2263,7 +2334,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2346,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2359,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Forward) GetShard() uint32 {
@@ -2326,7 +2397,7 @@ type LostCharge struct {
 
 func (x *LostCharge) Reset() {
 	*x = LostCharge{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2409,7 @@ func (x *LostCharge) String() string {
 func (*LostCharge) ProtoMessage() {}
 
 func (x *LostCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2422,7 @@ func (x *LostCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostCharge.ProtoReflect.Descriptor instead.
 func (*LostCharge) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LostCharge) GetCharge() []byte {
@@ -2385,7 +2456,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2468,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2481,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Resolve) GetAttempt() *Attempt {
@@ -2441,7 +2512,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2524,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2537,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Configure) GetCatalogVersion() uint64 {
@@ -2508,7 +2579,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2591,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2604,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -2563,7 +2634,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2646,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2659,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Revocation) GetUser() uint32 {
@@ -2629,7 +2700,7 @@ type DatasetChange struct {
 
 func (x *DatasetChange) Reset() {
 	*x = DatasetChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2712,7 @@ func (x *DatasetChange) String() string {
 func (*DatasetChange) ProtoMessage() {}
 
 func (x *DatasetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2725,7 @@ func (x *DatasetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetChange.ProtoReflect.Descriptor instead.
 func (*DatasetChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DatasetChange) GetId() uint32 {
@@ -2712,7 +2783,7 @@ type DayChange struct {
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2795,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2808,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -2779,7 +2850,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2862,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2875,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -2845,7 +2916,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xfe\x03\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xac\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -2865,7 +2936,12 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"revoked_at\x18\x0e \x01(\x04R\trevokedAt\x12!\n" +
 	"\fdata_history\x18\x0f \x01(\x06R\vdataHistory\x12\x12\n" +
 	"\x04plan\x18\x10 \x01(\fR\x04plan\x12!\n" +
-	"\funtil_millis\x18\x1e \x01(\x03R\vuntilMillisJ\x04\b\x03\x10\x04\"9\n" +
+	"\funtil_millis\x18\x1e \x01(\x03R\vuntilMillis\x12,\n" +
+	"\x06alikes\x18\x11 \x03(\v2\x14.ration.ledger.AlikeR\x06alikesJ\x04\b\x03\x10\x04\"U\n" +
+	"\x05Alike\x12 \n" +
+	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x14\n" +
+	"\x05wants\x18\x02 \x01(\x01R\x05wants\x12\x14\n" +
+	"\x05gives\x18\x03 \x01(\x01R\x05gives\"9\n" +
 	"\x03Pin\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\"\x83\x03\n" +
@@ -3076,7 +3152,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),          // 0: ration.ledger.Indexing
 	(State)(0),             // 1: ration.ledger.State
@@ -3084,92 +3160,94 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Attempt)(nil),        // 3: ration.ledger.Attempt
 	(*JobKey)(nil),         // 4: ration.ledger.JobKey
 	(*Job)(nil),            // 5: ration.ledger.Job
-	(*Pin)(nil),            // 6: ration.ledger.Pin
-	(*Release)(nil),        // 7: ration.ledger.Release
-	(*Obstacle)(nil),       // 8: ration.ledger.Obstacle
-	(*Record)(nil),         // 9: ration.ledger.Record
-	(*Unfinished)(nil),     // 10: ration.ledger.Unfinished
-	(*Head)(nil),           // 11: ration.ledger.Head
-	(*Waiter)(nil),         // 12: ration.ledger.Waiter
-	(*Hold)(nil),           // 13: ration.ledger.Hold
-	(*Listing)(nil),        // 14: ration.ledger.Listing
-	(*Source)(nil),         // 15: ration.ledger.Source
-	(*Header)(nil),         // 16: ration.ledger.Header
-	(*YoungJobs)(nil),      // 17: ration.ledger.YoungJobs
-	(*DatasetHeader)(nil),  // 18: ration.ledger.DatasetHeader
-	(*Batch)(nil),          // 19: ration.ledger.Batch
-	(*Command)(nil),        // 20: ration.ledger.Command
-	(*Decide)(nil),         // 21: ration.ledger.Decide
-	(*Stored)(nil),         // 22: ration.ledger.Stored
-	(*End)(nil),            // 23: ration.ledger.End
-	(*Recover)(nil),        // 24: ration.ledger.Recover
-	(*Forward)(nil),        // 25: ration.ledger.Forward
-	(*LostCharge)(nil),     // 26: ration.ledger.LostCharge
-	(*Resolve)(nil),        // 27: ration.ledger.Resolve
-	(*Configure)(nil),      // 28: ration.ledger.Configure
-	(*Fork)(nil),           // 29: ration.ledger.Fork
-	(*Revocation)(nil),     // 30: ration.ledger.Revocation
-	(*DatasetChange)(nil),  // 31: ration.ledger.DatasetChange
-	(*DayChange)(nil),      // 32: ration.ledger.DayChange
-	(*Unlock)(nil),         // 33: ration.ledger.Unlock
-	(*budget.Verdict)(nil), // 34: ration.budget.Verdict
-	(*budget.Step)(nil),    // 35: ration.budget.Step
+	(*Alike)(nil),          // 6: ration.ledger.Alike
+	(*Pin)(nil),            // 7: ration.ledger.Pin
+	(*Release)(nil),        // 8: ration.ledger.Release
+	(*Obstacle)(nil),       // 9: ration.ledger.Obstacle
+	(*Record)(nil),         // 10: ration.ledger.Record
+	(*Unfinished)(nil),     // 11: ration.ledger.Unfinished
+	(*Head)(nil),           // 12: ration.ledger.Head
+	(*Waiter)(nil),         // 13: ration.ledger.Waiter
+	(*Hold)(nil),           // 14: ration.ledger.Hold
+	(*Listing)(nil),        // 15: ration.ledger.Listing
+	(*Source)(nil),         // 16: ration.ledger.Source
+	(*Header)(nil),         // 17: ration.ledger.Header
+	(*YoungJobs)(nil),      // 18: ration.ledger.YoungJobs
+	(*DatasetHeader)(nil),  // 19: ration.ledger.DatasetHeader
+	(*Batch)(nil),          // 20: ration.ledger.Batch
+	(*Command)(nil),        // 21: ration.ledger.Command
+	(*Decide)(nil),         // 22: ration.ledger.Decide
+	(*Stored)(nil),         // 23: ration.ledger.Stored
+	(*End)(nil),            // 24: ration.ledger.End
+	(*Recover)(nil),        // 25: ration.ledger.Recover
+	(*Forward)(nil),        // 26: ration.ledger.Forward
+	(*LostCharge)(nil),     // 27: ration.ledger.LostCharge
+	(*Resolve)(nil),        // 28: ration.ledger.Resolve
+	(*Configure)(nil),      // 29: ration.ledger.Configure
+	(*Fork)(nil),           // 30: ration.ledger.Fork
+	(*Revocation)(nil),     // 31: ration.ledger.Revocation
+	(*DatasetChange)(nil),  // 32: ration.ledger.DatasetChange
+	(*DayChange)(nil),      // 33: ration.ledger.DayChange
+	(*Unlock)(nil),         // 34: ration.ledger.Unlock
+	(*budget.Verdict)(nil), // 35: ration.budget.Verdict
+	(*budget.Step)(nil),    // 36: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
-	34, // 2: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
-	5,  // 3: ration.ledger.Record.job:type_name -> ration.ledger.Job
-	1,  // 4: ration.ledger.Record.state:type_name -> ration.ledger.State
-	7,  // 5: ration.ledger.Record.release:type_name -> ration.ledger.Release
-	11, // 6: ration.ledger.Record.head:type_name -> ration.ledger.Head
-	8,  // 7: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
-	4,  // 8: ration.ledger.Record.source:type_name -> ration.ledger.JobKey
-	2,  // 9: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
-	6,  // 10: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
-	2,  // 11: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
-	3,  // 12: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
-	2,  // 13: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
-	18, // 14: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
-	13, // 15: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	29, // 16: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	11, // 17: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	21, // 18: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	23, // 19: ration.ledger.Command.end:type_name -> ration.ledger.End
-	13, // 20: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	27, // 21: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 22: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	14, // 23: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	14, // 24: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	28, // 25: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	33, // 26: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	22, // 27: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	24, // 28: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	25, // 29: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	5,  // 30: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	7,  // 31: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
-	3,  // 32: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	8,  // 33: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	6,  // 34: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 35: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 36: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 37: ration.ledger.End.state:type_name -> ration.ledger.State
-	8,  // 38: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	26, // 39: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 40: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	24, // 41: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	9,  // 42: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 43: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	31, // 44: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	30, // 45: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	29, // 46: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	32, // 47: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	35, // 48: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	6,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
+	35, // 3: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	5,  // 4: ration.ledger.Record.job:type_name -> ration.ledger.Job
+	1,  // 5: ration.ledger.Record.state:type_name -> ration.ledger.State
+	8,  // 6: ration.ledger.Record.release:type_name -> ration.ledger.Release
+	12, // 7: ration.ledger.Record.head:type_name -> ration.ledger.Head
+	9,  // 8: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
+	4,  // 9: ration.ledger.Record.source:type_name -> ration.ledger.JobKey
+	2,  // 10: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
+	7,  // 11: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
+	2,  // 12: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
+	3,  // 13: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
+	2,  // 14: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
+	19, // 15: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
+	14, // 16: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
+	30, // 17: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	12, // 18: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	22, // 19: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	24, // 20: ration.ledger.Command.end:type_name -> ration.ledger.End
+	14, // 21: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	28, // 22: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 23: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	15, // 24: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	15, // 25: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	29, // 26: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	34, // 27: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	23, // 28: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	25, // 29: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	26, // 30: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	5,  // 31: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	8,  // 32: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
+	3,  // 33: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	9,  // 34: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	7,  // 35: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 36: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 37: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 38: ration.ledger.End.state:type_name -> ration.ledger.State
+	9,  // 39: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	27, // 40: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 41: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	25, // 42: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	10, // 43: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 44: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	32, // 45: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	31, // 46: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	30, // 47: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	33, // 48: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	36, // 49: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -3177,7 +3255,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 	if File_internal_ledger_internal_pb_state_proto != nil {
 		return
 	}
-	file_internal_ledger_internal_pb_state_proto_msgTypes[18].OneofWrappers = []any{
+	file_internal_ledger_internal_pb_state_proto_msgTypes[19].OneofWrappers = []any{
 		(*Command_Decide)(nil),
 		(*Command_End)(nil),
 		(*Command_Hold)(nil),
@@ -3197,7 +3275,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

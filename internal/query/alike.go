@@ -1,0 +1,96 @@
+package query
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"ration/internal/privacy"
+)
+
+// Alike is a plan's question with its cost given another way, so with another mechanism or
+// another division among the statistics. The noises of one fingerprint all rise together.
+type Alike struct {
+	Fingerprint [32]byte
+	// Wants are the fingerprint's widest noises that are as accurate as the plan's own.
+	Wants []privacy.Noise
+	// Gives, unless nil, are its narrowest that the plan's own are as accurate as.
+	Gives []privacy.Noise
+}
+
+// The divisions of a cost, as a fingerprint has them.
+const (
+	equalCosts  = ""
+	equalErrors = "="
+	forGroups   = "g"
+)
+
+func (p *planner) fingerprint(mechanism privacy.Mechanism, division string) [32]byte {
+	question := append(make([]byte, 0, 80), p.digest[:]...)
+	question = binary.BigEndian.AppendUint32(question, uint32(p.Days.First))
+	question = binary.BigEndian.AppendUint32(question, uint32(p.Days.Last))
+	question = append(append(question, mechanism...), division...)
+	if p.revised {
+		question = append(question, Sampler)
+	}
+	return sha256.Sum256(question)
+}
+
+// nameQuestion sets the Fingerprint and the Alikes of a plan that has been priced.
+func (p *planner) nameQuestion(ask privacy.Ask, measures []privacy.Sensitivity) {
+	own, division := p.Noises[0].Mechanism, equalCosts
+	switch {
+	case ask.MinGroupSize > 0:
+		division = string(binary.BigEndian.AppendUint64([]byte(forGroups), uint64(ask.MinGroupSize)))
+	case ask.Error != "" && len(measures) > 1:
+		division = equalErrors
+	}
+	p.Fingerprint = p.fingerprint(own, division)
+
+	for _, mechanism := range []privacy.Mechanism{privacy.Gaussian, privacy.Laplace} {
+		limits := make([]float64, len(measures))
+		for i, noise := range p.Noises {
+			limits[i] = p.asAccurate(mechanism, noise, ask)
+		}
+		if mechanism != own || division != equalCosts {
+			alike := Alike{Fingerprint: p.fingerprint(mechanism, equalCosts), Wants: privacy.SharedWithin(mechanism, measures, limits)}
+			if mechanism == own && ask.MinGroupSize > 0 { // no other job can guess the size
+				alike.Gives = privacy.SharedBeyond(mechanism, measures, limits)
+			}
+			p.Alikes = append(p.Alikes, alike)
+		}
+		if len(measures) > 1 && (mechanism != own || division != equalErrors) {
+			if wants := privacy.EqualWithin(mechanism, measures, limits); wants != nil {
+				p.Alikes = append(p.Alikes, Alike{Fingerprint: p.fingerprint(mechanism, equalErrors), Wants: wants})
+			}
+		}
+	}
+}
+
+// asAccurate returns the largest scale of a mechanism that would widen no interval if it took a
+// noise's place. Unless an error was asked of plain totals, the variance may not grow either.
+func (p *planner) asAccurate(mechanism privacy.Mechanism, noise privacy.Noise, ask privacy.Ask) float64 {
+	if mechanism == noise.Mechanism {
+		return noise.Scale
+	}
+	low, high := 0.0, mechanism.Widest(noise.HalfWidth95())
+	if ask.Error != "" && !slices.ContainsFunc(p.aggregates, func(a aggregate) bool { return a.centred }) && ask.MinGroupSize == 0 {
+		return high
+	}
+	// Laplace margins grow faster than Gaussian ones with the intervals that hold together.
+	var alone, joint aggregate
+	for _, a := range p.aggregates {
+		joint.joint = max(joint.joint, a.joint)
+	}
+	variance, margin, jointMargin := noise.Variance(), alone.margin(noise), joint.margin(noise)
+	const halvings = 16
+	for try, i := high, 0; i < halvings && low < high; try, i = (low+high)/2, i+1 {
+		other := privacy.Noise{Mechanism: mechanism, Scale: try}
+		if other.Variance() <= variance && alone.margin(other) <= margin && joint.margin(other) <= jointMargin {
+			low = try
+		} else {
+			high = try
+		}
+	}
+	return low
+}

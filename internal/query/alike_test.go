@@ -1,0 +1,77 @@
+package query
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+
+	"ration/internal/privacy"
+)
+
+// answers applies the ledger's rule for reuse.
+func answers(paid, asked *Plan) bool {
+	size := func(noises []privacy.Noise) (sum float64) {
+		for _, noise := range noises {
+			sum += noise.Scale
+		}
+		return sum
+	}
+	all := func(p *Plan) []Alike { return append([]Alike{{p.Fingerprint, p.Noises, p.Noises}}, p.Alikes...) }
+	for _, given := range all(paid) {
+		for _, wanted := range all(asked) {
+			if given.Fingerprint == wanted.Fingerprint && given.Gives != nil && size(given.Gives) <= size(wanted.Wants) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// widths returns all that a plan's intervals take from its noises.
+func widths(p *Plan, plainTotals bool) (widths []float64) {
+	for _, noise := range p.Noises {
+		widths = append(widths, noise.HalfWidth95())
+		for i := 0; i < len(p.aggregates) && !plainTotals; i++ {
+			widths = append(widths, p.aggregates[i].margin(noise), noise.Variance())
+		}
+	}
+	return widths
+}
+
+func TestAnAnswerIsReusedWhenItIsAsAccurateHoweverItsCostWasGiven(t *testing.T) {
+	var asks []privacy.Ask
+	for amount := 0.003; amount < 3000; amount *= 1.6 {
+		number := json.Number(fmt.Sprintf("%.3f", amount))
+		asks = append(asks, privacy.Ask{Rho: number}, privacy.Ask{Epsilon: number}, privacy.Ask{Error: number},
+			privacy.Ask{Error: number, MinGroupSize: 300}, privacy.Ask{Error: number, MinGroupSize: 20_000})
+	}
+	for _, items := range []string{
+		"COUNT(*)", "SUM(cost)", "COUNT(*), COUNT(age)", "COUNT(*), SUM(fever), SUM(cost)", "AVG(age)", "SUM(age), AVG(age), AVG(cost)",
+		"100.0 * COUNT(age) / COUNT(*)", "COUNT(*) + COUNT(age) + COUNT(cost) + COUNT(change) + SUM(stay)", "MEDIAN(cost), STDDEV(age)",
+	} {
+		plans := map[privacy.Ask]*Plan{}
+		for _, ask := range asks {
+			if plan, err := prepare("SELECT "+items+" FROM visits", clinic, clinicDays, ask); err == nil {
+				plans[ask] = plan
+			}
+		}
+		if len(plans) < 30 {
+			t.Fatalf("%s has only %d plans", items, len(plans))
+		}
+		for first, paid := range plans {
+			for second, asked := range plans {
+				plainTotals := second.Error != "" && second.MinGroupSize == 0
+				given, wanted := widths(paid, plainTotals), widths(asked, plainTotals)
+				within := func(part float64) bool {
+					return slices.EqualFunc(given, wanted, func(given, wanted float64) bool { return given <= part*wanted })
+				}
+				// Beyond its own fingerprint, an answer for a least group size counts as its worst noise.
+				better := (first.MinGroupSize == 0 || paid.Fingerprint == asked.Fingerprint) && within(0.99) || len(paid.Noises) == 2 && within(0.5)
+				if reused := answers(paid, asked); reused && !within(1+1e-9) || !reused && (first == second || better && !slices.Contains(wanted, 0)) {
+					t.Errorf("%s: reuse of %+v for %+v is %v, with the widths %v and %v", items, first, second, reused, given, wanted)
+				}
+			}
+		}
+	}
+}

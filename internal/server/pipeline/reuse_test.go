@@ -1,0 +1,39 @@
+package pipeline
+
+import (
+	"fmt"
+	"testing"
+
+	"ration/internal/apitypes"
+	"ration/internal/day"
+)
+
+func TestABetterAnswerWithAnotherKindOfNoiseIsReused(t *testing.T) {
+	type cost = apitypes.JobRequest
+	const one, two, rate = "COUNT(*)", "COUNT(*), COUNT(*) FILTER (WHERE sex = 'F')", "1.0 * COUNT(*) FILTER (WHERE sex = 'F') / COUNT(*)"
+	f := newFixture(t, 1, immediate())
+	for i, test := range []struct {
+		items       string
+		good, rough cost
+	}{
+		{one, cost{Error: "2"}, cost{Error: "20"}},
+		{one, cost{Epsilon: "1"}, cost{Error: "20"}},
+		{one, cost{Rho: "0.5"}, cost{Epsilon: "0.1"}},
+		{two, cost{Rho: "0.5"}, cost{Error: "20"}},
+		{two, cost{Error: "5"}, cost{Epsilon: "0.1"}},
+		{rate, cost{Error: "0.02", MinGroupSize: 1000}, cost{Error: "0.03", MinGroupSize: 1000}},
+		{rate, cost{Error: "0.02", MinGroupSize: 1000}, cost{Error: "0.02", MinGroupSize: 3000}},
+		{rate, cost{Error: "0.02", MinGroupSize: 1000}, cost{Rho: "0.001"}},
+	} {
+		for j, order := range [][2]cost{{test.good, test.rough}, {test.rough, test.good}} {
+			var last Outcome
+			for k, request := range order {
+				request.SQL, request.From, request.To = "SELECT "+test.items+" FROM visits", day.Day(2*i+j), day.Day(2*i+j)
+				last = f.answered(k, fmt.Sprintf("job-%d-%d-%d", i, j, k), request)
+			}
+			if last.Reused != (j == 0) {
+				t.Errorf("%s at %+v: reuse for %+v is %v", test.items, order[0], order[1], last.Reused)
+			}
+		}
+	}
+}
