@@ -6,4 +6,4 @@
 
 **Fix.** A node whose folder fails does not wait for the copies to settle.
 
-**Test.** `TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt`. Only its log says that a node is waiting to go back.
+**Test.** `TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt`. Part of this fix [was undone](bug-leaderless-shard-lets-nodes-hide-days.md), as it could hide copies.

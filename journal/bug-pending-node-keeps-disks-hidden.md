@@ -6,4 +6,4 @@
 
 **Fix.** It can if it has a leader, and its other sound voters are a majority.
 
-**Test.** `TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt`. Only its log says that a node is waiting to go back.
+**Test.** `TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt`. Part of this fix [was undone](bug-leaderless-shard-lets-nodes-hide-days.md), as it could hide copies.

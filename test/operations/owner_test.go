@@ -183,3 +183,34 @@ func TestARelativeConfigurationIsFoundAsTheKernelFindsIt(t *testing.T) {
 	background(t, command)
 	wantSpentOnce(t, cluster, days)
 }
+
+// Nobody can tell what the absent node lacks, so the hidden folder may have the last copy of something.
+func TestANodeKeepsToAHiddenFolderWhileAnotherIsDown(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := spendOnce(t, cluster)
+	cluster.AwaitHealthy()
+	cluster.Kill(2)
+	cluster.Kill(1)
+	dir := cluster.Node(1).Dir
+	must(t, os.Rename(dir, dir+".unmounted"))
+	cluster.Restart(1)
+	awaitOpened(t, dir)
+	cluster.Signal(1, syscall.SIGSTOP)
+	swap(t, dir, dir+".unmounted")
+	cluster.Signal(1, syscall.SIGCONT)
+	clustertest.Await(t, func() error {
+		if !strings.Contains(cluster.Log(1), "mounted over") {
+			return errors.New("node 1 has not noticed its disk")
+		}
+		return nil
+	})
+	if strings.Contains(cluster.Log(1), "starting again") {
+		t.Fatal("node 1 has left its folder")
+	}
+	cluster.Restart(2)
+	cluster.AwaitHealthy()
+	if !strings.Contains(cluster.Log(1), "starting again") {
+		t.Fatal("the cluster is healthy, and node 1 is on its hidden folder")
+	}
+	wantSpentOnce(t, cluster, days)
+}

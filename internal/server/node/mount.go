@@ -10,11 +10,14 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
 )
 
-// mountInterval is the mean time between looks. They are at random, so that two nodes which wait for each other do not meet again.
-const mountInterval = 500 * time.Millisecond
+// The time between looks is at random, so that nodes which wait for each other do not meet again.
+// It is at most mountInterval, and mountIntervalPerNode for each node.
+const mountInterval, mountIntervalPerNode = 500 * time.Millisecond, 100 * time.Millisecond
 
 // watchDisk starts the node again if data_dir is no longer the folder that it claimed. One that is only
 // hidden may have votes and copies by now, so the node keeps to it until the cluster can spare them.
@@ -23,13 +26,11 @@ func (n *node) watchDisk(ctx context.Context, stop context.CancelCauseFunc) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(rand.N(2 * mountInterval)):
+		case <-time.After(rand.N(mountInterval + time.Duration(len(n.catalog.View().Nodes))*mountIntervalPerNode)):
 		}
-		claimed, claimedErr := os.Stat(n.ownerFile())
-		present, err := os.Stat(filepath.Join(n.config.DataDir, n.ownerFile()))
-		hidden := claimedErr == nil && (errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(claimed, present))
+		hidden, emptied := n.folderState()
 		switch {
-		case errors.Is(claimedErr, os.ErrNotExist) || hidden && n.mayLeaveDisk(ctx):
+		case emptied || hidden && n.mayLeaveDisk(ctx):
 			n.logger.Warn("data_dir was emptied, moved or mounted over; starting again with what is there now")
 			stop(errStartAgain)
 			return
@@ -40,33 +41,51 @@ func (n *node) watchDisk(ctx context.Context, stop context.CancelCauseFunc) {
 	}
 }
 
-// mayLeaveDisk is true for one voter at a time: each says that it is leaving before it asks the others.
+// folderState compares the folder that the node works in with what data_dir names now.
+func (n *node) folderState() (hidden, emptied bool) {
+	claimed, err := os.Stat(n.ownerFile())
+	if err != nil {
+		return false, errors.Is(err, os.ErrNotExist)
+	}
+	present, err := os.Stat(filepath.Join(n.config.DataDir, n.ownerFile()))
+	return errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(claimed, present), false
+}
+
+// mayLeaveDisk is true for one node at a time: each says that it is leaving before it asks the others.
 func (n *node) mayLeaveDisk(ctx context.Context) (may bool) {
 	n.leavingDisk.Store(true)
 	defer func() { n.leavingDisk.Store(may) }()
 	view := n.catalog.View()
-	reports := n.gather(ctx, view)
-	status, found := summarize(view, nil, reports)
-	self, groups := n.transport.Self(), slices.Insert(status.Shards, 0, status.Catalog)
-	return view.Node(self) != nil && reports[self-1].Node.Up && canSpare(uint32(self), groups, reports, found)
+	return canSpare(view, n.transport.Self(), n.gather(ctx, view))
 }
 
-// canSpare is given the groups in the order of their IDs.
-func canSpare(node uint32, groups []apitypes.GroupStatus, reports []report, found problems) bool {
-	cannotVote := func(m apitypes.MemberStatus) bool {
-		return m.Node == node || m.Learner || int(m.Node) > len(reports) || !reports[m.Node-1].isReady() || reports[m.Node-1].LeavingDisk
+// canSpare reports whether the other nodes have every copy that they should, and majorities without this one.
+func canSpare(view *catalog.View, self transport.NodeID, reports []report) bool {
+	if view.Node(self) == nil || !reports[self-1].Node.Up || view.Replicas < 3 {
+		return false
 	}
-	own, leaderless := reports[node-1], false
-	for id, group := range groups {
-		leaderless = leaderless || group.Leader == 0
-		// The group's own list may name this node for a replica on the other disk.
-		votes := slices.ContainsFunc(own.Replicas, func(r replica.Status) bool { return int(r.Group) == id && r.Applied > 0 })
-		others := slices.DeleteFunc(slices.Clone(group.Members), cannotVote)
-		if votes && (group.Leader == 0 || 2*len(others) <= len(group.Members)) {
+	// What its own folder lacks or refuses is no reason to stay there.
+	own := &reports[self-1]
+	stopped := !own.isReady()
+	own.LeavingDisk, own.Node.NotReady, own.Node.BlocksMissing, own.Answers.Fault, own.Answers.Missing = false, "", 0, "", 0
+	status, found := summarize(view, nil, reports)
+	elsewhere := checkSilentNodes(view, reports).texts() // about answers that are not on this folder
+	lacksCopies := func(p problem) bool {
+		return p.stakes&(answers|blocks) != nothing && !slices.Contains(elsewhere, p.text)
+	}
+	if slices.ContainsFunc(found, lacksCopies) || slices.ContainsFunc(reports, func(r report) bool { return r.LeavingDisk }) {
+		return false
+	}
+	cannotVote := func(m apitypes.MemberStatus) bool {
+		return m.Node == uint32(self) || m.Learner || int(m.Node) > len(reports) || !reports[m.Node-1].isReady()
+	}
+	for id, group := range slices.Insert(status.Shards, 0, status.Catalog) {
+		// The group's own list may name this node for a replica on the other disk. Stopped replicas are in no report.
+		votes := stopped || slices.ContainsFunc(own.Replicas, func(r replica.Status) bool { return int(r.Group) == id && r.Applied > 0 })
+		members := len(group.Members)
+		if votes && (group.Leader == 0 || 2*len(slices.DeleteFunc(group.Members, cannotVote)) <= members) {
 			return false
 		}
 	}
-	// The copies never settle while this folder fails, or a group waits for the other disk.
-	return leaderless || !own.isReady() || own.Answers.Fault != "" ||
-		!slices.ContainsFunc(found, func(p problem) bool { return p.stakes&(answers|blocks) != nothing })
+	return true
 }

@@ -4,38 +4,64 @@ import (
 	"testing"
 
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 )
 
-// Node 1 has a vote in the first group, whose members are nodes 1 to 3.
+// Nodes 1 to 3 have the catalog, and node 1 is leaving. The shard has no leader, and is not on node 1's folder.
 func TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt(t *testing.T) {
 	type scene struct {
-		groups  []apitypes.GroupStatus
+		view    *catalog.View
 		reports []report
-		found   problems
 	}
-	unsettled := func(s *scene) { s.found.add(answers, "some answers lack copies") }
+	shardIsLed := func(s *scene) {
+		shard := s.reports[1].Replicas[0]
+		shard.Group = 1
+		s.reports[1].Replicas = append(s.reports[1].Replicas, shard)
+		shard.Leading = false
+		s.reports[2].Replicas = append(s.reports[2].Replicas, shard)
+	}
+	full := func(s *scene) { s.reports[0].Answers.Fault, s.reports[0].Answers.Missing = "its disk is full", 1 }
+	stopped := func(s *scene) { s.reports[0].Node.NotReady, s.reports[0].Replicas = "its replicas have stopped", nil }
+	lacksBlocks := func(s *scene) { s.reports[3].Node.BlocksMissing = 1 }
+	lacksAnswers := func(s *scene) { s.reports[3].Answers.Missing = 1 }
+	isNew := func(s *scene) { s.reports[2].Replicas = nil }
+	type changes = []func(*scene)
 	for name, c := range map[string]struct {
-		alter func(*scene)
-		want  bool
+		changes changes
+		want    bool
 	}{
-		"all is well":               {func(*scene) {}, true},
-		"another member is leaving": {func(s *scene) { s.reports[1].LeavingDisk = true }, false},
-		"another member is down":    {func(s *scene) { s.reports[1].Node.Up = false }, false},
-		"another member is new":     {func(s *scene) { s.groups[0].Members[1].Learner = true }, false},
-		"copies are missing":        {unsettled, false},
-		"its own folder is full":    {func(s *scene) { unsettled(s); s.reports[0].Answers.Fault = "its disk is full" }, true},
-		"a group waits for its disk, and an added node is not installed": {func(s *scene) {
-			unsettled(s)
-			s.groups[0].Wanted, s.groups[1].Leader = []uint32{1, 2, 4}, 0
-		}, true},
+		"the others have everything":     {nil, true},
+		"a node with no vote is leaving": {changes{func(s *scene) { s.reports[3].LeavingDisk = true }}, false},
+		"a node with no vote is down":    {changes{func(s *scene) { s.reports[3] = report{} }}, false},
+		"two are counted lost": {changes{func(s *scene) {
+			s.view.Nodes = append(s.view.Nodes, catalog.Node{ID: 5, State: catalog.Lost}, catalog.Node{ID: 6, State: catalog.Lost, Zone: "b"})
+			s.reports = append(s.reports, report{}, report{})
+		}}, true},
+		"a member is new":                       {changes{isNew}, false},
+		"a node lacks blocks":                   {changes{lacksBlocks}, false},
+		"a node lacks answers":                  {changes{lacksAnswers}, false},
+		"it stands in for a keeper":             {changes{func(s *scene) { s.reports[0].Answers.Surplus = 1 }}, false},
+		"there is one copy of everything":       {changes{func(s *scene) { s.view.Replicas = 1 }}, false},
+		"it is full":                            {changes{full}, true},
+		"it is full, and a node lacks answers":  {changes{full, lacksAnswers}, false},
+		"it stopped":                            {changes{shardIsLed, stopped}, true},
+		"it stopped, and a node lacks blocks":   {changes{shardIsLed, stopped, lacksBlocks}, false},
+		"it stopped, and a member is new":       {changes{shardIsLed, stopped, isNew}, false},
+		"it stopped, and may be what is missed": {changes{stopped}, false},
 	} {
-		whole := apitypes.GroupStatus{Leader: 2, Wanted: []uint32{1, 2, 3}, Members: []apitypes.MemberStatus{{Node: 1}, {Node: 2}, {Node: 3}}}
-		up := report{Node: apitypes.NodeStatus{Up: true}}
-		s := &scene{groups: []apitypes.GroupStatus{whole, {Leader: 2}}, reports: []report{up, up, up, {}}}
-		s.reports[0].Replicas = []replica.Status{{Applied: 1}}
-		c.alter(s)
-		if got := canSpare(1, s.groups, s.reports, s.found); got != c.want {
+		s := &scene{view: &catalog.View{Replicas: 3, Shards: 1, Nodes: []catalog.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}}}
+		for _, node := range s.view.Nodes {
+			r := report{Node: apitypes.NodeStatus{Up: true}, LeavingDisk: node.ID == 1}
+			if node.ID <= 3 {
+				r.Replicas = []replica.Status{{Applied: 1, Leader: 2, Leading: node.ID == 2, Members: []replica.Member{{Node: 1}, {Node: 2}, {Node: 3}}}}
+			}
+			s.reports = append(s.reports, r)
+		}
+		for _, change := range c.changes {
+			change(s)
+		}
+		if got := canSpare(s.view, 1, s.reports); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}

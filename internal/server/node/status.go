@@ -35,6 +35,7 @@ type report struct {
 	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
 	BlocksVersion uint64
 	Scrubbing     bool // it has just started, and not yet read all of its replicas' state
+	HiddenFolder  bool // it works in another folder than data_dir now names
 	LeavingDisk   bool // it may be about to start again on another
 	// Rollbacks are the groups that have lost committed entries which this node has kept.
 	Rollbacks []replica.GroupID
@@ -60,6 +61,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 		r.Node.CertificateSHA256 = fmt.Sprintf("%x", sha256.Sum256(certificate.Leaf.Raw))
 	}
 	r.Disk = n.host.Disk()
+	r.HiddenFolder, _ = n.folderState()
 	r.Answers, r.LostDays = n.reportAnswers(), blocks.Lost
 	r.Node.AnswersMissing, r.LeavingDisk = r.Answers.Missing, n.leavingDisk.Load()
 	r.OutOfTouch = !n.catalog.IsRecent()
@@ -193,6 +195,9 @@ func checkNode(view *catalog.View, node catalog.Node, r report) (found problems)
 	for _, group := range r.Rollbacks {
 		found.addOn([]uint32{uint32(node.ID)}, replicas,
 			"%s lost committed entries when a machine was rolled back, and node %d has kept them", catalog.GroupName(group), node.ID)
+	}
+	if r.HiddenFolder {
+		found.add(nothing, "node %d has yet to go back to the disk that was mounted over its folder: see docs/lost-disk.md", node.ID)
 	}
 	switch {
 	case node.State != catalog.Active: // what is still needed of it shows in the groups and the other nodes
