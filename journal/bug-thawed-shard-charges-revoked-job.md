@@ -8,6 +8,6 @@ catalogs were behind, but that kept only clients away.
 
 **Fix.** A shard's leader decides nothing while its node's catalog is behind its mark. A shard is skipped only if every node answers, so each has marked the revocation.
 
-**Cost.** The shard stalls until any peer gives that node the entries. With a damaged mark, that takes the catalog's majority.
+**Cost.** If all of its replicas are behind, the shard stalls until any peer gives one the entries. [At first one was enough](bug-damaged-mark-leader-stalls-shard.md).
 
 **Test.** `TestALeaderDecidesNothingOnAnOlderCatalogThanItsNodeHasHad`.

@@ -43,9 +43,15 @@ func (m machine) Follow() {
 	m.environment.relay.Resign()
 }
 
+// Abstains is true while the node's catalog is behind its mark. A revocation does not wait for a frozen
+// shard, whose disks may yet come back. Their nodes' marks then show what they lack.
+func (m machine) Abstains() bool {
+	behind := m.environment.client.behindMark
+	return behind != nil && behind()
+}
+
 func (m machine) Turn(now time.Time) []byte {
-	// A revocation does not wait for a frozen shard, whose disks may yet come back. Their nodes' marks then show what they lack.
-	if behind := m.environment.client.behindMark; behind != nil && behind() {
+	if m.Abstains() {
 		return nil
 	}
 	if rest := m.environment.relay.Rest(); rest > 0 {

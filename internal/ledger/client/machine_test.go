@@ -11,6 +11,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/cluster/replica"
+	"ration/internal/cluster/replica/core"
 	"ration/internal/kv"
 )
 
@@ -30,8 +31,8 @@ func TestALeaderDecidesNothingOnAnOlderCatalogThanItsNodeHasHad(t *testing.T) {
 	shard := c.Machine(catalog.ShardGroup(0), kv.Memory{})
 	shard.Lead(1)
 	defer shard.Follow()
-	if shard.Turn(time.Now()) != nil {
-		t.Fatal("it has proposed an entry")
+	if shard.Turn(time.Now()) != nil || !shard.(core.Abstainer).Abstains() {
+		t.Fatal("it has proposed an entry, or would keep the lead")
 	}
 	cluster.Network.Isolate(2, false)
 	if err := old.Await(t.Context(), cluster.Catalog(1).View().Version); err != nil {

@@ -165,7 +165,10 @@ func (r *replica) fitToLead() bool {
 		r.commit-r.applied <= fitLagEntries && !r.mustHandOver() && r.divergence == nil
 }
 
-func (r *replica) mustHandOver() bool { return r.node.retiring.Load() || r.stalledTicks > stallTicks }
+func (r *replica) mustHandOver() bool {
+	machine, mayAbstain := r.machine.(Abstainer)
+	return r.node.retiring.Load() || r.stalledTicks > stallTicks || mayAbstain && machine.Abstains()
+}
 
 func (r *replica) unwanted() bool {
 	wanted := r.node.wanted(r.group.id)

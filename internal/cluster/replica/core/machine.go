@@ -39,6 +39,12 @@ type Machine interface {
 	Turn(now time.Time) (proposal []byte)
 }
 
+// An Abstainer is a Machine that at times could decide nothing if it led. Its replica
+// then hands the group over, and does not ask for it back.
+type Abstainer interface {
+	Abstains() bool
+}
+
 // MachineFactory builds a group's machine from its store. It is called at the
 // start and again after a snapshot, and the earlier machine is then dropped.
 type MachineFactory = func(group GroupID, store kv.Store) Machine
