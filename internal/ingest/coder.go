@@ -147,7 +147,8 @@ func (c *coder) hashPatients() error {
 			return fmt.Errorf("%s: %s is %q, which looks like base 62, and the first load settles for good whether case tells patients "+
 				"apart; give --exact-ids if it does, or write the IDs in one case if it doesn't", c.layout.file.Where(line), c.layout.key, written)
 		}
-		if mayJoin && c.ids.vouched || foldsMixedCase && !endsInHash(id) {
+		cutsHexadecimal := c.ids.rules == schema.OneFormIDRules && shape.Letters != 0 && shape.Inner == 0 && shape.Marks == 0 && !shape.NotHex
+		if mayJoin && (c.ids.vouched || (foldsMixedCase || cutsHexadecimal) && shape.Tail.Width < uuidDigits) {
 			c.suspects = append(c.suspects, len(kept))
 		}
 		kept, c.hashes = append(kept, row), append(c.hashes, c.plan.hash(id))

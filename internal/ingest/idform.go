@@ -11,28 +11,39 @@ import (
 	"unicode/utf8"
 )
 
-// An IDForm is what a dataset's IDs look like. Its first load fixes it, and every later ID must
-// agree with it, since Patient/17 or 123-45-6789 beside 17 or 123456789 would be a second
-// patient. It comes from the rows, so only stewards see it.
+// An IDForm is what a dataset's IDs look like. No ID may look like another with something added
+// that the dataset's spelling keeps, since Patient/17 or 123-45-6789 beside 17 or 123456789 would
+// be a second patient. It comes from the rows, so only stewards see it.
 type IDForm struct {
 	// Exact says that case and leading zeros tell patients apart. It never changes.
 	Exact  bool      `json:"exact,omitempty"`
-	Shapes []idShape `json:"shapes,omitempty"` // sorted; none until a row is loaded
+	Shapes []idShape `json:"shapes,omitempty"` // none until a row is loaded
 }
 
 // An idShape is what is left of an ID without its particular letters and digits.
 type idShape struct {
-	Marks   uint64     `json:"marks,omitempty"` // a bit for each kind of punctuation
+	Marks   uint64     `json:"marks,omitempty"`  // a bit for each kind of punctuation
+	Breaks  uint8      `json:"breaks,omitempty"` // how many marks it has, if it has no letters
 	Letters letterCase `json:"letters,omitempty"`
-	Length  uint8      `json:"length,omitempty"`
-	Head    uint8      `json:"head,omitempty"` // its length up to and with the last mark; the rest is its tail
-	UUID    bool       `json:"uuid,omitempty"` // 32 hexadecimal digits, bare or with a UUID's hyphens
-	Padded  padding    `json:"padded,omitempty"`
-	Hex     bool       `json:"hex,omitempty"`   // it has letters, and is hexadecimal
-	Inner   bool       `json:"inner,omitempty"` // it has a letter after a digit, so the letters are no mere prefix
-	Word    bool       `json:"word,omitempty"`  // it has letters and no digit
+	Inner   letterCase `json:"inner,omitempty"` // of the letters after a digit, which are no mere prefix
+	Head    idPart     `json:"head,omitzero"`   // up to and with the last mark
+	Tail    idPart     `json:"tail,omitzero"`
+	NotHex  bool       `json:"not_hex,omitempty"` // it has a letter beyond F
+	Radix   bool       `json:"radix,omitempty"`   // it is 0x and then hexadecimal; the x counts as no letter
+	Spaced  bool       `json:"spaced,omitempty"`  // it has two spaces in a row
+	Word    bool       `json:"word,omitempty"`    // it has letters and no digit
 
 	beyondASCII bool // never set in a shape that is kept
+}
+
+type idPart struct {
+	Width   uint8   `json:"width,omitempty"`
+	Padding padding `json:"padding,omitempty"`
+	// Last is the width of its last number, if that has all of its padding and it is no hash.
+	Last uint8 `json:"last,omitempty"`
+	// Hash says that it has the letters A to F among its digits in two places or more. Few hashes
+	// don't, so one such ID shows what the dataset has there.
+	Hash bool `json:"hash,omitempty"`
 }
 
 type letterCase uint8
@@ -43,23 +54,25 @@ const (
 	eitherCase // of a script that has no case, or of hexadecimal that release 0.2 stores alike in both
 )
 
-// A padding says which parts of an ID have digits that start with a needless zero.
+// A padding says where a part has a zero that another export might leave out.
 type padding uint8
 
 const (
-	paddedHead padding = 1 << iota
-	paddedTail
+	zeroAfterLetter padding = iota + 1 // P017
+	zeroFirst                          // 017 or 0a7
 )
 
 // maxShapes keeps the form small enough for the catalog. Text that has more is no ID.
 const maxShapes = 2000
 
-// A byte's traits are its case, its being beyond ASCII or no hexadecimal digit, or its bit in Marks.
+// A byte's traits are its case, its being beyond ASCII or a letter beyond F, or its bit in Marks.
 const (
+	traitCases       = uint64(lowerCase | upperCase)
 	traitBeyondASCII = 1 << 2
 	traitNotHex      = 1 << 3
 	traitOtherMark   = 1 << 4 // a control character, or punctuation beyond ASCII
-	traitFirstMark   = 1 << 5
+	traitUUIDHyphens = 1 << 5
+	traitFirstMark   = 1 << 6
 	traitMarks       = ^uint64(traitOtherMark - 1)
 )
 
@@ -68,7 +81,7 @@ var traits = func() (of [256]uint64) {
 	for b := range of {
 		switch r := rune(b); {
 		case r >= utf8.RuneSelf:
-			of[b] = traitBeyondASCII
+			of[b] = traitBeyondASCII | traitNotHex
 		case unicode.IsLower(r):
 			of[b] = uint64(lowerCase)
 		case unicode.IsUpper(r):
@@ -78,126 +91,164 @@ var traits = func() (of [256]uint64) {
 		case !unicode.IsDigit(r):
 			of[b], mark = mark, mark<<1
 		}
-		if charsets[b]&^(hexLetters|hyphens) != 0 {
+		if charsets[b] == otherLetters {
 			of[b] |= traitNotHex
 		}
 	}
 	return of
 }()
 
-func shapeOf(id []byte) idShape {
+func shapeOf(id []byte) (shape idShape) {
 	if len(id) > 1 && id[0] == '-' && allDigits(id[1:]) {
 		id = id[1:] // IDs that are hashes are often signed
 	}
-	var all uint64
-	for _, b := range id {
-		all |= traits[b]
+	var scratch [2 * uuidBytes]byte
+	if joined := joinUUID(scratch[:0], id); len(joined) < len(id) {
+		id, shape.Marks = joined, traitUUIDHyphens
 	}
-	shape := idShape{
-		Marks: all & traitMarks, Letters: letterCase(all) & (lowerCase | upperCase),
-		Length: uint8(min(len(id), math.MaxUint8)), beyondASCII: all&traitBeyondASCII != 0,
+	width := len(id)
+	if shape.Radix = len(id) > len("0x") && id[0] == '0' && id[1] == 'x' && charsetOf(id[2:])&^hexLetters == 0; shape.Radix {
+		id = id[len("0x"):]
 	}
-	if shape.beyondASCII {
-		var caseless letterCase
-		for _, r := range string(id) {
-			switch {
-			case r < utf8.RuneSelf:
-			case unicode.IsUpper(r):
-				shape.Letters |= upperCase
-			case unicode.IsLower(r):
-				shape.Letters |= lowerCase
-			case unicode.IsLetter(r):
-				caseless = eitherCase
-			default:
-				shape.Marks |= traitOtherMark
-			}
+	var all, inner, afterDigit uint64
+	head, breaks := 0, 0
+	for i, b := range id {
+		all, inner = all|traits[b], inner|traits[b]&afterDigit
+		switch {
+		case traits[b] == 0:
+			afterDigit = traitCases
+		case traits[b]&traitMarks != 0:
+			head, breaks = i+1, breaks+1
+			shape.Spaced = shape.Spaced || b == ' ' && i > 0 && id[i-1] == ' '
 		}
-		shape.Letters = cmp.Or(shape.Letters, caseless)
 	}
-	hyphenated := len(id) == uuidBytes && id[8] == '-' && id[13] == '-' && id[18] == '-' && id[23] == '-'
-	shape.UUID = all&traitNotHex == 0 && (hyphenated || len(id) == uuidDigits && shape.Marks == 0)
-	first := 0
-	for first < len(id) && id[first]-'0' > 9 {
-		first++
+	shape.Marks, shape.Letters, shape.Inner = shape.Marks|all&traitMarks, letterCase(all&traitCases), letterCase(inner)
+	shape.NotHex, shape.beyondASCII = all&traitNotHex != 0, all&traitBeyondASCII != 0
+	if shape.beyondASCII {
+		shape.addBeyondASCII(id)
 	}
-	shape.Hex = shape.Letters != 0 && all&traitNotHex == 0
-	shape.Inner = shape.Letters != 0 && slices.ContainsFunc(id[first:], func(b byte) bool { return charsets[b]&letters != 0 })
-	shape.Padded, shape.Word = paddingOf(id), first == len(id) && shape.Letters != 0
-	if shape.Marks != 0 && len(id) < uuidDigits {
-		shape.Head = uint8(headOf(id))
+	if shape.Word = afterDigit == 0 && shape.Letters != 0; shape.Letters == 0 {
+		shape.Breaks = capped(breaks)
 	}
+	shape.Head, shape.Tail = partOf(id[:head]), partOf(id[head:])
+	shape.Tail.Width = capped(width - head)
 	return shape
 }
 
-func headOf(id []byte) int {
-	head := len(id)
-	for head > 0 && traits[id[head-1]]&traitMarks == 0 {
-		head--
-	}
-	return head
-}
+func capped(n int) uint8 { return uint8(min(n, math.MaxUint8)) }
 
-// endsInHash reports whether an ID's tail is long and hexadecimal, as a UUID's is.
-func endsInHash(id []byte) bool {
-	const leastDigits = 12
-	tail := id[headOf(id):]
-	return len(tail) >= leastDigits && charsetOf(tail)&^hexLetters == 0
-}
-
-// paddingOf passes over the inside of a hash, and of an ID that is long enough to hold a UUID,
-// as most of those have such a zero by chance.
-func paddingOf(id []byte) (padded padding) {
-	if len(id) >= uuidDigits {
-		if id[0] == '0' && headOf(id) == 0 {
-			return paddedTail
-		}
-		return 0
-	}
-	for i := range len(id) - 1 {
-		if id[i] != '0' || id[i+1]-'0' > 9 || i > 0 && id[i-1]-'0' <= 9 {
-			continue
-		}
-		switch head := headOf(id); {
-		case i < head:
-			padded = paddedHead
-		case i == head || !endsInHash(id):
-			return padded | paddedTail
+func (s *idShape) addBeyondASCII(id []byte) {
+	var caseless letterCase
+	for _, r := range string(id) {
+		switch {
+		case r < utf8.RuneSelf:
+		case unicode.IsUpper(r):
+			s.Letters |= upperCase
+		case unicode.IsLower(r):
+			s.Letters |= lowerCase
+		case unicode.IsLetter(r):
+			caseless = eitherCase
+		default:
+			s.Marks |= traitOtherMark
 		}
 	}
-	return padded
+	s.Letters = cmp.Or(s.Letters, caseless)
 }
 
-// agrees reports whether IDs of two shapes that differ are surely different people's.
-// all holds every shape of the dataset.
-func (a idShape) agrees(b idShape, all []idShape) bool {
-	if a.Letters > b.Letters {
-		a, b = b, a
-	}
-	if a.Letters == 0 && b.Word {
-		return true // no spelling turns a number into a word
-	}
-	sameLetters := a.Letters == b.Letters || a.Letters != 0 && b.Letters == eitherCase
-	if a.Letters == 0 && b.Letters != 0 && (b.Inner || b.Hex || a.Length == b.Length) {
-		// A letter that makes an ID no longer stands for a digit, as in hexadecimal or a check character.
-		sameLetters = slices.ContainsFunc(all, func(other idShape) bool { return other.Inner && other.Length <= a.Length })
-	}
-	padded := a.Padded | b.Padded
-	sameWidths := (padded&paddedHead == 0 || a.Head == b.Head) && (padded&paddedTail == 0 || a.Length-a.Head == b.Length-b.Head)
-	return a.UUID == b.UUID && a.Marks == b.Marks && sameLetters && sameWidths
-}
-
-func (a idShape) compare(b idShape) int {
-	flags := func(s idShape) int {
-		bits := 0
-		for i, set := range [...]bool{s.UUID, s.Hex, s.Inner, s.Word} {
-			if set {
-				bits |= 1 << i
+func partOf(text []byte) idPart {
+	part := idPart{Width: capped(len(text))}
+	places, last, padsEarlier, before := 0, 0, false, uint64(traitOtherMark)
+	for i, b := range text {
+		if traits[b] == 0 {
+			if before != 0 {
+				last, padsEarlier = 0, part.Padding != 0
+			}
+			last++
+		}
+		if b == '0' && before != 0 && i+1 < len(text) {
+			switch next := traits[text[i+1]]; {
+			case before&traitMarks != 0 && next&traitMarks == 0:
+				part.Padding = zeroFirst
+			case next == 0:
+				part.Padding = max(part.Padding, zeroAfterLetter)
 			}
 		}
-		return bits
+		if traits[b]&^traitCases != 0 {
+			places = 0
+		} else if before == 0 && traits[b] != 0 {
+			places++
+		}
+		part.Hash, before = part.Hash || places > 1, traits[b]
 	}
-	return cmp.Or(cmp.Compare(a.Marks, b.Marks), cmp.Compare(a.Letters, b.Letters), cmp.Compare(a.Length, b.Length),
-		cmp.Compare(a.Head, b.Head), cmp.Compare(a.Padded, b.Padded), flags(a)-flags(b))
+	if !part.Hash && !padsEarlier {
+		part.Last = capped(last)
+	}
+	return part
+}
+
+// agrees reports whether IDs of two shapes are not the same ID with a difference in punctuation,
+// letters, case or padding. all holds every shape of the dataset.
+func (a idShape) agrees(b idShape, all []idShape) bool {
+	if a.Letters == 0 && b.Word || b.Letters == 0 && a.Word {
+		return true // no spelling turns a number into a word
+	}
+	return !a.addsTo(b, all) && !b.addsTo(a, all)
+}
+
+func (a idShape) addsTo(b idShape, all []idShape) bool {
+	return a.addsMarks(b) || a.addsLetters(b, all) || a.changesCase(b, all) ||
+		addsZeros(a, b, all, func(s idShape) idPart { return s.Head }) || addsZeros(a, b, all, func(s idShape) idPart { return s.Tail })
+}
+
+func (a idShape) addsMarks(b idShape) bool {
+	return a.Marks != b.Marks || b.Letters == 0 && a.Breaks > b.Breaks ||
+		a.Spaced && int(a.Head.Width)+int(a.Tail.Width) > int(b.Head.Width)+int(b.Tail.Width)
+}
+
+// addsLetters reports whether a may be the number or hash b with a prefix or a check letter.
+func (a idShape) addsLetters(b idShape, all []idShape) bool {
+	switch {
+	case a.Radix && !b.Radix:
+		return !slices.ContainsFunc(all, func(s idShape) bool { return s.NotHex && !s.Word }) // where 0x comes by chance
+	case a.NotHex && !b.NotHex && b.Head.Width == 0 && b.Tail.Width >= uuidDigits && b.Tail.Width%8 == 0: // a bare digest
+		return a.Tail.Width > b.Tail.Width
+	case a.Letters == 0 || b.Letters != 0 || a.Radix || !a.NotHex && hasHashes(all):
+		return false
+	}
+	// A letter may take the place of a digit, as in 1235-K beside 1234-5.
+	return !slices.ContainsFunc(all, func(s idShape) bool { return s.Inner != 0 && s.Tail.Width == a.Tail.Width }) ||
+		!slices.ContainsFunc(all, func(s idShape) bool { return s.Letters == 0 && s.Tail.Width == a.Tail.Width })
+}
+
+// changesCase passes over a hash that has no letter after a digit, as its case is that of its prefix.
+func (a idShape) changesCase(b idShape, all []idShape) bool {
+	switch {
+	case a.Letters == 0 || b.Letters == 0 || a.Letters == eitherCase || b.Letters == eitherCase:
+		return false
+	case a.Inner != 0 && b.Inner != 0:
+		return a.Letters != b.Letters || a.Inner&b.Inner == 0
+	}
+	return a.Letters != b.Letters && a.Inner == b.Inner && !hasHashes(all)
+}
+
+func hasHashes(all []idShape) bool {
+	return slices.ContainsFunc(all, func(s idShape) bool { return s.Head.Hash || s.Tail.Hash })
+}
+
+// addsZeros reports whether a part of a may be that of b with zeros. A hash has them by chance:
+// inside it, and in front if the dataset's narrow ones can start with one too, and its wide ones needn't.
+func addsZeros(a, b idShape, all []idShape, part func(idShape) idPart) bool {
+	wide, narrow := part(a), part(b)
+	if wide.Padding == 0 || wide.Width <= narrow.Width || wide.Last != 0 && wide.Last <= narrow.Last {
+		return false
+	}
+	has := func(is func(idPart) bool) bool {
+		return slices.ContainsFunc(all, func(s idShape) bool { return is(part(s)) })
+	}
+	byChance := wide.Padding == zeroAfterLetter ||
+		has(func(p idPart) bool { return p.Width == narrow.Width && p.Padding == zeroFirst }) &&
+			has(func(p idPart) bool { return p.Width == wide.Width && p.Padding != zeroFirst })
+	return !byChance || !has(func(p idPart) bool { return p.Hash })
 }
 
 // A sighting is the first ID of some shape.
@@ -262,6 +313,5 @@ func (s *sightings) extend(form IDForm, vouched bool) (IDForm, error) {
 		}
 	}
 	form.Shapes = all[:min(len(all), maxShapes)]
-	slices.SortFunc(form.Shapes, idShape.compare)
 	return form, nil
 }

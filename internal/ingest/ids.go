@@ -2,8 +2,8 @@ package ingest
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -16,10 +16,11 @@ import (
 // spelling can never change. Under schema.OneFormIDRules:
 //
 //   - a whole number is its digits, however a program wrote it: 17.0 and 1.7e+01 are 17;
-//   - a UUID is in lower case, with hyphens and without braces;
 //   - letters are in lower case;
+//   - a UUID has no hyphens, and no braces around the ID;
+//   - spaces in a row are one, and there is none beside punctuation;
 //   - a word with one run of digits, such as 017 or p017 in h1-p017, has no leading zeros
-//     there, unless it follows a point.
+//     there, unless it follows a point. Nor has a hash of 32 digits or more.
 //
 // Only the first holds if the dataset's IDs are exact. Any other difference makes another
 // patient, so IDForm stops a load whose IDs differ in a way that may be mere spelling.
@@ -31,7 +32,7 @@ type idSpeller struct {
 	vouched   bool // Options.ExactIDs
 	reencoded bool // the file is read through a named encoding
 
-	buffer []byte
+	buffer, tidied []byte
 }
 
 // A charset is the set of the kinds of byte in an ID, digits aside.
@@ -82,6 +83,9 @@ const (
 	uuidDigits = 32
 )
 
+// uuidShape stands for every UUID, so that none of its digits need be looked at.
+var uuidShape = idShape{Letters: lowerCase, Inner: lowerCase, Tail: idPart{Width: uuidDigits, Hash: true}}
+
 // spell returns the spelling of an ID that is hashed, which is valid until the next call, and
 // its shape. An error completes a sentence that starts with the ID.
 func (s *idSpeller) spell(id []byte, kind table.Kind) ([]byte, idShape, error) {
@@ -94,25 +98,29 @@ func (s *idSpeller) spell(id []byte, kind table.Kind) ([]byte, idShape, error) {
 	if s.rules < schema.OneFormIDRules {
 		spelled, err := s.spellAsBefore(id)
 		shape := shapeOf(spelled)
-		if s.rules == schema.WideIDRules && shape.Letters != 0 && isHexadecimal(spelled, charsetOf(spelled)) {
-			shape.Letters = eitherCase
+		if s.rules == schema.WideIDRules && isHexadecimal(spelled, charsetOf(spelled)) {
+			shape.Marks &^= traitUUIDHyphens // these rules add them
+			if shape.Letters != 0 {
+				shape.Letters = eitherCase
+			}
 		}
 		return spelled, shape, err
 	}
-	shape := shapeOf(id)
-	if shape.Marks != 0 || shape.beyondASCII {
+	if charsetOf(id)&^letters != 0 {
 		var err error
-		id, err = s.undoExport(id)
-		if err != nil {
-			return nil, shape, err
+		if id, err = s.undoExport(id); err != nil {
+			return nil, idShape{}, err
 		}
-		shape = shapeOf(id)
+		if !s.exact {
+			id = s.tidy(id)
+		}
 	}
+	if !s.exact && len(id) == uuidDigits && charsetOf(id)&^hexLetters == 0 {
+		return cutZeros(s.lower(id)), uuidShape, nil
+	}
+	shape := shapeOf(id)
 	if s.exact {
 		return id, shape, nil
-	}
-	if shape.UUID {
-		return s.spellUUID(id), idShape{UUID: true}, nil
 	}
 	switch {
 	case shape.Letters&upperCase == 0:
@@ -130,11 +138,52 @@ func (s *idSpeller) spell(id []byte, kind table.Kind) ([]byte, idShape, error) {
 	if shape.Letters == upperCase {
 		shape.Letters = lowerCase
 	}
-	id = s.cutPadding(id)
-	if shape.Padded != 0 {
-		shape.Padded &= paddingOf(id)
+	if shape.Inner == upperCase {
+		shape.Inner = lowerCase
+	}
+	if shape.Head.Padding|shape.Tail.Padding != 0 {
+		id = s.cutPadding(id)
+		left := shapeOf(id)
+		shape.Head.Padding, shape.Tail.Padding = left.Head.Padding, left.Tail.Padding
 	}
 	return id, shape, nil
+}
+
+// tidy takes out needless spaces, and a UUID's hyphens and braces.
+func (s *idSpeller) tidy(id []byte) []byte {
+	if bytes.IndexByte(id, ' ') >= 0 {
+		s.tidied = s.tidied[:0]
+		for word := range bytes.FieldsFuncSeq(id, func(r rune) bool { return r == ' ' }) {
+			if n := len(s.tidied); n > 0 && (traits[s.tidied[n-1]]|traits[word[0]])&traitMarks == 0 {
+				s.tidied = append(s.tidied, ' ')
+			}
+			s.tidied = append(s.tidied, word...)
+		}
+		id = s.tidied
+	}
+	if len(id) < uuidBytes {
+		return id
+	}
+	s.tidied = slices.Grow(s.tidied[:0], len(id))
+	id = joinUUID(s.tidied, id)
+	if len(id) == uuidDigits+len("{}") && id[0] == '{' && id[len(id)-1] == '}' {
+		return id[1 : len(id)-1]
+	}
+	return id
+}
+
+// joinUUID returns an ID without the hyphens of the first UUID in it. It may use the buffer, and the ID may be in that.
+func joinUUID(buffer, id []byte) []byte {
+	for at := 0; at+uuidBytes <= len(id); at++ {
+		u := id[at : at+uuidBytes]
+		if u[8] == '-' && u[13] == '-' && u[18] == '-' && u[23] == '-' && charsetOf(u)&^hexLetters == hyphens {
+			for _, piece := range [...][]byte{id[:at+8], u[9:13], u[14:18], u[19:23], id[at+24:]} {
+				buffer = append(buffer, piece...)
+			}
+			return buffer
+		}
+	}
+	return id
 }
 
 // undoExport undoes what programs do to an ID on its way into a file.
@@ -147,9 +196,6 @@ func (s *idSpeller) undoExport(id []byte) ([]byte, error) {
 		id = plainText(id)
 		set = charsetOf(id)
 	}
-	if !s.exact && len(id) == uuidBytes+len("{}") && id[0] == '{' && id[len(id)-1] == '}' {
-		return id[1 : len(id)-1], nil
-	}
 	if set&numberMarks == 0 {
 		return id, nil
 	}
@@ -161,41 +207,10 @@ func (s *idSpeller) undoExport(id []byte) ([]byte, error) {
 	return cutZeroFraction(id), nil
 }
 
-func (s *idSpeller) spellUUID(id []byte) []byte {
-	if len(id) == uuidBytes {
-		return s.lower(id)
-	}
-	s.buffer = s.buffer[:0]
-	for i, b := range id {
-		if i == 8 || i == 12 || i == 16 || i == 20 {
-			s.buffer = append(s.buffer, '-')
-		}
-		s.buffer = append(s.buffer, b|caseBit)
-	}
-	return s.buffer
-}
-
-// lower puts hexadecimal in lower case.
-func (s *idSpeller) lower(id []byte) []byte {
-	s.buffer = append(s.buffer[:0], id...)
-	const wordBytes, caseBits = 8, caseBit * 0x0101010101010101
-	rest := s.buffer
-	for ; len(rest) >= wordBytes; rest = rest[wordBytes:] {
-		binary.LittleEndian.PutUint64(rest, binary.LittleEndian.Uint64(rest)|caseBits)
-	}
-	for i := range rest {
-		rest[i] |= caseBit
-	}
-	return s.buffer
-}
-
-// cutPadding turns 0017 into 17, and h01-p0017 into h1-p17. It leaves a word with several runs of
-// digits alone, or the hexadecimal 0a01b and 00a1b would be one, and so it does after a point,
+// cutPadding turns 0017 into 17, and h01-p0017 into h1-p17. It leaves a short word with several
+// runs of digits alone, or the hexadecimal 0a01b and 00a1b would be one, and so it does after a point,
 // where 17.01 is not 17.1. The ID may be in the buffer.
 func (s *idSpeller) cutPadding(id []byte) []byte {
-	if bytes.IndexByte(id, '0') < 0 {
-		return id
-	}
 	isDigit := func(at int) bool { return at >= 0 && at < len(id) && id[at]-'0' <= 9 }
 	s.buffer = s.buffer[:0]
 	for len(id) > 0 {
@@ -211,9 +226,17 @@ func (s *idSpeller) cutPadding(id []byte) []byte {
 		for runs == 1 && !afterPoint && id[rest] == '0' && isDigit(rest+1) {
 			rest++
 		}
+		if end >= uuidDigits && charsetOf(id[:uuidDigits])&^hexLetters == 0 {
+			start, rest = 0, uuidDigits-len(cutZeros(id[:uuidDigits]))
+		}
 		s.buffer, id = append(append(s.buffer, id[:start]...), id[rest:end]...), id[end:]
 	}
 	return s.buffer
+}
+
+// cutZeros leaves at least one digit.
+func cutZeros(hash []byte) []byte {
+	return hash[len(hash)-max(len(bytes.TrimLeft(hash, "0")), 1):]
 }
 
 // holdsExactly reports whether a floating-point type has room for the whole numbers around an ID.

@@ -104,6 +104,11 @@ func TestSpellingsOfOneIDAreOnePatient(t *testing.T) {
 		{"é-1", "É-01"},
 		{"H1-00017", "H1-17"},
 		{"00017A", "17A"},
+		{"e17", "E17"},
+		{"AB 17", "AB  17", "AB   017"},
+		{"AB-17", "AB - 17"},
+		{"east-3edac2e3-d223-6fae-0515-daf96ef6bc76", "east-3edac2e3d2236fae0515daf96ef6bc76"},
+		{"07" + strings.Repeat("a1", 31), "7" + strings.Repeat("a1", 31)},
 		{"Patient/3edac2e3-d223-6fae-d515-daf96ef6bc76", "Patient/3EDAC2E3-D223-6FAE-D515-DAF96EF6BC76"},
 		{"00013d2efd8e45d1", "00013D2EFD8E45D1"},
 		{"3EDAC2E3-D223-6FAE-D515-DAF96EF6BC76", "3edac2e3d2236faed515daf96ef6bc76", "{3edac2e3-d223-6fae-d515-daf96ef6bc76}"},
@@ -145,12 +150,17 @@ func TestIDsOfTwoFormsStopALoadOrTheNext(t *testing.T) {
 	for rules, pairs := range map[schema.IDRules][][2]string{
 		schema.OneFormIDRules: {
 			{"17", "+17"}, {"17", "'17"}, {"17", `="17"`}, {"17", "MRN17"}, {"1234", "1,234"}, {"123456789", "123-45-6789"},
-			{"AB 12", "AB\u00a012"}, {"ab7", "aB7"}, {uuid, "Patient/" + uuid}, {uuid, "urn:uuid:" + uuid},
+			{"AB 12", "AB\u00a012"}, {"pq7", "pQ7"}, {uuid, "Patient/" + uuid}, {uuid, "urn:uuid:" + uuid},
 			{"00000017", "MRN00017"}, {"00000017", "E0000017"}, {"H1P017", "H1P17"}, {"17", "17A"},
-			{"17", "患者17"}, {"07" + strings.Repeat("a1", 31), "7" + strings.Repeat("a1", 31)},
+			{"17", "患者17"}, {"a1e000000001234", "a1e1234"}, {"4ebb02c4", "0x4ebb02c4"}, {uuid, "Pat" + uuid},
+			{"123-45-6789", "12345-6789"}, {"0a4ebb2c", "a4ebb2c"}, {"PT-91b7584a", "pt-91b7584a"},
 			{"H1P017-3", "H1P17-3"}, {"0769654f9f0003a1", "769654f9f0003a1"},
 		},
-		schema.WideIDRules:   {{"p17", "P17"}, {"é1", "É1"}, {"17", "0000017"}, {"0017-3", "17-3"}, {"A0001234", "A1234"}},
+		schema.WideIDRules: {
+			{"p17", "P17"}, {"é1", "É1"}, {"17", "0000017"}, {"0017-3", "17-3"}, {"A0001234", "A1234"},
+			{"E00000001234", "E1234"}, {"AB  17", "AB 17"}, {"east-" + uuid, "east-" + strings.ReplaceAll(uuid, "-", "")},
+			{"07" + strings.Repeat("a1", 31), "7" + strings.Repeat("a1", 31)}, {"Pat/91b7584a", "Pat/91B7584A"},
+		},
 		schema.NarrowIDRules: {{"00013d2efd8e45d1", "00013D2EFD8E45D1"}, {"M\u00fcller", "Mu\u0308ller"}},
 	} {
 		for _, pair := range pairs {
@@ -296,7 +306,9 @@ func TestAnOldDatasetStillTakesItsBinaryIDs(t *testing.T) {
 }
 
 func TestFoldingAsksBeforeItMayMergePeople(t *testing.T) {
-	for want, ids := range map[string][]string{"have different forms": {"17.01", "17.1"}, "looks like base 62": {"003Dn0000x17aB"}} {
+	for want, ids := range map[string][]string{
+		"have different forms": {"17.01", "17.1"}, "looks like base 62": {"003Dn0000x17aB"}, "would be stored as one patient": {"a01", "a1"},
+	} {
 		_, err := hashesOf(t, schema.OneFormIDRules, Options{}, ids...)
 		expectError(t, err, want)
 		if hashes, err := hashesOf(t, schema.OneFormIDRules, Options{ExactIDs: true}, ids...); err != nil || len(slices.Compact(hashes)) != len(ids) {
@@ -328,6 +340,7 @@ func TestAllowingBadValuesJoinsNoIDs(t *testing.T) {
 
 func TestTheIDsOfOneSystemHaveOneForm(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
+	hash := func() string { return fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64()) }
 	for _, next := range []func(i int) string{
 		func(i int) string { return fmt.Sprintf("%c%d", 'A'+i%26, 1000000+i) },
 		func(i int) string { return fmt.Sprintf("110105%011d%c", i, "0123456789X"[i%11]) },
@@ -335,13 +348,28 @@ func TestTheIDsOfOneSystemHaveOneForm(t *testing.T) {
 		func(i int) string { return fmt.Sprintf("%d.%02d", 1+i/12, 1+i%12) },
 		func(int) string { return fmt.Sprintf("%x", random.Uint64()) },
 		func(i int) string { return fmt.Sprintf("%s-%08x", []string{"east", "north"}[i%2], random.Uint32()) },
+		func(int) string { return fmt.Sprintf("%x", random.Uint32()) },
+		func(i int) string { return fmt.Sprintf("%08x", i) },
+		func(i int) string { return fmt.Sprintf([]string{"1296%05d-K", "957%05d-3"}[i%2], i) },
+		func(i int) string { return fmt.Sprintf("%s%06d", []string{"N", "STM"}[i%2], i) },
+		func(i int) string { return fmt.Sprintf("%d-%06d-%d", i%20, i, i%9) },
+		func(int) string { return strings.TrimLeft(hash(), "0") },
+		func(int) string { return fmt.Sprintf("PT-%08x", random.Uint32()) },
+		func(i int) string { return fmt.Sprintf("%s%d", hash(), 1+i%12) },
+		func(i int) string { return fmt.Sprintf("%02d%s", 1+i%120, hash()) },
+		func(int) string { return "0x" + strings.TrimLeft(hash(), "0") },
+		func(int) string { return fmt.Sprintf("%06s", strconv.FormatInt(random.Int64N(36*36*36*36*36*36), 36)) },
 	} {
 		ids := make([]string, 50000)
 		for i := range ids {
 			ids[i] = next(i)
 		}
 		for _, rules := range []schema.IDRules{schema.NarrowIDRules, schema.WideIDRules, schema.OneFormIDRules} {
-			if _, err := formOf(t, rules, Options{}, ids...); err != nil {
+			form, err := formOf(t, rules, Options{}, ids[:1000]...)
+			if err == nil {
+				_, err = formOf(t, rules, Options{IDForm: form}, ids...)
+			}
+			if err != nil {
 				t.Errorf("rules %d: %v", rules, err)
 			}
 		}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 
@@ -9,7 +10,7 @@ import (
 
 // joinedIDs finds two IDs of a file that are stored as one patient, but may be two people. They
 // may if the steward vouches for that after the dataset has settled that case and zeros don't
-// count, or if they are words of mixed case, as IDs in base 62 are.
+// count, or if they are of mixed case, as IDs in base 62 are, or hexadecimal such as a01 and a1.
 type joinedIDs struct {
 	mutex sync.Mutex
 	first map[uint64]writtenID // by the patient's hash
@@ -35,8 +36,11 @@ func (c *coder) checkStayApart() error {
 	for _, i := range c.suspects {
 		row := c.selected[i]
 		id, shape, err := exactly.spell(c.batch.Columns[key][row], c.batch.Kinds[key])
-		if err != nil || shape.UUID {
+		if err != nil || shape.Tail.Width == uuidDigits && !shape.NotHex {
 			continue // only an earlier release's rules let it in, or no spelling of it is another's
+		}
+		if !c.ids.vouched && shape.Letters == upperCase {
+			id = bytes.ToLower(id)
 		}
 		this := writtenID{c.plan.hash(id), c.batch.Lines[row]}
 		if first, seen := joined.first[c.hashes[i]]; !seen {

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"unicode/utf8"
 
@@ -70,6 +71,31 @@ func (s *idSpeller) spellUnusual(id []byte, set charset, wide bool) ([]byte, err
 		return plainSpelling(id), nil
 	}
 	return cutZeroFraction(id), nil
+}
+
+func (s *idSpeller) spellUUID(id []byte) []byte {
+	s.buffer = s.buffer[:0]
+	for i, b := range id {
+		if i == 8 || i == 12 || i == 16 || i == 20 {
+			s.buffer = append(s.buffer, '-')
+		}
+		s.buffer = append(s.buffer, b|caseBit)
+	}
+	return s.buffer
+}
+
+// lower puts hexadecimal in lower case.
+func (s *idSpeller) lower(id []byte) []byte {
+	s.buffer = append(s.buffer[:0], id...)
+	const wordBytes, caseBits = 8, caseBit * 0x0101010101010101
+	rest := s.buffer
+	for ; len(rest) >= wordBytes; rest = rest[wordBytes:] {
+		binary.LittleEndian.PutUint64(rest, binary.LittleEndian.Uint64(rest)|caseBits)
+	}
+	for i := range rest {
+		rest[i] |= caseBit
+	}
+	return s.buffer
 }
 
 func isHexadecimal(id []byte, set charset) bool {
