@@ -84,6 +84,14 @@ const (
 // first port of their block, which keeps other tests and processes out.
 func FreePort(t testing.TB, nodes int) int {
 	t.Helper()
+	// A process that another test is starting would keep a probed port open until it runs its program.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	if 2*nodes >= portsPerBlock { // a benchmark's cluster, which has the machine to itself
+		port, err := deploy.FreePort(nodes, firstBlock)
+		Must(t, err)
+		return port
+	}
 	for _, block := range rand.Perm(blocks) {
 		start := firstBlock + block*portsPerBlock
 		claim, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", start))

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -78,6 +79,9 @@ func (c *Cluster) vacate(node int) {
 		go hangUpOnAll(listener)
 	}
 	c.vacancies[node] = func() {
+		// A process that is being started would keep the ports open until it runs its program.
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
 		for _, listener := range listeners {
 			listener.Close()
 		}
