@@ -81,6 +81,17 @@ func TestAReloadOnAnotherShardEndsReuse(t *testing.T) {
 	ask("after", pb.State_STATE_ANSWERED)
 }
 
+func TestAJobThatArrivesAfterItsTokenHasExpiredSpendsNothing(t *testing.T) {
+	c := newCluster(t, 2, locked())
+	c.unlockEarly(1_000_000)
+	for _, job := range []*pb.Job{newJob("narrow", 0, 6, 10), newJob("wide", 0, 40, 10)} {
+		job.UntilMillis = c.now.UnixMilli()
+		c.wantState(c.submit(job), pb.State_STATE_CANCELLED)
+	}
+	c.run(5 * time.Second)
+	c.wantBalance(0, 40, 0, 0)
+}
+
 func TestARevokedTokenSpendsAndReadsNothing(t *testing.T) {
 	c := newCluster(t, 2, locked())
 	waiting := newJob("waiting", 0, 40, 10)

@@ -27,9 +27,7 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	switch {
 	case !arrives && (record.State != pb.State_STATE_WAITING || !bytes.Equal(record.Job.Request, job.Request)):
 		return Result{Record: stored}
-	case !arrives && s.hasOutlivedToken(record.Job):
-		return Result{Record: s.finishRevoked(record)}
-	case !arrives && s.IsRevoked(job.Claim.Analyst, record.Job.RevokedAt):
+	case !arrives && (s.hasOutlivedToken(record.Job) || s.IsRevoked(job.Claim.Analyst, record.Job.RevokedAt)):
 		return Result{Record: s.finishRevoked(record)}
 	case s.IsRevoked(job.Claim.Analyst, job.RevokedAt):
 		return Result{Status: pb.Status_STATUS_REVOKED}
@@ -41,6 +39,8 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 		return Result{Status: pb.Status_STATUS_BEHIND}
 	case arrives && !s.listNewJob(job):
 		return Result{Status: pb.Status_STATUS_CONFLICT}
+	case arrives && s.hasOutlivedToken(job):
+		return Result{Record: s.finishRevoked(&pb.Record{Job: job, SubmittedMillis: s.nowMillis})}
 	case arrives:
 		record = &pb.Record{Job: job, SubmittedMillis: s.nowMillis}
 	}
@@ -140,7 +140,7 @@ func (s *Shard) end(end *pb.End) []byte {
 	return s.finish(record, end.State)
 }
 
-// hasOutlivedToken reports whether the token that sent a waiting job has expired by the leader's clock.
+// hasOutlivedToken reports whether the token that sent a job has expired by the leader's clock.
 func (s *Shard) hasOutlivedToken(job *pb.Job) bool {
 	return job.UntilMillis != 0 && s.nowMillis >= job.UntilMillis
 }
