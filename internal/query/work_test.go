@@ -31,6 +31,11 @@ func distinctCounts(count int) string {
 	}) + " FROM visits"
 }
 
+// rereading binds a term 900 times.
+func rereading(term string) string {
+	return nest("CASE %s"+strings.Repeat(" WHEN 1 THEN 1", 30)+" END", term, 2)
+}
+
 func TestTooMuchWorkIsRefusedFromThePlan(t *testing.T) {
 	long := func(bytes int) string { return "'" + strings.Repeat("a", bytes) + "'" }
 	const groups = " FROM visits GROUP BY diagnosis, facility"
@@ -50,7 +55,14 @@ func TestTooMuchWorkIsRefusedFromThePlan(t *testing.T) {
 			"SELECT " + nest("COALESCE(%s, 1) * 1.1", "AVG(cost)", 11) + " FROM visits ORDER BY " + listOf("1", 250),
 			syntax.TooComplex,
 		},
-		"one long argument": {"SELECT COUNT(*), GREATEST(" + long(9000) + ", " + listOf("''", 9000) + ") FROM visits", syntax.TooComplex},
+		"a long number, read for each arm": {"SELECT COUNT(*) FROM visits WHERE age > " + rereading("1."+strings.Repeat("0", 50_000)+"1"), syntax.TooComplex},
+		"a tiny number, read for each arm": {"SELECT COUNT(*) FROM visits WHERE age > " + rereading("1e-320"), syntax.TooComplex},
+		"a long interval, read for each arm": {
+			"SELECT COUNT(*) FROM visits WHERE age > " + rereading("EXTRACT(day FROM DATE '2026-01-01' + INTERVAL '1"+strings.Repeat(" ", 50_000)+"day')"),
+			syntax.TooComplex,
+		},
+		"numbers through text": {"SELECT COUNT(*)" + groups + " ORDER BY ('0." + strings.Repeat("0", 315) + "' || COUNT(*)::int::text)::float", syntax.TooLarge},
+		"one long argument":    {"SELECT COUNT(*), GREATEST(" + long(9000) + ", " + listOf("''", 9000) + ") FROM visits", syntax.TooComplex},
 	} {
 		_, err := prepare(c.sql, synth.Schema(), threeYears, modestRho)
 		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != c.code {

@@ -50,7 +50,12 @@ func (b Binder) spend(e *syntax.Expr, steps int) {
 func (b Binder) bind(e *syntax.Expr) *Node {
 	switch e.Kind {
 	case syntax.Number:
-		return number(e)
+		n := number(e)
+		if n.places == unknownPlaces {
+			b.spend(e, floatSteps)
+		}
+		b.spend(e, len(e.Text)/8)
+		return n
 	case syntax.String:
 		return NewConstant(String(e.Text), Untyped, e.Offset)
 	case syntax.Boolean:
@@ -108,6 +113,7 @@ func not(n *Node) *Node { return apply(Not, Boolean, n) }
 func (b Binder) operator(e *syntax.Expr) *Node {
 	if e.Text == "+" || e.Text == "-" {
 		if interval := e.Args[1]; interval.Kind == syntax.Cast && interval.Text == "interval" {
+			b.spend(interval, len(interval.Args[0].Text)/8)
 			return shift(b.Bind(e.Args[0]), interval.Args[0], e.Text == "-")
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	bytesPerStep = 64
 	// numberWidth fits any float in plain decimals, and dateWidth any date.
 	numberWidth, dateWidth, booleanWidth = 350, 12, 5
+	// floatSteps is the most that it takes to read a number which is no short decimal.
+	floatSteps = 200
 	// widthPerPatternByte fits the longest name of a month or a day in place of its pattern.
 	widthPerPatternByte = 4
 	// A list of more than shortSet values is compared by its digest.
@@ -74,6 +76,8 @@ func (n *Node) extraSteps() (steps int) {
 		if strings.Contains(strings.TrimRight(n.Args[1].Value.text, "%"), "%") {
 			steps += n.Args[0].Width * n.Args[1].Width / bytesPerStep
 		}
+	case textToNumber:
+		steps += n.Args[0].Width / 2
 	case toChar:
 		steps += len(n.Args[1].Value.text)
 	case power, numericPower, floatPower, numberToText, exactToText, ToNumeric, shortened:

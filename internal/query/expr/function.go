@@ -67,7 +67,7 @@ var (
 	upperCase   = changeCase('a', 'z')
 	length      = unary(func(v Value) Value { return Whole(int64(utf8.RuneCountInString(v.text))) }, nil)
 
-	textToNumber  = unary(func(v Value) Value { number, _ := parseNumber(strings.TrimSpace(v.text)); return number }, nil)
+	textToNumber  = unary(readNumber, nil)
 	textToWhole   = unary(parseWhole, nil)
 	textToBoolean = unary(parseBoolean, nil)
 	booleanToText = unary(func(v Value) Value { return String(strconv.FormatBool(v.IsTrue())) }, nil)

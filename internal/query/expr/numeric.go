@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/big"
 	"strconv"
+	"strings"
 
 	"ration/internal/portable"
 )
@@ -23,9 +24,22 @@ var (
 )
 
 func toDigits(v Value, digits int) Value {
+	if size := math.Abs(v.Float()); size > 1e308 || size > 0 && size < 1e-307 {
+		return v // at the ends of a float's range, strconv takes a hundred times as long
+	}
 	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(v.Float(), 'e', digits-1, 64), 64)
 	decimal, _ := parseNumber(strconv.FormatFloat(rounded, 'e', -1, 64))
 	return decimal
+}
+
+// readNumber takes no exponent of three digits, with which a few bytes could be as slow to read as hundreds.
+func readNumber(v Value) Value {
+	text := strings.TrimSpace(v.text)
+	if at := strings.LastIndexAny(text, "eE"); at >= 0 && len(strings.TrimLeft(text[at+1:], "+-0")) > 2 {
+		return Null
+	}
+	number, _ := parseNumber(text)
+	return number
 }
 
 // shorten returns the short decimal that a float stands for, if only rounding can have parted them.
