@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -162,7 +163,8 @@ func reportRenewal(command *cobra.Command, nodes []renewedNode) error {
 func acceptingEnded(config client.Config, authority *x509.Certificate) *tls.Config {
 	roots := config.RootCAs
 	if roots == nil {
-		roots = x509.NewCertPool()
+		system, _ := x509.SystemCertPool() // without one, the folder's authority will do
+		roots = cmp.Or(system, x509.NewCertPool())
 	}
 	roots.AddCert(authority)
 	verify := func(state tls.ConnectionState) error {

@@ -9,7 +9,11 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -220,6 +224,22 @@ func TestAMovedNodeGetsACertificateForItsNewName(t *testing.T) {
 }
 
 // Release 0.1.0 added nodes without marking any folder, and renewing is a step of the upgrade.
+func TestRenewingTrustsTheSystemsAuthorities(t *testing.T) {
+	dir := t.TempDir()
+	_, err := deploy.Init(dir, []deploy.Site{{Host: "127.0.0.1", Port: 1, PeerPort: 2}}, deploy.Shape{})
+	must(t, err)
+	other := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "{}") }))
+	defer other.Close()
+	roots := filepath.Join(dir, "system.pem")
+	must(t, os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: other.Certificate().Raw}), 0o600))
+
+	command := exec.Command(clustertest.Binary(t), "cluster", "renew", "--dir", dir)
+	command.Env = []string{"SSL_CERT_FILE=" + roots, "RATION_URL=" + other.URL, "RATION_TOKEN=any"}
+	if output, _ := command.CombinedOutput(); !strings.Contains(string(output), "another cluster") {
+		t.Errorf("the command did not get as far as the status: %s", output)
+	}
+}
+
 func TestRenewingKeepsAFolderFromFoundingAgain(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{TLS: true, Nodes: 1})
