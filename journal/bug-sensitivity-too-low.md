@@ -20,4 +20,4 @@ the filter that the scan runs, and the branches on one column's values from one 
 grammar needed a term of exactly half a step. Negating in keys too listed a NULL group that no declared row can have, in 1 of 4,629 queries.
 
 **Cost.** None measured. Charges of sampler 1 keep the old shape of their filters, since that decides which statistics are shared, and rest on the second change.
-An unfinished charge that used the leak gets the sound answer, which differs from one that 0.2.0 may have sent.
+An unfinished charge that used the leak [is abandoned](bug-unfinished-crafted-job-changes-bytes.md).

@@ -194,14 +194,19 @@ func (p *planner) planAggregates() {
 	}
 }
 
-func (p *planner) planCount(a *aggregate, when *column.Filter) {
-	if a.argument != nil {
-		if form, ok := p.linearize(a.argument, true); ok {
-			when = p.all(when, p.defined(form))
-		} else {
-			when = p.all(when, p.filter(expr.NullTest(a.argument), expr.False))
-		}
+// rowsWithValue returns the rows that pass when, and on which an aggregate's argument is not NULL.
+func (p *planner) rowsWithValue(a *aggregate, when *column.Filter) *column.Filter {
+	if a.argument == nil {
+		return when
 	}
+	if form, ok := p.linearize(a.argument, true); ok {
+		return p.all(when, p.defined(form))
+	}
+	return p.all(when, p.filter(expr.NullTest(a.argument), expr.False))
+}
+
+func (p *planner) planCount(a *aggregate, when *column.Filter) {
+	when = p.rowsWithValue(a, when)
 	if a.scale = 1; a.patients {
 		a.sum = p.distinctOf(when)
 	} else {

@@ -3,7 +3,6 @@ package query
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"ration/internal/privacy"
 )
@@ -74,7 +73,7 @@ func (p *planner) asAccurate(mechanism privacy.Mechanism, noise privacy.Noise, a
 		return noise.Scale
 	}
 	low, high := 0.0, mechanism.Widest(noise.HalfWidth95())
-	if ask.Error != "" && !slices.ContainsFunc(p.aggregates, func(a aggregate) bool { return a.centred }) && ask.MinGroupSize == 0 {
+	if ask.Error != "" && ask.MinGroupSize == 0 {
 		return high
 	}
 	// Laplace margins grow faster than Gaussian ones with the intervals that hold together.

@@ -17,12 +17,15 @@ func (p *planner) noteUndeclared() {
 	before := len(p.Notes)
 	for _, whole := range p.expressions {
 		whole.Find(func(n *expr.Node) bool {
-			if len(n.Args) == 0 || n.Args[0].Op != expr.Variable || n.Reads < 0 || n.Reads >= p.firstSlot() || !p.isCategory(n.Reads) {
+			if len(n.Args) == 0 || n.Args[0].Type != expr.Text || n.Reads < 0 || n.Reads >= p.firstSlot() || !p.isCategory(n.Reads) {
 				return false
 			}
-			if n.Op == expr.In {
+			switch {
+			case n.Op == expr.In && n.Args[0].Op == expr.Variable:
 				p.listed(n)
-			} else if n.Function == expr.Like {
+			case n.Op == expr.In:
+				p.noteUnreached(n)
+			case n.Function == expr.Like:
 				p.noteUnmatched(n)
 			}
 			return false
@@ -33,16 +36,41 @@ func (p *planner) noteUndeclared() {
 
 func (p *planner) noteUnmatched(like *expr.Node) {
 	c, pattern := &p.table.Columns[like.Reads-1], like.Args[1].Value.Text()
-	if isPrefixPattern(pattern) {
+	if like.Args[0].Op == expr.Variable && isPrefixPattern(pattern) {
 		p.prefixed(like)
 		return
 	}
-	for code := range c.Size() {
+	for code := range c.Size() + 1 {
 		if p.spend(like, like.Size); p.evalAt(like, code).IsTrue() {
 			return
 		}
 	}
 	p.note("No declared value of %s is like %.40q.", c.Name, pattern)
+}
+
+// noteUnreached is for a list that is compared with an expression of a category.
+func (p *planner) noteUnreached(in *expr.Node) {
+	c, reached := &p.table.Columns[in.Reads-1], make([]bool, len(in.Set))
+	for code, left := uint32(0), len(in.Set); code <= c.Size() && left > 0; code++ {
+		p.spend(in, in.Args[0].Size)
+		if i, found := slices.BinarySearchFunc(in.Set, p.evalAt(in.Args[0], code), expr.Compare); found && !reached[i] {
+			reached[i], left = true, left-1
+		}
+	}
+	for i, value := range in.Set {
+		if !reached[i] {
+			p.note("No declared value of %s comes to %.40q, so no row does.", c.Name, value.Text())
+		}
+	}
+}
+
+// reviseTinyResults finds the constants that can make a result so small that sampler 1 wrote 0 for it.
+func (p *planner) reviseTinyResults() {
+	isExtreme := func(n *expr.Node) bool {
+		size := math.Abs(n.Value.Float())
+		return n.Op == expr.Constant && n.Type.IsNumber() && (size > 0 && size < 1e-18 || size > 1e18)
+	}
+	p.revised = p.revised || slices.ContainsFunc(p.outputs, func(o output) bool { return o.value.Find(isExtreme) != nil })
 }
 
 // checkDigits refuses a key that a JSON number cannot hold, since two groups might show the same.

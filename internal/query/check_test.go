@@ -15,6 +15,9 @@ func TestAnUndeclaredValueIsNotedWhereverItStands(t *testing.T) {
 		"SELECT COUNT(*) FROM visits WHERE sex LIKE 'f'",
 		"SELECT COUNT(*) FROM visits GROUP BY CASE WHEN sex IN ('M', 'f') THEN 'a' ELSE 'b' END",
 		"SELECT COUNT(*) FROM visits GROUP BY sex HAVING sex = 'f'",
+		"SELECT COUNT(*) FROM visits WHERE UPPER(sex) IN ('M', 'f')",
+		"SELECT COUNT(*) FROM visits WHERE COALESCE(sex, 'none') IN ('none', 'f')",
+		"SELECT COUNT(*) FROM visits WHERE COALESCE(sex, 'none') LIKE 'f'",
 	} {
 		if notes := must(prepare(sql, clinic, clinicDays, hugeRho)).Notes; len(notes) != 1 || !strings.Contains(notes[0], `"f"`) {
 			t.Errorf("%s: the notes are %q", sql, notes)
@@ -22,5 +25,27 @@ func TestAnUndeclaredValueIsNotedWhereverItStands(t *testing.T) {
 		if notes := must(prepare(strings.Replace(sql, "'f'", "'F'", 1), clinic, clinicDays, hugeRho)).Notes; notes != nil {
 			t.Errorf("%s: a declared value has the notes %q", sql, notes)
 		}
+	}
+}
+
+func TestAMisspeltValueIsNotedWhateverItsCase(t *testing.T) {
+	for test, notes := range map[string]int{
+		"diagnosis ILIKE 'j19'": 1, "diagnosis ILIKE 'k%'": 1, "LOWER(diagnosis) = 'j19'": 1, "LEFT(diagnosis, 1) = 'K'": 1,
+		"diagnosis ILIKE 'j18'": 0, "diagnosis ILIKE 'j%'": 0, "LOWER(diagnosis) = 'j18'": 0, "LEFT(diagnosis, 1) = 'J'": 0,
+		"NULLIF(diagnosis, 'A00') = ''": 1, "COALESCE(diagnosis, '') = ''": 0,
+	} {
+		if got := must(prepare("SELECT COUNT(*) FROM visits WHERE "+test, clinic, clinicDays, hugeRho)).Notes; len(got) != notes {
+			t.Errorf("%s: the notes are %q", test, got)
+		}
+	}
+}
+
+func TestAQueryThatLostACharacterIsRefused(t *testing.T) {
+	const sql = "SELECT COUNT(*) FROM visits WHERE diagnosis = '\uFFFD1'"
+	if _, err := prepare(sql, clinic, clinicDays, hugeRho); err == nil || !strings.Contains(err.Error(), "UTF-8") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := PrepareCharged(must(Parse(sql)), clinic, Charge{1, clinicDays, planOfSampler(1, sql).Noises, false}); err != nil {
+		t.Errorf("an earlier release's charge got %v", err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 // cellWriter says how to write one output.
 type cellWriter struct {
+	plan *Plan
 	*output
 	total  *estimator // if it is a plain count or sum
 	places int        // of total, or −1 if its units are not decimal
@@ -24,7 +25,7 @@ func (r *result) cellWriters() []cellWriter {
 	writers := make([]cellWriter, len(r.outputs))
 	for i := range writers {
 		w := &writers[i]
-		w.output = &r.outputs[i]
+		w.plan, w.output = r.Plan, &r.outputs[i]
 		if index, ok := r.plainTotal(*w.output); ok {
 			if w.total, w.places = &r.estimators[index], r.aggregates[index].places(); expr.PowerOfTen(w.places) != w.total.scale {
 				w.places = -1
@@ -120,10 +121,10 @@ func (r *result) appendRow(rows, intervals []byte, writers []cellWriter, group i
 
 func (w *cellWriter) appendKey(rows []byte, v expr.Value) []byte {
 	if w.value.Type != expr.Date {
-		return appendValue(rows, v, w.value.Type)
+		return w.plan.appendValue(rows, v, w.value.Type)
 	}
 	if v != w.date || w.dateText == nil {
-		w.date, w.dateText = v, appendValue(w.dateText[:0], v, expr.Date)
+		w.date, w.dateText = v, w.plan.appendValue(w.dateText[:0], v, expr.Date)
 	}
 	return append(rows, w.dateText...)
 }
@@ -132,7 +133,7 @@ func (w *cellWriter) appendTotal(rows, intervals []byte, group int) ([]byte, []b
 	total := w.total.units(group)
 	if w.places < 0 || math.Abs(total.Float64())+w.total.halfWidth >= expr.ShortDigits {
 		estimate := w.total.total(group, w.total.halfWidth)
-		return appendNumber(rows, estimate.value), appendEnds(intervals, estimate.interval)
+		return w.plan.appendNumber(rows, estimate.value), w.plan.appendEnds(intervals, estimate.interval)
 	}
 	units, reach := int64(total.Low), int64(w.total.halfWidth)
 	return expr.AppendDecimal(rows, units, w.places), appendDecimalEnds(intervals, units-reach, units+reach, w.places)
@@ -143,22 +144,22 @@ func (w *cellWriter) appendTotal(rows, intervals []byte, group int) ([]byte, []b
 // anything else widenJointIntervals has made them hold together.
 func (r *result) appendDerived(rows, intervals []byte, n *expr.Node) ([]byte, []byte) {
 	value := n.Eval(r.values)
-	switch rows = appendValue(rows, value, n.Type); {
+	switch rows = r.appendValue(rows, value, n.Type); {
 	case !n.Type.IsNumber():
 		return rows, append(intervals, "null"...)
 	case n.Op == expr.Variable:
-		return rows, appendRoundedEnds(intervals, r.ranges[n.Reads])
+		return rows, r.appendRoundedEnds(intervals, r.ranges[n.Reads])
 	}
 	for slot := r.keySlot(0); slot < len(r.values); slot++ {
 		r.ranges[slot] = expr.Only(r.values[slot])
 	}
 	// A float end and an exact value can round to different sides of a tie.
-	return rows, appendRoundedEnds(intervals, n.Bound(r.ranges).Union(expr.Only(value)))
+	return rows, r.appendRoundedEnds(intervals, n.Bound(r.ranges).Union(expr.Only(value)))
 }
 
 // appendRoundedEnds rounds an interval outwards, by at most a thousandth of its
 // width at each end. More digits would say nothing, and cost time and space.
-func appendRoundedEnds(text []byte, interval expr.Range) []byte {
+func (p *Plan) appendRoundedEnds(text []byte, interval expr.Range) []byte {
 	const steps, mostPlaces = 1000, 12
 	low, high := interval.Low.Float(), interval.High.Float()
 	places, scale := 0, 1.0
@@ -166,7 +167,7 @@ func appendRoundedEnds(text []byte, interval expr.Range) []byte {
 		scale *= 10
 	}
 	if !(max(-low, high)*scale < expr.ShortDigits/2) || places > mostPlaces { // also if an end is open
-		return appendEnds(text, interval)
+		return p.appendEnds(text, interval)
 	}
 	first, last := math.Round(low*scale), math.Round(high*scale)
 	if first/scale > low {
@@ -178,9 +179,18 @@ func appendRoundedEnds(text []byte, interval expr.Range) []byte {
 	return appendDecimalEnds(text, int64(first), int64(last), places)
 }
 
-func appendEnds(text []byte, interval expr.Range) []byte {
-	text = append(appendValue(append(text, '['), interval.Low, expr.Numeric), ',')
-	return append(appendValue(text, interval.High, expr.Numeric), ']')
+func (p *Plan) appendEnds(text []byte, interval expr.Range) []byte {
+	outwards := func(end expr.Value, direction float64) expr.Value {
+		switch {
+		case !isTiny(end) || p.sampler == 1:
+			return end
+		case end.Float()*direction < 0:
+			return expr.Whole(0)
+		}
+		return expr.Real(direction * leastNumber)
+	}
+	text = append(p.appendValue(append(text, '['), outwards(interval.Low, -1), expr.Numeric), ',')
+	return append(p.appendValue(text, outwards(interval.High, 1), expr.Numeric), ']')
 }
 
 func appendDecimalEnds(text []byte, low, high int64, places int) []byte {
@@ -195,12 +205,12 @@ func closeList(text []byte) []byte {
 	return append(text, ']')
 }
 
-func appendValue(text []byte, v expr.Value, t expr.Type) []byte {
+func (p *Plan) appendValue(text []byte, v expr.Value, t expr.Type) []byte {
 	switch {
 	case v.IsNull():
 		return append(text, "null"...)
 	case t.IsNumber():
-		return appendNumber(text, v)
+		return p.appendNumber(text, v)
 	case t == expr.Boolean:
 		return strconv.AppendBool(text, v.IsTrue())
 	case t == expr.Date:
@@ -209,13 +219,19 @@ func appendValue(text []byte, v expr.Value, t expr.Type) []byte {
 	return canonical.AppendString(text, v.Text())
 }
 
+// leastNumber is the smallest whose digits all fit in numberBytes.
+const leastNumber = 1e-44
+
+func isTiny(v expr.Value) bool { return v.Float() != 0 && math.Abs(v.Float()) < leastNumber }
+
 // appendNumber keeps plain decimals short: only arithmetic on a result can leave
 // these sizes, and it is treated as an overflow or an underflow.
-func appendNumber(text []byte, v expr.Value) []byte {
-	if _, _, exact := v.Exact(); !exact && math.Abs(v.Float()) >= 1e60 {
-		return append(text, "null"...)
-	} else if !exact && math.Abs(v.Float()) < 1e-30 {
+func (p *Plan) appendNumber(text []byte, v expr.Value) []byte {
+	switch size := math.Abs(v.Float()); {
+	case size < 1e-30 && p.sampler == 1:
 		return append(text, '0')
+	case size >= 1e60 || isTiny(v):
+		return append(text, "null"...)
 	}
 	return expr.AppendNumber(text, v)
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"strings"
 	"testing"
 
 	"ration/internal/privacy"
@@ -18,5 +19,19 @@ func TestAnswersAreCanonicalJSON(t *testing.T) {
 		`"The first period is partial: its days before 2026-12-17 are not counted.","The last period is partial: its days after 2027-02-03 are not counted."]}`
 	if got := string(silenced(plan).Release(data.scan(plan), privacy.NewSeed(), nil)); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
+func TestATinyResultIsNotWrittenAsZero(t *testing.T) {
+	data, zeros := clinicData(13, 0), strings.Repeat("0", 39)
+	for item, want := range map[string]string{
+		"(COUNT(*) + 1) * 1e-40":  `[[0.` + zeros + `1]],"intervals":[[[0.` + zeros + `1,0.` + zeros + `1]]]`,
+		"(COUNT(*) + 1) * 1e-50":  `[[null]],"intervals":[[[0,0.0000` + zeros + `1]]]`,
+		"(COUNT(*) - 1) * 1e-300": `[[null]],"intervals":[[[-0.0000` + zeros + `1,0]]]`,
+	} {
+		plan := silenced(data.plan(t, "SELECT "+item+" FROM visits", hugeRho))
+		if got := string(plan.Release(data.scan(plan), seedOf(0), nil)); !strings.Contains(got, want) {
+			t.Errorf("%s gives %s", item, got)
+		}
 	}
 }

@@ -268,6 +268,27 @@ func (p *planner) allowed(f *column.Filter, variable int) []column.Span {
 	return set
 }
 
+// implies reports whether the shapes of two filters show that every row that passes f passes g.
+func (p *planner) implies(f, g *column.Filter) bool {
+	every := func(filters []*column.Filter, holds func(*column.Filter) bool) bool {
+		return !slices.ContainsFunc(filters, func(child *column.Filter) bool { return !holds(child) })
+	}
+	fromChild := func(child *column.Filter) bool { return p.implies(child, g) }
+	toChild := func(child *column.Filter) bool { return p.implies(f, child) }
+	switch {
+	case f == noRow || g == everyRow || p.isReordered(f, g):
+		return true
+	case g.Op == column.OpIn:
+		passing := p.allowed(f, g.Column+1)
+		return slices.Equal(intersection(passing, g.Spans), passing)
+	case g.Op == column.OpAnd:
+		return every(g.Children, toChild)
+	case f.Op == column.OpOr:
+		return every(f.Children, fromChild)
+	}
+	return slices.ContainsFunc(f.Children, fromChild) || slices.ContainsFunc(g.Children, toChild)
+}
+
 // beyondWhere drops the tests that every row of the scan passes anyway, so that
 // aggregates over the same rows are seen to be so.
 func (p *planner) beyondWhere(f *column.Filter) *column.Filter {

@@ -156,7 +156,9 @@ func (p *planner) inequality(n *expr.Node, wanted expr.Truths) *column.Filter {
 	strict := n.Function == expr.Less
 	f, opposite := p.atMost(left, right, strict), p.atMost(right, left, !strict)
 	if f == nil || opposite == nil {
-		p.revised = p.revised || f != opposite // earlier releases used two evaluators here, and could leak
+		if f != opposite {
+			p.revised, p.lopsided = true, true
+		}
 		return nil
 	}
 	if wanted&expr.False != 0 {

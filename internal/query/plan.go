@@ -15,7 +15,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"ration/internal/column"
 	"ration/internal/day"
@@ -85,6 +87,7 @@ type Plan struct {
 	trees         []tree
 	cutEnds       ends    // at which a period is cut short
 	quotientError float64 // that was promised for the means and rates, or 0
+	lopsided      bool    // it has a comparison that earlier releases gave to two evaluators, which could leak
 
 	// These read the variables from firstSlot on: the aggregates, then the keys.
 	outputs     []output
@@ -143,6 +146,10 @@ func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *pla
 // Prepare plans and prices a statement over the days asked for.
 func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
+	// JSON libraries put this character in place of bytes that are not UTF-8.
+	if at := strings.IndexRune(statement.tree.SQL, utf8.RuneError); at >= 0 {
+		syntax.Refuse(syntax.BadSyntax, at, "a character here was lost on its way, since the query was not UTF-8 text: save it as UTF-8")
+	}
 	p := newPlanner(statement, table, asked)
 	p.plan()
 	p.price(ask)
@@ -167,6 +174,9 @@ const earlierRulesNote = "This job was priced before an upgrade, and is answered
 // were made for this plan, since they might then protect too little.
 func PrepareCharged(statement *Statement, table *schema.Schema, charge Charge) (*Plan, error) {
 	priced, err := prepareUnder(charge.Sampler, statement, table, charge)
+	if err == nil && priced.lopsided && charge.Sampler == 1 && !charge.Waited {
+		return nil, errOtherScan
+	}
 	if err != nil || !charge.Waited {
 		return priced, err
 	}
@@ -185,7 +195,10 @@ func PrepareCharged(statement *Statement, table *schema.Schema, charge Charge) (
 	return priced, nil
 }
 
-var errOtherNoise = errors.New("the job was charged under a plan that this version of Ration does not make")
+var (
+	errOtherNoise = errors.New("the job was charged under a plan that this version of Ration does not make")
+	errOtherScan  = errors.New("an earlier release may have sent the job another answer with the same noise, and the two would give the noise away")
+)
 
 func prepareUnder(sampler uint32, statement *Statement, table *schema.Schema, charge Charge) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
@@ -214,6 +227,7 @@ func (p *planner) plan() {
 	p.Scan = &column.Scan{Days: p.Days, Where: orNil(p.where)}
 	p.planKeys(keys)
 	p.checkDigits()
+	p.reviseTinyResults()
 	p.merged = mergedDays(p.table.Unit, p.Days, p.Scan.Keys)
 	p.planAggregates()
 	p.widenJointIntervals()

@@ -152,12 +152,13 @@ func TestOnlyAnAnswerThatSampler1GotRightCanBeReused(t *testing.T) {
 		"SUM(CASE WHEN readmitted::int * 16 + 61 < stay * 5 + 576460752303423421 THEN 1 ELSE 1 END) FROM visits": false,
 		"SUM(CASE WHEN stay > age OR sex = 'F' THEN 0 ELSE 1 END) FROM visits":                                   true,
 		"SUM(CASE WHEN stay * age > 50 THEN 0 ELSE 1 END) FROM visits":                                           false, // it may share fewer totals
-		"SUM(age), AVG(age) FROM visits":                                                                         false,
-		"COUNT(*) FROM visits WHERE (fever::float - 36.6)::numeric >= 1.4":                                       false,
-		"GREATEST(COUNT(age), COUNT(cost)) FROM visits":                                                          false,
-		"SUM(age * age) FROM visits WHERE age < 18":                                                              false,
-		"AVG((sex = 'f')::int) FROM visits":                                                                      false,
-		"COUNT(*) FROM visits GROUP BY to_char(visit_date, 'YYYY-MM') || sex":                                    false,
+		"COUNT(*) / 1e40 FROM visits":                                         false,
+		"SUM(age), AVG(age) FROM visits":                                      false,
+		"COUNT(*) FROM visits WHERE (fever::float - 36.6)::numeric >= 1.4":    false,
+		"GREATEST(COUNT(age), COUNT(cost)) FROM visits":                       false,
+		"SUM(age * age) FROM visits WHERE age < 18":                           false,
+		"AVG((sex = 'f')::int) FROM visits":                                   false,
+		"COUNT(*) FROM visits GROUP BY to_char(visit_date, 'YYYY-MM') || sex": false,
 	} {
 		plan := must(prepare("SELECT "+items, clinic, clinicDays, hugeRho))
 		question := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(plan.digest[:], uint32(plan.Days.First)), uint32(plan.Days.Last))

@@ -160,3 +160,12 @@ func TestAJobThatWaitedThroughAnUpgradeIsAnsweredRightly(t *testing.T) {
 		t.Error("a sum took a count's noise")
 	}
 }
+
+func TestAChargeThatAnEarlierReleaseScannedOtherwiseGetsNoSecondAnswer(t *testing.T) {
+	const sql = "SELECT SUM(CASE WHEN readmitted::int * 16 + 61 < stay * 5 + 576460752303423421 THEN 1 ELSE 1 END) FROM visits"
+	for _, waited := range []bool{false, true} {
+		if _, err := PrepareCharged(must(Parse(sql)), clinic, Charge{1, clinicDays, planOfSampler(1, sql).Noises, waited}); (err == nil) != waited {
+			t.Errorf("if it waited is %v, it gets %v", waited, err)
+		}
+	}
+}

@@ -1,9 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
+	"ration/internal/column"
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
 )
@@ -32,13 +34,18 @@ func (p *planner) aimAtError(ask privacy.Ask, sensitivities []privacy.Sensitivit
 	}
 	var quotients []quotientOfTotals
 	for _, o := range p.outputs {
-		if _, plain := p.plainTotal(o); plain || !o.noisy {
+		i, plain := p.plainTotal(o)
+		if plain && p.aggregates[i].centred && ask.MinGroupSize == 0 {
+			syntax.Refuse(syntax.ErrorTarget, o.value.Offset, "this sum is derived from the query's mean of the same rows, so its error cannot be promised: "+
+				"take the mean out, or %s", instead)
+		}
+		if plain || !o.noisy {
 			continue
 		}
 		q, ok := p.asQuotient(o)
 		if !ok {
 			syntax.Refuse(syntax.ErrorTarget, o.value.Offset, "an error can be promised for plain counts and sums, means, and rates such as "+
-				"100.0 * COUNT(*) FILTER (WHERE ...) / COUNT(*): select those and do other arithmetic afterwards, or %s", instead)
+				"100.0 * COUNT(*) FILTER (WHERE ...) / COUNT(*), whose divisor counts all of the dividend's rows: select those and do other arithmetic afterwards, or %s", instead)
 		}
 		if ask.MinGroupSize == 0 {
 			syntax.Refuse(syntax.ErrorTarget, o.value.Offset, "the error of a mean or a rate depends on the size of its group: "+
@@ -67,7 +74,7 @@ type quotientOfTotals struct {
 	combined float64
 }
 
-func (p *Plan) asQuotient(o output) (q quotientOfTotals, ok bool) {
+func (p *planner) asQuotient(o output) (q quotientOfTotals, ok bool) {
 	m, ok := o.value.AsMonomial()
 	isKey := func(slot int) bool { return slot >= p.keySlot(0) }
 	if !ok || len(m.Above) != 1 || len(m.Below) > 1 || slices.ContainsFunc(slices.Concat(m.Above, m.Below), isKey) {
@@ -84,7 +91,16 @@ func (p *Plan) asQuotient(o output) (q quotientOfTotals, ok bool) {
 	below := &p.aggregates[m.Below[0]-p.firstSlot()]
 	q = quotientOfTotals{above.sum, below.sum, float64(max(1, -above.low, above.high)), unit, 2}
 	// Rows for each patient have no bound, so they make no rate.
-	return q, below.kind == counted && !above.centred && (above.patients || !below.patients)
+	return q, below.kind == counted && !above.centred && (above.patients || !below.patients) && p.isAmong(above, below)
+}
+
+// isAmong reports whether every row that adds to a total is one that a count counts.
+func (p *planner) isAmong(total, count *aggregate) bool {
+	counted := p.rowsWithValue(count, p.condition(count.filter))
+	strays := func(rows *column.Filter) bool { return !p.implies(p.all(p.where, cmp.Or(rows, everyRow)), counted) }
+	// The terms leave out the rows that add 0, but not always those that are NULL.
+	return !slices.ContainsFunc(p.statistics[total.sum].terms, func(t term) bool { return strays(p.Scan.Measures[t.measure].Where) }) ||
+		!strays(p.rowsWithValue(total, p.condition(total.filter)))
 }
 
 // setHalfWidths makes the interval of each quotient reach at most target to either side, in groups

@@ -51,6 +51,8 @@ func TestAnErrorThatCannotBePromisedIsRefused(t *testing.T) {
 	for _, item := range []string{
 		"COUNT(*)", "MEDIAN(age)", "AVG(age) + AVG(stay)", "COUNT(*) * 1.0 / COUNT(DISTINCT patient_id)", "AVG(age) / COUNT(*)",
 		"COUNT(*) * 1.0 / SUM(age)", "AVG(cost)", "AVG(age) * 0", "COUNT(*) * 1.0 / stay",
+		"1.0 * COUNT(*) / COUNT(*) FILTER (WHERE readmitted)", "1.0 * COUNT(*) FILTER (WHERE sex = 'M') / COUNT(*) FILTER (WHERE sex = 'F')",
+		"1.0 * SUM(change) / COUNT(age)", "1.0 * COUNT(*) FILTER (WHERE readmitted OR age > 5) / COUNT(*) FILTER (WHERE readmitted)",
 	} {
 		_, err := prepare("SELECT "+item+" FROM visits GROUP BY stay", clinic, clinicDays, privacy.Ask{Error: "1", MinGroupSize: 1000})
 		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != syntax.ErrorTarget {
@@ -59,5 +61,29 @@ func TestAnErrorThatCannotBePromisedIsRefused(t *testing.T) {
 	}
 	if _, err := prepare("SELECT AVG(age) FROM visits", clinic, clinicDays, privacy.Ask{Rho: "1", MinGroupSize: 1000}); err == nil {
 		t.Error("a group size went with rho")
+	}
+}
+
+func TestARateMayHaveAnyDivisorThatCountsItsRows(t *testing.T) {
+	for _, rate := range []string{
+		"SUM(age) / COUNT(age)", "SUM(age * age) / COUNT(age)", "SUM(age * stay) / COUNT(age)", "SUM(age / 10) / COUNT(age)",
+		"COUNT(*) FILTER (WHERE age > 80) / COUNT(*) FILTER (WHERE age > 65)", "COUNT(*) FILTER (WHERE readmitted) / COUNT(readmitted)",
+		"SUM(CASE WHEN sex = 'F' AND age > 65 AND readmitted THEN 1 ELSE 0 END) / COUNT(*) FILTER (WHERE age > 65 AND sex = 'F')",
+		"SUM(stay) FILTER (WHERE age > stay OR readmitted) / COUNT(*) FILTER (WHERE readmitted OR age > stay)",
+		"COUNT(*) FILTER (WHERE sex = 'F' AND (age > 5 OR readmitted)) / COUNT(*) FILTER (WHERE age > 5 OR readmitted)",
+		"COUNT(DISTINCT patient_id) FILTER (WHERE readmitted) / COUNT(DISTINCT patient_id)", "COUNT(*) / COUNT(*) FILTER (WHERE stay > 0)",
+	} {
+		if _, err := prepare("SELECT 1.0 * "+rate+" FROM visits WHERE stay > 1", clinic, clinicDays, privacy.Ask{Error: "1", MinGroupSize: 1e6}); err != nil {
+			t.Errorf("%s: %v", rate, err)
+		}
+	}
+}
+
+func TestASumBesideAHiddenMeanIsPromisedNoError(t *testing.T) {
+	for clause, refused := range map[string]bool{"ORDER BY AVG(cost)": true, "HAVING AVG(cost) > 5": true, "ORDER BY AVG(age)": false} {
+		_, err := prepare("SELECT sex, SUM(cost) FROM visits GROUP BY sex "+clause, clinic, clinicDays, privacy.Ask{Error: "100000"})
+		if refusal, ok := errors.AsType[*Error](err); (ok && refusal.Code == syntax.ErrorTarget) != refused {
+			t.Errorf("%s: got %v", clause, err)
+		}
 	}
 }
