@@ -18,10 +18,13 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
 	"unicode"
+
+	"ration/internal/apitypes"
 )
 
 // Config says where the cluster is and who is asking.
@@ -145,7 +148,20 @@ func call[Out any](ctx context.Context, c *Client, r request) (Out, error) {
 	if err := reply.Err(); err != nil {
 		return out, err
 	}
-	return out, decode(reply.Body, &out)
+	if err = decode(reply.Body, &out); err == nil && isAnotherObject(reply.Body, &out) {
+		err = apitypes.NotRation(reply.Status)
+	}
+	return out, err
+}
+
+// isAnotherObject reports whether a body has filled nothing of the struct that out points at, and has other fields.
+func isAnotherObject(body []byte, out any) bool {
+	if value := reflect.ValueOf(out).Elem(); !value.IsZero() || value.NumField() == 0 {
+		return false
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(out) != nil
 }
 
 // download copies a successful reply's body to w.

@@ -54,8 +54,8 @@ func TestAnUploadMayTakeLongToSendAndToServe(t *testing.T) {
 			}
 			if r.Method == http.MethodPut {
 				time.Sleep(10 * time.Minute)
-			}
-			if r.Method == http.MethodPut || r.URL.Path == "/v1/datasets/visits/loads/id" {
+				_, _ = io.WriteString(w, "{}")
+			} else if r.URL.Path == "/v1/datasets/visits/loads/id" {
 				_, _ = io.WriteString(w, `{"steps": 1}`)
 			}
 		})

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"net/http"
+	"regexp"
 
 	"ration/internal/apitypes"
 )
@@ -18,12 +18,14 @@ func (r request) isDefinite(reply Reply) bool {
 	return !apitypes.Retryable(reply.Status) && (r.delivery == nil || isFromNode(reply))
 }
 
+var jobState = regexp.MustCompile(`"state":\s*"(?:answered|waiting|cancelled|expired|abandoned)"`)
+
 // isFromNode reports whether a reply to a job is a node's. It doesn't decode an answer, which may be large.
 func isFromNode(reply Reply) bool {
 	if err := reply.Err(); err != nil {
 		return !apitypes.HasCode(err, apitypes.CodeNotRation)
 	}
-	return bytes.HasPrefix(reply.Body, []byte("{")) && bytes.Contains(reply.Body, []byte(`"state":`))
+	return bytes.HasPrefix(reply.Body, []byte("{")) && bytes.Contains(reply.Body, []byte(`"id":`)) && jobState.Match(reply.Body)
 }
 
 // unloggedRefusal returns the error of a node's reply that refuses one request for a job, or nil for any other reply.
@@ -63,5 +65,5 @@ func (d *delivery) outcome(reply Reply) Reply {
 	if !ok {
 		unknown = apitypes.NotRation(reply.Status)
 	}
-	return apitypes.Errorf(http.StatusServiceUnavailable, unknown.Code, "%s\nThat is no verdict on the job, whose outcome is unknown.", unknown.Message).Reply()
+	return apitypes.NoVerdict(unknown).Reply()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
+	"ration/internal/apitypes"
 )
 
 func init() {
@@ -47,7 +48,7 @@ func (f *jobFlags) request(command *cobra.Command, sql string) (client.JobReques
 		if err != nil {
 			return client.JobRequest{}, err
 		}
-		sql = string(text)
+		sql = strings.TrimPrefix(string(text), "\uFEFF")
 	}
 	request := client.JobRequest{SQL: sql, Rho: json.Number(f.rho), Epsilon: json.Number(f.epsilon), Error: json.Number(f.error)}
 	if request.Rho+request.Epsilon+request.Error == "" {
@@ -111,10 +112,14 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 			err = printJob(command, answer)
 		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.Retryable() {
-			if refusal.State.Status() == http.StatusGone {
+			switch {
+			case refusal.State.Status() == http.StatusGone:
 				return err
+			case refusal.Status != http.StatusUnauthorized || !command.Flags().Changed("id"):
+				return withHints(refusal, request.SQL)
 			}
-			return withHints(refusal, request.SQL)
+			// The node has not looked for the job, which an earlier run may have sent.
+			err = &client.JobError{ID: id, Err: apitypes.NoVerdict(refusal)}
 		}
 		if err != nil && !errors.Is(err, client.ErrNotSent) {
 			return fmt.Errorf("%w\n%s", err, recoveryAdvice(id))

@@ -25,7 +25,7 @@ ration_query <- function(sql, ..., id = ration_new_id(), urls = Sys.getenv("RATI
   }
   body <- jsonlite::toJSON(list(sql = ration_utf8(sql), ...), auto_unbox = TRUE, digits = NA)
   if (nzchar(ca_file) && !file.exists(ca_file)) stop("RATION_CA names ", ca_file, ", which is not there", call. = FALSE)
-  job <- list2env(list(id = id, body = body, token = token, ca_file = ca_file, sent = 0))
+  job <- list2env(list(named = !missing(id), id = id, body = body, token = token, ca_file = ca_file, sent = 0))
   told <- FALSE
   repeat {
     reply <- withCallingHandlers(ration_submit(urls, job, if (told) 10 else 0, retry_seconds),
@@ -77,9 +77,10 @@ ration_submit <- function(urls, job, wait_seconds, retry_seconds) {
 }
 
 # A node that refuses one request, say for an expired token, knows nothing of
-# the job's other copies. So that is its outcome only if there is no other.
+# the job's other copies. So that is its outcome only if there is no other. An
+# earlier call may have sent a named job, and a node that refuses the token doesn't look.
 ration_judge <- function(job, reason) {
-  if (job$sent <= 1 && reason$before_job) return(list(state = "refused", reason = reason))
+  if (job$sent <= 1 && reason$before_job && !(job$named && reason$of_token)) return(list(state = "refused", reason = reason))
   ration_fail(job, paste0(reason$message, "\nThat is no verdict on the job, whose outcome is unknown."))
 }
 
@@ -128,14 +129,15 @@ ration_read <- function(response) {
   status <- httr2::resp_status(response)
   reply <- tryCatch(httr2::resp_body_json(response), error = function(failure) NULL)
   has_state <- is.list(reply) && is.character(reply[["state"]])
-  if (has_state && status < 300) return(c(reply, raw = httr2::resp_body_string(response, "UTF-8")))
-  if (!has_state || !is.list(reply[["reason"]]) || !is.character(reply[["reason"]][["code"]])) {
+  is_job <- has_state && !is.null(reply[["id"]]) && reply$state %in% c("answered", "waiting", "cancelled", "expired", "abandoned")
+  if (is_job && status < 300) return(c(reply, raw = httr2::resp_body_string(response, "UTF-8")))
+  if (status < 300 || !has_state || !is.list(reply[["reason"]]) || !is.character(reply[["reason"]][["code"]])) {
     return(ration_failure("unavailable", "not_ration", "the server replied ", status, ", and not as a Ration node does"))
   }
   if (status == 429 || status >= 500) return(ration_failure("unavailable", reply$reason$code, reply$reason$message))
   # The ledger's verdict names the job, or says that another request has its ID.
   if (!is.null(reply[["id"]]) || reply$reason$code == "id_reused") return(reply)
-  list(state = "request_refused", reason = c(reply$reason, before_job = reply$state == "refused"))
+  list(state = "request_refused", reason = c(reply$reason, before_job = reply$state == "refused", of_token = status == 401))
 }
 
 ration_failure <- function(state, code, ...) list(state = state, reason = list(code = code, message = paste0(...)))

@@ -98,6 +98,11 @@ func (r Reply) Err() error {
 	}
 }
 
+// NoVerdict returns what a client tells in place of a reply that would falsely pass for a job's outcome.
+func NoVerdict(reply *Error) *Error {
+	return Errorf(http.StatusServiceUnavailable, reply.Code, "%s\nThat is no verdict on the job, whose outcome is unknown.", reply.Message)
+}
+
 // NotRation reports a reply that is not a node's.
 func NotRation(status int) *Error {
 	if status == http.StatusRequestEntityTooLarge {

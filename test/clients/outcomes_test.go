@@ -70,6 +70,8 @@ var outcomes = map[string]struct {
 	"a gateway's 408":                  {steps: []step{{408, "timed out"}}, want: unknown, once: true},
 	"a gateway's 410":                  {steps: []step{{410, `{"message":"gone"}`}}, want: unknown, once: true},
 	"a gateway's success":              {steps: []step{{200, `{"ok":true}`}}, want: unknown, once: true},
+	"a gateway's state":                {steps: []step{{200, `{"state":"ok"}`}, {200, `{"id":"ID","state":"ok"}`}, {410, `{"state":"expired"}`}, answer}, want: answered},
+	"a bad token under a new ID":       {steps: []step{expiredToken}, want: uncharged},
 	"a gateway restarts":               {steps: []step{lost, {404, "no routes"}, {302, ""}, {200, "<p>Sign in"}, answer}, want: answered},
 	"a gateway fails in the queue":     {steps: []step{queued, {403, `{"reason":"blocked"}`}, answer}, want: answered},
 	"a paused node behind a balancer":  {steps: []step{silence, answer}, want: answered},
@@ -182,6 +184,35 @@ func TestACommandThatDoesNotWaitNamesItsJob(t *testing.T) {
 	var told struct{ ID, State string }
 	if err := json.NewDecoder(strings.NewReader(output)).Decode(&told); err != nil || told.ID != id() || told.State != "unavailable" {
 		t.Errorf("got %s", output)
+	}
+}
+
+func TestARefusedTokenIsNoVerdictOnAJobThatWasNamed(t *testing.T) {
+	for name, program := range programs {
+		t.Run(name, func(t *testing.T) {
+			arguments := program(t)
+			if last := &arguments[len(arguments)-1]; name == "command" {
+				arguments = append(arguments, "--json", "--id", "monday")
+			} else {
+				*last = strings.Replace(*last, "rho", `id="monday", rho`, 1)
+			}
+			urls, _ := play(t, []step{expiredToken}, 1)
+			output, _ := ask(t, arguments, "RATION_URL="+urls[0], "RATION_TOKEN=any", forever)
+			if !strings.Contains(output, "may have been") || !strings.Contains(output, "monday") || strings.Contains(output, `"refused"`) {
+				t.Errorf("got %s", output)
+			}
+		})
+	}
+}
+
+func TestAGatewaysOwnSuccessIsNoQuoteAndNoChange(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"state":"ok"}`) }))
+	defer gateway.Close()
+	for _, arguments := range [][]string{{"quote", countSQL, "--rho", "1"}, {"user", "revoke", "ada"}, {"jobs"}, {"jobs", "cancel", "monday"}} {
+		output, err := ask(t, append([]string{clustertest.Binary(t)}, arguments...), "RATION_URL="+gateway.URL, "RATION_TOKEN=any")
+		if err == nil || !strings.Contains(output, "not as a Ration node does") {
+			t.Errorf("%s: got %s", arguments, output)
+		}
 	}
 }
 

@@ -90,9 +90,8 @@ class Client:
 
         The same id and request always give the same answer, charged once.
         """
-        id = new_id() if id is None else id
         body = _encode(sql, terms)
-        with _delivering(id) as delivery:
+        with _delivering(id) as (id, delivery):
             job = self._submit(id, body, 0, math.inf, delivery)
             told = None
             while job.state == "waiting":
@@ -104,9 +103,8 @@ class Client:
 
     def submit(self, sql: str, *, id: str | None = None, **terms: Unpack[Terms]) -> Job:
         """Submits a job. If it has to wait for budget, leaves it queued and returns."""
-        id = new_id() if id is None else id
         body = _encode(sql, terms)
-        with _delivering(id) as delivery:
+        with _delivering(id) as (id, delivery):
             return self._submit(id, body, 0, 0, delivery)
 
     def _submit(
@@ -167,11 +165,11 @@ class Client:
 
 
 @contextlib.contextmanager
-def _delivering(id: str) -> Iterator[Delivery]:
-    """Adds to any failure but a refusal a note on whether the job may have been charged."""
-    delivery = Delivery()
+def _delivering(given: str | None) -> Iterator[tuple[str, Delivery]]:
+    """Names a job, and adds to any failure but a refusal a note on whether it may have been charged."""
+    id, delivery = new_id() if given is None else given, Delivery(named=given is not None)
     try:
-        yield delivery
+        yield id, delivery
     except RefusedError:
         raise
     except BaseException as error:  # KeyboardInterrupt too

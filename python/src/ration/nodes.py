@@ -9,6 +9,7 @@ import itertools
 import math
 import queue
 import random
+import re
 import ssl
 import threading
 import time
@@ -42,7 +43,8 @@ class Delivery:
     job's outcome only if the ledger has logged it under the ID, or every copy has had one.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, *, named: bool = False) -> None:
+        self._named = named  # by the caller, so an earlier call may have sent it
         self._lock = threading.Lock()
         self._sent = self._ended = False
         self._open = 0  # the copies that no node has refused
@@ -55,8 +57,10 @@ class Delivery:
             self._sent = True
             self._open += 1
 
-    def refuse(self) -> bool:
+    def refuse(self, status: int) -> bool:
         """Notes that a node has refused one copy. If that was the last, ends the call and returns True."""
+        if self._named and status == HTTPStatus.UNAUTHORIZED:  # the node has not looked for the job
+            return False
         with self._lock:
             self._open -= 1
             self._ended = self._ended or self._open == 0
@@ -177,7 +181,7 @@ class Nodes:
 
         A job that is finishing is asked for during finish_seconds, even beyond retry_seconds.
         """
-        begin = (delivery or Delivery()).begin
+        begin, of_job = (delivery or Delivery()).begin, path.startswith("/v1/jobs/")
         outcomes: queue.SimpleQueue[tuple[int, tuple[int, bytes] | Exception]] = queue.SimpleQueue()
 
         def ask(node: int) -> None:
@@ -215,18 +219,18 @@ class Nodes:
             if isinstance(outcome, Exception):
                 raise outcome
             status, reply = outcome
-            if _is_result(status, reply, of_job=delivery is not None):
+            if _is_result(status, reply, of_job=of_job):
                 self._current = node
                 return reply
             stated, offer, fields = _failure(status, reply)
             if stated.code == _FINISHING and time.monotonic() < finish_by:
                 turns.start_again()  # the cluster is well, and the answer is paid for
             may_pass = status >= HTTPStatus.INTERNAL_SERVER_ERROR or status == HTTPStatus.TOO_MANY_REQUESTS
-            if may_pass or (delivery and not fields):  # to a job, a gateway's own reply is never final
+            if may_pass or (of_job and not fields):  # to a job, a gateway's own reply is never final
                 continue
             self._current = node
             is_logged = "id" in fields or stated.code == _ID_REUSED
-            if not delivery or is_logged or (fields.get("state") == "refused" and delivery.refuse()):
+            if not delivery or is_logged or (fields.get("state") == "refused" and delivery.refuse(status)):
                 raise RefusedError(stated, offer)
             doubt = "That is no verdict on the job, whose outcome is unknown."
             turns.stop(Reason(stated.code, f"{stated.message}\n{doubt}"))
@@ -258,9 +262,12 @@ def _hopeless(url: SplitResult, error: Exception) -> Reason | None:
     return None
 
 
+_JOB_STATE = re.compile(rb'"state":\s*"(?:answered|waiting|cancelled|expired|abandoned)"')
+
+
 def _is_result(status: int, body: bytes, *, of_job: bool) -> bool:
     """Tells a success or a job that is gone from a failure, without parsing a large answer."""
-    is_job = body.startswith(b"{") and b'"state":' in body
+    is_job = body.startswith(b"{") and b'"id":' in body and _JOB_STATE.search(body) is not None
     if status == HTTPStatus.GONE:
         return is_job
     return status < HTTPStatus.MULTIPLE_CHOICES and (is_job or not of_job)
