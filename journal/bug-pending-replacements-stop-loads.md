@@ -7,5 +7,5 @@ Found by the tester of leads in the tools. After `cluster add --replace` for two
 **Fix.** A write goes to draining nodes after it has run out of active ones. `TestALoadGoesToDrainingNodesUntilTheirReplacementsRun` shows it.
 If the nodes change while a commit is checked, its copies are counted again.
 
-The same was tried for answers, and undone. A draining node refuses them on purpose, since it may be removed as soon as it is found empty. So until enough
-replacements run, a new answer is delivered but stays unfinished, and keeps its seed.
+The same was tried for answers, and undone. A draining node refused them on purpose, since it may be removed as soon as it is found empty.
+They have [a rule of their own](bug-draining-nodes-store-no-answer.md).

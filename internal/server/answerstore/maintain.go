@@ -139,7 +139,7 @@ func (s *Store) runRound(shelf *shelf, compared map[transport.NodeID]comparison)
 
 	r.retryRefused()
 	r.repairDamage()
-	complete := r.compare(shared, compared)
+	complete := r.compare(shared, compared) && !s.awaitsRelief(view)
 	standIns := s.standIns.Load()
 	r.status.Surplus = r.count(others)
 	if r.status.Surplus > 0 && r.layout.MayHandOver(s.self) {

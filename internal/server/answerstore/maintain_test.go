@@ -3,6 +3,7 @@ package answerstore
 import (
 	"errors"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -122,6 +123,35 @@ func TestAnswersFollowTheNodes(t *testing.T) {
 	c.settle()
 	for _, node := range []transport.NodeID{1, 2, 3} {
 		c.eventually("a drained node's space is free", func() bool { return c.segmentBytes(node) == 0 })
+	}
+}
+
+func TestDrainingNodesTakeAnswersUntilTheirReplacementsHaveRun(t *testing.T) {
+	c := newCluster(t, 6, 3)
+	isolateReplacements := func(isolated bool) {
+		for _, node := range []transport.NodeID{4, 5, 6} {
+			c.isolate(node, isolated)
+		}
+		for _, old := range []transport.NodeID{1, 2, 3} {
+			c.eventually("the old nodes have noticed", func() bool {
+				return !slices.ContainsFunc([]transport.NodeID{4, 5, 6}, func(node transport.NodeID) bool { return c.Transport(old).Up(node) == isolated })
+			})
+		}
+	}
+	isolateReplacements(true)
+	c.setState(catalog.Draining, 1, 2, 3)
+	c.eventually("node 2 has ended a round without claiming to be done", func() bool {
+		return c.stores[2].steering.Load().Arranged == c.Catalog(1).View().Arranged && c.stores[2].Status().Version == 0
+	})
+	c.put(1, 50)
+	c.getAll(2)
+	isolateReplacements(false)
+	c.settle()
+
+	isolateReplacements(true) // the old nodes were found empty, and may be removed at any moment
+	key, answer := testAnswer(rand.New(rand.NewPCG(1, 1)), 100)
+	if _, _, err := c.stores[1].putUnder(t.Context(), key, answer); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("a write gave %v", err)
 	}
 }
 

@@ -3,6 +3,7 @@ package answerstore
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"ration/internal/cluster/transport"
@@ -147,7 +148,7 @@ func (b *batch) addNode(w *write) {
 	for len(w.untried) > 0 && b.store.ctx.Err() == nil {
 		node := w.untried[0]
 		w.untried = w.untried[1:]
-		if b.layout.IsActive(node) && b.store.config.Transport.Up(node) {
+		if (b.layout.IsActive(node) || slices.Contains(b.layout.Draining, node)) && b.store.config.Transport.Up(node) {
 			b.unsent[node] = append(b.unsent[node], w)
 			w.flying++
 			return

@@ -150,11 +150,34 @@ func (s *Store) accept(ctx context.Context, data []byte) error {
 // checkStaying refuses writes on a node that is out of service, which may be removed as soon
 // as it is found empty. It is asked after a write too, since the node may be found so meanwhile.
 func (s *Store) checkStaying() error {
-	self := s.config.Catalog.View().Node(s.self)
-	if self != nil && self.State != catalog.Active {
+	view := s.config.Catalog.View()
+	if self := view.Node(s.self); self != nil && self.State != catalog.Active && !s.awaitsRelief(view) {
 		return fmt.Errorf("node %d is %s", s.self, self.State)
 	}
 	return nil
+}
+
+// awaitsRelief reports whether this node is draining, and has yet to see enough active nodes up to
+// take a write. Until then it takes writes itself, and no round of its maintenance is complete.
+// Once it is false for an arrangement it stays so, so nothing comes after the node is found empty.
+func (s *Store) awaitsRelief(view *catalog.View) bool {
+	self, custody := view.Node(s.self), view.CustodyOf(s.self)
+	// The count of silent nodes must allow for what it takes.
+	if self == nil || self.State != catalog.Draining || custody.Accounted || !custody.FewZones && !view.SpreadsOverZones() {
+		return false
+	}
+	var up []transport.NodeID
+	for _, node := range view.NodesIn(catalog.Active) {
+		if s.config.Transport.Up(node.ID) {
+			up = append(up, node.ID)
+		}
+	}
+	s.relieving.Lock()
+	defer s.relieving.Unlock()
+	if s.layoutOf(view).Survives(up) {
+		s.relieved = max(s.relieved, view.Arranged)
+	}
+	return s.relieved < view.Arranged
 }
 
 // sync writes what has arrived.

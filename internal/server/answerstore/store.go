@@ -99,6 +99,9 @@ type Store struct {
 	failedReads   atomic.Uint64
 	readWarning   rate.Sometimes
 
+	relieving sync.Mutex
+	relieved  uint64 // the last View.Arranged under which the node, draining, saw enough others up
+
 	using  sync.RWMutex // read-locked by users of the shelf
 	shelf  *shelf       // nil while it is closed
 	closed error        // why it is
@@ -205,7 +208,8 @@ func (s *Store) withShelf(use func(*shelf) error) error {
 // Status is the state of one node's copies.
 type Status struct {
 	// Version is that of the catalog by which the node last compared its answers with
-	// all who keep the same stripes. It is 0 at first, and while one does not answer.
+	// all who keep the same stripes. It is 0 at first, while one does not answer, and while
+	// a draining node still takes writes.
 	Version uint64
 	Folder  uint64 // changes if the node's folder of answers is emptied
 	Answers int    // copies held
