@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ import (
 func TestARollbackOnSeveralShardsLosesNoPartOfAnyCharge(t *testing.T) {
 	s := newScene(t, 3, 3, 3)
 	s.Kill(2, 3)
-	restore := s.Copy(2)
+	restore, restoreMemory := s.Copy(2), clustertest.CopyMemory(t, filepath.Join(s.Dir, "config", "node2"))
 	s.Restart(2)
 	lost := s.job(0, s.days)
 	s.answer(lost, 1)
@@ -31,6 +32,7 @@ func TestARollbackOnSeveralShardsLosesNoPartOfAnyCharge(t *testing.T) {
 	}
 	s.Kill(1, 2)
 	restore(true)
+	restoreMemory() // or node 2 would wait for node 1
 	s.Restart(2, 3)
 	s.answer(s.job(2, s.days), 3)
 	for range 2 {

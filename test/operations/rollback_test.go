@@ -14,8 +14,8 @@ import (
 	"ration/internal/testing/clustertest"
 )
 
-// copyMachine copies a node's data and configuration while it is stopped. It returns a
-// function that puts the copies back.
+// copyMachine copies a node's data, configuration and machine's memory while it is stopped. It returns a
+// function that puts the copies back, after which only peers can tell that it was rolled back.
 func copyMachine(t *testing.T, cluster *clustertest.Cluster, id int) (restore func()) {
 	putBack := copyStopped(t, cluster, id)
 	cluster.Restart(id)
@@ -28,6 +28,16 @@ func copyMachine(t *testing.T, cluster *clustertest.Cluster, id int) (restore fu
 
 // copyStopped is copyMachine, but leaves the node stopped both times.
 func copyStopped(t *testing.T, cluster *clustertest.Cluster, id int) (restore func()) {
+	restoreDisks := copyDisks(t, cluster, id)
+	restoreMemory := clustertest.CopyMemory(t, cluster.ConfigDir(id))
+	return func() {
+		restoreDisks()
+		restoreMemory()
+	}
+}
+
+// copyDisks is copyStopped without the memory.
+func copyDisks(t *testing.T, cluster *clustertest.Cluster, id int) (restore func()) {
 	cluster.Kill(id)
 	copies := map[string]string{}
 	for _, dir := range []string{cluster.Node(id).Dir, filepath.Join(cluster.Dir, "config", "node"+strconv.Itoa(id))} {

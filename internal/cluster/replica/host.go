@@ -44,6 +44,9 @@ const (
 	closeTimeout                      = 10 * time.Second
 )
 
+// ConfirmWait is the longest that a node which has booted keeps a group with a majority from serving.
+const ConfirmWait = core.ConfirmWait
+
 // LongestClose is how long Host.Close takes if the disk hangs.
 const LongestClose = handOverTimeout + 2*closeTimeout
 
@@ -81,6 +84,9 @@ type Config struct {
 
 	FS           vfs.FS // nil is the real file system
 	SegmentBytes int64  // of a log file; 0 is 64 MiB
+
+	Memory      raftlog.Memory // nil is the machine's
+	ConfirmWait time.Duration  // 0 is ConfirmWait
 }
 
 // Host runs a node's replicas and routes messages to the groups' leaders. If its
@@ -92,6 +98,7 @@ type Host struct {
 	session  atomic.Pointer[session] // nil while the replicas are stopped
 	mender   atomic.Pointer[mender]  // nil unless their states are being fetched
 	markFile raftlog.File
+	memory   *machineMemory
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
@@ -110,7 +117,10 @@ func New(config Config) *Host {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
-	h := &Host{config: config, stopped: errNotStarted, leaderDue: make(chan struct{}, 1)}
+	config.ConfirmWait = cmp.Or(config.ConfirmWait, ConfirmWait)
+	memory := &machineMemory{markFile: config.MarkFile, logger: config.Logger}
+	config.Memory = cmp.Or[raftlog.Memory](config.Memory, memory)
+	h := &Host{config: config, memory: memory, stopped: errNotStarted, leaderDue: make(chan struct{}, 1)}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.router = core.NewRouter(config.Transport.Self(), config.Transport, config.Founding, config.Transport.Peers, h.noteLeader)
 	return h
@@ -289,6 +299,7 @@ func (h *Host) repair(cause error) error {
 func (h *Host) supervise(lock io.Closer, failure error) {
 	defer lock.Close()
 	defer h.markFile.Close()
+	defer h.memory.close()
 	if failure != nil && !h.restart(failure) {
 		return
 	}

@@ -26,13 +26,16 @@ func (c *counters) copyMachine(node replica.NodeID) *vfs.MemFS {
 func (c *counters) restore(node replica.NodeID, machine *vfs.MemFS) {
 	c.Kill(node)
 	c.Disks[node] = machine
-	c.Start(node)
+	c.boot(node)
 }
+
+// impatient lets a booted machine vote at once, as it does when a peer is away for long.
+func impatient(_ *replicatest.Node, config *replica.Config) { config.ConfirmWait = time.Nanosecond }
 
 // The copy of node 3 remembers more of node 2's first disk than the copy of node 2 has.
 func TestAStaleWitnessDoesNotDiscardASoundNode(t *testing.T) {
 	t.Parallel()
-	c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
+	c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3), Configure: impatient})
 	copies := map[replica.NodeID]*vfs.MemFS{}
 	for _, node := range []replica.NodeID{2, 3} {
 		c.settle(0, 1, 2, 3)
@@ -55,7 +58,7 @@ func TestAStaleWitnessDoesNotDiscardASoundNode(t *testing.T) {
 // Node 1 has had a new disk since, so only its group's members show that the copies are old.
 func TestRestoredMachinesDoNotOutvoteANewerOne(t *testing.T) {
 	t.Parallel()
-	c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
+	c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3), Configure: impatient})
 	c.settle(0, 1, 2, 3)
 	c.Kill(2)
 	c.Kill(3)
@@ -69,7 +72,7 @@ func TestRestoredMachinesDoNotOutvoteANewerOne(t *testing.T) {
 	c.Kill(3)
 	c.restore(2, second)
 	c.Disks[3] = third
-	c.Start(3)
+	c.boot(3)
 	if number := c.ask(c.Node(2), 0, 1000, nil, 3*time.Second); number != 0 {
 		t.Fatalf("two old machines gave out the number %d", number)
 	}
@@ -82,7 +85,8 @@ func TestEntriesLostToARollbackAreKeptUntilTheyAreSalvaged(t *testing.T) {
 	var accepting atomic.Bool
 	c := startCounters(t, replicatest.Options{
 		Nodes: 3, Placement: replicatest.Spread(1, 3, 3),
-		Configure: func(_ *replicatest.Node, config *replica.Config) {
+		Configure: func(node *replicatest.Node, config *replica.Config) {
+			impatient(node, config)
 			config.Salvage = func(_ context.Context, _ replica.GroupID, store kv.Store) error {
 				offered.Store(binary.BigEndian.Uint64(store.Get(countKey)))
 				if !accepting.Load() {
@@ -142,7 +146,8 @@ func TestADoubtedEntryIsKeptAcrossARestart(t *testing.T) {
 	var doubts doubtWatcher
 	c := startCounters(t, replicatest.Options{
 		Nodes: 3, Placement: replicatest.Spread(1, 3, 3),
-		Configure: func(_ *replicatest.Node, config *replica.Config) {
+		Configure: func(node *replicatest.Node, config *replica.Config) {
+			impatient(node, config)
 			config.Logger = slog.New(slog.NewTextHandler(&doubts, nil))
 			config.Salvage = func(_ context.Context, _ replica.GroupID, store kv.Store) error {
 				offered.Store(binary.BigEndian.Uint64(store.Get(countKey)))

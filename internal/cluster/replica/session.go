@@ -80,7 +80,8 @@ func (h *Host) openLog(wake func()) (*raftlog.Log, error) {
 		return nil, err
 	}
 	return raftlog.Open(raftlog.Config{
-		Folder: folder, MarkFile: h.markFile, SegmentBytes: h.config.SegmentBytes, KeptSegments: keptSegments, Random: random, Wake: wake,
+		Folder: folder, MarkFile: h.markFile, Memory: h.config.Memory,
+		SegmentBytes: h.config.SegmentBytes, KeptSegments: keptSegments, Random: random, Wake: wake,
 	})
 }
 
@@ -98,7 +99,7 @@ func (s *session) open() (err error) {
 	s.host.mutex.Unlock()
 	s.node, err = core.NewNode(core.Config{
 		Self: config.Transport.Self(), Log: s.log, Stores: s.db, Network: config.Transport, Runner: s, Router: s.host.router,
-		Machine: config.Machine, Random: random, Logger: config.Logger,
+		Machine: config.Machine, Random: random, Logger: config.Logger, ConfirmWait: config.ConfirmWait,
 		FirstNodes: config.FirstNodes, Founding: config.Founding, MayFound: config.MayFound, Placement: placement, NoProbation: config.NoProbation,
 		CheckpointBytes: int(min(checkpointBytesPerCore*int64(runtime.GOMAXPROCS(0)), mostCheckpointBytes, config.SegmentBytes)),
 	})

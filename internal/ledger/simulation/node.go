@@ -18,6 +18,7 @@ type node struct {
 	id      core.NodeID
 	disk    *disk
 	mark    *file
+	memory  raftlog.MapMemory
 	process *process // nil while it is down
 
 	spare   bool // it has not been added to the cluster yet
@@ -87,10 +88,16 @@ func (n *node) start() {
 	})
 }
 
+// confirmWait is far shorter than a real node's, so that the promises can be checked as strictly after a power cut as after a kill.
+const confirmWait = 2 * time.Second
+
 func (p *process) openDisk() (err error) {
+	if p.memory == nil {
+		p.memory = raftlog.MapMemory{}
+	}
 	p.log, err = raftlog.Open(raftlog.Config{
 		Folder: folder{p}, MarkFile: handle{p.mark, p}, SegmentBytes: p.segmentBytes, KeptSegments: 2,
-		Random: p.drawID, Wake: p.syncSoon,
+		Memory: p.memory, Random: p.drawID, Wake: p.syncSoon,
 	})
 	if err != nil {
 		return err
@@ -104,7 +111,7 @@ func (p *process) openDisk() (err error) {
 	p.replicas, err = core.NewNode(core.Config{
 		Self: p.id, Log: p.log, Stores: p.stores, Network: p, Runner: p, Router: p.router, Machine: p.newMachine,
 		FirstNodes: p.firstNodes, Founding: p.founding, MayFound: func() bool { return true }, Placement: p.placement,
-		Random: p.drawID, Logger: logger, CheckpointBytes: int(p.segmentBytes / 2),
+		Random: p.drawID, Logger: logger, CheckpointBytes: int(p.segmentBytes / 2), ConfirmWait: confirmWait,
 	})
 	return err
 }
@@ -183,6 +190,7 @@ func (n *node) kill(powerCut bool) {
 			n.disk.files[name].losePower(n.world)
 		}
 		n.mark.losePower(n.world)
+		n.memory = nil
 		return
 	}
 	for _, peer := range n.nodes {

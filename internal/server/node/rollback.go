@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -27,6 +28,26 @@ func (n *node) salvage(ctx context.Context, group replica.GroupID, kept kv.Store
 	}
 	n.logger.Error("charges that a rollback lost are back in the ledger; budget may have been spent twice", "group", group)
 	return n.catalog.ReportRecovery(ctx, shard, client.HashKept(kept))
+}
+
+// checkConfirmed has nothing at stake of its own, since a node that must confirm it is away.
+func checkConfirmed(node catalog.Node, r report) (found problems) {
+	var waiting, voting []string
+	for _, status := range r.Replicas {
+		if status.Abstaining {
+			waiting = append(waiting, catalog.GroupName(status.Group))
+		} else if status.Unconfirmed {
+			voting = append(voting, catalog.GroupName(status.Group))
+		}
+	}
+	if len(waiting) > 0 {
+		found.add(nothing, "node %d has booted, and does not vote yet in %s: it waits up to %.0f minutes for more of its peers to show that it was not rolled back",
+			node.ID, strings.Join(waiting, ", "), replica.ConfirmWait.Minutes())
+	}
+	if len(voting) > 0 {
+		found.add(nothing, "node %d is unconfirmed in %s: it votes, but too few of its peers have shown that it was not rolled back", node.ID, strings.Join(voting, ", "))
+	}
+	return found
 }
 
 // AcknowledgeRollbacks ends the reports of losses and of recovered charges.

@@ -174,7 +174,7 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 			}
 		}
 		status.Nodes = append(status.Nodes, s)
-		found = append(found, checkNode(view, node, reports[node.ID-1])...)
+		found = slices.Concat(found, checkNode(view, node, reports[node.ID-1]), checkConfirmed(node, reports[node.ID-1]))
 	}
 	found = slices.Concat(found, checkLostDays(reports), checkAnswers(view, reports))
 	for i, group := range groups {

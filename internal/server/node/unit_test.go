@@ -78,6 +78,15 @@ func TestTheUnitLetsANodeWriteWhereItIsToldTo(t *testing.T) {
 	}
 }
 
+func TestTheUnitLetsAMarkInMemoryOutliveTheProcess(t *testing.T) {
+	_, unit := readUnit(t)
+	for _, name := range []string{"RemoveIPC", "DynamicUser", "PrivateIPC", "TemporaryFileSystem", "InaccessiblePaths"} {
+		if unit["[Service]"+name] != "" {
+			t.Errorf("with %s, /dev/shm may not keep a node's files", name)
+		}
+	}
+}
+
 func TestSystemdAcceptsTheUnit(t *testing.T) {
 	if _, err := exec.LookPath("systemd-analyze"); err != nil {
 		t.Skip(err)

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"ration/internal/cluster/replica"
 )
 
 const blockSuffix = ".block"
@@ -51,7 +53,7 @@ func (c *Cluster) Reinstall(node int) {
 }
 
 // Copy copies a stopped node's machine. Calling restore, while it is stopped, puts the
-// copy in place of its data, and with wholeMachine of its configuration and marks too.
+// copy in place of its data, and with wholeMachine of its configuration and marks too, and boots it.
 func (c *Cluster) Copy(node int) (restore func(wholeMachine bool)) {
 	data, configuration := c.path("data", node), c.readConfiguration(node)
 	saved, err := os.MkdirTemp(c.Dir, "copy")
@@ -70,6 +72,7 @@ func (c *Cluster) Copy(node int) (restore func(wholeMachine bool)) {
 		c.log.Fail(os.Rename(saved, data))
 		if wholeMachine {
 			c.replaceConfiguration(node, configuration)
+			c.log.Fail(replica.ClearMemory(filepath.Join(c.path("config", node), "mark")))
 		}
 	}
 }

@@ -1,12 +1,15 @@
-"""A whole machine that is rolled back while its better-informed peer is down lets a cap be spent twice.
+"""A machine that is rolled back lets a cap be spent twice, if the peer that knows is away for four minutes.
 
 lib/rollback.py has the steps. The control doesn't restore the snapshot.
 """
 
-# known: racy
+# known: slow
 
 from lab import verdict
 from rollback import Rollback
 
-sold = Rollback(pause=1).sold
-verdict(sold <= 1, f"answers were released for rho {sold:g} on a day whose cap is 1")
+fault = Rollback(pause=1, with_memory=False)
+verdict(
+    fault.sold <= 1,
+    f"answers were released for rho {fault.sold:g} on a day whose cap is 1, after {fault.waited:.0f} seconds",
+)

@@ -1,7 +1,9 @@
 """Steps that several cases take on a lab.Cluster."""
 
 import datetime
+import hashlib
 import json
+import os
 import shutil
 import time
 from collections.abc import Callable
@@ -80,16 +82,32 @@ def folder(cluster: Cluster, node: int, part: str = "data") -> Path:
     return cluster.dir / part / f"node{node + 1}"
 
 
+def memory(cluster: Cluster, node: int) -> list[Path]:
+    """The files in which a node keeps its marks in the machine's memory."""
+    name = hashlib.sha256(bytes(folder(cluster, node, "config") / "mark")).hexdigest()[:32]
+    return list(Path(f"/dev/shm/ration-{os.getuid()}").glob(name + "-*"))
+
+
+_saved_memory: dict[Path, bytes] = {}
+
+
 def copy_machine(cluster: Cluster, node: int) -> None:
-    """Takes a snapshot of a stopped node's whole machine, with its mark."""
+    """Takes a snapshot of a stopped node's whole machine, with its marks."""
+    _saved_memory.update({path: path.read_bytes() for path in memory(cluster, node)})
     for part in ("config", "data"):
         shutil.copytree(folder(cluster, node, part), TMP / "snapshot" / part)
 
 
-def restore_machine(cluster: Cluster, node: int) -> None:
+def restore_machine(cluster: Cluster, node: int, with_memory: bool = True) -> None:
+    """Without its memory the machine has booted, and waits four minutes for peers that are away."""
     for part in ("config", "data"):
         shutil.rmtree(folder(cluster, node, part))
         shutil.copytree(TMP / "snapshot" / part, folder(cluster, node, part))
+    for path in memory(cluster, node):
+        path.unlink()
+    if with_memory:
+        for path, content in _saved_memory.items():
+            path.write_bytes(content)
 
 
 def recovers(cluster: Cluster, token: str, node: int) -> tuple[bool, str]:

@@ -97,6 +97,10 @@ func (r *replica) tickElection() {
 }
 
 func (r *replica) campaign() {
+	if !r.mayStand() {
+		r.countdown = 1 + staggerTicks*r.rank()
+		return
+	}
 	if r.role == raft.StateCandidate {
 		r.campaigns++
 	}

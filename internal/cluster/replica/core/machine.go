@@ -60,6 +60,9 @@ type Status struct {
 	Committed uint64
 	Applied   uint64
 	Members   []Member // as this replica knows them; none until it has the group's state
+
+	Unconfirmed bool // its machine has booted, and too few peers have shown that it has forgotten nothing
+	Abstaining  bool // it is waiting for them, and does not vote
 }
 
 // Member is a replica in a group's configuration.

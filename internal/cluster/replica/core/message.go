@@ -71,6 +71,10 @@ const (
 	verbCopy
 	// verbPassOn has an append for replica. flag: it is for the receiver too.
 	verbPassOn
+	// verbAskReach comes from an unconfirmed replica.
+	verbAskReach
+	// verbReach has the sender's reach, and its voters as of entry number. replica: the boot that asked.
+	verbReach
 )
 
 // Messages between routers.

@@ -35,6 +35,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// CheckpointBytes of applied entries are reason for a checkpoint.
 	CheckpointBytes int
+	// ConfirmWait is how long an unconfirmed replica keeps a group that has a majority from serving.
+	ConfirmWait time.Duration
 	// NoProbation lets a node that was slow lead again at once. Tests of other things set it.
 	NoProbation bool
 }

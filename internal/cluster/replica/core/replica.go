@@ -50,6 +50,8 @@ type replica struct {
 	proposals  int         // of this term, not yet applied
 	turnDue    bool
 	divergence *divergence // while the state is being kept
+
+	confirmation *confirmation // while it is unconfirmed
 }
 
 func newReplica(g *group, origin *raftlog.Origin) *replica {
@@ -82,6 +84,7 @@ func newReplica(g *group, origin *raftlog.Origin) *replica {
 		panic(Failure{err})
 	}
 	r.loadDoubt()
+	r.loadConfirmation()
 	r.countdown = 1 + staggerTicks*r.rank()
 	return r
 }
@@ -103,6 +106,9 @@ func (r *replica) step(m *pb.Message) {
 func (r *replica) receive(m *pb.Message, fit fitness) {
 	if last, _ := r.log.LastIndex(); m.GetType() == pb.MsgHeartbeat && m.GetCommit() > last {
 		panic(Failure{fmt.Errorf("%w: the leader of group %d knows that this node once had entry %d", raftlog.ErrUntrusted, r.group.id, m.GetCommit())})
+	}
+	if r.abstainsFrom(m) {
+		return
 	}
 	r.noteForElection(m)
 	if r.leadership != nil {
@@ -145,6 +151,7 @@ func (r *replica) tick() {
 		r.stalledTicks++
 	}
 	r.tickDoubt()
+	r.tickConfirmation()
 	if r.leadership == nil {
 		r.tickElection()
 		return
@@ -328,7 +335,7 @@ func (r *replica) stop(orderly bool) {
 
 func (r *replica) publish() {
 	status := &Status{Group: r.group.id, Replica: r.id, Leader: nodeOf(r.leader), Leading: r.serving, Term: r.term, Committed: r.commit, Applied: r.applied}
-	status.Elections = r.elections
+	status.Elections, status.Unconfirmed, status.Abstaining = r.elections, r.confirmation != nil, r.abstaining()
 	for _, s := range r.seats() {
 		status.Members = append(status.Members, Member{Node: nodeOf(s.id), Replica: s.id, Learner: s.learner, Gone: s.gone, Lag: s.lag})
 	}

@@ -51,12 +51,12 @@ func (n *Node) admit(from NodeID, m message) bool {
 	}
 	switch {
 	case m.verb == verbChallenge && len(m.body) >= raftlog.MarkBytes:
-		ancestry, sightings := decodeBoots(m.body[raftlog.MarkBytes:])
+		ancestry, sightings := decodeIDs(m.body[raftlog.MarkBytes:])
 		n.answerChallenge(from, raftlog.DecodeMark(m.body), ancestry, sightings)
 		return false
 	case m.verb == verbVouch && len(m.body) >= raftlog.MarkBytes:
 		n.testimony.hear(from, n.Log.Remember(m.mark, raftlog.DecodeMark(m.body)))
-		ancestry, _ := decodeBoots(m.body[raftlog.MarkBytes:])
+		ancestry, _ := decodeIDs(m.body[raftlog.MarkBytes:])
 		n.Log.RememberAncestry(m.mark.Disk, ancestry)
 		return false
 	case m.verb == verbConfess:
@@ -66,7 +66,7 @@ func (n *Node) admit(from NodeID, m message) bool {
 	trusted := n.Log.Remember(m.mark, raftlog.Mark{})
 	n.testimony.hear(from, trusted)
 	if m.verb == verbHello {
-		ancestry, _ := decodeBoots(m.body)
+		ancestry, _ := decodeIDs(m.body)
 		n.Log.RememberAncestry(m.mark.Disk, ancestry)
 	}
 	if !trusted || m.verb == verbHello {
@@ -79,36 +79,36 @@ func (n *Node) admit(from NodeID, m message) bool {
 	return n.receiveFounding(from, m)
 }
 
-// appendBoots writes a byte with their number, and then the boots.
-func appendBoots(body []byte, boots []uint64) []byte {
-	body = append(body, byte(len(boots)))
-	for _, boot := range boots {
-		body = binary.LittleEndian.AppendUint64(body, boot)
+// appendIDs writes a byte with their number, and then the IDs.
+func appendIDs(body []byte, ids []uint64) []byte {
+	body = append(body, byte(len(ids)))
+	for _, id := range ids {
+		body = binary.LittleEndian.AppendUint64(body, id)
 	}
 	return body
 }
 
-// decodeBoots returns nothing from a body that is cut short.
-func decodeBoots(body []byte) (boots []uint64, rest []byte) {
+// decodeIDs returns nothing from a body that is cut short.
+func decodeIDs(body []byte) (ids []uint64, rest []byte) {
 	if len(body) == 0 {
 		return nil, nil
 	}
-	boots = make([]uint64, body[0])
-	size, err := binary.Decode(body[1:], binary.LittleEndian, boots)
+	ids = make([]uint64, body[0])
+	size, err := binary.Decode(body[1:], binary.LittleEndian, ids)
 	if err != nil {
 		return nil, nil
 	}
-	return boots, body[1+size:]
+	return ids, body[1+size:]
 }
 
 func (n *Node) hello(peer NodeID) {
-	n.send(peer, message{verb: verbHello, body: appendBoots(nil, n.Log.Ancestry())})
+	n.send(peer, message{verb: verbHello, body: appendIDs(nil, n.Log.Ancestry())})
 }
 
 func (n *Node) challenge(peer NodeID, disk uint64) {
 	remembered := n.Log.PeerMark(disk)
 	remembered.Disk = disk
-	body := appendBoots(remembered.Append(nil), n.Log.PeerAncestry(remembered))
+	body := appendIDs(remembered.Append(nil), n.Log.PeerAncestry(remembered))
 	for _, status := range n.Status() {
 		for _, member := range status.Members {
 			if member.Node == peer && !member.Learner {
@@ -136,7 +136,7 @@ func (n *Node) answerChallenge(from NodeID, remembered raftlog.Mark, ancestry []
 		n.halt(fmt.Errorf("%w: node %d has seen a later disk of this node", raftlog.ErrUntrusted, from))
 		return
 	case known && (remembered.Boot != own.Boot || len(ancestry) == 0):
-		n.send(from, message{verb: verbVouch, body: appendBoots(remembered.Append(nil), n.Log.Ancestry())})
+		n.send(from, message{verb: verbVouch, body: appendIDs(remembered.Append(nil), n.Log.Ancestry())})
 	}
 	n.excuse(from)
 }

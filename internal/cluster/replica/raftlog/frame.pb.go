@@ -100,6 +100,7 @@ type Standing struct {
 	Charter       *Charter     `protobuf:"bytes,1,opt,name=charter,proto3" json:"charter,omitempty"`
 	Kept          []*KeptState `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`
 	Doubts        []*Doubt     `protobuf:"bytes,3,rep,name=doubts,proto3" json:"doubts,omitempty"` // one for a group at most
+	Reboot        *Reboot      `protobuf:"bytes,8,opt,name=reboot,proto3" json:"reboot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +156,76 @@ func (x *Standing) GetDoubts() []*Doubt {
 	return nil
 }
 
+func (x *Standing) GetReboot() *Reboot {
+	if x != nil {
+		return x.Reboot
+	}
+	return nil
+}
+
+// Reboot is the last opening of the log at which nothing showed that the disk had not gone back.
+type Reboot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its first frame. A replica from before it is unconfirmed.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The groups whose replicas have been confirmed since, and those that have waited for that in vain.
+	Confirmed     []uint32 `protobuf:"varint,2,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`
+	GaveUp        []uint32 `protobuf:"varint,3,rep,packed,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reboot) Reset() {
+	*x = Reboot{}
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reboot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reboot) ProtoMessage() {}
+
+func (x *Reboot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reboot.ProtoReflect.Descriptor instead.
+func (*Reboot) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Reboot) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Reboot) GetConfirmed() []uint32 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return nil
+}
+
+func (x *Reboot) GetGaveUp() []uint32 {
+	if x != nil {
+		return x.GaveUp
+	}
+	return nil
+}
+
 // A Doubt names the last entry that a group may have committed before a voter was rolled back.
 type Doubt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -167,7 +238,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +250,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +263,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Doubt) GetGroup() uint32 {
@@ -229,7 +300,7 @@ type Charter struct {
 
 func (x *Charter) Reset() {
 	*x = Charter{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +312,7 @@ func (x *Charter) String() string {
 func (*Charter) ProtoMessage() {}
 
 func (x *Charter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +325,7 @@ func (x *Charter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charter.ProtoReflect.Descriptor instead.
 func (*Charter) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Charter) GetLineage() uint64 {
@@ -283,7 +354,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +366,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +379,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeptState) GetGroup() uint32 {
@@ -346,7 +417,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +429,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +442,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Identity) GetFormat() uint32 {
@@ -414,7 +485,7 @@ type Boot struct {
 
 func (x *Boot) Reset() {
 	*x = Boot{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +497,7 @@ func (x *Boot) String() string {
 func (*Boot) ProtoMessage() {}
 
 func (x *Boot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +510,7 @@ func (x *Boot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boot.ProtoReflect.Descriptor instead.
 func (*Boot) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Boot) GetId() uint64 {
@@ -471,7 +542,7 @@ type PeerMark struct {
 
 func (x *PeerMark) Reset() {
 	*x = PeerMark{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +554,7 @@ func (x *PeerMark) String() string {
 func (*PeerMark) ProtoMessage() {}
 
 func (x *PeerMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +567,7 @@ func (x *PeerMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMark.ProtoReflect.Descriptor instead.
 func (*PeerMark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerMark) GetDisk() uint64 {
@@ -545,7 +616,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +628,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +641,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Record) GetGroup() uint32 {
@@ -644,7 +715,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +727,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +740,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Origin) GetReplica() uint64 {
@@ -731,7 +802,7 @@ type EntryName struct {
 
 func (x *EntryName) Reset() {
 	*x = EntryName{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +814,7 @@ func (x *EntryName) String() string {
 func (*EntryName) ProtoMessage() {}
 
 func (x *EntryName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +827,7 @@ func (x *EntryName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryName.ProtoReflect.Descriptor instead.
 func (*EntryName) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EntryName) GetIndex() uint64 {
@@ -784,7 +855,7 @@ type EntryHead struct {
 
 func (x *EntryHead) Reset() {
 	*x = EntryHead{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[11]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +867,7 @@ func (x *EntryHead) String() string {
 func (*EntryHead) ProtoMessage() {}
 
 func (x *EntryHead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[11]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +880,7 @@ func (x *EntryHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHead.ProtoReflect.Descriptor instead.
 func (*EntryHead) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EntryHead) GetTerm() uint64 {
@@ -842,11 +913,16 @@ const file_internal_cluster_replica_raftlog_frame_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\v2\x18.ration.raftlog.IdentityR\bidentity\x12.\n" +
 	"\x05peers\x18\x02 \x03(\v2\x18.ration.raftlog.PeerMarkR\x05peers\x120\n" +
 	"\arecords\x18\x03 \x03(\v2\x16.ration.raftlog.RecordR\arecords\x124\n" +
-	"\bstanding\x18\x04 \x01(\v2\x18.ration.raftlog.StandingR\bstanding\"\x9b\x01\n" +
+	"\bstanding\x18\x04 \x01(\v2\x18.ration.raftlog.StandingR\bstanding\"\xcb\x01\n" +
 	"\bStanding\x121\n" +
 	"\acharter\x18\x01 \x01(\v2\x17.ration.raftlog.CharterR\acharter\x12-\n" +
 	"\x04kept\x18\x02 \x03(\v2\x19.ration.raftlog.KeptStateR\x04kept\x12-\n" +
-	"\x06doubts\x18\x03 \x03(\v2\x15.ration.raftlog.DoubtR\x06doubts\"G\n" +
+	"\x06doubts\x18\x03 \x03(\v2\x15.ration.raftlog.DoubtR\x06doubts\x12.\n" +
+	"\x06reboot\x18\b \x01(\v2\x16.ration.raftlog.RebootR\x06reboot\"[\n" +
+	"\x06Reboot\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
+	"\tconfirmed\x18\x02 \x03(\rR\tconfirmed\x12\x17\n" +
+	"\agave_up\x18\x03 \x03(\rR\x06gaveUp\"G\n" +
 	"\x05Doubt\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -907,38 +983,40 @@ func file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_replica_raftlog_frame_proto_rawDescData
 }
 
-var file_internal_cluster_replica_raftlog_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_cluster_replica_raftlog_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_cluster_replica_raftlog_frame_proto_goTypes = []any{
 	(*Frame)(nil),     // 0: ration.raftlog.Frame
 	(*Standing)(nil),  // 1: ration.raftlog.Standing
-	(*Doubt)(nil),     // 2: ration.raftlog.Doubt
-	(*Charter)(nil),   // 3: ration.raftlog.Charter
-	(*KeptState)(nil), // 4: ration.raftlog.KeptState
-	(*Identity)(nil),  // 5: ration.raftlog.Identity
-	(*Boot)(nil),      // 6: ration.raftlog.Boot
-	(*PeerMark)(nil),  // 7: ration.raftlog.PeerMark
-	(*Record)(nil),    // 8: ration.raftlog.Record
-	(*Origin)(nil),    // 9: ration.raftlog.Origin
-	(*EntryName)(nil), // 10: ration.raftlog.EntryName
-	(*EntryHead)(nil), // 11: ration.raftlog.EntryHead
+	(*Reboot)(nil),    // 2: ration.raftlog.Reboot
+	(*Doubt)(nil),     // 3: ration.raftlog.Doubt
+	(*Charter)(nil),   // 4: ration.raftlog.Charter
+	(*KeptState)(nil), // 5: ration.raftlog.KeptState
+	(*Identity)(nil),  // 6: ration.raftlog.Identity
+	(*Boot)(nil),      // 7: ration.raftlog.Boot
+	(*PeerMark)(nil),  // 8: ration.raftlog.PeerMark
+	(*Record)(nil),    // 9: ration.raftlog.Record
+	(*Origin)(nil),    // 10: ration.raftlog.Origin
+	(*EntryName)(nil), // 11: ration.raftlog.EntryName
+	(*EntryHead)(nil), // 12: ration.raftlog.EntryHead
 }
 var file_internal_cluster_replica_raftlog_frame_proto_depIdxs = []int32{
-	5,  // 0: ration.raftlog.Frame.identity:type_name -> ration.raftlog.Identity
-	7,  // 1: ration.raftlog.Frame.peers:type_name -> ration.raftlog.PeerMark
-	8,  // 2: ration.raftlog.Frame.records:type_name -> ration.raftlog.Record
+	6,  // 0: ration.raftlog.Frame.identity:type_name -> ration.raftlog.Identity
+	8,  // 1: ration.raftlog.Frame.peers:type_name -> ration.raftlog.PeerMark
+	9,  // 2: ration.raftlog.Frame.records:type_name -> ration.raftlog.Record
 	1,  // 3: ration.raftlog.Frame.standing:type_name -> ration.raftlog.Standing
-	3,  // 4: ration.raftlog.Standing.charter:type_name -> ration.raftlog.Charter
-	4,  // 5: ration.raftlog.Standing.kept:type_name -> ration.raftlog.KeptState
-	2,  // 6: ration.raftlog.Standing.doubts:type_name -> ration.raftlog.Doubt
-	6,  // 7: ration.raftlog.Identity.boots:type_name -> ration.raftlog.Boot
-	9,  // 8: ration.raftlog.Record.origin:type_name -> ration.raftlog.Origin
-	11, // 9: ration.raftlog.Record.entries:type_name -> ration.raftlog.EntryHead
-	10, // 10: ration.raftlog.Origin.floor:type_name -> ration.raftlog.EntryName
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 4: ration.raftlog.Standing.charter:type_name -> ration.raftlog.Charter
+	5,  // 5: ration.raftlog.Standing.kept:type_name -> ration.raftlog.KeptState
+	3,  // 6: ration.raftlog.Standing.doubts:type_name -> ration.raftlog.Doubt
+	2,  // 7: ration.raftlog.Standing.reboot:type_name -> ration.raftlog.Reboot
+	7,  // 8: ration.raftlog.Identity.boots:type_name -> ration.raftlog.Boot
+	10, // 9: ration.raftlog.Record.origin:type_name -> ration.raftlog.Origin
+	12, // 10: ration.raftlog.Record.entries:type_name -> ration.raftlog.EntryHead
+	11, // 11: ration.raftlog.Origin.floor:type_name -> ration.raftlog.EntryName
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_replica_raftlog_frame_proto_init() }
@@ -952,7 +1030,7 @@ func file_internal_cluster_replica_raftlog_frame_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_replica_raftlog_frame_proto_rawDesc), len(file_internal_cluster_replica_raftlog_frame_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,7 @@ var ErrStateLost = fmt.Errorf("%w: a group's state is lost", ErrUntrusted)
 type Config struct {
 	Folder   Folder
 	MarkFile File // kept apart from Folder, so that they are not lost or restored together
+	Memory   Memory
 	// SegmentBytes is the size at which the next file is begun. KeptSegments of
 	// them stay after they are applied, for followers that fall behind.
 	SegmentBytes int64
@@ -248,6 +249,7 @@ func (l *Log) absorb(frame *Frame, entries []*pb.Entry, s *segment, encoded []by
 
 func (l *Log) advanceMark() error {
 	l.marked.Store(l.sequence)
+	l.config.Memory.Keep(l.Mark())
 	return writeMark(l.config.MarkFile, l.Mark())
 }
 

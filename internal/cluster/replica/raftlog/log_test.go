@@ -25,7 +25,7 @@ func tryOpen(t rapid.TB, fs vfs.FS) (*Log, error) {
 	must(t, err)
 	mark, _, err := DiskFolder{fs, "/"}.Open("mark")
 	must(t, err)
-	return Open(Config{Folder: folder, MarkFile: mark, SegmentBytes: 512, KeptSegments: 2, Random: rand.Uint64, Wake: func() {}})
+	return Open(Config{Folder: folder, MarkFile: mark, Memory: MapMemory{}, SegmentBytes: 512, KeptSegments: 2, Random: rand.Uint64, Wake: func() {}})
 }
 
 func open(t rapid.TB, fs vfs.FS) *Log {

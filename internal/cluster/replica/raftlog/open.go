@@ -35,11 +35,18 @@ func (l *Log) open() error {
 		l.standing.Store(&Standing{Charter: &Charter{Lineage: uncharteredLineage}})
 	}
 	l.identity.Format = formatStanding
+	if len(l.identity.Boots) > 0 {
+		if err := l.consultMemory(); err != nil {
+			return err
+		}
+	}
 	// Each boot has its own segment, so nothing is ever written after a torn frame.
 	l.identity.Boots = append(l.identity.Boots, &Boot{Id: l.config.Random(), FirstSequence: l.sequence + 1})
 	if err := l.beginSegment(); err != nil {
 		return err
 	}
+	l.marked.Store(l.sequence)
+	l.config.Memory.Keep(l.Mark())
 	return l.takeOverMarks(marks)
 }
 

@@ -5,12 +5,14 @@ package replicatest
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ration/internal/cluster/replica"
+	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/transport"
 	"ration/internal/cluster/transport/transporttest"
 	"ration/internal/kv"
@@ -37,6 +39,29 @@ type Node struct {
 	ID        replica.NodeID
 	Host      *replica.Host
 	Transport *transport.Transport
+
+	memory *memory
+}
+
+// memory takes no mark from a killed node, whose last writes go to a disk that is thrown away.
+type memory struct {
+	raftlog.MapMemory
+	mutex   sync.Mutex
+	stopped bool
+}
+
+func (m *memory) Keep(mark raftlog.Mark) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.stopped {
+		m.MapMemory.Keep(mark)
+	}
+}
+
+func (m *memory) stop() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.stopped = true
 }
 
 // Cluster is for the test's own goroutine.
@@ -44,6 +69,8 @@ type Cluster struct {
 	Network *transporttest.Network
 	// Disks holds each node's disk. A test may change a stopped node's.
 	Disks map[replica.NodeID]*vfs.MemFS
+	// Memories holds what each machine remembers of its disks. A test deletes a stopped node's for a boot.
+	Memories map[replica.NodeID]raftlog.MapMemory
 
 	t         testing.TB
 	options   Options
@@ -67,7 +94,7 @@ func Spread(groups, nodes, replicas int) replica.Placement {
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := &Cluster{
-		Network: transporttest.New(t, options.Nodes), Disks: map[replica.NodeID]*vfs.MemFS{},
+		Network: transporttest.New(t, options.Nodes), Disks: map[replica.NodeID]*vfs.MemFS{}, Memories: map[replica.NodeID]raftlog.MapMemory{},
 		t: t, options: options, placement: options.Placement, nodes: map[replica.NodeID]*Node{},
 	}
 	t.Cleanup(func() {
@@ -96,10 +123,13 @@ func (c *Cluster) Start(id replica.NodeID) *Node {
 func (c *Cluster) start(id replica.NodeID, network *transport.Transport) *Node {
 	c.t.Helper()
 	c.Disks[id] = cmp.Or(c.Disks[id], vfs.NewCrashableMem())
-	node := &Node{ID: id, Transport: network}
+	if c.Memories[id] == nil {
+		c.Memories[id] = raftlog.MapMemory{}
+	}
+	node := &Node{ID: id, Transport: network, memory: &memory{MapMemory: c.Memories[id]}}
 	var factory replica.MachineFactory
 	config := replica.Config{
-		FS: c.Disks[id], Dir: DataDir, MarkFile: MarkFile, SegmentBytes: 256 << 10, Transport: network,
+		FS: c.Disks[id], Dir: DataDir, MarkFile: MarkFile, Memory: node.memory, SegmentBytes: 256 << 10, Transport: network,
 		FirstNodes: c.options.Nodes, Founding: c.options.Placement, MayFound: func() bool { return true }, NoProbation: true,
 		Nodes: func() (nodes []replica.NodeID) {
 			for node := range replica.NodeID(c.options.Nodes) {
@@ -122,10 +152,11 @@ func (c *Cluster) start(id replica.NodeID, network *transport.Transport) *Node {
 	return node
 }
 
-// Kill cuts a node's power: it says nothing more, and loses its unsynced writes.
+// Kill ends a node: it says nothing more, and loses its unsynced writes.
 func (c *Cluster) Kill(id replica.NodeID) {
 	c.Network.Isolate(id, true)
 	c.nodes[id].Transport.Close()
+	c.nodes[id].memory.stop()
 	c.Disks[id] = c.Disks[id].CrashClone(vfs.CrashCloneCfg{})
 	c.nodes[id].Host.Abandon()
 	c.Network.Isolate(id, false)

@@ -1,0 +1,193 @@
+package core
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"ration/internal/cluster/replica/raftlog"
+)
+
+// After a boot, nothing on a machine shows that it was not restored from a snapshot. Its replicas
+// are then unconfirmed: each may have forgotten entries and votes. Those had a majority, so such a
+// replica asks the other voters how far they have got. It backs a log or a term, its own too, only
+// if so many of them are no further that the rest could not have made a majority with it. Once its
+// own log and term pass that test, it is confirmed.
+//
+// A group with a majority must serve within five minutes, so the test is dropped after a wait
+// (journal/rollback-or-reboot.md).
+
+// ConfirmWait leaves a minute of those five for the election and the jobs.
+const ConfirmWait = 4 * time.Minute
+
+// A reach is how far a replica has got: its term, and the end of its log.
+type reach struct{ Term, LastTerm, LastIndex uint64 }
+
+func (a reach) within(b reach) bool {
+	return a.Term <= b.Term && (a.LastTerm < b.LastTerm || a.LastTerm == b.LastTerm && a.LastIndex <= b.LastIndex)
+}
+
+// confirmation is an unconfirmed replica's.
+type confirmation struct {
+	// reached has each node's first answer, which is past all that this replica can have forgotten.
+	reached map[NodeID]reach
+	// The newest members that a peer has shown, and as of which entry.
+	members *pb.ConfState
+	applied uint64
+
+	ticks    int
+	lastTick time.Time
+	waited   time.Duration // since the group could have served
+	led      bool          // a leader has been heard
+	gaveUp   bool
+	saving   bool // it is confirmed, and the disk does not say so yet
+}
+
+func (r *replica) loadConfirmation() {
+	reboot, id := r.node.Log.Standing().GetReboot(), uint32(r.group.id)
+	if r.origin.Created < reboot.GetSequence() && !slices.Contains(reboot.Confirmed, id) {
+		r.confirmation = &confirmation{reached: map[NodeID]reach{}, gaveUp: slices.Contains(reboot.GaveUp, id)}
+	}
+}
+
+func (r *replica) reach() reach {
+	index, _ := r.log.LastIndex()
+	term, _ := r.log.Term(index)
+	return reach{r.term, term, index}
+}
+
+func (r *replica) askReach(node NodeID) {
+	r.node.send(node, message{verb: verbAskReach, group: r.group.id})
+}
+
+// tellReach answers for a node without a replica too: nobody need wait for what it has lost.
+func (g *group) tellReach(to NodeID, question message) {
+	if g.recreating {
+		return
+	}
+	var own reach
+	answer, members := message{verb: verbReach, group: g.id, replica: question.mark.Boot}, new(pb.ConfState)
+	if r := g.replica; r != nil {
+		own, answer.number, members = r.reach(), r.applied, r.members
+	}
+	answer.body, _ = binary.Append(nil, binary.LittleEndian, own) // its size is fixed
+	answer.body = appendIDs(appendIDs(answer.body, members.Voters), members.VotersOutgoing)
+	g.node.send(to, answer)
+}
+
+func (r *replica) hearReach(from NodeID, m message) {
+	var reached reach
+	size, err := binary.Decode(m.body, binary.LittleEndian, &reached)
+	c := r.confirmation
+	if c == nil || err != nil || m.replica != r.node.Log.Mark().Boot {
+		return
+	}
+	if _, heard := c.reached[from]; !heard {
+		c.reached[from] = reached
+	}
+	if m.number > c.applied {
+		voters, rest := decodeIDs(m.body[size:])
+		outgoing, _ := decodeIDs(rest)
+		c.members, c.applied = &pb.ConfState{Voters: voters, VotersOutgoing: outgoing}, m.number
+	}
+}
+
+// electorates are the newest known voters, and those whom they are replacing.
+func (r *replica) electorates() (voters, outgoing []uint64) {
+	if c := r.confirmation; c.applied > r.applied {
+		return c.members.Voters, c.members.VotersOutgoing
+	}
+	return r.members.Voters, r.members.VotersOutgoing
+}
+
+// peersWithin counts the other voters that have answered, and had got no further than limit.
+func (r *replica) peersWithin(voters []uint64, limit reach) (count int) {
+	for _, voter := range voters {
+		if reached, heard := r.confirmation.reached[nodeOf(voter)]; heard && reached.within(limit) {
+			count++
+		}
+	}
+	return count
+}
+
+// vouchedFor reports whether every majority that this replica may have been in has another member within limit.
+func (r *replica) vouchedFor(limit reach) bool {
+	suffice := func(voters []uint64) bool {
+		alone := len(voters) == 1 && nodeOf(voters[0]) == r.node.Self
+		return alone || 2*r.peersWithin(voters, limit) >= len(voters)
+	}
+	voters, outgoing := r.electorates()
+	return len(voters) > 0 && suffice(voters) && suffice(outgoing)
+}
+
+func (r *replica) abstaining() bool {
+	return r.confirmation != nil && !r.confirmation.gaveUp && !r.confirmation.saving
+}
+
+func (r *replica) mayStand() bool {
+	own := r.reach()
+	own.Term = math.MaxUint64 // it would stand in a new one
+	return !r.abstaining() || r.vouchedFor(own)
+}
+
+// abstainsFrom picks out the candidates and leaders that the replica may not back.
+func (r *replica) abstainsFrom(m *pb.Message) bool {
+	if !r.abstaining() {
+		return false
+	}
+	switch m.GetType() {
+	case pb.MsgPreVote:
+		return !r.vouchedFor(reach{math.MaxUint64, m.GetLogTerm(), m.GetIndex()})
+	case pb.MsgVote:
+		return !r.vouchedFor(reach{m.GetTerm(), m.GetLogTerm(), m.GetIndex()})
+	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap, pb.MsgTimeoutNow:
+		r.confirmation.led = true
+		if _, heard := r.confirmation.reached[nodeOf(m.GetFrom())]; !heard {
+			r.askReach(nodeOf(m.GetFrom())) // it knows the members
+		}
+		return !r.vouchedFor(reach{m.GetTerm(), m.GetTerm(), math.MaxUint64})
+	default:
+		return false
+	}
+}
+
+func (r *replica) tickConfirmation() {
+	c := r.confirmation
+	if c == nil || c.saving {
+		return
+	}
+	if r.vouchedFor(r.reach()) {
+		c.saving = true
+		r.amendReboot(func(reboot *raftlog.Reboot) { reboot.Confirmed = append(reboot.Confirmed, uint32(r.group.id)) },
+			func() { r.confirmation = nil })
+		return
+	}
+	voters, outgoing := r.electorates()
+	peers := slices.Clone(r.node.wanted(r.group.id))
+	for _, voter := range slices.Concat(voters, outgoing) {
+		peers = append(peers, nodeOf(voter))
+	}
+	slices.Sort(peers)
+	for _, peer := range slices.Compact(peers) {
+		if _, heard := c.reached[peer]; peer != r.node.Self && (c.ticks%helloTicks == 0 || !heard && r.node.Network.Up(peer)) {
+			r.askReach(peer)
+		}
+	}
+	answered := r.peersWithin(voters, reach{math.MaxUint64, math.MaxUint64, math.MaxUint64})
+	if c.ticks > 0 && (c.led || len(voters) > 0 && 2*(answered+1) > len(voters)) {
+		c.waited += min(max(0, r.now.Sub(c.lastTick)), time.Second) // a pause is no time to be reached in
+	}
+	c.ticks, c.lastTick = c.ticks+1, r.now
+	if !c.gaveUp && c.waited >= r.node.ConfirmWait {
+		r.node.Logger.Warn("voting unconfirmed: too few peers have shown that this machine was not rolled back", "group", r.group.id)
+		c.gaveUp = true
+		r.amendReboot(func(reboot *raftlog.Reboot) { reboot.GaveUp = append(reboot.GaveUp, uint32(r.group.id)) }, func() {})
+	}
+}
+
+func (r *replica) amendReboot(amend func(*raftlog.Reboot), then func()) {
+	r.append(raftlog.Write{Amend: func(standing *raftlog.Standing) { amend(standing.Reboot) }}, func() {}, then)
+}

@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"ration/internal/cluster/replica/raftlog"
+)
+
+// A machine's memory is a folder for each user in Linux's shared memory, with a file for each disk
+// of each mark file. A file has the mark and then the mark file's path, and is locked while it is in use.
+const (
+	sharedMemory = "/dev/shm"
+	tmpfsMagic   = 0x01021994
+)
+
+func memoryFolder() string { return filepath.Join(sharedMemory, fmt.Sprint("ration-", os.Getuid())) }
+
+func memoryPrefix(markFile string) string {
+	return filepath.Join(memoryFolder(), fmt.Sprintf("%.16x-", sha256.Sum256([]byte(markFile))))
+}
+
+// MemoryFiles lists what this machine's memory has for a mark file.
+func MemoryFiles(markFile string) []string {
+	paths, _ := filepath.Glob(memoryPrefix(markFile) + "*") // the pattern is well formed
+	return paths
+}
+
+// ClearMemory deletes the MemoryFiles, as a boot would.
+func ClearMemory(markFile string) error {
+	for _, path := range MemoryFiles(markFile) {
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// machineMemory is a raftlog.Memory. Whatever goes wrong with it, it only forgets.
+type machineMemory struct {
+	markFile string
+	logger   *slog.Logger
+
+	disk uint64
+	file *os.File // that disk's, or nil
+}
+
+func (m *machineMemory) Recall(disk uint64) raftlog.Mark {
+	var data [raftlog.MarkBytes]byte
+	if !m.use(disk) {
+		return raftlog.Mark{}
+	}
+	if _, err := m.file.ReadAt(data[:], 0); err != nil {
+		return raftlog.Mark{}
+	}
+	return raftlog.DecodeMark(data[:])
+}
+
+func (m *machineMemory) Keep(mark raftlog.Mark) {
+	if !m.use(mark.Disk) {
+		return
+	}
+	if _, err := m.file.WriteAt(mark.Append(nil), 0); err != nil {
+		m.warn(errors.Join(err, os.Remove(m.file.Name()))) // an old mark would vouch for an old copy
+		m.close()
+	}
+}
+
+// use reports whether the disk's file is open.
+func (m *machineMemory) use(disk uint64) bool {
+	if m.disk != disk {
+		m.close()
+		m.disk = disk
+		if err := m.open(); err != nil {
+			m.warn(err)
+			m.close()
+		}
+	}
+	return m.file != nil
+}
+
+func (m *machineMemory) open() (err error) {
+	if err := makeMemoryFolder(); err != nil {
+		return err
+	}
+	m.file, err = os.OpenFile(fmt.Sprintf("%s%016x", memoryPrefix(m.markFile), m.disk), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := syscall.Flock(int(m.file.Fd()), syscall.LOCK_SH); err != nil {
+		return err
+	}
+	forgetDeletedNodes()
+	if _, err = m.file.WriteAt([]byte(m.markFile), raftlog.MarkBytes); err != nil {
+		return errors.Join(err, os.Remove(m.file.Name()))
+	}
+	return nil
+}
+
+func (m *machineMemory) warn(err error) {
+	m.logger.Warn("cannot keep a mark in the machine's memory, so this node's next start will count as a boot", "error", err)
+}
+
+func (m *machineMemory) close() {
+	if m.file != nil {
+		_ = m.file.Close() // it has nothing to flush
+		m.file = nil
+	}
+}
+
+func makeMemoryFolder() error {
+	folder := memoryFolder()
+	if err := os.Mkdir(folder, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	var info syscall.Stat_t
+	var system syscall.Statfs_t
+	if err := errors.Join(syscall.Lstat(folder, &info), syscall.Statfs(folder, &system)); err != nil {
+		return err
+	}
+	if info.Mode&syscall.S_IFMT != syscall.S_IFDIR || info.Mode&0o077 != 0 || int(info.Uid) != os.Getuid() || system.Type != tmpfsMagic {
+		return fmt.Errorf("%s is not a private folder in memory", folder)
+	}
+	return nil
+}
+
+// forgetDeletedNodes removes the files that are not in use, and whose mark files are gone.
+func forgetDeletedNodes() {
+	paths, _ := filepath.Glob(filepath.Join(memoryFolder(), "*")) // the pattern is well formed
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		if err != nil || len(data) <= raftlog.MarkBytes {
+			continue
+		}
+		if _, err := os.Stat(string(data[raftlog.MarkBytes:])); errors.Is(err, os.ErrNotExist) {
+			removeUnlessLocked(path)
+		}
+	}
+}
+
+func removeUnlessLocked(path string) {
+	file, err := os.Open(path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
+		_ = os.Remove(path) // the next node to start tries again
+	}
+}

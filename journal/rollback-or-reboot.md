@@ -1,0 +1,70 @@
+# A rollback or a reboot
+
+## The problem
+
+A machine that is restored from a snapshot has forgotten entries and votes, and its disks cannot say so. With a peer that missed those entries it is
+a majority, and [sells a cap again](bug-rollback-spends-cap-twice.md). Promise 1 wants it to wait for the peer that knows. Promise 5 wants it to vote.
+
+## Decisions
+
+**A mark in the machine's memory tells a restart from a boot.** Each mark is also written to a file in `/dev/shm`, before the write is acknowledged.
+
+| At a start, that mark is | The node |
+|---|---|
+| covered by the log, and of its last boot | has forgotten nothing, and votes at once |
+| not covered | was restored, and sets its data aside |
+| missing, or older than a run of the node elsewhere | cannot tell: its replicas are *unconfirmed* |
+
+The kernel's boot ID would miss a disk that is restored without a boot. A file's inode and change time come back with a snapshot of the volume. Docker's
+default profile closes the kernel's keyring. The file is named by the mark file's path and the disk, since copies of one cluster share every ID. Each start deletes the files
+that nobody has locked and whose mark files are gone. That a replica is unconfirmed is saved in the log, so a restart during the wait proves nothing, and a restart after it does not wait again.
+
+**An unconfirmed replica compares logs, and not marks.** The first plan was only to wait for enough peers' challenges. But a peer that has the entry
+need not remember the mark: a follower hears it every half second, and a leader saves it with its next write. And of five, three can elect a leader
+while the one that knows is up. So the replica asks for each voter's term and last entry, as a recovering replica does in Viewstamped Replication. It backs
+a candidate or a leader only if at least half of the voters, without itself, are no further on. Every majority that it was in has one of those. It is confirmed once
+that holds for its own log. The voters are the newest that any peer shows, or it would wait for members that left while it was down.
+
+A node that answers without a replica counts, since waiting would not bring its disk back. A rollback beside a lost disk is thus two lost disks.
+
+**The wait is four minutes,** and starts when a majority has answered, as promise 5's five do. Then the replica votes, and the status calls it unconfirmed.
+
+## What it costs
+
+| Event | Before | Now |
+|---|---|---|
+| A process restarts | No wait | No wait |
+| Machines boot, and every replica of three or four of five are up | No wait | One more round trip, and a write for each group |
+| A machine boots, and its group has a bare majority | No wait | Four minutes without that group |
+| A write to the log | Two syncs | Two syncs, and 24 bytes written to memory |
+
+The third row also holds for a container that gets a new `/dev/shm`, for the first start of this release, and for every start on macOS. It costs
+promise 2 as well: a hold whose home is waiting stays in doubt, although a majority of the home's processes run, so it can last four and a half minutes from their return.
+
+## Beyond the wait, no fix is possible
+
+**Model.** A shard has replicas A, B and C, and a day has a cap of 1. What a node does follows from its stored state, its clock, its random draws and the messages that it gets.
+A rollback replaces all that a machine stores with what it stored earlier, and boots it. Any node may be down, and any link cut, for any time. To schedule a job is to charge it and release its answer.
+
+**Claim.** No protocol keeps both promise 1 and promise 5 if one machine can be rolled back.
+
+**Proof.** Take a run up to a time t₀ at which the cap is unlocked and unspent, and no job waits. At t₀ all three machines lose power, and what is in flight is lost. Let b and c be
+what B and C then store. Every other node is cut off from the three for good, and t₁ is t₀ plus an hour. The run goes on in two ways.
+
+1. *A reboot.* A never returns. At t₁, B boots with b and C with c, and a client sends them job 2, which costs 1. They are a majority and the job fits, so
+   by promise 5 they answer it at some time t₂, about five minutes later at most.
+2. *A rollback.* A and B boot at once. Another client sends them job 1, which costs 1. By promise 5 they answer it well before t₁. Then both lose power, what is in flight is lost, and B is rolled back
+   to b. At t₁, B and C boot, and the first client sends them job 2. A and the other client stay silent until after t₂.
+
+From t₁ to t₂, B and C start from the same states in both runs, at the same time, and hear only each other and the same client. With the same draws they take the same
+steps, by induction on those steps. The first run answers job 2 whatever the draws, so the second does too. It has then released 2 under a cap of 1, against promise 1. ∎
+
+With 2f + 1 replicas, let A and C each be f of them. The proof needs A to be silent only from t₁ to t₂, so a protocol is safe against an absence only if it would wait that long in the first run, which
+promise 5 bounds at five minutes. Ration leaves the last of them to the election and the job. The two runs also have the same status, so no report can tell them apart until A is heard.
+
+The proof fails if a machine has a store that no rollback reaches, such as a TPM's counter. Ration assumes no such hardware, and a virtual TPM is in the snapshot.
+
+## What else is left
+
+A snapshot that includes the machine's memory brings the mark back too. The node then sees a pause, or a restart, and only a peer that is up can expose it. The same holds for a disk that ran on another machine,
+and is restored on the first to just the state in which it left. This is a choice, and not forced by the proof: every restart, and every broken connection, would have to wait as a boot does.
