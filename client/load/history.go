@@ -53,7 +53,10 @@ func (l *loader) fetchKept(ctx context.Context, ticket apitypes.LoadTicket, hist
 				request := apitypes.KeptRequest{From: first, To: min(first+step-1, span.To), Filter: filter}
 				kept, err := l.cluster.KeptPatients(running, l.dataset, ticket.ID, request)
 				for i := 0; i < len(kept.Days) && err == nil; i++ {
-					err = history.AddKept(first+day.Day(i), column.ListedPatients(kept.Days[i]))
+					err = history.AddRecord(first+day.Day(i), column.ListedPatients(kept.Days[i]), column.ListedPatients(kept.Doubted[i]))
+				}
+				for i := 0; i < len(kept.Lost) && err == nil; i++ {
+					err = history.AddLost(kept.Lost[i])
 				}
 				return err
 			})

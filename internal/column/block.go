@@ -18,7 +18,7 @@ const (
 	// by plane; the patients; and for each run of each order, its number of rows
 	// as a varint. A checksum ends it.
 	blockFormatOrders = 4
-	// blockFormatFormer has Rows.Former as words before the checksum.
+	// blockFormatFormer has, as words before the checksum, Rows.Former, Rows.Doubted and how many those last are.
 	blockFormatFormer = 5
 
 	// NewestBlockFormat is the highest number that Open reads.
@@ -47,6 +47,7 @@ type Block struct {
 	views    []view // by order
 	patients int    // offset in data
 	former   []byte // Rows.Former as words
+	doubted  []byte // Rows.Doubted likewise
 
 	wholeTiles, lastPlaneBytes int
 }
@@ -156,7 +157,7 @@ func Open(s *schema.Schema, data []byte) (*Block, error) {
 		b.views[i].readRuns(&r)
 	}
 	if format == blockFormatFormer {
-		b.former = r.words(uint64(len(r.rest) / 8))
+		b.former, b.doubted = SplitRecord(r.words(uint64(len(r.rest) / 8)))
 	}
 	if r.failed || len(r.rest) > 0 {
 		return nil, errMisfit

@@ -21,7 +21,7 @@ func Build(s *schema.Schema, rows Rows) ([]byte, error) {
 	binary.LittleEndian.PutUint32(b.data, blockFormatOrders)
 	binary.LittleEndian.PutUint32(b.data[4:], uint32(b.rows))
 	if b.rows == 0 {
-		return sealWithFormer(b.data, rows.Former), nil
+		return sealWithFormer(b.data, rows), nil
 	}
 	for i, v := range b.views {
 		sorted, runLengths := v.sort(rows)
@@ -35,7 +35,7 @@ func Build(s *schema.Schema, rows Rows) ([]byte, error) {
 			b.data = binary.AppendUvarint(b.data, uint64(length))
 		}
 	}
-	return sealWithFormer(b.data, rows.Former), nil
+	return sealWithFormer(b.data, rows), nil
 }
 
 // putColumns writes the stored columns. Gathering and transposing cost the same

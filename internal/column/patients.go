@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"slices"
 )
 
 // A PatientFilter is a set of patients that may hold a few others: a Bloom filter with three bits
@@ -42,24 +41,40 @@ func (f PatientFilter) has(patient uint64) bool {
 	return binary.LittleEndian.Uint64(word)&mask == mask
 }
 
-// EverKept returns those of a filter's patients who have rows on the block's day or once had, as
-// little-endian words. A patient may be listed several times.
-func (b *Block) EverKept(filter PatientFilter) (listed []byte) {
-	lists := [][]byte{b.patientBytes(0)[:8*b.rows], b.former}
-	if len(filter) < 8 {
-		return slices.Concat(lists...)
+// EverKept returns the day's record of a filter's patients, for SplitRecord.
+func (b *Block) EverKept(filter PatientFilter) []byte {
+	kept := filter.appendTo(filter.appendTo(nil, b.patientBytes(0)[:8*b.rows]), b.former)
+	return joinRecord(kept, filter.appendTo(nil, b.doubted))
+}
+
+func (f PatientFilter) appendTo(listed, words []byte) []byte {
+	if len(f) < 8 {
+		return append(listed, words...)
 	}
-	for _, words := range lists {
-		for ; len(words) >= 8; words = words[8:] {
-			if filter.has(binary.LittleEndian.Uint64(words)) {
-				listed = append(listed, words[:8]...)
-			}
+	for ; len(words) >= 8; words = words[8:] {
+		if f.has(binary.LittleEndian.Uint64(words)) {
+			listed = append(listed, words[:8]...)
 		}
 	}
 	return listed
 }
 
-// AppendPatients appends patients to a list like that of EverKept.
+func joinRecord(kept, doubted []byte) []byte {
+	return binary.LittleEndian.AppendUint64(append(kept, doubted...), uint64(len(doubted)/8))
+}
+
+// SplitRecord returns the patients who have rows on a day or once had, and those of Rows.Doubted,
+// as little-endian words. A patient may be listed several times.
+func SplitRecord(record []byte) (kept, doubted []byte) {
+	end := len(record) - 8
+	if end < 0 {
+		return nil, nil
+	}
+	start := end - 8*int(min(binary.LittleEndian.Uint64(record[end:]), uint64(end/8)))
+	return record[:start], record[start:end]
+}
+
+// AppendPatients appends patients to a list like those of SplitRecord.
 func AppendPatients(listed []byte, patients []uint64) []byte {
 	for _, patient := range patients {
 		listed = binary.LittleEndian.AppendUint64(listed, patient)
@@ -67,7 +82,7 @@ func AppendPatients(listed []byte, patients []uint64) []byte {
 	return listed
 }
 
-// ListedPatients reads what EverKept or AppendPatients returned.
+// ListedPatients reads what SplitRecord or AppendPatients returned.
 func ListedPatients(listed []byte) (patients []uint64) {
 	patients = make([]uint64, len(listed)/8)
 	for i := range patients {
@@ -76,10 +91,11 @@ func ListedPatients(listed []byte) (patients []uint64) {
 	return patients
 }
 
-// sealWithFormer ends a block. Only one with former patients needs the newer format.
-func sealWithFormer(data []byte, former []uint64) []byte {
-	if len(former) > 0 {
+// sealWithFormer ends a block. Only one with former or doubted patients needs the newer format.
+func sealWithFormer(data []byte, rows Rows) []byte {
+	if len(rows.Former)+len(rows.Doubted) > 0 {
 		binary.LittleEndian.PutUint32(data, blockFormatFormer)
+		data = joinRecord(AppendPatients(data, rows.Former), AppendPatients(nil, rows.Doubted))
 	}
-	return seal(AppendPatients(data, former))
+	return seal(data)
 }

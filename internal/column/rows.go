@@ -21,6 +21,9 @@ type Rows struct {
 	// Former lists the patients who once had rows on the day, for the limit on a patient's days.
 	// No scan reads it, and it isn't uploaded.
 	Former []uint64
+	// Doubted lists those who may have had rows on the day before every copy of it was lost, and
+	// were given none when it was restored. The day counts against their limit, but earns them no rows.
+	Doubted []uint64
 }
 
 // ErrDamaged says that stored or received bytes are not what was written.
@@ -28,7 +31,8 @@ var ErrDamaged = errors.New("damaged data")
 
 // rowsFormatBytes is the first upload format. In little-endian order it holds
 // this number, the rows and the columns as uint32s; the patients; for each
-// column a width in bytes and then its codes at that width; and a checksum.
+// column a width in bytes and then its codes at that width; the doubted
+// patients, if any; and a checksum.
 const rowsFormatBytes = 1
 
 const (
@@ -93,7 +97,7 @@ func (r Rows) MarshalBinary() ([]byte, error) {
 			at += width
 		}
 	}
-	return seal(data[:size]), nil
+	return seal(AppendPatients(data[:size], r.Doubted)), nil
 }
 
 // UnmarshalBinary reads what MarshalBinary wrote. Build checks it against a schema.
@@ -128,8 +132,11 @@ func (r *Rows) UnmarshalBinary(data []byte) error {
 		}
 		read.Codes[c] = codes
 	}
-	if at != len(body) {
+	if (len(body)-at)%8 != 0 {
 		return errLength
+	}
+	if at < len(body) {
+		read.Doubted = ListedPatients(body[at:])
 	}
 	*r = read
 	return nil

@@ -13,6 +13,8 @@ type patientDay struct {
 	rows   int32 // in the file
 	kept   bool  // by an earlier load
 	passes bool  // the verdict of bucket.admit
+	// doubted says that an earlier load may have kept it, but the record of that was lost.
+	doubted bool
 
 	laterDebt int64 // admit's working
 }
@@ -59,12 +61,14 @@ func (b bucket) carry(debt int64, days day.Day) int64 { return max(0, debt-b.ref
 
 // admit decides on a patient's days, which are in order and distinct. One that was kept before
 // always passes, since it is counted already. The others pass, earliest first, while they fit.
+// A doubted day counts whether or not it passes. Those that were really kept did fit, so however
+// many are doubted, they leave no more than a full debt.
 func (b bucket) admit(days []patientDay) {
 	var debt int64
 	for i := len(days) - 1; i >= 0; i-- {
 		days[i].laterDebt = debt
-		if days[i].kept {
-			debt += b.cost
+		if days[i].kept || days[i].doubted {
+			debt = min(debt+b.cost, b.size)
 		}
 		if i > 0 {
 			debt = b.carry(debt, b.earning(days[i-1].day, days[i].day))
@@ -76,8 +80,8 @@ func (b bucket) admit(days []patientDay) {
 			debt = b.carry(debt, b.earning(days[i-1].day, days[i].day))
 		}
 		days[i].passes = days[i].kept || debt+b.cost+days[i].laterDebt <= b.size
-		if days[i].passes {
-			debt += b.cost
+		if days[i].passes || days[i].doubted {
+			debt = min(debt+b.cost, b.size)
 		}
 	}
 }

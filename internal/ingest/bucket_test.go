@@ -93,6 +93,37 @@ func TestAStaggeredBucketKeepsTheLimitAndTheFirstBurst(t *testing.T) {
 	}
 }
 
+func TestARestoreKeepsTheLimitWhicheverDaysWereKeptBefore(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 10))
+	for range 2000 {
+		unit := schema.Unit{DaysPerYear: 8 + random.IntN(100), Burst: 1 + random.IntN(4)}
+		lost := day.Range{First: day.Day(random.IntN(60)), Last: day.Day(40 + random.IntN(80))}
+		var days []patientDay
+		for of := day.Day(0); of < 120; of += day.Day(1 + random.IntN(15)) {
+			days = append(days, patientDay{day: of, rows: 1})
+		}
+		var ever []day.Day
+		with := func(of day.Day) []day.Day {
+			return slices.Compact(slices.Sorted(slices.Values(append(slices.Clone(ever), of))))
+		}
+		for _, i := range random.Perm(len(days)) {
+			one := &days[i]
+			if one.doubted = lost.Contains(one.day); random.IntN(4) > 0 && fitsEverywhere(unit, with(one.day)) {
+				ever, one.kept = with(one.day), !one.doubted
+			}
+		}
+		newBucket(unit).admit(days)
+		for _, one := range days {
+			if one.passes {
+				ever = with(one.day)
+			}
+		}
+		if !fitsEverywhere(unit, ever) {
+			t.Fatalf("%+v keeps %v", unit, ever)
+		}
+	}
+}
+
 func TestPlantedErrorsInTheLimitAreCaught(t *testing.T) {
 	altered := func(alter func(*bucket)) func(schema.Unit, []patientDay) {
 		return func(unit schema.Unit, days []patientDay) {

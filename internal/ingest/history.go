@@ -16,12 +16,22 @@ import (
 
 // A History brings each patient's days together: those in a file, and those that the dataset ever
 // kept. It sorts them through a temporary file, by parts of the patients, so that memory doesn't
-// grow with the rows. In that spill a "day" is a part, and a "line" is a day and a flag.
+// grow with the rows. In that spill a "day" is a part, and a "line" is a day and its standing.
 type History struct {
 	days    *Days
 	spill   *spill
 	writers chan *spillWriter
+	lost    sync.Map // of day.Day
 }
+
+// How a patient comes to have a day.
+const (
+	inFile = iota
+	wasKept
+	isDoubted
+
+	standingBits = 2
+)
 
 // historyParts keeps a part of 600 million rows within 100 MB.
 const historyParts = 512
@@ -41,7 +51,7 @@ func (d *Days) NewHistory(ctx context.Context) (*History, error) {
 		if err != nil {
 			return err
 		}
-		return h.add(of, patients, false)
+		return h.add(of, patients, inFile)
 	})
 	if err != nil {
 		h.Close()
@@ -71,14 +81,25 @@ func (d *Days) Filter(mostRows int) (column.PatientFilter, error) {
 	return filter, nil
 }
 
-// AddKept notes patients who were ever kept on a day. It may be called concurrently.
-func (h *History) AddKept(of day.Day, patients []uint64) error { return h.add(of, patients, true) }
+// AddRecord notes the patients who were ever kept on a day, and those who may have been.
+// It may be called concurrently, and so may AddLost.
+func (h *History) AddRecord(of day.Day, kept, doubted []uint64) error {
+	return cmp.Or(h.add(of, kept, wasKept), h.add(of, doubted, isDoubted))
+}
 
-func (h *History) add(of day.Day, patients []uint64, kept bool) error {
-	line := int64(uint32(of)) << 1
-	if kept {
-		line |= 1
+// AddLost notes one of the file's days whose record is lost. Which of a patient's days were kept
+// depended on the order in which their rows came, so everybody whom the file has on it may have been.
+func (h *History) AddLost(of day.Day) error {
+	patients, err := h.days.spill.readPatients(of)
+	if err != nil {
+		return err
 	}
+	h.lost.Store(of, true)
+	return h.add(of, patients, isDoubted)
+}
+
+func (h *History) add(of day.Day, patients []uint64, standing int64) error {
+	line := int64(uint32(of))<<standingBits | standing
 	parts, lines := make([]uint32, len(patients)), make([]int64, len(patients))
 	for i, patient := range patients {
 		// sortByPatient needs the top bits to differ within a part.
@@ -106,7 +127,7 @@ func (h *History) Limit(ctx context.Context, begins day.Day, tryOthers bool) err
 		}
 	}
 	d, unit := h.days, h.days.plan.schema.Unit
-	d.beyondDays, d.report.Trials = map[day.Day][]uint64{}, nil
+	d.beyondDays, d.doubted, d.report.Trials = map[day.Day][]uint64{}, map[day.Day][]uint64{}, nil
 	if tryOthers {
 		d.report.Trials = newTrials(unit)
 	}
@@ -135,8 +156,11 @@ func (h *History) Limit(ctx context.Context, begins day.Day, tryOthers bool) err
 		}
 		return err
 	})
-	for _, patients := range d.beyondDays {
+	for of, patients := range d.beyondDays {
 		slices.Sort(patients)
+		if _, isLost := h.lost.Load(of); isLost {
+			d.doubted[of] = patients
+		}
 	}
 	return err
 }
@@ -150,20 +174,23 @@ func (h *History) eachPatient(part day.Day, visit func(patient uint64, days []pa
 	entries := make([]entry, len(lines))
 	for i, line := range lines {
 		// The day gets its sign back, so that it sorts.
-		entries[i] = entry{rows.Patients[i], int64(int32(line>>1))<<1 | line&1}
+		entries[i] = entry{rows.Patients[i], int64(int32(line>>standingBits))<<standingBits | line%(1<<standingBits)}
 	}
 	var days []patientDay
 	for own := range byPatient(sortByPatient(entries)) {
 		days = days[:0]
 		for _, one := range own {
-			of := day.Day(one.number >> 1)
+			of := day.Day(one.number >> standingBits)
 			if len(days) == 0 || days[len(days)-1].day != of {
 				days = append(days, patientDay{day: of})
 			}
-			if one.number&1 == 1 {
-				days[len(days)-1].kept = true
-			} else {
-				days[len(days)-1].rows++
+			switch last := &days[len(days)-1]; one.number & (1<<standingBits - 1) {
+			case wasKept:
+				last.kept = true
+			case isDoubted:
+				last.doubted = true
+			default:
+				last.rows++
 			}
 		}
 		visit(own[0].patient, days)
@@ -191,7 +218,7 @@ func try(trials []Trial, own schema.Unit, patient uint64, begins day.Day, days [
 	}
 	days = slices.DeleteFunc(days, func(one patientDay) bool { return one.rows == 0 })
 	for i := range days {
-		days[i].kept = false
+		days[i].kept, days[i].doubted = false, false
 	}
 	for i := range trials {
 		trial := &trials[i]

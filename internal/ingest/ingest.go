@@ -62,6 +62,7 @@ type Days struct {
 	plan       *plan
 	// beyondDays holds the sorted patients whom days_per_year keeps out of each day. It is nil until History.Limit.
 	beyondDays  map[day.Day][]uint64
+	doubted     map[day.Day][]uint64 // those of beyondDays on days whose record was lost
 	shapes      sightings
 	ifReplacing error // see CheckReplacing
 
@@ -208,7 +209,9 @@ func (d *Days) rows(of day.Day, limitsRows bool) (column.Rows, error) {
 	d.mutex.Lock()
 	d.limited[of] = losses{[2]Finding{overRows, overDays}, crowded}
 	d.mutex.Unlock()
-	return pick(rows, kept), nil
+	rows = pick(rows, kept)
+	rows.Doubted = d.doubted[of]
+	return rows, nil
 }
 
 // Report says what became of the file's rows. It is complete once Rows has

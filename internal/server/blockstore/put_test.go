@@ -137,7 +137,8 @@ func TestACopyWithOtherRowsThanWereCommittedIsNeverUsed(t *testing.T) {
 	digests, err := stray.Confirm(t.Context(), c.dataset(), Draft{ID: 1, Days: days})
 	c.must(err)
 	lists, _ := stray.EverKept(t.Context(), c.dataset().With(catalog.Load{ID: 1, Days: days, Digests: digests}), days, nil)
-	if got := len(column.ListedPatients(lists[0])); got != rowsOn(1) {
+	kept, _ := column.SplitRecord(lists[0])
+	if got := len(column.ListedPatients(kept)); got != rowsOn(1) {
 		t.Errorf("the limit on days would be checked on %d patients, and %d committed", got, rowsOn(1))
 	}
 

@@ -60,7 +60,8 @@ func (s *Service) combine(
 			of, stored.Len(), len(rows.Patients))
 	}
 	if keepsRecord {
-		rows.Former = formerPatients(stored, rows)
+		kept, doubted := column.SplitRecord(stored.EverKept(nil))
+		rows.Former, rows.Doubted = formerPatients(kept, rows), append(column.ListedPatients(doubted), rows.Doubted...)
 	}
 	return rows, nil
 }

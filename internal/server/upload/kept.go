@@ -41,40 +41,34 @@ func (s *Service) Kept(ctx context.Context, dataset *catalog.Dataset, id string,
 	if err != nil {
 		return reply, err
 	}
-	lists, unread := s.store.EverKept(ctx, dataset, days, request.Filter)
-	return apitypes.Kept{Days: lists}, s.checkUnread(dataset, t, unread...)
+	records, unread := s.store.EverKept(ctx, dataset, days, request.Filter)
+	for _, record := range records {
+		kept, doubted := column.SplitRecord(record)
+		reply.Days, reply.Doubted = append(reply.Days, kept), append(reply.Doubted, doubted)
+	}
+	reply.Lost = unread
+	return reply, s.checkUnread(dataset, t, unread...)
 }
 
-// checkUnread says whether a load may go on without some days' record. Only one that restores lost
-// days may: their own file is the last evidence of who was kept on them. Earlier days go first, so it
-// can also do without later ones, unless it has a day that is not lost, which could take their room.
+// checkUnread says whether a load may go on without some days' record. Only one that restores
+// them may, since its file is the last evidence of who could have been kept on them.
 func (s *Service) checkUnread(dataset *catalog.Dataset, t ticket, unread ...day.Day) error {
 	for _, of := range unread {
 		switch {
 		case !s.store.Lost(dataset, day.Range{First: of, Last: of}):
 			return apitypes.Errorf(http.StatusServiceUnavailable, "storage_unavailable", "no node that can be reached has %s, and "+
 				`days_per_year needs to know who was kept on it; check the nodes with "ration status"`, of)
-		case t.Appends || of < t.Days.First || of > t.Days.Last && !s.allLost(dataset, t.Days):
+		case t.Appends || !t.Days.Contains(of):
 			return apitypes.Errorf(http.StatusConflict, apitypes.CodeDayLost, "every copy of %s is lost, and days_per_year needs to know "+
-				"who was kept on it; first load the lost days again from the rows that they had, all in one load, "+
-				"or oldest first in loads of no other day", of)
+				"who was kept on it; first load the lost days again, all in one load, from all the rows that they were ever given", of)
 		}
 	}
 	return nil
 }
 
-func (s *Service) allLost(dataset *catalog.Dataset, days day.Range) bool {
-	for of := days.First; of <= days.Last; of++ {
-		if !s.store.Lost(dataset, day.Range{First: of, Last: of}) {
-			return false
-		}
-	}
-	return true
-}
-
 // formerPatients returns those who were ever kept on a day, and have none of its new rows.
-func formerPatients(stored *column.Block, rows column.Rows) []uint64 {
-	former, present := column.ListedPatients(stored.EverKept(nil)), make(map[uint64]struct{}, len(rows.Patients))
+func formerPatients(everKept []byte, rows column.Rows) []uint64 {
+	former, present := column.ListedPatients(everKept), make(map[uint64]struct{}, len(rows.Patients))
 	for _, patient := range rows.Patients {
 		present[patient] = struct{}{}
 	}

@@ -12,8 +12,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/day"
-	"ration/internal/schema"
-	"ration/internal/server/admission/admissiontest"
+	"ration/internal/server/blockstore"
 	"ration/internal/server/upload"
 )
 
@@ -118,44 +117,83 @@ func TestLoadsAtOnceShareAPatientsDays(t *testing.T) {
 	}
 }
 
-// losingStore has lost every copy of some days.
+// losingStore lacks the blocks of cluster.lose.
 type losingStore struct {
 	upload.Store
-	lost day.Range
+	*cluster
 }
 
-func (s losingStore) Lost(_ *catalog.Dataset, days day.Range) bool {
-	return days.Intersect(s.lost).Len() > 0
+// lose loses every copy of some days.
+func (c *cluster) lose(days day.Range) {
+	spans, _, _ := c.dataset().Resolve(days)
+	for _, span := range spans {
+		for of := span.Days.First; of <= span.Days.Last; of++ {
+			c.lost.Store(of, span.Load.ID)
+		}
+	}
 }
 
-func (s losingStore) EverKept(_ context.Context, _ *catalog.Dataset, days day.Range, _ column.PatientFilter) ([][]byte, []day.Day) {
-	return make([][]byte, days.Len()), []day.Day{s.lost.First, s.lost.Last}
+// Lost looks at the first day alone.
+func (s losingStore) Lost(dataset *catalog.Dataset, days day.Range) bool {
+	id, found := s.lost.Load(days.First)
+	spans, _, _ := dataset.Resolve(days)
+	return found && id == spans[0].Load.ID
 }
 
-func TestOnlyARestoringLoadGoesOnWithoutALostDay(t *testing.T) {
+func (s losingStore) Get(ctx context.Context, dataset *catalog.Dataset, of day.Day) (*column.Block, error) {
+	if s.Lost(dataset, day.Range{First: of, Last: of}) {
+		return nil, blockstore.ErrUnavailable
+	}
+	return s.Store.Get(ctx, dataset, of)
+}
+
+func (s losingStore) EverKept(ctx context.Context, dataset *catalog.Dataset, days day.Range, filter column.PatientFilter) ([][]byte, []day.Day) {
+	records, unread := s.Store.EverKept(ctx, dataset, days, filter)
+	for of := days.First; of <= days.Last; of++ {
+		if s.Lost(dataset, day.Range{First: of, Last: of}) {
+			records[of-days.First], unread = nil, append(unread, of)
+		}
+	}
+	return records, unread
+}
+
+func TestOnlyALoadThatRestoresAllLostDaysGoesOnWithoutThem(t *testing.T) {
 	c := newClusterWith(t, "days_per_year: 24")
 	_, err := c.load(t.Context(), 3, false, "a,2020-12-01,1")
 	c.check(err)
-	store := losingStore{c.stores[0], day.Range{First: first, Last: first + 1}}
-	service := upload.NewService(c.catalogs.Catalog(1), store, openLedger{}, admissiontest.New(2))
+	c.lose(day.Range{First: first, Last: first + 1})
 	for _, try := range []struct {
-		from, to         day.Day
-		appends, allowed bool
-	}{
-		{first + 2, first + 2, false, false},
-		{first, first, true, false},
-		{first, first, false, true},
-		{first, first + 3, false, true},
-		{first + 1, first + 1, false, false},
-		{first + 1, first + 3, false, false},
-		{first - 1, first, false, false},
-	} {
-		request := apitypes.LoadRequest{From: &try.from, To: &try.to, Append: try.appends, IDRules: schema.OneFormIDRules}
-		ticket, err := service.Begin(t.Context(), c.dataset(), request)
-		c.check(err)
-		_, err = service.Kept(t.Context(), c.dataset(), ticket.ID, apitypes.KeptRequest{From: first, To: first + 1})
-		if (err == nil) != try.allowed || err != nil && !apitypes.HasCode(err, "day_lost") {
+		from, to day.Day
+		appends  bool
+	}{{2, 2, false}, {0, 1, true}, {0, 0, false}, {1, 1, false}, {1, 3, false}, {-1, 0, false}} {
+		_, err := c.loadRange(t.Context(), day.Range{First: first + try.from, Last: first + try.to}, try.appends, "a,2020-12-01,1")
+		if !apitypes.HasCode(err, apitypes.CodeDayLost) {
 			t.Errorf("%+v: got %v", try, err)
 		}
 	}
+	_, err = c.load(t.Context(), 4, false, "a,2020-12-01,1")
+	c.check(err)
+	c.expect("[[1] [] [] []]")
+}
+
+func TestRestoredDaysCountAgainstAllWhoMayHaveBeenKeptOnThem(t *testing.T) {
+	c := newClusterWith(t, "days_per_year: 2, burst: 2")
+	c.options.AllowFewer, c.options.Repeats = true, "skip"
+	rows := []string{"a,2020-12-03,1", "a,2020-12-04,1", "b,2020-12-04,2", "a,2020-12-01,1", "a,2020-12-02,1", "b,2020-12-02,2"}
+	load := func(days int, appends bool, rows []string, want string) {
+		t.Helper()
+		_, err := c.load(t.Context(), days, appends, rows...)
+		c.check(err)
+		c.expect(want)
+	}
+	load(4, false, rows[:3], "[[] [] [1] [1 2]]")
+	load(4, true, rows[3:], "[[] [2] [1] [1 2]]")
+	c.lose(day.Range{First: first + 2, Last: first + 2})
+	load(4, false, rows, "[[] [2] [1] [1 2]]") // the other days show that this one fitted
+
+	c.lose(day.Range{First: first, Last: first + 3})
+	load(4, false, rows, "[[] [2] [] [2]]")
+	load(4, false, rows, "[[] [2] [] [2]]")
+	load(4, true, rows[3:], "[[] [2] [] [2]]")
+	load(5, false, []string{"a,2020-12-05,1", "c,2020-12-05,3"}, "[[] [] [] [] [3]]")
 }

@@ -132,7 +132,8 @@ func (c limitCheck) read(ctx context.Context, days day.Range, filter column.Pati
 	for first := days.First; first <= days.Last; first += daysPerRead {
 		reads.Go(func() error {
 			lists, unread := c.store.EverKept(ctx, c.after, day.Range{First: first, Last: min(first+daysPerRead-1, days.Last)}, filter)
-			for i, listed := range lists {
+			for i, record := range lists {
+				listed, _ := column.SplitRecord(record) // doubted days need not fit the limit
 				of := first + day.Day(i)
 				kept[of-days.First] = ingest.NewKeptDay(of, listed)
 			}

@@ -50,6 +50,8 @@ type cluster struct {
 	options  load.Options // besides the days
 	// intercept, if set, runs in place of each request, and may serve it.
 	intercept atomic.Pointer[func(r *http.Request, serve func())]
+	// lost holds the blocks that the servers can no longer read: the ID of each day's load.
+	lost sync.Map
 }
 
 func newCluster(t *testing.T) *cluster { return newClusterWith(t, "protect: day") }
@@ -65,7 +67,7 @@ func newClusterWith(t *testing.T, unit string) *cluster {
 		})
 		c.check(err)
 		t.Cleanup(func() { store.Close() })
-		handler := httpapi.New(httpapi.Config{Admission: admissiontest.New(2), Catalog: c.catalogs.Catalog(node), Store: store, Accounts: openLedger{}, Logger: logger})
+		handler := httpapi.New(httpapi.Config{Admission: admissiontest.New(2), Catalog: c.catalogs.Catalog(node), Store: losingStore{store, c}, Accounts: openLedger{}, Logger: logger})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if intercept := c.intercept.Load(); intercept != nil {
 				(*intercept)(r, func() { handler.ServeHTTP(w, r) })
