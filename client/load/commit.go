@@ -48,14 +48,14 @@ func isRefusal(err error) bool {
 	return ok && apitypes.LoadRefusals[refusal.Code] != 0
 }
 
-// resume repeats the commit of an earlier try.
-func (l *loader) resume(ctx context.Context, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
+// earlierTry returns the ID of the ticket that Options.Resume names.
+func (l *loader) earlierTry() (string, error) {
 	id := l.options.Resume[min(2*markBytes, len(l.options.Resume)):]
 	if l.mark(id)+id != l.options.Resume {
-		return apitypes.LoadCommit{}, errors.New("this command did nothing, as the ID after --resume is mistyped, or is of a load with " +
-			"other files, days or flags; give it to the command that printed it")
+		return "", errors.New("this command did nothing, as the ID after --resume is mistyped, or is of a load with " +
+			"another dataset, files, days or flags; give it to the command that printed it")
 	}
-	return l.commit(ctx, id, request)
+	return id, nil
 }
 
 const markBytes = 6
@@ -64,7 +64,7 @@ const markBytes = 6
 // Of a pipe, or a file that can't be read again, it knows only how many rows each day has.
 func (l *loader) mark(id string) string {
 	hash, o := sha256.New(), l.options
-	fmt.Fprintln(hash, id, l.days, o.Append, o.Repeats == KeepRepeats, o.ExactIDs, o.INT96, o.Quotes, o.Multiline, o.Midnight,
+	fmt.Fprintln(hash, id, l.hashKey, l.days, o.Append, o.Repeats == KeepRepeats, o.ExactIDs, o.INT96, o.Quotes, o.Multiline, o.Midnight,
 		o.DateFormat, o.DecimalMark, o.Encoding, o.PatientsDateFormat, o.PatientsDecimalMark, o.PatientsEncoding)
 	for of := l.days.First; of <= l.days.Last; of++ {
 		fmt.Fprintln(hash, l.rows.Bytes(of))

@@ -165,6 +165,12 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 		return nil, l.failed(ctx, err)
 	}
 	defer l.rows.Close()
+	l.hashKey = ticket.HashKey
+	if options.Resume != "" && !options.DryRun {
+		if l.resumes, err = l.earlierTry(); err != nil {
+			return nil, err
+		}
+	}
 	var report *Report
 	err = l.retryConflicts(ctx, func() (err error) {
 		report, err = l.publish(ctx)
@@ -195,7 +201,8 @@ func (l *loader) retryConflicts(ctx context.Context, try func() error) error {
 	for attempt := 1; ; attempt++ {
 		started := time.Now()
 		err := try()
-		passing := apitypes.HasCode(err, apitypes.CodeLoadConflict) || apitypes.HasCode(err, apitypes.CodeLoadIncomplete) && attempt < incompleteAttempts
+		passing := apitypes.HasCode(err, apitypes.CodeLoadConflict) || apitypes.HasCode(err, apitypes.CodeLoadPublished) && l.resumes != "" ||
+			apitypes.HasCode(err, apitypes.CodeLoadIncomplete) && attempt < incompleteAttempts
 		if attempt > mostRivals || !passing {
 			return err
 		}
@@ -227,6 +234,8 @@ type loader struct {
 	options Options
 	days    day.Range
 	rows    *ingest.Days
+	hashKey []byte // which no other dataset has
+	resumes string // the ID of the ticket in Options.Resume
 	// loadsBefore counts the dataset's loads at the first attempt. It is nil until then.
 	loadsBefore *int
 }
@@ -234,7 +243,7 @@ type loader struct {
 func (l *loader) begin(ctx context.Context) (apitypes.LoadTicket, error) {
 	return l.cluster.BeginLoad(ctx, l.dataset, apitypes.LoadRequest{
 		From: &l.days.First, To: &l.days.Last, Append: l.options.Append, KeepRepeats: l.options.Repeats == KeepRepeats,
-		AllowFewer: l.options.AllowFewer, IDRules: schema.OneFormIDRules,
+		AllowFewer: l.options.AllowFewer, IDRules: schema.OneFormIDRules, Resumes: l.resumes,
 	})
 }
 
@@ -248,10 +257,10 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, l.failed(ctx, err)
 	}
-	if l.options.Resume != "" && !l.options.DryRun {
+	if l.resumes != "" {
 		report := l.report(ticket)
 		report.Report, report.Resumed = ingest.Report{Findings: []Finding{}}, true
-		report.LoadCommit, err = l.resume(ctx, commit)
+		report.LoadCommit, err = l.commit(ctx, l.resumes, commit)
 		if !isRefusal(err) {
 			return report, err
 		}

@@ -48,6 +48,7 @@ type LoadRequest struct {
 	KeepRepeats bool           `json:"keep_repeats,omitempty" doc:"Append a row even if it equals a stored one in every column."`
 	AllowFewer  bool           `json:"allow_fewer,omitempty" doc:"Let the load leave a loaded day with under half of its rows."`
 	IDRules     schema.IDRules `json:"id_rules,omitempty" doc:"The newest rules for spelling patients' IDs that the loader knows."`
+	Resumes     string         `json:"resumes,omitempty" doc:"The ID of a load of the same rows. Only one of the two, and of all that resume it, is published, and a commit of any then reports that one."`
 }
 
 // LoadTicket holds what a steward needs to code a file and upload it.
@@ -102,6 +103,9 @@ type LoadCommit struct {
 	Version uint64 `json:"version" doc:"The new version of each of the load's blocks."`
 	Ready   bool   `json:"ready" doc:"Always true: a load that is not yet in force on every shard gets 503."`
 }
+
+// CodeLoadPublished is for a step of a load that is already published.
+const CodeLoadPublished = "load_published"
 
 // CodeUnknownLoad is for an ID that the node can't read as a load's.
 const CodeUnknownLoad = "unknown_load"

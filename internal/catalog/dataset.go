@@ -35,6 +35,8 @@ type Load struct {
 	ID      uint64 // names the blocks in the block store
 	Days    day.Range
 	Appends bool // its blocks include the rows of those that they supersede
+	// Resumes is the ID of the refused load that this one takes the place of, or 0.
+	Resumes uint64
 	// Digests has a hash of each day's block, in order. No other copy is ever used.
 	Digests string
 	// History is a hash of this load's random ID and digests, and of every earlier one's. A catalog that

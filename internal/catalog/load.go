@@ -70,7 +70,7 @@ func (d *Dataset) LoadOf(id uint64, of day.Day) *Load {
 // load's version. If the load was decided before, through any node, it returns that outcome.
 func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Load, base LoadBase) (version uint64, err error) {
 	return c.decideLoad(ctx, actor, dataset, load, &catalogpb.CommitLoad{
-		Appends: load.Appends, Digests: []byte(load.Digests),
+		Appends: load.Appends, Resumes: load.Resumes, Digests: []byte(load.Digests),
 		Begun: base.Begun, History: base.History, Alone: base.Alone, IdForm: base.IDForm,
 	})
 }
@@ -103,7 +103,7 @@ func (d *Dataset) commitLoad(version uint64, change *catalogpb.CommitLoad) error
 	if len(change.IdForm) > 0 {
 		d.IDForm = change.IdForm
 	}
-	d.add(Load{Version: version, ID: change.LoadId, Days: days, Appends: appends(change), Digests: string(change.Digests)})
+	d.add(Load{Version: version, ID: change.LoadId, Days: days, Appends: appends(change), Resumes: change.Resumes, Digests: string(change.Digests)})
 	return nil
 }
 

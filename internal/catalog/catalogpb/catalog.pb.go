@@ -830,7 +830,9 @@ type CommitLoad struct {
 	// See catalog.Load. They come from the rows, so they are secret.
 	Digests []byte `protobuf:"bytes,11,opt,name=digests,proto3" json:"digests,omitempty"`
 	// If set, the load is refused with this code and message.
-	Refusal       *Outcome `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal *Outcome `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// See catalog.Load.
+	Resumes       uint64 `protobuf:"fixed64,13,opt,name=resumes,proto3" json:"resumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +949,13 @@ func (x *CommitLoad) GetRefusal() *Outcome {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *CommitLoad) GetResumes() uint64 {
+	if x != nil {
+		return x.Resumes
+	}
+	return 0
 }
 
 type UnlockEarly struct {
@@ -1912,7 +1921,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\tConfigure\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\fR\bsettings\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xf6\x02\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\x90\x03\n" +
 	"\n" +
 	"CommitLoad\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x17\n" +
@@ -1927,7 +1936,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x05alone\x18\n" +
 	" \x01(\bR\x05alone\x12\x18\n" +
 	"\adigests\x18\v \x01(\fR\adigests\x121\n" +
-	"\arefusal\x18\f \x01(\v2\x17.ration.catalog.OutcomeR\arefusalB\x0f\n" +
+	"\arefusal\x18\f \x01(\v2\x17.ration.catalog.OutcomeR\arefusal\x12\x18\n" +
+	"\aresumes\x18\r \x01(\x06R\aresumesB\x0f\n" +
 	"\r_base_version\"\x8b\x01\n" +
 	"\vUnlockEarly\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +

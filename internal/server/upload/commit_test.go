@@ -183,6 +183,42 @@ func TestALoadWhoseOutcomeIsUnknownCanBeResumed(t *testing.T) {
 	}
 }
 
+func TestResumingAgainAddsNothingAfterAnotherLoadCameBetween(t *testing.T) {
+	c := newClusterWith(t, "days_per_year: 24")
+	c.options.Repeats = load.KeepRepeats
+	c.loseCommit(false, true, "a,2020-12-01,1")
+	resume := c.options.Resume
+	c.options.Resume = ""
+	_, err := c.loadRange(t.Context(), day.Range{First: first + 1, Last: first + 1}, false, "b,2020-12-02,2")
+	c.check(err)
+	c.options.Resume = resume
+	const stewards = 2
+	var resumes sync.WaitGroup
+	for range stewards {
+		resumes.Go(func() {
+			if _, err := c.load(t.Context(), 1, true, "a,2020-12-01,1"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	resumes.Wait()
+	report, err := c.load(t.Context(), 1, true, "a,2020-12-01,1")
+	c.check(err)
+	if !report.Resumed {
+		t.Error("the last run didn't know of the others")
+	}
+	c.expect("[[1] [2]]")
+}
+
+func TestAnotherDatasetRefusesALoadsID(t *testing.T) {
+	c, other := newCluster(t), newCluster(t)
+	c.loseCommit(true, true, "a,2020-12-01,1")
+	other.options = c.options
+	if _, err := other.load(t.Context(), 1, true, "a,2020-12-01,1"); err == nil || !strings.Contains(err.Error(), "did nothing") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func mistype(id string, at int) string {
 	if id[at] == 'B' {
 		return id[:at] + "C" + id[at+1:]

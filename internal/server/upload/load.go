@@ -9,6 +9,7 @@ package upload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -96,9 +97,13 @@ func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request a
 	if err := checkAhead(dataset, days); err != nil {
 		return apitypes.LoadTicket{}, err
 	}
+	t, err := newTicket(dataset, days, request, view.Version)
+	if err != nil {
+		return apitypes.LoadTicket{}, err
+	}
 	spans, _, _ := dataset.Resolve(days)
 	reply := apitypes.LoadTicket{
-		ID: newTicket(dataset, days, request, view.Version).String(), Schema: dataset.Schema,
+		ID: t.String(), Schema: dataset.Schema,
 		HashKey: dataset.HashKey, IDForm: dataset.IDForm, Loaded: dataset.Loaded(), Loads: len(dataset.Loads),
 	}
 	for _, span := range spans {
@@ -163,7 +168,7 @@ func (s *Service) base(ctx context.Context, t ticket) (*catalog.Dataset, error) 
 	}
 	dataset := s.catalog.View().DatasetByID(t.Dataset)
 	if published(dataset, t) != 0 {
-		return nil, apitypes.Errorf(http.StatusConflict, "load_published", "this load is already published; begin another")
+		return nil, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadPublished, "this load is already published; begin another")
 	}
 	if err := dataset.CheckBase(t.Days, t.draft(dataset).Base); err != nil {
 		return nil, err
@@ -171,10 +176,13 @@ func (s *Service) base(ctx context.Context, t ticket) (*catalog.Dataset, error) 
 	return dataset, checkAhead(dataset, t.Days) // anybody may write a ticket
 }
 
-// published returns the version of a load, or 0 if it isn't committed.
+// published returns the version of a load, or of another that resumes the same, or 0 if none is committed.
 func published(dataset *catalog.Dataset, t ticket) uint64 {
-	if load := dataset.LoadOf(t.loadID(), t.Days.First); load != nil {
-		return load.Version
+	id := t.firstID()
+	for i := range slices.Backward(dataset.Loads) {
+		if load := &dataset.Loads[i]; load.Days == t.Days && cmp.Or(load.Resumes, load.ID) == id {
+			return load.Version
+		}
 	}
 	return 0
 }
@@ -220,7 +228,9 @@ func (s *Service) Commit(ctx context.Context, actor string, dataset *catalog.Dat
 	}
 	version := published(s.catalog.View().DatasetByID(t.Dataset), t)
 	if version == 0 {
-		if version, err = s.decide(ctx, actor, dataset, t, request); err != nil {
+		version, err = s.decide(ctx, actor, dataset, t, request)
+		// What refused it may have been a load that resumes it.
+		if version = cmp.Or(version, published(s.catalog.View().DatasetByID(t.Dataset), t)); version == 0 {
 			return apitypes.LoadCommit{}, explain(err)
 		}
 	}
@@ -231,7 +241,7 @@ func (s *Service) Commit(ctx context.Context, actor string, dataset *catalog.Dat
 // decide puts what this node finds to the catalog, which returns an earlier outcome if there is one.
 func (s *Service) decide(ctx context.Context, actor string, dataset *catalog.Dataset, t ticket, request apitypes.CommitRequest) (version uint64, err error) {
 	draft := t.draft(dataset)
-	load := catalog.Load{ID: draft.ID, Days: t.Days, Appends: t.Appends}
+	load := catalog.Load{ID: draft.ID, Days: t.Days, Appends: t.Appends, Resumes: t.Resumes}
 	arranged := s.catalog.View().Arranged
 	base, err := s.base(ctx, t)
 	if err == nil {

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
@@ -25,17 +26,23 @@ type ticket struct {
 	AllowFewer  bool
 	Begun       uint64 // the catalog's version when the load began
 	History     uint64 // the dataset's then
+	Resumes     uint64 // see catalog.Load
 }
 
 const ticketFormat = 2
 
-func newTicket(dataset *catalog.Dataset, days day.Range, request apitypes.LoadRequest, begun uint64) ticket {
+func newTicket(dataset *catalog.Dataset, days day.Range, request apitypes.LoadRequest, begun uint64) (ticket, error) {
 	t := ticket{
 		Format: ticketFormat, Dataset: dataset.ID, Days: days, Appends: request.Append, KeepRepeats: request.KeepRepeats,
 		AllowFewer: request.AllowFewer, Begun: begun, History: dataset.History(begun),
 	}
 	rand.Read(t.Nonce[:])
-	return t
+	if request.Resumes == "" {
+		return t, nil
+	}
+	earlier, err := parseTicket(request.Resumes, dataset.ID)
+	t.Resumes = earlier.firstID()
+	return t, err
 }
 
 func (t ticket) String() string {
@@ -60,6 +67,9 @@ func (t ticket) loadID() uint64 {
 	sum := sha256.Sum256([]byte(t.String()))
 	return binary.LittleEndian.Uint64(sum[:])
 }
+
+// firstID is the same for a load and all that resume it, of which only one is published.
+func (t ticket) firstID() uint64 { return cmp.Or(t.Resumes, t.loadID()) }
 
 // draft returns the load as the block store knows it. A limit on a patient's days makes each
 // day's rows depend on all the others, so then any load that commits first spoils this one.
