@@ -168,3 +168,12 @@ func TestExportsThatOverlapStopTheLoadInAnyOrder(t *testing.T) {
 		expectError(t, err, "may be one export twice")
 	}
 }
+
+func TestAnExportWithFewerColumnsIsNoTitle(t *testing.T) {
+	const second = "id,date,x\n2,2026-12-02,5\n"
+	for _, first := range []string{"id,date\n1,2026-12-01\n", "Visits\nmrn,date,x,note\n1,2026-12-01,5,\n"} {
+		_, _, err := readDays(testSchema(t, smallNumber), write(t, first+second), Options{Days: december})
+		expectError(t, err, "the header lacks")
+	}
+	expectTwin(t, testSchema(t, smallNumber), write(t, "Visits,,\nID,Date,Dose in mg\n"+second), Options{}, second)
+}

@@ -47,6 +47,14 @@ func (p *part) findHeader(head []byte) (header, error) {
 			"the file needs one, separated by commas, semicolons, tabs or pipes%s",
 			headerRows, strings.Join(wanted, ", "), encodingAdvice(string(head[:best.endBytes])))
 	}
+	// A row that lacks some of the names is the header all the same, if a table begins under it.
+	for i, row := range rows[:len(rows)-1] {
+		below := rows[i+1]
+		if row.dialect == best.dialect && below.line < best.line && row.matches(wanted) >= min(2, max(1, len(wanted)-1)) &&
+			len(below.names) == len(row.names) && below.filled() > 1 && below.matches(wanted) == 0 {
+			best = row
+		}
+	}
 	var err error
 	if best.positions, err = locate(best.names, wanted, p.fromPath); err != nil {
 		return header{}, err
