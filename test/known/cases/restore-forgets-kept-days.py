@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Days that were loaded out of order, lost, and restored can take a patient past days_per_year.
+"""A lost day that is restored without some patient's rows no longer counts against their days_per_year.
 
-The record of who was kept is lost with the days, and a restoring load keeps the earliest.
+The record of who was kept is lost with the day, and the restoring file is the only evidence left.
 """
 
 import json
@@ -19,12 +19,12 @@ schema = {
     "unit": {"column": "patient_id", "rows_per_day": 1, "days_per_year": 24},
 }
 c.cli("dataset", "create", write("schema.yaml", json.dumps(schema)))
-rows = "".join(f"{p},2026-12-0{d}\n" for d in range(1, 7) for p in range(100))
-file = write("visits.csv", "patient_id,visit_date\n" + rows)
 
 
-def load(first: int, last: int) -> int:
+def load(first: int, last: int, patients: range) -> int:
     """Returns the rows that the load kept, as soon as it goes through."""
+    rows = "".join(f"{p},2026-12-0{d}\n" for d in range(first, last + 1) for p in patients)
+    file = write("visits.csv", "patient_id,visit_date\n" + rows)
     days = "--from", f"2026-12-0{first}", "--to", f"2026-12-0{last}"
     for _ in range(300):
         done = c.cli("load", "visits", file, *days, "--json", check=False)
@@ -34,10 +34,11 @@ def load(first: int, last: int) -> int:
     raise RuntimeError(done.stderr)
 
 
-kept = load(4, 6) + load(1, 3)
+kept = load(1, 3, range(100))
 c.kill(0)
 for block in c.dir.glob("**/blocks/*_207??_*"):
     block.unlink()
 c.start(0)
-kept += load(1, 3)
+load(1, 3, range(100, 200))
+kept += load(4, 6, range(100))
 verdict(kept <= 300, f"100 patients, who may have 3 of these 6 days, were kept on {kept}")
