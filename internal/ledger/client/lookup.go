@@ -31,13 +31,23 @@ func (c *Client) lookUp(ctx context.Context, user *catalog.User, shard int, id s
 // Find returns a job from its ID alone. The index may be down or behind, so
 // ErrUnknownJob means that every shard has said that it has no such job.
 func (c *Client) Find(ctx context.Context, user *catalog.User, id string) (*Job, error) {
-	if c.Shards() > 1 {
-		find := &pb.Request{Kind: &pb.Request_Find{Find: &pb.JobKey{Analyst: user.ID, Id: id}}}
-		index, _ := c.ask(ctx, ledger.IndexShard(user.ID, c.Shards()), preferred, find)
-		for _, listing := range index.GetListings() {
-			if job, err := c.lookUp(ctx, user, int(listing.Home), id); job != nil && !job.Unsent || err != nil {
-				return job, err
-			}
+	return c.findAmong(ctx, user, id, c.claimsOf(ctx, user, id))
+}
+
+// claimsOf returns the requests that a user's index has under an ID, or none if it does not answer.
+func (c *Client) claimsOf(ctx context.Context, user *catalog.User, id string) []*pb.Listing {
+	if c.Shards() == 1 {
+		return nil
+	}
+	find := &pb.Request{Kind: &pb.Request_Find{Find: &pb.JobKey{Analyst: user.ID, Id: id}}}
+	index, _ := c.ask(ctx, ledger.IndexShard(user.ID, c.Shards()), preferred, find)
+	return index.GetListings()
+}
+
+func (c *Client) findAmong(ctx context.Context, user *catalog.User, id string, claims []*pb.Listing) (*Job, error) {
+	for _, claim := range claims {
+		if job, err := c.lookUp(ctx, user, int(claim.Home), id); job != nil && !job.Unsent || err != nil {
+			return job, err
 		}
 	}
 	job, err := c.askEveryHome(ctx, lookupRequest(user, id, false))

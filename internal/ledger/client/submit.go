@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"ration/internal/catalog"
@@ -25,19 +26,21 @@ func (c *Client) Submit(ctx context.Context, user *catalog.User, request *Reques
 	case reply.Status == pb.Status_STATUS_QUEUE_FULL:
 		return nil, errQueueFull
 	}
-	stored := jobIn(reply, job)
-	if stored.Unsent && c.Shards() > 1 {
-		// A cancellation that came too late for the ID's job has still reached every other shard.
-		if named, err := c.Find(ctx, user, request.ID); err == nil {
-			stored = named
-		}
-	}
-	return request.own(stored)
+	return c.own(ctx, user, request, jobIn(reply, job))
 }
 
-// own returns a job that has the request's ID, unless it is another request.
-func (r *Request) own(job *Job) (*Job, error) {
-	if !job.Unsent && !bytes.Equal(job.Text, r.Text) {
+// own returns what a request's home has under its ID, unless the ID names another request.
+func (c *Client) own(ctx context.Context, user *catalog.User, request *Request, job *Job) (*Job, error) {
+	if job.Unsent && c.Shards() > 1 {
+		// A cancellation that came too late for the ID's job has still reached every other shard.
+		claims, mine := c.claimsOf(ctx, user, request.ID), request.message(user).Listing(c.Shards())
+		if named, err := c.findAmong(ctx, user, request.ID, claims); err == nil {
+			job = named
+		} else if slices.ContainsFunc(claims, func(claim *pb.Listing) bool { return !claim.SameRequest(mine) }) {
+			return nil, ErrConflict
+		}
+	}
+	if !job.Unsent && !bytes.Equal(job.Text, request.Text) {
 		return nil, ErrConflict
 	}
 	return job, nil
@@ -50,7 +53,7 @@ func (c *Client) Earlier(ctx context.Context, user *catalog.User, request *Reque
 	if job == nil {
 		return nil, cmp.Or(err, refusal)
 	}
-	return request.own(job)
+	return c.own(ctx, user, request, job)
 }
 
 // Unplanned is Earlier for a request that cannot be planned under a version of the catalog. It
@@ -65,7 +68,7 @@ func (c *Client) Unplanned(
 	replies, err := c.askEach(ctx, homes, required, lookupRequest(user, request.ID, false))
 	for _, reply := range replies {
 		if job := jobIn(reply, nil); job != nil && (bytes.Equal(job.Text, request.Text) || job.Unsent && len(homes) == 1) {
-			return job, nil
+			return c.own(ctx, user, request, job)
 		}
 		if reply.GetCatalogVersion() > catalogVersion {
 			err = ErrBehind

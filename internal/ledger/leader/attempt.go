@@ -88,7 +88,7 @@ func (l *leader) start(a *attempt, job *pb.Job) {
 	a.key, a.claim, a.dataVersion = job.Key(), job.Claim, job.DataVersion
 	l.attempts[a.key] = a
 	a.startedAt, a.awaited = l.now, 1
-	if a.submitter != nil && job.Indexing != pb.Indexing_INDEXING_HERE {
+	if a.submitter != nil {
 		l.claimID(a, job)
 	}
 	if source := l.SourceFor(job); source != nil {

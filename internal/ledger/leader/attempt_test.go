@@ -137,6 +137,7 @@ func TestJobsShareARoundButNotItsOutcome(t *testing.T) {
 
 func TestANarrowJobDoesNotWaitForAWiderOnesVotes(t *testing.T) {
 	c := newCluster(t, 4, immediate())
+	c.submit(newJob("first", 100, 100, 1)) // a leader's first job asks every shard about its ID
 	c.lose = func(to int, _ *pb.Request) bool { return to == 0 }
 	wide, start := c.begin(newJob("wide", 0, 100, 1)), c.now
 	c.wantState(c.submit(newJob("narrow", 60, 100, 1)), pb.State_STATE_ANSWERED)

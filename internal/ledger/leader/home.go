@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"bytes"
 	"strings"
 	"time"
 
@@ -77,21 +76,11 @@ func (l *leader) submit(from caller, encoded []byte) {
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
 	case l.QueueIsFull(key.Analyst):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_QUEUE_FULL})
-	case l.isMisused(&job):
+	case l.IsMisused(&job): // its entry would say so too, but meanwhile it would count against others at no cost
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
 	default:
 		l.start(&attempt{encoded: encoded, submitter: new(from)}, &job)
 	}
-}
-
-// isMisused reports whether this shard's own index has a new job's ID for another request.
-// Its entry would say so too, but meanwhile it would count against others at no cost.
-func (l *leader) isMisused(job *pb.Job) bool {
-	if l.shards == 1 || ledger.IndexShard(job.Claim.Analyst, l.shards) != l.index {
-		return false
-	}
-	listing := l.Find(job.Key())
-	return listing != nil && !bytes.Equal(listing.Digest, job.Digest())
 }
 
 // lookup replies with a job's record, once this replica is shown still to lead.

@@ -1,6 +1,11 @@
 package leader
 
 import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
@@ -9,42 +14,74 @@ import (
 // listingsPerRound bounds how many jobs a home tells one index of at a time.
 const listingsPerRound = 512
 
-// claimID has a new job's ID claimed in its analyst's index, beside its holds.
+// claimID has a new job's ID claimed beside its holds, on each shard that may know it for another request.
+// That is its analyst's index, and the shards with jobs that the index may have missed. The index
+// goes first, so that one of two requests that race wins.
 func (l *leader) claimID(a *attempt, job *pb.Job) {
 	index := ledger.IndexShard(a.key.Analyst, l.shards)
-	a.awaited++
-	if l.isDown(index) {
-		l.searchID(a, index)
-		return
+	// They are chosen now, since one that catches the index up later may do so after this claim.
+	others := l.shardsAfter(index, func(shard int) bool {
+		link := &l.links[shard]
+		return shard != l.index && l.reachable(shard) && (!link.told || slices.Contains(link.lacking, uint32(index)))
+	})
+	if job.Indexing == pb.Indexing_INDEXING_HERE && len(others) == 0 {
+		return // its own entry claims it
 	}
-	l.askIndex(job.Listing(l.shards), func(status pb.Status, heard bool) {
-		if !heard {
-			l.searchID(a, index)
-			return
+	a.awaited++
+	listing := job.Listing(l.shards)
+	l.claimOn([]int{index}, a, listing, func(heard bool) {
+		if heard {
+			l.claimOn(others, a, listing, func(bool) { l.heard(a) })
+		} else {
+			l.claimEverywhere(a, listing, index)
 		}
-		a.conflict = status == pb.Status_STATUS_CONFLICT
-		l.heard(a)
 	})
 }
 
-// searchID stands in for an index that does not answer. A job may depend on no shard but
-// its own, so it goes ahead unless a shard that answers has the ID for another request.
-func (l *leader) searchID(a *attempt, index int) {
+// claimEverywhere stands in for an index that does not answer. A job may depend on no shard but its own,
+// so it goes ahead unless a shard that answers has the ID for another request. Here too one goes first.
+func (l *leader) claimEverywhere(a *attempt, listing *pb.Listing, index int) {
 	a.encoded = pb.WithIndexing(a.encoded, pb.Indexing_INDEXING_LATER)
-	var others []int
-	for shard := range l.shards {
-		if shard != index && shard != l.index && l.reachable(shard) {
-			others = append(others, shard)
+	l.unlisting[index]++
+	a.then(func() { l.unlisting[index]-- })
+	others := l.shardsAfter(index, func(shard int) bool { return !l.isDown(shard) })
+	first := min(1, len(others))
+	l.claimOn(others[:first], a, listing, func(bool) {
+		l.claimOn(others[first:], a, listing, func(bool) { l.heard(a) })
+	})
+}
+
+// shardsAfter goes round the shards but for an index, and returns those that are wanted.
+func (l *leader) shardsAfter(index int, wanted func(shard int) bool) (shards []int) {
+	for i := 1; i < l.shards; i++ {
+		if shard := (index + i) % l.shards; wanted(shard) {
+			shards = append(shards, shard)
 		}
 	}
-	lookup := &pb.Lookup{Analyst: a.key.Analyst, Id: a.key.ID, Brief: true}
-	l.callEach(others,
-		func(int) *pb.Request { return &pb.Request{Kind: &pb.Request_Lookup{Lookup: lookup}} },
-		func(_ int, reply *pb.Reply) {
-			record := pb.Decode[pb.Record](reply.GetRecord())
-			a.conflict = a.conflict || record != nil && !record.Unsent()
-		},
-		func() { l.heard(a) })
+	return shards
+}
+
+// claimOn claims an attempt's ID on some shards at once, unless it has met a conflict. done is told if any replied.
+func (l *leader) claimOn(shards []int, a *attempt, listing *pb.Listing, done func(heard bool)) {
+	shards = slices.DeleteFunc(slices.Clone(shards), func(shard int) bool { return a.conflict || l.isDown(shard) })
+	heardAny := false
+	finishOne := countdown(len(shards), func() { done(heardAny) })
+	for _, shard := range shards {
+		l.askToList(shard, listing, func(conflict, heard bool) {
+			a.conflict, heardAny = a.conflict || conflict, heardAny || heard
+			finishOne()
+		})
+	}
+}
+
+// lackingIndexes lists the indexes that have missed some job of this home's, or are about to.
+func (l *leader) lackingIndexes() (indexes []uint32) {
+	for index := range l.shards {
+		if l.HasUnlisted(index) || l.isDown(index) || l.unlisting[index] > 0 {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	return indexes
 }
 
 // catchUpIndexes tells each index that is back of the jobs that it missed.
@@ -55,7 +92,9 @@ func (l *leader) catchUpIndexes() {
 		}
 		for listing := range l.Unlisted(index) {
 			l.listing[index]++
-			l.askIndex(listing, func(_ pb.Status, heard bool) {
+			missed := proto.CloneOf(listing)
+			missed.MissedMillis = cmp.Or(missed.MissedMillis, 1) // earlier formats noted no time
+			l.askToList(index, missed, func(_, heard bool) {
 				if !heard {
 					l.listing[index]--
 					return

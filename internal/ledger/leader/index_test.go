@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/day"
 	"ration/internal/ledger/internal/pb"
 )
 
@@ -79,5 +80,124 @@ func TestALongListingIsWholeAcrossRestarts(t *testing.T) {
 	}
 	if left != 0 {
 		t.Fatalf("%d jobs are not listed", left)
+	}
+}
+
+// rivals returns two requests under one ID. With four shards their homes are 0 and 2, and their index is 1.
+func rivals() (first, second *pb.Job) {
+	first, second = newJob("job", 0, 6, 10), newJob("job", 60, 66, 10)
+	second.Request = []byte("other")
+	return first, second
+}
+
+func (c *cluster) wantConflict(job *pb.Job) {
+	c.t.Helper()
+	if reply := c.await(c.begin(job)); reply.Status != pb.Status_STATUS_CONFLICT {
+		c.t.Fatalf("the reply is %v", reply)
+	}
+}
+
+// cut keeps a shard's leader, and lets nobody reach it for longer than an election.
+func (c *cluster) cut(shards ...int) {
+	for _, shard := range shards {
+		c.members[shard].down = true
+	}
+	c.run(2 * outage)
+}
+
+func TestAClaimWithoutAJobYieldsToTheJobThatTheIndexMissed(t *testing.T) {
+	c := newCluster(t, 4, immediate())
+	lost, paid := rivals()
+	c.ask(1, &pb.Request{Kind: &pb.Request_Round{Round: &pb.Round{Listings: []*pb.Listing{lost.Listing(4)}}}})
+	c.cut(0, 1)
+	c.wantState(c.submit(paid), pb.State_STATE_ANSWERED)
+	c.members[0].restart()
+	c.members[1].restart()
+	c.run(time.Second)
+	c.members[1].restart()
+	c.cut(2)
+	c.wantConflict(lost)
+	atItsHome := func(listing *pb.Listing) bool { return listing.Home == 2 }
+	for _, request := range []*pb.Request{
+		{Kind: &pb.Request_Page{Page: &pb.Page{Analyst: 1, Limit: 10}}}, {Kind: &pb.Request_Find{Find: paid.Key().Message()}},
+	} {
+		if listed := c.ask(1, request).Listings; !slices.ContainsFunc(listed, atItsHome) {
+			t.Errorf("%v gets %v", request, listed)
+		}
+	}
+}
+
+func TestAJobIsListedOnceThoughItsHomeHadClaimedItsIDBefore(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	c.ask(1, &pb.Request{Kind: &pb.Request_Round{Round: &pb.Round{Listings: []*pb.Listing{{Analyst: 1, Id: "job", Digest: []byte("lost")}}}}})
+	c.cut(1)
+	c.wantState(c.submit(newJob("job", 0, 6, 10)), pb.State_STATE_ANSWERED)
+	c.members[1].restart()
+	c.run(time.Second)
+	if listed := c.ask(1, &pb.Request{Kind: &pb.Request_Page{Page: &pb.Page{Analyst: 1, Limit: 10}}}).Listings; len(listed) != 1 {
+		t.Errorf("listed %v", listed)
+	}
+}
+
+func TestOfTwoRequestsThatRaceForAnIDOneRuns(t *testing.T) {
+	for _, indexDown := range []bool{false, true} {
+		for homes := range 4 * 4 {
+			for lead := range 6 {
+				first, second := rivals()
+				first.Claim.First, first.Claim.Last = int32(homes/4*day.RunDays), int32(homes/4*day.RunDays)
+				second.Claim.First, second.Claim.Last = int32(homes%4*day.RunDays), int32(homes%4*day.RunDays)
+				if homes/4 == homes%4 || indexDown && (homes/4 == 1 || homes%4 == 1) {
+					continue
+				}
+				c := newCluster(t, 4, immediate())
+				if indexDown {
+					c.cut(1)
+				}
+				one := c.begin(first)
+				c.run(time.Duration(lead) * 5 * time.Millisecond)
+				other := c.begin(second)
+				if a, b := c.await(one), c.await(other); a.Created == b.Created {
+					t.Fatalf("with the index down %v and a lead of %d, the replies are %v and %v", indexDown, lead, a, b)
+				}
+			}
+		}
+	}
+}
+
+func TestAnIDStaysTakenUntilItsIndexHasCaughtUp(t *testing.T) {
+	for name, away := range map[string][]int{"the index": {1}, "the other home too": {0, 1}, "the index, which is the other home": {1}} {
+		for _, restarted := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, restarted), func(t *testing.T) {
+				c := newCluster(t, 4, immediate())
+				late, paid := rivals()
+				if name == "the index, which is the other home" {
+					late.Claim.First, late.Claim.Last = day.RunDays, day.RunDays
+				}
+				c.submit(newJob("before", late.Claim.First, late.Claim.Last, 1))
+				c.cut(away...)
+				c.wantState(c.submit(paid), pb.State_STATE_ANSWERED)
+				c.lose = func(_ int, request *pb.Request) bool {
+					return slices.ContainsFunc(request.GetRound().GetListings(), func(listing *pb.Listing) bool { return listing.MissedMillis != 0 })
+				}
+				for _, shard := range away {
+					if c.members[shard].down = false; restarted {
+						c.members[shard].restart()
+					}
+				}
+				c.submit(newJob("after", late.Claim.First, late.Claim.Last, 1))
+				c.wantConflict(late)
+				c.wantState(c.submit(paid), pb.State_STATE_ANSWERED)
+			})
+		}
+	}
+}
+
+func TestAJobAsksOnlyItsIndexWhileAllIsWell(t *testing.T) {
+	c := newCluster(t, 4, immediate())
+	c.submit(newJob("first", 0, 6, 1))
+	c.sent = nil
+	c.submit(newJob("second", 0, 6, 1))
+	if len(c.sent) != 1 {
+		t.Errorf("sent %v", c.sent)
 	}
 }

@@ -39,6 +39,7 @@ type leader struct {
 	// clock is the shard's own, moved on by the time that this leader has seen pass.
 	clock      time.Duration
 	listing    map[int]int // by index shard, listings that it is being told of
+	unlisting  map[int]int // by index shard, attempts that go ahead without it
 	forwarding int         // recovered charges on their way to other shards
 
 	proposals
@@ -59,7 +60,8 @@ type envelope struct {
 
 func newLeader(s *state.Shard, term uint64, env Env) *leader {
 	return &leader{
-		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, env: env, finished: make(chan func(), maxPasses), listing: map[int]int{},
+		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, env: env, finished: make(chan func(), maxPasses),
+		listing: map[int]int{}, unlisting: map[int]int{},
 		clock: time.Duration(s.ClockMillis()) * time.Millisecond, rounds: newRounds(s.Shards()), finisher: newFinisher(s),
 		mail: newMail(term, s.Index(), s.Shards()), home: newHome(s), recovery: newRecovery(s), planner: planner{plans: map[uint32]*plan{}},
 	}
@@ -69,6 +71,7 @@ func (l *leader) turn(now time.Time) []byte {
 	if l.ledAt.IsZero() {
 		l.ledAt = now
 	}
+	l.noteGap(now)
 	l.advanceClock(now)
 	l.followCatalog()
 	if l.Format() == state.FormatV1 {
@@ -215,19 +218,11 @@ func (l *leader) followCatalog() {
 	})
 }
 
-// findJob trusts a listing at once, since none ever changes.
+// findJob trusts a listing at once, since none is ever taken back.
 func (l *leader) findJob(from caller, key pb.Key) {
-	if listing := l.Find(key); listing != nil {
-		l.replyListing(from, listing)
+	if listings := l.Find(key); listings != nil {
+		l.reply(from, &pb.Reply{Listings: listings})
 		return
 	}
-	l.barrier(func() { l.replyListing(from, l.Find(key)) })
-}
-
-func (l *leader) replyListing(to caller, listing *pb.Listing) {
-	reply := &pb.Reply{}
-	if listing != nil {
-		reply.Listings = []*pb.Listing{listing}
-	}
-	l.reply(to, reply)
+	l.barrier(func() { l.reply(from, &pb.Reply{Listings: l.Find(key)}) })
 }

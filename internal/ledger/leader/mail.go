@@ -77,6 +77,10 @@ type link struct {
 	epoch     uint64
 	heardAt   time.Time
 	downSince time.Time // zero while it is reachable
+	// lacking has the indexes that may have missed some of its jobs, if it has told of them since the
+	// two were last apart. While they are in touch, it claims the ID of any further such job here.
+	lacking []uint32
+	told    bool
 }
 
 type call struct {
@@ -107,6 +111,15 @@ func (l *leader) reachable(shard int) bool {
 func (l *leader) tell(shard int, request *pb.Request, urgent bool) {
 	box := &l.toShards[shard]
 	box.requests, box.urgent = append(box.requests, request), box.urgent || urgent
+}
+
+// noteGap forgets what the other shards have told, if they may have taken this leader for gone since its last turn.
+func (l *leader) noteGap(now time.Time) {
+	if now.Sub(l.now) > outage/2 {
+		for shard := range l.links {
+			l.links[shard].told = false
+		}
+	}
 }
 
 // isDown reports whether a shard has been unreachable for longer than an election takes.
@@ -183,7 +196,7 @@ func (l *leader) tickCalls() {
 		if l.reachable(shard) {
 			link.downSince = time.Time{}
 		} else if link.downSince.IsZero() {
-			link.downSince = l.now
+			link.downSince, link.told = l.now, false
 		}
 	}
 	for len(l.calls) > 0 && l.calls[0] == nil {

@@ -3,7 +3,6 @@ package leader
 import (
 	"slices"
 
-	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 )
 
@@ -21,8 +20,8 @@ type rounds struct {
 
 type round struct {
 	message  pb.Round
-	reserved []*attempt                           // one for each of message.Reserves
-	listed   []func(status pb.Status, heard bool) // one for each of message.Listings
+	reserved []*attempt                   // one for each of message.Reserves
+	listed   []func(conflict, heard bool) // one for each of message.Listings
 }
 
 type reservation struct {
@@ -48,9 +47,9 @@ func (l *leader) askShard(a *attempt, shard int) {
 	r.message.Reserves, r.reserved = append(r.message.Reserves, a.reserve), append(r.reserved, a)
 }
 
-// askIndex claims an ID in its analyst's index, and later calls done once.
-func (l *leader) askIndex(listing *pb.Listing, done func(status pb.Status, heard bool)) {
-	r := l.roundFor(ledger.IndexShard(listing.Analyst, l.shards), true)
+// askToList claims an ID on a shard, and later calls done once.
+func (l *leader) askToList(shard int, listing *pb.Listing, done func(conflict, heard bool)) {
+	r := l.roundFor(shard, true)
 	r.message.Listings, r.listed = append(r.message.Listings, listing), append(r.listed, done)
 }
 
@@ -87,12 +86,11 @@ func (l *leader) countVotes(shard int, r *round, reply *pb.Reply) {
 		}
 		l.heard(a)
 	}
+	if reply != nil && len(r.listed) > 0 {
+		l.links[shard].told, l.links[shard].lacking = true, reply.Lacking
+	}
 	for i, done := range r.listed {
-		status := pb.Status_STATUS_OK
-		if slices.Contains(reply.GetConflicts(), uint32(i)) {
-			status = pb.Status_STATUS_CONFLICT
-		}
-		done(status, reply != nil)
+		done(slices.Contains(reply.GetConflicts(), uint32(i)), reply != nil)
 	}
 }
 

@@ -1,8 +1,6 @@
 package leader
 
 import (
-	"bytes"
-
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
@@ -41,6 +39,9 @@ func (l *leader) vote(from caller, round *pb.Round) {
 				reply.Refusals = append(reply.Refusals, &pb.Refusal{Reserve: i, Verdict: verdict})
 			}
 		}
+		if len(round.Listings) > 0 {
+			reply.Lacking = l.lackingIndexes()
+		}
 		l.reply(from, reply)
 	})
 }
@@ -75,13 +76,14 @@ func (l *leader) reserve(reserve *pb.Reserve) *pb.Refusal {
 	return nil
 }
 
-// claim logs an ID in this shard's index, unless it is there. If it names another
+// claim logs the claim of an ID, unless it is there. If the ID names another
 // request, conflict is called before the next barrier.
 func (l *leader) claim(listing *pb.Listing, conflict func()) {
-	if earlier := l.Find(listing.Key()); earlier != nil {
-		if !bytes.Equal(earlier.Digest, listing.Digest) {
-			conflict()
-		}
+	known, taken := l.Standing(listing)
+	if taken {
+		conflict()
+	}
+	if known || taken {
 		return
 	}
 	l.propose(&pb.Command{Kind: &pb.Command_List{List: listing}}, func(r state.Result) {

@@ -141,7 +141,7 @@ var plantedBugs = map[string][]patch{
 		"ledger/state/unfinished.go", " && s.PinsReplacedData(job)", "",
 	}},
 	"a home without the index asks no other shard": {{
-		"ledger/leader/index.go", "others = append(others, shard)", "",
+		"ledger/leader/index.go", "{ return !l.isDown(shard) })", "{ return false })",
 	}},
 	"a recovered charge stays at its home": {{
 		"ledger/state/rollback.go", "s.oweCharge(dataset, charge)", "",
@@ -153,9 +153,7 @@ var plantedBugs = map[string][]patch{
 		"ledger/leader/expiry.go", "min(max(now.Sub(l.now), 0), longestTurnGap)", "max(now.Sub(l.now), 0)",
 	}},
 	"an index forgets that an ID is taken": {{
-		"ledger/state/index.go", "case bytes.Equal(earlier.Digest, listing.Digest):", "case bytes.Equal(nil, nil):",
-	}, {
-		"ledger/leader/vote.go", "if !bytes.Equal(earlier.Digest, listing.Digest) {", "if !bytes.Equal(nil, nil) {",
+		"ledger/state/index.go", "return known, conflict && listing.MissedMillis == 0", "return known, false",
 	}},
 	"a new leader forgets the unfinished jobs": {{
 		"ledger/leader/finisher.go", "		e.inherited = true\n		f.rest(e)", "e.inherited = true",

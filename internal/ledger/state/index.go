@@ -4,56 +4,101 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 )
 
-// Find returns the first request that an ID was used for, or nil. A job whose home is its
-// analyst's index too has only its record, which spares the disk a key.
-func (s *Shard) Find(key pb.Key) *pb.Listing {
-	if listing := s.findElsewhere(key); listing != nil {
-		return listing
-	}
+// Find returns the requests that an ID has been claimed for here, the first one first. A job whose
+// home is its analyst's index too has only its record, which spares the disk a key.
+func (s *Shard) Find(key pb.Key) []*pb.Listing {
+	claims := s.claimsOf(key)
 	if record := s.Record(key); record.GetJob().GetIndexing() == pb.Indexing_INDEXING_HERE {
-		return record.Job.Listing(s.shards)
+		if own := record.Job.Listing(s.shards); !slices.ContainsFunc(claims, own.SameRequest) {
+			return append([]*pb.Listing{own}, claims...)
+		}
 	}
-	return nil
+	return claims
 }
 
-// findElsewhere is Find for the jobs that were listed by an entry of their own: those of other
-// homes, and in format 1 any wide one.
-func (s *Shard) findElsewhere(key pb.Key) *pb.Listing {
+// claimsOf is Find for the claims that had an entry of their own.
+func (s *Shard) claimsOf(job pb.Key) (claims []*pb.Listing) {
 	if s.shards == 1 && s.format != FormatV1 {
 		return nil
 	}
-	return pb.Decode[pb.Listing](s.records.lookUp(s.records.keyOf(key, prefixIndex)))
+	key := s.records.keyOf(job, prefixIndex)
+	if s.isIndexOf(job) {
+		if old := pb.Decode[pb.Listing](s.store.Get(key)); old != nil {
+			claims = append(claims, old)
+		}
+	}
+	for value := range s.records.archive.All(key) {
+		claims = append(claims, pb.Decode[pb.Listing](value))
+	}
+	return claims
+}
+
+func (s *Shard) isIndexOf(job pb.Key) bool {
+	return ledger.IndexShard(job.Analyst, s.shards) == s.index
+}
+
+// IsMisused reports whether the ID of a job that is new here has been claimed for another request.
+func (s *Shard) IsMisused(job *pb.Job) bool { return namesAnother(s.claimsOf(job.Key()), job) }
+
+func namesAnother(claims []*pb.Listing, job *pb.Job) bool {
+	return slices.ContainsFunc(claims, func(claim *pb.Listing) bool { return !bytes.Equal(claim.Digest, job.Digest()) })
+}
+
+// Standing says whether this shard has a claim already, and whether it knows its ID for another request.
+// The claim of a job that its index missed conflicts with nothing, since that job is logged.
+func (s *Shard) Standing(listing *pb.Listing) (known, conflict bool) {
+	for _, claim := range s.Find(listing.Key()) {
+		same := claim.SameRequest(listing)
+		known, conflict = known || same, conflict || !same
+	}
+	if !s.isIndexOf(listing.Key()) {
+		record := s.Record(listing.Key())
+		conflict = conflict || record != nil && !record.Unsent() && !bytes.Equal(record.Job.Digest(), listing.Digest)
+	}
+	return known, conflict && listing.MissedMillis == 0
 }
 
 // list claims an ID for a request, unless it names another.
 func (s *Shard) list(listing *pb.Listing) pb.Status {
-	key := listing.Key()
-	switch earlier := s.Find(key); {
-	case earlier == nil:
-	case bytes.Equal(earlier.Digest, listing.Digest):
-		return pb.Status_STATUS_OK
-	default:
+	switch known, conflict := s.Standing(listing); {
+	case conflict:
 		return pb.Status_STATUS_CONFLICT
+	case !known:
+		key := listing.Key()
+		s.listOnce(key, listing.Home, s.Find(key))
+		s.records.archive.Add(storageKey(key, prefixIndex), pb.Encode(&pb.Listing{Digest: listing.Digest, Home: listing.Home}))
 	}
-	s.listings.append(key, int(listing.Home))
-	s.records.archive.Add(storageKey(key, prefixIndex), pb.Encode(&pb.Listing{Digest: listing.Digest, Home: listing.Home}))
 	return pb.Status_STATUS_OK
+}
+
+// listOnce adds to an analyst's list at their index, unless one of the ID's earlier claims leads to the same home.
+func (s *Shard) listOnce(key pb.Key, home uint32, earlier []*pb.Listing) {
+	if s.isIndexOf(key) && !slices.ContainsFunc(earlier, func(claim *pb.Listing) bool { return claim.Home == home }) {
+		s.listings.append(key, int(home))
+	}
 }
 
 // listNewJob sees to the listing of a job that its home is about to store. It
 // reports false if the ID is known to name another request.
 func (s *Shard) listNewJob(job *pb.Job) bool {
+	claims := s.claimsOf(job.Key())
+	if namesAnother(claims, job) && (s.format >= FormatV3 || job.Indexing == pb.Indexing_INDEXING_HERE) {
+		return false
+	}
+	s.listJob(job, claims)
+	return true
+}
+
+func (s *Shard) listJob(job *pb.Job, claims []*pb.Listing) {
 	switch job.Indexing {
 	case pb.Indexing_INDEXING_HERE:
-		if earlier := s.findElsewhere(job.Key()); earlier != nil {
-			return bytes.Equal(earlier.Digest, job.Digest())
-		}
-		s.listings.append(job.Key(), s.index)
+		s.listOnce(job.Key(), uint32(s.index), claims)
 	case pb.Indexing_INDEXING_LATER:
 		listing := job.Listing(s.shards)
 		if s.format >= FormatV3 {
@@ -62,8 +107,10 @@ func (s *Shard) listNewJob(job *pb.Job) bool {
 		s.store.Set(s.unlistedKey(listing), pb.Encode(listing))
 		s.unlisted[ledger.IndexShard(listing.Analyst, s.shards)]++
 	}
-	return true
 }
+
+// HasUnlisted reports whether an index has yet to hear of some job here.
+func (s *Shard) HasUnlisted(index int) bool { return s.unlisted[index] > 0 }
 
 func (s *Shard) unlistedKey(listing *pb.Listing) []byte {
 	prefix := numberedKey(prefixUnlisted, uint32(ledger.IndexShard(listing.Analyst, s.shards)))

@@ -153,7 +153,7 @@ func (s *Shard) recoverRecord(record *pb.Record, place uint64) {
 		if job.Indexing != pb.Indexing_INDEXING_HERE {
 			job.Indexing = pb.Indexing_INDEXING_LATER // the index may have been rolled back too
 		}
-		s.listNewJob(job)
+		s.listJob(job, s.claimsOf(key))
 	case present.State == pb.State_STATE_WAITING && slices.Equal(present.Job.Request, record.Job.Request):
 		s.waiting.remove(key)
 		s.records.unset(key)

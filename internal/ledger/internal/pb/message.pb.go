@@ -941,7 +941,7 @@ func (x *Page) GetLimit() uint32 {
 type Round struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Reserves []*Reserve             `protobuf:"bytes,1,rep,name=reserves,proto3" json:"reserves,omitempty"`
-	// IDs to claim in their analysts' index.
+	// IDs to claim, in their analysts' index or in its place.
 	Listings      []*Listing `protobuf:"bytes,2,rep,name=listings,proto3" json:"listings,omitempty"`
 	Resolves      []*Resolve `protobuf:"bytes,3,rep,name=resolves,proto3" json:"resolves,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1620,6 +1620,8 @@ type Reply struct {
 	Marks [][]byte `protobuf:"bytes,22,rep,name=marks,proto3" json:"marks,omitempty"`
 	// This very request made the record.
 	Created bool `protobuf:"varint,23,opt,name=created,proto3" json:"created,omitempty"`
+	// To a round with listings: the indexes that may lack some of this shard's jobs.
+	Lacking []uint32 `protobuf:"varint,24,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	// See Read.reuse. It has only the stored answer's key, if there is one.
 	Reusable      *Release `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1803,6 +1805,13 @@ func (x *Reply) GetCreated() bool {
 	return false
 }
 
+func (x *Reply) GetLacking() []uint32 {
+	if x != nil {
+		return x.Lacking
+	}
+	return nil
+}
+
 func (x *Reply) GetReusable() *Release {
 	if x != nil {
 		return x.Reusable
@@ -1917,7 +1926,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06doomed\x18\x03 \x03(\x04R\x06doomed\x12\x14\n" +
-	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xe7\x06\n" +
+	"\x05blind\x18\x04 \x03(\rR\x05blind\"\x81\a\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -1939,7 +1948,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05usage\x18\x14 \x03(\v2\x14.ration.ledger.UsageR\x05usage\x12/\n" +
 	"\x05stuck\x18\x15 \x03(\v2\x19.ration.ledger.UnfinishedR\x05stuck\x12\x14\n" +
 	"\x05marks\x18\x16 \x03(\fR\x05marks\x12\x18\n" +
-	"\acreated\x18\x17 \x01(\bR\acreated\x122\n" +
+	"\acreated\x18\x17 \x01(\bR\acreated\x12\x18\n" +
+	"\alacking\x18\x18 \x03(\rR\alacking\x122\n" +
 	"\breusable\x18\x1e \x01(\v2\x16.ration.ledger.ReleaseR\breusable*N\n" +
 	"\tFreshness\x12\x13\n" +
 	"\x0fFRESHNESS_LOOSE\x10\x00\x12\x15\n" +

@@ -1,6 +1,7 @@
 package pb
 
 import (
+	"bytes"
 	"crypto/sha256"
 
 	"ration/internal/day"
@@ -51,6 +52,9 @@ func (j *Job) IndexingAt(home, shards int) Indexing {
 func (j *Job) Listing(shards int) *Listing {
 	return &Listing{Analyst: j.Claim.Analyst, Id: j.Id, Digest: j.Digest(), Home: uint32(ledger.Home(j.Claim.Days(), shards))}
 }
+
+// SameRequest reports whether two claims of one ID are for the same request.
+func (l *Listing) SameRequest(other *Listing) bool { return bytes.Equal(l.Digest, other.Digest) }
 
 // AttemptID is an Attempt as a map key. The zero value is no attempt.
 type AttemptID struct {
