@@ -15,9 +15,24 @@ import (
 // Submit has a job's home decide it. It returns the job's first durable state or, on a
 // retry, its present one.
 func (c *Client) Submit(ctx context.Context, user *catalog.User, request *Request) (*Job, error) {
+	return c.submit(ctx, user, request, false)
+}
+
+// SubmitDataless is Submit for a job with a day of which this node can reach no copy. A new one is queued, and not charged.
+func (c *Client) SubmitDataless(ctx context.Context, user *catalog.User, request *Request) (*Job, error) {
+	return c.submit(ctx, user, request, true)
+}
+
+func (c *Client) submit(ctx context.Context, user *catalog.User, request *Request, dataless bool) (*Job, error) {
 	job, home := request.message(user), c.Home(request.Claim.Days)
 	job.Indexing = job.IndexingAt(home, c.Shards())
-	reply, err := c.ask(ctx, home, required, &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Submit{Submit: pb.Encode(job)}})
+	submission := &pb.Request{Bearer: bearerOf(user)}
+	if dataless {
+		submission.Kind = &pb.Request_SubmitDataless{SubmitDataless: pb.Encode(job)}
+	} else {
+		submission.Kind = &pb.Request_Submit{Submit: pb.Encode(job)}
+	}
+	reply, err := c.ask(ctx, home, required, submission)
 	switch {
 	case err != nil:
 		return nil, err

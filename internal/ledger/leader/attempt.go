@@ -281,6 +281,7 @@ func (l *leader) endAttempt(a *attempt, r state.Result) {
 func (l *leader) noteWait(a *attempt, waiter *pb.Waiter) {
 	note := l.noteOn(a.key)
 	note.obstacle, note.checkedAt = a.obstacle, l.now
+	note.dataless = note.dataless || a.obstacle.NoData
 	note.clashed = note.clashed || a.submitter == nil && !a.probe
 	if a.submitter != nil {
 		heap.Push(&l.expiries, expiryOf(l.Shard, waiter))

@@ -61,14 +61,15 @@ func (l *leader) noteOn(key pb.Key) *note {
 }
 
 // submit replies with the job's first durable state, or its present one. A repeat is never logged.
-func (l *leader) submit(from caller, encoded []byte) {
+// A dataless job is not charged now: it waits until this leader finds its days within reach.
+func (l *leader) submit(from caller, encoded []byte, dataless bool) {
 	var job pb.Job
 	pb.Must(job.UnmarshalVTUnsafe(encoded))
 	key := job.Key()
 	switch running := l.attempts[key]; {
 	case running != nil && running.submitter != nil:
 		if *running.submitter != from {
-			running.then(func() { l.submit(from, encoded) })
+			running.then(func() { l.submit(from, encoded, dataless) })
 		}
 	case l.Stored(key) != nil:
 		l.lookup(from, key, false)
@@ -78,6 +79,8 @@ func (l *leader) submit(from caller, encoded []byte) {
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_QUEUE_FULL})
 	case l.IsMisused(&job): // its entry would say so too, but meanwhile it would count against others at no cost
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
+	case dataless:
+		l.start(&attempt{encoded: encoded, submitter: new(from), obstacle: &pb.Obstacle{NoData: true}}, &job)
 	default:
 		l.start(&attempt{encoded: encoded, submitter: new(from)}, &job)
 	}

@@ -145,7 +145,9 @@ func (l *leader) handle(from caller, request *pb.Request) {
 	}
 	switch request := request.Kind.(type) {
 	case *pb.Request_Submit:
-		l.submit(from, request.Submit)
+		l.submit(from, request.Submit, false)
+	case *pb.Request_SubmitDataless:
+		l.submit(from, request.SubmitDataless, true)
 	case *pb.Request_Lookup:
 		l.lookup(from, pb.Key{Analyst: request.Lookup.Analyst, ID: request.Lookup.Id}, request.Lookup.Brief)
 	case *pb.Request_Watch:

@@ -36,6 +36,10 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 		}
 		quote.Reused = err == nil
 	}
+	if !quote.Reused && prospect.Verdict == nil && !s.Blocks.Reachable(p.dataset, p.Days) {
+		quote.Reason = explain(client.Obstacle{NoData: true}, claim, request.PatienceOrDefault(), p.dataset.Settings)
+		return quote, nil
+	}
 	if quote.Reused || prospect.Verdict == nil {
 		quote.RunsNow, quote.WaitSeconds = true, new(0.0)
 		quote.MoreLikeThis = int64(prospect.Open / p.Cost)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"net/http"
 	"time"
 
 	"ration/internal/apitypes"
@@ -16,11 +15,6 @@ import (
 
 // recordBytes is about what the ledger stores for a job, beside its ID, request and noise.
 const recordBytes = 300
-
-var (
-	errNoData = apitypes.Errorf(http.StatusServiceUnavailable, "data_unavailable",
-		"No copy of some of the job's days can be reached from this node. Retry with the same ID.")
-)
 
 // job is a job as its home has committed it.
 type job struct {
@@ -80,16 +74,17 @@ func paysFor(stored *client.Job, planned *client.Request) bool {
 		stored.Sampler == planned.Sampler && bytes.Equal(stored.Plan, planned.Plan) && bytes.Equal(stored.Noise, planned.Noise)
 }
 
-// decide has the home decide a job, unless it could not be finished or stored. In those
-// cases the home may still have it from an earlier try.
+// decide has the home decide a job, unless it could not be stored. In that
+// case the home may still have it from an earlier try.
 func (s *Service) decide(ctx context.Context, user *catalog.User, p prepared, request *client.Request) (*client.Job, error) {
-	if !s.Blocks.Reachable(p.dataset, p.Days) {
-		return s.Ledger.Earlier(ctx, user, request, errNoData)
-	}
 	if err := s.Admission.MayStore(ctx); err != nil {
 		return s.Ledger.Earlier(ctx, user, request, err)
 	}
-	stored, err := s.Ledger.Submit(ctx, user, request)
+	submit := s.Ledger.Submit
+	if !s.Blocks.Reachable(p.dataset, p.Days) {
+		submit = s.Ledger.SubmitDataless
+	}
+	stored, err := submit(ctx, user, request)
 	if err == nil && stored.Created { // the home keeps the request whatever it decides
 		size := recordBytes + len(request.ID) + len(request.Text) + len(request.Noise)
 		if stored.State == client.Waiting {

@@ -67,13 +67,21 @@ func TestAQuestionWhoseAnswerIsLostIsAnsweredAgain(t *testing.T) {
 	f.wantSpent("1")
 }
 
-func TestNothingIsChargedWhileItsDataIsOutOfReach(t *testing.T) {
+func TestAJobWaitsUnchargedWhileItsDataIsOutOfReach(t *testing.T) {
 	f := newFixture(t, 2, immediate())
 	f.reachable.Store(0)
-	if _, err := f.submit(0, "job", count()); codeOf(err) != "data_unavailable" {
-		t.Errorf("got %v", err)
+	for node := range f.nodes {
+		if outcome, err := f.submit(node, "job", count()); outcome.State != apitypes.Waiting || outcome.Reason.Code != "data_unavailable" {
+			t.Fatalf("the job is %+v, with %v", outcome.Job, err)
+		}
+	}
+	if quote, err := f.nodes[0].Quote(t.Context(), f.user, count()); err != nil || quote.RunsNow || quote.Reason.Code != "data_unavailable" {
+		t.Errorf("its quote is %+v, with %v", quote, err)
 	}
 	f.wantSpent("0")
+	f.reachable.Store(1)
+	f.awaitStored("job")
+	f.wantSpent("0.5")
 }
 
 func TestAChargeWhoseDataIsLostCanBeAbandoned(t *testing.T) {
