@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -197,7 +198,54 @@ func TestAJobAsksOnlyItsIndexWhileAllIsWell(t *testing.T) {
 	c.submit(newJob("first", 0, 6, 1))
 	c.sent = nil
 	c.submit(newJob("second", 0, 6, 1))
-	if len(c.sent) != 1 {
+	if c.sent = slices.DeleteFunc(c.sent, func(request *pb.Request) bool { return request.GetRound() == nil }); len(c.sent) != 1 {
 		t.Errorf("sent %v", c.sent)
+	}
+}
+
+func TestAnIDStaysTakenWhileItsIndexAndItsHomeAreAway(t *testing.T) {
+	for _, missed := range []int{0, 3000} { // jobs that the second home hears of late, from a new leader
+		c := newCluster(t, 2, immediate())
+		if missed > 0 {
+			c.cut(0)
+		}
+		for i := range missed {
+			c.begin(newJob(fmt.Sprintf("%064d", i), day.RunDays, day.RunDays, testCap+1))
+		}
+		first, second := rivals()
+		first.Claim.First, first.Claim.Last = day.RunDays, day.RunDays
+		c.wantState(c.submit(first), pb.State_STATE_ANSWERED)
+		if missed > 0 {
+			c.members[0].restart()
+			c.members[1].restart()
+		}
+		c.run(time.Second)
+		c.cut(1)
+		c.wantConflict(second)
+		for i := range missed {
+			job := newJob(fmt.Sprintf("%064d", i), 0, 0, 1)
+			job.Request = []byte("other")
+			c.wantConflict(job)
+		}
+	}
+}
+
+func TestAHomeKeepsIDsOnlyUntilEveryShardHasThem(t *testing.T) {
+	c := newCluster(t, 3, immediate())
+	c.cut(2)
+	for i := range 1500 { // one at a time, so that a page has all been told before it ends
+		c.submit(newJob(fmt.Sprintf("%064d", i), day.RunDays, day.RunDays, testCap+1))
+		c.run(20 * time.Millisecond)
+	}
+	home := c.members[1]
+	pages := func() int {
+		home.machine.Checkpoint()
+		return len(slices.DeleteFunc(slices.Collect(maps.Keys(home.store)), func(key string) bool { return key[0] != 'n' }))
+	}
+	before := pages()
+	c.members[2].restart()
+	c.run(time.Second)
+	if before < 3 || pages() != 1 || home.machine.shard.FirstUntold(0) != home.machine.shard.FirstUntold(2) {
+		t.Errorf("the home had %d pages, and has %d", before, pages())
 	}
 }

@@ -40,6 +40,7 @@ type leader struct {
 	clock      time.Duration
 	listing    map[int]int // by index shard, listings that it is being told of
 	unlisting  map[int]int // by index shard, attempts that go ahead without it
+	spreading  []spreading // by shard
 	forwarding int         // recovered charges on their way to other shards
 
 	proposals
@@ -61,7 +62,7 @@ type envelope struct {
 func newLeader(s *state.Shard, term uint64, env Env) *leader {
 	return &leader{
 		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, env: env, finished: make(chan func(), maxPasses),
-		listing: map[int]int{}, unlisting: map[int]int{},
+		listing: map[int]int{}, unlisting: map[int]int{}, spreading: newSpreading(s),
 		clock: time.Duration(s.ClockMillis()) * time.Millisecond, rounds: newRounds(s.Shards()), finisher: newFinisher(s),
 		mail: newMail(term, s.Index(), s.Shards()), home: newHome(s), recovery: newRecovery(s), planner: planner{plans: map[uint32]*plan{}},
 	}
@@ -97,6 +98,7 @@ func (l *leader) turn(now time.Time) []byte {
 		l.tickPlans()
 		l.env.Report(l.load())
 	}
+	l.spreadIDs()
 	l.flushMail()
 	return l.nextEntry()
 }
@@ -169,6 +171,8 @@ func (l *leader) handle(from caller, request *pb.Request) {
 			listings, next := l.Page(request.Page)
 			l.reply(from, &pb.Reply{Listings: listings, Next: next})
 		})
+	case *pb.Request_Learn:
+		l.learnFrom(from, request.Learn)
 	case *pb.Request_Round:
 		l.vote(from, request.Round)
 	case *pb.Request_Inquire:

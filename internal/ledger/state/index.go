@@ -70,11 +70,14 @@ func (s *Shard) list(listing *pb.Listing) pb.Status {
 	case conflict:
 		return pb.Status_STATUS_CONFLICT
 	case !known:
-		key := listing.Key()
-		s.listOnce(key, listing.Home, s.Find(key))
-		s.records.archive.Add(storageKey(key, prefixIndex), pb.Encode(&pb.Listing{Digest: listing.Digest, Home: listing.Home}))
+		s.listOnce(listing.Key(), listing.Home, s.Find(listing.Key()))
+		s.addClaim(listing)
 	}
 	return pb.Status_STATUS_OK
+}
+
+func (s *Shard) addClaim(listing *pb.Listing) {
+	s.records.archive.Add(storageKey(listing.Key(), prefixIndex), pb.Encode(&pb.Listing{Digest: listing.Digest, Home: listing.Home}))
 }
 
 // listOnce adds to an analyst's list at their index, unless one of the ID's earlier claims leads to the same home.
@@ -96,6 +99,9 @@ func (s *Shard) listNewJob(job *pb.Job) bool {
 }
 
 func (s *Shard) listJob(job *pb.Job, claims []*pb.Listing) {
+	if s.shards > 1 && s.format >= FormatV3 {
+		s.arrivals.append(job.Listing(s.shards))
+	}
 	switch job.Indexing {
 	case pb.Indexing_INDEXING_HERE:
 		s.listOnce(job.Key(), uint32(s.index), claims)

@@ -32,7 +32,7 @@ const (
 	prefixSource     = 'r' // question, and the analyst if reuse is theirs only → Source; archived
 	prefixCharges    = 'c' // dataset, page → encoded charges
 	prefixOutcomes   = 'o' // home, term, page → two bits an attempt
-	prefixIndex      = 'i' // analyst, ID → Listing, unless the job's home is here too; archived
+	prefixIndex      = 'i' // analyst, ID → a Listing for each claim, unless the job's home is here too; archived
 	prefixListing    = 'l' // analyst, inverted number → Listing; written before format 3
 	prefixListings   = 'm' // analyst → their newest listings; analyst, page → a full page, archived
 	prefixMarks      = 'x' // dataset, page → the marks of that page's answers
@@ -40,6 +40,7 @@ const (
 	prefixLoad       = 'd' // dataset, version → DayChange
 	prefixRevocation = 'v' // user → Revocation
 	prefixUnlisted   = 'u' // index shard, from format 3 on a mark and the time, analyst, ID → Listing
+	prefixArrivals   = 'n' // page → Listings, of this home's jobs
 	prefixForward    = 'f' // shard, term, sequence → Forward
 )
 

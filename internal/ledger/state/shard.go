@@ -32,6 +32,7 @@ type Shard struct {
 	records        *records
 	unfinished     unfinishedJobs
 	listings       listings
+	arrivals       arrivals
 	unlisted       map[int]int            // by index shard, the jobs here that it has not heard of
 	forwards       map[string]*pb.Forward // by key
 	// knownSources has, by key, accuracies that the best Source has at least.
@@ -85,6 +86,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	}
 	header := pb.Decode[pb.Header](store.Get([]byte{prefixHeader}))
 	s.listings, s.unfinished = newListings(s.records), openUnfinishedJobs(s.records)
+	s.arrivals = openArrivals(store, index, shards, header.GetUntold())
 	if header == nil {
 		return s
 	}
@@ -130,7 +132,7 @@ func (s *Shard) DatasetIDs() []uint32 { return slices.Sorted(maps.Keys(s.dataset
 func (s *Shard) Checkpoint() {
 	header := &pb.Header{
 		Format: s.format, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis, Fork: s.fork,
-		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(),
+		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(), Untold: s.arrivals.untold,
 	}
 	for _, id := range s.DatasetIDs() {
 		d := s.datasets[id]
@@ -144,6 +146,7 @@ func (s *Shard) Checkpoint() {
 	s.outcomes.checkpoint()
 	s.unfinished.checkpoint()
 	s.listings.checkpoint()
+	s.arrivals.checkpoint()
 	s.records.archive.Checkpoint()
 	s.store.Set([]byte{prefixHeader}, pb.Encode(header))
 }
@@ -196,6 +199,10 @@ func (s *Shard) applyCommand(command *pb.Command) (r Result) {
 		r.Status = s.list(command.List)
 	case *pb.Command_Listed:
 		s.markListed(command.Listed)
+	case *pb.Command_Learn:
+		s.learn(pb.Decode[pb.Listings](command.Learn))
+	case *pb.Command_Told:
+		s.arrivals.markTold(command.Told)
 	case *pb.Command_Configure:
 		if command.Configure.CatalogVersion > s.catalogVersion {
 			s.configure(command.Configure)

@@ -16,6 +16,9 @@ import (
 // recordBytes is about what the ledger stores for a job, beside its ID, request and noise.
 const recordBytes = 300
 
+// claimBytes is about what each other shard stores for it, beside its ID.
+const claimBytes = 40
+
 // job is a job as its home has committed it.
 type job struct {
 	*client.Job
@@ -86,7 +89,7 @@ func (s *Service) decide(ctx context.Context, user *catalog.User, p prepared, re
 	}
 	stored, err := submit(ctx, user, request)
 	if err == nil && stored.Created { // the home keeps the request whatever it decides
-		size := recordBytes + len(request.ID) + len(request.Text) + len(request.Noise)
+		size := recordBytes + len(request.ID) + len(request.Text) + len(request.Noise) + (s.Ledger.Shards()-1)*(claimBytes+len(request.ID))
 		if stored.State == client.Waiting {
 			size += int(p.Work.AnswerBytes) // nothing asks again before it is charged
 		}

@@ -1,10 +1,13 @@
-"""While an analyst's index has no majority, an ID that was answered is charged for another request.
+"""Two shards that are never in touch each charge a request under the same ID.
 
-Six nodes hold two shards. Shard 0 has ann's index and her first job. Two of its nodes are killed, and she
-sends the same ID for a day of shard 1. The control kills no node, and gets 409.
+Six nodes hold two shards, and shard 0 has ann's index. She sends an ID for a day of shard 0 while all
+nodes of shard 1 are down. Then those of shard 0 are killed, the others start, and she sends the ID for a
+day of shard 1. Both jobs must run, and no message can pass. The control lets the two be up together.
 """
 
 # known: racy
+
+import time
 
 from lab import CONTROL, Cluster, verdict
 from steps import DAY_OF_SHARD_0, DAY_OF_SHARD_1, charged, healthy, members, spend, visits
@@ -14,10 +17,14 @@ visits(cluster, DAY_OF_SHARD_1, DAY_OF_SHARD_0)
 ann = cluster.user("ann")
 index, other = (members(shard) for shard in healthy(cluster)["shards"])
 assert not set(index) & set(other)
-assert charged(spend(cluster, ann, "report", DAY_OF_SHARD_0, other[0])) == 1
 
-if not CONTROL:
-    for node in index[:2]:
-        cluster.kill(node)
+for node in [] if CONTROL else other:
+    cluster.kill(node)
+assert charged(spend(cluster, ann, "report", DAY_OF_SHARD_0, index[0])) == 1
+time.sleep(1)
+for node in index:
+    cluster.kill(node)
+for node in [] if CONTROL else other:
+    cluster.start(node)
 again = spend(cluster, ann, "report", DAY_OF_SHARD_1, other[0], seconds=20)
 verdict(not charged(again), f"the same ID for another day gets {again[0]}, and is charged {charged(again):g}")

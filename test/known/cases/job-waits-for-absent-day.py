@@ -1,7 +1,7 @@
 """A job that fits doesn't run while every copy of its day is down, although its shard has a majority.
 
-Of seven nodes, the three that hold one day are killed. The job is not charged, and is told why. The
-case retries it for 15 seconds, and sees it run once a copy is back. The control leaves one copy up.
+Of seven nodes, the three that hold one day are killed. The job waits uncharged, and is told why.
+The case sees it run by itself once a copy is back. The control leaves one copy up.
 """
 
 # known: racy
@@ -10,7 +10,7 @@ import datetime
 from collections import defaultdict
 
 from lab import CONTROL, Cluster, verdict
-from steps import DAY, charged, folder, healthy, members, spend, until, visits
+from steps import DAY, balance, charged, folder, healthy, members, spend, until, visits
 
 cluster = Cluster(nodes=7)
 visits(cluster, "2023-01-01", DAY)
@@ -35,6 +35,8 @@ assert until(
 code, job = spend(cluster, ann, "count", day, up, seconds=15)
 if code == 200:
     verdict(True, "the job ran")
+assert (code, job["reason"]["code"]) == (202, "data_unavailable")
+assert not float(balance(cluster, day, up)["spent"])
 cluster.start(down[0])
-assert until(lambda: charged(spend(cluster, ann, "count", day, up)))
-verdict(False, f"the job got {code} ({job['reason']['code']}) until a copy of its day was back")
+assert until(lambda: charged(cluster.http("GET", "/v1/jobs/count", ann, node=up)))
+verdict(False, "the job waited until a copy of its day was back")

@@ -349,6 +349,7 @@ type Request struct {
 	//	*Request_Check
 	//	*Request_Find
 	//	*Request_Page
+	//	*Request_Learn
 	//	*Request_Round
 	//	*Request_Inquire
 	//	*Request_Fence
@@ -524,6 +525,15 @@ func (x *Request) GetPage() *Page {
 	return nil
 }
 
+func (x *Request) GetLearn() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Learn); ok {
+			return x.Learn
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetRound() *Round {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Round); ok {
@@ -682,6 +692,11 @@ type Request_Page struct {
 	Page *Page `protobuf:"bytes,8,opt,name=page,proto3,oneof"`
 }
 
+type Request_Learn struct {
+	// From a home to every other shard: an encoded Listings of jobs that it has logged.
+	Learn []byte `protobuf:"bytes,29,opt,name=learn,proto3,oneof"`
+}
+
 type Request_Round struct {
 	// The commit protocol.
 	Round *Round `protobuf:"bytes,26,opt,name=round,proto3,oneof"`
@@ -753,6 +768,8 @@ func (*Request_Check) isRequest_Kind() {}
 func (*Request_Find) isRequest_Kind() {}
 
 func (*Request_Page) isRequest_Kind() {}
+
+func (*Request_Learn) isRequest_Kind() {}
 
 func (*Request_Round) isRequest_Kind() {}
 
@@ -1854,7 +1871,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xe6\b\n" +
+	"\x06_shard\"\xfe\b\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x18\n" +
@@ -1869,7 +1886,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aabandon\x18\x18 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\aabandon\x12.\n" +
 	"\x05check\x18\x19 \x01(\v2\x16.ration.ledger.ReleaseH\x00R\x05check\x12+\n" +
 	"\x04find\x18\a \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x04find\x12)\n" +
-	"\x04page\x18\b \x01(\v2\x13.ration.ledger.PageH\x00R\x04page\x12,\n" +
+	"\x04page\x18\b \x01(\v2\x13.ration.ledger.PageH\x00R\x04page\x12\x16\n" +
+	"\x05learn\x18\x1d \x01(\fH\x00R\x05learn\x12,\n" +
 	"\x05round\x18\x1a \x01(\v2\x14.ration.ledger.RoundH\x00R\x05round\x122\n" +
 	"\ainquire\x18\v \x01(\v2\x16.ration.ledger.AttemptH\x00R\ainquire\x12.\n" +
 	"\x05fence\x18\f \x01(\v2\x16.ration.ledger.AttemptH\x00R\x05fence\x12)\n" +
@@ -2110,6 +2128,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 		(*Request_Check)(nil),
 		(*Request_Find)(nil),
 		(*Request_Page)(nil),
+		(*Request_Learn)(nil),
 		(*Request_Round)(nil),
 		(*Request_Inquire)(nil),
 		(*Request_Fence)(nil),

@@ -1343,6 +1343,103 @@ func (x *Listing) GetMissedMillis() int64 {
 	return 0
 }
 
+type Listings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Listings      []*Listing             `protobuf:"bytes,1,rep,name=listings,proto3" json:"listings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listings) Reset() {
+	*x = Listings{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listings) ProtoMessage() {}
+
+func (x *Listings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listings.ProtoReflect.Descriptor instead.
+func (*Listings) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Listings) GetListings() []*Listing {
+	if x != nil {
+		return x.Listings
+	}
+	return nil
+}
+
+// Told says that a shard has logged the IDs in this many pages of a home's arrivals.
+type Told struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Pages         uint64                 `protobuf:"varint,2,opt,name=pages,proto3" json:"pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Told) Reset() {
+	*x = Told{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Told) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Told) ProtoMessage() {}
+
+func (x *Told) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Told.ProtoReflect.Descriptor instead.
+func (*Told) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Told) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Told) GetPages() uint64 {
+	if x != nil {
+		return x.Pages
+	}
+	return 0
+}
+
 // Source is a release that other jobs with its question may reuse.
 type Source struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1359,7 +1456,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1468,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1481,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Source) GetAnalyst() uint32 {
@@ -1429,18 +1526,20 @@ type Header struct {
 	CatalogVersion uint64                 `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	Tickets        uint64                 `protobuf:"varint,3,opt,name=tickets,proto3" json:"tickets,omitempty"`
 	// How many listings have keys of their own, as they had before format 3.
-	Listings      uint64           `protobuf:"varint,4,opt,name=listings,proto3" json:"listings,omitempty"`
-	Datasets      []*DatasetHeader `protobuf:"bytes,5,rep,name=datasets,proto3" json:"datasets,omitempty"`
-	Holds         []*Hold          `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`
-	ClockMillis   int64            `protobuf:"varint,7,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
-	Fork          *Fork            `protobuf:"bytes,15,opt,name=fork,proto3" json:"fork,omitempty"`
+	Listings    uint64           `protobuf:"varint,4,opt,name=listings,proto3" json:"listings,omitempty"`
+	Datasets    []*DatasetHeader `protobuf:"bytes,5,rep,name=datasets,proto3" json:"datasets,omitempty"`
+	Holds       []*Hold          `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`
+	ClockMillis int64            `protobuf:"varint,7,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
+	Fork        *Fork            `protobuf:"bytes,15,opt,name=fork,proto3" json:"fork,omitempty"`
+	// By shard, the first page of this home's arrivals that it may lack. The home's own is the last page.
+	Untold        []uint64 `protobuf:"varint,16,rep,packed,name=untold,proto3" json:"untold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1551,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1564,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Header) GetFormat() uint32 {
@@ -1524,6 +1623,13 @@ func (x *Header) GetFork() *Fork {
 	return nil
 }
 
+func (x *Header) GetUntold() []uint64 {
+	if x != nil {
+		return x.Untold
+	}
+	return nil
+}
+
 // YoungJobs are the unfinished jobs that were charged since the checkpoint before the last.
 type YoungJobs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1537,7 +1643,7 @@ type YoungJobs struct {
 
 func (x *YoungJobs) Reset() {
 	*x = YoungJobs{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1655,7 @@ func (x *YoungJobs) String() string {
 func (*YoungJobs) ProtoMessage() {}
 
 func (x *YoungJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1668,7 @@ func (x *YoungJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungJobs.ProtoReflect.Descriptor instead.
 func (*YoungJobs) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *YoungJobs) GetRecords() [][]byte {
@@ -1592,7 +1698,7 @@ type DatasetHeader struct {
 
 func (x *DatasetHeader) Reset() {
 	*x = DatasetHeader{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1710,7 @@ func (x *DatasetHeader) String() string {
 func (*DatasetHeader) ProtoMessage() {}
 
 func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1723,7 @@ func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetHeader.ProtoReflect.Descriptor instead.
 func (*DatasetHeader) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DatasetHeader) GetId() uint32 {
@@ -1673,7 +1779,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1791,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1804,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Batch) GetFormat() uint32 {
@@ -1752,6 +1858,8 @@ type Command struct {
 	//	*Command_Stored
 	//	*Command_Recover
 	//	*Command_Forwarded
+	//	*Command_Learn
+	//	*Command_Told
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1759,7 +1867,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1879,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1892,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1902,6 +2010,24 @@ func (x *Command) GetForwarded() *Forward {
 	return nil
 }
 
+func (x *Command) GetLearn() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Learn); ok {
+			return x.Learn
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTold() *Told {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Told); ok {
+			return x.Told
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1954,6 +2080,15 @@ type Command_Forwarded struct {
 	Forwarded *Forward `protobuf:"bytes,12,opt,name=forwarded,proto3,oneof"`
 }
 
+type Command_Learn struct {
+	// An encoded Listings, of another home's jobs.
+	Learn []byte `protobuf:"bytes,13,opt,name=learn,proto3,oneof"`
+}
+
+type Command_Told struct {
+	Told *Told `protobuf:"bytes,14,opt,name=told,proto3,oneof"`
+}
+
 func (*Command_Decide) isCommand_Kind() {}
 
 func (*Command_End) isCommand_Kind() {}
@@ -1977,6 +2112,10 @@ func (*Command_Stored) isCommand_Kind() {}
 func (*Command_Recover) isCommand_Kind() {}
 
 func (*Command_Forwarded) isCommand_Kind() {}
+
+func (*Command_Learn) isCommand_Kind() {}
+
+func (*Command_Told) isCommand_Kind() {}
 
 // Decide reuses a release for a job, or charges it, or queues or refuses it.
 type Decide struct {
@@ -2005,7 +2144,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2156,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2169,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Decide) GetJob() *Job {
@@ -2118,7 +2257,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2269,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2282,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Stored) GetJob() *JobKey {
@@ -2195,7 +2334,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2346,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2359,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *End) GetAnalyst() uint32 {
@@ -2266,7 +2405,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2417,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2430,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Recover) GetDataset() uint32 {
@@ -2334,7 +2473,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2485,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2498,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Forward) GetShard() uint32 {
@@ -2397,7 +2536,7 @@ type LostCharge struct {
 
 func (x *LostCharge) Reset() {
 	*x = LostCharge{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2548,7 @@ func (x *LostCharge) String() string {
 func (*LostCharge) ProtoMessage() {}
 
 func (x *LostCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2561,7 @@ func (x *LostCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostCharge.ProtoReflect.Descriptor instead.
 func (*LostCharge) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LostCharge) GetCharge() []byte {
@@ -2456,7 +2595,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2607,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2620,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Resolve) GetAttempt() *Attempt {
@@ -2512,7 +2651,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2663,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2676,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Configure) GetCatalogVersion() uint64 {
@@ -2579,7 +2718,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2730,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2743,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -2634,7 +2773,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2785,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2798,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Revocation) GetUser() uint32 {
@@ -2700,7 +2839,7 @@ type DatasetChange struct {
 
 func (x *DatasetChange) Reset() {
 	*x = DatasetChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2851,7 @@ func (x *DatasetChange) String() string {
 func (*DatasetChange) ProtoMessage() {}
 
 func (x *DatasetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2864,7 @@ func (x *DatasetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetChange.ProtoReflect.Descriptor instead.
 func (*DatasetChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DatasetChange) GetId() uint32 {
@@ -2783,7 +2922,7 @@ type DayChange struct {
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2934,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2947,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -2850,7 +2989,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +3001,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +3014,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -3007,14 +3146,19 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04home\x18\x04 \x01(\rR\x04home\x12#\n" +
-	"\rmissed_millis\x18\x05 \x01(\x03R\fmissedMillis\"\x81\x01\n" +
+	"\rmissed_millis\x18\x05 \x01(\x03R\fmissedMillis\">\n" +
+	"\bListings\x122\n" +
+	"\blistings\x18\x01 \x03(\v2\x16.ration.ledger.ListingR\blistings\"2\n" +
+	"\x04Told\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05pages\x18\x02 \x01(\x04R\x05pages\"\x81\x01\n" +
 	"\x06Source\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x03R\x04cost\x12\x1d\n" +
 	"\n" +
 	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\x12\x1a\n" +
-	"\breplaces\x18\x05 \x01(\bR\breplaces\"\xb0\x02\n" +
+	"\breplaces\x18\x05 \x01(\bR\breplaces\"\xc8\x02\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -3023,7 +3167,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bdatasets\x18\x05 \x03(\v2\x1c.ration.ledger.DatasetHeaderR\bdatasets\x12)\n" +
 	"\x05holds\x18\x06 \x03(\v2\x13.ration.ledger.HoldR\x05holds\x12!\n" +
 	"\fclock_millis\x18\a \x01(\x03R\vclockMillis\x12'\n" +
-	"\x04fork\x18\x0f \x01(\v2\x13.ration.ledger.ForkR\x04fork\"=\n" +
+	"\x04fork\x18\x0f \x01(\v2\x13.ration.ledger.ForkR\x04fork\x12\x16\n" +
+	"\x06untold\x18\x10 \x03(\x04R\x06untold\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
 	"\x06places\x18\x02 \x03(\x04R\x06places\"\xac\x01\n" +
@@ -3039,7 +3184,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"now_millis\x18\x02 \x01(\x03R\tnowMillis\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12!\n" +
 	"\fclock_millis\x18\x04 \x01(\x03R\vclockMillis\x12\x16\n" +
-	"\x06packed\x18\x05 \x01(\fR\x06packed\"\xe1\x04\n" +
+	"\x06packed\x18\x05 \x01(\fR\x06packed\"\xa4\x05\n" +
 	"\aCommand\x12/\n" +
 	"\x06decide\x18\x01 \x01(\v2\x15.ration.ledger.DecideH\x00R\x06decide\x12&\n" +
 	"\x03end\x18\x02 \x01(\v2\x12.ration.ledger.EndH\x00R\x03end\x12)\n" +
@@ -3053,7 +3198,9 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06stored\x18\n" +
 	" \x01(\v2\x15.ration.ledger.StoredH\x00R\x06stored\x122\n" +
 	"\arecover\x18\v \x01(\v2\x16.ration.ledger.RecoverH\x00R\arecover\x126\n" +
-	"\tforwarded\x18\f \x01(\v2\x16.ration.ledger.ForwardH\x00R\tforwardedB\x06\n" +
+	"\tforwarded\x18\f \x01(\v2\x16.ration.ledger.ForwardH\x00R\tforwarded\x12\x16\n" +
+	"\x05learn\x18\r \x01(\fH\x00R\x05learn\x12)\n" +
+	"\x04told\x18\x0e \x01(\v2\x13.ration.ledger.ToldH\x00R\x04toldB\x06\n" +
 	"\x04kind\"\x99\x03\n" +
 	"\x06Decide\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x124\n" +
@@ -3152,7 +3299,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),          // 0: ration.ledger.Indexing
 	(State)(0),             // 1: ration.ledger.State
@@ -3170,33 +3317,35 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Waiter)(nil),         // 13: ration.ledger.Waiter
 	(*Hold)(nil),           // 14: ration.ledger.Hold
 	(*Listing)(nil),        // 15: ration.ledger.Listing
-	(*Source)(nil),         // 16: ration.ledger.Source
-	(*Header)(nil),         // 17: ration.ledger.Header
-	(*YoungJobs)(nil),      // 18: ration.ledger.YoungJobs
-	(*DatasetHeader)(nil),  // 19: ration.ledger.DatasetHeader
-	(*Batch)(nil),          // 20: ration.ledger.Batch
-	(*Command)(nil),        // 21: ration.ledger.Command
-	(*Decide)(nil),         // 22: ration.ledger.Decide
-	(*Stored)(nil),         // 23: ration.ledger.Stored
-	(*End)(nil),            // 24: ration.ledger.End
-	(*Recover)(nil),        // 25: ration.ledger.Recover
-	(*Forward)(nil),        // 26: ration.ledger.Forward
-	(*LostCharge)(nil),     // 27: ration.ledger.LostCharge
-	(*Resolve)(nil),        // 28: ration.ledger.Resolve
-	(*Configure)(nil),      // 29: ration.ledger.Configure
-	(*Fork)(nil),           // 30: ration.ledger.Fork
-	(*Revocation)(nil),     // 31: ration.ledger.Revocation
-	(*DatasetChange)(nil),  // 32: ration.ledger.DatasetChange
-	(*DayChange)(nil),      // 33: ration.ledger.DayChange
-	(*Unlock)(nil),         // 34: ration.ledger.Unlock
-	(*budget.Verdict)(nil), // 35: ration.budget.Verdict
-	(*budget.Step)(nil),    // 36: ration.budget.Step
+	(*Listings)(nil),       // 16: ration.ledger.Listings
+	(*Told)(nil),           // 17: ration.ledger.Told
+	(*Source)(nil),         // 18: ration.ledger.Source
+	(*Header)(nil),         // 19: ration.ledger.Header
+	(*YoungJobs)(nil),      // 20: ration.ledger.YoungJobs
+	(*DatasetHeader)(nil),  // 21: ration.ledger.DatasetHeader
+	(*Batch)(nil),          // 22: ration.ledger.Batch
+	(*Command)(nil),        // 23: ration.ledger.Command
+	(*Decide)(nil),         // 24: ration.ledger.Decide
+	(*Stored)(nil),         // 25: ration.ledger.Stored
+	(*End)(nil),            // 26: ration.ledger.End
+	(*Recover)(nil),        // 27: ration.ledger.Recover
+	(*Forward)(nil),        // 28: ration.ledger.Forward
+	(*LostCharge)(nil),     // 29: ration.ledger.LostCharge
+	(*Resolve)(nil),        // 30: ration.ledger.Resolve
+	(*Configure)(nil),      // 31: ration.ledger.Configure
+	(*Fork)(nil),           // 32: ration.ledger.Fork
+	(*Revocation)(nil),     // 33: ration.ledger.Revocation
+	(*DatasetChange)(nil),  // 34: ration.ledger.DatasetChange
+	(*DayChange)(nil),      // 35: ration.ledger.DayChange
+	(*Unlock)(nil),         // 36: ration.ledger.Unlock
+	(*budget.Verdict)(nil), // 37: ration.budget.Verdict
+	(*budget.Step)(nil),    // 38: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
 	6,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
-	35, // 3: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	37, // 3: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
 	5,  // 4: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 5: ration.ledger.Record.state:type_name -> ration.ledger.State
 	8,  // 6: ration.ledger.Record.release:type_name -> ration.ledger.Release
@@ -3208,46 +3357,48 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 12: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
 	3,  // 13: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
 	2,  // 14: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
-	19, // 15: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
-	14, // 16: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	30, // 17: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	12, // 18: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	22, // 19: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	24, // 20: ration.ledger.Command.end:type_name -> ration.ledger.End
-	14, // 21: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	28, // 22: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 23: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	15, // 24: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	15, // 25: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	29, // 26: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	34, // 27: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	23, // 28: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	25, // 29: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	26, // 30: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	5,  // 31: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	8,  // 32: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
-	3,  // 33: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	9,  // 34: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	7,  // 35: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 36: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 37: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 38: ration.ledger.End.state:type_name -> ration.ledger.State
-	9,  // 39: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	27, // 40: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 41: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	25, // 42: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	10, // 43: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 44: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	32, // 45: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	31, // 46: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	30, // 47: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	33, // 48: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	36, // 49: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	15, // 15: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
+	21, // 16: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
+	14, // 17: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
+	32, // 18: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	12, // 19: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	24, // 20: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	26, // 21: ration.ledger.Command.end:type_name -> ration.ledger.End
+	14, // 22: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	30, // 23: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 24: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	15, // 25: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	15, // 26: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	31, // 27: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	36, // 28: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	25, // 29: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	27, // 30: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	28, // 31: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	17, // 32: ration.ledger.Command.told:type_name -> ration.ledger.Told
+	5,  // 33: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	8,  // 34: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
+	3,  // 35: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	9,  // 36: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	7,  // 37: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 38: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 39: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 40: ration.ledger.End.state:type_name -> ration.ledger.State
+	9,  // 41: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	29, // 42: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 43: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	27, // 44: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	10, // 45: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 46: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	34, // 47: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	33, // 48: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	32, // 49: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	35, // 50: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	38, // 51: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -3255,7 +3406,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 	if File_internal_ledger_internal_pb_state_proto != nil {
 		return
 	}
-	file_internal_ledger_internal_pb_state_proto_msgTypes[19].OneofWrappers = []any{
+	file_internal_ledger_internal_pb_state_proto_msgTypes[21].OneofWrappers = []any{
 		(*Command_Decide)(nil),
 		(*Command_End)(nil),
 		(*Command_Hold)(nil),
@@ -3268,6 +3419,8 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 		(*Command_Stored)(nil),
 		(*Command_Recover)(nil),
 		(*Command_Forwarded)(nil),
+		(*Command_Learn)(nil),
+		(*Command_Told)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3275,7 +3428,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,60 @@
+package leader
+
+import (
+	"time"
+
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
+)
+
+// A home tells every other shard the ID of each job that it has logged, and no job waits for that.
+// So an ID stays taken at any home, even while its index and its own home are both out of reach.
+
+// spreadGapPerShard spaces a home's calls to one shard, so that none gets over 200 a second from all.
+const spreadGapPerShard = 5 * time.Millisecond
+
+// spreading is how far a leader has got with one shard.
+type spreading struct {
+	next    state.Position
+	calling bool
+	dueAt   time.Time
+}
+
+func newSpreading(s *state.Shard) []spreading {
+	all := make([]spreading, s.Shards())
+	for shard := range all {
+		all[shard].next = s.FirstUntold(shard)
+	}
+	return all
+}
+
+func (l *leader) spreadIDs() {
+	gap := time.Duration(l.shards) * spreadGapPerShard
+	for shard := range l.spreading {
+		to := &l.spreading[shard]
+		if shard == l.index || to.calling || l.pending(to.dueAt, gap) || !l.links[shard].downSince.IsZero() {
+			continue
+		}
+		listings, next := l.ArrivalsFrom(to.next)
+		if next == to.next {
+			continue
+		}
+		endsPage := next.Page > to.next.Page
+		if to.calling = true; !endsPage {
+			to.dueAt = l.now.Add(gap)
+		}
+		l.call(shard, &pb.Request{Kind: &pb.Request_Learn{Learn: listings}}, func(reply *pb.Reply) {
+			if to.calling = false; reply == nil {
+				return
+			}
+			if to.next = next; endsPage {
+				l.proposeLazily(&pb.Command{Kind: &pb.Command_Told{Told: &pb.Told{Shard: uint32(shard), Pages: next.Page}}}, nil)
+			}
+		})
+	}
+}
+
+// learnFrom is the other shard's side.
+func (l *leader) learnFrom(from caller, listings []byte) {
+	l.propose(&pb.Command{Kind: &pb.Command_Learn{Learn: listings}}, func(state.Result) { l.reply(from, &pb.Reply{}) })
+}
