@@ -1,12 +1,14 @@
-# A stale claim lets an ID pay twice in a healthy cluster
+# A stale claim let an ID pay twice in a healthy cluster
 
 **Found by** a tester's checker of histories, under random faults.
 
-**How it shows.** A home claims an ID and crashes before it logs the job. While the index is away, the ID is answered for other days. Long after all is well, the first request is
-charged too, and `GET` gives its answer from then on. The job that paid first is in no list.
+**How it showed.** A home claimed an ID and crashed before it logged the job. While the index was away, the ID was answered for other days. Long after all was well, the first request was
+charged too, and `GET` gave its answer from then on. The job that paid first was in no list.
 
-**Cause.** The claim stays in the index for good. When the second job's home catches the index up, it is told of the conflict and ignores it (`catchUpIndexes`).
+**Cause.** The claim stays in the index for good. When the second job's home caught the index up, it was told of the conflict and ignored it.
 
-**Open.** No fix was tried. The index could list the second job on such a conflict, and refuse any new claim of the ID.
+**Fix.** A job that is logged already conflicts with nothing: the index keeps its claim beside the other, and lists it. An ID with two claims takes no new request, and a read tries both.
 
-**Test.** `test/known/cases/stale-claim-lets-id-pay-twice.py`, which is expected to fail.
+**Test.** `TestAClaimWithoutAJobYieldsToTheJobThatTheIndexMissed`. The tester's script now gets 409.
+
+**Cost.** None of its own. See [the other fixes to IDs](bug-id-names-two-requests.md).

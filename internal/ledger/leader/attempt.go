@@ -11,7 +11,7 @@ import (
 	"ration/internal/ledger/state"
 )
 
-// vettingTime is how long after a refusal an analyst's jobs are vetted before they hold.
+// vettingTime is how long after one did not fit an analyst's new jobs are vetted before they hold.
 const vettingTime = 10 * time.Second
 
 // attempt is the home's side of one try at running a job.
@@ -117,11 +117,11 @@ func (l *leader) takeHolds(a *attempt) {
 	})
 	a.settingsVersion = l.Dataset(claim.Dataset).SettingsVersion()
 	a.reserve = &pb.Reserve{Claim: claim, CatalogVersion: max(a.dataVersion, a.settingsVersion)}
-	// A job that one shard will refuse must not hold on the others, or a stream of them would never let go.
-	a.vetting = !a.vetted && l.recently(l.refusedAt[claim.Analyst], vettingTime)
+	// A new job that one shard will turn down must not hold on the others, or a stream of them would never let go.
+	a.vetting = a.submitter != nil && !a.vetted && l.recently(l.refusedAt[claim.Analyst], vettingTime)
 	if a.obstacle == nil && !a.probe && !a.vetting {
 		l.sequence++
-		l.undecided[l.sequence] = struct{}{}
+		l.undecided[l.sequence] = a
 		a.reserve.Attempt = &pb.Attempt{Home: uint32(l.index), Term: l.leadTerm, Sequence: l.sequence}
 	}
 	if a.reserve.Attempt != nil && a.ordered {
@@ -164,7 +164,7 @@ func (l *leader) conclude(a *attempt) {
 		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_CONFLICT})
 		return
 	}
-	if len(a.asked) > 0 && a.obstacle.GetVerdict().Final() {
+	if a.submitter != nil && len(a.asked) > 0 && a.obstacle.GetVerdict() != nil {
 		l.refusedAt[a.claim.Analyst] = l.now
 	}
 	if a.obstacle == nil && !a.counted && !a.holdsAt(l.index) {
@@ -227,13 +227,17 @@ func (l *leader) count(a *attempt) {
 	l.Dataset(a.claim.Dataset).Book().Propose(a.claim.Budget())
 }
 
-// resolveAttempt tells the shards an attempt's outcome, if it had any holds.
-// Nothing waits for a commit to arrive, since held budget is as good as spent.
-func (l *leader) resolveAttempt(a *attempt, committed bool) {
+func (l *leader) uncount(a *attempt) {
 	if a.counted {
 		a.counted = false
 		l.Dataset(a.claim.Dataset).Book().Withdraw(a.claim.Budget())
 	}
+}
+
+// resolveAttempt tells the shards an attempt's outcome, if it had any holds.
+// Nothing waits for a commit to arrive, since held budget is as good as spent.
+func (l *leader) resolveAttempt(a *attempt, committed bool) {
+	l.uncount(a)
 	name := a.reserve.GetAttempt()
 	if name == nil {
 		return
@@ -298,8 +302,20 @@ func (l *leader) outcomeAtHome(id pb.AttemptID) pb.Outcome {
 	if l.Outcome(id) == pb.Outcome_OUTCOME_COMMITTED {
 		return pb.Outcome_OUTCOME_COMMITTED
 	}
-	if _, undecided := l.undecided[id.Sequence]; id.Term > l.leadTerm || id.Term == l.leadTerm && undecided {
+	a := l.undecided[id.Sequence]
+	switch {
+	case id.Term > l.leadTerm:
+		return pb.Outcome_OUTCOME_UNKNOWN
+	case id.Term < l.leadTerm || a == nil:
+	case l.isLost(a):
+		l.uncount(a)
+	default:
 		return pb.Outcome_OUTCOME_UNKNOWN
 	}
 	return pb.Outcome_OUTCOME_ABORTED
+}
+
+// isLost reports whether an attempt can no longer be charged, whatever the shards that it still awaits may say.
+func (l *leader) isLost(a *attempt) bool {
+	return a.obstacle != nil || a.conflict || a.submitter == nil && l.Waiter(a.key) == nil
 }

@@ -18,9 +18,9 @@ const (
 // home is a leader's soft state about the jobs that its shard stores.
 type home struct {
 	// attempts has at most one for each job, from its start until its decision
-	// is applied. undecided has the sequence numbers of those that may hold.
+	// is applied. undecided has those that may hold, by sequence number.
 	attempts  map[pb.Key]*attempt
-	undecided map[uint64]struct{}
+	undecided map[uint64]*attempt
 	sequence  uint64
 	// secrets are the last decision's nonce and seed.
 	secrets [ledger.NonceBytes + len(privacy.Seed{})]byte
@@ -29,7 +29,7 @@ type home struct {
 	expiries expiries
 	// unsweptTicket is where the search for revoked jobs goes on, or zero.
 	unsweptTicket uint64
-	// refusedAt has, by analyst, when another shard last refused one of their jobs for good.
+	// refusedAt has, by analyst, when a new job of theirs across shards last did not fit.
 	refusedAt map[uint32]time.Time
 	// checking has who waits for each read of a stored answer.
 	checking map[sourceCheck][]func(readable, heard bool)
@@ -48,7 +48,7 @@ type note struct {
 
 func newHome(s *state.Shard) home {
 	return home{
-		attempts: map[pb.Key]*attempt{}, undecided: map[uint64]struct{}{}, notes: map[pb.Key]*note{}, expiries: allExpiries(s),
+		attempts: map[pb.Key]*attempt{}, undecided: map[uint64]*attempt{}, notes: map[pb.Key]*note{}, expiries: allExpiries(s),
 		refusedAt: map[uint32]time.Time{}, checking: map[sourceCheck][]func(bool, bool){},
 	}
 }
@@ -72,7 +72,11 @@ func (l *leader) submit(from caller, encoded []byte, dataless bool) {
 			running.then(func() { l.submit(from, encoded, dataless) })
 		}
 	case l.Stored(key) != nil:
-		l.lookup(from, key, false)
+		if l.IsMisused(&job) && l.Record(key).Unsent() { // the cancellation came too late for another request
+			l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
+		} else {
+			l.lookup(from, key, false)
+		}
 	case l.IsBehind(job.Claim.Dataset, job.DataVersion):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
 	case l.QueueIsFull(key.Analyst):

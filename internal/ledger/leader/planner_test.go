@@ -161,6 +161,25 @@ func TestRefusedJobsKeepNobodyFromADay(t *testing.T) {
 	c.wantBalance(30, 30, 0, 950)
 }
 
+func TestJobsWithALockedDayKeepNobodyFromAnother(t *testing.T) {
+	c := newCluster(t, 4, locked())
+	c.change(func(version uint64, dataset *pb.DatasetChange) {
+		dataset.Changes = []*pb.DayChange{{First: 1, Last: testDays - 1, Version: version, PartsPerMillion: 1_000_000}}
+	})
+	c.run(50 * time.Millisecond)
+	large := newJob("large", 30, 30, 950)
+	large.Claim.Analyst = 2
+	for i := range 2000 {
+		short := newJob(fmt.Sprint("short", i), 0, 60, 300)
+		short.PatienceMillis = 0
+		if c.begin(short); i == 100 {
+			c.begin(large)
+		}
+		c.run(5 * time.Millisecond)
+	}
+	c.wantBalance(30, 30, 0, 950)
+}
+
 func TestWaitingJobsThatBecomeFreeLeaveTheQueue(t *testing.T) {
 	c := newCluster(t, 2, locked())
 	for i := range 200 {

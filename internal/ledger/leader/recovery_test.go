@@ -85,3 +85,30 @@ func TestAJobBehindAHoldInDoubtIsToldSo(t *testing.T) {
 		t.Fatalf("the job is %v", record)
 	}
 }
+
+// Shard 0 is slow: it goes on replying, but not to a request for a hold.
+func TestTheHoldsOfALostAttemptDoNotWaitForASlowShard(t *testing.T) {
+	for _, cancelled := range []bool{false, true} {
+		c, job := newCluster(t, 4, locked()), newJob("wide", 0, 100, 600)
+		if cancelled {
+			c.wantState(c.submit(job), pb.State_STATE_WAITING)
+		}
+		c.lose = func(to int, request *pb.Request) bool { return to == 0 && reserves(request) != nil }
+		c.unlockEarly(1_000_000)
+		if !cancelled {
+			c.wantState(c.submit(newJob("takes", 30, 30, 600)), pb.State_STATE_ANSWERED)
+			c.begin(job)
+		}
+		for c.block(60).Held == 0 {
+			c.run(5 * time.Millisecond)
+		}
+		if cancelled {
+			c.ask(3, &pb.Request{Kind: &pb.Request_Cancel{Cancel: job.Key().Message()}})
+		}
+		c.run(2 * overdueAfter)
+		c.wantBalance(56, 100, 0, 0)
+		later := newJob("later", 100, 100, 600)
+		later.Claim.Analyst = 3
+		c.wantState(c.submit(later), pb.State_STATE_ANSWERED)
+	}
+}

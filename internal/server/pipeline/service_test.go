@@ -40,6 +40,7 @@ var loaded = day.Range{First: 0, Last: 99}
 type fixture struct {
 	t       *testing.T
 	catalog *catalog.Catalog
+	ledger  *clienttest.Ledger
 	nodes   []*Service
 	user    *catalog.User
 
@@ -61,11 +62,11 @@ func newFixture(t *testing.T, shards int, settings *budget.Settings) *fixture {
 	f.must(f.catalog.AddUser(t.Context(), "admin", "ada", catalog.Analyst, apitypes.NewTokenText(), time.Time{}))
 	f.user = f.catalog.View().UserNamed("ada")
 	f.load(1)
-	shared := clienttest.New(t, f.catalog.View, 3)
+	f.ledger = clienttest.New(t, f.catalog.View, 3)
 	for node := 1; node <= 3; node++ {
 		service := New(Config{
-			Admission: admissiontest.New(2), Catalog: f.catalog, Blocks: f, Answers: f, Ledger: shared.Client(node),
-			Accounts: account.New(f.catalog, shared.Client(node)), Logger: slog.New(slog.DiscardHandler),
+			Admission: admissiontest.New(2), Catalog: f.catalog, Blocks: f, Answers: f, Ledger: f.ledger.Client(node),
+			Accounts: account.New(f.catalog, f.ledger.Client(node)), Logger: slog.New(slog.DiscardHandler),
 		})
 		t.Cleanup(service.Close)
 		f.nodes = append(f.nodes, service)

@@ -260,6 +260,12 @@ func TestPollsOfALongQueryWaitOnlyWhileThereIsRoom(t *testing.T) {
 func TestACancelThatCameTooLateLeavesTheIDToItsJob(t *testing.T) {
 	f, other := newFixture(t, 4, immediate()), count()
 	other.To = 0
+	var answered []string
+	wantConflict := func(id string) {
+		if _, err := f.submit(2, id, other); err != client.ErrConflict {
+			t.Errorf("another request under the ID of an answered job got %v", err)
+		}
+	}
 	for i := range 100 {
 		id := fmt.Sprint("job", i)
 		var cancel sync.WaitGroup
@@ -267,8 +273,13 @@ func TestACancelThatCameTooLateLeavesTheIDToItsJob(t *testing.T) {
 		outcome, err := f.submit(0, id, count())
 		cancel.Wait()
 		f.must(err)
-		if _, err := f.submit(2, id, other); outcome.State == apitypes.Answered && err != client.ErrConflict {
-			t.Fatalf("another request under the ID of an answered job got %v", err)
+		if outcome.State == apitypes.Answered {
+			answered = append(answered, id)
+			wantConflict(id)
 		}
+	}
+	f.ledger.Cut(f.nodes[0].Ledger.Home(loaded))
+	for _, id := range answered {
+		wantConflict(id)
 	}
 }

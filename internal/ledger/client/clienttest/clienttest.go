@@ -4,6 +4,7 @@ package clienttest
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ type Ledger struct {
 	runtime *client.Runtime
 	clients []*client.Client
 	inboxes []chan []byte // by shard
+	cut     sync.Map      // of shards
 }
 
 // New starts a ledger that follows a catalog. It stops when the test ends.
@@ -41,6 +43,9 @@ func New(t *testing.T, view func() *catalog.View, nodes int) *Ledger {
 
 // Client returns that of a node, counted from 1.
 func (l *Ledger) Client(node int) *client.Client { return l.clients[node-1] }
+
+// Cut puts a shard out of everybody's reach for good.
+func (l *Ledger) Cut(shard int) { l.cut.Store(shard, true) }
 
 func lead(ctx context.Context, machine core.Machine, inbox chan []byte) {
 	const term = 1
@@ -65,6 +70,9 @@ type host struct {
 }
 
 func (h host) SendShard(shard int, bundle []byte) {
+	if !h.Reachable(shard) {
+		return
+	}
 	select {
 	case h.ledger.inboxes[shard] <- bundle:
 	default: // any message may be lost
@@ -78,5 +86,9 @@ func (h host) SendNode(node transport.NodeID, bundle []byte) {
 }
 
 func (host) Up(transport.NodeID) bool { return true }
-func (host) Reachable(int) bool       { return true }
 func (h host) View() *catalog.View    { return h.ledger.view() }
+
+func (h host) Reachable(shard int) bool {
+	_, cut := h.ledger.cut.Load(shard)
+	return !cut
+}

@@ -1,0 +1,43 @@
+# Why two sides of a partition can both use an ID
+
+## The claim
+
+Take two shards, P and Q, with no node in common. Put every node on P's side or on Q's, and let no message cross for over five minutes.
+An analyst sends request A, for days of P, to P's side. She sends a different request B under the same ID, for days of Q, to Q's side. Both arrive after the cut, and both fit.
+
+No protocol keeps promise 5 and gives either of them 409.
+
+## The proof
+
+Compare three runs. They are the same until the cut, and each side has the same timing and random numbers in all three.
+
+1. Only A is sent. P has its majority and A fits, so by promise 5 P's side charges A within five minutes.
+2. Only B is sent. Likewise Q's side charges B.
+3. Both are sent. A node acts only on its state, its clock and what it receives. Nothing crosses the cut, so P's side receives just what it did in run 1, and charges A. Q's side receives just what it did in run 2, and charges B. ∎
+
+The proof uses only that nothing from either side, sent after that side's request arrived, reaches the other before it has charged its own. So it also holds if the
+sides are down in turn, and if the cut began while A's ID was on its way to Q: a protocol that waited for Q's reply would have had to give up within five minutes, and charge A.
+Making the ID name its shard, or letting a side refuse, would change the API or promise 5.
+
+## What Ration does short of that
+
+Let A be logged first, at P. Then B gets 409 at Q in each of these cases.
+
+| Case | Why |
+|---|---|
+| Both reach the index | Its log orders their claims. |
+| P has told Q of A | Q's entry for B checks Q's claims. P tells every shard, and goes on trying under each later leader. |
+| Q reaches P, and not the index | B claims its ID in P's log. That has A, or else it has B's claim first, and A was not logged. |
+| Q reaches a third shard that P has told, and not the index | B claims its ID there too. |
+| Q reaches the index, and A did not | If P reached Q, then A claimed its ID in Q's log. If not, Q was apart from P, so B claims its ID in P's log until P has said that the index lacks nothing. |
+
+## Where Ration stops short of the proof
+
+Each needs Q to be unable to learn of A from the index, and none has been seen on a running cluster.
+
+- Only a shard's leader speaks for it. A minority of P's replicas that Q can reach is not asked.
+- P sends A's ID when it has logged A, or up to 5 ms for each shard later, once its last such message is acknowledged. A cut in that time loses an ID that an earlier message could have carried.
+- If the index is in reach and has missed A, Q asks only P, and only if it has noticed that they were apart. That lasts until P has caught the index up.
+- IDs that 0.2.0 or 0.1.0 logged are known only to their home and their index.
+
+If Q has not heard of A and neither the index nor P is in reach, a request that meets a late `DELETE`'s record at Q gets 410. It is not charged.
