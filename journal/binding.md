@@ -28,6 +28,5 @@ nodes fails when all of them jump. The shard now adds up the time that its leade
 10 s while jobs wait. A job can outlast its patience by an outage and those 10 s, and can never be cut short.
 
 **One ID cannot always name one request.** If the analyst's index is cut off, and two requests share an ID but no shard, each must still run within
-five minutes. The fault was that a node gave up on the index although only the node was cut off. Now the node waits out an election, the home tries too,
-and then the home asks every shard that it can reach. What remains needs the index and the other job's home both out of reach, or the two jobs to
-arrive within moments of each other or of the index's return. Each is then charged, and reads prefer the one that claimed the ID.
+five minutes. [The proof](one-id-two-sides.md) says where that ends, and [the fixes](bug-id-names-two-requests.md) cover the rest. Each request is then charged and listed,
+and reads prefer the one that claimed the ID.

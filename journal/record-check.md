@@ -12,7 +12,7 @@ Counting the limits that the manual states as failures, 34 passed.
 | A job that fitted did not run while no copy of a day was in reach | Broken, and [known](bug-job-waits-for-absent-day.md) |
 | A question was paid for again while nodes were down | In the cases that were traced, no copy of its answer could be read. Most were not traced. |
 | An answer was lost when no disk had room for it and the catalog was then rolled back | Broken. No second answer was drawn, and the status named the job. |
-| A request that lost to another under its ID, beside a `DELETE`, got 410 in place of 409 | Broken once, and not charged. Not mended. |
+| A request that lost to another under its ID, beside a `DELETE`, got 410 in place of 409 | Broken once, and not charged. [Mended](bug-id-names-two-requests.md) since. |
 | A node that still ran 0.1.0 showed an old policy in mid-upgrade | That release's fault |
 | The audit failed on a file with no answer about the dataset, or a load lacked `--allow-fewer` | The checker's fault: both are now refused on purpose |
 
