@@ -98,7 +98,7 @@ var plantedBugs = map[string][]patch{
 	},
 	"a revoked token spends after waiting": {
 		{"ledger/leader/expiry.go", "if s.IsRevoked(waiter.Claim.Analyst, waiter.RevokedAt) {", "if false {"},
-		{"ledger/state/decide.go", "case !arrives && s.IsRevoked(job.Claim.Analyst, record.Job.RevokedAt):", "case false:"},
+		{"ledger/state/decide.go", " || s.IsRevoked(job.Claim.Analyst, record.Job.RevokedAt)", ""},
 		{"ledger/state/decide.go", "case s.IsRevoked(job.Claim.Analyst, job.RevokedAt):",
 			"case arrives && s.IsRevoked(job.Claim.Analyst, job.RevokedAt):"},
 	},
