@@ -144,10 +144,11 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 			d.report.EmptyDays++
 		}
 	}
-	if d.plan.schema.Unit.RowsPerDay == 1 || d.plan.options.KeepRepeats {
-		return nil // a repeated row is dropped, or has been vouched for
+	if d.plan.options.KeepRepeats {
+		return nil
 	}
-	if err := d.checkRepeatedParts(partStarts(coders)); err != nil {
+	// With one row a day, a mere twin is dropped. But where two exports differ, the older row may win.
+	if err := d.checkRepeatedParts(partStarts(coders)); err != nil || d.plan.schema.Unit.RowsPerDay == 1 {
 		return err
 	}
 	return d.checkSomeRowIsAlone()

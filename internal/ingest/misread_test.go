@@ -177,3 +177,32 @@ func TestAnExportWithFewerColumnsIsNoTitle(t *testing.T) {
 	}
 	expectTwin(t, testSchema(t, smallNumber), write(t, "Visits,,\nID,Date,Dose in mg\n"+second), Options{}, second)
 }
+
+func TestACodeThatWasStoredAsANumberDoesNotGoToOther(t *testing.T) {
+	s := testSchema(t, `columns: {x: {type: category, values: ["02155", "250.00", "414", rest], other: rest}}`)
+	for _, code := range []string{"2155", "2155.0", "250", "250.0"} {
+		text := "id,date,x\n1,2026-12-01," + code + "\n"
+		_, _, err := readDays(s, write(t, text), Options{Days: december})
+		expectError(t, err, "after it was stored as a number")
+		expectTwin(t, s, write(t, text), Options{AllowBadValues: true}, "id,date,x\n1,2026-12-01,rest\n")
+	}
+	expectTwin(t, s, write(t, "id,date,x\n1,2026-12-01,0414\n"), Options{}, "id,date,x\n1,2026-12-01,rest\n")
+}
+
+func TestAnExportAndItsCorrectedCopyStopALoadOfOneRowADay(t *testing.T) {
+	s, text := testSchema(t, smallNumber), "id,date,x\n"+repeated("%d,2026-12-01,5")
+	s.Unit.RowsPerDay = 1
+	folder := writeFolder(t, map[string]string{"a.csv": text + "1,2026-12-01,5\n", "b.csv": text + "1,2026-12-01,9\n"})
+	_, _, err := readDays(s, folder, Options{Days: december})
+	expectError(t, err, "in another part too")
+}
+
+func TestNoSchemaSettingIsAdvisedForDates(t *testing.T) {
+	s := testSchema(t, "columns: {age: {type: integer, min: 0, max: 110, years_between: [born, date]}}")
+	for _, born := range []string{"1900-01-01", "unknown"} {
+		_, _, err := readDays(s, write(t, "id,date,born\n"+repeated("%d,2026-12-01,"+born)), Options{Days: december})
+		if expectError(t, err, " the file, or give"); strings.Contains(err.Error(), "schema") {
+			t.Error(err)
+		}
+	}
+}

@@ -24,6 +24,13 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 	nulls := map[int]int64{}
 	for _, finding := range findings {
 		what, advice, among := "", "", selected
+		// Dates, and the columns that are derived from them, have no settings for other values.
+		orSchema := func(settings string) string {
+			if finding.subject >= len(l.fields) || l.fields[finding.subject].column == nil {
+				return ""
+			}
+			return ", use a new dataset whose schema has " + settings
+		}
 		switch finding.Problem {
 		case NoDay:
 			what, advice, among = "no readable date", "check the day's column in the schema, give --date-format", rows
@@ -32,13 +39,13 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 		case UnknownPatient:
 			what, advice = "a patient who is not in the patient file", "check that file and its key"
 		case Unreadable:
-			what, advice = "an unreadable "+finding.Column, "correct the file, use a new dataset whose schema has missing, map or other"
+			what, advice = "an unreadable "+finding.Column, "correct the file"+orSchema("missing, map or other")
 		case MissingCode:
 			what = "a " + finding.Column + " that is out of bounds and looks like a code for no value"
-			advice = "leave such fields empty in the file, use a new dataset whose schema has missing"
+			advice = "leave such fields empty in the file" + orSchema("missing")
 		case Undeclared:
 			what = "a " + finding.Column + " that the schema doesn't declare"
-			advice = "put a declared value in its place in the file, use a new dataset whose schema has missing, map, other or ignore_case"
+			advice = "put a declared value in its place in the file" + orSchema("missing, map, other or ignore_case")
 			among = finding.Count // a single one stops the load
 		default:
 		}
