@@ -209,6 +209,8 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 		case err == nil && r.isForeign != nil && attempts < c.nodes.count() && r.isForeign(reply):
 			tried = append(tried, node)
 			continue
+		case err == nil && r.isForeign != nil && last.Status != 0 && reply.Status != http.StatusOK && r.isForeign(reply):
+			// The last reply may be from a node that knows the load, and says more.
 		case err == nil && r.isDefinite(reply):
 			return reply, nil
 		case ctx.Err() != nil:

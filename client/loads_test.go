@@ -6,9 +6,31 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"ration/client"
+	"ration/internal/apitypes"
 )
+
+func TestAnEarlierReleasesRefusalOfATicketDoesNotHideAnOutage(t *testing.T) {
+	serve := func(status int, code string) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(status)
+			_, _ = io.WriteString(w, `{"state":"unavailable","reason":{"code":"`+code+`","message":"no"}}`)
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	urls := []string{serve(http.StatusNotFound, "unknown_load"), serve(http.StatusServiceUnavailable, "not_in_force")}
+	cluster, err := client.New(client.Config{URLs: urls, RetryFor: 300 * time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Close()
+	if _, err := cluster.CommitLoad(t.Context(), "visits", "current", client.CommitRequest{}); !apitypes.HasCode(err, "not_in_force") {
+		t.Errorf("got %v", err)
+	}
+}
 
 func TestALoadPassesOverANodeOfAnEarlierRelease(t *testing.T) {
 	serve := func(ticket string, status int, step string) string {
