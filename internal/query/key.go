@@ -150,7 +150,7 @@ func (p *planner) classesOfCodes(nodes []*expr.Node, most int) (classes []class)
 	}
 	variable := nodes[0].Reads
 	classes = make([]class, 0, len(tables[0]))
-	tuples := make([]expr.Value, 0, len(tables[0])*len(nodes))
+	tuples := make([]expr.Value, 0, min(len(tables[0])*len(nodes), p.steps)) // each value takes a step
 	for len(tables[0]) > 0 {
 		p.spend(nodes[0], len(nodes))
 		c := class{span: tables[0][0].Span}

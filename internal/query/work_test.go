@@ -202,6 +202,20 @@ func TestAScanTakesTheMemoryThatItsPlanReserves(t *testing.T) {
 	}
 }
 
+func TestARefusalOfManyKeysAllocatesLittle(t *testing.T) {
+	sql := "SELECT COUNT(*) FROM visits GROUP BY visit_date"
+	for year := range 255 {
+		sql += fmt.Sprintf(", visit_date = '%d-01-01'", 1000+year)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := prepare(sql, synth.Schema(), day.Range{First: threeYears.First, Last: threeYears.First + 36_000}, modestRho)
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; err == nil || allocated > 64<<20 {
+		t.Errorf("got %v, after allocating %d MiB", err, allocated>>20)
+	}
+}
+
 func TestAPlanKeepsNoMoreMemoryThanItSays(t *testing.T) {
 	live := func() int64 {
 		var stats runtime.MemStats
