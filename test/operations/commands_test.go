@@ -77,6 +77,13 @@ func TestTheDemoAnswersAndItsClusterRestarts(t *testing.T) {
 	if output, err := shell.CombinedOutput(); err != nil || !strings.Contains(string(output), "R12") || !strings.Contains(string(output), "LEADER") {
 		t.Fatalf("following %q: %v\n%s", advice, err, output)
 	}
+	clustertest.Await(t, func() error {
+		_, listed := get(t, manifest.Nodes[0].URL+"/v1/node-urls", manifest.AdminToken)
+		if !strings.Contains(listed, strings.Join(manifest.URLs(), `","`)) {
+			return fmt.Errorf("the nodes are at %q, and not at %s", manifest.URLs(), listed)
+		}
+		return nil
+	})
 	jobs, err := connect(t, manifest).Jobs(t.Context(), "", 10)
 	if err != nil || len(jobs.Jobs) != 2 {
 		t.Errorf("the jobs are %+v and %v, want the demo's and the advised one", jobs, err)

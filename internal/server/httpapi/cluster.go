@@ -13,6 +13,7 @@ import (
 
 // Cluster is what the operator's endpoints need of the node.
 type Cluster interface {
+	URLs(ctx context.Context) []string
 	Readiness() (apitypes.Readiness, error)
 	Status(ctx context.Context) apitypes.Status
 	AddNode(ctx context.Context, actor string, node apitypes.NewNode) (apitypes.NodeState, error)

@@ -13,6 +13,8 @@ import (
 // idleCluster stands in for the node.
 type idleCluster struct{}
 
+func (idleCluster) URLs(context.Context) []string { return []string{} }
+
 func (idleCluster) Readiness() (apitypes.Readiness, error)          { return apitypes.Readiness{}, nil }
 func (idleCluster) Status(context.Context) apitypes.Status          { return apitypes.Status{} }
 func (idleCluster) ServeMetrics(http.ResponseWriter, *http.Request) {}

@@ -11,11 +11,7 @@ func (s *Server) addURLRoutes() {
 	handleJSON(s, route{
 		name: "listNodeURLs", method: http.MethodGet, path: "/v1/node-urls", roles: catalog.AllRoles, witness: nobody,
 		summary: "List where clients reach the active nodes",
-	}, func(*call, none) (apitypes.NodeURLs, error) {
-		list := apitypes.NodeURLs{URLs: []string{}}
-		for _, node := range s.Catalog.View().NodesIn(catalog.Active) {
-			list.URLs = append(list.URLs, node.URL)
-		}
-		return list, nil
+	}, func(c *call, _ none) (apitypes.NodeURLs, error) {
+		return apitypes.NodeURLs{URLs: s.Cluster.URLs(c.ctx)}, nil
 	})
 }

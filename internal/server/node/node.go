@@ -58,6 +58,7 @@ type node struct {
 	jobs        *pipeline.Service
 	host        *replica.Host
 
+	urls                 sync.Map    // by node ID; a move takes a restart of every node
 	answersLost          atomic.Bool // and the catalog has yet to be told
 	frozenGroups         atomic.Pointer[[]replica.GroupID]
 	installedCertificate atomic.Pointer[tls.Certificate] // from the files

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+)
+
+// URLs lists where clients reach the active nodes. The catalog has only a node's first
+// address, so one that may have moved is asked, and left out until it has answered.
+func (n *node) URLs(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	view := n.catalog.View()
+	active, addresses := view.NodesIn(catalog.Active), n.peers(view)
+	var calls sync.WaitGroup
+	for _, node := range active {
+		if addresses[node.ID] == node.PeerAddress {
+			n.urls.Store(node.ID, node.URL)
+		} else if _, known := n.urls.Load(node.ID); !known {
+			calls.Go(func() {
+				var said report
+				if reply, err := n.transport.Call(ctx, node.ID, transport.Status, nil); err == nil && json.Unmarshal(reply, &said) == nil {
+					n.urls.Store(node.ID, said.Node.URL)
+				}
+			})
+		}
+	}
+	calls.Wait()
+	urls := []string{}
+	for _, node := range active {
+		if url, known := n.urls.Load(node.ID); known {
+			urls = append(urls, url.(string))
+		}
+	}
+	return urls
+}
