@@ -12,4 +12,11 @@ kept](unreleased-work.md).
 **Test:** `TestAWindowLetsAJobInOnlyWhenAnotherEnds`, `TestALongQueueIsChargedAtOnceAndHandedOutAsNodesHaveRoom`,
 `TestSlowWritesOfAnswersKeepNoJobOut`.
 
-**Cost:** The burst on 50 nodes has not been repeated on this code. On the development build it failed no job, but still had elections.
+**On 50 nodes** with 40 shards of 5, on 12 cores of an idle machine: `NODES=50 SHARDS=40 REPLICAS=5 CORES=0-11 ROWS=2000000 SEED=1 bench/crowded burst`, three runs each, in turn.
+
+| | Shards with elections | The burst's jobs that got 503 | A steady analyst's | Their p99 with no burst, ms |
+|---|---|---|---|---|
+| 0.2.0 | 40; 40; 40 | 46%; 34%; 41% | 59%; 49%; 60% | 13; 13; 14 |
+| `ed7f8a4` | 0; 0; 0 | None | None, at a p99 of 5.8; 7.8; 6.0 s | 34; 33; 38 |
+
+**Cost:** The last column. I did not look for its cause.

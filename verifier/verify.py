@@ -693,12 +693,19 @@ class Receipt(NamedTuple):
     alone: bool  # it came with no answer
 
 
+# The keys that signed last are tried first, as their tables are still cached.
+last_signed: dict[bytes, int] = {}
+
+
 def check_signer(keys: dict[int, bytes], signed: Json, signature: bytes) -> Problem | None:
     """Require a key that was not yet retired at the charge. A later one signs when an answer is reused."""
     charged_at = signed["release"]["catalog_version"] if signed["format"] > 1 else 0
     in_force, message = max(start for start in keys if start <= charged_at), canonical(signed).encode()
-    if any(is_signed(key, message, signature) for start, key in keys.items() if start >= in_force):
-        return None
+    later = [key for start, key in keys.items() if start > in_force]
+    for key in keys[in_force], *sorted(later, key=lambda key: -last_signed.get(key, 0)):
+        if is_signed(key, message, signature):
+            last_signed[key] = max(last_signed.values(), default=0) + 1
+            return None
     if any(is_signed(key, message, signature) for start, key in keys.items() if start < in_force):
         return Problem("retired_key", "its receipt is signed with a key that was retired before its charge")
     return Problem("bad_receipt", "its receipt was altered, or is signed with a key that the export lacks")
