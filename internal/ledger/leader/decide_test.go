@@ -254,3 +254,22 @@ func TestAJobThatReusedAnAbandonedOneIsListedAsAbandoned(t *testing.T) {
 		t.Errorf("it is listed as %v", state)
 	}
 }
+
+func TestEverBetterAnswersDoNotSlowTheSearchForOne(t *testing.T) {
+	allocationsAfter := func(answers int) int {
+		c := newCluster(t, 1, immediate())
+		job := newJob("", 0, 6, 1)
+		for i := range answers {
+			job.Id, job.Fingerprint, job.NoiseSize, job.Reuse = fmt.Sprint(i), []byte("question"), float64(1000-i), true
+			c.wantState(c.submit(job), pb.State_STATE_ANSWERED)
+		}
+		shard := c.members[0].machine.shard
+		if source := shard.SourceFor(job); source.GetId() != job.Id {
+			t.Errorf("the source is %v", source)
+		}
+		return int(testing.AllocsPerRun(20, func() { shard.SourceFor(job) }))
+	}
+	if few, many := allocationsAfter(2), allocationsAfter(300); many > few+100 {
+		t.Errorf("a search makes %d allocations after 2 answers, and %d after 300", few, many)
+	}
+}

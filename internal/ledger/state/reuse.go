@@ -38,8 +38,8 @@ func (s *Shard) satisfies(a, wanted accuracy) bool {
 }
 
 func (s *Shard) accuracyOfSource(source *pb.Source) accuracy {
-	if source == nil || source.NoiseSize > 0 {
-		return accuracy{source.GetCost(), source.GetNoiseSize()}
+	if source.NoiseSize > 0 {
+		return accuracy{source.Cost, source.NoiseSize}
 	}
 	record := pb.Decode[pb.Record](s.Stored(pb.Key{Analyst: source.Analyst, ID: source.Id}))
 	var noises []privacy.Noise
@@ -115,19 +115,30 @@ func (s *Shard) sourceWith(job *pb.Job, fingerprint []byte, wanted accuracy) *pb
 	return nil
 }
 
-// sourceUnder returns the best release that will do, unless that could not be read and a later one will do too.
-func (s *Shard) sourceUnder(key []byte, wanted accuracy) (best *pb.Source) {
-	consider := func(offered *pb.Source) {
-		given := s.accuracyOfSource(offered)
-		if s.satisfies(given, wanted) && (offered.Replaces || !s.satisfies(s.accuracyOfSource(best), given)) {
-			best = offered
+// sourcesUnder returns a key's releases, each less accurate and newer than the one before. Most questions
+// have only ever had one, which is in the archive. The store has the list once that has changed.
+func (s *Shard) sourcesUnder(key []byte) []*pb.Source {
+	encoded := s.store.Get(key)
+	if encoded == nil {
+		encoded = s.records.archive.Get(key)
+	}
+	newest := pb.Decode[pb.Source](encoded)
+	if newest == nil {
+		return nil
+	}
+	sources := append(newest.PassedOver, newest)
+	newest.PassedOver = nil
+	return sources
+}
+
+// sourceUnder returns the newest release that will do.
+func (s *Shard) sourceUnder(key []byte, wanted accuracy) *pb.Source {
+	for _, source := range slices.Backward(s.sourcesUnder(key)) {
+		if s.satisfies(s.accuracyOfSource(source), wanted) {
+			return source
 		}
 	}
-	consider(pb.Decode[pb.Source](s.store.Get(key))) // from before format 3
-	for encoded := range s.records.archive.All(key) {
-		consider(pb.Decode[pb.Source](encoded))
-	}
-	return best
+	return nil
 }
 
 // reuse points the record at an earlier release, if there is one that will do. A logged reuse
@@ -170,23 +181,30 @@ func (s *Shard) offerWith(job *pb.Job, fingerprint []byte, offered accuracy, unr
 	}
 }
 
-// offerUnder does not read the earlier
-// sources: SourceFor chooses among them. It leaves out one that is known to lose that choice, so
-// that a popular question has few. Replicas may differ in what they know, and not in the choice.
+// offerUnder makes a release the newest source of a key, in place of all that are no better. It leaves
+// out one that is no better than the newest, unless the job paid because it could not read its source.
 func (s *Shard) offerUnder(key []byte, job *pb.Job, offered accuracy, unreadable bool) {
 	var name sourceName
 	copy(name[:], key)
-	if !unreadable && offered.noiseSize > 0 && s.satisfies(s.knownSources[name], offered) {
+	if known := s.knownSources[name]; known.noiseSize > 0 && !unreadable && s.satisfies(known, offered) {
 		return
 	}
-	source := &pb.Source{Analyst: job.Claim.Analyst, Id: job.Id, Cost: offered.cost, NoiseSize: offered.noiseSize, Replaces: unreadable}
-	s.records.archive.Add(key, pb.Encode(source))
 	if len(s.knownSources) == maxKnownSources {
 		clear(s.knownSources)
 	}
-	if offered.noiseSize > 0 {
-		s.knownSources[name] = offered
-	} else {
-		delete(s.knownSources, name)
+	source := &pb.Source{Analyst: job.Claim.Analyst, Id: job.Id, Cost: offered.cost, NoiseSize: offered.noiseSize}
+	earlier := s.sourcesUnder(key)
+	s.knownSources[name] = offered
+	if earlier == nil {
+		s.records.archive.Add(key, pb.Encode(source))
+		return
 	}
+	if newest := s.accuracyOfSource(earlier[len(earlier)-1]); !unreadable && s.satisfies(newest, offered) {
+		s.knownSources[name] = newest
+		return
+	}
+	if s.format >= FormatV3 {
+		source.PassedOver = slices.DeleteFunc(earlier, func(other *pb.Source) bool { return s.satisfies(offered, s.accuracyOfSource(other)) })
+	}
+	s.store.Set(key, pb.Encode(source))
 }

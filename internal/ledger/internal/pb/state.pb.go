@@ -1448,8 +1448,8 @@ type Source struct {
 	Cost    int64                  `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
 	// Absent in format 1.
 	NoiseSize float64 `protobuf:"fixed64,4,opt,name=noise_size,json=noiseSize,proto3" json:"noise_size,omitempty"`
-	// The best of those before it could not be read.
-	Replaces      bool `protobuf:"varint,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// More accurate ones, which could not be read when a later one was paid for. The best is first.
+	PassedOver    []*Source `protobuf:"bytes,6,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1512,11 +1512,11 @@ func (x *Source) GetNoiseSize() float64 {
 	return 0
 }
 
-func (x *Source) GetReplaces() bool {
+func (x *Source) GetPassedOver() []*Source {
 	if x != nil {
-		return x.Replaces
+		return x.PassedOver
 	}
-	return false
+	return nil
 }
 
 // Header is the state that a shard writes whole at each checkpoint.
@@ -3151,14 +3151,15 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\blistings\x18\x01 \x03(\v2\x16.ration.ledger.ListingR\blistings\"2\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05pages\x18\x02 \x01(\x04R\x05pages\"\x81\x01\n" +
+	"\x05pages\x18\x02 \x01(\x04R\x05pages\"\xa3\x01\n" +
 	"\x06Source\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x03R\x04cost\x12\x1d\n" +
 	"\n" +
-	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\x12\x1a\n" +
-	"\breplaces\x18\x05 \x01(\bR\breplaces\"\xc8\x02\n" +
+	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\x126\n" +
+	"\vpassed_over\x18\x06 \x03(\v2\x15.ration.ledger.SourceR\n" +
+	"passedOverJ\x04\b\x05\x10\x06\"\xc8\x02\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -3358,47 +3359,48 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	3,  // 13: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
 	2,  // 14: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
 	15, // 15: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
-	21, // 16: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
-	14, // 17: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	32, // 18: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	12, // 19: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	24, // 20: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	26, // 21: ration.ledger.Command.end:type_name -> ration.ledger.End
-	14, // 22: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	30, // 23: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 24: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	15, // 25: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	15, // 26: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	31, // 27: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	36, // 28: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	25, // 29: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	27, // 30: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	28, // 31: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	17, // 32: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	5,  // 33: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	8,  // 34: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
-	3,  // 35: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	9,  // 36: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	7,  // 37: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 38: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 39: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 40: ration.ledger.End.state:type_name -> ration.ledger.State
-	9,  // 41: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	29, // 42: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 43: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	27, // 44: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	10, // 45: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 46: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	34, // 47: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	33, // 48: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	32, // 49: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	35, // 50: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	38, // 51: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	18, // 16: ration.ledger.Source.passed_over:type_name -> ration.ledger.Source
+	21, // 17: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
+	14, // 18: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
+	32, // 19: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	12, // 20: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	24, // 21: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	26, // 22: ration.ledger.Command.end:type_name -> ration.ledger.End
+	14, // 23: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	30, // 24: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 25: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	15, // 26: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	15, // 27: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	31, // 28: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	36, // 29: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	25, // 30: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	27, // 31: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	28, // 32: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	17, // 33: ration.ledger.Command.told:type_name -> ration.ledger.Told
+	5,  // 34: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	8,  // 35: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
+	3,  // 36: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	9,  // 37: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	7,  // 38: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 39: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 40: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 41: ration.ledger.End.state:type_name -> ration.ledger.State
+	9,  // 42: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	29, // 43: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 44: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	27, // 45: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	10, // 46: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 47: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	34, // 48: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	33, // 49: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	32, // 50: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	35, // 51: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	38, // 52: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
