@@ -7,7 +7,9 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/ledger"
+	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 )
 
@@ -112,11 +114,14 @@ type Listed struct {
 }
 
 // List returns up to limit of a user's jobs, newest first. before is zero, or the next of
-// an earlier call, which is zero at the end.
-func (c *Client) List(ctx context.Context, user *catalog.User, before uint64, limit int) (jobs []Listed, next uint64, err error) {
-	page := &pb.Page{Analyst: user.ID, Before: before, Limit: uint32(limit)}
-	request := &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Page{Page: page}}
-	index, err := c.ask(ctx, ledger.IndexShard(user.ID, c.Shards()), required, request)
+// an earlier call, which is zero at the end. Given waitingOn, it returns the jobs that wait for
+// exactly those days, oldest first, and needs only their home.
+func (c *Client) List(ctx context.Context, user *catalog.User, waitingOn *day.Range, before uint64, limit int) (jobs []Listed, next uint64, err error) {
+	page, shard := &pb.Page{Analyst: user.ID, Before: before, Limit: uint32(limit)}, ledger.IndexShard(user.ID, c.Shards())
+	if waitingOn != nil {
+		page.Waiting, shard = pb.NewClaim(0, budget.Claim{Days: *waitingOn}), c.Home(*waitingOn)
+	}
+	index, err := c.ask(ctx, shard, required, &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Page{Page: page}})
 	if err != nil {
 		return nil, 0, err
 	}

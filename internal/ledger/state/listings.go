@@ -116,11 +116,30 @@ func (l *listings) newestFirst(analyst uint32, before uint64) iter.Seq2[uint64, 
 
 // Page returns an analyst's listings, newest first, and where the rest start.
 func (s *Shard) Page(page *pb.Page) (listed []*pb.Listing, next uint64) {
-	for cursor, listing := range s.listings.newestFirst(page.Analyst, page.Before) {
+	listings := s.listings.newestFirst(page.Analyst, page.Before)
+	if page.Waiting != nil {
+		listings = s.waitingFor(page)
+	}
+	for cursor, listing := range listings {
 		if len(listed) == int(page.Limit) {
 			return listed, next
 		}
 		listed, next = append(listed, listing), cursor
 	}
 	return listed, 0
+}
+
+// waitingFor yields the jobs that a page's Waiting asks for, by their tickets.
+func (s *Shard) waitingFor(page *pb.Page) iter.Seq2[uint64, *pb.Listing] {
+	return func(yield func(uint64, *pb.Listing) bool) {
+		if s.waiting.perAnalyst[page.Analyst].jobs == 0 {
+			return
+		}
+		for waiter := range s.waiting.from(page.Before + 1) {
+			if waiter.Claim.Analyst == page.Analyst && waiter.Claim.Days() == page.Waiting.Days() &&
+				!yield(waiter.Ticket, &pb.Listing{Analyst: page.Analyst, Id: waiter.Id, Home: uint32(s.index)}) {
+				return
+			}
+		}
+	}
 }

@@ -133,7 +133,7 @@ func (b *tab) click(selector string) {
 func (b *tab) run() {
 	b.t.Helper()
 	b.click("#run")
-	b.await(`(document.querySelector("#unknown") && document.querySelector("#run").click(), document.querySelector("#result .card:not(#unknown)"))`)
+	b.await(`(/outcome is unknown|can't be read/.test(document.querySelector("#result").innerText) && document.querySelector("#run").click(), document.querySelector("#result .card:not(#unknown)"))`)
 }
 
 // submit sends a form until it shows an outcome, since a busy machine may fail a try. It then expects the other texts.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"ration/internal/testing/clustertest"
 )
@@ -46,7 +47,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if slices.Contains(g.methods, r.Method) {
 		handler = g.failure
 		kept := httptest.NewRequest(r.Method, r.URL.String(), bytes.NewReader(body))
-		kept.Header = r.Header.Clone()
+		kept.Header, kept.GetBody = r.Header.Clone(), func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 		g.kept = append(g.kept, kept)
 	}
 	g.mu.Unlock()
@@ -71,14 +72,18 @@ func (g *gateway) hasFailedOne() error {
 	return nil
 }
 
-// deliverLate passes on the first failed request with this method, and returns the node's status.
+// deliverLate passes on the first failed request with this method, and returns the node's status. A busy node gets it again.
 func (g *gateway) deliverLate(method string) int {
 	g.mu.Lock()
 	request := g.kept[slices.IndexFunc(g.kept, func(r *http.Request) bool { return r.Method == method })]
 	g.mu.Unlock()
-	reply := httptest.NewRecorder()
-	g.node.ServeHTTP(reply, request)
-	return reply.Code
+	for giveUp := time.Now().Add(clustertest.Patience); ; time.Sleep(100 * time.Millisecond) {
+		reply, again := httptest.NewRecorder(), request.Clone(request.Context())
+		again.Body, _ = request.GetBody() // which cannot fail
+		if g.node.ServeHTTP(reply, again); reply.Code != http.StatusServiceUnavailable || time.Now().After(giveUp) {
+			return reply.Code
+		}
+	}
 }
 
 func hangUp(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }

@@ -1,10 +1,9 @@
 package console_test
 
 import (
-	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -16,9 +15,25 @@ import (
 
 // sendInVain clicks Run, and returns the ID that the page gives for the job whose outcome is unknown.
 func (f *form) sendInVain() string {
-	f.click("#run")
+	f.await(`document.querySelector("#unknown") || document.querySelector("#run").click()`)
 	f.expect("#unknown", "outcome is unknown")
 	return strings.Fields(f.text("#unknown h2"))[1]
+}
+
+// sendAndLoseTheNode is sendInVain at a node that answers nothing once it has the job.
+func (f *form) sendAndLoseTheNode(g *gateway) string {
+	g.fail(func(w http.ResponseWriter, r *http.Request) {
+		g.fail(hangUp, "PUT", "GET", "POST")
+		hangUp(w, r)
+	}, "PUT")
+	return f.sendInVain()
+}
+
+// submitFromAProgram leaves a job waiting with the question that askTooMuch has for the last day.
+func (f *form) submitFromAProgram(id string) {
+	day := client.Date(2024, 1, 10)
+	_, err := f.cluster.Admin.WithToken(f.token).Submit(f.t.Context(), id, client.JobRequest{SQL: oldPatients, From: day, To: day, Rho: "0.8"}, 0)
+	clustertest.Must(f.t, err)
 }
 
 // followTheLinkTo signs in, in a new tab, at what the banner's links would lead to at this node.
@@ -64,8 +79,7 @@ func TestOutages(t *testing.T) {
 	}
 
 	run("sends-nothing-when-the-node-is-back", func(f *form, g *gateway) {
-		g.fail(hangUp, "PUT", "GET", "POST")
-		id := f.sendInVain()
+		id := f.sendAndLoseTheNode(g)
 		g.mend()
 		f.expect("#unknown", "has not reached the cluster")
 		f.set("#amount", "50")
@@ -82,43 +96,95 @@ func TestOutages(t *testing.T) {
 		f.wantJobs(client.Answered)
 	})
 
-	run("pays-once-at-another-node", func(f *form, g *gateway) {
-		g.fail(hangUp, "PUT", "GET", "POST")
-		id := f.sendInVain()
-		f.expect("#banner", id)
-		other := f.followTheLinkTo(chromium, url)
-		other.expect("#price", "Cancel your earlier job "+id)
+	for name, retype := range map[string]func(*tab){
+		"the-same-form": func(*tab) {},
+		"another-spelling-and-cost": func(other *tab) {
+			other.set("#amount", "50")
+			other.do(chromedp.Evaluate[chromedp.Void](`{ document.querySelector("#sql").value += "; -- again"; document.querySelector("#sql").oninput(); }`))
+		},
+	} {
+		run("pays-once-at-a-typed-url-for-"+name, func(f *form, g *gateway) {
+			id := f.sendAndLoseTheNode(g)
+			f.expect("#banner", id)
+			other := openTab(f.t, chromium, url)
+			other.signIn(f.token)
+			retype(other)
+			other.run()
+			other.expect("#answer", "Charged", id)
+
+			g.mend()
+			g.deliverLate("PUT")
+			f.expect("#answer", id)
+			f.wantJobs(client.Answered)
+		})
+	}
+
+	run("offers-an-unseen-answer-at-a-typed-url", func(f *form, g *gateway) {
+		id := f.sendAndLoseTheNode(g)
+		g.deliverLate("PUT")
+		f.awaitJobs(client.Answered)
+		other := openTab(f.t, chromium, url)
+		other.signIn(f.token)
+		other.set("#amount", "50")
+		other.expect("#price", "± 50", "Buy nothing", id)
 		other.run()
-		other.expect("#answer", "Charged")
+		other.expect("#replaced", "answered already")
+		f.wantJobs(client.Answered)
 
-		g.mend()
-		if status := g.deliverLate("PUT"); status != http.StatusGone {
-			f.t.Errorf("the first job got %d", status)
-		}
-		f.expect("#cancelled", id)
+		other.click("#again")
+		other.run()
+		f.awaitJobs(client.Answered, client.Answered)
 	})
 
-	run("tells-another-node-of-a-job-that-was-waiting", func(f *form, g *gateway) {
-		f.leaveAJobWaiting()
-		id := strings.Fields(f.text("#waiting h2"))[1]
-		g.fail(hangUp, "GET", "POST")
-		f.click(`nav [href="#/jobs"]`)
-		f.await(`document.querySelector("#banner a").hash.startsWith("#/query/` + id + `;")`)
-	})
-
-	run("cancels-no-other-question-at-another-node", func(f *form, g *gateway) {
-		f.leaveAJobWaiting()
-		g.fail(hangUp, "GET", "POST")
-		f.click(`nav [href="#/jobs"]`)
+	run("loses-to-a-job-that-arrives-first", func(f *form, g *gateway) {
+		id := f.sendAndLoseTheNode(g)
 		next := startGateway(f.t, url)
-		next.failTheList(noMajority)
-		other := f.followTheLinkTo(chromium, next.url)
-		other.expect("#price", "can't be listed")
+		next.fail(func(w http.ResponseWriter, r *http.Request) {
+			g.deliverLate("PUT")
+			next.node.ServeHTTP(w, r)
+		}, "PUT")
+		other := openTab(f.t, chromium, next.url)
+		other.signIn(f.token)
+		other.set("#amount", "50")
+		other.await(`/came first|Charged/.test(document.querySelector("#result").innerText) || document.querySelector("#run").click()`)
+		other.expect("#result", id)
+		f.wantJobs(client.Answered)
+	})
+
+	run("leaves-other-questions-waiting-at-another-node", func(f *form, g *gateway) {
+		f.leaveAJobWaiting()
+		g.fail(hangUp, "GET", "POST")
+		f.click(`nav [href="#/jobs"]`)
+		other := f.followTheLinkTo(chromium, url)
+		other.click(`nav [href="#/query"]`)
 		other.run()
 		other.expect("#answer", "Charged")
 		f.awaitJobs(client.Waiting, client.Answered)
 		other.set("#sql", strings.ToLower(oldPatients))
 		other.expect("#price", "Cancel your earlier job")
+	})
+
+	run("runs-while-an-id-cannot-be-looked-up", func(f *form, g *gateway) {
+		g.fail(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, "/v1/jobs/") && f.compareJobs(nil) == nil {
+				noMajority(w, r)
+			} else {
+				g.node.ServeHTTP(w, r)
+			}
+		}, "GET")
+		f.set("#amount", "50")
+		f.expect("#price", "can't all be read")
+		f.run()
+		f.expect("#answer", "Charged")
+	})
+
+	run("shows-the-next-user-no-job", func(f *form, g *gateway) {
+		id := f.sendAndLoseTheNode(g)
+		f.expect("#banner", id)
+		f.signOut()
+		if strings.Contains(f.text("body"), id) {
+			f.t.Errorf("the page shows:\n%s", f.text("body"))
+		}
 	})
 
 	for name, failure := range map[string]http.HandlerFunc{
@@ -155,9 +221,7 @@ func TestOutages(t *testing.T) {
 	})
 
 	run("finds-a-waiting-job-on-a-later-page", func(f *form, g *gateway) {
-		day := client.Date(2024, 1, 10)
-		_, err := cluster.Admin.WithToken(f.token).Submit(f.t.Context(), "early", client.JobRequest{SQL: oldPatients, From: day, To: day, Rho: "0.8"}, 0)
-		clustertest.Must(f.t, err)
+		f.submitFromAProgram("early")
 		g.fail(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/v1/jobs" && r.FormValue("before") == "" {
 				replyWith(http.StatusOK, `{"jobs":[],"next":"0"}`)(w, r)
@@ -204,7 +268,6 @@ func TestOutages(t *testing.T) {
 	run("cancels-a-job-that-is-on-its-way", func(f *form, g *gateway) {
 		g.fail(noMajority, "PUT")
 		id := f.sendInVain()
-		f.await(`document.querySelector("#unknown a").hash.startsWith("#/query/` + id + `;")`)
 		f.click("#cancel")
 		f.expect("#cancelled", id)
 		if status := g.deliverLate("PUT"); status != http.StatusGone {
@@ -225,8 +288,10 @@ func TestOutages(t *testing.T) {
 
 	run("shows-no-slow-answer-for-other-days", func(f *form, g *gateway) {
 		g.fail(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }, "PUT")
-		f.click("#run")
-		clustertest.Await(f.t, g.hasFailedOne)
+		clustertest.Await(f.t, func() error {
+			f.do(chromedp.Evaluate[chromedp.Void](`document.querySelector("#run").click()`))
+			return g.hasFailedOne()
+		})
 		g.mend()
 		f.set("#from", "2024-01-09")
 		f.run()
@@ -235,53 +300,30 @@ func TestOutages(t *testing.T) {
 		f.expect("#answer", "2024-01-09 to 2024-01-10")
 	})
 
-	// The rest show bugs that are still open. The README lists them under its known issues.
-	run("known-pays-twice-at-a-typed-url", func(f *form, g *gateway) {
-		g.fail(hangUp, "PUT", "GET", "POST")
-		f.sendInVain()
-		other := openTab(f.t, chromium, url)
-		other.signIn(f.token)
-		other.run()
-		other.expect("#answer", "Charged")
-		if g.deliverLate("PUT") == http.StatusServiceUnavailable {
-			f.t.Skip("the node was too busy for the first job, so the bug did not show this time")
-		}
-		f.awaitJobs(client.Answered, client.Answered)
-		f.t.Skip("KNOWN BUG: one question was paid for at both nodes")
-	})
-
-	run("known-misses-a-job-in-a-slow-list", func(f *form, g *gateway) {
-		day := client.Date(2024, 1, 10)
-		_, err := cluster.Admin.WithToken(f.token).Submit(f.t.Context(), "early", client.JobRequest{SQL: oldPatients, From: day, To: day, Rho: "0.8"}, 0)
-		clustertest.Must(f.t, err)
-		g.failTheList(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	run("sends-nothing-until-the-waiting-jobs-are-listed", func(f *form, g *gateway) {
 		f.set("#from", "2024-01-10")
 		f.askTooMuch()
 		f.expect("#price", "on 1 day")
-		f.run()
-		f.awaitJobs(client.Waiting, client.Waiting)
-		f.t.Skip("KNOWN BUG: two jobs wait to pay for one question")
+		g.failTheList(noMajority)
+		f.submitFromAProgram("early")
+		f.await(`/Nothing was sent|waiting/.test(document.querySelector("#result").innerText) || /No majority/.test(document.querySelector("#price").innerText) || document.querySelector("#run").click()`)
+		f.wantJobs(client.Waiting)
+		g.mend()
+		f.expect("#price", "Cancel your earlier job early")
 	})
 
-	run("known-reads-every-job-at-each-edit", func(f *form, g *gateway) {
-		var reads atomic.Int32 // of the oldest page
+	run("reads-no-history", func(f *form, g *gateway) {
+		f.run()
+		f.expect("#price", "Ask again")
 		g.failTheList(func(w http.ResponseWriter, r *http.Request) {
-			if r.FormValue("before") == "" {
-				replyWith(http.StatusOK, `{"jobs":[],"next":"0"}`)(w, r)
-			} else {
-				reads.Add(1)
-				replyWith(http.StatusOK, `{"jobs":[{"id":"old","state":"answered"}]}`)(w, r)
+			reply := httptest.NewRecorder()
+			g.node.ServeHTTP(reply, r)
+			if strings.Contains(reply.Body.String(), "answered") {
+				f.t.Errorf("the page read %s", reply.Body)
 			}
+			replyWith(reply.Code, reply.Body.String())(w, r)
 		})
-		f.set("#kind", "rho")
-		for digit := 1; digit <= 9; digit++ {
-			amount := fmt.Sprint("0.01", digit)
-			f.set("#amount", amount)
-			f.expect("#price", "ρ = "+amount)
-			if reads.Load() > 1 {
-				f.t.Skip("KNOWN BUG: an edit reads the oldest jobs again")
-			}
-		}
-		f.t.Error("the bug has gone, so take it out of the README's known issues")
+		f.set("#amount", "50")
+		f.expect("#price", "± 50")
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/query"
 	"ration/internal/server/admission"
 )
@@ -40,7 +41,11 @@ func (s *Server) addJobRoutes() {
 	handleJSON(s, route{
 		name: "listJobs", method: http.MethodGet, path: "/v1/jobs", roles: catalog.Analyst, witness: nobody,
 		summary: "List your jobs, newest first",
-		query:   []parameter{{"before", "The next of the previous page.", ""}, {"limit", "Jobs in a page: 1 to 1000. Default 50.", 0}},
+		query: []parameter{
+			{"before", "The next of the previous page.", ""}, {"limit", "Jobs in a page: 1 to 1000. Default 50.", 0},
+			{"waiting_from", "With waiting_to: only the jobs that wait for exactly these days. The pages then go from the oldest.", day.Day(0)},
+			{"waiting_to", "See waiting_from.", day.Day(0)},
+		},
 	}, s.listJobs)
 	s.handle(route{
 		name: "quoteJob", method: http.MethodPost, path: "/v1/quote", roles: catalog.Analyst, witness: nobody,
@@ -105,7 +110,14 @@ func (s *Server) listJobs(c *call, _ none) (apitypes.JobList, error) {
 			return apitypes.JobList{}, badRequest("bad_limit", "limit must be a whole number from 1 to %d", maxLimit)
 		}
 	}
-	list, err := s.Jobs.List(c.context(), c.user, parameters.Get("before"), limit)
+	var waitingOn *day.Range
+	if first, last := parameters.Get("waiting_from"), parameters.Get("waiting_to"); first+last != "" {
+		waitingOn = new(day.Range)
+		if waitingOn.First.UnmarshalText([]byte(first)) != nil || waitingOn.Last.UnmarshalText([]byte(last)) != nil {
+			return apitypes.JobList{}, badRequest("bad_date", "waiting_from and waiting_to must both be dates like 2026-12-01")
+		}
+	}
+	list, err := s.Jobs.List(c.context(), c.user, waitingOn, parameters.Get("before"), limit)
 	list.Jobs = orEmpty(list.Jobs)
 	return list, err
 }

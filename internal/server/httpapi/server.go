@@ -28,7 +28,7 @@ type Jobs interface {
 	Cancel(ctx context.Context, user *catalog.User, id string) (pipeline.Outcome, error)
 	Receipt(ctx context.Context, user *catalog.User, id string) ([]byte, error)
 	DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (pipeline.Outcome, error)
-	List(ctx context.Context, user *catalog.User, before string, limit int) (apitypes.JobList, error)
+	List(ctx context.Context, user *catalog.User, waitingOn *day.Range, before string, limit int) (apitypes.JobList, error)
 	Quote(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error)
 	Stranded(ctx context.Context) apitypes.StrandedJobs
 	Abandon(ctx context.Context, steward *catalog.User) (apitypes.StrandedJobs, error)

@@ -61,7 +61,7 @@ func (j *recordingJobs) DryRun(ctx context.Context, user *catalog.User, request 
 	return j.Submit(ctx, user, "", request, 0)
 }
 
-func (j *recordingJobs) List(_ context.Context, user *catalog.User, _ string, _ int) (apitypes.JobList, error) {
+func (j *recordingJobs) List(_ context.Context, user *catalog.User, _ *day.Range, _ string, _ int) (apitypes.JobList, error) {
 	j.user = user
 	return apitypes.JobList{}, j.err
 }

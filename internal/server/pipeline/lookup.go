@@ -11,6 +11,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/ledger/client"
 )
 
@@ -90,24 +91,28 @@ const (
 	pageBytes = 2 << 20
 )
 
-// List returns a page of the user's jobs, newest first.
-func (s *Service) List(ctx context.Context, user *catalog.User, before string, limit int) (list apitypes.JobList, err error) {
+// List returns a page of the user's jobs, newest first. Given waitingOn, it has only those that
+// wait for exactly these days, and the pages go from the oldest.
+func (s *Service) List(ctx context.Context, user *catalog.User, waitingOn *day.Range, before string, limit int) (list apitypes.JobList, err error) {
 	next, err := strconv.ParseUint(cmp.Or(before, "0"), 10, 64)
 	if err != nil {
 		return list, apitypes.Errorf(http.StatusBadRequest, "bad_cursor", "before must be the next of an earlier page")
 	}
 	for bytes := 0; limit > 0 && bytes < pageBytes; limit -= jobsPerStep {
 		var step []client.Listed
-		step, next, err = s.Ledger.List(ctx, user, next, min(limit, jobsPerStep))
+		step, next, err = s.Ledger.List(ctx, user, waitingOn, next, min(limit, jobsPerStep))
 		if err != nil {
 			return apitypes.JobList{}, known(err)
 		}
 		for _, listed := range step {
-			if listed.Job == nil {
+			switch {
+			case listed.Job == nil && waitingOn != nil:
+				return apitypes.JobList{}, listed.Err
+			case listed.Job == nil:
 				list.Jobs = append(list.Jobs, apitypes.JobSummary{ID: listed.ID, State: apitypes.Unavailable, Reason: new(listed.Err.Failure().Reason)})
-				continue
+			case waitingOn == nil || listed.Job.State == client.Waiting:
+				list.Jobs, bytes = append(list.Jobs, s.summary(listed.Job)), bytes+len(listed.Job.Text)
 			}
-			list.Jobs, bytes = append(list.Jobs, s.summary(listed.Job)), bytes+len(listed.Job.Text)
 		}
 		if next == 0 {
 			break

@@ -913,8 +913,10 @@ type Page struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Analyst uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
 	// Zero starts at the newest job.
-	Before        uint64 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Before uint64 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	Limit  uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, the page has only the jobs that wait at this home for exactly these days, oldest first.
+	Waiting       *Claim `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +970,13 @@ func (x *Page) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *Page) GetWaiting() *Claim {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
 }
 
 // Round is all that a home wants of another shard in one turn. Only the message is
@@ -1907,11 +1916,12 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x06Lookup\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
-	"\x05brief\x18\x03 \x01(\bR\x05brief\"N\n" +
+	"\x05brief\x18\x03 \x01(\bR\x05brief\"~\n" +
 	"\x04Page\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xa3\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12.\n" +
+	"\awaiting\x18\x04 \x01(\v2\x14.ration.ledger.ClaimR\awaiting\"\xa3\x01\n" +
 	"\x05Round\x122\n" +
 	"\breserves\x18\x01 \x03(\v2\x16.ration.ledger.ReserveR\breserves\x122\n" +
 	"\blistings\x18\x02 \x03(\v2\x16.ration.ledger.ListingR\blistings\x122\n" +
@@ -2042,10 +2052,10 @@ var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(*Attempt)(nil),          // 21: ration.ledger.Attempt
 	(*Unlock)(nil),           // 22: ration.ledger.Unlock
 	(*Recover)(nil),          // 23: ration.ledger.Recover
-	(*Listing)(nil),          // 24: ration.ledger.Listing
-	(*Resolve)(nil),          // 25: ration.ledger.Resolve
-	(*budget.Verdict)(nil),   // 26: ration.budget.Verdict
-	(*Claim)(nil),            // 27: ration.ledger.Claim
+	(*Claim)(nil),            // 24: ration.ledger.Claim
+	(*Listing)(nil),          // 25: ration.ledger.Listing
+	(*Resolve)(nil),          // 26: ration.ledger.Resolve
+	(*budget.Verdict)(nil),   // 27: ration.budget.Verdict
 	(*Job)(nil),              // 28: ration.ledger.Job
 	(*Obstacle)(nil),         // 29: ration.ledger.Obstacle
 	(*budget.Snapshot)(nil),  // 30: ration.budget.Snapshot
@@ -2079,32 +2089,33 @@ var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	22, // 20: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
 	17, // 21: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
 	23, // 22: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
-	11, // 23: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
-	24, // 24: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
-	25, // 25: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
-	26, // 26: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
-	21, // 27: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
-	27, // 28: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
-	0,  // 29: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
-	28, // 30: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
-	1,  // 31: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	29, // 32: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	24, // 33: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
-	2,  // 34: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	30, // 35: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	31, // 36: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	32, // 37: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	33, // 38: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	34, // 39: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
-	10, // 40: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
-	14, // 41: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
-	35, // 42: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	20, // 43: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	24, // 23: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
+	11, // 24: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
+	25, // 25: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
+	26, // 26: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
+	27, // 27: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
+	21, // 28: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
+	24, // 29: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
+	0,  // 30: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
+	28, // 31: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
+	1,  // 32: ration.ledger.Reply.status:type_name -> ration.ledger.Status
+	29, // 33: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	25, // 34: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	2,  // 35: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
+	30, // 36: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	31, // 37: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	32, // 38: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	33, // 39: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	34, // 40: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	10, // 41: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
+	14, // 42: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
+	35, // 43: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
+	20, // 44: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_message_proto_init() }

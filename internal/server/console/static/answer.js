@@ -31,7 +31,7 @@ export async function follow(place, id, { body, signal, heard }) {
     unended.id = state;
     fill(heading, `Job ${id} `, stateBadge(state));
     fill(reason, notice("warn", messages.filter(Boolean).map((message) => el("p", message))), el("p.muted.small", meaning));
-    // A node without a majority advises asking another, which must then be told of this job.
+    // A node without a majority advises asking another, which must then be told of any cancellation.
     if (state !== "unknown") fill(elsewhere);
     else if (!elsewhere.hasChildNodes()) fill(elsewhere, linksToOthers());
     if (!place.contains(unended)) fill(place, unended);
@@ -51,6 +51,7 @@ export async function follow(place, id, { body, signal, heard }) {
       heard?.(job.state);
     } catch (error) {
       signal.throwIfAborted();
+      if (error.reason?.code === "id_reused") throw error;
       if (method === "PUT") sendFailure = `When it was sent: ${error.message}`;
       if (![429, 503].includes(error.status)) body = undefined;
       if (error.reason?.code === "finishing") {

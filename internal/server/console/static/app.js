@@ -9,7 +9,7 @@ import { jobsPage } from "./jobs.js";
 import { learnNodes, linksToOthers, warnOfOpenJobs, warnOfSilence } from "./nodes.js";
 import { queryPage } from "./query.js";
 import { resumeCancelling } from "./verdict.js";
-import { forget, keepOnlyFor } from "./work.js";
+import { forget, keepOnlyFor, remember } from "./work.js";
 
 const pages = [
   { name: "query", title: "Query", roles: ["analyst"], render: queryPage },
@@ -18,13 +18,13 @@ const pages = [
   { name: "cluster", title: "Cluster", roles: ["operator", "monitor"], render: clusterPage },
 ];
 
-const [nav, account, main] = ["pages", "account", "page"].map((id) => document.getElementById(id));
+const [nav, account, main, banner] = ["pages", "account", "page", "banner"].map((id) => document.getElementById(id));
 let visit = new AbortController();
 
 // clear stops the page's requests, and leaves nothing of its user on it.
 function clear() {
   visit.abort();
-  for (const part of [nav, account, main]) fill(part);
+  for (const part of [nav, account, main, banner]) fill(part);
 }
 
 async function show() {
@@ -66,6 +66,7 @@ function showSignIn(problem) {
   const onsubmit = (event) => {
     event.preventDefault();
     signIn(token.value.trim());
+    remember({ doubted: true });
     show();
   };
   clear();
@@ -78,7 +79,7 @@ function showSignIn(problem) {
   token.focus();
 }
 
-warnOfSilence(document.getElementById("banner"));
+warnOfSilence(banner);
 onRefusedToken((failure) => {
   signOut();
   showSignIn(failure.message);

@@ -1,9 +1,8 @@
 // When the node that served this page falls silent, a banner links to the others.
 
-import { get, onSilence, signOut } from "./api.js";
+import { get, onSilence, signedIn, signOut } from "./api.js";
 import { el, fill, notice } from "./dom.js";
-import { digestOf } from "./replace.js";
-import { recall, unwanted } from "./work.js";
+import { recall } from "./work.js";
 
 const urlsKey = "ration-nodes";
 const mostLinks = 5;
@@ -14,12 +13,13 @@ export async function learnNodes(signal) {
   if (urls) sessionStorage.setItem(urlsKey, JSON.stringify(urls));
 }
 
-// Only this tab knows the jobs whose end it has not shown, so the links tell the next node of them.
-// A job that is to be cancelled is marked with "!". After a ";" comes the digest of its question, if that is known.
+// ownWork is empty while the tab's work may be an earlier user's.
+const ownWork = () => (signedIn() && !recall().doubted ? recall() : {});
+
+// The links tell the next node of the jobs that are yet to be cancelled.
 function handOver() {
-  const jobs = new Map([...unwanted().map((id) => [id]), ...recall().open.map((job) => [job.id, digestOf(job)])]);
-  const marked = [...jobs].map(([id, digest = ""]) => `${unwanted().includes(id) ? "!" : ""}${id};${digest}`);
-  return marked.length > 0 ? `#/query/${marked.join(",")}` : location.hash;
+  const { unwanted = [] } = ownWork();
+  return unwanted.length > 0 ? `#/query/${unwanted.join(",")}` : location.hash;
 }
 
 // Signing out at the next node can't reach this one's storage, to which Back would return.
@@ -28,8 +28,8 @@ function leaveNoToken({ ctrlKey, metaKey, shiftKey }) {
 }
 
 export function warnOfOpenJobs() {
-  const ids = recall().open.map((job) => job.id);
-  return ids.length > 0 && el("p", `The outcome of job ${ids.join(" and ")} is unknown. Ask again only here or through these links, so as to pay once.`);
+  const { latest } = ownWork();
+  return latest !== undefined && !latest.answered && el("p", `The outcome of job ${latest.id} is unknown. The same query about the same days finds it, in any node's console.`);
 }
 
 export function linksToOthers() {
@@ -45,9 +45,9 @@ export function warnOfSilence(banner) {
   let shown;
   onSilence((silent) => {
     if (!silent) return fill(banner);
-    const hash = handOver();
-    if (banner.hasChildNodes() && hash === shown) return;
-    shown = hash;
+    const news = `${handOver()} ${warnOfOpenJobs().textContent}`;
+    if (banner.hasChildNodes() && news === shown) return;
+    shown = news;
     fill(banner, notice("bad",
       el("p", "This node does not answer. What the page shows may be out of date."),
       warnOfOpenJobs(),

@@ -1,29 +1,24 @@
 // Write a query, see its price, and run it.
 
 import { answerCard, describeCharge, follow } from "./answer.js";
-import { call, listDatasets, newID, retryPauseMillis, sleep } from "./api.js";
+import { call, listDatasets, retryPauseMillis, sleep } from "./api.js";
 import { badge, button, card, el, facts, fill, notice, showFailure, table } from "./dom.js";
 import { count, dateOf, daySeconds, exact, number, range, rho, secondsOf } from "./format.js";
 import { blame, mistakeIn } from "./mistakes.js";
 import { numberField, readNumber } from "./numbers.js";
-import { asking, sameBody, unendedJobs, withdraw } from "./replace.js";
-import { cancelJob } from "./verdict.js";
-import { closed, learned, opened, recall, remember } from "./work.js";
+import { sameBody, standingOf, withdraw } from "./replace.js";
+import { askLedger, cancelJob } from "./verdict.js";
+import { recall, remember, seen } from "./work.js";
 
 const costKinds = { error: "Error (±, 95%)", rho: "Cost as ρ", epsilon: "Cost as ε" };
 const patiences = { 600: "10 minutes", 86400: "1 day", 2592000: "30 days" };
 const typingPauseMillis = 250;
-// How long to wait for the list of jobs, before going on without it.
-const listSeconds = { price: 3, run: 8 };
 
 // Only a click on Run ever submits a job. A page that is opened again reads how its job stands.
-// The argument lists the jobs that another node's page sent, and heard no more of.
+// The argument lists the jobs that another node's page has yet to cancel.
 export async function queryPage({ argument, signal }) {
   if (argument) {
-    for (const [, cancelled, id, digest] of argument.matchAll(/(!?)([\w.:@+=~-]{1,128})(?:;(\w*))?/g)) {
-      opened({ id, digest });
-      if (cancelled) cancelJob(id, () => {});
-    }
+    for (const id of argument.split(",")) if (/^[\w.:@+=~-]{1,128}$/.test(id)) cancelJob(id, () => {});
     history.replaceState(null, "", "#/query");
   }
   const { datasets } = await listDatasets(signal);
@@ -44,7 +39,7 @@ export async function queryPage({ argument, signal }) {
   const replace = el("input", { id: "replace", type: "checkbox" });
   let pricing = new AbortController();
   let running = new AbortController();
-  // priced is what the price on show is for, and so what Run sends: { body, days, free, again, earlier }.
+  // priced is what the price on show is for, and so what Run sends: { body, days, free, again, earlier }. again is the latest job, if Run sends that.
   let priced;
   // undelivered is set while the cluster is not known to have the latest job. Run then sends it again, under its ID.
   let undelivered = false;
@@ -60,38 +55,45 @@ export async function queryPage({ argument, signal }) {
 
   // Run works only while the price on show is that of the form as it stands, and the
   // form has not been sent as it stands. So a second click buys nothing.
-  async function requote(pauseMillis = typingPauseMillis) {
+  async function requote(pauseMillis = typingPauseMillis, stillHolds = false) {
     pricing.abort();
     const current = AbortSignal.any([signal, (pricing = new AbortController()).signal]);
-    runButton.disabled = true;
+    if (!stillHolds) runButton.disabled = true;
     try {
       await sleep(pauseMillis, current);
       const mistake = mistakeIn(draft, inputs);
       if (mistake) return showMistake(mistake);
       const body = request(draft);
-      const [quote, unended] = await Promise.all([call("POST", "/v1/quote", { body, signal: current }), unendedJobs(current, listSeconds.price)]);
-      const { latest } = recall();
-      const sent = latest !== undefined && sameBody(latest.body, body) && !undelivered;
-      const days = { from: quote.from, to: quote.to };
-      const same = sent ? [] : asking(unended.jobs, body.sql, [days, body, draft.insteadOf]);
-      const again = same.find((job) => job.body && sameBody(job.body, body) && !isAnswered(job));
-      priced = { body, days, free: quote.reused, again, earlier: same.filter((job) => job !== again) };
-      replace.checked = true;
+      const quote = await call("POST", "/v1/quote", { body, signal: current });
+      const [days, free, { latest }] = [{ from: quote.from, to: quote.to }, quote.reused, recall()];
+      const repeats = latest !== undefined && sameBody(latest.body, body);
+      const again = repeats && undelivered ? latest : undefined;
+      const { earlier = [], unsure } = repeats ? {} : await standing({ body, days, free }, current);
+      if (String(earlier.map(({ id }) => id)) !== String(priced?.earlier.map(({ id }) => id))) replace.checked = true;
+      priced = { body, days, free, again, earlier };
       showMistake();
       fill(price,
         describeQuote(quote, (changes) => edit({ insteadOf: draft.insteadOf ?? days, ...changes })),
-        again && notice("info", `Run takes up ${describeJobs([again])}, which asks the same and is charged once at most.`),
-        priced.earlier.length > 0 && notice("warn", el("label.check", replace, describeReplacing(priced.earlier))),
-        !unended.complete && notice("warn", "Your jobs can't be listed now, so one from another tab may be waiting with the same question."),
-        sent && latest.answered && el("div", button("Ask again", askAgain, { id: "again" })));
-      runButton.disabled = sent;
+        again && notice("info", `Run sends your job ${again.id} again, which is charged once at most.`),
+        earlier.length > 0 && notice("warn", el("label.check", replace, describeReplacing(earlier))),
+        unsure && notice("warn", "Your earlier jobs can't all be read now. If one made this very request, Run gives its answer, for the data as it was then."),
+        repeats && latest.answered && el("div", button("Ask again", askAgain, { id: "again" })));
+      runButton.disabled = repeats && !again;
+      if (unsure) requote(retryPauseMillis, true);
     } catch (error) {
       if (current.aborted) return;
+      runButton.disabled = true;
       const mistake = blame(error.reason, datasets);
       showMistake(mistake, showPlace(inputs.sql, error.reason?.position));
       if (!mistake) fill(price, notice("bad", error.message, offerButtons(error.offer, edit)));
       if (error.retryable) requote(retryPauseMillis);
     }
+  }
+
+  // An earlier answer is of no use to a form that is free.
+  async function standing({ body, days, free }, current) {
+    const found = await standingOf(body.sql, days, { insteadOf: draft.insteadOf, onItsWay: recall().latest?.id, signal: current });
+    return { ...found, earlier: found.earlier.filter((job) => !(free && isAnswered(job))) };
   }
 
   // showMistake puts a message at its field, and clears the others.
@@ -122,26 +124,26 @@ export async function queryPage({ argument, signal }) {
   async function run() {
     pricing.abort();
     runButton.disabled = true;
-    const [current, { body, days, free, again, earlier }] = [takeResult(), priced];
-    const [replacing, ranges] = [replace.checked, [days, body, draft.insteadOf]];
+    const [current, chosen, replacing] = [takeResult(), priced, replace.checked];
+    const { body, free, again, earlier } = chosen;
+    if (again) return showLatest(current, again.body);
     try {
       // The price may be hours old, and another tab may have asked since.
-      const unseen = asking((await unendedJobs(current, listSeconds.run)).jobs, body.sql, ranges).filter(({ id }) => ![again, ...earlier].some((job) => job?.id === id));
-      unseen.forEach(opened);
+      const now = await standing(chosen, current).catch((error) => {
+        current.throwIfAborted();
+        throw new Error(`Nothing was sent, since your earlier jobs can't be read. ${error.message}`);
+      });
+      const unseen = now.earlier.filter(({ id }) => !earlier.some((job) => job.id === id));
       if (unseen.length > 0) throw new Error(`Nothing was sent, since ${describeJobs(unseen)} asks the same. See the price, and choose Run again.`);
       if (free && !(await call("POST", "/v1/quote", { body, signal: current }).catch(() => current.throwIfAborted()))?.reused) {
         throw new Error("Nothing was sent, since the answer may no longer be free. See the price, and choose Run again.");
       }
-      if (!replacing) earlier.filter(isAnswered).forEach((job) => closed(job.id));
       const { answered, cancelled } = await withdraw(replacing ? earlier : [], current);
       fill(replaced,
         cancelled.length > 0 && notice("info", `Cancelled ${describeJobs(cancelled)}, at no charge.`),
-        answered && notice("info", "Your earlier job had been answered already, so nothing more was bought. Here is its answer."),
-        !answered && again && notice("info", `This is ${describeJobs([again])}, and no new one.`));
-      const job = answered ?? again ?? { id: newID(), body, sql: body.sql, ...days };
-      if (!answered) opened(job);
-      remember({ latest: { id: job.id, body }, draft: Object.assign(draft, { insteadOf: undefined }) });
-      showLatest(current, answered ? undefined : job.body);
+        answered && notice("info", "Your earlier job had been answered already, for the data as it was then, so nothing more was bought. Here is its answer."));
+      remember({ latest: { id: (answered ?? now).id, body, delivered: answered !== undefined }, draft: Object.assign(draft, { insteadOf: undefined }) });
+      showLatest(current, answered ? undefined : body);
     } catch (error) {
       showFailure(result)(error);
       if (!current.aborted) requote();
@@ -152,23 +154,25 @@ export async function queryPage({ argument, signal }) {
   async function showLatest(current, body) {
     const { latest } = recall();
     undelivered = false;
-    let delivered = recall().open.every((job) => job.id !== latest.id || job.state);
     function heard(state) {
-      if (state) learned(latest.id, { state });
-      delivered ||= state !== undefined;
-      if (undelivered !== delivered) return;
-      undelivered = !delivered;
+      if (state && !latest.delivered) remember({ latest: Object.assign(latest, { delivered: true }) });
+      if (undelivered !== latest.delivered) return;
+      undelivered = !latest.delivered;
       requote();
     }
     try {
       latest.answered = isAnswered(await follow(result, latest.id, { body, signal: current, heard }));
+      seen(latest.id);
     } catch (error) {
-      return showFailure(result)(error);
+      if (error.reason?.code !== "id_reused") return showFailure(result)(error);
+      // A request that was lost for good can have used up the ID.
+      await askLedger("GET", latest.id).catch((error) => error.reason?.code === "unknown_job" && seen(latest.id));
+      if (current.aborted) return;
+      fill(result, notice("bad", `This was not charged, since your earlier job ${latest.id} asks the same and came first. See the price, and choose Run again.`));
     }
     if (body) result.scrollIntoView({ block: "nearest" });
     undelivered = false;
-    closed(latest.id);
-    remember({ latest: latest.answered ? latest : undefined });
+    remember({ latest: latest.answered ? { ...latest, delivered: true } : undefined });
     requote();
   }
 
@@ -212,12 +216,12 @@ export async function queryPage({ argument, signal }) {
 }
 
 const isAnswered = (job) => job.state === "answered";
-const describeJobs = (jobs) => jobs.map((job) => `your earlier job ${job.id} (${job.sql ? range(job) : "sent at another node"})`).join(" and ");
+const describeJobs = (jobs) => jobs.map((job) => `your earlier job ${job.id} (${range(job)})`).join(" and ");
 
 function describeReplacing(jobs) {
   const [answered, unended] = [jobs.findLast(isAnswered), jobs.filter((job) => !isAnswered(job))];
   if (!answered) return `Cancel ${describeJobs(unended)} first, so that this question is paid for once.`;
-  return `Buy nothing, and show the answer that ${describeJobs([answered])} got already.${unended.length > 0 ? ` Cancel ${describeJobs(unended)}.` : ""}`;
+  return `Buy nothing, and show the answer that ${describeJobs([answered])} got already, for the data as it was then.${unended.length > 0 ? ` Cancel ${describeJobs(unended)}.` : ""}`;
 }
 
 function choice(id, titles) {

@@ -1,9 +1,10 @@
-// One question is paid for once: a job takes the place of the analyst's earlier jobs
-// that ask the same, and whose end they have not seen.
+// One question is paid for once. Its jobs have IDs that follow from its words and days, numbered in turn, and
+// a new one takes the first that the ledger lacks. So does any copy that is still on its way, from whichever
+// tab or node, and the ledger lets only one have the ID. A job that is there already is shown, or replaced.
 
 import { get } from "./api.js";
 import { askLedger } from "./verdict.js";
-import { closed, learned, recall } from "./work.js";
+import { firstUnseen, seen } from "./work.js";
 
 const tokenPattern = /'(?:[^']|'')*'|"(?:[^"]|"")*"|--.*|\/\*[^]*?\*\/|\w+|\S/g;
 
@@ -15,36 +16,57 @@ function words(sql) {
     .join(" ");
 }
 
-// digest stands for a question in a link, whose text stays in the browser's history.
-const digest = (sql, days) => [...`${words(sql)} ${days?.from} ${days?.to}`].reduce((sum, letter) => (sum * 65599 + letter.codePointAt(0)) % 68719476731, 0).toString(36);
-export const digestOf = (job) => (job.sql ? digest(job.sql, job) : job.digest);
+// seriesOf names a question by its 64-bit FNV-1a hash.
+function seriesOf(sql, { from, to }) {
+  const bytes = new TextEncoder().encode(`${words(sql)} ${from} ${to}`);
+  return `console-${bytes.reduce((hash, byte) => BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n), 0xcbf29ce484222325n).toString(36)}`;
+}
 
 export const sameBody = (a, b) => JSON.stringify({ ...a, sql: words(a.sql) }) === JSON.stringify({ ...b, sql: words(b.sql) });
 
-// unendedJobs returns the jobs that may yet be charged, or were answered unseen. The cluster knows those that wait,
-// from any tab or program, and only this tab knows the rest. complete is false if the cluster didn't say.
-export async function unendedJobs(signal, seconds) {
-  const inTime = AbortSignal.any([signal, AbortSignal.timeout(seconds * 1000)]);
-  const listed = [];
-  let list;
-  do {
-    list = await get(`/v1/jobs?${new URLSearchParams({ limit: 1000, before: list?.next ?? "" })}`, inTime).catch(() => signal.throwIfAborted());
-    listed.push(...(list?.jobs ?? []));
-  } while (list?.next);
-  for (const { id, state, sql, from, to } of listed) {
-    if (["cancelled", "expired", "abandoned", "refused"].includes(state)) closed(id);
-    else if (state !== "unavailable") learned(id, { state, sql, from, to });
+// walk returns a question's next ID, and the job before it unless this tab has shown that one's end.
+// Only all shards together can say that an ID is free, so unsure is set while one is away.
+async function walk(sql, days, signal) {
+  const series = seriesOf(sql, days);
+  let last;
+  for (let number = firstUnseen(series); ; number++) {
+    const id = `${series}-${number}`;
+    const { state } = await askLedger("GET", id, { signal }).catch((error) => {
+      const code = error.reason?.code;
+      if (code === "finishing" || code === "answer_unavailable") return { state: "answered" };
+      if (code === "unknown_job") return { state: "free" };
+      if (error.status === 503) return { state: "unsure" };
+      throw error;
+    });
+    if (state === "free" || state === "unsure") return { id, last, unsure: state === "unsure" };
+    if (last) seen(last.id);
+    last = { id, state, ...days };
   }
-  const { open } = recall();
-  const others = listed.filter(({ id, state }) => state === "waiting" && !open.some((job) => job.id === id));
-  return { jobs: [...open, ...others], complete: list !== undefined };
 }
 
-// asking returns the jobs that ask a query, or may, about one of the ranges.
-export const asking = (jobs, sql, ranges) =>
-  jobs.filter((job) => (job.sql
-    ? words(job.sql) === words(sql) && ranges.some((days) => days?.from === job.from && days?.to === job.to)
-    : !job.digest || ranges.some((days) => digest(sql, days) === job.digest)));
+// waiting returns the analyst's jobs that wait with a question, whichever program sent them.
+async function waiting(sql, days, signal) {
+  const jobs = [];
+  let list;
+  do {
+    list = await get(`/v1/jobs?${new URLSearchParams({ waiting_from: days.from, waiting_to: days.to, limit: 1000, before: list?.next ?? "" })}`, signal);
+    jobs.push(...list.jobs.filter((job) => words(job.sql) === words(sql)));
+  } while (list.next);
+  return jobs;
+}
+
+// standingOf returns the ID for a new job about some days, and the earlier jobs with its question that wait or were
+// answered unseen. insteadOf, if given, has the days that these were offered for. onItsWay is the ID of a job that may yet arrive.
+export async function standingOf(sql, days, { insteadOf, onItsWay, signal }) {
+  const found = await Promise.all([days, insteadOf].filter(Boolean).map(async (days) => {
+    const [next, listed] = await Promise.all([walk(sql, days, signal), waiting(sql, days, signal)]);
+    return { ...next, days, listed };
+  }));
+  const [{ id, unsure }, replaced] = found;
+  const jobs = found.flatMap(({ last, listed }) => [...listed, last]).filter((job) => ["waiting", "answered"].includes(job?.state));
+  if (replaced && replaced.id === onItsWay && replaced.id !== id) jobs.push({ id: onItsWay, ...replaced.days });
+  return { id, unsure, earlier: [...new Map(jobs.map((job) => [job.id, job])).values()] };
+}
 
 // withdraw cancels jobs, also any that are still on their way, and tells which was answered first.
 export async function withdraw(jobs, signal) {
@@ -56,7 +78,7 @@ export async function withdraw(jobs, signal) {
     });
     if (state === "answered") outcome.answered = job;
     if (state === "cancelled") outcome.cancelled.push(job);
-    if (outcome.answered !== job) closed(job.id);
+    if (state !== "answered") seen(job.id);
   }
   return outcome;
 }

@@ -2,25 +2,28 @@
 // memory, so a reload keeps it, and a page that the browser brings back has none of its own.
 //
 //   owner   the user whom it belongs to, also while their token is refused
+//   doubted is set from a sign-in until the node has said whose token it is
 //   draft   the form
-//   latest  the last job that the form sent, as { id, body, answered }, unless it ended uncharged
-//   open    the jobs that the form sent and whose end it has not shown, as { id, body, sql, from, to, state }.
-//           state is the last that the cluster gave, if any. A job that was sent at another node has only { id, digest } at first.
+//   latest  the last job that the form sent, as { id, body, delivered, answered }, unless it ended uncharged
+//   seen    for each series of job IDs, the number of the last whose end needs no showing
 //   unwanted  the IDs of the jobs that the user has cancelled, until they are known to have ended
 
 const workKey = "ration-work";
 
-export const recall = () => JSON.parse(sessionStorage.getItem(workKey)) ?? { open: [] };
+export const recall = () => JSON.parse(sessionStorage.getItem(workKey)) ?? {};
 export const remember = (changes) => sessionStorage.setItem(workKey, JSON.stringify({ ...recall(), ...changes }));
 export const forget = () => sessionStorage.removeItem(workKey);
 
 // keepOnlyFor forgets the work of anybody else.
 export function keepOnlyFor(owner) {
   if (recall().owner !== owner) forget();
-  remember({ owner });
+  remember({ owner, doubted: false });
 }
 
-export const opened = (job) => remember({ open: [...recall().open.filter(({ id }) => id !== job.id), job] });
-export const learned = (id, facts) => remember({ open: recall().open.map((job) => (job.id === id ? { ...job, ...facts } : job)) });
 export const unwanted = () => recall().unwanted ?? [];
-export const closed = (id) => remember({ open: recall().open.filter((job) => job.id !== id) });
+export const firstUnseen = (series) => (recall().seen?.[series] ?? 0) + 1;
+
+export function seen(id) {
+  const [, series, number] = /^(console-\w+)-(\d+)$/.exec(id) ?? [];
+  if (series && Number(number) >= firstUnseen(series)) remember({ seen: { ...recall().seen, [series]: Number(number) } });
+}

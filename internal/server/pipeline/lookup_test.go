@@ -1,0 +1,38 @@
+package pipeline
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"ration/internal/day"
+	"ration/internal/ledger/budget"
+)
+
+func TestTheJobsThatWaitForSomeDaysAreListedAlone(t *testing.T) {
+	f, days := newFixture(t, 2, &budget.Settings{}), day.Range{First: 20, Last: 40}
+	var want, got []string
+	for i := range 3 * jobsPerStep {
+		id, request := fmt.Sprintf("job-%02d", i), count()
+		request.From, request.To, request.Rho = days.First+day.Day(i%2), days.Last, "999"
+		_, err := f.submit(0, id, request)
+		f.must(err)
+		if i%10 == 0 {
+			_, err = f.nodes[0].Cancel(t.Context(), f.user, id)
+			f.must(err)
+		} else if i%2 == 0 {
+			want = append(want, id)
+		}
+	}
+	for before, first := "", true; first || before != ""; first = false {
+		page, err := f.nodes[1].List(t.Context(), f.user, &days, before, 7)
+		f.must(err)
+		for _, job := range page.Jobs {
+			got = append(got, job.ID)
+		}
+		before = page.Next
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
