@@ -112,9 +112,10 @@ const (
 // Stage names a part of a load.
 type Stage string
 
-// The stages, in order. The total is 0 while reading from a pipe.
+// The stages, in order. The total is 0 while waiting, or reading from a pipe.
 const (
 	Reading   Stage = "Reading"
+	Waiting   Stage = "Waiting" // for an overdue load, if there is one
 	Uploading Stage = "Uploading"
 )
 
@@ -152,7 +153,7 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 	}
 	days := day.Range{First: options.From, Last: options.To}
 	l := &loader{cluster: cluster, dataset: dataset, path: path, options: options, days: days}
-	ticket, err := l.begin(ctx)
+	ticket, err := cluster.BeginLoad(ctx, dataset, l.request())
 	if err != nil {
 		return nil, err
 	}
@@ -198,7 +199,9 @@ func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
 
 // retryConflicts repeats an attempt at a load for as long as others get in its way.
 func (l *loader) retryConflicts(ctx context.Context, try func() error) error {
-	for attempt := 1; ; attempt++ {
+	began, stopAsking := time.Now(), func() {}
+	defer func() { stopAsking() }()
+	for attempt, pauses := 1, 1; ; attempt, pauses = attempt+1, pauses+1 {
 		started := time.Now()
 		err := try()
 		passing := apitypes.HasCode(err, apitypes.CodeLoadConflict) || apitypes.HasCode(err, apitypes.CodeLoadPublished) && l.resumes != "" ||
@@ -206,10 +209,11 @@ func (l *loader) retryConflicts(ctx context.Context, try func() error) error {
 		if attempt > mostRivals || !passing {
 			return err
 		}
+		if !l.isOverdue && attempt >= overdueAttempts && time.Since(began) >= overdueTime && apitypes.HasCode(err, apitypes.CodeLoadConflict) {
+			stopAsking, pauses = l.askForTurn(ctx), 0 // the others are waiting
+		}
 		// A pause as long as an attempt lets rival loads finish one after another.
-		select {
-		case <-time.After(rand.N(time.Duration(attempt)*time.Since(started) + 1)):
-		case <-ctx.Done():
+		if !pause(ctx, rand.N(time.Duration(pauses)*time.Since(started)+1)) {
 			return l.failed(ctx, err)
 		}
 	}
@@ -238,18 +242,19 @@ type loader struct {
 	resumes string // the ID of the ticket in Options.Resume
 	// loadsBefore counts the dataset's loads at the first attempt. It is nil until then.
 	loadsBefore *int
+	isOverdue   bool // it has asked for a turn
 }
 
-func (l *loader) begin(ctx context.Context) (apitypes.LoadTicket, error) {
-	return l.cluster.BeginLoad(ctx, l.dataset, apitypes.LoadRequest{
+func (l *loader) request() apitypes.LoadRequest {
+	return apitypes.LoadRequest{
 		From: &l.days.First, To: &l.days.Last, Append: l.options.Append, KeepRepeats: l.options.Repeats == KeepRepeats,
 		AllowFewer: l.options.AllowFewer, IDRules: schema.OneFormIDRules, Resumes: l.resumes,
-	})
+	}
 }
 
 // publish makes one attempt, under a ticket of its own.
 func (l *loader) publish(ctx context.Context) (*Report, error) {
-	ticket, err := l.begin(ctx)
+	ticket, err := l.beginInTurn(ctx)
 	if err != nil {
 		return nil, l.failed(ctx, err)
 	}

@@ -49,6 +49,7 @@ type LoadRequest struct {
 	AllowFewer  bool           `json:"allow_fewer,omitempty" doc:"Let the load leave a loaded day with under half of its rows."`
 	IDRules     schema.IDRules `json:"id_rules,omitempty" doc:"The newest rules for spelling patients' IDs that the loader knows."`
 	Resumes     string         `json:"resumes,omitempty" doc:"The ID of a load of the same rows. Only one of the two, and of all that resume it, is published, and a commit of any then reports that one."`
+	Overdue     bool           `json:"overdue,omitempty" doc:"Other loads keep finishing first. Under days_per_year, tickets say wait for the next 5 seconds."`
 }
 
 // LoadTicket holds what a steward needs to code a file and upload it.
@@ -60,6 +61,7 @@ type LoadTicket struct {
 	Loaded     []Span          `json:"loaded" doc:"All of the dataset's days."`
 	Loads      int             `json:"loads" doc:"How many loads the dataset has had."`
 	LoadedDays int             `json:"loaded_days" doc:"How many of the days are already loaded."`
+	Wait       bool            `json:"wait,omitempty" doc:"Some load is overdue, and a commit of this one would make it start again. Ask again later."`
 }
 
 // Upload counts what became of uploaded rows. All is zero unless they are appended.

@@ -97,6 +97,7 @@ type Store struct {
 	oldestPin  func(context.Context, *catalog.Dataset, day.Range) (uint64, error)
 	superseded superseded
 	sightings  sightings
+	turnsAsked sync.Map // when, by the dataset's ID
 
 	// Only maintenance uses these.
 	soughtAt    time.Time // when it last looked for doubtful blocks

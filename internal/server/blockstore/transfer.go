@@ -116,6 +116,8 @@ func (s *Store) serveBlock(_ context.Context, _ transport.NodeID, payload []byte
 		done = s.serveSeek(request.Verb, keys)
 	case blockstorepb.BlockRequest_UNFOUND:
 		done = s.sightings.unfoundAmong(keys)
+	case blockstorepb.BlockRequest_TURN:
+		s.turnsAsked.Store(request.Keys.GetDataset(), time.Now())
 	default:
 		return nil, fmt.Errorf("node %d does not know the request: upgrade it", s.self)
 	}

@@ -39,6 +39,9 @@ type Store interface {
 	EverKept(ctx context.Context, dataset *catalog.Dataset, days day.Range, filter column.PatientFilter) (lists [][]byte, unread []day.Day)
 	// Lost reports whether some day is known to have no copy left.
 	Lost(dataset *catalog.Dataset, days day.Range) bool
+	// AskForTurn makes IsTurnAsked true on every node, for some seconds.
+	AskForTurn(ctx context.Context, dataset *catalog.Dataset)
+	IsTurnAsked(dataset *catalog.Dataset) bool
 }
 
 // Ledger opens loaded days for jobs, whether or not anybody waits for it.
@@ -79,7 +82,7 @@ func NewService(catalog *catalog.Catalog, store Store, ledger Ledger, controller
 	}
 }
 
-// Begin issues a ticket. It changes nothing.
+// Begin issues a ticket. It stores nothing.
 func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request apitypes.LoadRequest) (apitypes.LoadTicket, error) {
 	if request.From == nil || request.To == nil {
 		return apitypes.LoadTicket{}, apitypes.Errorf(http.StatusBadRequest, "no_range", "give from and to: which days exist is public, so it can't come from the rows")
@@ -101,10 +104,13 @@ func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request a
 	if err != nil {
 		return apitypes.LoadTicket{}, err
 	}
+	if request.Overdue && dataset.Schema.Unit.ProtectsPatient() {
+		s.store.AskForTurn(ctx, dataset)
+	}
 	spans, _, _ := dataset.Resolve(days)
 	reply := apitypes.LoadTicket{
 		ID: t.String(), Schema: dataset.Schema,
-		HashKey: dataset.HashKey, IDForm: dataset.IDForm, Loaded: dataset.Loaded(), Loads: len(dataset.Loads),
+		HashKey: dataset.HashKey, IDForm: dataset.IDForm, Loaded: dataset.Loaded(), Loads: len(dataset.Loads), Wait: s.store.IsTurnAsked(dataset),
 	}
 	for _, span := range spans {
 		reply.LoadedDays += span.Days.Len()

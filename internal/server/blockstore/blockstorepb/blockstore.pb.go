@@ -79,6 +79,7 @@ const (
 	BlockRequest_SEEK_STRAYS BlockRequest_Verb = 6  // the same, for blocks that their keepers did not name
 	BlockRequest_UNFOUND     BlockRequest_Verb = 7  // name those that the node has searched for in vain
 	BlockRequest_EVER_KEPT   BlockRequest_Verb = 10 // in place of each file, its patients that pass patient_filter
+	BlockRequest_TURN        BlockRequest_Verb = 11 // a load of the keys' dataset is overdue
 )
 
 // Enum value maps for BlockRequest_Verb.
@@ -93,6 +94,7 @@ var (
 		6:  "SEEK_STRAYS",
 		7:  "UNFOUND",
 		10: "EVER_KEPT",
+		11: "TURN",
 	}
 	BlockRequest_Verb_value = map[string]int32{
 		"UNKNOWN":     0,
@@ -104,6 +106,7 @@ var (
 		"SEEK_STRAYS": 6,
 		"UNFOUND":     7,
 		"EVER_KEPT":   10,
+		"TURN":        11,
 	}
 )
 
@@ -641,7 +644,7 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\rworked_micros\x18\x04 \x01(\x03R\fworkedMicros\"+\n" +
 	"\aOutcome\x12\v\n" +
 	"\aSCANNED\x10\x00\x12\r\n" +
-	"\tTOO_LARGE\x10\x02\"\x04\b\x01\x10\x01\"\x9a\x03\n" +
+	"\tTOO_LARGE\x10\x02\"\x04\b\x01\x10\x01\"\xa5\x03\n" +
 	"\fBlockRequest\x128\n" +
 	"\x04verb\x18\x01 \x01(\x0e2$.ration.blockstore.BlockRequest.VerbR\x04verb\x12+\n" +
 	"\x04keys\x18\x02 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x14\n" +
@@ -650,7 +653,7 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\x0epatient_filter\x18\n" +
 	" \x01(\fR\rpatientFilter\x12\x18\n" +
 	"\adigests\x18\v \x03(\fR\adigests\x12+\n" +
-	"\x04base\x18\f \x01(\v2\x17.ration.blockstore.BaseR\x04base\"v\n" +
+	"\x04base\x18\f \x01(\v2\x17.ration.blockstore.BaseR\x04base\"\x80\x01\n" +
 	"\x04Verb\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +
@@ -661,7 +664,8 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\vSEEK_STRAYS\x10\x06\x12\v\n" +
 	"\aUNFOUND\x10\a\x12\r\n" +
 	"\tEVER_KEPT\x10\n" +
-	"\"j\n" +
+	"\x12\b\n" +
+	"\x04TURN\x10\v\"j\n" +
 	"\x04Base\x12\x1b\n" +
 	"\tfirst_day\x18\x01 \x01(\x11R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x02 \x01(\x11R\alastDay\x12\x14\n" +
