@@ -10,5 +10,7 @@
 
 **Test:** `TestArrivalsUnlockThoughTheLeaderChanges` in `internal/ledger/leader`.
 
+This fix and its cost have [since been replaced](bug-dpf-n-arrival-misses-absent-shard.md).
+
 **Cost:** A job that arrived within milliseconds of the last step can unlock its 1/N twice. One that was answered in the last second before the change
 unlocks nothing.

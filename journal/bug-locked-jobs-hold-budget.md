@@ -6,7 +6,7 @@
 
 **Cause.** [The earlier fix](bug-refused-jobs-hold-budget.md) vetted an analyst's jobs only after a refusal for good. A job that a shard found merely short still held on the others first, and those holds overlapped without end.
 
-**Fix.** Any new job across shards that does not fit has its analyst's new jobs vetted for 10 seconds. A job that a pass has granted is never vetted, since the pass has just done that.
+**Fix.** Any new job across shards that is not charged at once has its analyst's new jobs vetted for 10 seconds. A job that a pass has granted is never vetted, since the pass has just done that.
 
 **Test.** `TestJobsWithALockedDayKeepNobodyFromAnother`.
 

@@ -14,3 +14,6 @@
 
 **Tries that failed:** The first script passed without any fix, but only because its cost of 1e-12 is now refused as too low. It was run again at a
 cost that is accepted.
+
+**A lead that was dismissed:** A job that is cancelled or expires gets nothing back. That is the documented rule: the allowance is a rate, which refills within a day whatever
+becomes of the job, and it lives in the memory of the node that took the job, which need not hear of its end.

@@ -112,11 +112,11 @@ func (r *replay) arrive(index int) {
 		r.GrantedAt[index], r.Reused[index] = job.At, true
 		return
 	}
-	r.demand.Observe(job.Claim)
 	if r.watch != nil {
 		r.arriveUnderDPFN(index)
 		return
 	}
+	r.demand.Observe(job.Claim)
 	switch verdict := r.book.Grant(job.Claim); {
 	case verdict == nil:
 		r.grant(index, job.At)

@@ -6,11 +6,10 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/ledger/budget"
-	"ration/internal/ledger/scheduler"
 	"ration/internal/privacy"
 )
 
-// watch makes DPF-N affordable to simulate as published, with a step and a pass
+// watch makes DPF-N affordable to simulate as published, with a pass
 // after every arrival. Each waiting job is filed under one block that is short
 // for it. Until that block has room for it, leaving it out of a pass changes
 // nothing.
@@ -25,7 +24,7 @@ type watcher struct {
 
 func (r *replay) arriveUnderDPFN(index int) {
 	job := &r.Jobs[index]
-	r.book.Unlock(scheduler.Step(r.book, &r.demand))
+	r.book.UnlockForArrival(job.Days)
 	r.watch.blocks = append(r.watch.blocks, make([][]watcher, r.newest+1-len(r.watch.blocks))...)
 
 	woken := []int{index}

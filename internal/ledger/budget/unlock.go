@@ -28,23 +28,45 @@ func (b *Book) Unlock(step *Step) bool {
 	b.absorbOutlook(step.Outlook)
 	most := b.cap/fewestSteps + 1
 	if b.settings.GetPolicy() == PolicyDPFN {
-		most = b.cap // arrivals set its pace, and a step may carry any number of them
+		most = b.cap // in an earlier release's log, a step carries any number of arrivals
 	}
 	days := day.Range{First: day.Day(step.First), Last: day.Day(int(step.First) + len(step.Unlocked) - 1)}
 	for r, i := range b.loadedDays(days) {
-		at, before := int(r.day(i)-days.First), r.unlocked[i]
-		r.unlocked[i] = max(before, min(privacy.Rho(step.Unlocked[at]), before+most, b.cap))
-		r.pace[i] = max(0, r.unlocked[i]-max(before, r.used[i]-r.held[i]))
+		at := int(r.day(i) - days.First)
+		r.raise(i, min(privacy.Rho(step.Unlocked[at]), r.unlocked[i]+most, b.cap))
 		if at < len(step.Levels) && step.Levels[at] > 0 {
 			r.levels[i] = min(privacy.Rho(step.Levels[at]), OpenLevel)
 		}
-		r.steps[i]++
-		r.changed = true
 	}
 	for _, ask := range step.Asks {
 		b.recordAsk(ask.Claim())
 	}
 	return true
+}
+
+// raise is one step of unlocking on one block.
+func (r *run) raise(i int, unlocked privacy.Rho) {
+	before := r.unlocked[i]
+	r.unlocked[i] = max(before, unlocked)
+	r.pace[i] = max(0, r.unlocked[i]-max(before, r.used[i]-r.held[i]))
+	r.steps[i]++
+	r.changed = true
+}
+
+// UnlocksByArrival reports whether the policy is DPF-N, under which jobs unlock and steps do not.
+func (b *Book) UnlocksByArrival() bool {
+	return b.settings.Paced() && b.settings.GetPolicy() == PolicyDPFN
+}
+
+// UnlockForArrival unlocks 1/N of the cap of each of a new job's days, if that is the policy.
+func (b *Book) UnlockForArrival(days day.Range) {
+	if !b.UnlocksByArrival() {
+		return
+	}
+	n := privacy.Rho(b.settings.PolicyParameter())
+	for r, i := range b.loadedDays(days) {
+		r.raise(i, min(r.unlocked[i]+(b.cap+n-1)/n, b.cap))
+	}
 }
 
 // Claim returns what was asked.

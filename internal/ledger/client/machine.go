@@ -103,6 +103,8 @@ func workers(view *catalog.View, up func(uint32) bool) (nodes []uint32) {
 	return nodes
 }
 
+func (e *environment) Self() uint32 { return uint32(e.client.self) }
+
 func (e *environment) Up(node uint32) bool {
 	return transport.NodeID(node) == e.client.self || e.client.host.Up(transport.NodeID(node))
 }

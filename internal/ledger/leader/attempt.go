@@ -11,7 +11,7 @@ import (
 	"ration/internal/ledger/state"
 )
 
-// vettingTime is how long after one did not fit an analyst's new jobs are vetted before they hold.
+// vettingTime is how long after one went uncharged an analyst's new jobs are vetted before they hold.
 const vettingTime = 10 * time.Second
 
 // attempt is the home's side of one try at running a job.
@@ -143,7 +143,7 @@ func (l *leader) heard(a *attempt) {
 	a.awaited--
 	switch {
 	case a.awaited > 0:
-	case a.vetting && a.obstacle == nil:
+	case a.vetting && !l.isLost(a):
 		a.vetted, a.awaited = true, 1
 		l.takeHolds(a)
 		l.heard(a)
@@ -163,9 +163,6 @@ func (l *leader) conclude(a *attempt) {
 		l.resolveAttempt(a, false)
 		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_CONFLICT})
 		return
-	}
-	if a.submitter != nil && len(a.asked) > 0 && a.obstacle.GetVerdict() != nil {
-		l.refusedAt[a.claim.Analyst] = l.now
 	}
 	if a.obstacle == nil && !a.counted && !a.holdsAt(l.index) {
 		if verdict := l.advise(a.claim); verdict != nil {
@@ -254,6 +251,9 @@ func (l *leader) resolveAttempt(a *attempt, committed bool) {
 func (l *leader) endAttempt(a *attempt, r state.Result) {
 	key := a.key
 	delete(l.attempts, key)
+	if a.submitter != nil && len(a.asked) > 0 && r.Charged == nil {
+		l.refusedAt[a.claim.Analyst] = l.now
+	}
 	switch waiter := l.Waiter(key); {
 	case waiter != nil:
 		l.noteWait(a, waiter)
@@ -290,8 +290,9 @@ func (l *leader) noteWait(a *attempt, waiter *pb.Waiter) {
 	if a.submitter != nil {
 		heap.Push(&l.expiries, expiryOf(l.Shard, waiter))
 	}
-	// Unless only unlocking can help, the next pass may find that it fits.
-	if verdict := a.obstacle.Verdict; verdict.GetSteps() == 0 && len(a.obstacle.Unreachable) == 0 && !a.obstacle.NoData {
+	// Unless only later unlocking can help, the next pass may find that it fits.
+	unlocks := a.submitter != nil && l.Dataset(a.claim.Dataset).Book().UnlocksByArrival()
+	if verdict := a.obstacle.Verdict; (verdict.GetSteps() == 0 || unlocks) && len(a.obstacle.Unreachable) == 0 && !a.obstacle.NoData {
 		l.planFor(a.claim.Dataset).urgent = true
 	}
 }

@@ -37,9 +37,10 @@ type cluster struct {
 	hurried  []uint32 // the nodes that were told that an answer is awaited
 	// What the nodes find.
 	unreadable, noData bool
-	firstWithData      int32 // earlier days are out of reach
-	unchecking         bool  // no node says whether it can read an answer
-	checks             int   // how often a node was asked to read an answer
+	firstWithData      int32  // earlier days are out of reach
+	unchecking         bool   // no node says whether it can read an answer
+	checks             int    // how often a node was asked to read an answer
+	lameNode           uint32 // can read no answer
 	downNode           uint32
 	alarms             int
 	// commands counts all that the shards have logged.
@@ -104,7 +105,7 @@ func (m *member) SendNode(node uint32, data []byte) {
 	}
 	for _, request := range message.Requests {
 		reply := &pb.Reply{Call: request.Call}
-		if m.unreadable {
+		if m.unreadable || node == m.lameNode {
 			reply.Status = pb.Status_STATUS_UNREADABLE
 		}
 		m.checks++
@@ -130,6 +131,7 @@ func (m *member) Pin(claim *pb.Claim, version uint64) *pb.Pin {
 	return &pb.Pin{Version: version, History: 1000 + version}
 }
 
+func (m *member) Self() uint32            { return 2 }
 func (m *member) Up(node uint32) bool     { return node != m.downNode }
 func (m *member) Alarm(pb.Key)            { m.alarms++ }
 func (m *member) Report(ledger.Load)      {}

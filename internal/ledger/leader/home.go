@@ -29,7 +29,7 @@ type home struct {
 	expiries expiries
 	// unsweptTicket is where the search for revoked jobs goes on, or zero.
 	unsweptTicket uint64
-	// refusedAt has, by analyst, when a new job of theirs across shards last did not fit.
+	// refusedAt has, by analyst, when a new job of theirs across shards last went uncharged.
 	refusedAt map[uint32]time.Time
 	// checking has who waits for each read of a stored answer.
 	checking map[sourceCheck][]func(readable, heard bool)

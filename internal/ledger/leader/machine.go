@@ -26,6 +26,8 @@ type Env interface {
 	Catalog(after uint64) *pb.Configure
 	// Nodes lists the nodes that seem able to finish a job.
 	Nodes() []uint32
+	// Self names the node that this replica is on.
+	Self() uint32
 	// Up reports whether one node seems to be running.
 	Up(node uint32) bool
 	// Pin names the content of a claim's days at a version of the data. It returns nil if this
@@ -77,7 +79,7 @@ func (m *Machine) Checkpoint() { m.shard.Checkpoint() }
 func (m *Machine) Lead(term uint64) {
 	m.Follow()
 	m.leader = newLeader(m.shard, term, m.env)
-	m.leader.recountArrivals()
+	m.leader.forgetDemand()
 }
 
 // Follow drops all that the leader had under way. Senders try again elsewhere.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/scheduler"
 	"ration/internal/ledger/state"
@@ -118,9 +117,9 @@ func (l *leader) stepDue(d *state.Dataset, p *plan) (steppedMillis int64, due bo
 }
 
 // acceptStep logs a step, unless it is a second one for the same time. Two shards
-// that cannot reach each other may both schedule. Arrivals are counted by only one.
+// that cannot reach each other may both schedule.
 func (l *leader) acceptStep(from caller, unlock *pb.Unlock) {
-	if d := l.Dataset(unlock.Dataset); d != nil && len(unlock.Step.GetUnlocked()) > 0 && d.Book().Settings().GetPolicy() != budget.PolicyDPFN {
+	if d := l.Dataset(unlock.Dataset); d != nil && len(unlock.Step.GetUnlocked()) > 0 {
 		if apart := unlock.SteppedMillis - d.SteppedMillis(); max(apart, -apart) < scheduler.StepMillis(d.Book().Settings()) {
 			l.reply(from, &pb.Reply{})
 			return
@@ -129,20 +128,10 @@ func (l *leader) acceptStep(from caller, unlock *pb.Unlock) {
 	l.propose(&pb.Command{Kind: &pb.Command_Unlock{Unlock: unlock}}, func(state.Result) { l.reply(from, &pb.Reply{}) })
 }
 
-// recountArrivals makes up for the demand that the last leader had yet to report. Under
-// DPF-N a job's own arrival unlocks its budget, so it would otherwise wait for somebody else's.
-func (l *leader) recountArrivals() {
+// forgetDemand drops what this replica saw as a follower, which the last leader has reported.
+func (l *leader) forgetDemand() {
 	for _, id := range l.DatasetIDs() {
-		d := l.Dataset(id)
-		*d.Demand() = scheduler.Demand{}
-		if d.Book().Settings().GetPolicy() != budget.PolicyDPFN {
-			continue
-		}
-		for waiter := range l.WaitersFrom(0) {
-			if waiter.Claim.Dataset == id && waiter.ArrivalMillis >= d.SteppedMillis() {
-				d.Demand().Observe(waiter.Claim.Budget())
-			}
-		}
+		*l.Dataset(id).Demand() = scheduler.Demand{}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ration/internal/day"
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/privacy"
@@ -113,12 +114,35 @@ func TestShardsThatMadeOneStepApartComeToAgree(t *testing.T) {
 func TestArrivalsUnlockThoughTheLeaderChanges(t *testing.T) {
 	c := newCluster(t, 1, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 100})
 	for i := range 5 {
-		c.wantState(c.submit(newJob(fmt.Sprint(i), 0, 0, testCap/100)), pb.State_STATE_WAITING)
+		c.begin(newJob(fmt.Sprint(i), 0, 0, testCap/100))
 	}
+	c.members[0].turn()
+	c.wantBalance(0, 0, 0, 0)
 	c.members[0].restart()
 	c.run(5 * time.Second)
 	if block := c.block(0); block.Spent != 5*testCap/100 || block.Unlocked != block.Spent {
 		t.Fatalf("after five arrivals the day is %+v", block)
+	}
+}
+
+func TestAnArrivalUnlocksEachOfItsDaysOnceWhicheverShardWasAway(t *testing.T) {
+	for _, away := range []int{0, 1, 3} { // 2 is the home, and 3 the scheduler
+		c := newCluster(t, 4, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 10})
+		c.cut(away)
+		c.wantState(c.submit(newJob("wide", 0, 60, 50)), pb.State_STATE_WAITING)
+		for range 2 {
+			c.run(5 * time.Second)
+			for _, m := range c.members {
+				m.restart()
+			}
+		}
+		c.run(5 * time.Second)
+		c.wantBalance(0, 60, 0, 50)
+		for _, d := range []day.Day{0, 30, 60} {
+			if block := c.block(d); block.Unlocked != testCap/10 {
+				t.Errorf("after shard %d was away, a day is %+v", away, block)
+			}
+		}
 	}
 }
 
@@ -178,6 +202,23 @@ func TestJobsWithALockedDayKeepNobodyFromAnother(t *testing.T) {
 		c.run(5 * time.Millisecond)
 	}
 	c.wantBalance(30, 30, 0, 950)
+}
+
+func TestRequestsUnderTakenIDsKeepNobodyFromADay(t *testing.T) {
+	c, taken := newCluster(t, 4, immediate()), &pb.Round{}
+	for i := range 2000 {
+		taken.Listings = append(taken.Listings, &pb.Listing{Analyst: 1, Id: fmt.Sprint(i), Digest: []byte("other")})
+	}
+	c.ask(1, &pb.Request{Kind: &pb.Request_Round{Round: taken}})
+	large := newJob("large", 10, 10, 950)
+	large.Claim.Analyst = 2
+	for i := range 2000 {
+		if c.begin(newJob(fmt.Sprint(i), 0, 60, 100)); i == 100 {
+			c.begin(large)
+		}
+		c.run(5 * time.Millisecond)
+	}
+	c.wantBalance(10, 10, 0, 950)
 }
 
 func TestWaitingJobsThatBecomeFreeLeaveTheQueue(t *testing.T) {

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"ration/internal/ledger/internal/pb"
@@ -37,12 +38,34 @@ func (l *leader) checkSource(a *attempt, source pb.Key) {
 	if len(l.checking[check]) > 1 {
 		return
 	}
-	l.callNode(check.node, &pb.Request{Kind: &pb.Request_Check{Check: paid.Release}}, func(reply *pb.Reply) {
+	l.readSource(check.node, paid.Release, func(readable, heard bool) {
 		waiting := l.checking[check]
 		delete(l.checking, check)
 		for _, conclude := range waiting {
-			conclude(reply != nil && reply.Status == pb.Status_STATUS_OK, reply != nil)
+			conclude(readable, heard)
 		}
+	})
+}
+
+// readSource has a node read a stored answer. If it cannot, that may be its own links' fault, so a second
+// one tries: this leader's, which reaches a majority. A client that its node then fails goes on to another.
+func (l *leader) readSource(node uint32, paid *pb.Release, done func(readable, heard bool)) {
+	ask := func(node uint32, then func(readable, heard bool)) {
+		l.callNode(node, &pb.Request{Kind: &pb.Request_Check{Check: paid}}, func(reply *pb.Reply) {
+			then(reply != nil && reply.Status == pb.Status_STATUS_OK, reply != nil)
+		})
+	}
+	ask(node, func(readable, heard bool) {
+		if readable || !heard {
+			done(readable, heard)
+			return
+		}
+		others := slices.DeleteFunc(append([]uint32{l.env.Self()}, l.env.Nodes()...), func(other uint32) bool { return other == node })
+		if len(others) == 0 {
+			done(false, true)
+			return
+		}
+		ask(others[0], func(readable, _ bool) { done(readable, true) })
 	})
 }
 

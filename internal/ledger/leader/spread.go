@@ -9,6 +9,7 @@ import (
 
 // A home tells every other shard the ID of each job that it has logged, and no job waits for that.
 // So an ID stays taken at any home, even while its index and its own home are both out of reach.
+// Under DPF-N the same messages unlock the job's days.
 
 // spreadGapPerShard spaces a home's calls to one shard, so that none gets over 200 a second from all.
 const spreadGapPerShard = 5 * time.Millisecond
@@ -56,5 +57,5 @@ func (l *leader) spreadIDs() {
 
 // learnFrom is the other shard's side.
 func (l *leader) learnFrom(from caller, listings []byte) {
-	l.propose(&pb.Command{Kind: &pb.Command_Learn{Learn: listings}}, func(state.Result) { l.reply(from, &pb.Reply{}) })
+	l.propose(&pb.Command{Kind: &pb.Command_Learn{Learn: listings}}, func(r state.Result) { l.reply(from, &pb.Reply{Status: r.Status}) })
 }

@@ -1,8 +1,6 @@
 package scheduler
 
 import (
-	"math"
-
 	"ration/internal/day"
 	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
@@ -13,7 +11,7 @@ import (
 func StepMillis(settings *budget.Settings) int64 {
 	between := max(1, settings.DayMillis()/budget.StepsPerDay)
 	if settings.GetPolicy() == budget.PolicyDPFN {
-		return min(between, 1000) // arrivals unlock, so they must be counted soon
+		return min(between, 1000) // arrivals unlock, and a pass follows each step
 	}
 	return between
 }
@@ -26,7 +24,7 @@ func Step(book *budget.Book, demand *Demand) (step *budget.Step) {
 	case budget.PolicyFair:
 		step = fairStep(book, asks)
 	case budget.PolicyDPFN:
-		step = arrivalStep(book, asks, parameter)
+		step = &budget.Step{}
 	default:
 		each := book.Cap()/(parameter*budget.StepsPerDay) + 1
 		step = raise(book, book.Span(), func(day.Day) privacy.Rho { return each })
@@ -34,27 +32,6 @@ func Step(book *budget.Book, demand *Demand) (step *budget.Step) {
 	last, _ := book.LastStep()
 	step.Number = last + 1
 	return step
-}
-
-// arrivalStep unlocks 1/n of the cap of each block for each job that asked for it.
-func arrivalStep(book *budget.Book, asks []*budget.Ask, n privacy.Rho) *budget.Step {
-	days := day.Range{First: math.MaxInt32, Last: math.MinInt32}
-	for _, ask := range asks {
-		days = day.Range{First: min(days.First, day.Day(ask.First)), Last: max(days.Last, day.Day(ask.Last))}
-	}
-	days = days.Intersect(book.Span())
-	arrivals := make([]privacy.Rho, days.Len()+1)
-	for _, ask := range asks {
-		if part := ask.Claim().Days.Intersect(days); part.Len() > 0 {
-			arrivals[part.First-days.First] += privacy.Rho(ask.Weight)
-			arrivals[part.Last-days.First+1] -= privacy.Rho(ask.Weight)
-		}
-	}
-	for i := 1; i < len(arrivals); i++ {
-		arrivals[i] += arrivals[i-1]
-	}
-	each := (book.Cap() + n - 1) / n
-	return raise(book, days, func(d day.Day) privacy.Rho { return each * min(n, arrivals[d-days.First]) })
 }
 
 // raise returns a step that unlocks more of each loaded day among days.

@@ -44,6 +44,7 @@ func (*observer) Route(int) (uint64, bool)      { return 0, false }
 func (*observer) Catalog(uint64) *pb.Configure  { return nil }
 func (*observer) EntryGap() time.Duration       { return 0 }
 func (*observer) Nodes() []uint32               { return nil }
+func (*observer) Self() uint32                  { return 0 }
 func (*observer) Up(uint32) bool                { return false }
 func (*observer) Pin(*pb.Claim, uint64) *pb.Pin { return nil }
 func (*observer) Alarm(pb.Key)                  {}

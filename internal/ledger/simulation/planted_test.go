@@ -142,6 +142,8 @@ var plantedBugs = map[string][]patch{
 	}},
 	"a home without the index asks no other shard": {{
 		"ledger/leader/index.go", "{ return !l.isDown(shard) })", "{ return false })",
+	}, {
+		"ledger/leader/leader.go", "	l.spreadIDs()\n", "",
 	}},
 	"a recovered charge stays at its home": {{
 		"ledger/state/rollback.go", "s.oweCharge(dataset, charge)", "",

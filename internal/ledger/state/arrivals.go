@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/kv"
+	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 )
 
@@ -19,6 +20,8 @@ type arrivals struct {
 	home    int
 	tail    []byte
 	changed bool
+	// unlocked has, by home, the number of the last arrival there that has unlocked days here.
+	unlocked []uint64
 }
 
 // Position is a place among a home's arrivals.
@@ -27,22 +30,23 @@ type Position struct {
 	Bytes int
 }
 
-func openArrivals(store kv.Store, home, shards int, untold []uint64) arrivals {
-	a := arrivals{store: store, untold: make([]uint64, shards), home: home}
-	copy(a.untold, untold)
+func openArrivals(store kv.Store, home, shards int, header *pb.Header) arrivals {
+	a := arrivals{store: store, untold: make([]uint64, shards), home: home, unlocked: make([]uint64, shards)}
+	copy(a.untold, header.GetUntold())
+	copy(a.unlocked, header.GetArrivals())
 	a.tail = slices.Clone(store.Get(arrivalsKey(a.untold[home])))
 	return a
 }
 
 func arrivalsKey(page uint64) []byte { return numberedKey(prefixArrivals, 0, page) }
 
-func (a *arrivals) append(listing *pb.Listing) {
+func (a *arrivals) append(more *pb.Listings) {
 	if len(a.tail) >= arrivalPageBytes {
 		a.store.Set(arrivalsKey(a.untold[a.home]), a.tail)
 		a.tail = nil
 		a.untold[a.home]++
 	}
-	a.tail, a.changed = append(a.tail, pb.Encode(&pb.Listings{Listings: []*pb.Listing{listing}})...), true
+	a.tail, a.changed = append(a.tail, pb.Encode(more)...), true
 }
 
 func (a *arrivals) checkpoint() {
@@ -72,11 +76,39 @@ func (s *Shard) ArrivalsFrom(from Position) (listings []byte, next Position) {
 	return slices.Clone(s.store.Get(arrivalsKey(from.Page))[from.Bytes:]), Position{Page: from.Page + 1}
 }
 
-// learn claims the IDs of jobs that another home has logged. Their index hears of them by itself.
-func (s *Shard) learn(arrived *pb.Listings) {
+// noteArrival counts a new job towards unlocking.
+func (s *Shard) noteArrival(claim *pb.Claim) {
+	d := s.datasets[claim.Dataset]
+	if !d.book.UnlocksByArrival() || s.format < FormatV3 {
+		d.demand.Observe(claim.Budget())
+		return
+	}
+	d.book.UnlockForArrival(claim.Days())
+	if ledger.SpansShards(claim.Days(), s.shards) {
+		s.arrivals.unlocked[s.index]++
+		s.arrivals.append(&pb.Listings{Arrivals: []*pb.Arrival{{
+			Number: s.arrivals.unlocked[s.index], Claim: claim, CatalogVersion: max(d.settingsVersion, s.DataVersion(claim)),
+		}}})
+	}
+}
+
+// learn takes some of another home's arrivals, and may be given them again. It claims
+// their IDs, but for those whose index this is, which hears of them by itself.
+func (s *Shard) learn(arrived *pb.Listings) pb.Status {
 	for _, listing := range arrived.GetListings() {
 		if !s.isIndexOf(listing.Key()) && !slices.ContainsFunc(s.claimsOf(listing.Key()), listing.SameRequest) {
 			s.addClaim(listing)
 		}
 	}
+	for _, arrival := range arrived.GetArrivals() {
+		claim := arrival.Claim
+		if s.IsBehind(claim.Dataset, arrival.CatalogVersion) {
+			return pb.Status_STATUS_BEHIND
+		}
+		if last := &s.arrivals.unlocked[ledger.Home(claim.Days(), s.shards)]; arrival.Number > *last {
+			*last = arrival.Number
+			s.datasets[claim.Dataset].book.UnlockForArrival(claim.Days())
+		}
+	}
+	return pb.Status_STATUS_OK
 }

@@ -55,7 +55,7 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 		record.Obstacle = &pb.Obstacle{Verdict: bar} // the entries that were ahead of it have spent its room
 	}
 	if arrives && !record.Obstacle.GetVerdict().Final() && d.book.Settings().Paced() {
-		d.demand.Observe(job.Claim.Budget())
+		s.noteArrival(job.Claim)
 	}
 	switch {
 	case record.Obstacle == nil:

@@ -100,7 +100,7 @@ func (s *Shard) listNewJob(job *pb.Job) bool {
 
 func (s *Shard) listJob(job *pb.Job, claims []*pb.Listing) {
 	if s.shards > 1 && s.format >= FormatV3 {
-		s.arrivals.append(job.Listing(s.shards))
+		s.arrivals.append(&pb.Listings{Listings: []*pb.Listing{job.Listing(s.shards)}})
 	}
 	switch job.Indexing {
 	case pb.Indexing_INDEXING_HERE:

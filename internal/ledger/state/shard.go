@@ -86,7 +86,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	}
 	header := pb.Decode[pb.Header](store.Get([]byte{prefixHeader}))
 	s.listings, s.unfinished = newListings(s.records), openUnfinishedJobs(s.records)
-	s.arrivals = openArrivals(store, index, shards, header.GetUntold())
+	s.arrivals = openArrivals(store, index, shards, header)
 	if header == nil {
 		return s
 	}
@@ -132,7 +132,7 @@ func (s *Shard) DatasetIDs() []uint32 { return slices.Sorted(maps.Keys(s.dataset
 func (s *Shard) Checkpoint() {
 	header := &pb.Header{
 		Format: s.format, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis, Fork: s.fork,
-		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(), Untold: s.arrivals.untold,
+		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(), Untold: s.arrivals.untold, Arrivals: s.arrivals.unlocked,
 	}
 	for _, id := range s.DatasetIDs() {
 		d := s.datasets[id]
@@ -200,7 +200,7 @@ func (s *Shard) applyCommand(command *pb.Command) (r Result) {
 	case *pb.Command_Listed:
 		s.markListed(command.Listed)
 	case *pb.Command_Learn:
-		s.learn(pb.Decode[pb.Listings](command.Learn))
+		r.Status = s.learn(pb.Decode[pb.Listings](command.Learn))
 	case *pb.Command_Told:
 		s.arrivals.markTold(command.Told)
 	case *pb.Command_Configure:

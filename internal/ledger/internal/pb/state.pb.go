@@ -1343,9 +1343,11 @@ func (x *Listing) GetMissedMillis() int64 {
 	return 0
 }
 
+// Listings is what a home tells other shards of its new jobs.
 type Listings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Listings      []*Listing             `protobuf:"bytes,1,rep,name=listings,proto3" json:"listings,omitempty"`
+	Arrivals      []*Arrival             `protobuf:"bytes,2,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1387,6 +1389,76 @@ func (x *Listings) GetListings() []*Listing {
 	return nil
 }
 
+func (x *Listings) GetArrivals() []*Arrival {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+// Arrival is a job across shards that unlocks its days, under DPF-N.
+type Arrival struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts them at their home, from 1.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Claim  *Claim `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The least catalog version that a shard must have.
+	CatalogVersion uint64 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Arrival) Reset() {
+	*x = Arrival{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrival) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrival) ProtoMessage() {}
+
+func (x *Arrival) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
+func (*Arrival) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Arrival) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Arrival) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *Arrival) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
 // Told says that a shard has logged the IDs in this many pages of a home's arrivals.
 type Told struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1398,7 +1470,7 @@ type Told struct {
 
 func (x *Told) Reset() {
 	*x = Told{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1482,7 @@ func (x *Told) String() string {
 func (*Told) ProtoMessage() {}
 
 func (x *Told) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1495,7 @@ func (x *Told) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Told.ProtoReflect.Descriptor instead.
 func (*Told) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Told) GetShard() uint32 {
@@ -1456,7 +1528,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1540,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1553,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Source) GetAnalyst() uint32 {
@@ -1532,14 +1604,16 @@ type Header struct {
 	ClockMillis int64            `protobuf:"varint,7,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
 	Fork        *Fork            `protobuf:"bytes,15,opt,name=fork,proto3" json:"fork,omitempty"`
 	// By shard, the first page of this home's arrivals that it may lack. The home's own is the last page.
-	Untold        []uint64 `protobuf:"varint,16,rep,packed,name=untold,proto3" json:"untold,omitempty"`
+	Untold []uint64 `protobuf:"varint,16,rep,packed,name=untold,proto3" json:"untold,omitempty"`
+	// By home, the number of the last Arrival that has unlocked days here.
+	Arrivals      []uint64 `protobuf:"varint,17,rep,packed,name=arrivals,proto3" json:"arrivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1625,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1638,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Header) GetFormat() uint32 {
@@ -1630,6 +1704,13 @@ func (x *Header) GetUntold() []uint64 {
 	return nil
 }
 
+func (x *Header) GetArrivals() []uint64 {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
 // YoungJobs are the unfinished jobs that were charged since the checkpoint before the last.
 type YoungJobs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1643,7 +1724,7 @@ type YoungJobs struct {
 
 func (x *YoungJobs) Reset() {
 	*x = YoungJobs{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1736,7 @@ func (x *YoungJobs) String() string {
 func (*YoungJobs) ProtoMessage() {}
 
 func (x *YoungJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1749,7 @@ func (x *YoungJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungJobs.ProtoReflect.Descriptor instead.
 func (*YoungJobs) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *YoungJobs) GetRecords() [][]byte {
@@ -1698,7 +1779,7 @@ type DatasetHeader struct {
 
 func (x *DatasetHeader) Reset() {
 	*x = DatasetHeader{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1791,7 @@ func (x *DatasetHeader) String() string {
 func (*DatasetHeader) ProtoMessage() {}
 
 func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1804,7 @@ func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetHeader.ProtoReflect.Descriptor instead.
 func (*DatasetHeader) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DatasetHeader) GetId() uint32 {
@@ -1779,7 +1860,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1872,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1885,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Batch) GetFormat() uint32 {
@@ -1867,7 +1948,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1960,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1973,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2144,7 +2225,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2237,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2250,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Decide) GetJob() *Job {
@@ -2257,7 +2338,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2350,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2363,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Stored) GetJob() *JobKey {
@@ -2334,7 +2415,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2427,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2440,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *End) GetAnalyst() uint32 {
@@ -2405,7 +2486,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2498,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2511,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Recover) GetDataset() uint32 {
@@ -2473,7 +2554,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2566,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2579,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Forward) GetShard() uint32 {
@@ -2536,7 +2617,7 @@ type LostCharge struct {
 
 func (x *LostCharge) Reset() {
 	*x = LostCharge{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2629,7 @@ func (x *LostCharge) String() string {
 func (*LostCharge) ProtoMessage() {}
 
 func (x *LostCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2642,7 @@ func (x *LostCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostCharge.ProtoReflect.Descriptor instead.
 func (*LostCharge) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LostCharge) GetCharge() []byte {
@@ -2595,7 +2676,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2688,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2701,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Resolve) GetAttempt() *Attempt {
@@ -2651,7 +2732,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2744,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2757,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Configure) GetCatalogVersion() uint64 {
@@ -2718,7 +2799,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2811,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2824,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -2773,7 +2854,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2866,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2879,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Revocation) GetUser() uint32 {
@@ -2839,7 +2920,7 @@ type DatasetChange struct {
 
 func (x *DatasetChange) Reset() {
 	*x = DatasetChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2932,7 @@ func (x *DatasetChange) String() string {
 func (*DatasetChange) ProtoMessage() {}
 
 func (x *DatasetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2945,7 @@ func (x *DatasetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetChange.ProtoReflect.Descriptor instead.
 func (*DatasetChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DatasetChange) GetId() uint32 {
@@ -2922,7 +3003,7 @@ type DayChange struct {
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3015,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3028,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -2989,7 +3070,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3082,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3095,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -3146,9 +3227,14 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04home\x18\x04 \x01(\rR\x04home\x12#\n" +
-	"\rmissed_millis\x18\x05 \x01(\x03R\fmissedMillis\">\n" +
+	"\rmissed_millis\x18\x05 \x01(\x03R\fmissedMillis\"r\n" +
 	"\bListings\x122\n" +
-	"\blistings\x18\x01 \x03(\v2\x16.ration.ledger.ListingR\blistings\"2\n" +
+	"\blistings\x18\x01 \x03(\v2\x16.ration.ledger.ListingR\blistings\x122\n" +
+	"\barrivals\x18\x02 \x03(\v2\x16.ration.ledger.ArrivalR\barrivals\"v\n" +
+	"\aArrival\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +
+	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"2\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\x04R\x05pages\"\xa3\x01\n" +
@@ -3159,7 +3245,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\x126\n" +
 	"\vpassed_over\x18\x06 \x03(\v2\x15.ration.ledger.SourceR\n" +
-	"passedOverJ\x04\b\x05\x10\x06\"\xc8\x02\n" +
+	"passedOverJ\x04\b\x05\x10\x06\"\xe4\x02\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -3169,7 +3255,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05holds\x18\x06 \x03(\v2\x13.ration.ledger.HoldR\x05holds\x12!\n" +
 	"\fclock_millis\x18\a \x01(\x03R\vclockMillis\x12'\n" +
 	"\x04fork\x18\x0f \x01(\v2\x13.ration.ledger.ForkR\x04fork\x12\x16\n" +
-	"\x06untold\x18\x10 \x03(\x04R\x06untold\"=\n" +
+	"\x06untold\x18\x10 \x03(\x04R\x06untold\x12\x1a\n" +
+	"\barrivals\x18\x11 \x03(\x04R\barrivals\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
 	"\x06places\x18\x02 \x03(\x04R\x06places\"\xac\x01\n" +
@@ -3300,7 +3387,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),          // 0: ration.ledger.Indexing
 	(State)(0),             // 1: ration.ledger.State
@@ -3319,34 +3406,35 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Hold)(nil),           // 14: ration.ledger.Hold
 	(*Listing)(nil),        // 15: ration.ledger.Listing
 	(*Listings)(nil),       // 16: ration.ledger.Listings
-	(*Told)(nil),           // 17: ration.ledger.Told
-	(*Source)(nil),         // 18: ration.ledger.Source
-	(*Header)(nil),         // 19: ration.ledger.Header
-	(*YoungJobs)(nil),      // 20: ration.ledger.YoungJobs
-	(*DatasetHeader)(nil),  // 21: ration.ledger.DatasetHeader
-	(*Batch)(nil),          // 22: ration.ledger.Batch
-	(*Command)(nil),        // 23: ration.ledger.Command
-	(*Decide)(nil),         // 24: ration.ledger.Decide
-	(*Stored)(nil),         // 25: ration.ledger.Stored
-	(*End)(nil),            // 26: ration.ledger.End
-	(*Recover)(nil),        // 27: ration.ledger.Recover
-	(*Forward)(nil),        // 28: ration.ledger.Forward
-	(*LostCharge)(nil),     // 29: ration.ledger.LostCharge
-	(*Resolve)(nil),        // 30: ration.ledger.Resolve
-	(*Configure)(nil),      // 31: ration.ledger.Configure
-	(*Fork)(nil),           // 32: ration.ledger.Fork
-	(*Revocation)(nil),     // 33: ration.ledger.Revocation
-	(*DatasetChange)(nil),  // 34: ration.ledger.DatasetChange
-	(*DayChange)(nil),      // 35: ration.ledger.DayChange
-	(*Unlock)(nil),         // 36: ration.ledger.Unlock
-	(*budget.Verdict)(nil), // 37: ration.budget.Verdict
-	(*budget.Step)(nil),    // 38: ration.budget.Step
+	(*Arrival)(nil),        // 17: ration.ledger.Arrival
+	(*Told)(nil),           // 18: ration.ledger.Told
+	(*Source)(nil),         // 19: ration.ledger.Source
+	(*Header)(nil),         // 20: ration.ledger.Header
+	(*YoungJobs)(nil),      // 21: ration.ledger.YoungJobs
+	(*DatasetHeader)(nil),  // 22: ration.ledger.DatasetHeader
+	(*Batch)(nil),          // 23: ration.ledger.Batch
+	(*Command)(nil),        // 24: ration.ledger.Command
+	(*Decide)(nil),         // 25: ration.ledger.Decide
+	(*Stored)(nil),         // 26: ration.ledger.Stored
+	(*End)(nil),            // 27: ration.ledger.End
+	(*Recover)(nil),        // 28: ration.ledger.Recover
+	(*Forward)(nil),        // 29: ration.ledger.Forward
+	(*LostCharge)(nil),     // 30: ration.ledger.LostCharge
+	(*Resolve)(nil),        // 31: ration.ledger.Resolve
+	(*Configure)(nil),      // 32: ration.ledger.Configure
+	(*Fork)(nil),           // 33: ration.ledger.Fork
+	(*Revocation)(nil),     // 34: ration.ledger.Revocation
+	(*DatasetChange)(nil),  // 35: ration.ledger.DatasetChange
+	(*DayChange)(nil),      // 36: ration.ledger.DayChange
+	(*Unlock)(nil),         // 37: ration.ledger.Unlock
+	(*budget.Verdict)(nil), // 38: ration.budget.Verdict
+	(*budget.Step)(nil),    // 39: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
 	6,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
-	37, // 3: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	38, // 3: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
 	5,  // 4: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 5: ration.ledger.Record.state:type_name -> ration.ledger.State
 	8,  // 6: ration.ledger.Record.release:type_name -> ration.ledger.Release
@@ -3359,48 +3447,50 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	3,  // 13: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
 	2,  // 14: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
 	15, // 15: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
-	18, // 16: ration.ledger.Source.passed_over:type_name -> ration.ledger.Source
-	21, // 17: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
-	14, // 18: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	32, // 19: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	12, // 20: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	24, // 21: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	26, // 22: ration.ledger.Command.end:type_name -> ration.ledger.End
-	14, // 23: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	30, // 24: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 25: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	15, // 26: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	15, // 27: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	31, // 28: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	36, // 29: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	25, // 30: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	27, // 31: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	28, // 32: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	17, // 33: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	5,  // 34: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	8,  // 35: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
-	3,  // 36: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	9,  // 37: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	7,  // 38: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 39: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 40: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 41: ration.ledger.End.state:type_name -> ration.ledger.State
-	9,  // 42: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	29, // 43: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 44: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	27, // 45: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	10, // 46: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 47: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	34, // 48: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	33, // 49: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	32, // 50: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	35, // 51: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	38, // 52: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	17, // 16: ration.ledger.Listings.arrivals:type_name -> ration.ledger.Arrival
+	2,  // 17: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
+	19, // 18: ration.ledger.Source.passed_over:type_name -> ration.ledger.Source
+	22, // 19: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
+	14, // 20: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
+	33, // 21: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	12, // 22: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	25, // 23: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	27, // 24: ration.ledger.Command.end:type_name -> ration.ledger.End
+	14, // 25: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	31, // 26: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 27: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	15, // 28: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	15, // 29: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	32, // 30: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	37, // 31: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	26, // 32: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	28, // 33: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	29, // 34: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	18, // 35: ration.ledger.Command.told:type_name -> ration.ledger.Told
+	5,  // 36: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	8,  // 37: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
+	3,  // 38: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	9,  // 39: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	7,  // 40: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 41: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 42: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 43: ration.ledger.End.state:type_name -> ration.ledger.State
+	9,  // 44: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	30, // 45: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 46: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	28, // 47: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	10, // 48: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 49: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	35, // 50: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	34, // 51: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	33, // 52: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	36, // 53: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	39, // 54: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -3408,7 +3498,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 	if File_internal_ledger_internal_pb_state_proto != nil {
 		return
 	}
-	file_internal_ledger_internal_pb_state_proto_msgTypes[21].OneofWrappers = []any{
+	file_internal_ledger_internal_pb_state_proto_msgTypes[22].OneofWrappers = []any{
 		(*Command_Decide)(nil),
 		(*Command_End)(nil),
 		(*Command_Hold)(nil),
@@ -3430,7 +3520,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
