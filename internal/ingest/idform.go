@@ -236,7 +236,7 @@ func hasHashes(all []idShape) bool {
 }
 
 // addsZeros reports whether a part of a may be that of b with zeros. A hash has them by chance:
-// inside it, and in front if the dataset's narrow ones can start with one too, and its wide ones needn't.
+// inside it, and in front of a long one if the dataset's narrow ones can start with one too, and its wide ones needn't.
 func addsZeros(a, b idShape, all []idShape, part func(idShape) idPart) bool {
 	wide, narrow := part(a), part(b)
 	if wide.Padding == 0 || wide.Width <= narrow.Width || wide.Last != 0 && wide.Last <= narrow.Last {
@@ -245,9 +245,9 @@ func addsZeros(a, b idShape, all []idShape, part func(idShape) idPart) bool {
 	has := func(is func(idPart) bool) bool {
 		return slices.ContainsFunc(all, func(s idShape) bool { return is(part(s)) })
 	}
-	byChance := wide.Padding == zeroAfterLetter ||
+	byChance := wide.Padding == zeroAfterLetter || narrow.Width >= uuidDigits &&
 		has(func(p idPart) bool { return p.Width == narrow.Width && p.Padding == zeroFirst }) &&
-			has(func(p idPart) bool { return p.Width == wide.Width && p.Padding != zeroFirst })
+		has(func(p idPart) bool { return p.Width == wide.Width && p.Padding != zeroFirst })
 	return !byChance || !has(func(p idPart) bool { return p.Hash })
 }
 

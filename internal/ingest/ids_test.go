@@ -182,6 +182,12 @@ func TestIDsOfTwoFormsStopALoadOrTheNext(t *testing.T) {
 	}
 }
 
+func TestShortHashesThatArePaddedWiderStopTheLoad(t *testing.T) {
+	form, _ := formOf(t, schema.OneFormIDRules, Options{}, "0a4ebb2c", "51423286")
+	_, err := formOf(t, schema.OneFormIDRules, Options{IDForm: form}, "000a4ebb2c", "0051423286")
+	expectError(t, err, "another form than those of earlier loads")
+}
+
 func TestOnlyTheFirstLoadCanMakeCaseMatter(t *testing.T) {
 	ids := []string{"a1b2c3d4", "A1B2C3D4", "a1B2c3D4"}
 	hashes, err := hashesOf(t, schema.OneFormIDRules, Options{ExactIDs: true}, ids...)
