@@ -9,3 +9,6 @@ until its first deadline, and then starts again in the background. On a node of 
 
 **Not fixed.** A refusal or a deadline that followed the real number of rows would leak it, or leave a charge unanswered. Linear time needs the rows stored in the order of their patients'
 hashes, or spilled to disk, and neither was built.
+
+Two smaller changes were weighed and not made. Counting the passes in the planner's estimate, at its nominal 100,000 rows a day, would refuse queries that run well, and still not bound a
+larger dataset: no public fact limits the rows. A limit on the number of passes would bound the time by giving up the bound on memory.

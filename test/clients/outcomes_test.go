@@ -72,6 +72,7 @@ var outcomes = map[string]struct {
 	"a gateway's success":              {steps: []step{{200, `{"ok":true}`}}, want: unknown, once: true},
 	"a gateway's state":                {steps: []step{{200, `{"state":"ok"}`}, {200, `{"id":"ID","state":"ok"}`}, {410, `{"state":"expired"}`}, answer}, want: answered},
 	"a bad token under a new ID":       {steps: []step{expiredToken}, want: uncharged},
+	"a gateway's state at the end":     {steps: []step{{200, `{"state":"ok"}`}}, want: unknown, once: true},
 	"a gateway restarts":               {steps: []step{lost, {404, "no routes"}, {302, ""}, {200, "<p>Sign in"}, answer}, want: answered},
 	"a gateway fails in the queue":     {steps: []step{queued, {403, `{"reason":"blocked"}`}, answer}, want: answered},
 	"a paused node behind a balancer":  {steps: []step{silence, answer}, want: answered},
