@@ -13,7 +13,7 @@ The damaged node is the leader that was sending the snapshot, so its log is the 
 A tester found three ways in which the first version gave up too soon: [a peer that had just started](bug-power-cut-mend-gives-up-votes.md),
 [one that was being replaced](bug-mend-skips-draining-peer.md) and [a log with a stale end](bug-mend-refuses-state-over-stale-tail.md).
 
-**Still so.** A flipped bit in the *log* or the mark counts as a lost disk, since what the node promised is then unknown. So does a damaged state
+**Still so.** Damage to the *log* or the mark counts as a lost disk, unless it is [one bit](bug-bad-log-bit-and-lost-disk.md). So does a damaged state
 whose only sound peer is behind the start of its log.
 
 **Test.** `TestOneBadBitAndOneLostDiskFreezeNothing`. A test that expected a node without its state to stay out now expects it to vote with every

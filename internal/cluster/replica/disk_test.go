@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"ration/internal/cluster/replica"
+	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/replica/replicatest"
 )
 
@@ -30,9 +31,13 @@ func must(t testing.TB, err error) {
 	}
 }
 
-// flipBit damages the middle of what has been written to the last file in a
-// folder that has the suffix.
 func flipBit(t *testing.T, disk *vfs.MemFS, folder, suffix string) {
+	flipBits(t, disk, folder, suffix, 1)
+}
+
+// flipBits damages the middle of what has been written to the last file in a
+// folder that has the suffix.
+func flipBits(t *testing.T, disk *vfs.MemFS, folder, suffix string, mask byte) {
 	names, err := disk.List(folder)
 	must(t, err)
 	name := slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) }))
@@ -41,7 +46,7 @@ func flipBit(t *testing.T, disk *vfs.MemFS, folder, suffix string) {
 	data, err := io.ReadAll(file)
 	must(t, err)
 	middle := len(strings.TrimRight(string(data), "\x00")) / 2
-	_, err = file.WriteAt([]byte{data[middle] ^ 1}, int64(middle))
+	_, err = file.WriteAt([]byte{data[middle] ^ mask}, int64(middle))
 	must(t, errors.Join(err, file.Close()))
 }
 
@@ -59,8 +64,8 @@ func TestNodeThatLostWritesDoesNotVote(t *testing.T) {
 			must(t, vfs.CopyAcrossFS(disk, replicatest.MarkFile, old, replicatest.MarkFile))
 			return old
 		},
-		"flipped bit in the log": func(t *testing.T, disk, _ *vfs.MemFS) *vfs.MemFS {
-			flipBit(t, disk, logDir, ".log")
+		"flipped bits in the log": func(t *testing.T, disk, _ *vfs.MemFS) *vfs.MemFS {
+			flipBits(t, disk, logDir, ".log", 3)
 			return disk
 		},
 		"deleted log": func(t *testing.T, disk, _ *vfs.MemFS) *vfs.MemFS {
@@ -148,6 +153,42 @@ func TestOneBadBitAndOneLostDiskFreezeNothing(t *testing.T) {
 			c.Kill(1) // what it fetched is durable
 			c.Kill(2)
 			c.Start(1)
+			c.add(3, 0, 1, 0)
+			c.verify(3)
+		})
+	}
+}
+
+// Only node 1 has the last writes once node 3 has lost its disk.
+func TestAFlippedBitInTheLogOrTheMarkCostsNoVote(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(c *counters, t *testing.T){
+		"in the mark": func(c *counters, t *testing.T) {
+			c.Kill(1)
+			mark, err := c.Disks[1].OpenReadWrite(replicatest.MarkFile, vfs.WriteCategoryUnspecified)
+			must(t, err)
+			_, err = mark.WriteAt([]byte{1}, raftlog.MarkBytes-1) // the sequence number's highest byte
+			must(t, errors.Join(err, mark.Close()))
+			c.Start(1)
+		},
+		"in the log": func(c *counters, t *testing.T) {
+			c.Kill(1)
+			flipBit(t, c.Disks[1], logDir, ".log")
+			c.Start(1)
+		},
+		"in the log of a node that runs": func(c *counters, t *testing.T) { flipBit(t, c.Disks[1], logDir, ".log") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
+			c.settle(0, 1, 2, 3)
+			c.Kill(2)
+			c.add(1, 0, 20, 5000)
+			c.Kill(3)
+			c.Disks[3] = nil
+			harm(c, t)
+			c.Start(2)
+			c.Start(3)
 			c.add(3, 0, 1, 0)
 			c.verify(3)
 		})

@@ -91,6 +91,9 @@ func (s *session) open() (err error) {
 	if s.log, err = s.host.openLog(func() { nudge(s.syncDue) }); err != nil {
 		return err
 	}
+	if count := s.log.MendedFrames(); count > 0 {
+		config.Logger.Warn("put flipped bits right in the Raft log; the disk may be failing", "frames", count)
+	}
 	if s.db, err = store.Open(config.FS, config.FS.PathJoin(current, stateName), config.Logger, s.Fail); err != nil {
 		return err
 	}

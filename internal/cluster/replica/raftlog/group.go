@@ -144,7 +144,8 @@ func (p *position) read(index uint64) (*pb.Entry, error) {
 		return nil, fmt.Errorf("reading %s: %w", p.segment.name(), err)
 	}
 	if checksum(entry.Data) != p.sum {
-		return nil, fmt.Errorf("%w: an entry in %s fails its checksum", ErrUntrusted, p.segment.name())
+		// It is for the next Open to mend the log, or to refuse it.
+		return nil, fmt.Errorf("an entry in %s fails its checksum", p.segment.name())
 	}
 	return entry, nil
 }

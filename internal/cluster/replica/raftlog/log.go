@@ -53,11 +53,12 @@ type Write struct {
 
 // Log is safe for concurrent use.
 type Log struct {
-	config     Config
-	identity   *Identity     // fixed once open
-	otherDisks []Mark        // likewise
-	marked     atomic.Uint64 // the last frame that changed a group or began a boot
-	standing   atomic.Pointer[Standing]
+	config       Config
+	identity     *Identity     // fixed once open
+	otherDisks   []Mark        // likewise
+	mendedFrames int           // likewise
+	marked       atomic.Uint64 // the last frame that changed a group or began a boot
+	standing     atomic.Pointer[Standing]
 	// Of all the writes since the log was opened:
 	appended, finished atomic.Uint64
 

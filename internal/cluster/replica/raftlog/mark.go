@@ -31,23 +31,27 @@ func DecodeMark(data []byte) Mark {
 	return Mark{binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:]), binary.LittleEndian.Uint64(data[16:])}
 }
 
-// The mark file begins with the mark of the disk in use. In its format 2, the last marks of
-// the node's other disks follow, newest first, and then zeros. A replica lives on one disk
-// only, so a disk that comes back with all of its own writes has forgotten nothing, whatever
+// The mark file begins with the mark of the disk in use. In its format 2, a hash follows each mark,
+// and then come the last marks of the node's other disks, newest first, and zero Marks. A replica lives on
+// one disk only, so a disk that comes back with all of its own writes has forgotten nothing, whatever
 // the node did meanwhile. It may only have been mounted late.
-const maxMarks = 512 / MarkBytes // one sector, which is written whole or not at all
+const (
+	storedMarkBytes = MarkBytes + hashBytes
+	maxMarks        = 512 / storedMarkBytes // one sector, which is written whole or not at all
+)
 
 // ErrBehindMark is the ErrUntrusted of a log that the mark file refuses.
 var ErrBehindMark = fmt.Errorf("%w: the log does not reach the node's high-water mark", ErrUntrusted)
 
-// readMarks returns zero Marks for an empty file. The file needs no checksum:
-// a damaged mark is one that the log does not cover, or an older true one.
+// readMarks returns zero Marks for an empty file. A mark that cannot be mended is taken as
+// it is: it is one that the log does not cover, or an older true one.
 func readMarks(file io.ReaderAt) (marks []Mark, err error) {
-	var data [maxMarks * MarkBytes]byte
+	var data [maxMarks * storedMarkBytes]byte
 	if _, err := file.ReadAt(data[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("reading the high-water mark: %w", err)
 	}
-	for encoded := range slices.Chunk(data[:], MarkBytes) {
+	for encoded := range slices.Chunk(data[:], storedMarkBytes) {
+		mendMark(encoded)
 		marks = append(marks, DecodeMark(encoded))
 	}
 	return marks, nil
@@ -57,9 +61,9 @@ func readMarks(file io.ReaderAt) (marks []Mark, err error) {
 // behind its mark. It has a sync of its own, or a power cut could roll the mark
 // back to where an old copy of the data passes.
 func writeMark(file File, mark Mark, others ...Mark) error {
-	data := mark.Append(nil)
+	data := appendHash(mark.Append(nil), 0)
 	for _, other := range others {
-		data = other.Append(data)
+		data = appendHash(other.Append(data), len(data))
 	}
 	_, err := file.WriteAt(data, 0)
 	if err == nil {

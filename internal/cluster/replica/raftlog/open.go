@@ -85,6 +85,13 @@ func (l *Log) readFrames(s *segment, data []byte) error {
 	for {
 		frame, dataOffset, length := decodeFrame(data, l.sequence+1)
 		if frame == nil {
+			if offset, mended := mendFrame(data, l.sequence+1); mended {
+				if err := s.rewrite(data[offset:][:1], s.size+int64(offset)); err != nil {
+					return err
+				}
+				l.mendedFrames++
+				continue
+			}
 			// Only the last frame can be torn, as each is synced before the next is written.
 			if next, _, _ := decodeFrame(data[length:], l.sequence+2); next != nil {
 				return fmt.Errorf("%w: a frame in %s fails its checksum", ErrUntrusted, s.name())
@@ -123,7 +130,14 @@ func (l *Log) settleTail() error {
 	}
 	// The last frame may be readable and yet not on the disk. After a failed sync
 	// Linux even counts its pages as clean, so it is written again.
-	if _, err := s.file.WriteAt(l.buffer[s.lastFrame:s.size], s.lastFrame); err != nil {
+	return s.rewrite(l.buffer[s.lastFrame:s.size], s.lastFrame)
+}
+
+// MendedFrames counts the frames in which Open put a flipped bit right.
+func (l *Log) MendedFrames() int { return l.mendedFrames }
+
+func (s *segment) rewrite(data []byte, offset int64) error {
+	if _, err := s.file.WriteAt(data, offset); err != nil {
 		return fmt.Errorf("writing %s: %w", s.name(), err)
 	}
 	return s.file.SyncData()

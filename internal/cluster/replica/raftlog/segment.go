@@ -12,7 +12,8 @@ import (
 // A segment is a run of frames, then zeros. A frame is
 //
 //	checksum of the rest (4 bytes), length of the whole (4), sequence number (8),
-//	length of the Frame message (4), the Frame message, the data of its entries.
+//	length of the Frame message (4), the Frame message, the data of its entries,
+//	and since release 0.3.0 a hash of all that but the checksum (8).
 //
 // Sequence numbers have no gaps, and a segment is named for its first.
 const (
@@ -50,9 +51,10 @@ func encodeFrame(buffer []byte, sequence uint64, frame *Frame, entries []*pb.Ent
 	for _, entry := range entries {
 		encoded = append(encoded, entry.Data...)
 	}
-	binary.LittleEndian.PutUint32(encoded[4:], uint32(len(encoded)))
+	binary.LittleEndian.PutUint32(encoded[4:], uint32(len(encoded)+hashBytes))
 	binary.LittleEndian.PutUint64(encoded[8:], sequence)
 	binary.LittleEndian.PutUint32(encoded[16:], uint32(dataOffset-frameHeadBytes))
+	encoded = appendHash(encoded, 4)
 	binary.LittleEndian.PutUint32(encoded, checksum(encoded[4:]))
 	return encoded, dataOffset, nil
 }
