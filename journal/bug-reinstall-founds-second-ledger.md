@@ -6,6 +6,6 @@
 
 **Cause.** Nothing on those machines differs from their first start.
 
-**Open.** The charter, the `founded` file and [the owner's name in `data_dir`](bug-init-again-refills-budget.md) close the cases in which something remembers. No fix was tried for this one, which needs a record outside the machines.
+**Open.** The charter, the `founded` file and [the owner's name in `data_dir`](bug-init-again-refills-budget.md) close the cases in which something remembers. A node now also writes `joined` in its configuration folder, so losing every `data_dir` and every mark founds nothing. For machines that are all installed afresh from the first copies of their folders, [no fix is possible](what-no-node-can-know.md#machines-that-are-all-reinstalled-from-their-first-folders-must-found-a-cluster).
 
-**Test.** `test/known/cases/reinstall-founds-second-ledger.py`, which is expected to fail.
+**Test.** `TestANodeThatKeepsOnlyItsConfigurationFoundsNothing`, and for the rest `test/known/cases/reinstall-founds-second-ledger.py`, which is expected to fail.

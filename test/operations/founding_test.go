@@ -2,6 +2,8 @@ package operations
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -113,6 +115,24 @@ func TestFirstNodesFoundNothingOnceOthersWereAdded(t *testing.T) {
 	time.Sleep(time.Second) // twenty times what a founding takes
 	cluster.Restart(2)
 	wantSpentOnce(t, cluster, days)
+	if foundings := strings.Count(cluster.Log(1), "founding the cluster"); foundings != 1 {
+		t.Errorf("the cluster was founded %d times", foundings)
+	}
+}
+
+func TestANodeThatKeepsOnlyItsConfigurationFoundsNothing(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
+	joined := filepath.Join(cluster.ConfigDir(1), node.JoinedFile)
+	clustertest.Await(t, func() error {
+		_, err := os.Stat(joined)
+		return err
+	})
+	cluster.Kill(1)
+	cluster.Reinstall(1)
+	must(t, os.WriteFile(joined, nil, 0o600))
+	cluster.Restart(1)
+	awaitOpened(t, cluster.Node(1).Dir)
+	time.Sleep(time.Second) // twenty times what a founding takes
 	if foundings := strings.Count(cluster.Log(1), "founding the cluster"); foundings != 1 {
 		t.Errorf("the cluster was founded %d times", foundings)
 	}

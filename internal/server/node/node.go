@@ -167,6 +167,8 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 		MayFound:  func() bool { return mayFound(dir, n.catalog.View()) },
 		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Logger: n.logger,
 	})
+	joined := sync.OnceFunc(func() { n.noteJoined(dir) })
+	n.host.OnLeader(func(replica.GroupID) { joined() })
 	var stopCalls func()
 	n.ledger, stopCalls = client.Connect(n.transport, n.catalog, n.host)
 	defer stopCalls()

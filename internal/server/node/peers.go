@@ -7,7 +7,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"ration/internal/catalog"
+	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/transport"
 )
 
@@ -75,6 +78,17 @@ func isRemoved(view *catalog.View, id transport.NodeID) bool {
 // mayFound is false if the node's catalog or its configuration folder shows that the
 // cluster was founded.
 func mayFound(dir string, view *catalog.View) bool {
-	_, err := os.Stat(filepath.Join(dir, FoundedFile))
-	return view.Version == 1 && errors.Is(err, fs.ErrNotExist)
+	_, founded := os.Stat(filepath.Join(dir, FoundedFile))
+	_, joined := os.Stat(filepath.Join(dir, JoinedFile))
+	return view.Version == 1 && errors.Is(founded, fs.ErrNotExist) && errors.Is(joined, fs.ErrNotExist)
+}
+
+// noteJoined leaves a record of the founding that outlasts the node's data and its marks.
+func (n *node) noteJoined(dir string) {
+	file, _, err := raftlog.DiskFolder{FS: vfs.Default, Path: dir}.Open(JoinedFile)
+	if err != nil {
+		n.logger.Warn("cannot note in the configuration folder that the cluster is founded", "error", err)
+		return
+	}
+	_ = file.Close() // nothing was written
 }

@@ -298,7 +298,7 @@ func (c *Cluster) Reinstall(id int) {
 	c.t.Helper()
 	marks, err := filepath.Glob(filepath.Join(c.folder.ConfigDir(transport.NodeID(id)), "mark*"))
 	Must(c.t, err)
-	for _, path := range append(marks, c.Node(id).Dir) {
+	for _, path := range append(marks, c.Node(id).Dir, filepath.Join(c.ConfigDir(id), node.JoinedFile)) {
 		Must(c.t, os.RemoveAll(path))
 	}
 }

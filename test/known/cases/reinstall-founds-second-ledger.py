@@ -1,7 +1,7 @@
 """Reinstalling every first node founds a second ledger, which sells a spent day again.
 
-A day's whole cap is spent. All three machines lose their data and their marks, and start from the same
-configuration. The steward finds no dataset, and loads it again. The control reinstalls one machine.
+A day's whole cap is spent. All three machines are erased, and start from their configuration as it was
+first written. The steward finds no dataset, and loads it again. The control reinstalls one machine.
 """
 
 # known: racy
@@ -21,8 +21,9 @@ machines = [0] if CONTROL else [0, 1, 2]
 for node in machines:
     cluster.kill(node)
     shutil.rmtree(folder(cluster, node))
-    for mark in folder(cluster, node, "config").glob("mark*"):
-        mark.unlink()
+    config = folder(cluster, node, "config")
+    for written in [*config.glob("mark*"), config / "joined"]:
+        written.unlink(missing_ok=True)
 for node in machines:
     cluster.start(node)
 assert healthy(cluster)["cluster"] == before
