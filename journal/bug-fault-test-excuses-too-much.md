@@ -18,3 +18,5 @@ revocation that went astray, now expects `token_denied`.
 
 **Cost.** A plain `DELETE` of tokens is no longer sent by the storm. Its late delivery is a known issue with a script of its own.
 The long outages run beside the other tests in CI, and mostly sleep.
+
+**Checked** by a second reader: every rule that changed is at least as strict as before, and the plain `DELETE` is all that the workload lost.

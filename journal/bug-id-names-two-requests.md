@@ -11,7 +11,7 @@
 | The index was back, and said yes before it had caught up. | A job also claims its ID on each shard that may have jobs which the index lacks. A home assumes that of every shard that it has been apart from, until that one says otherwise. | `TestAnIDStaysTakenUntilItsIndexHasCaughtUp` |
 | A request that lost its ID to another, beside a `DELETE`, got 410 in place of 409. By reading, the other's home was away, or the request was refused before its submission. | Every path looks the ID up, and a claim at the index or the home is enough. | `TestACancelThatCameTooLateLeavesTheIDToItsJob` |
 
-**Open.** [No protocol](one-id-two-sides.md) can give 409 between two sides that hear nothing of each other. `test/known/cases/id-names-two-requests.py` shows that, and is expected to fail.
+**Open.** [No protocol](one-id-two-sides.md) can give 409 between two sides that hear nothing of each other for five minutes, and Ration does not wait out a shorter cut either. `test/known/cases/id-names-two-requests.py` shows that, and is expected to fail.
 
 **Cost.** Nothing with one shard. With more:
 - Every shard stores every ID, at about 40 bytes beside its text, and logs an entry for each message of them, up to 200 a second. While a shard is away, each home keeps what it has missed.

@@ -15,7 +15,7 @@
 ## Why it cannot run meanwhile
 
 Let every node that has anything of a day's rows be down or cut off. Take two clusters that differ only in those rows: in one the day's count is 0, and in the other it is far larger than the job's noise.
-The nodes in reach have the same state in both, and receive the same, so their answers have the same distribution. An interval as narrow as the job paid for then misses at least half the time in one of them, and it must cover 95%. ∎
+The nodes in reach have the same state in both, but for hashes of the blocks, from which no rows can be worked out. They receive the same, so their answers have the same distribution. An interval as narrow as the job paid for then misses at least half the time in one of them, and it must cover 95%. ∎
 
 So the job can only wait, or be charged with no answer to give. Waiting leaves it free to be cancelled, and costs nothing if the copies never return.
 
@@ -23,3 +23,6 @@ The proof takes the placement as given. No placement avoids it unless every majo
 [storage and scans spread over all nodes](data-placement.md): with the default single shard, its three or five members would otherwise keep most of every day's copies. That was not tried.
 
 **Open.** `test/known/cases/job-waits-for-absent-day.py` shows the wait, and is expected to fail.
+
+**Checked** by a second reader, who added the catalog's hashes. The proof is sound for a given placement. It does not show that promise 5 cannot be kept: a placement that follows the shards
+would keep it, and a cluster with no more nodes than replicas has one.

@@ -2,7 +2,7 @@
 
 ## The claim
 
-Take two shards, P and Q, with no node in common. Put every node on P's side or on Q's, and let no message cross for over five minutes.
+Put every node on one of two sides, so that one has a majority of shard P and the other a majority of shard Q. Let no message cross for over five minutes.
 An analyst sends request A, for days of P, to P's side. She sends a different request B under the same ID, for days of Q, to Q's side. Both arrive after the cut, and both fit.
 
 No protocol keeps promise 5 and gives either of them 409.
@@ -33,11 +33,15 @@ Let A be logged first, at P. Then B gets 409 at Q in each of these cases.
 
 ## Where Ration stops short of the proof
 
-Each needs Q to be unable to learn of A from the index, and none has been seen on a running cluster.
+Each needs Q to be unable to learn of A from the index. Only the first has been seen on a running cluster.
 
+- The proof needs a cut of five minutes, and Q waits only seconds. Waiting four minutes, as [a booted machine](rollback-or-reboot.md) does, would give 409 after any shorter cut.
+  It would also delay by that much every job whose index and one other shard are away, to spare an analyst who gave two requests one ID. That is a choice.
 - Only a shard's leader speaks for it. A minority of P's replicas that Q can reach is not asked.
 - P sends A's ID when it has logged A, or up to 5 ms for each shard later, once its last such message is acknowledged. A cut in that time loses an ID that an earlier message could have carried.
 - If the index is in reach and has missed A, Q asks only P, and only if it has noticed that they were apart. That lasts until P has caught the index up.
 - IDs that 0.2.0 or 0.1.0 logged are known only to their home and their index.
 
 If Q has not heard of A and neither the index nor P is in reach, a request that meets a late `DELETE`'s record at Q gets 410. It is not charged.
+
+**Checked** by a second reader. The proof is sound, and needs only separate majorities. It was taken to cover short cuts too, which it does not: the first item above is new.

@@ -66,5 +66,10 @@ The proof fails if a machine has a store that no rollback reaches, such as a TPM
 
 ## What else is left
 
+An absence of between four and five minutes is outside the proof: that minute is the slack for promise 5. So is all that happens once A is heard again, such as
+[a loss that is not reported](bug-rollback-loss-unreported.md).
+
 A snapshot that includes the machine's memory brings the mark back too. The node then sees a pause, or a restart, and only a peer that is up can expose it. The same holds for a disk that ran on another machine,
 and is restored on the first to just the state in which it left. This is a choice, and not forced by the proof: every restart, and every broken connection, would have to wait as a boot does.
+
+**Checked** by a second reader, who found the proof and the counting of voters sound, and added the two gaps at the head of this section.

@@ -19,13 +19,17 @@ What this leaves open:
 
 | Idea | Why it is not a fix |
 |---|---|
-| S saw no cut, so it knows that it has everything | The last charge needs only L, and its message to S may be lost as L fails. S can bound that time, but not the charge's size or days. |
+| S saw no cut, so it knows that it has everything | The last charge needs only L, and its message to S may be lost as L fails. S can bound that time, but not the charge's days, and its size only by what could have been unlocked. |
 | Wait for all n replicas before an answer | One node that is down would stop the shard, against promise 5. |
 | Keep the last charges in the marks, or in memory | A reinstall takes those too. It would be more replicas on the same machines. |
 | Ask the analysts for their receipts | One who keeps a receipt back gains the budget. |
 | Count every loaded day as spent, and open the shard for new days | Safe for the caps, and gives none of the loaded days back. It is [a feature that was taken out](unreleased-work.md), and a new cluster takes new days as well. |
 
 A log that is damaged where it had the only surviving copy of a charge is the same case.
+
+The argument covers budget that L could have unlocked without S. That is the whole cap if the dataset unlocks at once, or if L was also a majority of the catalog, as it is with three nodes:
+a steward could then have opened every day. Ration freezes more than that. Elsewhere, what was locked beyond any advance is provably unspent, and an answer that S holds, with its charge, could still be served.
+Both need a way to restart the shard.
 
 ## Machines that are all reinstalled from their first folders must found a cluster
 
@@ -37,7 +41,8 @@ A log that is damaged where it had the only surviving copy of a charge is the sa
 At t every machine has the same bytes in both. In B they must found a cluster with no spend, or none could ever start. So they do in A, and a steward who loads the
 day again gets a fresh cap.
 
-To tell A from B, something that survives must have been written after s. That is a machine, the operator's copy, or a service outside.
+This rests on a cluster starting from its folders alone. If an operator had to order each founding, a reinstall by itself would found nothing, and only a mistaken order would.
+Otherwise, to tell A from B, something that survives must have been written after s. That is a machine, the operator's copy, or a service outside.
 
 | Record | Covers | Leaves |
 |---|---|---|
@@ -48,3 +53,5 @@ To tell A from B, something that survives must have been written after s. That i
 | A time limit in the folder (not built) | Reinstalls after the limit | Those before it, and it refuses B if t is late |
 
 Even a service outside could not stop a second `ration init` on new machines, whose steward loads the same rows. Across clusters a cap rests on the steward.
+
+**Checked** by a second reader. Both arguments are sound under their assumptions, but were cited for more than they show. The paragraphs on locked budget and on an operator's order are new.
