@@ -49,6 +49,8 @@ type Config struct {
 	// StaleAfter is how long the node goes on accepting tokens without word,
 	// even at second hand, that its copy is the newest. Zero is for ever.
 	StaleAfter time.Duration
+	// Patience, if set, lengthens each wait for the group. Tests set it, as their machine may stall.
+	Patience func() time.Duration
 	// Release is the program's, ThisRelease. Stop is given an OutdatedError if the cluster
 	// turns out to have a later one, or ErrForked, and must end the node.
 	Release Release

@@ -145,7 +145,7 @@ func (c *Catalog) submit(ctx context.Context, entry *catalogpb.Entry, timeout ti
 	if entry.Id == nil {
 		entry.Id = []byte(rand.Text())
 	}
-	deciding, cancel := context.WithTimeout(ctx, timeout)
+	deciding, cancel := c.withPatience(ctx, timeout)
 	defer cancel()
 
 	proposal, err := proto.Marshal(entry)
@@ -173,6 +173,14 @@ func (c *Catalog) submit(ctx context.Context, entry *catalogpb.Entry, timeout ti
 		}
 	}
 	return 0, refuse(CodeUnavailable, "the catalog has no reachable majority, and the change may or may not be made: see \"ration status\", and check before you repeat it")
+}
+
+// withPatience bounds a wait for the group.
+func (c *Catalog) withPatience(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if c.config.Patience != nil {
+		timeout += c.config.Patience()
+	}
+	return context.WithTimeout(ctx, timeout)
 }
 
 type decision struct {

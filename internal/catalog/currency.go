@@ -66,7 +66,7 @@ func (c *Catalog) catchUpAfterPause() {
 // Confirm returns nil once View has every change that was confirmed before the call. It needs
 // a majority of the group, and outlasts an election.
 func (c *Catalog) Confirm(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
+	ctx, cancel := c.withPatience(ctx, decideTimeout)
 	defer cancel()
 	for !c.passBarrier(ctx) {
 		if ctx.Err() != nil || c.ctx.Err() != nil {
@@ -82,7 +82,7 @@ func (c *Catalog) Confirm(ctx context.Context) error {
 // group, asked after the call began, can show that it does not: a copy that was the
 // newest a moment ago may lack what was confirmed since.
 func (c *Catalog) Recheck(ctx context.Context, what string) error {
-	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+	ctx, cancel := c.withPatience(ctx, recheckTimeout)
 	defer cancel()
 	if !c.IsRecent() {
 		c.Refresh(ctx)

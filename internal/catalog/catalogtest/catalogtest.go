@@ -100,6 +100,7 @@ func (c *Cluster) Open(node transport.NodeID) *catalog.Catalog {
 		Dir: c.Dir(node), MarkFile: c.Dir(node) + ".mark", Self: node, Founding: c.founding, Network: network,
 		Release:         cmp.Or(c.releases[node], catalog.ThisRelease),
 		Stop:            func(cause error) { c.stopped.Store(node, cause) },
+		Patience:        func() time.Duration { return c.patience(node) },
 		FirstReceiptKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)),
 		StaleAfter:      c.StaleAfter, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -109,6 +110,16 @@ func (c *Cluster) Open(node transport.NodeID) *catalog.Catalog {
 	opened.Start(func(proposal []byte) { c.propose(node, proposal) })
 	c.catalogs[node] = opened
 	return opened
+}
+
+// patience outlasts a stall of the machine, unless the test has put the group out of the node's reach.
+func (c *Cluster) patience(node transport.NodeID) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.machine == nil || node != 1 && (c.Network.IsCutOff(node) || c.Network.IsCutOff(1)) {
+		return 0
+	}
+	return time.Minute
 }
 
 // Upgrade restarts a node's catalog as a later release would.

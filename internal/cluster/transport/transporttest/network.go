@@ -119,6 +119,13 @@ func (n *Network) Isolate(node transport.NodeID, isolated bool) {
 	}
 }
 
+// IsCutOff reports whether a node is isolated or silenced.
+func (n *Network) IsCutOff(node transport.NodeID) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.isolated[node] || n.silenced[node]
+}
+
 // Silence loses all that a node sends and is sent, without resetting anything, or
 // stops doing so.
 func (n *Network) Silence(node transport.NodeID, silenced bool) {
