@@ -17,15 +17,22 @@ type Stuck struct {
 	Data    Pin
 }
 
-// Stuck lists such jobs, from the shards that answer.
-func (c *Client) Stuck(ctx context.Context) (jobs []Stuck) {
+// Stuck lists such jobs, from the shards that answer. It fails as well if one that is not frozen does not.
+func (c *Client) Stuck(ctx context.Context) (jobs []Stuck, err error) {
 	replies, _ := c.askEach(ctx, c.everyShard(), optional, readRequest(&pb.Read{ListStuck: true}))
-	for _, reply := range replies {
+	var silent []int
+	for shard, reply := range replies {
+		if reply == nil {
+			silent = append(silent, shard)
+		}
 		for _, job := range reply.GetStuck() {
 			jobs = append(jobs, Stuck{job.Id, job.Claim.Dataset, job.Claim.Budget(), Pin{job.Pin.Version, job.Pin.History}})
 		}
 	}
-	return jobs
+	if lacking := c.withoutFrozen(ctx, silent); len(lacking) > 0 {
+		err = errNoMajority(lacking[0])
+	}
+	return jobs, err
 }
 
 // Abandon gives jobs up for good, and returns those that had not been finished meanwhile.

@@ -164,7 +164,8 @@ func (w *world) followStuck() {
 	w.after(w.between(time.Second, 5*time.Second), w.followStuck)
 	if p := pick(w, w.nodes...).process; p != nil && w.twins > 0 {
 		p.spawn(func(t *task) {
-			stranded := slices.DeleteFunc(t.client.Stuck(context.Background()), func(job client.Stuck) bool {
+			stuck, _ := t.client.Stuck(context.Background())
+			stranded := slices.DeleteFunc(stuck, func(job client.Stuck) bool {
 				return w.dataset().History(job.Data.Version) == job.Data.History
 			})
 			_, _ = t.client.Abandon(context.Background(), w.latest().User(1), stranded) // it comes round again

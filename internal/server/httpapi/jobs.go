@@ -58,7 +58,7 @@ func (s *Server) addJobRoutes() {
 	handleJSON(s, route{
 		name: "listStrandedJobs", method: http.MethodGet, path: "/v1/stranded-jobs", roles: catalog.Steward, witness: anyShard,
 		summary: "List the charged jobs whose data is lost",
-	}, func(c *call, _ none) (apitypes.StrandedJobs, error) { return s.Jobs.Stranded(c.context()), nil })
+	}, func(c *call, _ none) (apitypes.StrandedJobs, error) { return s.Jobs.Stranded(c.context()) })
 	handleJSON(s, route{
 		name: "abandonStrandedJobs", method: http.MethodDelete, path: "/v1/stranded-jobs", roles: catalog.Steward, witness: anyShard,
 		summary: "Give up the charged jobs whose data is lost. Their spend stays.",

@@ -30,7 +30,7 @@ type Jobs interface {
 	DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (pipeline.Outcome, error)
 	List(ctx context.Context, user *catalog.User, waitingOn *day.Range, before string, limit int) (apitypes.JobList, error)
 	Quote(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error)
-	Stranded(ctx context.Context) apitypes.StrandedJobs
+	Stranded(ctx context.Context) (apitypes.StrandedJobs, error)
 	Abandon(ctx context.Context, steward *catalog.User) (apitypes.StrandedJobs, error)
 }
 

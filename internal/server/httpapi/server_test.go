@@ -79,7 +79,9 @@ func (j *recordingJobs) Usage(context.Context, *catalog.Dataset, day.Range) (api
 	return apitypes.Usage{}, j.err
 }
 
-func (j *recordingJobs) Stranded(context.Context) (list apitypes.StrandedJobs) { return list }
+func (j *recordingJobs) Stranded(context.Context) (list apitypes.StrandedJobs, _ error) {
+	return list, nil
+}
 
 func (j *recordingJobs) Abandon(context.Context, *catalog.User) (list apitypes.StrandedJobs, _ error) {
 	return list, j.err

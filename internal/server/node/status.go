@@ -103,7 +103,7 @@ func (n *node) Status(ctx context.Context) apitypes.Status {
 	asking.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 		defer cancel()
-		stranded = n.jobs.Stranded(ctx)
+		stranded, _ = n.jobs.Stranded(ctx) // a shard that is silent is named for that
 	})
 	view := n.catalog.View()
 	status, found := n.examine(ctx, view)

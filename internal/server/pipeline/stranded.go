@@ -9,22 +9,27 @@ import (
 	"ration/internal/ledger/client"
 )
 
-// Stranded lists the charged jobs whose data is known to be lost.
-func (s *Service) Stranded(ctx context.Context) apitypes.StrandedJobs {
-	return s.describe(s.stranded(ctx))
+// Stranded lists the charged jobs whose data is known to be lost. With an error there may be more.
+func (s *Service) Stranded(ctx context.Context) (apitypes.StrandedJobs, error) {
+	jobs, err := s.stranded(ctx)
+	return s.describe(jobs), err
 }
 
 // Abandon gives those jobs up, and lists them.
 func (s *Service) Abandon(ctx context.Context, steward *catalog.User) (apitypes.StrandedJobs, error) {
-	abandoned, err := s.Ledger.Abandon(ctx, steward, s.stranded(ctx))
+	jobs, err := s.stranded(ctx)
+	if err != nil {
+		return apitypes.StrandedJobs{}, err
+	}
+	abandoned, err := s.Ledger.Abandon(ctx, steward, jobs)
 	if len(abandoned) > 0 {
 		s.Logger.Warn("charged jobs whose data is lost were abandoned", "actor", steward.Name, "jobs", len(abandoned))
 	}
 	return s.describe(abandoned), err
 }
 
-func (s *Service) stranded(ctx context.Context) []client.Stuck {
-	stuck := s.Ledger.Stuck(ctx)
+func (s *Service) stranded(ctx context.Context) ([]client.Stuck, error) {
+	stuck, err := s.Ledger.Stuck(ctx)
 	if len(stuck) > 0 {
 		s.Catalog.Refresh(ctx)
 	}
@@ -35,7 +40,7 @@ func (s *Service) stranded(ctx context.Context) []client.Stuck {
 		}
 		dataset, err := client.PinnedData(view, job.Dataset, job.Claim.Days, job.Data)
 		return err == nil && !s.Blocks.Lost(dataset, job.Claim.Days)
-	})
+	}), err
 }
 
 func (s *Service) describe(jobs []client.Stuck) apitypes.StrandedJobs {

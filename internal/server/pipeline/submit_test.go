@@ -90,7 +90,10 @@ func TestAChargeWhoseDataIsLostCanBeAbandoned(t *testing.T) {
 	if _, err := f.submit(0, "job", count()); err != client.ErrFinishing {
 		t.Fatalf("got %v", err)
 	}
-	f.await("a stranded job", func() bool { return len(f.nodes[1].Stranded(t.Context()).Jobs) == 1 })
+	f.await("a stranded job", func() bool {
+		stranded, _ := f.nodes[1].Stranded(t.Context())
+		return len(stranded.Jobs) == 1
+	})
 	abandoned, err := f.nodes[1].Abandon(t.Context(), f.catalog.View().UserNamed("admin"))
 	if err != nil || len(abandoned.Jobs) != 1 {
 		t.Fatalf("abandoned %v, with %v", abandoned, err)
@@ -102,6 +105,16 @@ func TestAChargeWhoseDataIsLostCanBeAbandoned(t *testing.T) {
 	f.wantSpent("0.5")
 	if f.answered(2, "anew", count()).Reused {
 		t.Error("an abandoned job is reused")
+	}
+}
+
+func TestAShardThatIsDownIsNotTakenToHaveNoStrandedJob(t *testing.T) {
+	f := newFixture(t, 2, immediate())
+	f.ledger.Cut(f.nodes[0].Ledger.Home(loaded))
+	_, listing := f.nodes[1].Stranded(t.Context())
+	_, abandoning := f.nodes[1].Abandon(t.Context(), f.catalog.View().UserNamed("admin"))
+	if codeOf(listing) != "no_majority" || codeOf(abandoning) != "no_majority" {
+		t.Errorf("got %v and %v", listing, abandoning)
 	}
 }
 
