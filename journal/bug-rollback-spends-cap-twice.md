@@ -13,4 +13,4 @@
 restore the memory too, or shorten the wait, since they need a rollback that goes unnoticed.
 
 **Still open.** A peer that is away for longer than the wait, for which [no fix is possible](rollback-or-reboot.md#beyond-the-wait-no-fix-is-possible) beyond one more minute, and a snapshot with the machine's memory.
-`test/known/cases/rollback-spends-cap-twice.py` and `snapshot-with-memory.py` show them, and are expected to fail.
+`test/known/cases/rollback-spends-cap-twice.py` shows the first, and is expected to fail. The other cases about rollbacks begin with the second.

@@ -29,7 +29,7 @@ func TestARestoredMachineSellsNothingWhileThePeerThatKnowsIsDown(t *testing.T) {
 			cluster.Restart(2)
 			cluster.Restart(3)
 			if booted {
-				awaitProblem(t, cluster.Through(3), "node 2 has booted, and does not vote yet")
+				awaitProblem(t, cluster.Through(3), "node 2 has booted or been upgraded, and does not vote yet")
 			} else {
 				awaitProblem(t, cluster.Through(3), "shard 0 has no leader")
 			}

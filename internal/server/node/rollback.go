@@ -41,7 +41,7 @@ func checkConfirmed(node catalog.Node, r report) (found problems) {
 		}
 	}
 	if len(waiting) > 0 {
-		found.add(nothing, "node %d has booted, and does not vote yet in %s: it waits up to %.0f minutes for more of its peers to show that it was not rolled back",
+		found.add(nothing, "node %d has booted or been upgraded, and does not vote yet in %s: it waits up to %.0f minutes for more of its peers to show that it was not rolled back",
 			node.ID, strings.Join(waiting, ", "), replica.ConfirmWait.Minutes())
 	}
 	if len(voting) > 0 {
