@@ -11,6 +11,7 @@
 **Test.** `TestAJobWaitsUnchargedWhileItsDataIsOutOfReach`.
 
 **Cost.** The ID is now bound, and the job is charged later unless it is cancelled or its patience ends. If only the job's own node is cut off from the day, the home runs it within seconds.
+It caused two bugs, with [short patience](bug-brief-cut-expires-fitting-job.md) and with [a leader's own links](bug-leaders-links-strand-queued-job.md).
 
 ## Why it cannot run meanwhile
 

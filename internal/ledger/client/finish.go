@@ -36,7 +36,7 @@ type Worker interface {
 	WorkOn(release *Release) Work
 	// CanRead reports whether a stored answer can be read from here. It may block, and fails if it cannot tell.
 	CanRead(answer StoredAnswer) (bool, error)
-	// CanScan reports, without blocking, whether each of some days has a copy within reach.
+	// CanScan reports, without blocking, whether each of some days has a copy that this node or another can reach.
 	CanScan(dataset *catalog.Dataset, days day.Range) bool
 	// Hurry says that another node waits for an answer that this one is to store. It must not block.
 	Hurry()

@@ -31,6 +31,7 @@ const (
 type sighting struct {
 	standing standing
 	node     transport.NodeID // that has the copy, if one was seen
+	via      transport.NodeID // that reached a copy in the last search, if only others did
 	askedAt  time.Time        // when somebody last wanted to know
 }
 
@@ -50,10 +51,26 @@ type sightings struct {
 // last scan or search found no copy, until one is seen. It sends no message, and while
 // all is well it only reads two numbers.
 func (s *Store) Reachable(dataset *catalog.Dataset, days day.Range) bool {
+	return len(s.outOfReach(dataset, days)) == 0
+}
+
+// ReachableByAny is also true if only this node's own links are at fault, so that another can scan the days.
+func (s *Store) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool {
+	keys := s.outOfReach(dataset, days)
+	if len(keys) == 0 {
+		return true
+	}
+	x := &s.sightings
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return !slices.ContainsFunc(keys, func(k key) bool { return x.blocks[k].via == 0 || !s.transport.Up(x.blocks[k].via) })
+}
+
+func (s *Store) outOfReach(dataset *catalog.Dataset, days day.Range) []key {
 	x := &s.sightings
 	stripesDown := x.stripesDown.Load()
 	if stripesDown == 0 && x.count.Load() == 0 {
-		return true
+		return nil
 	}
 	absent := s.absentKeys(dataset, days)
 	x.mutex.Lock()
@@ -66,7 +83,7 @@ func (s *Store) Reachable(dataset *catalog.Dataset, days day.Range) bool {
 	})
 	x.mutex.Unlock()
 	x.noteUnfound(outOfReach)
-	return len(outOfReach) == 0
+	return outOfReach
 }
 
 // Lost reports whether every node has said that it has no sound copy of some day's block.
@@ -124,6 +141,14 @@ func (x *sightings) noteUnfound(keys []key) {
 	now := time.Now()
 	x.update(keys, func(last *sighting) { last.standing, last.askedAt = max(last.standing, unfound), now })
 	signal(x.wake)
+}
+
+func (x *sightings) noteSeen(node transport.NodeID, keys []key) {
+	x.update(keys, func(last *sighting) { last.standing, last.node, last.via = seen, node, 0 })
+}
+
+func (x *sightings) noteVia(node transport.NodeID, keys []key) {
+	x.update(keys, func(last *sighting) { last.via = node })
 }
 
 func (x *sightings) update(keys []key, change func(*sighting)) {

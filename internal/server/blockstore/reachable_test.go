@@ -110,4 +110,21 @@ func TestADayIsNotLostWhileANodeIsSilent(t *testing.T) {
 	if store.Lost(c.dataset(), allDays) {
 		t.Error("a silent node was taken to have nothing")
 	}
+	if store.ReachableByAny(c.dataset(), allDays) {
+		t.Error("another node was taken to reach it")
+	}
+}
+
+func TestANodeWhoseOwnLinkIsCutKnowsThatOthersCanScan(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	c.load(1, allDays)
+	c.settle(0)
+	store, k := c.stores[1], c.key(1, c.awayFromNode1())
+	oneDay, holder := day.Range{First: k.day, Last: k.day}, c.holders(k.day)[0]
+	c.Network.Cut(1, holder)
+	c.eventually("only others reach the day", func() bool {
+		return !store.Reachable(c.dataset(), oneDay) && store.ReachableByAny(c.dataset(), oneDay)
+	})
+	c.empty(holder)
+	c.eventually("a holder without a copy does not count", func() bool { return !store.ReachableByAny(c.dataset(), oneDay) })
 }

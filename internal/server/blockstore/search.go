@@ -84,12 +84,12 @@ func (s *Store) search(view *catalog.View, keys []key) (calls int) {
 			keepers[node] = true
 		}
 	}
-	keys, _ = s.seek(view, slices.Collect(maps.Keys(keepers)), blockstorepb.BlockRequest_SEEK, keys)
+	keys, _ = s.seek(s.ctx, view, slices.Collect(maps.Keys(keepers)), blockstorepb.BlockRequest_SEEK, keys, s.sightings.noteSeen)
 	if len(keys) == 0 {
 		return len(keepers)
 	}
 	everyone := slices.Collect(maps.Keys(view.Peers()))
-	keys, allReplied := s.seek(view, everyone, blockstorepb.BlockRequest_SEEK_STRAYS, keys)
+	keys, allReplied := s.seek(s.ctx, view, everyone, blockstorepb.BlockRequest_SEEK_STRAYS, keys, s.sightings.noteSeen)
 	isNews := false
 	s.sightings.update(keys, func(last *sighting) {
 		isNews = isNews || allReplied && last.standing != lost
@@ -106,13 +106,40 @@ func (s *Store) search(view *catalog.View, keys []key) (calls int) {
 		signal(s.sightings.wake)
 		s.nudge()
 	}
-	return len(keepers) + len(everyone)
+	return len(keepers) + len(everyone) + s.seekOnward(view, everyone, keys)
 }
 
-// seek notes which blocks some nodes have, and returns the others. A node that knows of
+// seekOnward finds out whether others reach the holders that are down for this node. It returns the number of calls.
+func (s *Store) seekOnward(view *catalog.View, everyone []transport.NodeID, unfound []key) (calls int) {
+	stripesDown := s.sightings.stripesDown.Load()
+	keys := slices.DeleteFunc(slices.Clone(unfound), func(k key) bool { return stripesDown&(1<<k.stripe()) == 0 })
+	if len(keys) > 0 {
+		left, _ := s.seek(s.ctx, view, everyone, blockstorepb.BlockRequest_SEEK_ONWARD, keys, s.sightings.noteVia)
+		unfound, calls = without(unfound, without(keys, left)), len(everyone)
+	}
+	s.sightings.noteVia(0, unfound)
+	return calls
+}
+
+// serveSeekOnward returns the blocks that some holder names now. That this node has no doubt of a block would prove nothing.
+func (s *Store) serveSeekOnward(ctx context.Context, keys []key) []key {
+	view := s.catalog.View()
+	p, holders := s.placementOf(view), map[transport.NodeID]bool{}
+	for _, group := range byStripe(keys) {
+		for _, node := range p.ranking(group)[:p.Holders] {
+			holders[node] = true
+		}
+	}
+	left, _ := s.seek(ctx, view, slices.Collect(maps.Keys(holders)), blockstorepb.BlockRequest_SEEK, keys, func(transport.NodeID, []key) {})
+	return without(keys, left)
+}
+
+// seek notes which blocks some nodes name, and returns the others. A node that knows of
 // a later arrangement counts as silent, since a copy may be on a node that was not asked.
-func (s *Store) seek(view *catalog.View, nodes []transport.NodeID, verb blockstorepb.BlockRequest_Verb, keys []key) (left []key, allReplied bool) {
-	ctx, cancel := context.WithTimeout(s.ctx, searchTimeout)
+func (s *Store) seek(
+	ctx context.Context, view *catalog.View, nodes []transport.NodeID, verb blockstorepb.BlockRequest_Verb, keys []key, note func(transport.NodeID, []key),
+) (left []key, allReplied bool) {
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	request := &blockstorepb.BlockRequest{Verb: verb, Keys: encodeKeys(keys)}
 	replies := make([]*blockstorepb.BlockReply, len(nodes))
@@ -122,7 +149,7 @@ func (s *Store) seek(view *catalog.View, nodes []transport.NodeID, verb blocksto
 			reply := new(blockstorepb.BlockReply)
 			if s.transport.Up(node) && s.call(ctx, node, transport.Block, request, reply) == nil {
 				replies[i] = reply
-				s.sightings.update(decodeKeys(reply.Keys), func(last *sighting) { last.standing, last.node = seen, node })
+				note(node, decodeKeys(reply.Keys))
 			}
 		})
 	}

@@ -90,7 +90,7 @@ func (s *Store) ask(ctx context.Context, silence time.Duration, node transport.N
 	return proto.Unmarshal(payload, reply)
 }
 
-func (s *Store) serveBlock(_ context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
+func (s *Store) serveBlock(ctx context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
 	request, reply := new(blockstorepb.BlockRequest), new(blockstorepb.BlockReply)
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, err
@@ -114,6 +114,8 @@ func (s *Store) serveBlock(_ context.Context, _ transport.NodeID, payload []byte
 		done = s.vouch(keys, request.CatalogVersion)
 	case blockstorepb.BlockRequest_SEEK, blockstorepb.BlockRequest_SEEK_STRAYS:
 		done = s.serveSeek(request.Verb, keys)
+	case blockstorepb.BlockRequest_SEEK_ONWARD:
+		done = s.serveSeekOnward(ctx, keys)
 	case blockstorepb.BlockRequest_UNFOUND:
 		done = s.sightings.unfoundAmong(keys)
 	case blockstorepb.BlockRequest_TURN:

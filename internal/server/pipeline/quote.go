@@ -36,7 +36,7 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 		}
 		quote.Reused = err == nil
 	}
-	if !quote.Reused && prospect.Verdict == nil && !s.Blocks.Reachable(p.dataset, p.Days) {
+	if !quote.Reused && prospect.Verdict == nil && !s.Blocks.ReachableByAny(p.dataset, p.Days) {
 		quote.Reason = explain(client.Obstacle{NoData: true}, claim, request.PatienceOrDefault(), p.dataset.Settings)
 		return quote, nil
 	}

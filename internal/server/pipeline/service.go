@@ -29,6 +29,8 @@ type Blocks interface {
 	ScanBytes(cost column.Cost) int64
 	// Reachable is false if some day is known to have no copy that this node can use.
 	Reachable(dataset *catalog.Dataset, days day.Range) bool
+	// ReachableByAny is also true if only other nodes can use the copies.
+	ReachableByAny(dataset *catalog.Dataset, days day.Range) bool
 	// Lost is true once every node has said that it has no copy of some day.
 	Lost(dataset *catalog.Dataset, days day.Range) bool
 }

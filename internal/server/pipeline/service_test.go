@@ -45,6 +45,8 @@ type fixture struct {
 	user    *catalog.User
 
 	scans, reachable, lost atomic.Int32
+	// othersReach says that the days are within reach of some node, whatever reachable says.
+	othersReach atomic.Bool
 	// faulty makes a scan return a result that its plan cannot read.
 	faulty atomic.Bool
 	// A test that locks one of these holds up all scans, or all writes of answers.
@@ -105,6 +107,10 @@ func (f *fixture) Scan(_ context.Context, dataset *catalog.Dataset, scan *column
 func (*fixture) ScanBytes(column.Cost) int64                  { return 1 << 10 }
 func (f *fixture) Reachable(*catalog.Dataset, day.Range) bool { return f.reachable.Load() > 0 }
 func (f *fixture) Lost(*catalog.Dataset, day.Range) bool      { return f.lost.Load() > 0 }
+
+func (f *fixture) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool {
+	return f.Reachable(dataset, days) || f.othersReach.Load()
+}
 
 func (f *fixture) Put(_ context.Context, millis int64, hash [sha256.Size]byte, answer []byte) (answerstore.Key, int, error) {
 	f.storing.RLock()

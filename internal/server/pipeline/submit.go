@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net/http"
 	"time"
 
 	"ration/internal/apitypes"
@@ -18,6 +19,13 @@ const recordBytes = 300
 
 // claimBytes is about what each other shard stores for it, beside its ID.
 const claimBytes = 40
+
+// leastPatienceForData is the time in which a job that fits is promised to run. One with less patience
+// is not queued for its data, since a short outage would end it for good, where a retry lets it run.
+const leastPatienceForData = 5 * time.Minute
+
+var errNoData = apitypes.Errorf(http.StatusServiceUnavailable, "data_unavailable",
+	"No copy of some of the job's days can be reached from this node. Retry with the same ID.")
 
 // job is a job as its home has committed it.
 type job struct {
@@ -77,14 +85,17 @@ func paysFor(stored *client.Job, planned *client.Request) bool {
 		stored.Sampler == planned.Sampler && bytes.Equal(stored.Plan, planned.Plan) && bytes.Equal(stored.Noise, planned.Noise)
 }
 
-// decide has the home decide a job, unless it could not be stored. In that
-// case the home may still have it from an earlier try.
+// decide has the home decide a job, unless it could not be stored, or could neither be finished nor wait.
+// In those cases the home may still have it from an earlier try.
 func (s *Service) decide(ctx context.Context, user *catalog.User, p prepared, request *client.Request) (*client.Job, error) {
 	if err := s.Admission.MayStore(ctx); err != nil {
 		return s.Ledger.Earlier(ctx, user, request, err)
 	}
 	submit := s.Ledger.Submit
 	if !s.Blocks.Reachable(p.dataset, p.Days) {
+		if request.Patience < leastPatienceForData {
+			return s.Ledger.Earlier(ctx, user, request, errNoData)
+		}
 		submit = s.Ledger.SubmitDataless
 	}
 	stored, err := submit(ctx, user, request)

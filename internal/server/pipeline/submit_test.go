@@ -84,6 +84,32 @@ func TestAJobWaitsUnchargedWhileItsDataIsOutOfReach(t *testing.T) {
 	f.wantSpent("0.5")
 }
 
+func TestAJobWithLittlePatienceOutlastsAnOutageOfItsData(t *testing.T) {
+	f := newFixture(t, 2, immediate())
+	request := count()
+	request.Patience = new(0.0)
+	f.reachable.Store(0)
+	if outcome, err := f.submit(0, "job", request); codeOf(err) != "data_unavailable" {
+		t.Fatalf("the job is %+v, with %v", outcome.Job, err)
+	}
+	f.wantSpent("0")
+	f.reachable.Store(1)
+	if outcome, err := f.submit(0, "job", request); outcome.State != apitypes.Answered {
+		t.Fatalf("its retry is %+v, with %v", outcome.Job, err)
+	}
+}
+
+func TestAQueuedJobRunsThoughItsHomesLeaderCannotReachItsData(t *testing.T) {
+	f := newFixture(t, 2, immediate())
+	f.reachable.Store(0)
+	if outcome, err := f.submit(0, "job", count()); outcome.State != apitypes.Waiting {
+		t.Fatalf("the job is %+v, with %v", outcome.Job, err)
+	}
+	f.othersReach.Store(true)
+	f.awaitStored("job")
+	f.wantSpent("0.5")
+}
+
 func TestAChargeWhoseDataIsLostCanBeAbandoned(t *testing.T) {
 	f := newFixture(t, 2, immediate())
 	f.lost.Store(1)

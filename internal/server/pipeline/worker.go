@@ -20,7 +20,7 @@ type worker struct{ *Service }
 func (w worker) WorkOn(release *client.Release) client.Work { return w.backgroundWork(release) }
 
 func (w worker) CanScan(dataset *catalog.Dataset, days day.Range) bool {
-	return w.Blocks.Reachable(dataset, days)
+	return w.Blocks.ReachableByAny(dataset, days)
 }
 
 func (w worker) CanRead(answer client.StoredAnswer) (bool, error) {

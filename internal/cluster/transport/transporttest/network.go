@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -24,6 +25,7 @@ type Network struct {
 	addresses   map[transport.NodeID]string
 	silenced    map[transport.NodeID]bool
 	isolated    map[transport.NodeID]bool
+	cut         map[[2]transport.NodeID]bool
 	connections map[transport.NodeID][]net.Conn // by either end
 	greeting    time.Duration
 	wrap        func(net.Conn) net.Conn
@@ -43,6 +45,7 @@ func New(t testing.TB, count int) *Network {
 		addresses:   map[transport.NodeID]string{},
 		silenced:    map[transport.NodeID]bool{},
 		isolated:    map[transport.NodeID]bool{},
+		cut:         map[[2]transport.NodeID]bool{},
 		connections: map[transport.NodeID][]net.Conn{},
 	}
 	t.Cleanup(func() {
@@ -126,6 +129,18 @@ func (n *Network) IsCutOff(node transport.NodeID) bool {
 	return n.isolated[node] || n.silenced[node]
 }
 
+// Cut resets the connections between two nodes, and refuses new ones.
+func (n *Network) Cut(a, b transport.NodeID) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.cut[[2]transport.NodeID{a, b}], n.cut[[2]transport.NodeID{b, a}] = true, true
+	for _, connection := range n.connections[a] {
+		if slices.Contains(n.connections[b], connection) {
+			connection.Close()
+		}
+	}
+}
+
 // Silence loses all that a node sends and is sent, without resetting anything, or
 // stops doing so.
 func (n *Network) Silence(node transport.NodeID, silenced bool) {
@@ -174,7 +189,7 @@ func (n *Network) dial(ctx context.Context, from transport.NodeID, address strin
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for to, candidate := range n.addresses {
-		if candidate == address && !n.isolated[from] && !n.isolated[to] {
+		if candidate == address && !n.isolated[from] && !n.isolated[to] && !n.cut[[2]transport.NodeID{from, to}] {
 			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 			if err == nil {
 				n.connections[from] = append(n.connections[from], connection)

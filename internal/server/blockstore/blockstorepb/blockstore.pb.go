@@ -78,6 +78,7 @@ const (
 	BlockRequest_SEEK        BlockRequest_Verb = 5  // name those held
 	BlockRequest_SEEK_STRAYS BlockRequest_Verb = 6  // the same, for blocks that their keepers did not name
 	BlockRequest_UNFOUND     BlockRequest_Verb = 7  // name those that the node has searched for in vain
+	BlockRequest_SEEK_ONWARD BlockRequest_Verb = 8  // ask their holders now, and name those that one has
 	BlockRequest_EVER_KEPT   BlockRequest_Verb = 10 // in place of each file, its patients that pass patient_filter
 	BlockRequest_TURN        BlockRequest_Verb = 11 // a load of the keys' dataset is overdue
 )
@@ -93,6 +94,7 @@ var (
 		5:  "SEEK",
 		6:  "SEEK_STRAYS",
 		7:  "UNFOUND",
+		8:  "SEEK_ONWARD",
 		10: "EVER_KEPT",
 		11: "TURN",
 	}
@@ -105,6 +107,7 @@ var (
 		"SEEK":        5,
 		"SEEK_STRAYS": 6,
 		"UNFOUND":     7,
+		"SEEK_ONWARD": 8,
 		"EVER_KEPT":   10,
 		"TURN":        11,
 	}
@@ -644,7 +647,7 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\rworked_micros\x18\x04 \x01(\x03R\fworkedMicros\"+\n" +
 	"\aOutcome\x12\v\n" +
 	"\aSCANNED\x10\x00\x12\r\n" +
-	"\tTOO_LARGE\x10\x02\"\x04\b\x01\x10\x01\"\xa5\x03\n" +
+	"\tTOO_LARGE\x10\x02\"\x04\b\x01\x10\x01\"\xb6\x03\n" +
 	"\fBlockRequest\x128\n" +
 	"\x04verb\x18\x01 \x01(\x0e2$.ration.blockstore.BlockRequest.VerbR\x04verb\x12+\n" +
 	"\x04keys\x18\x02 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x14\n" +
@@ -653,7 +656,7 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\x0epatient_filter\x18\n" +
 	" \x01(\fR\rpatientFilter\x12\x18\n" +
 	"\adigests\x18\v \x03(\fR\adigests\x12+\n" +
-	"\x04base\x18\f \x01(\v2\x17.ration.blockstore.BaseR\x04base\"\x80\x01\n" +
+	"\x04base\x18\f \x01(\v2\x17.ration.blockstore.BaseR\x04base\"\x91\x01\n" +
 	"\x04Verb\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +
@@ -662,7 +665,8 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\x05VOUCH\x10\x04\x12\b\n" +
 	"\x04SEEK\x10\x05\x12\x0f\n" +
 	"\vSEEK_STRAYS\x10\x06\x12\v\n" +
-	"\aUNFOUND\x10\a\x12\r\n" +
+	"\aUNFOUND\x10\a\x12\x0f\n" +
+	"\vSEEK_ONWARD\x10\b\x12\r\n" +
 	"\tEVER_KEPT\x10\n" +
 	"\x12\b\n" +
 	"\x04TURN\x10\v\"j\n" +
