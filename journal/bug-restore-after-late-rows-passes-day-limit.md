@@ -19,5 +19,6 @@ which replaces the rules about their order.
 **Cost.** Patients whose lost days don't all fit lose those days, even if they were first loaded in order. The loader counts doubted days, and the node's check doesn't.
 The upload, the record and block format 5 carry the list.
 
-**Still open.** A patient who was kept on a lost day, and whom the restoring file lacks there, is forgotten: `test/known/cases/restore-forgets-kept-days.py`.
-Only the first two options above would close that.
+That left [the patients whom the restoring file lacks](bug-restore-forgets-kept-days.md).
+
+A second reader saw both tests, and `TestOnlyALoadThatRestoresAllLostDaysGoesOnWithoutThem`, fail without the fix.

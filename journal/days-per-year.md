@@ -69,7 +69,7 @@ patient, and most debts are repaid within weeks: memory follows the last few wee
 which is reading the blocks in, as the first jobs would have.
 
 If every copy of a day is lost, so is its record. Refusing all loads for good would be a dead end, and going on would overstep silently. So other loads
-stop until that day is loaded again. If it is loaded with other patients than it had, those who were left out can have one more kept day than the limit.
+stop until that day is loaded again. It then [counts against all who may have been kept on it](bug-restore-forgets-kept-days.md).
 
 ## Speed
 

@@ -56,7 +56,7 @@ func (l *loader) fetchKept(ctx context.Context, ticket apitypes.LoadTicket, hist
 					err = history.AddRecord(first+day.Day(i), column.ListedPatients(kept.Days[i]), column.ListedPatients(kept.Doubted[i]))
 				}
 				for i := 0; i < len(kept.Lost) && err == nil; i++ {
-					err = history.AddLost(kept.Lost[i])
+					err = history.AddLost(kept.Lost[i], l.options.Restore)
 				}
 				return err
 			})

@@ -45,6 +45,8 @@ type Options struct {
 	Repeats Repeats
 	// AllowFewer lets the file replace a day's rows with under half as many.
 	AllowFewer bool
+	// Restore is needed, under days_per_year, to replace days that have lost every copy.
+	Restore Restore
 	// AllowBadValues stores undeclared values as NULL, and lets a load lose any number of values and rows.
 	AllowBadValues bool
 	// DryRun reads the file and reports on it, and uploads nothing.
@@ -98,6 +100,15 @@ type Midnight = ingest.Midnight
 const (
 	MidnightIsDate    = ingest.MidnightIsDate
 	MidnightIsInstant = ingest.MidnightIsInstant
+)
+
+// Restore says which of the rows that lost days were ever given are in the file.
+type Restore = ingest.Restore
+
+// The answers.
+const (
+	RestoreAll  = ingest.RestoreAll  // so a lost day counts only against the file's patients on it
+	RestoreSome = ingest.RestoreSome // so it counts against every patient, for good
 )
 
 // Repeats is a way to take appended rows that equal stored ones.

@@ -47,6 +47,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.BoolVar(&options.Append, "append", false, "add the rows to those that the days already have")
 	flags.StringVar((*string)(&options.Repeats), "repeats", "", "`skip` or keep appended rows that equal stored ones in every declared column")
 	flags.BoolVar(&options.AllowFewer, "allow-fewer", false, "let the file replace a day's rows with under half as many")
+	flags.StringVar((*string)(&options.Restore), "restore", "", "`all` or some: which of the rows that lost days were ever given are in the file")
 	flags.BoolVar(&options.AllowBadValues, "allow-bad-values", false, "store undeclared values as NULL, and go on however many are bad")
 	flags.BoolVar(&options.Multiline, "multiline", false, "let quoted fields hold line breaks")
 	flags.StringVar((*string)(&options.Quotes), "quotes", "", "`backslash` for a file that writes \\\" in a field, or none for one that quotes nothing")
@@ -78,6 +79,9 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 		options.DecimalMark, options.PatientsDecimalMark = marks[decimalMark], marks[patientsDecimalMark]
 		if options.Repeats != "" && options.Repeats != load.KeepRepeats && (options.Repeats != load.SkipRepeats || !options.Append) {
 			return errors.New("--repeats is keep, or with --append it may be skip")
+		}
+		if options.Restore != "" && options.Restore != load.RestoreAll && options.Restore != load.RestoreSome {
+			return errors.New("--restore is all or some")
 		}
 		options.From, options.To = from.day, to.day
 		progress := stagedProgress{command: command}

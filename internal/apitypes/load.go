@@ -91,7 +91,7 @@ type KeptRequest struct {
 // Kept answers a KeptRequest.
 type Kept struct {
 	Days    [][]byte  `json:"days" doc:"For each day, the patients' hashes as little-endian 64-bit words."`
-	Doubted [][]byte  `json:"doubted" doc:"Likewise for those who may have been kept before the day was lost and restored."`
+	Doubted [][]byte  `json:"doubted" doc:"Likewise for those who may have been kept before the day was lost and restored. The hash 0 stands for everybody."`
 	Lost    []day.Day `json:"lost,omitempty" doc:"The days that have no record left, which this load restores."`
 }
 

@@ -26,6 +26,9 @@ type Rows struct {
 	Doubted []uint64
 }
 
+// Everybody, in Rows.Doubted, stands for all patients.
+const Everybody uint64 = 0
+
 // ErrDamaged says that stored or received bytes are not what was written.
 var ErrDamaged = errors.New("damaged data")
 

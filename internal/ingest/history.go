@@ -3,6 +3,8 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -21,8 +23,20 @@ type History struct {
 	days    *Days
 	spill   *spill
 	writers chan *spillWriter
-	lost    sync.Map // of day.Day
+
+	mutex sync.Mutex
+	lost  map[day.Day]bool // the file's days whose record is lost
+	blind map[day.Day]bool // the days on which anybody may have been kept
 }
+
+// Restore says which of the rows that lost days were ever given are in the file that replaces them.
+type Restore string
+
+// The answers.
+const (
+	RestoreAll  Restore = "all"
+	RestoreSome Restore = "some"
+)
 
 // How a patient comes to have a day.
 const (
@@ -42,7 +56,10 @@ func (d *Days) NewHistory(ctx context.Context) (*History, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &History{days: d, spill: spill, writers: make(chan *spillWriter, runtime.GOMAXPROCS(0))}
+	h := &History{
+		days: d, spill: spill, writers: make(chan *spillWriter, runtime.GOMAXPROCS(0)),
+		lost: map[day.Day]bool{}, blind: map[day.Day]bool{},
+	}
 	for range cap(h.writers) {
 		h.writers <- spill.newWriter()
 	}
@@ -69,6 +86,7 @@ func (d *Days) Filter(mostRows int) (column.PatientFilter, error) {
 		return nil, nil
 	}
 	filter := column.NewPatientFilter(int(d.report.Kept))
+	filter.Add(column.Everybody)
 	for of := d.spill.days.First; of <= d.spill.days.Last; of++ {
 		patients, err := d.spill.readPatients(of)
 		if err != nil {
@@ -84,18 +102,35 @@ func (d *Days) Filter(mostRows int) (column.PatientFilter, error) {
 // AddRecord notes the patients who were ever kept on a day, and those who may have been.
 // It may be called concurrently, and so may AddLost.
 func (h *History) AddRecord(of day.Day, kept, doubted []uint64) error {
+	if slices.Contains(doubted, column.Everybody) {
+		h.note(h.blind, of)
+		doubted = nil
+	}
 	return cmp.Or(h.add(of, kept, wasKept), h.add(of, doubted, isDoubted))
 }
 
 // AddLost notes one of the file's days whose record is lost. Which of a patient's days were kept
 // depended on the order in which their rows came, so everybody whom the file has on it may have been.
-func (h *History) AddLost(of day.Day) error {
-	patients, err := h.days.spill.readPatients(of)
-	if err != nil {
-		return err
+// So may anybody else, unless the file has all the rows that the day was given, which only the steward knows.
+func (h *History) AddLost(of day.Day, restore Restore) error {
+	h.note(h.lost, of)
+	switch restore {
+	case RestoreAll:
+		patients, err := h.days.spill.readPatients(of)
+		return cmp.Or(err, h.add(of, patients, isDoubted))
+	case RestoreSome:
+		h.note(h.blind, of)
+		return nil
 	}
-	h.lost.Store(of, true)
-	return h.add(of, patients, isDoubted)
+	return fmt.Errorf("every copy of %s is lost, and days_per_year needs to know who was kept on it; give --restore all if the file "+
+		"has every row that the lost days were ever given, or else --restore some, which counts those days against every patient "+
+		"for good, and so can drop all rows on them and near them (see --dry-run)", of)
+}
+
+func (h *History) note(days map[day.Day]bool, of day.Day) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	days[of] = true
 }
 
 func (h *History) add(of day.Day, patients []uint64, standing int64) error {
@@ -139,7 +174,7 @@ func (h *History) Limit(ctx context.Context, begins day.Day, tryOthers bool) err
 			if unit.ProtectsPatient() {
 				limit.staggered(patient, begins).admit(days)
 				for _, one := range days {
-					if !one.passes {
+					if !one.passes && one.rows > 0 {
 						beyond[one.day] = append(beyond[one.day], patient)
 					}
 				}
@@ -156,10 +191,12 @@ func (h *History) Limit(ctx context.Context, begins day.Day, tryOthers bool) err
 		}
 		return err
 	})
-	for of, patients := range d.beyondDays {
+	for _, patients := range d.beyondDays {
 		slices.Sort(patients)
-		if _, isLost := h.lost.Load(of); isLost {
-			d.doubted[of] = patients
+	}
+	for of := range h.lost {
+		if d.doubted[of] = d.beyondDays[of]; h.blind[of] {
+			d.doubted[of] = []uint64{column.Everybody}
 		}
 	}
 	return err
@@ -177,8 +214,16 @@ func (h *History) eachPatient(part day.Day, visit func(patient uint64, days []pa
 		entries[i] = entry{rows.Patients[i], int64(int32(line>>standingBits))<<standingBits | line%(1<<standingBits)}
 	}
 	var days []patientDay
+	blind := slices.Sorted(maps.Keys(h.blind))
 	for own := range byPatient(sortByPatient(entries)) {
 		days = days[:0]
+		if len(blind) > 0 {
+			own = slices.Clip(own)
+			for _, of := range blind {
+				own = append(own, entry{own[0].patient, int64(of)<<standingBits | isDoubted})
+			}
+			slices.SortFunc(own, compareEntries)
+		}
 		for _, one := range own {
 			of := day.Day(one.number >> standingBits)
 			if len(days) == 0 || days[len(days)-1].day != of {

@@ -62,7 +62,7 @@ type Days struct {
 	plan       *plan
 	// beyondDays holds the sorted patients whom days_per_year keeps out of each day. It is nil until History.Limit.
 	beyondDays  map[day.Day][]uint64
-	doubted     map[day.Day][]uint64 // those of beyondDays on days whose record was lost
+	doubted     map[day.Day][]uint64 // column.Rows.Doubted, of the days whose record was lost
 	shapes      sightings
 	ifReplacing error // see CheckReplacing
 

@@ -60,7 +60,7 @@ func (s *Service) checkUnread(dataset *catalog.Dataset, t ticket, unread ...day.
 				`days_per_year needs to know who was kept on it; check the nodes with "ration status"`, of)
 		case t.Appends || !t.Days.Contains(of):
 			return apitypes.Errorf(http.StatusConflict, apitypes.CodeDayLost, "every copy of %s is lost, and days_per_year needs to know "+
-				"who was kept on it; first load the lost days again, all in one load, from all the rows that they were ever given", of)
+				"who was kept on it; first load the lost days again, all in one load, with --restore", of)
 		}
 	}
 	return nil

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
+	"ration/client/load"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/column"
@@ -162,6 +164,7 @@ func TestOnlyALoadThatRestoresAllLostDaysGoesOnWithoutThem(t *testing.T) {
 	_, err := c.load(t.Context(), 3, false, "a,2020-12-01,1")
 	c.check(err)
 	c.lose(day.Range{First: first, Last: first + 1})
+	c.options.Restore = load.RestoreAll
 	for _, try := range []struct {
 		from, to day.Day
 		appends  bool
@@ -178,7 +181,7 @@ func TestOnlyALoadThatRestoresAllLostDaysGoesOnWithoutThem(t *testing.T) {
 
 func TestRestoredDaysCountAgainstAllWhoMayHaveBeenKeptOnThem(t *testing.T) {
 	c := newClusterWith(t, "days_per_year: 2, burst: 2")
-	c.options.AllowFewer, c.options.Repeats = true, "skip"
+	c.options.AllowFewer, c.options.Repeats, c.options.Restore = true, "skip", load.RestoreAll
 	rows := []string{"a,2020-12-03,1", "a,2020-12-04,1", "b,2020-12-04,2", "a,2020-12-01,1", "a,2020-12-02,1", "b,2020-12-02,2"}
 	load := func(days int, appends bool, rows []string, want string) {
 		t.Helper()
@@ -196,4 +199,26 @@ func TestRestoredDaysCountAgainstAllWhoMayHaveBeenKeptOnThem(t *testing.T) {
 	load(4, false, rows, "[[] [2] [] [2]]")
 	load(4, true, rows[3:], "[[] [2] [] [2]]")
 	load(5, false, []string{"a,2020-12-05,1", "c,2020-12-05,3"}, "[[] [] [] [] [3]]")
+}
+
+func TestALostDayCountsAgainstEverybodyUnlessTheFileHasAllItsRows(t *testing.T) {
+	c := newClusterWith(t, "days_per_year: 2, burst: 2")
+	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1")
+	c.check(err)
+	c.lose(day.Range{First: first, Last: first})
+	if _, err = c.load(t.Context(), 1, false, "b,2020-12-01,2"); err == nil || !strings.Contains(err.Error(), "--restore") {
+		t.Fatalf("got %v", err)
+	}
+	c.options.Restore = load.RestoreSome
+	_, err = c.load(t.Context(), 1, false, "b,2020-12-01,2")
+	c.check(err)
+	c.expect("[[2]]")
+
+	c.options.Restore = ""
+	_, err = c.load(t.Context(), 1, true, "c,2020-12-01,3") // a new block must carry the doubt on
+	c.check(err)
+	rows := []string{"a,2020-12-02,1", "a,2020-12-03,1", "b,2020-12-02,2", "b,2020-12-03,2", "d,2020-12-03,4"}
+	_, err = c.loadRange(t.Context(), day.Range{First: first + 1, Last: first + 2}, false, rows...)
+	c.check(err)
+	c.expect("[[2 3] [1 2] [4]]")
 }
