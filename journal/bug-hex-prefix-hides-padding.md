@@ -22,5 +22,4 @@ in memory. On different nights they are still one patient, as `E017` and `E17` m
 **A slip.** At first any hash could start with a zero by chance, which let `%08x` and `%010x` load as two patients. Respelling some forty kinds of ID in
 fifteen ways showed it. Only hashes of 32 digits or more can now (`TestShortHashesThatArePaddedWiderStopTheLoad`).
 
-**Still open.** Zeros inside an ID that looks like a hash, as in `1A2B00017` and `1A2B17`, are not seen: `test/known/cases/padding-inside-hash-like-id.py`.
-The earlier rule stopped there, but only by refusing short hashes too.
+**Still open.** Zeros inside an ID that looks like a hash, as in `1A2B00017` and `1A2B17`, [are not seen](bug-padding-inside-hash-like-id.md).
