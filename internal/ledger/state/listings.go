@@ -132,12 +132,10 @@ func (s *Shard) Page(page *pb.Page) (listed []*pb.Listing, next uint64) {
 // waitingFor yields the jobs that a page's Waiting asks for, by their tickets.
 func (s *Shard) waitingFor(page *pb.Page) iter.Seq2[uint64, *pb.Listing] {
 	return func(yield func(uint64, *pb.Listing) bool) {
-		if s.waiting.perAnalyst[page.Analyst].jobs == 0 {
-			return
-		}
-		for waiter := range s.waiting.from(page.Before + 1) {
-			if waiter.Claim.Analyst == page.Analyst && waiter.Claim.Days() == page.Waiting.Days() &&
-				!yield(waiter.Ticket, &pb.Listing{Analyst: page.Analyst, Id: waiter.Id, Home: uint32(s.index)}) {
+		tickets := s.waiting.lines[line{page.Analyst, page.Waiting.Days()}]
+		first, _ := slices.BinarySearch(tickets, page.Before+1)
+		for _, ticket := range tickets[first:] {
+			if !yield(ticket, &pb.Listing{Analyst: page.Analyst, Id: s.waiting.withTicket(ticket).Id, Home: uint32(s.index)}) {
 				return
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"ration/internal/day"
 	"ration/internal/kv"
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
@@ -20,19 +21,31 @@ type waitingJobs struct {
 	byKey   map[pb.Key]*pb.Waiter
 	// queue is in ticket order. It keeps jobs that have left until they are
 	// the greater part, so byKey has the last word.
-	queue      []*pb.Waiter
+	queue []*pb.Waiter
+	// lines has the tickets of those that still wait, in order.
+	lines      map[line][]uint64
 	perAnalyst map[uint32]queueSize
 	perDataset map[uint32]int
 }
 
 type queueSize struct{ jobs, bytes int }
 
+// line names the jobs of one analyst that wait for the same days.
+type line struct {
+	analyst uint32
+	days    day.Range
+}
+
+func lineOf(waiter *pb.Waiter) line { return line{waiter.Claim.Analyst, waiter.Claim.Days()} }
+
 // conflictGraceMillis lets a job with no patience outlast a clash with another
 // job's holds, which says nothing about whether it fits.
 const conflictGraceMillis = 1000
 
 func openWaitingJobs(store kv.Store) waitingJobs {
-	w := waitingJobs{store: store, byKey: map[pb.Key]*pb.Waiter{}, perAnalyst: map[uint32]queueSize{}, perDataset: map[uint32]int{}}
+	w := waitingJobs{
+		store: store, byKey: map[pb.Key]*pb.Waiter{}, lines: map[line][]uint64{}, perAnalyst: map[uint32]queueSize{}, perDataset: map[uint32]int{},
+	}
 	for _, value := range store.Range([]byte{prefixWaiter}, []byte{prefixWaiter + 1}) {
 		w.insert(pb.Decode[pb.Waiter](slices.Clone(value)))
 	}
@@ -42,6 +55,7 @@ func openWaitingJobs(store kv.Store) waitingJobs {
 func (w *waitingJobs) insert(waiter *pb.Waiter) {
 	w.byKey[waiter.Key()] = waiter
 	w.queue = append(w.queue, waiter)
+	w.lines[lineOf(waiter)] = append(w.lines[lineOf(waiter)], waiter.Ticket)
 	w.count(waiter, 1)
 }
 
@@ -86,10 +100,26 @@ func (w *waitingJobs) remove(key pb.Key) bool {
 	delete(w.byKey, key)
 	w.store.Delete(numberedKey(prefixWaiter, 0, waiter.Ticket))
 	w.count(waiter, -1)
+	w.leaveLine(waiter)
 	if len(w.queue) > 2*len(w.byKey) {
 		w.queue = slices.DeleteFunc(w.queue, func(other *pb.Waiter) bool { return !w.has(other) })
 	}
 	return true
+}
+
+// leaveLine closes the gap from the nearer end, so that a long line drains in linear time.
+func (w *waitingJobs) leaveLine(waiter *pb.Waiter) {
+	name := lineOf(waiter)
+	tickets := w.lines[name]
+	switch at, _ := slices.BinarySearch(tickets, waiter.Ticket); {
+	case len(tickets) == 1:
+		delete(w.lines, name)
+	case at < len(tickets)/2:
+		copy(tickets[1:], tickets[:at])
+		w.lines[name] = tickets[1:]
+	default:
+		w.lines[name] = slices.Delete(tickets, at, at+1)
+	}
 }
 
 func (w *waitingJobs) has(waiter *pb.Waiter) bool { return w.byKey[waiter.Key()] != nil }
