@@ -68,6 +68,21 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	return configure
 }
 
+// tokensEnd is leader.Env's TokensEnd.
+func tokensEnd(view *catalog.View, id uint32, version uint64) (millis int64) {
+	user := view.User(id)
+	if user == nil || view.Version < version {
+		return 0
+	}
+	for _, token := range user.Tokens {
+		if token.Expires.IsZero() {
+			return 0
+		}
+		millis = max(millis, token.Expires.UnixMilli())
+	}
+	return millis
+}
+
 func dayChanges(dataset *catalog.Dataset, after uint64) (changes []*pb.DayChange) {
 	for _, load := range dataset.Loads {
 		if load.Version <= after {

@@ -38,3 +38,21 @@ func TestOnlyLiveAnalystsWeighOnAShare(t *testing.T) {
 		t.Errorf("the shards are given the weights %v", settings.Weights)
 	}
 }
+
+func TestAUsersTokensEndWithTheLastOfThem(t *testing.T) {
+	cat, soon := catalogtest.New(t, 1, 1, 1).Catalog(1), time.Now().Add(time.Hour)
+	want := func(err error, ahead uint64, millis int64) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		view := cat.View()
+		if got := tokensEnd(view, view.UserNamed("ada").ID, view.Version+ahead); got != millis {
+			t.Errorf("got %d, want %d", got, millis)
+		}
+	}
+	want(cat.AddUser(t.Context(), "admin", "ada", catalog.Analyst, apitypes.NewTokenText(), soon), 0, soon.UnixMilli())
+	want(cat.AddToken(t.Context(), "admin", "ada", apitypes.NewTokenText(), soon.Add(-time.Minute), false), 0, soon.UnixMilli())
+	want(nil, 1, 0) // a catalog that is behind may lack a token
+	want(cat.AddToken(t.Context(), "admin", "ada", apitypes.NewTokenText(), time.Time{}, false), 0, 0)
+}

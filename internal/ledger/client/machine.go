@@ -86,6 +86,10 @@ func (e *environment) Catalog(after uint64) *pb.Configure {
 	return changesAfter(e.client.host.View(), after)
 }
 
+func (e *environment) TokensEnd(user uint32, version uint64) int64 {
+	return tokensEnd(e.client.host.View(), user, version)
+}
+
 func (e *environment) Nodes() []uint32 { return workers(e.client.host.View(), e.Up) }
 
 // workers lists the active nodes that are up, or if there is none the draining ones.

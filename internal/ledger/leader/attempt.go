@@ -21,6 +21,7 @@ type attempt struct {
 	key         pb.Key
 	claim       *pb.Claim
 	dataVersion uint64
+	untilMillis int64
 
 	submitter *caller // only on arrival
 	// probe asks the shards what stands in the job's way, and holds nothing.
@@ -79,13 +80,14 @@ func (a *attempt) missShard(shard int) {
 // attempt if that is still under way.
 func (l *leader) retry(key pb.Key, probe bool) *attempt {
 	job := l.Record(key).Job
+	job.UntilMillis = l.tokenEnd(job)
 	l.start(&attempt{encoded: pb.Encode(job), probe: probe, ordered: l.noteOn(key).clashed}, job)
 	return l.attempts[key]
 }
 
 // start takes the attempt's job decoded, and keeps no hold of that.
 func (l *leader) start(a *attempt, job *pb.Job) {
-	a.key, a.claim, a.dataVersion = job.Key(), job.Claim, job.DataVersion
+	a.key, a.claim, a.dataVersion, a.untilMillis = job.Key(), job.Claim, job.DataVersion, job.UntilMillis
 	l.attempts[a.key] = a
 	a.startedAt, a.awaited = l.now, 1
 	if a.submitter != nil {
@@ -176,7 +178,7 @@ func (l *leader) conclude(a *attempt) {
 	if a.obstacle != nil {
 		l.resolveAttempt(a, false)
 	}
-	if a.obstacle == nil || a.submitter != nil || a.readable != nil || a.obstacle.Verdict.Final() {
+	if a.obstacle == nil || a.submitter != nil || a.readable != nil || a.obstacle.Verdict.Final() || l.isPast(a.untilMillis) {
 		l.proposeDecision(a, pin)
 	} else {
 		l.endAttempt(a, state.Result{}) // it waited before and still does

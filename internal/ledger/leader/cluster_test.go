@@ -35,6 +35,8 @@ type cluster struct {
 	// reminded has, by node, the jobs that it was asked to finish.
 	reminded map[uint32][]*pb.Record
 	hurried  []uint32 // the nodes that were told that an answer is awaited
+	// tokensEnd is when every user's last token expires.
+	tokensEnd int64
 	// What the nodes find.
 	unreadable, noData bool
 	firstWithData      int32  // earlier days are out of reach
@@ -130,6 +132,8 @@ func (m *member) Pin(claim *pb.Claim, version uint64) *pb.Pin {
 	}
 	return &pb.Pin{Version: version, History: 1000 + version}
 }
+
+func (m *member) TokensEnd(uint32, uint64) int64 { return m.tokensEnd }
 
 func (m *member) Self() uint32            { return 2 }
 func (m *member) Up(node uint32) bool     { return node != m.downNode }

@@ -99,6 +99,19 @@ func (l *leader) expire(key pb.Key) {
 	end()
 }
 
+// tokenEnd returns when the token that sent a job expires, or 0. A job from before
+// format 3 does not say, so it stands while its analyst has any token.
+func (l *leader) tokenEnd(job *pb.Job) (millis int64) {
+	if job.Plan != nil {
+		return job.UntilMillis
+	}
+	return l.env.TokensEnd(job.Claim.Analyst, l.CatalogVersion())
+}
+
+func (l *leader) isPast(untilMillis int64) bool {
+	return untilMillis != 0 && l.now.UnixMilli() >= untilMillis
+}
+
 // expiries is a heap, soonest first.
 type expiries []expiry
 

@@ -22,3 +22,29 @@ func TestPatienceIsNotCutShortByAClock(t *testing.T) {
 	c.run(5*time.Second + clockInterval)
 	c.wantState(c.lookup(job), pb.State_STATE_EXPIRED)
 }
+
+func TestAJobOfAnEarlierReleaseEndsWithItsAnalystsLastToken(t *testing.T) {
+	for _, comesToFit := range []bool{true, false} {
+		c := newCluster(t, 2, locked())
+		old, lasting := newJob("old", 0, 40, 500), newJob("lasting", 50, 50, 500)
+		lasting.Plan = []byte("plan")
+		c.wantState(c.submit(old), pb.State_STATE_WAITING)
+		c.wantState(c.submit(lasting), pb.State_STATE_WAITING)
+		c.tokensEnd = c.now.Add(time.Hour).UnixMilli()
+		c.run(10 * time.Second)
+		c.wantState(c.lookup(old), pb.State_STATE_WAITING)
+
+		c.now = c.now.Add(time.Hour)
+		want := pb.State_STATE_WAITING
+		if comesToFit {
+			c.unlockEarly(1_000_000)
+			want = pb.State_STATE_ANSWERED
+		}
+		c.run(10 * time.Second)
+		c.wantBalance(0, 40, 0, 0)
+		if record := c.members[c.homeOf(old)].machine.Record(1, old.Id); record.State != pb.State_STATE_CANCELLED || !record.Revoked {
+			t.Errorf("the record is %v", record)
+		}
+		c.wantState(c.lookup(lasting), want)
+	}
+}

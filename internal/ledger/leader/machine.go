@@ -24,6 +24,9 @@ type Env interface {
 	Route(shard int) (epoch uint64, reachable bool)
 	// Catalog returns what changed after a catalog version, or nil if nothing did.
 	Catalog(after uint64) *pb.Configure
+	// TokensEnd returns when the last of a user's tokens expires, as a time of day. It returns
+	// 0 if one never does, or this node's catalog is not at a version yet.
+	TokensEnd(user uint32, version uint64) (millis int64)
 	// Nodes lists the nodes that seem able to finish a job.
 	Nodes() []uint32
 	// Self names the node that this replica is on.

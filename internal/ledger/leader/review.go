@@ -7,7 +7,7 @@ import (
 )
 
 // A pass knows a waiting job only by its claim. So the home also walks round its queue, and looks again
-// at the jobs that another's answer has made free, and at those whose stated reason is an outage.
+// at the jobs that another's answer has made free, whose stated reason is an outage, or whose token has expired.
 // On its way it notes which have no data within reach.
 
 // reviewedPerTick takes a turn about a millisecond, and goes round 150,000 jobs in under a minute.
@@ -52,5 +52,5 @@ func (l *leader) needsReview(key pb.Key) bool {
 			return true
 		}
 	}
-	return l.SourceFor(record.Job) != nil
+	return l.isPast(l.tokenEnd(record.Job)) || l.SourceFor(record.Job) != nil
 }

@@ -42,6 +42,7 @@ func (e *hotEnv) SendNode(_ uint32, message []byte) { e.toNodes = append(e.toNod
 func (*hotEnv) Route(int) (uint64, bool)            { return 1, true }
 func (*hotEnv) EntryGap() time.Duration             { return 0 }
 func (*hotEnv) Nodes() []uint32                     { return nil }
+func (*hotEnv) TokensEnd(uint32, uint64) int64      { return 0 }
 func (*hotEnv) Self() uint32                        { return 1 }
 func (*hotEnv) Up(uint32) bool                      { return true }
 func (*hotEnv) Pin(*pb.Claim, uint64) *pb.Pin       { return nil }

@@ -27,7 +27,7 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	switch {
 	case !arrives && (record.State != pb.State_STATE_WAITING || !bytes.Equal(record.Job.Request, job.Request)):
 		return Result{Record: stored}
-	case !arrives && (s.hasOutlivedToken(record.Job) || s.IsRevoked(job.Claim.Analyst, record.Job.RevokedAt)):
+	case !arrives && (s.hasOutlivedToken(record.Job) || s.hasOutlivedToken(job) || s.IsRevoked(job.Claim.Analyst, record.Job.RevokedAt)):
 		return Result{Record: s.finishRevoked(record)}
 	case s.IsRevoked(job.Claim.Analyst, job.RevokedAt):
 		return Result{Status: pb.Status_STATUS_REVOKED}
