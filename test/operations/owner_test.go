@@ -145,6 +145,28 @@ func TestDisksThatAreMountedLateLoseNothing(t *testing.T) {
 	}
 }
 
+func TestNodesThatAllStartedWithoutTheirDisksGoBackToThem(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := spendOnce(t, cluster)
+	cluster.AwaitHealthy()
+	for id := 1; id <= 3; id++ {
+		cluster.Kill(id)
+		must(t, os.Rename(cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted"))
+	}
+	for id := 1; id <= 3; id++ {
+		cluster.Restart(id)
+		awaitOpened(t, cluster.Node(id).Dir)
+	}
+	for id := 1; id <= 3; id++ {
+		cluster.Signal(id, syscall.SIGSTOP) // its disk comes at one stroke
+		swap(t, cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted")
+	}
+	for id := 1; id <= 3; id++ {
+		cluster.Signal(id, syscall.SIGCONT)
+	}
+	wantSpentOnce(t, cluster, days)
+}
+
 // Two nodes in turn have healed onto their bare mount points, which so have most of the votes.
 func TestNodesGoBackToTheirDisksOneAtATime(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})

@@ -56,6 +56,10 @@ func (n *node) mayLeaveDisk(ctx context.Context) (may bool) {
 	n.leavingDisk.Store(true)
 	defer func() { n.leavingDisk.Store(may) }()
 	view := n.catalog.View()
+	// A folder that has had neither the catalog nor a group's state has nothing to spare.
+	if view.Version == 1 && !slices.ContainsFunc(n.host.Status(), func(r replica.Status) bool { return r.Applied > 0 }) {
+		return true
+	}
 	return canSpare(view, n.transport.Self(), n.gather(ctx, view))
 }
 
