@@ -1,12 +1,18 @@
-# After a rollback is recovered, the balance hides the overspend
+# After a rollback was recovered, the balance hid the overspend
 
 **Found by** reading what [the recovery](proven-rollback.md#putting-the-charges-back) leaves behind.
 
-**How it shows.** A cap of 1 is [spent twice](bug-rollback-spends-cap-twice.md), and the lost charge is put back. The status reports the loss, but the day's balance says that 1 was spent.
-Only the audit shows 2. The lost answers' receipts no longer match the log's chain, and an ID that was used in both histories has two answers. The script checks only the balance.
+**How it showed.** A cap of 1 was [spent twice](bug-rollback-spends-cap-twice.md), and the lost charge was put back. The status reported the loss, but the day's balance and
+the analyst's usage said that 1 was spent. Only the audit showed 2.
 
-**Cause.** A block's spend stops at its cap, because the rest of the ledger relies on that. The charge log keeps the full cost.
+**Cause.** A block's spend stops at its cap, because the rest of the ledger relies on that, and the remainder was dropped.
 
-**Open.** No fix was tried.
+**Fix.** The remainder is kept as the block's *excess*, and is added to the analyst's account. No decision reads it, as such a block has no room. Balances and exports show the sum.
 
-**Test.** `test/known/cases/rollback-balance-hides-overspend.py`, which is expected to fail.
+**Cost.** A field in a run's record that is otherwise empty. A client can now see `spent` above `cap`. What 0.2.0 dropped shows only in the audit.
+
+**Test.** `TestTheBalanceShowsACapThatWasSpentTwice` and `TestARecoveredChargeStopsAtTheCap`. The simulation now demands the spend of both histories beyond the cap too.
+
+**What cannot be mended.** The bug's first description also had an ID with two answers, and receipts that stop verifying. Both are in analysts' hands before anybody can know
+of the rollback. In [the proof](rollback-or-reboot.md#beyond-the-wait-no-fix-is-possible), give both jobs one ID: the second run releases two answers under it, and
+two signed receipts for one place in the chain. No single log agrees with both, and a verifier that passed them would also pass a ledger that had dropped a charge.

@@ -53,7 +53,7 @@ func printBudget(w io.Writer, balances client.Budget) {
 		mine = max(mine, block.Mine)
 		rows = append(rows, []string{
 			client.Range{First: block.Day, Last: blocks[end-1].Day}.String(),
-			block.Available.String(), (block.Unlocked - block.Held - block.Spent).String(),
+			block.Available.String(), max(0, block.Unlocked-block.Held-block.Spent).String(),
 			block.Spent.String(), block.Held.String(), (block.Cap - block.Unlocked).String(), block.Mine.String(),
 		})
 	}

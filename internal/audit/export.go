@@ -109,7 +109,7 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 			out.Write(appendCharge(out.AvailableBuffer(), "hold", hold))
 		}
 		for _, b := range shard.Blocks {
-			fmt.Fprintf(out, `{"type":"block","day":"%s","cap":"%s","unlocked":"%s","held":"%s","spent":"%s"}`+"\n", b.Day, b.Cap, b.Unlocked, b.Held, b.Spent)
+			fmt.Fprintf(out, `{"type":"block","day":"%s","cap":"%s","unlocked":"%s","held":"%s","spent":"%s"}`+"\n", b.Day, b.Cap, b.Unlocked, b.Held, b.AllSpent())
 		}
 	}
 	if err := out.Flush(); err != nil {

@@ -10,7 +10,10 @@ import (
 	"time"
 
 	"ration/client"
+	"ration/internal/day"
+	"ration/internal/lab/synth"
 	"ration/internal/privacy"
+	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
 
@@ -107,6 +110,33 @@ func TestAChargeReleasedJustBeforeACrashSurvivesARollback(t *testing.T) {
 	}
 	cluster.Run("cluster", "acknowledge")
 	cluster.AwaitHealthy()
+}
+
+func TestTheBalanceShowsACapThatWasSpentTwice(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	s := synth.Schema()
+	s.Cap, s.Unlock, s.Unit.DaysPerYear = privacy.Cap{Rho: privacy.One}, schema.Immediate, 0
+	days := cluster.LoadVisits(s, synth.Spec{From: day.Date(2026, 1, 1), Days: 2, Rows: 100, Seed: 1})
+	cluster.AwaitHealthy()
+	cluster.Kill(3)
+	restore := copyMachine(t, cluster, 2)
+	_, err := count(t.Context(), cluster.Through(1), days)
+	must(t, err)
+	cluster.Kill(2)
+	cluster.Stop(1)
+	restore()
+	cluster.Restart(3)
+	cluster.AwaitServing(3)
+	_, err = count(t.Context(), cluster.Through(3), days)
+	must(t, err)
+
+	cluster.Restart(1)
+	awaitProblem(t, cluster.Through(3), "has put their charges back")
+	budget, err := cluster.Admin.Budget(t.Context(), "visits", days)
+	must(t, err)
+	if block := budget.Blocks[0]; block.Spent != 2*privacy.One || block.Mine != 2*privacy.One || block.Available != 0 {
+		t.Errorf("after two jobs of 1, the balance is %+v", block)
+	}
 }
 
 // Nodes 1 and 2 revoke a token and charge a job. Then node 2 is rolled back and meets

@@ -15,7 +15,7 @@ const mostNotes = 32
 
 // account is one analyst's record on a run.
 type account struct {
-	used     amounts  // held + spent; a run's accounts add up to its own used
+	used     amounts  // held + spent; a run's accounts add up to its own used and excess
 	asked    amounts  // granted or not, as far as steps have told; at most the cap
 	proposed *amounts // see Propose; nil is none
 	changed  bool
@@ -52,7 +52,7 @@ func (b *Book) notesOf(analyst Analyst) *notes {
 	return own
 }
 
-// mostTaken is at least what an analyst has in use or proposed on any day. It reads no account.
+// mostTaken is at least what an analyst has in use or proposed on any day that has room. It reads no account.
 func (b *Book) mostTaken(analyst Analyst) privacy.Rho {
 	own := b.notes[analyst]
 	if own == nil {

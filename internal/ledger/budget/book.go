@@ -48,6 +48,7 @@ type run struct {
 	unlocked amounts // ≤ cap, never falls
 	used     amounts // held + spent, ≤ cap
 	held     amounts
+	excess   amounts             // spent besides used: see ForceCharge
 	proposed amounts             // see Propose
 	levels   amounts             // see terms.room
 	pace     amounts             // what the last step unlocked, besides repaying advances
@@ -156,9 +157,14 @@ type Block struct {
 	// Unlocked includes Advanced, the part drawn ahead of the block's pace.
 	Unlocked, Advanced privacy.Rho
 	Held, Spent        privacy.Rho
+	// Excess was spent beyond the cap, in a history that a rollback lost.
+	Excess privacy.Rho
 	// Steps counts the unlock steps since the day was first loaded.
 	Steps uint64
 }
+
+// AllSpent is what the block's charges come to.
+func (b Block) AllSpent() privacy.Rho { return b.Spent + b.Excess }
 
 // Blocks returns the balances of the loaded days among days, in order.
 func (b *Book) Blocks(days day.Range) []Block { return slices.Collect(b.All(days)) }
@@ -170,7 +176,7 @@ func (b *Book) All(days day.Range) iter.Seq[Block] {
 			if !yield(Block{
 				Day: r.day(i), Version: r.versions[i], Cap: b.cap,
 				Unlocked: max(r.unlocked[i], r.used[i]), Advanced: max(0, r.used[i]-r.unlocked[i]),
-				Held: r.held[i], Spent: r.used[i] - r.held[i], Steps: r.steps[i],
+				Held: r.held[i], Spent: r.used[i] - r.held[i], Excess: r.excess[i], Steps: r.steps[i],
 			}) {
 				return
 			}

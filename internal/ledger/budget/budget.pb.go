@@ -787,13 +787,15 @@ type RunState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   int32                  `protobuf:"zigzag32,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Zero for a day that is not loaded.
-	Versions      []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	Unlocked      []int64  `protobuf:"varint,3,rep,packed,name=unlocked,proto3" json:"unlocked,omitempty"`
-	Used          []int64  `protobuf:"varint,4,rep,packed,name=used,proto3" json:"used,omitempty"`
-	Held          []int64  `protobuf:"varint,5,rep,packed,name=held,proto3" json:"held,omitempty"`
-	Pace          []int64  `protobuf:"varint,6,rep,packed,name=pace,proto3" json:"pace,omitempty"`
-	Steps         []uint64 `protobuf:"varint,7,rep,packed,name=steps,proto3" json:"steps,omitempty"`
-	Levels        []int64  `protobuf:"varint,8,rep,packed,name=levels,proto3" json:"levels,omitempty"`
+	Versions []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Unlocked []int64  `protobuf:"varint,3,rep,packed,name=unlocked,proto3" json:"unlocked,omitempty"`
+	Used     []int64  `protobuf:"varint,4,rep,packed,name=used,proto3" json:"used,omitempty"`
+	Held     []int64  `protobuf:"varint,5,rep,packed,name=held,proto3" json:"held,omitempty"`
+	Pace     []int64  `protobuf:"varint,6,rep,packed,name=pace,proto3" json:"pace,omitempty"`
+	Steps    []uint64 `protobuf:"varint,7,rep,packed,name=steps,proto3" json:"steps,omitempty"`
+	Levels   []int64  `protobuf:"varint,8,rep,packed,name=levels,proto3" json:"levels,omitempty"`
+	// Empty if it is zero on every day.
+	Excess        []int64 `protobuf:"varint,9,rep,packed,name=excess,proto3" json:"excess,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +882,13 @@ func (x *RunState) GetSteps() []uint64 {
 func (x *RunState) GetLevels() []int64 {
 	if x != nil {
 		return x.Levels
+	}
+	return nil
+}
+
+func (x *RunState) GetExcess() []int64 {
+	if x != nil {
+		return x.Excess
 	}
 	return nil
 }
@@ -1022,7 +1031,7 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x05notes\x18\t \x01(\v2\x14.ration.budget.NotesR\x05notes\"7\n" +
 	"\x05Notes\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
-	"\x05notes\x18\x02 \x03(\x12R\x05notes\"\xbe\x01\n" +
+	"\x05notes\x18\x02 \x03(\x12R\x05notes\"\xd6\x01\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
@@ -1031,7 +1040,8 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x04held\x18\x05 \x03(\x03R\x04held\x12\x12\n" +
 	"\x04pace\x18\x06 \x03(\x03R\x04pace\x12\x14\n" +
 	"\x05steps\x18\a \x03(\x04R\x05steps\x12\x16\n" +
-	"\x06levels\x18\b \x03(\x03R\x06levels\"y\n" +
+	"\x06levels\x18\b \x03(\x03R\x06levels\x12\x16\n" +
+	"\x06excess\x18\t \x03(\x03R\x06excess\"y\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x18\n" +

@@ -1,7 +1,10 @@
 package budget
 
+import "math"
+
 // ForceCharge adds spend that has happened already, whatever the policy and the limits. A
-// block that it would take past the cap stops at the cap, and so grants nothing more.
+// block that it would take past the cap stops at the cap, and so grants nothing more. The
+// rest is its excess, which is shown and decides nothing.
 //
 // It reports false, and changes nothing, if a day is not loaded, or if a block that would
 // stop at the cap has a hold, whose refund would open it again.
@@ -17,7 +20,12 @@ func (b *Book) ForceCharge(claim Claim) bool {
 	for r, i := range b.loadedDays(claim.Days) {
 		onDay := claim
 		onDay.Days.First, onDay.Days.Last = r.day(i), r.day(i)
-		b.move(onDay, min(claim.Cost, b.cap-r.used[i]), 0)
+		within := min(claim.Cost, b.cap-r.used[i])
+		b.move(onDay, within, 0)
+		if excess := min(claim.Cost-within, math.MaxInt64-b.cap-r.excess[i]); excess > 0 {
+			r.excess[i] += excess
+			b.note(claim.Analyst, note{days: onDay.Days, used: excess})
+		}
 	}
 	return true
 }

@@ -160,7 +160,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		copy(r.versions[:], state.Versions)
 		copy(r.steps[:], state.Steps)
 		r.unlocked, r.used, r.held, r.pace = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held), toAmounts(state.Pace)
-		r.levels = toAmounts(state.Levels)
+		r.levels, r.excess = toAmounts(state.Levels), toAmounts(state.Excess)
 		for i, version := range r.versions {
 			if version != 0 {
 				r.loaded |= 1 << i
@@ -176,10 +176,14 @@ func (b *Book) absorbRuns(s *Snapshot) {
 }
 
 func (r *run) state() *RunState {
-	return &RunState{
+	state := &RunState{
 		Run: int32(r.number), Versions: slices.Clone(r.versions[:]), Steps: slices.Clone(r.steps[:]),
 		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Pace: r.pace.list(), Levels: r.levels.list(),
 	}
+	if r.excess != (amounts{}) {
+		state.Excess = r.excess.list()
+	}
+	return state
 }
 
 func (a *account) state(number day.Run, analyst Analyst) *AnalystState {

@@ -76,6 +76,13 @@ func TestARecoveredChargeStopsAtTheCap(t *testing.T) {
 	c.wantBalance(0, 0, 0, testCap/2)
 	c.wantBalance(1, 1, 0, testCap)
 	c.wantState(c.submit(newJob("more", 1, 1, 1)), pb.State_STATE_REFUSED)
+	c.members[0].machine.Checkpoint()
+	c.members[0].machine = nil
+	c.members[0].restart()
+	c.run(50 * time.Millisecond)
+	if c.block(0).Excess != 0 || c.block(1).Excess != testCap/4 {
+		t.Errorf("after a restart the blocks are %+v and %+v", c.block(0), c.block(1))
+	}
 }
 
 func TestAHomeGivesARecoveredChargeToItsOtherShardsOnce(t *testing.T) {

@@ -154,8 +154,8 @@ func (f *fork) noteRelease(paid *client.Release) {
 	}
 }
 
-// coversFork reports whether a day's spend has every released answer, as far as the cap
-// goes, and no charge twice.
+// coversFork reports whether a day's spend has every released answer, also beyond the cap,
+// and no charge twice.
 func (m *model) coversFork(d int, used int64) bool {
 	least, most := m.blocks[d].answered, m.blocks[d].answered
 	for nonce, claim := range m.fork.proposed {
@@ -167,5 +167,5 @@ func (m *model) coversFork(d int, used int64) bool {
 			least += claim.Cost
 		}
 	}
-	return min(least, blockCap) <= used && used <= min(most, blockCap)
+	return least <= used && used <= most
 }

@@ -202,7 +202,7 @@ func (w *world) awaitBalances(name string, right func(day int, used int64) bool)
 		days := ledger.Days(0, w.days-1)
 		book, err := t.client.Settled(context.Background(), t.view.User(1), dataset, days)
 		for _, block := range book.Blocks(days) {
-			if block.Held != 0 || !right(int(block.Day), int64(block.Spent)) {
+			if block.Held != 0 || !right(int(block.Day), int64(block.AllSpent())) {
 				return fmt.Errorf("a day is %+v", block)
 			}
 		}

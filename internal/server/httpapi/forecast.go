@@ -49,7 +49,7 @@ func forecast(blocks []apitypes.Block, loaded map[day.Day]time.Time, now time.Ti
 		}
 		// Less than a day's history says little about a daily rate.
 		ageDays := max(1, now.Sub(loaded[block.Day]).Hours()/24)
-		left := ageDays * float64(block.Cap-block.Spent) / float64(block.Spent)
+		left := ageDays * float64(max(0, block.Cap-block.Spent)) / float64(block.Spent)
 		spent := float64(block.Spent) / float64(block.Cap)
 		if left > forecastDays {
 			continue

@@ -89,7 +89,7 @@ function figures(blocks, { cap: declared, unit }, share) {
   return el("div.figures",
     figure("Days in view", number(blocks.length), range({ from: blocks[0].day, to: blocks.at(-1).day })),
     figure("Cap on each day", `ρ = ${rough(cap)}`, `${stated} for ${unit.days_per_year ? "a year of a patient's history" : "one patient-day"}`),
-    figure("Left", percent(1 - mean((block) => block.spent + block.held)), `on average; ${percent(mean(locked))} of the cap unlocks later`),
+    figure("Left", percent(1 - mean((block) => Math.min(cap, block.spent + block.held))), `on average; ${percent(mean(locked))} of the cap unlocks later`),
     figure("Most spent", percent(most("spent").spent / cap), `on ${most("spent").day}; ${percent(mean((block) => block.spent))} on average`),
     share && figure("Your share used", percent(most("mine").mine / share), `of an equal share, ρ = ${rough(share)}, on the day where you spent most`));
 }
