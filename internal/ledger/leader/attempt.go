@@ -45,7 +45,7 @@ type attempt struct {
 	settingsVersion uint64
 
 	obstacle *pb.Obstacle
-	conflict bool // its ID names another request
+	rival    *pb.Listing // another request that its ID names
 	// What became of the release that it could reuse.
 	readable   *pb.JobKey
 	unreadable bool
@@ -161,9 +161,8 @@ func (l *leader) heard(a *attempt) {
 // conclude acts on the votes. An abort needs no log entry: only this leader
 // could commit the attempt, and it never will.
 func (l *leader) conclude(a *attempt) {
-	if a.conflict {
-		l.resolveAttempt(a, false)
-		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_CONFLICT})
+	if a.rival != nil {
+		l.yield(a)
 		return
 	}
 	if a.obstacle == nil && !a.counted && !a.holdsAt(l.index) {
@@ -320,5 +319,5 @@ func (l *leader) outcomeAtHome(id pb.AttemptID) pb.Outcome {
 
 // isLost reports whether an attempt can no longer be charged, whatever the shards that it still awaits may say.
 func (l *leader) isLost(a *attempt) bool {
-	return a.obstacle != nil || a.conflict || a.submitter == nil && l.Waiter(a.key) == nil
+	return a.obstacle != nil || a.rival != nil || a.submitter == nil && l.Waiter(a.key) == nil
 }

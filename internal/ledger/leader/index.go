@@ -63,15 +63,25 @@ func (l *leader) shardsAfter(index int, wanted func(shard int) bool) (shards []i
 
 // claimOn claims an attempt's ID on some shards at once, unless it has met a conflict. done is told if any replied.
 func (l *leader) claimOn(shards []int, a *attempt, listing *pb.Listing, done func(heard bool)) {
-	shards = slices.DeleteFunc(slices.Clone(shards), func(shard int) bool { return a.conflict || l.isDown(shard) })
+	shards = slices.DeleteFunc(slices.Clone(shards), func(shard int) bool { return a.rival != nil || l.isDown(shard) })
 	heardAny := false
 	finishOne := countdown(len(shards), func() { done(heardAny) })
 	for _, shard := range shards {
-		l.askToList(shard, listing, func(conflict, heard bool) {
-			a.conflict, heardAny = a.conflict || conflict, heardAny || heard
+		l.askToList(shard, listing, func(rival *pb.Listing, heard bool) {
+			a.rival, heardAny = cmp.Or(a.rival, rival), heardAny || heard
 			finishOne()
 		})
 	}
+}
+
+// yield ends an attempt whose ID names another request. The home logs that one's claim before it says so, since
+// a later copy of this request may not ask the shard that knew. Like a missed job's, the claim conflicts with nothing.
+func (l *leader) yield(a *attempt) {
+	l.resolveAttempt(a, false)
+	rival := &pb.Listing{Analyst: a.key.Analyst, Id: a.key.ID, Digest: a.rival.Digest, Home: a.rival.Home, MissedMillis: 1}
+	l.propose(&pb.Command{Kind: &pb.Command_List{List: rival}}, func(state.Result) {
+		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_CONFLICT})
+	})
 }
 
 // lackingIndexes lists the indexes that have missed some job of this home's, or are about to.
@@ -94,7 +104,7 @@ func (l *leader) catchUpIndexes() {
 			l.listing[index]++
 			missed := proto.CloneOf(listing)
 			missed.MissedMillis = cmp.Or(missed.MissedMillis, 1) // earlier formats noted no time
-			l.askToList(index, missed, func(_, heard bool) {
+			l.askToList(index, missed, func(_ *pb.Listing, heard bool) {
 				if !heard {
 					l.listing[index]--
 					return

@@ -249,3 +249,21 @@ func TestAHomeKeepsIDsOnlyUntilEveryShardHasThem(t *testing.T) {
 		t.Errorf("the home had %d pages, and has %d", before, pages())
 	}
 }
+
+func TestARequestThatWasToldOfAConflictNeverRuns(t *testing.T) {
+	for _, home := range []int32{1, 2} { // its index, and another
+		for _, away := range [][]int{nil, {3}} {
+			c := newCluster(t, 4, immediate())
+			lost, late := rivals()
+			late.Claim.First, late.Claim.Last = home*day.RunDays, home*day.RunDays
+			// All that is left of a request that went ahead without its index, and was never logged.
+			c.ask(3, &pb.Request{Kind: &pb.Request_Round{Round: &pb.Round{Listings: []*pb.Listing{lost.Listing(4)}}}})
+			c.wantConflict(late)
+			if away != nil {
+				c.members[home].restart()
+				c.cut(away...)
+			}
+			c.wantConflict(late)
+		}
+	}
+}

@@ -20,8 +20,8 @@ type rounds struct {
 
 type round struct {
 	message  pb.Round
-	reserved []*attempt                   // one for each of message.Reserves
-	listed   []func(conflict, heard bool) // one for each of message.Listings
+	reserved []*attempt                            // one for each of message.Reserves
+	listed   []func(rival *pb.Listing, heard bool) // one for each of message.Listings
 }
 
 type reservation struct {
@@ -48,7 +48,7 @@ func (l *leader) askShard(a *attempt, shard int) {
 }
 
 // askToList claims an ID on a shard, and later calls done once.
-func (l *leader) askToList(shard int, listing *pb.Listing, done func(conflict, heard bool)) {
+func (l *leader) askToList(shard int, listing *pb.Listing, done func(rival *pb.Listing, heard bool)) {
 	r := l.roundFor(shard, true)
 	r.message.Listings, r.listed = append(r.message.Listings, listing), append(r.listed, done)
 }
@@ -90,7 +90,11 @@ func (l *leader) countVotes(shard int, r *round, reply *pb.Reply) {
 		l.links[shard].told, l.links[shard].lacking = true, reply.Lacking
 	}
 	for i, done := range r.listed {
-		done(slices.Contains(reply.GetConflicts(), uint32(i)), reply != nil)
+		var rival *pb.Listing
+		if at := slices.Index(reply.GetConflicts(), uint32(i)); at >= 0 {
+			rival = reply.Listings[at]
+		}
+		done(rival, reply != nil)
 	}
 }
 

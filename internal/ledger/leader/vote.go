@@ -26,7 +26,9 @@ func (l *leader) vote(from caller, round *pb.Round) {
 		}
 	}
 	for i, listing := range round.Listings {
-		l.claim(listing, func() { reply.Conflicts = append(reply.Conflicts, uint32(i)) })
+		l.claim(listing, func(rival *pb.Listing) {
+			reply.Conflicts, reply.Listings = append(reply.Conflicts, uint32(i)), append(reply.Listings, rival)
+		})
 	}
 	if !logged {
 		l.reply(from, reply)
@@ -78,17 +80,18 @@ func (l *leader) reserve(reserve *pb.Reserve) *pb.Refusal {
 
 // claim logs the claim of an ID, unless it is there. If the ID names another
 // request, conflict is called before the next barrier.
-func (l *leader) claim(listing *pb.Listing, conflict func()) {
-	known, taken := l.Standing(listing)
-	if taken {
-		conflict()
+func (l *leader) claim(listing *pb.Listing, conflict func(rival *pb.Listing)) {
+	known, rival := l.Standing(listing)
+	if rival != nil {
+		conflict(rival)
 	}
-	if known || taken {
+	if known || rival != nil {
 		return
 	}
 	l.propose(&pb.Command{Kind: &pb.Command_List{List: listing}}, func(r state.Result) {
 		if r.Status == pb.Status_STATUS_CONFLICT {
-			conflict()
+			_, rival := l.Standing(listing)
+			conflict(rival)
 		}
 	})
 }

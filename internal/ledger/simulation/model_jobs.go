@@ -75,6 +75,9 @@ func (m *model) noteRecord(record *pb.Record) {
 		if j.id.void {
 			failf("%v is logged after its cancellation was confirmed", j)
 		}
+		if j.conflicted {
+			failf("%v is logged after it was told that its ID names another request", j)
+		}
 		m.checkID(j, record.Job)
 		j.logged = record.Job
 	}

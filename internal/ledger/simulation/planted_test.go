@@ -155,7 +155,7 @@ var plantedBugs = map[string][]patch{
 		"ledger/leader/expiry.go", "min(max(now.Sub(l.now), 0), longestTurnGap)", "max(now.Sub(l.now), 0)",
 	}},
 	"an index forgets that an ID is taken": {{
-		"ledger/state/index.go", "return known, conflict && listing.MissedMillis == 0", "return known, false",
+		"ledger/state/index.go", "return known, rival", "return known, nil",
 	}},
 	"a new leader forgets the unfinished jobs": {{
 		"ledger/leader/finisher.go", "		e.inherited = true\n		f.rest(e)", "e.inherited = true",

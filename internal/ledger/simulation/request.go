@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -60,7 +61,9 @@ func (r *request) submit(j *job) (*client.Job, error) {
 		Data: client.Pin{Version: version, History: dataset.History(version)}, Patience: j.patience,
 		Fingerprint: fmt.Append(nil, j.claim.First, j.claim.Last), Reuse: j.reuse, NoiseSize: 1 / float64(j.claim.Cost),
 	}
-	return r.checked(func(ctx context.Context) (*client.Job, error) { return r.client.Submit(ctx, r.user, planned) })
+	stored, err := r.checked(func(ctx context.Context) (*client.Job, error) { return r.client.Submit(ctx, r.user, planned) })
+	j.conflicted = j.conflicted || errors.Is(err, client.ErrConflict)
+	return stored, err
 }
 
 func (r *request) locate() (*client.Job, error) {

@@ -59,6 +59,8 @@ type job struct {
 	storedIn  uint64     // the entry that did
 	abandoned bool       // its home has committed that
 	answer    []byte     // once one has been released
+	// conflicted says that it has been told that its ID names another request.
+	conflicted bool
 }
 
 // A submission is one try at a job, through one node. The ledger keeps its index in

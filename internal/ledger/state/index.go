@@ -50,24 +50,31 @@ func namesAnother(claims []*pb.Listing, job *pb.Job) bool {
 	return slices.ContainsFunc(claims, func(claim *pb.Listing) bool { return !bytes.Equal(claim.Digest, job.Digest()) })
 }
 
-// Standing says whether this shard has a claim already, and whether it knows its ID for another request.
-// The claim of a job that its index missed conflicts with nothing, since that job is logged.
-func (s *Shard) Standing(listing *pb.Listing) (known, conflict bool) {
+// Standing says whether this shard has a claim already, and returns another request that it knows its ID for, or nil.
+// The claim of a job that its index missed has no rival, since that job is logged.
+func (s *Shard) Standing(listing *pb.Listing) (known bool, rival *pb.Listing) {
 	for _, claim := range s.Find(listing.Key()) {
-		same := claim.SameRequest(listing)
-		known, conflict = known || same, conflict || !same
+		if claim.SameRequest(listing) {
+			known = true
+		} else if rival == nil {
+			rival = claim
+		}
 	}
 	if !s.isIndexOf(listing.Key()) {
-		record := s.Record(listing.Key())
-		conflict = conflict || record != nil && !record.Unsent() && !bytes.Equal(record.Job.Digest(), listing.Digest)
+		if record := s.Record(listing.Key()); record != nil && !record.Unsent() && !bytes.Equal(record.Job.Digest(), listing.Digest) {
+			rival = record.Job.Listing(s.shards)
+		}
 	}
-	return known, conflict && listing.MissedMillis == 0
+	if listing.MissedMillis != 0 {
+		return known, nil
+	}
+	return known, rival
 }
 
 // list claims an ID for a request, unless it names another.
 func (s *Shard) list(listing *pb.Listing) pb.Status {
-	switch known, conflict := s.Standing(listing); {
-	case conflict:
+	switch known, rival := s.Standing(listing); {
+	case rival != nil:
 		return pb.Status_STATUS_CONFLICT
 	case !known:
 		s.listOnce(listing.Key(), listing.Home, s.Find(listing.Key()))

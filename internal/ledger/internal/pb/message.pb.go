@@ -1655,7 +1655,7 @@ type Reply struct {
 	// How much of the catalog a home has applied; or the oldest pin.
 	CatalogVersion uint64     `protobuf:"varint,16,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	Refusals       []*Refusal `protobuf:"bytes,18,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	// The listings of a round whose IDs name other requests, by position.
+	// The listings of a round whose IDs name other requests, by position. listings has those requests.
 	Conflicts []uint32      `protobuf:"varint,19,rep,packed,name=conflicts,proto3" json:"conflicts,omitempty"`
 	Usage     []*Usage      `protobuf:"bytes,20,rep,name=usage,proto3" json:"usage,omitempty"`
 	Stuck     []*Unfinished `protobuf:"bytes,21,rep,name=stuck,proto3" json:"stuck,omitempty"`
