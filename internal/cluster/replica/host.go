@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -104,12 +105,14 @@ type Host struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	mutex      sync.Mutex
-	placement  Placement // nil until it is set
-	stopped    error     // why there is no session
-	watchers   []func(GroupID)
-	newLeaders []GroupID // that the watchers have not been told of
-	leaderDue  chan struct{}
+	mutex     sync.Mutex
+	placement Placement // nil until it is set
+	stopped   error     // why there is no session
+	// wasStateless is Stateless as of Start, or the end of the last session.
+	wasStateless bool
+	watchers     []func(GroupID)
+	newLeaders   []GroupID // that the watchers have not been told of
+	leaderDue    chan struct{}
 }
 
 // New starts nothing, so the machines can be given the Host before they are built.
@@ -143,6 +146,10 @@ func (h *Host) Start() error {
 	network.Serve(transport.Snapshot, h.receiveChunk)
 	network.OnChange(h.nodeChanged)
 	network.OnQuiet(h.nodeQuiet)
+	_, err = h.config.FS.Stat(h.config.FS.PathJoin(h.config.Dir, currentName))
+	h.mutex.Lock()
+	h.wasStateless = errors.Is(err, os.ErrNotExist)
+	h.mutex.Unlock()
 	err = h.begin(nil)
 	if err != nil && !MayPass(err) && !errors.Is(err, raftlog.ErrStateLost) {
 		return errors.Join(err, h.markFile.Close(), lock.Close())
@@ -189,6 +196,20 @@ func (h *Host) Status() []Status {
 		return s.node.Status()
 	}
 	return nil
+}
+
+// Stateless reports whether the disk is known to have no group's state, also while the replicas are stopped.
+func (h *Host) Stateless() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if s := h.session.Load(); s != nil {
+		return !s.hasState()
+	}
+	return h.wasStateless
+}
+
+func (s *session) hasState() bool {
+	return slices.ContainsFunc(s.log.Groups(), func(id uint32) bool { return s.log.Group(id).Origin().Store != 0 })
 }
 
 // Scrubbed reports whether all of the replicas' state has been read, and found
@@ -339,7 +360,7 @@ func (h *Host) serve(s *session) error {
 	<-s.ctx.Done()
 	cause := context.Cause(s.ctx)
 	h.mutex.Lock()
-	h.stopped = cause
+	h.stopped, h.wasStateless = cause, !s.hasState()
 	h.session.Store(nil)
 	h.mutex.Unlock()
 	if err := s.finish(); err != nil {

@@ -16,6 +16,7 @@ type answersReport struct {
 	Version          uint64
 	Missing, Surplus int
 	Fault            string
+	Closed           bool // by that fault, so that it cannot be read either
 	// Disk changes if the node's answers, or all of its data, are emptied or rolled back.
 	Disk uint64
 }
@@ -24,7 +25,7 @@ func (n *node) reportAnswers() answersReport {
 	status := n.answers.Status()
 	r := answersReport{Version: status.Version, Missing: status.Missing, Surplus: status.Surplus, Disk: status.Folder ^ n.host.Disk()}
 	if status.Fault != nil {
-		r.Fault = diskFault(status.Fault)
+		r.Fault, r.Closed = diskFault(status.Fault), status.Folder == 0
 	}
 	return r
 }

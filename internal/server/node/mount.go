@@ -57,31 +57,40 @@ func (n *node) mayLeaveDisk(ctx context.Context) (may bool) {
 	defer func() { n.leavingDisk.Store(may) }()
 	view := n.catalog.View()
 	// A folder that has had neither the catalog nor a group's state has nothing to spare.
-	if view.Version == 1 && !slices.ContainsFunc(n.host.Status(), func(r replica.Status) bool { return r.Applied > 0 }) {
+	if view.Version == 1 && n.host.Stateless() {
 		return true
 	}
-	return canSpare(view, n.transport.Self(), n.gather(ctx, view))
+	return canSpare(view, n.transport.Self(), n.gather(ctx, view), n.host.Stateless())
 }
 
 // canSpare reports whether the other nodes have every copy that they should, and majorities without this one.
-func canSpare(view *catalog.View, self transport.NodeID, reports []report) bool {
+func canSpare(view *catalog.View, self transport.NodeID, reports []report, stateless bool) bool {
 	if view.Node(self) == nil || !reports[self-1].Node.Up || view.Replicas < 3 {
 		return false
 	}
-	// What its own folder lacks or refuses is no reason to stay there.
-	own := &reports[self-1]
-	stopped := !own.isReady()
-	own.LeavingDisk, own.Node.NotReady, own.Node.BlocksMissing, own.Answers.Fault, own.Answers.Missing = false, "", 0, "", 0
+	own, asTold := &reports[self-1], slices.Clone(reports)
+	stopped := !own.isReady() && !stateless
+	own.LeavingDisk, own.HiddenFolder = false, true
+	// What a hidden folder lacks or refuses is no reason to stay, since that folder is to be left too.
+	for i := range reports {
+		if r := &reports[i]; r.HiddenFolder {
+			r.Node.NotReady, r.Node.BlocksMissing, r.Answers.Fault, r.Answers.Missing, r.Answers.Version = "", 0, "", 0, view.Arranged
+		}
+	}
 	status, found := summarize(view, nil, reports)
 	elsewhere := checkSilentNodes(view, reports).texts() // about answers that are not on this folder
+	atStake := answers | blocks
+	if own.Answers.Closed { // it can hand none over, and keeps the others from comparing theirs
+		atStake = blocks
+	}
 	lacksCopies := func(p problem) bool {
-		return p.stakes&(answers|blocks) != nothing && !slices.Contains(elsewhere, p.text)
+		return p.stakes&atStake != nothing && !slices.Contains(elsewhere, p.text)
 	}
 	if slices.ContainsFunc(found, lacksCopies) || slices.ContainsFunc(reports, func(r report) bool { return r.LeavingDisk }) {
 		return false
 	}
 	cannotVote := func(m apitypes.MemberStatus) bool {
-		return m.Node == uint32(self) || m.Learner || int(m.Node) > len(reports) || !reports[m.Node-1].isReady()
+		return m.Node == uint32(self) || m.Learner || int(m.Node) > len(reports) || !asTold[m.Node-1].isReady()
 	}
 	for id, group := range slices.Insert(status.Shards, 0, status.Catalog) {
 		// The group's own list may name this node for a replica on the other disk. Stopped replicas are in no report.

@@ -11,8 +11,9 @@ import (
 // Nodes 1 to 3 have the catalog, and node 1 is leaving. The shard has no leader, and is not on node 1's folder.
 func TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt(t *testing.T) {
 	type scene struct {
-		view    *catalog.View
-		reports []report
+		view      *catalog.View
+		reports   []report
+		stateless bool
 	}
 	shardIsLed := func(s *scene) {
 		shard := s.reports[1].Replicas[0]
@@ -26,6 +27,11 @@ func TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt(t *testing.T) {
 	lacksBlocks := func(s *scene) { s.reports[3].Node.BlocksMissing = 1 }
 	lacksAnswers := func(s *scene) { s.reports[3].Answers.Missing = 1 }
 	isNew := func(s *scene) { s.reports[2].Replicas = nil }
+	hidden := func(s *scene) { s.reports[3].HiddenFolder = true }
+	bothStopped := func(s *scene) {
+		stopped(s)
+		s.stateless, s.reports[3].Node.NotReady = true, "its replicas have stopped"
+	}
 	type changes = []func(*scene)
 	for name, c := range map[string]struct {
 		changes changes
@@ -38,17 +44,21 @@ func TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt(t *testing.T) {
 			s.view.Nodes = append(s.view.Nodes, catalog.Node{ID: 5, State: catalog.Lost}, catalog.Node{ID: 6, State: catalog.Lost, Zone: "b"})
 			s.reports = append(s.reports, report{}, report{})
 		}}, true},
-		"a member is new":                       {changes{isNew}, false},
-		"a node lacks blocks":                   {changes{lacksBlocks}, false},
-		"a node lacks answers":                  {changes{lacksAnswers}, false},
-		"it stands in for a keeper":             {changes{func(s *scene) { s.reports[0].Answers.Surplus = 1 }}, false},
-		"there is one copy of everything":       {changes{func(s *scene) { s.view.Replicas = 1 }}, false},
-		"it is full":                            {changes{full}, true},
-		"it is full, and a node lacks answers":  {changes{full, lacksAnswers}, false},
-		"it stopped":                            {changes{shardIsLed, stopped}, true},
-		"it stopped, and a node lacks blocks":   {changes{shardIsLed, stopped, lacksBlocks}, false},
-		"it stopped, and a member is new":       {changes{shardIsLed, stopped, isNew}, false},
-		"it stopped, and may be what is missed": {changes{stopped}, false},
+		"a member is new":                          {changes{isNew}, false},
+		"a node lacks blocks":                      {changes{lacksBlocks}, false},
+		"a node lacks answers":                     {changes{lacksAnswers}, false},
+		"it stands in for a keeper":                {changes{func(s *scene) { s.reports[0].Answers.Surplus = 1 }}, false},
+		"there is one copy of everything":          {changes{func(s *scene) { s.view.Replicas = 1 }}, false},
+		"it is full":                               {changes{full}, true},
+		"it is full, and a node lacks answers":     {changes{full, lacksAnswers}, false},
+		"it stopped":                               {changes{shardIsLed, stopped}, true},
+		"it stopped, and a node lacks blocks":      {changes{shardIsLed, stopped, lacksBlocks}, false},
+		"it stopped, and a member is new":          {changes{shardIsLed, stopped, isNew}, false},
+		"it stopped, and may be what is missed":    {changes{stopped}, false},
+		"its answers cannot be opened":             {changes{full, lacksAnswers, func(s *scene) { s.reports[0].Answers.Closed = true }}, true},
+		"another hidden folder is full":            {changes{hidden, lacksBlocks, lacksAnswers}, true},
+		"two hidden folders stopped without votes": {changes{hidden, bothStopped}, true},
+		"a voter on a hidden folder stopped":       {changes{func(s *scene) { s.reports[2].HiddenFolder, s.reports[2].Node.NotReady = true, "stopped" }}, false},
 	} {
 		s := &scene{view: &catalog.View{Replicas: 3, Shards: 1, Nodes: []catalog.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}}}
 		for _, node := range s.view.Nodes {
@@ -61,7 +71,7 @@ func TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt(t *testing.T) {
 		for _, change := range c.changes {
 			change(s)
 		}
-		if got := canSpare(s.view, 1, s.reports); got != c.want {
+		if got := canSpare(s.view, 1, s.reports, s.stateless); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
