@@ -25,7 +25,7 @@ while the one that knows is up. So the replica asks for each voter's term and la
 a candidate or a leader only if at least half of the voters, without itself, are no further on. Every majority that it was in has one of those. It is confirmed once
 that holds for its own log. The voters are the newest that any peer shows, or it would wait for members that left while it was down.
 
-A node that answers without a replica counts, since waiting would not bring its disk back. A rollback beside a lost disk is thus two lost disks.
+At first any node's answer counted, which [left two holes](bug-restored-machine-does-not-wait.md). A reinstalled machine's still does, since waiting would not bring its disk back. A rollback beside one is thus two lost disks.
 
 **The wait is four minutes,** and starts when a majority has answered, as promise 5's five do. Then the replica votes, and the status calls it unconfirmed.
 
@@ -34,8 +34,8 @@ A node that answers without a replica counts, since waiting would not bring its 
 | Event | Before | Now |
 |---|---|---|
 | A process restarts | No wait | No wait |
-| Machines boot, and every replica of three or four of five are up | No wait | One more round trip, and a write for each group |
-| A machine boots, and its group has a bare majority | No wait | Four minutes without that group |
+| Machines boot and every replica is up, or one boots and four of five are up | No wait | One more round trip, and a write for each group |
+| Any other boot that its group needs for a majority | No wait | Four minutes without that group |
 | A write to the log | Two syncs | Two syncs, and 24 bytes written to memory |
 
 The third row also holds for a container that gets a new `/dev/shm`, for the first start of this release, and for every start on macOS. It costs

@@ -1,8 +1,11 @@
 package replica_test
 
 import (
+	"path"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/replica/replicatest"
@@ -68,6 +71,60 @@ func TestARestoredMachineWaitsForThePeerThatKnowsBetter(t *testing.T) {
 	}
 }
 
+// Node 1 has the entries on a disk that is not mounted yet.
+func TestANodeWithoutItsDiskVouchesForNobody(t *testing.T) {
+	t.Parallel()
+	c := startWaiting(t, 3, new(time.Hour))
+	c.settle(0, 1, 2, 3)
+	c.Kill(3)
+	old := c.copyMachine(2)
+	c.add(1, 0, 5, 0)
+	c.Kill(1)
+	c.Kill(2)
+	late := c.Disks[1]
+	c.Disks[1], c.Disks[2] = vfs.NewCrashableMem(), old
+	must(t, c.Disks[1].MkdirAll(path.Dir(replicatest.MarkFile), 0o700))
+	must(t, vfs.CopyAcrossFS(late, replicatest.MarkFile, c.Disks[1], replicatest.MarkFile))
+	c.boot(1, 2, 3)
+	c.wantNoService(3)
+	c.Kill(1)
+	c.Disks[1] = late
+	c.Start(1)
+	c.add(3, 0, 1, 0)
+}
+
+func TestTwoRestoredMachinesOfFiveDoNotVouchForEachOther(t *testing.T) {
+	t.Parallel()
+	c := startWaiting(t, 5, new(time.Hour))
+	c.settle(0, 1, 2, 3, 4, 5)
+	c.Kill(4)
+	c.Kill(5)
+	second, third := c.copyMachine(2), c.copyMachine(3)
+	c.add(1, 0, 5, 0)
+	for _, node := range []replica.NodeID{1, 2, 3} {
+		c.Kill(node)
+	}
+	c.Disks[2], c.Disks[3] = second, third
+	c.boot(2, 3)
+	c.Start(4)
+	c.Start(5)
+	c.wantNoService(4)
+	c.Start(1)
+	c.add(4, 0, 1, 0)
+}
+
+func TestNobodyWaitsForAReinstalledMachine(t *testing.T) {
+	t.Parallel()
+	c := startWaiting(t, 3, new(time.Hour))
+	c.settle(0, 1, 2, 3)
+	for _, node := range []replica.NodeID{1, 2, 3} {
+		c.Kill(node)
+	}
+	c.Disks[1] = nil
+	c.boot(1, 2, 3)
+	c.add(2, 0, 1, 0)
+}
+
 // Node 5 has the entry, but dies before it has saved node 2's mark. Nodes 2 to 4 are a majority without it.
 func TestARestoredMachineVotesForNoLogThatLacksWhatAPeerHas(t *testing.T) {
 	t.Parallel()
@@ -81,13 +138,16 @@ func TestARestoredMachineVotesForNoLogThatLacksWhatAPeerHas(t *testing.T) {
 		c.Kill(node)
 	}
 	c.Disks[2] = old
-	c.boot(2, 3, 4, 5)
+	c.boot(2)
+	for _, node := range []replica.NodeID{3, 4, 5} {
+		c.Start(node)
+	}
 	c.add(3, 0, 1, 0)
 }
 
 func TestMachinesThatBootTogetherDoNotWait(t *testing.T) {
 	t.Parallel()
-	for nodes, booting := range map[int][]replica.NodeID{1: {1}, 3: {1, 2, 3}, 5: {2, 3, 4, 5}} {
+	for nodes, booting := range map[int][]replica.NodeID{1: {1}, 3: {1, 2, 3}, 5: {1, 2, 3, 4, 5}} {
 		c := startWaiting(t, nodes, new(time.Hour))
 		c.add(1, 0, 5, 0)
 		for node := range replica.NodeID(nodes) {

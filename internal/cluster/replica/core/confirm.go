@@ -15,7 +15,7 @@ import (
 // are then unconfirmed: each may have forgotten entries and votes. Those had a majority, so such a
 // replica asks the other voters how far they have got. It backs a log or a term, its own too, only
 // if so many of them are no further that the rest could not have made a majority with it. Once its
-// own log and term pass that test, it is confirmed.
+// own log and term pass that test, it is confirmed. Any minority may have been restored together.
 //
 // A group with a majority must serve within five minutes, so the test is dropped after a wait
 // (journal/rollback-or-reboot.md).
@@ -30,10 +30,19 @@ func (a reach) within(b reach) bool {
 	return a.Term <= b.Term && (a.LastTerm < b.LastTerm || a.LastTerm == b.LastTerm && a.LastIndex <= b.LastIndex)
 }
 
+// A statement is a node's answer.
+type statement struct {
+	Reach       reach
+	Replica     uint64 // 0 if it has none
+	Unconfirmed bool
+	// OnlyDisk says that no other replica of the node can come back, as one on a disk that is mounted late does.
+	OnlyDisk bool
+}
+
 // confirmation is an unconfirmed replica's.
 type confirmation struct {
-	// reached has each node's first answer, which is past all that this replica can have forgotten.
-	reached map[NodeID]reach
+	// reached has each node's first answer for a replica, which is past all that this one can have forgotten.
+	reached map[NodeID]statement
 	// The newest members that a peer has shown, and as of which entry.
 	members *pb.ConfState
 	applied uint64
@@ -49,7 +58,7 @@ type confirmation struct {
 func (r *replica) loadConfirmation() {
 	reboot, id := r.node.Log.Standing().GetReboot(), uint32(r.group.id)
 	if r.origin.Created < reboot.GetSequence() && !slices.Contains(reboot.Confirmed, id) {
-		r.confirmation = &confirmation{reached: map[NodeID]reach{}, gaveUp: slices.Contains(reboot.GaveUp, id)}
+		r.confirmation = &confirmation{reached: map[NodeID]statement{}, gaveUp: slices.Contains(reboot.GaveUp, id)}
 	}
 }
 
@@ -63,15 +72,16 @@ func (r *replica) askReach(node NodeID) {
 	r.node.send(node, message{verb: verbAskReach, group: r.group.id})
 }
 
-// tellReach answers for a node without a replica too: nobody need wait for what it has lost.
+// tellReach answers for a node without a replica too: nobody need wait for what it has lost for good.
 func (g *group) tellReach(to NodeID, question message) {
 	if g.recreating {
 		return
 	}
-	var own reach
+	own := statement{OnlyDisk: len(g.node.Log.OtherDisks()) == 0}
 	answer, members := message{verb: verbReach, group: g.id, replica: question.mark.Boot}, new(pb.ConfState)
 	if r := g.replica; r != nil {
-		own, answer.number, members = r.reach(), r.applied, r.members
+		own.Reach, own.Replica, own.Unconfirmed = r.reach(), r.id, r.confirmation != nil && !r.confirmation.saving
+		answer.number, members = r.applied, r.members
 	}
 	answer.body, _ = binary.Append(nil, binary.LittleEndian, own) // its size is fixed
 	answer.body = appendIDs(appendIDs(answer.body, members.Voters), members.VotersOutgoing)
@@ -79,13 +89,13 @@ func (g *group) tellReach(to NodeID, question message) {
 }
 
 func (r *replica) hearReach(from NodeID, m message) {
-	var reached reach
+	var reached statement
 	size, err := binary.Decode(m.body, binary.LittleEndian, &reached)
 	c := r.confirmation
 	if c == nil || err != nil || m.replica != r.node.Log.Mark().Boot {
 		return
 	}
-	if _, heard := c.reached[from]; !heard {
+	if first, heard := c.reached[from]; !heard || first.Replica != reached.Replica {
 		c.reached[from] = reached
 	}
 	if m.number > c.applied {
@@ -104,20 +114,27 @@ func (r *replica) electorates() (voters, outgoing []uint64) {
 }
 
 // peersWithin counts the other voters that have answered, and had got no further than limit.
-func (r *replica) peersWithin(voters []uint64, limit reach) (count int) {
+// The unsure ones may have forgotten something too, or are lost for good.
+func (r *replica) peersWithin(voters []uint64, limit reach) (sure, unsure int) {
 	for _, voter := range voters {
-		if reached, heard := r.confirmation.reached[nodeOf(voter)]; heard && reached.within(limit) {
-			count++
+		switch said := r.confirmation.reached[nodeOf(voter)]; {
+		case said.Replica != voter && !said.OnlyDisk || !said.Reach.within(limit):
+		case said.Replica != voter || said.Unconfirmed:
+			unsure++
+		default:
+			sure++
 		}
 	}
-	return count
+	return sure, unsure
 }
 
 // vouchedFor reports whether every majority that this replica may have been in has another member within limit.
 func (r *replica) vouchedFor(limit reach) bool {
 	suffice := func(voters []uint64) bool {
 		alone := len(voters) == 1 && nodeOf(voters[0]) == r.node.Self
-		return alone || 2*r.peersWithin(voters, limit) >= len(voters)
+		sure, unsure := r.peersWithin(voters, limit)
+		accomplices := max(0, (len(voters)-1)/2-1) // the rest of a minority with this one
+		return alone || 2*(sure+max(0, unsure-accomplices)) >= len(voters)
 	}
 	voters, outgoing := r.electorates()
 	return len(voters) > 0 && suffice(voters) && suffice(outgoing)
@@ -176,8 +193,8 @@ func (r *replica) tickConfirmation() {
 			r.askReach(peer)
 		}
 	}
-	answered := r.peersWithin(voters, reach{math.MaxUint64, math.MaxUint64, math.MaxUint64})
-	if c.ticks > 0 && (c.led || len(voters) > 0 && 2*(answered+1) > len(voters)) {
+	sure, unsure := r.peersWithin(voters, reach{math.MaxUint64, math.MaxUint64, math.MaxUint64})
+	if c.ticks > 0 && (c.led || len(voters) > 0 && 2*(sure+unsure+1) > len(voters)) {
 		c.waited += min(max(0, r.now.Sub(c.lastTick)), time.Second) // a pause is no time to be reached in
 	}
 	c.ticks, c.lastTick = c.ticks+1, r.now

@@ -73,7 +73,7 @@ const (
 	verbPassOn
 	// verbAskReach comes from an unconfirmed replica.
 	verbAskReach
-	// verbReach has the sender's reach, and its voters as of entry number. replica: the boot that asked.
+	// verbReach has the sender's statement, and its voters as of entry number. replica: the boot that asked.
 	verbReach
 )
 
