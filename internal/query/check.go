@@ -15,6 +15,7 @@ func (p *planner) noteUndeclared() {
 		return
 	}
 	before := len(p.Notes)
+	p.noteSteps = stepsFor(p.table)
 	for _, whole := range p.expressions {
 		whole.Find(func(n *expr.Node) bool {
 			if len(n.Args) == 0 || n.Args[0].Type != expr.Text || n.Reads < 0 || n.Reads >= p.firstSlot() || !p.isCategory(n.Reads) {
@@ -34,6 +35,13 @@ func (p *planner) noteUndeclared() {
 	p.revised = p.revised || len(p.Notes) > before
 }
 
+// maySearch takes steps from an allowance of their own, so that a note is given up and never the query.
+func (p *planner) maySearch(steps int) bool {
+	p.noteSteps -= steps
+	p.pauser.count(steps)
+	return p.noteSteps >= 0
+}
+
 func (p *planner) noteUnmatched(like *expr.Node) {
 	c, pattern := &p.table.Columns[like.Reads-1], like.Args[1].Value.Text()
 	if like.Args[0].Op == expr.Variable && isPrefixPattern(pattern) {
@@ -41,7 +49,7 @@ func (p *planner) noteUnmatched(like *expr.Node) {
 		return
 	}
 	for code := range c.Size() + 1 {
-		if p.spend(like, like.Size); p.evalAt(like, code).IsTrue() {
+		if !p.maySearch(like.Size) || p.evalAt(like, code).IsTrue() {
 			return
 		}
 	}
@@ -52,7 +60,9 @@ func (p *planner) noteUnmatched(like *expr.Node) {
 func (p *planner) noteUnreached(in *expr.Node) {
 	c, reached := &p.table.Columns[in.Reads-1], make([]bool, len(in.Set))
 	for code, left := uint32(0), len(in.Set); code <= c.Size() && left > 0; code++ {
-		p.spend(in, in.Args[0].Size)
+		if !p.maySearch(in.Args[0].Size) {
+			return
+		}
 		if i, found := slices.BinarySearchFunc(in.Set, p.evalAt(in.Args[0], code), expr.Compare); found && !reached[i] {
 			reached[i], left = true, left-1
 		}

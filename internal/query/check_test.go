@@ -1,8 +1,11 @@
 package query
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"ration/internal/schema"
 )
 
 func TestAnUndeclaredValueIsNotedWhereverItStands(t *testing.T) {
@@ -36,6 +39,20 @@ func TestAMisspeltValueIsNotedWhateverItsCase(t *testing.T) {
 	} {
 		if got := must(prepare("SELECT COUNT(*) FROM visits WHERE "+test, clinic, clinicDays, hugeRho)).Notes; len(got) != notes {
 			t.Errorf("%s: the notes are %q", test, got)
+		}
+	}
+}
+
+func TestTheSearchForANoteRefusesNoQuery(t *testing.T) {
+	table := *clinic
+	table.Columns = []schema.Column{{Name: "diagnosis", Type: schema.Category}}
+	for code := range 70_200 {
+		table.Columns[0].Values = append(table.Columns[0].Values, fmt.Sprintf("%c%04d", 'A'+code/2700, code%2700))
+	}
+	const sql = "SELECT CASE WHEN SUBSTR(diagnosis, 1, 3) IN ('U07', 'Z20') THEN 'covid' ELSE 'other' END, COUNT(*) FROM visits GROUP BY 1"
+	for query, notes := range map[string]int{sql: 0, strings.Replace(sql, "Z20", "z20", 1): 1} {
+		if plan, err := prepare(query, &table, clinicDays, hugeRho); err != nil || len(plan.Notes) != notes {
+			t.Errorf("%s: got %v, or not %d notes", query, err, notes)
 		}
 	}
 }

@@ -118,6 +118,7 @@ type planner struct {
 	merged int // see mergedDays
 
 	bindSteps, steps int // left
+	noteSteps        int // left, see maySearch
 	values           []expr.Value
 	ranges           []expr.Range
 	widths           []int // by column, once widthOf has been asked
