@@ -6,6 +6,7 @@
 
 **Cause.** Each node waited for the others to be ready without it, and none could be, since none had the catalog.
 
-**Fix.** A node leaves at once a folder that has had neither the catalog nor any group's state.
+**Fix.** A node leaves at once a folder that has had neither the catalog nor any group's state. The tester then showed the same wait with mount points that had an *old* catalog, from an earlier late start or from a peer, so
+a folder that is behind the catalog's mark is left at once too.
 
-**Test.** `TestNodesThatAllStartedWithoutTheirDisksGoBackToThem`.
+**Test.** `TestNodesThatAllStartedWithoutTheirDisksGoBackToThem` and `TestANodeLeavesAnOutdatedMountPointAtOnce`.

@@ -167,6 +167,31 @@ func TestNodesThatAllStartedWithoutTheirDisksGoBackToThem(t *testing.T) {
 	wantSpentOnce(t, cluster, days)
 }
 
+// The mount point has the data of an earlier time, and only the disk has the catalog that the mark asks for.
+func TestANodeLeavesAnOutdatedMountPointAtOnce(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
+	dir := cluster.Node(1).Dir
+	cluster.Run("user", "add", "ada")
+	cluster.Stop(1)
+	must(t, os.CopyFS(dir+".unmounted", os.DirFS(dir)))
+	cluster.Restart(1)
+	cluster.AwaitHealthy()
+	days := spendOnce(t, cluster)
+	cluster.Stop(1)
+	swap(t, dir, dir+".unmounted")
+	cluster.Restart(1)
+	clustertest.Await(t, func() error {
+		if strings.Count(cluster.Log(1), `"msg":"started"`) < 3 {
+			return errors.New("node 1 has not started")
+		}
+		return nil
+	})
+	cluster.Signal(1, syscall.SIGSTOP)
+	swap(t, dir, dir+".unmounted")
+	cluster.Signal(1, syscall.SIGCONT)
+	wantSpentOnce(t, cluster, days)
+}
+
 // Two nodes in turn have healed onto their bare mount points, which so have most of the votes.
 func TestNodesGoBackToTheirDisksOneAtATime(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
@@ -216,7 +241,7 @@ func TestANodeKeepsToAHiddenFolderWhileAnotherIsDown(t *testing.T) {
 	dir := cluster.Node(1).Dir
 	must(t, os.Rename(dir, dir+".unmounted"))
 	cluster.Restart(1)
-	awaitOpened(t, dir)
+	awaitProblem(t, cluster.Through(1), "node 2 is down") // so it has the catalog
 	cluster.Signal(1, syscall.SIGSTOP)
 	swap(t, dir, dir+".unmounted")
 	cluster.Signal(1, syscall.SIGCONT)

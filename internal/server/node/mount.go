@@ -56,8 +56,8 @@ func (n *node) mayLeaveDisk(ctx context.Context) (may bool) {
 	n.leavingDisk.Store(true)
 	defer func() { n.leavingDisk.Store(may) }()
 	view := n.catalog.View()
-	// A folder that has had neither the catalog nor a group's state has nothing to spare.
-	if view.Version == 1 && n.host.Stateless() {
+	// A folder on which the node has yet to catch up with the catalog has nothing to spare.
+	if n.catalog.BehindMark() || view.Version == 1 && n.host.Stateless() {
 		return true
 	}
 	return canSpare(view, n.transport.Self(), n.gather(ctx, view), n.host.Stateless())
