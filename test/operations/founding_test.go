@@ -122,7 +122,7 @@ func TestFirstNodesFoundNothingOnceOthersWereAdded(t *testing.T) {
 
 func TestANodeThatKeepsOnlyItsConfigurationFoundsNothing(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
-	joined := filepath.Join(cluster.ConfigDir(1), node.JoinedFile)
+	joined := filepath.Join(cluster.ConfigDir(1), node.JoinedPrefix+cluster.AwaitHealthy().Cluster)
 	clustertest.Await(t, func() error {
 		_, err := os.Stat(joined)
 		return err
@@ -136,6 +136,12 @@ func TestANodeThatKeepsOnlyItsConfigurationFoundsNothing(t *testing.T) {
 	if foundings := strings.Count(cluster.Log(1), "founding the cluster"); foundings != 1 {
 		t.Errorf("the cluster was founded %d times", foundings)
 	}
+
+	cluster.Kill(1)
+	cluster.Reinstall(1)
+	must(t, os.WriteFile(filepath.Join(cluster.ConfigDir(1), node.JoinedPrefix+"another"), nil, 0o600))
+	cluster.Restart(1)
+	cluster.AwaitHealthy() // since what an earlier cluster left bars nothing
 }
 
 func TestAShardThatLosesAllItsMachinesStaysFrozen(t *testing.T) {

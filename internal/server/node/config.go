@@ -27,8 +27,8 @@ const (
 	removedFile  = "removed" // empty; written by a node that has left the cluster
 	// FoundedFile is empty, and keeps a first node from ever founding the cluster.
 	FoundedFile = "founded"
-	// JoinedFile does the same, and is written by the node itself.
-	JoinedFile = "joined"
+	// JoinedPrefix and a cluster's ID name a file that does the same, and is written by the node itself.
+	JoinedPrefix = "joined."
 )
 
 // DataFolder holds the data of nodes on separate machines, unless an operator moves it.

@@ -164,9 +164,12 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 		Dir: replicaFolder, MarkFile: n.config.MarkFile,
 		FirstNodes: len(first.Nodes), Founding: first.Placement,
 		Nodes:     func() []replica.NodeID { return slices.Collect(maps.Keys(n.catalog.View().Peers())) },
-		MayFound:  func() bool { return mayFound(dir, n.catalog.View()) },
+		MayFound:  func() bool { return n.catalog.View().Version == 1 && n.foundingRecord(dir) == "" },
 		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Logger: n.logger,
 	})
+	if record := n.foundingRecord(dir); record != "" && n.catalog.View().Version == 1 {
+		n.logger.Info("this node has no catalog, and waits for its peers': a file says that the cluster has been founded", "file", record)
+	}
 	joined := sync.OnceFunc(func() { n.noteJoined(dir) })
 	n.host.OnLeader(func(replica.GroupID) { joined() })
 	var stopCalls func()

@@ -75,17 +75,19 @@ func isRemoved(view *catalog.View, id transport.NodeID) bool {
 	return node != nil && node.State == catalog.Removed
 }
 
-// mayFound is false if the node's catalog or its configuration folder shows that the
-// cluster was founded.
-func mayFound(dir string, view *catalog.View) bool {
-	_, founded := os.Stat(filepath.Join(dir, FoundedFile))
-	_, joined := os.Stat(filepath.Join(dir, JoinedFile))
-	return view.Version == 1 && errors.Is(founded, fs.ErrNotExist) && errors.Is(joined, fs.ErrNotExist)
+// foundingRecord returns a file in the configuration folder that shows that the cluster was founded, or "".
+func (n *node) foundingRecord(dir string) string {
+	for _, name := range []string{FoundedFile, JoinedPrefix + n.clusterID} {
+		if _, err := os.Stat(filepath.Join(dir, name)); !errors.Is(err, fs.ErrNotExist) {
+			return filepath.Join(dir, name)
+		}
+	}
+	return ""
 }
 
 // noteJoined leaves a record of the founding that outlasts the node's data and its marks.
 func (n *node) noteJoined(dir string) {
-	file, _, err := raftlog.DiskFolder{FS: vfs.Default, Path: dir}.Open(JoinedFile)
+	file, _, err := raftlog.DiskFolder{FS: vfs.Default, Path: dir}.Open(JoinedPrefix + n.clusterID)
 	if err != nil {
 		n.logger.Warn("cannot note in the configuration folder that the cluster is founded", "error", err)
 		return

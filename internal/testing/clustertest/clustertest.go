@@ -298,7 +298,9 @@ func (c *Cluster) Reinstall(id int) {
 	c.t.Helper()
 	marks, err := filepath.Glob(filepath.Join(c.folder.ConfigDir(transport.NodeID(id)), "mark*"))
 	Must(c.t, err)
-	for _, path := range append(marks, c.Node(id).Dir, filepath.Join(c.ConfigDir(id), node.JoinedFile)) {
+	joined, err := filepath.Glob(filepath.Join(c.ConfigDir(id), node.JoinedPrefix+"*"))
+	Must(c.t, err)
+	for _, path := range append(append(marks, joined...), c.Node(id).Dir) {
 		Must(c.t, os.RemoveAll(path))
 	}
 }

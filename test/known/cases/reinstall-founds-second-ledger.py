@@ -22,8 +22,8 @@ for node in machines:
     cluster.kill(node)
     shutil.rmtree(folder(cluster, node))
     config = folder(cluster, node, "config")
-    for written in [*config.glob("mark*"), config / "joined"]:
-        written.unlink(missing_ok=True)
+    for written in [*config.glob("mark*"), *config.glob("joined.*")]:
+        written.unlink()
 for node in machines:
     cluster.start(node)
 assert healthy(cluster)["cluster"] == before
