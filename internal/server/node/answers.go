@@ -87,13 +87,17 @@ func checkSilentNodes(view *catalog.View, reports []report) (found problems) {
 			silent = append(silent, node.ID)
 		}
 	}
-	// Without a silent node, waiting can save nothing.
-	if len(silent) == 0 || !couldHoldEveryCopy(view, slices.Concat(silent, gone)) {
-		return nil
-	}
-	if len(gone) == 0 {
+	isDraining := func(id transport.NodeID) bool { return view.Node(id).State == catalog.Draining }
+	switch {
+	case !couldHoldEveryCopy(view, slices.Concat(silent, gone)):
+	case len(silent) == 0:
+		// A disk may only be late. It can come back to a node in service, but not to a removed one.
+		if slices.ContainsFunc(gone, isDraining) {
+			found.add(answers, "nodes %v are without the disks that may have the only copies of some answers", gone)
+		}
+	case len(gone) == 0:
 		found.add(answers, "nodes %v are silent, and may have the only copies of some answers", silent)
-	} else {
+	default:
 		found.add(answers, "nodes %v are silent, and may have the only copies of some answers now that nodes %v have lost theirs", silent, gone)
 	}
 	return found

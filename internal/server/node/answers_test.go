@@ -63,14 +63,25 @@ func TestSilentNodesAreNeededOnlyIfTheyCouldHoldEveryCopy(t *testing.T) {
 	}
 }
 
+func TestDrainingNodesThatReturnOnOtherDisksAreStillNeeded(t *testing.T) {
+	for script, needed := range map[string]bool{
+		"drain1 empty1": false, "drain1 drain2": false, "drain1 drain2 empty1 empty2": true, "drain1 empty1 empty2": true,
+	} {
+		view := playScript(t, "aaaaaaaaa", "settle "+script)
+		if found := checkSilentNodes(view.View, view.reports(catalog.Draining)); len(found) > 0 != needed {
+			t.Errorf("after %q: %v", script, found.texts())
+		}
+	}
+}
+
 type scriptedView struct {
 	*catalog.View
 	disks map[uint32]uint64
 }
 
-func (v scriptedView) reports() []report {
+func (v scriptedView) reports(alsoUp ...catalog.NodeState) []report {
 	reports := make([]report, len(v.Nodes))
-	for _, node := range v.NodesIn(catalog.Active) {
+	for _, node := range v.NodesIn(append(alsoUp, catalog.Active)...) {
 		reports[node.ID-1] = report{Node: apitypes.NodeStatus{Up: true}, Answers: answersReport{Disk: v.disks[uint32(node.ID)]}}
 	}
 	return reports

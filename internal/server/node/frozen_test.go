@@ -25,3 +25,17 @@ func TestAShardIsNotFrozenWhileSilentNodesMayHaveItsMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardThatNoNodeReportsMayBeOnAnyNode(t *testing.T) {
+	view := &catalog.View{Version: 9, Shards: 1, Replicas: 3, Placement: replica.Placement{0: {1}, 1: {1, 2, 3}}}
+	reports := make([]report, 6)
+	for id := range transport.NodeID(6) {
+		view.Nodes = append(view.Nodes, catalog.Node{ID: id + 1})
+		reports[id].Node.Up = true
+	}
+	reports[0].Replicas = []replica.Status{{Leading: true, Leader: 1, Applied: 9, Members: []replica.Member{{Node: 1}}}}
+	_, found := summarize(view, nil, reports)
+	if atStake, err := found.checkRemoval(4, nothing); atStake != replicas || err == nil {
+		t.Errorf("%q are at stake, among %q", atStake, found.texts())
+	}
+}

@@ -156,6 +156,9 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 	status := apitypes.Status{Replicas: view.Replicas, Release: uint32(view.Release), Survives: view.Survives(), Warnings: view.Warnings()}
 	var found problems
 	for _, loss := range view.Losses {
+		if loss == catalog.LostAnswers {
+			loss += ", unless they were on disks that were mounted late"
+		}
 		found.add(nothing, `%s: see docs/lost-disk.md, then run "ration cluster acknowledge"`, loss)
 	}
 	groups := bestKnown(view, reports)
@@ -243,9 +246,8 @@ func checkLostDays(reports []report) (found problems) {
 	return found
 }
 
-// memberNodes is never nil.
-func memberNodes(group apitypes.GroupStatus) []uint32 {
-	nodes := []uint32{}
+// memberNodes is nil if no node has a replica to tell. The group may then be on any node's other disk.
+func memberNodes(group apitypes.GroupStatus) (nodes []uint32) {
 	for _, member := range group.Members {
 		nodes = append(nodes, member.Node)
 	}

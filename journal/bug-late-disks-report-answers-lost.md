@@ -1,0 +1,10 @@
+# The status called answers lost that were on late disks
+
+**Found by** the tester of disks and upgrades. Five nodes of nine started before their disks, and an analyst retried a job meanwhile. After the mounts all 45 retries got their bytes, and the status still said that answers had lost every copy.
+
+**Cause.** A read that every node denies is reported to the catalog, where it stays until a steward acknowledges it. A node cannot tell a late disk from a lost one.
+
+**Fix.** The status names both causes, and the manual says what to do for each. The report itself stays until it is acknowledged, so the tester's script, which looks for it, still objects.
+I did not build a way to take it back: that needs every failed read to be stored and tried again, and a mistake there would hide a real loss.
+
+**Test.** `TestAnswersThatNoNodeHadMayBeOnLateDisks`.
