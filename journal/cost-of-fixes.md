@@ -14,3 +14,18 @@ connection, and the clients' hedging. They were timed together, on an otherwise 
 
 No cost shows beyond the spread of the runs. The worst was the mix at 2,834 a second, with a p99 of 524 ms against 383 to 465 for release 0.2.0. Loading the 60 million rows took
 7.2 to 7.6 s, against 6.6 to 6.8 and once 10.4. The fixes were not timed one by one, so a small cost may hide behind a small gain.
+
+## The later fixes
+
+These came after `c466be6`: one request to an ID, the queue for absent days, reuse across kinds of noise, and the hash in each frame of the log. The machine and the turns were the same.
+
+    SHARDS=8 ROWS=12000000 EXACT=0 SEED=1 CLIENTS=160 WAIT=30s bench/cluster mix:20000:3
+
+| Change | Shards | Before, jobs/s | After |
+|---|---|---|---|
+| All, up to `30c3a0d` | 1 | 7,667; 8,379; 8,678 | 8,317; 8,381; 8,469 |
+| All, up to `30c3a0d` | 8 | 6,473; 6,541; 6,520 | 6,220; 6,393; 6,136 |
+| `26159af`, every shard is told every ID | 8 | 6,094; 6,775; 6,857 | 6,256; 6,260; 6,048 |
+| `8092051`, a hash in each frame | 8 | 5,477; 6,033; 5,482 | 6,096; 5,810; 5,611 |
+
+Each row had its own machine, so only its two sides compare. On eight shards the fixes cost about 5%, and telling the IDs accounts for that. On one shard no cost shows.
