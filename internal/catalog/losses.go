@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/transport"
 )
 
 // ReportLoss adds a sentence to View.Losses, unless it is there.
@@ -23,11 +24,22 @@ func (c *Catalog) ReportLoss(ctx context.Context, loss string) error {
 // It does so once for the hash of a kept state, which a restart may find again after the acknowledgement.
 func (c *Catalog) ReportRecovery(ctx context.Context, shard int, kept []byte) error {
 	loss := fmt.Sprintf(rollbackLoss+" when a machine was rolled back, and node %d has put their charges back (%s), so budget may have been spent twice",
-		shard, c.config.Self, time.Now().UTC().Format("2006-01-02 15:04 MST"))
+		shard, c.config.Self, time.Now().UTC().Format(lossTime))
 	change := &catalogpb.Entry_ReportLoss{ReportLoss: &catalogpb.ReportLoss{Loss: loss}}
 	_, err := c.commit(ctx, ClusterActor, &catalogpb.Entry{Id: fmt.Appendf(nil, "recovered %d %x", shard, kept), Change: change})
 	return err
 }
+
+// ReportExposure adds to View.Losses, once for a disk, that a node took part in its groups after a rollback.
+func (c *Catalog) ReportExposure(ctx context.Context, node transport.NodeID, disk uint64) error {
+	loss := fmt.Sprintf("node %d ran after its machine was rolled back (found %s), so the ledger may lack charges that only an audit of the analysts' answers shows",
+		node, time.Now().UTC().Format(lossTime))
+	change := &catalogpb.Entry_ReportLoss{ReportLoss: &catalogpb.ReportLoss{Loss: loss}}
+	_, err := c.commit(ctx, ClusterActor, &catalogpb.Entry{Id: fmt.Appendf(nil, "exposed %x", disk), Change: change})
+	return err
+}
+
+const lossTime = "2006-01-02 15:04 MST"
 
 // rollbackLoss begins the report of a recovery. Its text is stored, and must not change.
 const rollbackLoss = "shard %d lost committed entries"

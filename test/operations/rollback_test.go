@@ -108,8 +108,32 @@ func TestAChargeReleasedJustBeforeACrashSurvivesARollback(t *testing.T) {
 	if err != nil || string(retried.Body) != string(released.Body) {
 		t.Errorf("the job gave %s\nand its retry %s, %v", released.Body, retried.Body, err)
 	}
-	cluster.Run("cluster", "acknowledge")
+	acknowledgeUntilHealthy(t, cluster)
+}
+
+// Node 1 meets the new history while node 2 is down, and so may drop a last charge like any unfinished entry.
+func TestAMachineThatRanAfterARollbackIsReportedWhenItIsExposed(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := loadVisits(t, cluster)
 	cluster.AwaitHealthy()
+	cluster.Kill(3)
+	restore := copyMachine(t, cluster, 2)
+	for range 2 { // node 1 saves the mark that it has heard with its next write
+		_, err := count(t.Context(), cluster.Through(1), days)
+		must(t, err)
+	}
+	cluster.Kill(1)
+	restore()
+	cluster.Restart(3)
+	cluster.AwaitServing(3)
+	_, err := count(t.Context(), cluster.Through(3), days)
+	must(t, err)
+	cluster.Kill(2)
+	cluster.Restart(1)
+	cluster.AwaitServing(1)
+	cluster.Restart(2)
+	awaitProblem(t, cluster.Through(3), "node 2 ran after its machine was rolled back")
+	acknowledgeUntilHealthy(t, cluster)
 }
 
 func TestTheBalanceShowsACapThatWasSpentTwice(t *testing.T) {
@@ -181,8 +205,7 @@ func TestWhatARollbackLostIsNotForgotten(t *testing.T) {
 	if err != nil || string(retried.Body) != string(released.Body) {
 		t.Errorf("the job gave %s\nand its retry %s, %v", released.Body, retried.Body, err)
 	}
-	cluster.Run("cluster", "acknowledge")
-	cluster.AwaitHealthy()
+	acknowledgeUntilHealthy(t, cluster)
 	for id := 1; id <= 3; id++ {
 		clustertest.Await(t, func() error {
 			reply, err := cluster.Through(id).WithToken(ada.Token).SubmitRaw(t.Context(), "revoked", client.JobRequest{}, 0)

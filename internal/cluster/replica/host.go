@@ -78,6 +78,9 @@ type Config struct {
 	// second, also after restarts, until it returns nil, and the state is then deleted.
 	// Without it the state is kept for good. Its context ends when the replicas stop.
 	Salvage func(ctx context.Context, group GroupID, store kv.Store) error
+	// Report is called in the same way, and only with Salvage, when this node has exposed another's disk
+	// as rolled back after it had taken part in its groups.
+	Report func(ctx context.Context, node NodeID, disk uint64) error
 
 	Transport *transport.Transport
 	Machine   MachineFactory

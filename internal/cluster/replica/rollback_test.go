@@ -176,6 +176,42 @@ func TestADoubtedEntryIsKeptAcrossARestart(t *testing.T) {
 	c.verify(1)
 }
 
+// The new history is so long that node 1 is sent a snapshot, and no entry to compare with its own.
+func TestEntriesLostToARollbackAreKeptThoughTheLogWasTrimmed(t *testing.T) {
+	t.Parallel()
+	const lost = 20
+	var offered atomic.Uint64
+	c := startCounters(t, replicatest.Options{
+		Nodes: 3, Placement: replicatest.Spread(1, 3, 3),
+		Configure: func(node *replicatest.Node, config *replica.Config) {
+			impatient(node, config)
+			config.Salvage = func(_ context.Context, _ replica.GroupID, store kv.Store) error {
+				offered.Store(binary.BigEndian.Uint64(store.Get(countKey)))
+				return nil
+			}
+		},
+	})
+	c.settle(0, 1, 2, 3)
+	old := c.copyMachine(2)
+	c.Kill(3)
+	c.add(1, 0, lost, 0)
+	c.Kill(1)
+	c.restore(2, old)
+	c.Start(3)
+	clear(c.numbers) // nobody who is up can know of them
+	c.add(2, 0, 500, 100_000)
+	replicatest.Eventually(t, "the logs to be trimmed", func() bool {
+		return !slices.ContainsFunc([]replica.NodeID{2, 3}, func(node replica.NodeID) bool {
+			segments, err := c.Disks[node].List(logDir)
+			return err != nil || len(segments) >= 140
+		})
+	})
+	c.Start(1)
+	replicatest.Eventually(t, "the lost entries to be offered", func() bool { return offered.Load() == lost })
+	c.settle(0, 1, 2, 3)
+	c.verify(1)
+}
+
 func TestASecondFoundingStopsWhenItMeetsTheFirst(t *testing.T) {
 	t.Parallel()
 	c := startCounters(t, replicatest.Options{Nodes: 1, Placement: replicatest.Spread(1, 1, 1)})

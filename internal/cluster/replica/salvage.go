@@ -21,6 +21,16 @@ func (h *Host) Rollbacks() (groups []GroupID) {
 	return groups
 }
 
+// Exposed lists the nodes that Config.Report has yet to deal with.
+func (h *Host) Exposed() (nodes []NodeID) {
+	if s := h.session.Load(); s != nil {
+		for _, exposure := range s.log.Standing().GetExposures() {
+			nodes = append(nodes, NodeID(exposure.Node))
+		}
+	}
+	return nodes
+}
+
 // Flush makes the stores' finished commits durable in the background.
 func (s *session) Flush(done func()) {
 	s.tasks.Go(func() {
@@ -41,6 +51,7 @@ func (s *session) salvageKept() {
 		case <-s.ctx.Done():
 			return
 		}
+		s.reportExposures()
 		for _, kept := range s.node.Kept() {
 			if opened[kept.Store] == nil {
 				store, _, err := s.db.Open(kept.Store)
@@ -51,6 +62,16 @@ func (s *session) salvageKept() {
 				opened[kept.Store] = store
 			}
 			s.salvage(kept, opened[kept.Store])
+		}
+	}
+}
+
+func (s *session) reportExposures() {
+	for _, exposure := range s.log.Standing().GetExposures() {
+		if report := s.host.config.Report; report != nil && report(s.ctx, NodeID(exposure.Node), exposure.Disk) == nil {
+			forgotten := make(chan struct{}, 1)
+			s.node.ForgetExposure(exposure.Disk, func() { nudge(forgotten) })
+			s.await(forgotten)
 		}
 	}
 }

@@ -44,11 +44,7 @@ func newFork() *fork {
 	}
 }
 
-const untrimmedBytes = 1 << 20
-
 func (w *world) forkHistory() {
-	// Nothing can prove a loss once the log has been trimmed past it.
-	w.segmentBytes = untrimmedBytes
 	w.model.fork = newFork()
 	w.restartAll(nil)
 	w.awaitHealth()

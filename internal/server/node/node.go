@@ -165,7 +165,7 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 		FirstNodes: len(first.Nodes), Founding: first.Placement,
 		Nodes:     func() []replica.NodeID { return slices.Collect(maps.Keys(n.catalog.View().Peers())) },
 		MayFound:  func() bool { return n.catalog.View().Version == 1 && n.foundingRecord(dir) == "" },
-		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Logger: n.logger,
+		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Report: n.reportExposure, Logger: n.logger,
 	})
 	if record := n.foundingRecord(dir); record != "" && n.catalog.View().Version == 1 {
 		n.logger.Info("this node has no catalog, and waits for its peers': a file says that the cluster has been founded", "file", record)

@@ -30,6 +30,14 @@ func (n *node) salvage(ctx context.Context, group replica.GroupID, kept kv.Store
 	return n.catalog.ReportRecovery(ctx, shard, client.HashKept(kept))
 }
 
+// reportExposure waits for the catalog to take back what it lost, which any other change would prevent.
+func (n *node) reportExposure(ctx context.Context, exposed replica.NodeID, disk uint64) error {
+	if n.catalog.Healing(ctx) {
+		return errors.New("the catalog has yet to deal with its own losses")
+	}
+	return n.catalog.ReportExposure(ctx, exposed, disk)
+}
+
 // checkConfirmed has nothing at stake of its own, since a node that must confirm it is away.
 func checkConfirmed(node catalog.Node, r report) (found problems) {
 	var waiting, voting []string

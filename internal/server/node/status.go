@@ -39,6 +39,7 @@ type report struct {
 	LeavingDisk   bool // it may be about to start again on another
 	// Rollbacks are the groups that have lost committed entries which this node has kept.
 	Rollbacks []replica.GroupID
+	Exposed   []replica.NodeID // which it has yet to report
 	// OutOfTouch is true if it has had no recent word that its catalog is the newest.
 	OutOfTouch bool
 	Answers    answersReport
@@ -60,7 +61,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 		r.Node.CertificateEnds = certificate.Leaf.NotAfter
 		r.Node.CertificateSHA256 = fmt.Sprintf("%x", sha256.Sum256(certificate.Leaf.Raw))
 	}
-	r.Disk = n.host.Disk()
+	r.Disk, r.Exposed = n.host.Disk(), n.host.Exposed()
 	r.HiddenFolder, _ = n.folderState()
 	r.Answers, r.LostDays = n.reportAnswers(), blocks.Lost
 	r.Node.AnswersMissing, r.LeavingDisk = r.Answers.Missing, n.leavingDisk.Load()
@@ -198,6 +199,9 @@ func checkNode(view *catalog.View, node catalog.Node, r report) (found problems)
 	for _, group := range r.Rollbacks {
 		found.addOn([]uint32{uint32(node.ID)}, replicas,
 			"%s lost committed entries when a machine was rolled back, and node %d has kept them", catalog.GroupName(group), node.ID)
+	}
+	for _, exposed := range r.Exposed {
+		found.add(nothing, "node %d ran after its machine was rolled back, and node %d has yet to record that", exposed, node.ID)
 	}
 	if r.HiddenFolder {
 		found.add(nothing, "node %d has yet to go back to the disk that was mounted over its folder: see docs/lost-disk.md", node.ID)

@@ -15,6 +15,7 @@ import (
 // helped to elect a leader without it. So a node that is exposed after it has run confesses
 // the terms that its replicas have reached. A replica whose log ends in an earlier term
 // doubts that end: it cannot tell how much was committed, and defends it as if all was.
+// Others may have dropped such entries already, so the node that exposed it also has that reported.
 
 // vouchWaitTicks is the longest that a replica keeps entries from a leader that would
 // overwrite them, while another voter has not shown whether it was rolled back.
@@ -79,15 +80,37 @@ func (t *testimony) takeConfession(group GroupID) (term uint64) {
 	return term
 }
 
-func (n *Node) confess() {
+func (n *Node) confess(witness NodeID, unchecked bool) {
 	var body []byte
 	for _, id := range n.Log.Groups() {
 		reached := confession{GroupID(id), n.Log.Group(id).HardState().GetTerm()}
 		body, _ = binary.Append(body, binary.LittleEndian, reached) // its size is fixed
 	}
+	n.send(witness, message{verb: verbConfess, flag: unchecked, body: body})
 	for _, peer := range n.neighbours() {
-		n.send(peer, message{verb: verbConfess, body: body})
+		if peer != witness {
+			n.send(peer, message{verb: verbConfess, body: body})
+		}
 	}
+}
+
+func (n *Node) noteExposure(node NodeID, disk uint64) {
+	exposure := &raftlog.Exposure{Node: uint32(node), Disk: disk}
+	n.Log.Append(raftlog.Write{
+		Amend: func(standing *raftlog.Standing) {
+			standing.Exposures = append(otherExposures(standing, disk), exposure)
+		},
+		Done: func() {},
+	})
+}
+
+// ForgetExposure follows its report, and then calls done.
+func (n *Node) ForgetExposure(disk uint64, done func()) {
+	n.Log.Append(raftlog.Write{Amend: func(standing *raftlog.Standing) { standing.Exposures = otherExposures(standing, disk) }, Done: done})
+}
+
+func otherExposures(standing *raftlog.Standing, disk uint64) []*raftlog.Exposure {
+	return slices.DeleteFunc(standing.Exposures, func(e *raftlog.Exposure) bool { return e.Disk == disk })
 }
 
 func (r *replica) loadDoubt() {
@@ -109,7 +132,7 @@ func (r *replica) tickDoubt() {
 	}
 	last, _ := r.log.LastIndex()
 	term, _ := r.log.Term(last)
-	if r.node.testimony.takeConfession(r.group.id) <= term || last <= r.commit {
+	if r.node.testimony.takeConfession(r.group.id) <= term || r.store == nil {
 		return
 	}
 	// The node that confessed has set its data aside, so it will not confess again.
@@ -137,14 +160,26 @@ func (r *replica) defended() uint64 {
 	return r.loggedCommit()
 }
 
-// withholds reports whether an append must wait, because it would overwrite entries that
+// endsInDoubt reports whether the log ends where it was doubted, and before an entry.
+func (r *replica) endsInDoubt(before uint64) bool {
+	end := r.reach()
+	return r.doubted != nil && r.doubted.Index == end.LastIndex && r.doubted.Term == end.LastTerm && end.LastIndex < before
+}
+
+// withholds reports whether an append or a snapshot must wait, because it would overwrite entries that
 // may yet be doubted. The leader sends it again after a heartbeat.
 func (r *replica) withholds(m *pb.Message) bool {
-	if m.GetType() != pb.MsgApp || m.GetTerm() < r.term || !slices.ContainsFunc(m.Entries, r.overwrites) {
+	awaited := r.unvouched
+	switch {
+	case m.GetTerm() < r.term:
+		return false
+	case m.GetType() == pb.MsgSnap && r.store != nil: // too dear to send twice for a node that is down
+		awaited = func(voter uint64) bool { return r.unvouched(voter) && r.node.Network.Up(nodeOf(voter)) }
+	case m.GetType() != pb.MsgApp || !slices.ContainsFunc(m.Entries, r.overwrites):
 		return false
 	}
 	// A confession comes before its node's next disk is trusted, so it is looked for last.
-	if r.heldTicks < vouchWaitTicks && slices.ContainsFunc(r.members.Voters, r.unvouched) ||
+	if r.heldTicks < vouchWaitTicks && slices.ContainsFunc(r.members.Voters, awaited) ||
 		r.node.testimony.hasConfession(r.group.id) {
 		r.withholding = true
 		return true

@@ -66,6 +66,7 @@ const (
 	// verbCharter has a raftlog.Charter as its body.
 	verbCharter
 	// verbConfess says that the sender has run since it was rolled back. It lists confessions.
+	// flag: the receiver has exposed it, and is to report that.
 	verbConfess
 	// verbCopy has a stripped append, for the receiver to fill and pass on.
 	verbCopy

@@ -115,6 +115,7 @@ func (r *replica) receive(m *pb.Message, fit fitness) {
 		r.leadership.hear(m, fit)
 	}
 	r.checkHistory(m)
+	r.checkSnapshot(m)
 	if !r.ignores(m) && !r.answerUnproven(m) && !r.withholds(m) {
 		r.step(m)
 	}

@@ -53,6 +53,18 @@ func (r *replica) checkHistory(m *pb.Message) {
 	r.diverge(&raftlog.EntryName{Index: index, Term: term}, m.GetFrom(), m.GetTerm())
 }
 
+// checkSnapshot does the same for a snapshot. One from beyond a doubted end shows nothing of
+// that end, so the state is kept in any case.
+func (r *replica) checkSnapshot(m *pb.Message) {
+	if m.GetType() != pb.MsgSnap || m.GetTerm() < r.term {
+		return
+	}
+	at := m.GetSnapshot().GetMetadata()
+	if r.log.Contradicts(r.defended(), at.GetIndex(), at.GetTerm()) || r.endsInDoubt(at.GetIndex()) {
+		r.diverge(&raftlog.EntryName{Index: at.GetIndex(), Term: at.GetTerm()}, m.GetFrom(), m.GetTerm())
+	}
+}
+
 // answerUnproven reports whether it has dealt with an append in Raft's place. Raft answers
 // one that starts below its commit index with that index, and compares nothing. If the
 // histories differ up to there, the leader would count on entries that this replica is about

@@ -61,6 +61,9 @@ func (n *Node) admit(from NodeID, m message) bool {
 		return false
 	case m.verb == verbConfess:
 		n.testimony.hearConfessions(m.body)
+		if m.flag {
+			n.noteExposure(from, m.mark.Disk)
+		}
 		return false
 	}
 	trusted := n.Log.Remember(m.mark, raftlog.Mark{})
@@ -128,7 +131,7 @@ func (n *Node) answerChallenge(from NodeID, remembered raftlog.Mark, ancestry []
 		return // it was meant for this node's previous disk
 	case known && n.Log.MayHaveForgotten(remembered, ancestry):
 		if n.witnesses.ran.Load() || !n.Log.ForkedAtThisBoot(remembered, ancestry) {
-			n.confess()
+			n.confess(from, n.Log.ActedUnchecked(remembered, ancestry))
 		}
 		n.halt(fmt.Errorf("%w: node %d has seen writes that the log lacks", raftlog.ErrUntrusted, from))
 		return

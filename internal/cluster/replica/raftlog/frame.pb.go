@@ -101,6 +101,7 @@ type Standing struct {
 	Kept          []*KeptState `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`
 	Doubts        []*Doubt     `protobuf:"bytes,3,rep,name=doubts,proto3" json:"doubts,omitempty"` // one for a group at most
 	Reboot        *Reboot      `protobuf:"bytes,8,opt,name=reboot,proto3" json:"reboot,omitempty"`
+	Exposures     []*Exposure  `protobuf:"bytes,9,rep,name=exposures,proto3" json:"exposures,omitempty"` // until they are reported
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +164,66 @@ func (x *Standing) GetReboot() *Reboot {
 	return nil
 }
 
+func (x *Standing) GetExposures() []*Exposure {
+	if x != nil {
+		return x.Exposures
+	}
+	return nil
+}
+
+// An Exposure says that this node has shown another to be rolled back, after that one had taken part in its groups.
+type Exposure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Disk          uint64                 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exposure) Reset() {
+	*x = Exposure{}
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exposure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exposure) ProtoMessage() {}
+
+func (x *Exposure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
+func (*Exposure) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Exposure) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Exposure) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
 // Reboot is the last opening of the log at which nothing showed that the disk had not gone back.
 type Reboot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -177,7 +238,7 @@ type Reboot struct {
 
 func (x *Reboot) Reset() {
 	*x = Reboot{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +250,7 @@ func (x *Reboot) String() string {
 func (*Reboot) ProtoMessage() {}
 
 func (x *Reboot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[2]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +263,7 @@ func (x *Reboot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reboot.ProtoReflect.Descriptor instead.
 func (*Reboot) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reboot) GetSequence() uint64 {
@@ -238,7 +299,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +311,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[3]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +324,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Doubt) GetGroup() uint32 {
@@ -300,7 +361,7 @@ type Charter struct {
 
 func (x *Charter) Reset() {
 	*x = Charter{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +373,7 @@ func (x *Charter) String() string {
 func (*Charter) ProtoMessage() {}
 
 func (x *Charter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[4]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +386,7 @@ func (x *Charter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charter.ProtoReflect.Descriptor instead.
 func (*Charter) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Charter) GetLineage() uint64 {
@@ -354,7 +415,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +427,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[5]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +440,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeptState) GetGroup() uint32 {
@@ -417,7 +478,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +490,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[6]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +503,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Identity) GetFormat() uint32 {
@@ -485,7 +546,7 @@ type Boot struct {
 
 func (x *Boot) Reset() {
 	*x = Boot{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +558,7 @@ func (x *Boot) String() string {
 func (*Boot) ProtoMessage() {}
 
 func (x *Boot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[7]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +571,7 @@ func (x *Boot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boot.ProtoReflect.Descriptor instead.
 func (*Boot) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Boot) GetId() uint64 {
@@ -542,7 +603,7 @@ type PeerMark struct {
 
 func (x *PeerMark) Reset() {
 	*x = PeerMark{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +615,7 @@ func (x *PeerMark) String() string {
 func (*PeerMark) ProtoMessage() {}
 
 func (x *PeerMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[8]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +628,7 @@ func (x *PeerMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMark.ProtoReflect.Descriptor instead.
 func (*PeerMark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerMark) GetDisk() uint64 {
@@ -616,7 +677,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +689,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[9]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +702,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetGroup() uint32 {
@@ -715,7 +776,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +788,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[10]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +801,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Origin) GetReplica() uint64 {
@@ -802,7 +863,7 @@ type EntryName struct {
 
 func (x *EntryName) Reset() {
 	*x = EntryName{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[11]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +875,7 @@ func (x *EntryName) String() string {
 func (*EntryName) ProtoMessage() {}
 
 func (x *EntryName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[11]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +888,7 @@ func (x *EntryName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryName.ProtoReflect.Descriptor instead.
 func (*EntryName) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EntryName) GetIndex() uint64 {
@@ -855,7 +916,7 @@ type EntryHead struct {
 
 func (x *EntryHead) Reset() {
 	*x = EntryHead{}
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[12]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +928,7 @@ func (x *EntryHead) String() string {
 func (*EntryHead) ProtoMessage() {}
 
 func (x *EntryHead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[12]
+	mi := &file_internal_cluster_replica_raftlog_frame_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +941,7 @@ func (x *EntryHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHead.ProtoReflect.Descriptor instead.
 func (*EntryHead) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EntryHead) GetTerm() uint64 {
@@ -913,12 +974,16 @@ const file_internal_cluster_replica_raftlog_frame_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\v2\x18.ration.raftlog.IdentityR\bidentity\x12.\n" +
 	"\x05peers\x18\x02 \x03(\v2\x18.ration.raftlog.PeerMarkR\x05peers\x120\n" +
 	"\arecords\x18\x03 \x03(\v2\x16.ration.raftlog.RecordR\arecords\x124\n" +
-	"\bstanding\x18\x04 \x01(\v2\x18.ration.raftlog.StandingR\bstanding\"\xcb\x01\n" +
+	"\bstanding\x18\x04 \x01(\v2\x18.ration.raftlog.StandingR\bstanding\"\x83\x02\n" +
 	"\bStanding\x121\n" +
 	"\acharter\x18\x01 \x01(\v2\x17.ration.raftlog.CharterR\acharter\x12-\n" +
 	"\x04kept\x18\x02 \x03(\v2\x19.ration.raftlog.KeptStateR\x04kept\x12-\n" +
 	"\x06doubts\x18\x03 \x03(\v2\x15.ration.raftlog.DoubtR\x06doubts\x12.\n" +
-	"\x06reboot\x18\b \x01(\v2\x16.ration.raftlog.RebootR\x06reboot\"[\n" +
+	"\x06reboot\x18\b \x01(\v2\x16.ration.raftlog.RebootR\x06reboot\x126\n" +
+	"\texposures\x18\t \x03(\v2\x18.ration.raftlog.ExposureR\texposures\"2\n" +
+	"\bExposure\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
+	"\x04disk\x18\x02 \x01(\x06R\x04disk\"[\n" +
 	"\x06Reboot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x03(\rR\tconfirmed\x12\x17\n" +
@@ -983,40 +1048,42 @@ func file_internal_cluster_replica_raftlog_frame_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_replica_raftlog_frame_proto_rawDescData
 }
 
-var file_internal_cluster_replica_raftlog_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_cluster_replica_raftlog_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_cluster_replica_raftlog_frame_proto_goTypes = []any{
 	(*Frame)(nil),     // 0: ration.raftlog.Frame
 	(*Standing)(nil),  // 1: ration.raftlog.Standing
-	(*Reboot)(nil),    // 2: ration.raftlog.Reboot
-	(*Doubt)(nil),     // 3: ration.raftlog.Doubt
-	(*Charter)(nil),   // 4: ration.raftlog.Charter
-	(*KeptState)(nil), // 5: ration.raftlog.KeptState
-	(*Identity)(nil),  // 6: ration.raftlog.Identity
-	(*Boot)(nil),      // 7: ration.raftlog.Boot
-	(*PeerMark)(nil),  // 8: ration.raftlog.PeerMark
-	(*Record)(nil),    // 9: ration.raftlog.Record
-	(*Origin)(nil),    // 10: ration.raftlog.Origin
-	(*EntryName)(nil), // 11: ration.raftlog.EntryName
-	(*EntryHead)(nil), // 12: ration.raftlog.EntryHead
+	(*Exposure)(nil),  // 2: ration.raftlog.Exposure
+	(*Reboot)(nil),    // 3: ration.raftlog.Reboot
+	(*Doubt)(nil),     // 4: ration.raftlog.Doubt
+	(*Charter)(nil),   // 5: ration.raftlog.Charter
+	(*KeptState)(nil), // 6: ration.raftlog.KeptState
+	(*Identity)(nil),  // 7: ration.raftlog.Identity
+	(*Boot)(nil),      // 8: ration.raftlog.Boot
+	(*PeerMark)(nil),  // 9: ration.raftlog.PeerMark
+	(*Record)(nil),    // 10: ration.raftlog.Record
+	(*Origin)(nil),    // 11: ration.raftlog.Origin
+	(*EntryName)(nil), // 12: ration.raftlog.EntryName
+	(*EntryHead)(nil), // 13: ration.raftlog.EntryHead
 }
 var file_internal_cluster_replica_raftlog_frame_proto_depIdxs = []int32{
-	6,  // 0: ration.raftlog.Frame.identity:type_name -> ration.raftlog.Identity
-	8,  // 1: ration.raftlog.Frame.peers:type_name -> ration.raftlog.PeerMark
-	9,  // 2: ration.raftlog.Frame.records:type_name -> ration.raftlog.Record
+	7,  // 0: ration.raftlog.Frame.identity:type_name -> ration.raftlog.Identity
+	9,  // 1: ration.raftlog.Frame.peers:type_name -> ration.raftlog.PeerMark
+	10, // 2: ration.raftlog.Frame.records:type_name -> ration.raftlog.Record
 	1,  // 3: ration.raftlog.Frame.standing:type_name -> ration.raftlog.Standing
-	4,  // 4: ration.raftlog.Standing.charter:type_name -> ration.raftlog.Charter
-	5,  // 5: ration.raftlog.Standing.kept:type_name -> ration.raftlog.KeptState
-	3,  // 6: ration.raftlog.Standing.doubts:type_name -> ration.raftlog.Doubt
-	2,  // 7: ration.raftlog.Standing.reboot:type_name -> ration.raftlog.Reboot
-	7,  // 8: ration.raftlog.Identity.boots:type_name -> ration.raftlog.Boot
-	10, // 9: ration.raftlog.Record.origin:type_name -> ration.raftlog.Origin
-	12, // 10: ration.raftlog.Record.entries:type_name -> ration.raftlog.EntryHead
-	11, // 11: ration.raftlog.Origin.floor:type_name -> ration.raftlog.EntryName
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 4: ration.raftlog.Standing.charter:type_name -> ration.raftlog.Charter
+	6,  // 5: ration.raftlog.Standing.kept:type_name -> ration.raftlog.KeptState
+	4,  // 6: ration.raftlog.Standing.doubts:type_name -> ration.raftlog.Doubt
+	3,  // 7: ration.raftlog.Standing.reboot:type_name -> ration.raftlog.Reboot
+	2,  // 8: ration.raftlog.Standing.exposures:type_name -> ration.raftlog.Exposure
+	8,  // 9: ration.raftlog.Identity.boots:type_name -> ration.raftlog.Boot
+	11, // 10: ration.raftlog.Record.origin:type_name -> ration.raftlog.Origin
+	13, // 11: ration.raftlog.Record.entries:type_name -> ration.raftlog.EntryHead
+	12, // 12: ration.raftlog.Origin.floor:type_name -> ration.raftlog.EntryName
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_replica_raftlog_frame_proto_init() }
@@ -1030,7 +1097,7 @@ func file_internal_cluster_replica_raftlog_frame_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_replica_raftlog_frame_proto_rawDesc), len(file_internal_cluster_replica_raftlog_frame_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -132,6 +132,14 @@ func (l *Log) ForkedAtThisBoot(mark Mark, ancestry []uint64) bool {
 	return l.latestFork(mark, ancestry) == l.identity.Boots[len(l.identity.Boots)-1].FirstSequence
 }
 
+// ActedUnchecked reports whether the disk may have changed a group since it left the history of a mark that
+// it does not cover. One that booted there, and has waited for its peers ever since, did so only on their word.
+func (l *Log) ActedUnchecked(mark Mark, ancestry []uint64) bool {
+	fork, reboot := l.latestFork(mark, ancestry), l.Standing().GetReboot()
+	waited := reboot != nil && reboot.Sequence == fork && len(reboot.GaveUp) == 0
+	return fork != l.marked.Load() && !waited
+}
+
 // latestFork returns a frame at or before which the disk left the history of a mark that it
 // does not cover, or 0 if it knows of none. It is exact if one of the given boots is the disk's own.
 func (l *Log) latestFork(mark Mark, ancestry []uint64) uint64 {
