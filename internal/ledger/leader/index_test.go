@@ -245,7 +245,7 @@ func TestAHomeKeepsIDsOnlyUntilEveryShardHasThem(t *testing.T) {
 	before := pages()
 	c.members[2].restart()
 	c.run(time.Second)
-	if before < 3 || pages() != 1 || home.machine.shard.FirstUntold(0) != home.machine.shard.FirstUntold(2) {
+	if before < 3 || pages() != 1 || home.machine.shard.FirstUntold(0).Page != home.machine.shard.FirstUntold(2).Page {
 		t.Errorf("the home had %d pages, and has %d", before, pages())
 	}
 }
@@ -265,5 +265,46 @@ func TestARequestThatWasToldOfAConflictNeverRuns(t *testing.T) {
 			}
 			c.wantConflict(late)
 		}
+	}
+}
+
+// A shard reads its disk for each ID that it is told again, so every election would set off more.
+func TestANewLeaderRepeatsFewIDs(t *testing.T) {
+	c := newCluster(t, 3, immediate())
+	submit := func(i int) { c.submit(newJob(fmt.Sprintf("%064d", i), day.RunDays, day.RunDays, testCap+1)) }
+	for i := range 1000 {
+		if submit(i); i%333 != 332 {
+			continue
+		}
+		c.run(time.Second)
+		c.sent = nil
+		c.members[1].restart()
+		c.run(time.Second)
+		repeated := 0
+		for _, request := range c.sent {
+			repeated += len(pb.Decode[pb.Listings](request.GetLearn()).GetListings())
+		}
+		if repeated > 20 {
+			t.Errorf("after %d jobs, %d IDs are told again", i+1, repeated)
+		}
+	}
+	for i := range 999 {
+		job := newJob(fmt.Sprintf("%064d", i), 0, 0, 1)
+		if job.Request = []byte("other"); !c.members[0].machine.shard.IsMisused(job) {
+			t.Fatalf("ID %d was never told", i)
+		}
+	}
+}
+
+func TestASlowShardLogsIDsOnceThoughTheyAreResent(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	slow, before := c.members[1], c.commands
+	learn := &pb.Request{Call: 1, Kind: &pb.Request_Learn{Learn: pb.Encode(&pb.Listings{})}}
+	for range 3 {
+		slow.machine.Receive(0, pb.Encode(&pb.Message{Shard: new(uint32(0)), Requests: []*pb.Request{learn}}))
+	}
+	c.run(time.Second)
+	if c.commands != before+1 {
+		t.Errorf("it logged %d commands", c.commands-before)
 	}
 }

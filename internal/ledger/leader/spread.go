@@ -14,11 +14,17 @@ import (
 // spreadGapPerShard spaces a home's calls to one shard, so that none gets over 200 a second from all.
 const spreadGapPerShard = 5 * time.Millisecond
 
+// unloggedBytes bounds what a home has told a shard without logging that, to about 15 IDs. The
+// next leader tells it again, and an ID that a shard has costs it far more than a new one.
+const unloggedBytes = 1 << 10
+
 // spreading is how far a leader has got with one shard.
 type spreading struct {
 	next    state.Position
 	calling bool
 	dueAt   time.Time
+	// learning says that a message from that shard is on its way into this one's log.
+	learning bool
 }
 
 func newSpreading(s *state.Shard) []spreading {
@@ -48,14 +54,23 @@ func (l *leader) spreadIDs() {
 			if to.calling = false; reply == nil {
 				return
 			}
-			if to.next = next; endsPage {
-				l.proposeLazily(&pb.Command{Kind: &pb.Command_Told{Told: &pb.Told{Shard: uint32(shard), Pages: next.Page}}}, nil)
+			if to.next = next; endsPage || next.Bytes-l.FirstUntold(shard).Bytes >= unloggedBytes {
+				told := &pb.Told{Shard: uint32(shard), Pages: next.Page, Bytes: uint32(next.Bytes)}
+				l.proposeLazily(&pb.Command{Kind: &pb.Command_Told{Told: told}}, nil)
 			}
 		})
 	}
 }
 
-// learnFrom is the other shard's side.
+// learnFrom is the other shard's side. It drops what comes meanwhile, or a slow shard would log every resend.
 func (l *leader) learnFrom(from caller, listings []byte) {
-	l.propose(&pb.Command{Kind: &pb.Command_Learn{Learn: listings}}, func(r state.Result) { l.reply(from, &pb.Reply{Status: r.Status}) })
+	home := &l.spreading[*from.shard]
+	if home.learning {
+		return
+	}
+	home.learning = true
+	l.propose(&pb.Command{Kind: &pb.Command_Learn{Learn: listings}}, func(r state.Result) {
+		home.learning = false
+		l.reply(from, &pb.Reply{Status: r.Status})
+	})
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"ration/internal/kv"
@@ -16,10 +17,12 @@ const arrivalPageBytes = 64 << 10
 type arrivals struct {
 	store kv.Store
 	// untold has, by shard, the first page that it may lack some of. The home's own is the tail's number.
-	untold  []uint64
-	home    int
-	tail    []byte
-	changed bool
+	untold []uint64
+	// toldBytes has how much of that page it has.
+	toldBytes []uint32
+	home      int
+	tail      []byte
+	changed   bool
 	// unlocked has, by home, the number of the last arrival there that has unlocked days here.
 	unlocked []uint64
 }
@@ -31,8 +34,9 @@ type Position struct {
 }
 
 func openArrivals(store kv.Store, home, shards int, header *pb.Header) arrivals {
-	a := arrivals{store: store, untold: make([]uint64, shards), home: home, unlocked: make([]uint64, shards)}
+	a := arrivals{store: store, untold: make([]uint64, shards), toldBytes: make([]uint32, shards), home: home, unlocked: make([]uint64, shards)}
 	copy(a.untold, header.GetUntold())
+	copy(a.toldBytes, header.GetToldBytes())
 	copy(a.unlocked, header.GetArrivals())
 	a.tail = slices.Clone(store.Get(arrivalsKey(a.untold[home])))
 	return a
@@ -56,17 +60,21 @@ func (a *arrivals) checkpoint() {
 	}
 }
 
-// markTold notes that a shard has some pages, and drops those that all have.
+// markTold notes that a shard has got further, and drops the pages that all have.
 func (a *arrivals) markTold(told *pb.Told) {
 	oldest := slices.Min(a.untold)
-	a.untold[told.Shard] = max(a.untold[told.Shard], told.Pages)
+	if cmp.Or(cmp.Compare(told.Pages, a.untold[told.Shard]), cmp.Compare(told.Bytes, a.toldBytes[told.Shard])) > 0 {
+		a.untold[told.Shard], a.toldBytes[told.Shard] = told.Pages, told.Bytes
+	}
 	for ; oldest < slices.Min(a.untold); oldest++ {
 		a.store.Delete(arrivalsKey(oldest))
 	}
 }
 
 // FirstUntold returns a position before which a shard is known to have this home's arrivals.
-func (s *Shard) FirstUntold(shard int) Position { return Position{Page: s.arrivals.untold[shard]} }
+func (s *Shard) FirstUntold(shard int) Position {
+	return Position{s.arrivals.untold[shard], int(s.arrivals.toldBytes[shard])}
+}
 
 // ArrivalsFrom returns the rest of a page as an encoded Listings, and the position after it.
 func (s *Shard) ArrivalsFrom(from Position) (listings []byte, next Position) {

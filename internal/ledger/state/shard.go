@@ -132,7 +132,8 @@ func (s *Shard) DatasetIDs() []uint32 { return slices.Sorted(maps.Keys(s.dataset
 func (s *Shard) Checkpoint() {
 	header := &pb.Header{
 		Format: s.format, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis, Fork: s.fork,
-		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(), Untold: s.arrivals.untold, Arrivals: s.arrivals.unlocked,
+		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(),
+		Untold: s.arrivals.untold, ToldBytes: s.arrivals.toldBytes, Arrivals: s.arrivals.unlocked,
 	}
 	for _, id := range s.DatasetIDs() {
 		d := s.datasets[id]

@@ -1459,11 +1459,12 @@ func (x *Arrival) GetCatalogVersion() uint64 {
 	return 0
 }
 
-// Told says that a shard has logged the IDs in this many pages of a home's arrivals.
+// Told says that a shard has logged the IDs in this many pages of a home's arrivals, and bytes of the next.
 type Told struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Pages         uint64                 `protobuf:"varint,2,opt,name=pages,proto3" json:"pages,omitempty"`
+	Bytes         uint32                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1508,6 +1509,13 @@ func (x *Told) GetShard() uint32 {
 func (x *Told) GetPages() uint64 {
 	if x != nil {
 		return x.Pages
+	}
+	return 0
+}
+
+func (x *Told) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
 	}
 	return 0
 }
@@ -1606,7 +1614,9 @@ type Header struct {
 	// By shard, the first page of this home's arrivals that it may lack. The home's own is the last page.
 	Untold []uint64 `protobuf:"varint,16,rep,packed,name=untold,proto3" json:"untold,omitempty"`
 	// By home, the number of the last Arrival that has unlocked days here.
-	Arrivals      []uint64 `protobuf:"varint,17,rep,packed,name=arrivals,proto3" json:"arrivals,omitempty"`
+	Arrivals []uint64 `protobuf:"varint,17,rep,packed,name=arrivals,proto3" json:"arrivals,omitempty"`
+	// By shard, how much it has of its page in untold.
+	ToldBytes     []uint32 `protobuf:"varint,18,rep,packed,name=told_bytes,json=toldBytes,proto3" json:"told_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1707,6 +1717,13 @@ func (x *Header) GetUntold() []uint64 {
 func (x *Header) GetArrivals() []uint64 {
 	if x != nil {
 		return x.Arrivals
+	}
+	return nil
+}
+
+func (x *Header) GetToldBytes() []uint32 {
+	if x != nil {
+		return x.ToldBytes
 	}
 	return nil
 }
@@ -3234,10 +3251,11 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\aArrival\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"2\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"H\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05pages\x18\x02 \x01(\x04R\x05pages\"\xa3\x01\n" +
+	"\x05pages\x18\x02 \x01(\x04R\x05pages\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\rR\x05bytes\"\xa3\x01\n" +
 	"\x06Source\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -3245,7 +3263,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\x126\n" +
 	"\vpassed_over\x18\x06 \x03(\v2\x15.ration.ledger.SourceR\n" +
-	"passedOverJ\x04\b\x05\x10\x06\"\xe4\x02\n" +
+	"passedOverJ\x04\b\x05\x10\x06\"\x83\x03\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -3256,7 +3274,9 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\fclock_millis\x18\a \x01(\x03R\vclockMillis\x12'\n" +
 	"\x04fork\x18\x0f \x01(\v2\x13.ration.ledger.ForkR\x04fork\x12\x16\n" +
 	"\x06untold\x18\x10 \x03(\x04R\x06untold\x12\x1a\n" +
-	"\barrivals\x18\x11 \x03(\x04R\barrivals\"=\n" +
+	"\barrivals\x18\x11 \x03(\x04R\barrivals\x12\x1d\n" +
+	"\n" +
+	"told_bytes\x18\x12 \x03(\rR\ttoldBytes\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
 	"\x06places\x18\x02 \x03(\x04R\x06places\"\xac\x01\n" +
