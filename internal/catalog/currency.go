@@ -124,6 +124,9 @@ func (c *Catalog) Current() error {
 	if c.forked.Load() {
 		return refuse(CodeStale, "this node's catalog has changes that the cluster has lost: use another node")
 	}
+	if c.file.isHung() {
+		return refuse(CodeStale, "this node's disk has not finished a write in %s, so its catalog cannot follow: use another node", hungAfter)
+	}
 	if c.confirmedAt.Load().IsZero() {
 		return refuse(CodeStale, "this node is still catching up on the catalog: retry, or use another node")
 	}

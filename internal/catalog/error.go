@@ -21,6 +21,7 @@ const (
 	CodeUnknownDataset = "unknown_dataset"
 	CodeUnknownNode    = "unknown_node"
 	CodeTooFewNodes    = "too_few_nodes"
+	CodeNotDrained     = "not_drained"
 	CodeNoRollback     = "no_rollback"
 	CodeConflict       = "concurrent_change"
 	CodeUnknownToken   = "unknown_token"

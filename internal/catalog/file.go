@@ -33,6 +33,8 @@ const (
 	headerBytes    = 8
 )
 
+const hungAfter = 30 * time.Second
+
 // file is a node's copy of the catalog on disk. The original is the group's Raft log,
 // so a torn or damaged tail is cut off and fetched again.
 type file struct {
@@ -43,6 +45,7 @@ type file struct {
 	size       int64  // of the records that are synced
 	unsaved    []byte // the records that follow, which the disk has refused so far
 	isSetAside bool
+	lockedAt   atomic.Pointer[time.Time] // nil while mutex is free
 
 	// markedAtOpen is the newest version that the node ever had before it started. With an
 	// older one it could accept a token that it has refused.
@@ -122,6 +125,21 @@ func (f *file) openMark(path string) error {
 
 func (f *file) close() error { return errors.Join(f.entries.Close(), f.mark.Close()) }
 
+func (f *file) lock() (unlock func()) {
+	f.mutex.Lock()
+	f.lockedAt.Store(new(time.Now()))
+	return func() {
+		f.lockedAt.Store(nil)
+		f.mutex.Unlock()
+	}
+}
+
+// isHung reports whether a write has been under way for hungAfter. One is made every minute.
+func (f *file) isHung() bool {
+	since := f.lockedAt.Load()
+	return since != nil && time.Since(*since) > hungAfter
+}
+
 func readRecords(data []byte) (entries [][]byte, intactBytes int) {
 	for rest := data; len(rest) >= headerBytes; rest = data[intactBytes:] {
 		size := int(binary.BigEndian.Uint32(rest))
@@ -143,8 +161,7 @@ func readRecords(data []byte) (entries [][]byte, intactBytes int) {
 
 // append durably adds the entries that lead to a version.
 func (f *file) append(entries [][]byte, version uint64) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	defer f.lock()()
 	for _, record := range entries {
 		f.unsaved = binary.BigEndian.AppendUint32(f.unsaved, uint32(len(record)))
 		f.unsaved = binary.BigEndian.AppendUint32(f.unsaved, crc32.ChecksumIEEE(record))
@@ -179,16 +196,14 @@ func (f *file) sync(version uint64) error {
 
 // overruleMark replaces a mark that is past any version there is.
 func (f *file) overruleMark(version uint64) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	defer f.lock()()
 	f.markedAtOpen.Store(0)
 	return f.sync(version)
 }
 
 // confirm syncs the entries, and notes when they were known to be all there are.
 func (f *file) confirm(version uint64, at time.Time) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	defer f.lock()()
 	if f.isSetAside {
 		return nil
 	}
@@ -221,8 +236,7 @@ func (f *file) confirmed(version uint64) time.Time {
 // setAside leaves the next Open an empty copy. The mark goes too, since its version is of
 // the other history. After a crash in between, the fork is found again.
 func (f *file) setAside() error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	defer f.lock()()
 	f.isSetAside = true
 	if _, err := f.mark.WriteAt(binary.BigEndian.AppendUint64(nil, 0), 0); err != nil {
 		return err

@@ -26,6 +26,9 @@ type LoadBase struct {
 	Alone bool
 	// IDForm, if not empty, replaces the dataset's.
 	IDForm []byte
+	// Counted, if not 0, is the catalog's version when the load's copies were counted.
+	// A node that was removed since may have had them.
+	Counted uint64
 }
 
 // Overtaken reports whether another load has changed the base of a load of some days.
@@ -71,7 +74,7 @@ func (d *Dataset) LoadOf(id uint64, of day.Day) *Load {
 func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Load, base LoadBase) (version uint64, err error) {
 	return c.decideLoad(ctx, actor, dataset, load, &catalogpb.CommitLoad{
 		Appends: load.Appends, Resumes: load.Resumes, Digests: []byte(load.Digests),
-		Begun: base.Begun, History: base.History, Alone: base.Alone, IdForm: base.IDForm,
+		Begun: base.Begun, History: base.History, Alone: base.Alone, IdForm: base.IDForm, Counted: base.Counted,
 	})
 }
 
@@ -85,6 +88,14 @@ func (c *Catalog) decideLoad(ctx context.Context, actor, dataset string, load Lo
 	change.Dataset, change.LoadId, change.FirstDay, change.LastDay = dataset, load.ID, int32(load.Days.First), int32(load.Days.Last)
 	id := fmt.Appendf(nil, "load %s %d %s", dataset, load.ID, load.Days)
 	return c.commit(ctx, actor, &catalogpb.Entry{Id: id, Change: &catalogpb.Entry_CommitLoad{CommitLoad: change}})
+}
+
+func (v *View) commitLoad(change *catalogpb.CommitLoad) error {
+	if change.Counted != 0 && v.lastRemoval > change.Counted {
+		return refuse(CodeConflict, "a node was removed just as this load ended, so it changed nothing: run it again")
+	}
+	v.lastLoad = v.Version
+	return v.alterDataset(change.Dataset, func(d *Dataset) error { return d.commitLoad(v.Version, change) })
 }
 
 func (d *Dataset) commitLoad(version uint64, change *catalogpb.CommitLoad) error {

@@ -73,10 +73,15 @@ func (v *View) arrange(change *catalogpb.Arrange) error {
 	if len(change.Nodes)+len(change.Placement) == 0 {
 		return nil
 	}
+	if change.Examined != 0 && v.lastLoad > change.Examined {
+		return refuse(CodeNotDrained, "a load has just ended, and may need the node: try again")
+	}
 	v.Arranged, v.Nodes = v.Version, slices.Clone(v.Nodes)
 	for _, n := range change.Nodes {
 		node := Node{transport.NodeID(n.Id), n.Url, n.PeerAddress, n.Zone, NodeState(n.State)}
-		v.RemovedNodeHasKey = v.RemovedNodeHasKey || node.State == Removed
+		if node.State == Removed {
+			v.RemovedNodeHasKey, v.lastRemoval = true, v.Version
+		}
 		if int(n.Id) > len(v.Nodes) {
 			v.Nodes = append(v.Nodes, node)
 		} else {
@@ -161,6 +166,9 @@ func (c *Catalog) rearrange(ctx context.Context, actor string, edit func(*View) 
 			return cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
 		}
 		change.LosesAnswers = losesAnswers
+		if slices.ContainsFunc(change.Nodes, func(n *catalogpb.Node) bool { return NodeState(n.State) == Removed }) {
+			change.Examined = view.Version
+		}
 		if len(change.Nodes) == 0 {
 			// It is recorded all the same, so that an earlier order that is still on its way cannot undo it.
 			change = &catalogpb.Arrange{BaseVersion: view.Arranged}

@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
+	"ration/internal/day"
 )
 
 func TestNoOutcomeRestsOnAnOldListOfNodes(t *testing.T) {
@@ -31,4 +32,21 @@ func TestNoOutcomeRestsOnAnOldListOfNodes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOfALoadAndARemovalThatMissedEachOtherOneIsRefused(t *testing.T) {
+	cluster := catalogtest.New(t, 2, 1, 1)
+	c := cluster.Catalog(1)
+	_, err := createVisits(t, c)
+	must(t, err)
+	load := func(id uint64, counted *catalog.View) error {
+		_, err := c.CommitLoad(t.Context(), "admin", "visits", catalog.Load{ID: id, Days: day.Range{First: 5, Last: 9}}, catalog.LoadBase{Counted: counted.Version})
+		return err
+	}
+	wantCode(t, c.Remove(t.Context(), "admin", 2, func(view *catalog.View) (bool, error) { return false, load(1, view) }), catalog.CodeNotDrained)
+
+	before := c.View()
+	must(t, c.Remove(t.Context(), "admin", 2, func(*catalog.View) (bool, error) { return false, nil }))
+	wantCode(t, load(2, before), catalog.CodeConflict)
+	must(t, load(3, c.View()))
 }

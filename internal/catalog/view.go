@@ -46,6 +46,8 @@ type View struct {
 	Forks                   Forks
 
 	custody []Custody // of Nodes
+	// A load and a removal each rest on copies that were counted before it was proposed.
+	lastLoad, lastRemoval uint64
 
 	users     []*User
 	userIndex *sync.Map // from a name or a tokenHash to an indexEntry
@@ -83,7 +85,7 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_Configure:
 		err = next.alterDataset(change.Configure.Dataset, func(d *Dataset) error { return d.configure(next.Version, change.Configure) })
 	case *catalogpb.Entry_CommitLoad:
-		err = next.alterDataset(change.CommitLoad.Dataset, func(d *Dataset) error { return d.commitLoad(next.Version, change.CommitLoad) })
+		err = next.commitLoad(change.CommitLoad)
 	case *catalogpb.Entry_UnlockEarly:
 		err = next.alterDataset(change.UnlockEarly.Dataset, func(d *Dataset) error { return d.unlockEarly(next.Version, change.UnlockEarly) })
 	case *catalogpb.Entry_Arrange:

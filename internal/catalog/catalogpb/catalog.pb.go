@@ -832,7 +832,9 @@ type CommitLoad struct {
 	// If set, the load is refused with this code and message.
 	Refusal *Outcome `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// See catalog.Load.
-	Resumes       uint64 `protobuf:"fixed64,13,opt,name=resumes,proto3" json:"resumes,omitempty"`
+	Resumes uint64 `protobuf:"fixed64,13,opt,name=resumes,proto3" json:"resumes,omitempty"`
+	// See catalog.LoadBase.
+	Counted       uint64 `protobuf:"varint,14,opt,name=counted,proto3" json:"counted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,6 +960,13 @@ func (x *CommitLoad) GetResumes() uint64 {
 	return 0
 }
 
+func (x *CommitLoad) GetCounted() uint64 {
+	if x != nil {
+		return x.Counted
+	}
+	return 0
+}
+
 type UnlockEarly struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Dataset         string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -1036,7 +1045,9 @@ type Arrange struct {
 	// Indexed by group.
 	Placement []*Members `protobuf:"bytes,3,rep,name=placement,proto3" json:"placement,omitempty"`
 	// A node that this change removes may have the only copies of some answers.
-	LosesAnswers  bool `protobuf:"varint,4,opt,name=loses_answers,json=losesAnswers,proto3" json:"loses_answers,omitempty"`
+	LosesAnswers bool `protobuf:"varint,4,opt,name=loses_answers,json=losesAnswers,proto3" json:"loses_answers,omitempty"`
+	// If not 0, the version whose loads were found to need no node that this change removes.
+	Examined      uint64 `protobuf:"varint,5,opt,name=examined,proto3" json:"examined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1097,6 +1108,13 @@ func (x *Arrange) GetLosesAnswers() bool {
 		return x.LosesAnswers
 	}
 	return false
+}
+
+func (x *Arrange) GetExamined() uint64 {
+	if x != nil {
+		return x.Examined
+	}
+	return 0
 }
 
 // Settle records that every answer is on all of its keepers.
@@ -1921,7 +1939,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\tConfigure\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\fR\bsettings\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\x90\x03\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xaa\x03\n" +
 	"\n" +
 	"CommitLoad\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x17\n" +
@@ -1937,18 +1955,20 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	" \x01(\bR\x05alone\x12\x18\n" +
 	"\adigests\x18\v \x01(\fR\adigests\x121\n" +
 	"\arefusal\x18\f \x01(\v2\x17.ration.catalog.OutcomeR\arefusal\x12\x18\n" +
-	"\aresumes\x18\r \x01(\x06R\aresumesB\x0f\n" +
+	"\aresumes\x18\r \x01(\x06R\aresumes\x12\x18\n" +
+	"\acounted\x18\x0e \x01(\x04R\acountedB\x0f\n" +
 	"\r_base_version\"\x8b\x01\n" +
 	"\vUnlockEarly\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tfirst_day\x18\x02 \x01(\x11R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x03 \x01(\x11R\alastDay\x12*\n" +
-	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\"\xb4\x01\n" +
+	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\"\xd0\x01\n" +
 	"\aArrange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12*\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x14.ration.catalog.NodeR\x05nodes\x125\n" +
 	"\tplacement\x18\x03 \x03(\v2\x17.ration.catalog.MembersR\tplacement\x12#\n" +
-	"\rloses_answers\x18\x04 \x01(\bR\flosesAnswers\"\x9e\x01\n" +
+	"\rloses_answers\x18\x04 \x01(\bR\flosesAnswers\x12\x1a\n" +
+	"\bexamined\x18\x05 \x01(\x04R\bexamined\"\x9e\x01\n" +
 	"\x06Settle\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x127\n" +
 	"\x05disks\x18\x02 \x03(\v2!.ration.catalog.Settle.DisksEntryR\x05disks\x1a8\n" +

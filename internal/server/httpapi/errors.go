@@ -31,6 +31,7 @@ var catalogStatuses = map[string]int{
 	catalog.CodeDatasetExists:  http.StatusConflict,
 	catalog.CodeLastOperator:   http.StatusConflict,
 	catalog.CodeTooFewNodes:    http.StatusConflict,
+	catalog.CodeNotDrained:     http.StatusConflict,
 	catalog.CodeConflict:       http.StatusConflict,
 	catalog.CodeUnavailable:    http.StatusServiceUnavailable,
 	catalog.CodeStale:          http.StatusServiceUnavailable,

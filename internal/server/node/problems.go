@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
 )
 
 // stakes is a set of the kinds of data that the removal of a node could lose.
@@ -85,7 +86,7 @@ func (p problems) checkRemoval(id uint32, accepted stakes) (atStake stakes, err 
 	if obstacle == "" {
 		return atStake, nil
 	}
-	return atStake, apitypes.Errorf(http.StatusConflict, "not_drained",
+	return atStake, apitypes.Errorf(http.StatusConflict, catalog.CodeNotDrained,
 		`node %d may still be needed, because %s. Try again once that has passed. If it never will, "--lose %s" removes the node with whatever of that only it has`,
 		id, obstacle, atStake)
 }

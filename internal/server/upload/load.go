@@ -248,7 +248,7 @@ func (s *Service) Commit(ctx context.Context, actor string, dataset *catalog.Dat
 func (s *Service) decide(ctx context.Context, actor string, dataset *catalog.Dataset, t ticket, request apitypes.CommitRequest) (version uint64, err error) {
 	draft := t.draft(dataset)
 	load := catalog.Load{ID: draft.ID, Days: t.Days, Appends: t.Appends, Resumes: t.Resumes}
-	arranged := s.catalog.View().Arranged
+	counted := s.catalog.View()
 	base, err := s.base(ctx, t)
 	if err == nil {
 		draft.Base, err = withIDForm(base, draft, request.IDForm)
@@ -259,10 +259,11 @@ func (s *Service) decide(ctx context.Context, actor string, dataset *catalog.Dat
 	if err == nil && base.Schema.Unit.ProtectsPatient() {
 		err = s.checkLimit(ctx, t, base, load)
 	}
-	if err == nil && s.catalog.View().Arranged != arranged {
+	if err == nil && s.catalog.View().Arranged != counted.Arranged {
 		return s.decide(ctx, actor, dataset, t, request) // the copies may have been on a node that is gone
 	}
 	if err == nil {
+		draft.Base.Counted = counted.Version
 		return s.catalog.CommitLoad(ctx, actor, dataset.Schema.Name, load, draft.Base)
 	}
 	if refusal, ok := errors.AsType[*apitypes.Error](explain(err)); ok && !refusal.Retryable() {
