@@ -132,6 +132,8 @@ func (c *Catalog) Close() error {
 	c.stop()
 	c.closing.Unlock()
 	c.loops.Wait()
+	c.mutex.Lock() // a peer's announcement may be in accept
+	defer c.mutex.Unlock()
 	return c.file.close()
 }
 
@@ -200,7 +202,7 @@ func (c *Catalog) accept(entries [][]byte) (differs bool) {
 		if entry.Version <= view.Version && !bytes.Equal(entry.Id, c.idAt(entry.Version)) {
 			return true
 		}
-		if entry.Version != view.Version+1 || c.forked.Load() {
+		if entry.Version != view.Version+1 || c.forked.Load() || c.ctx.Err() != nil {
 			continue
 		}
 		if err := c.config.Release.understands(entry); err != nil {

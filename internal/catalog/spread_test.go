@@ -51,6 +51,18 @@ func TestARevocationSpreadsWithoutTheGroup(t *testing.T) {
 	awaitCode(t, cluster.Catalog(4), token, catalog.CodeTokenRevoked)
 }
 
+func TestAClosedCopyTakesNoChange(t *testing.T) {
+	cluster := catalogtest.New(t, 2, 1, 1)
+	addUser(t, cluster.Catalog(2), "ada")
+	must(t, cluster.Catalog(2).Close())
+	stored := cluster.Catalog(2).View().Version
+	must(t, cluster.Catalog(1).RevokeTokens(t.Context(), "admin", "ada"))
+	if version := cluster.Catalog(2).View().Version; version != stored {
+		t.Errorf("it shows its peers version %d, and has stored %d", version, stored)
+	}
+	awaitCode(t, cluster.Open(2), cluster.AdminToken, "")
+}
+
 func TestANodeThatIsCutOffDoesNotDenyANewToken(t *testing.T) {
 	cluster := catalogtest.New(t, 2, 1, 1)
 	cluster.Network.Isolate(2, true)
