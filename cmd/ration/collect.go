@@ -23,6 +23,7 @@ func newAuditReceipts() *cobra.Command {
 			"They show that each job paid for its noise. Only analysts' own copies can show a job that the ledger lost.",
 		Example: "  ration audit receipts visits > receipts.jsonl",
 	}
+	partial := command.Flags().Bool("partial", false, "leave out the shards and the jobs that are unavailable, instead of failing")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		// The export names the jobs. It is saved first, as a node would not keep it open for so long.
 		export, err := os.CreateTemp("", "ration-export")
@@ -31,17 +32,21 @@ func newAuditReceipts() *cobra.Command {
 		}
 		defer os.Remove(export.Name())
 		defer export.Close()
-		if err := cluster.ExportAudit(command.Context(), args[0], export); err != nil {
+		save := cluster.ExportAudit
+		if *partial {
+			save = cluster.ExportPartialAudit
+		}
+		if err := save(command.Context(), args[0], export); err != nil {
 			return err
 		}
 		if _, err := export.Seek(0, io.SeekStart); err != nil {
 			return err
 		}
-		return collectReceipts(command.Context(), cluster, export, command.OutOrStdout(), command.ErrOrStderr())
+		return collectReceipts(command.Context(), cluster, export, *partial, command.OutOrStdout(), command.ErrOrStderr())
 	})
 }
 
-func collectReceipts(ctx context.Context, cluster *client.Client, export io.Reader, receipts, notes io.Writer) error {
+func collectReceipts(ctx context.Context, cluster *client.Client, export io.Reader, partial bool, receipts, notes io.Writer) error {
 	const atOnce = 8
 	var writing sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -50,14 +55,18 @@ func collectReceipts(ctx context.Context, cluster *client.Client, export io.Read
 		receipt, err := cluster.AuditReceipt(ctx, name.Analyst, name.ID)
 		writing.Lock()
 		defer writing.Unlock()
-		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusNotFound {
+		switch refusal, refused := errors.AsType[*client.Error](err); {
+		case err == nil:
+			_, err = fmt.Fprintf(receipts, "{\"receipt\":%s}\n", receipt)
+		case refused && refusal.Status == http.StatusNotFound:
 			_, err = fmt.Fprintf(notes, "%s was charged, and has no answer.\n", printable(name.String()))
-			return err
+		case !refused || refusal.Status != http.StatusServiceUnavailable:
+			err = fmt.Errorf("%s: %w", name, err)
+		case partial:
+			_, err = fmt.Fprintf(notes, "%s is left out: %s\n", printable(name.String()), printable(refusal.Message))
+		default:
+			err = fmt.Errorf("%s, which --partial would leave out: %w", name, err)
 		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
-		_, err = fmt.Fprintf(receipts, "{\"receipt\":%s}\n", receipt)
 		return err
 	}
 	err := audit.ChargedJobs(export, func(name audit.JobName) error {

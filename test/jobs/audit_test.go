@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -66,6 +69,36 @@ func TestExportsUnderLoadVerifyWhileANodeDies(t *testing.T) {
 		}
 		jobs = report.Jobs
 	}
+}
+
+func TestReceiptsCanBeGatheredPastAJobThatIsUnavailable(t *testing.T) {
+	cluster, days := start(t, 1, 7, schema.Immediate)
+	for id, sql := range map[string]string{"stuck": "SELECT COUNT(*) FROM visits", "sound": "SELECT SUM(age) FROM visits"} {
+		cluster.Run("query", sql, "--id", id, "--rho", "0.1", "--from", days.First.String(), "--to", days.Last.String())
+	}
+	node, err := url.Parse(cluster.Node(1).URL)
+	clustertest.Must(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/stuck") {
+			httputil.NewSingleHostReverseProxy(node).ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprint(w, `{"state":"unavailable","reason":{"code":"finishing","message":"Its answer is not ready."}}`)
+	}))
+	defer proxy.Close()
+	gather := []string{"audit", "receipts", "visits", "--url", proxy.URL, "--retry-for", "1s"}
+	clustertest.Await(t, func() error {
+		if said, err := cluster.Command(gather...).CombinedOutput(); err == nil || !strings.Contains(string(said), "--partial would") {
+			return fmt.Errorf("the command said %s, with %v", said, err)
+		}
+		said, err := cluster.Command(append(gather, "--partial")...).CombinedOutput()
+		if err != nil || !strings.Contains(string(said), `"job":"sound"`) || !strings.Contains(string(said), "is left out: Its answer") {
+			return fmt.Errorf("with --partial it said %s, with %v", said, err)
+		}
+		return nil
+	})
 }
 
 func TestTheCommandsCatchALedgerThatIsBehindItsAnswers(t *testing.T) {

@@ -61,6 +61,8 @@ func TestAFrozenShardEndsNeitherRevocationsNorExportsOfOtherDays(t *testing.T) {
 	if report := cluster.Run("audit", "verify", export); strings.Contains(report, "absent") {
 		t.Errorf("a dataset with no day on the frozen shard gave\n%s", report)
 	}
+	cluster.Run("cluster", "rotate-key")
+	cluster.Run("audit", "receipts", "visits", "--partial")
 	cluster.Run("audit", "export", "visits", "--out", export, "--partial")
 	if report := cluster.Run("audit", "verify", export); !strings.Contains(report, "are absent from the export") {
 		t.Errorf("a partial export gave\n%s", report)
