@@ -99,3 +99,40 @@ func TestFarFutureLoadOpensNoBlockAtOnce(t *testing.T) {
 		t.Errorf("unlocked %v in the day after the load", more)
 	}
 }
+
+// Each flood asks some days for far more than a share, so it is not modest, and a rare large job goes before it.
+func TestAFloodDoesNotPassForModestDemand(t *testing.T) {
+	for name, flood := range map[string]struct {
+		age, length         day.Day
+		jobsADay, inUseDays int
+	}{
+		"on old days":                  {100, 300, 5, 1},
+		"on one old week":              {370, 7, 500, 1},
+		"past the horizon":             {1150, 300, 500, 1},
+		"by a newcomer on old days":    {100, 300, 5, 20},
+		"by a newcomer on recent days": {5, 300, 5, 20},
+	} {
+		const newest, flooder, other = 1499, 1, 2
+		book := budget.NewBook(privacy.One, 0, 1)
+		book.Configure(&budget.Settings{Analysts: 20})
+		book.Open(days(0, newest), 1, newest)
+		var demand Demand
+		for today := -flood.inUseDays; today < 10; today++ {
+			next := book.Newest() + 1
+			book.Open(days(next, next), 1, next)
+			for analyst := range budget.Analyst(10) {
+				demand.Observe(claim(10+analyst, next-6, next, privacy.One/5000))
+			}
+			for i := 0; today >= 0 && i < flood.jobsADay; i++ {
+				demand.Observe(claim(flooder, next-flood.age-flood.length+1, next-flood.age, privacy.One/50))
+			}
+			for range budget.StepsPerDay {
+				book.Unlock(Step(book, &demand))
+			}
+			if today >= 0 && !book.Fits(claim(other, next-6, next, privacy.One*8/100)) {
+				t.Errorf("day %d of a flood %s closes the newest week", today, name)
+				break
+			}
+		}
+	}
+}

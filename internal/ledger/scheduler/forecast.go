@@ -22,6 +22,8 @@ const (
 	// The chance that a job was modest falls with this power of its analyst's
 	// usual total, in shares.
 	sharpness = 8
+	// A newcomer's jobs on the newest days pass for modest up to this many shares. With fewer, `returns` exhausts a block.
+	newcomerShares = 2
 	// An analyst is taken to have sent this many jobs more than were seen.
 	unseenJobs = 0.5
 	// An analyst is forgotten once their jobs have decayed to this many.
@@ -41,6 +43,8 @@ const bands = len(ageBands) - 1
 
 // milestones are the ages at which an analyst's total on a block is tracked.
 var milestones = [...]int{7, 30, 90, 365, 1100}
+
+const lastMilestone = len(milestones) - 1
 
 func bandOf(age int) int { return min(sort.SearchInts(ageBands[:], age+1), bands) - 1 }
 
@@ -110,7 +114,7 @@ func (f *Forecast) learn(book *budget.Book, asks []*budget.Ask) {
 		cost, share := float64(claim.Cost)/limit, float64(max(1, min(book.Share(claim.Analyst), book.MaxAdvance())))/limit
 		appetite := cost * float64(claim.Days.Len()) * float64(f.rate(at)+f.baseRate()+1) / budget.RateDays
 		class := classOf(appetite / ordinary * budget.OrdinaryWeight / float64(book.Settings().Weight(claim.Analyst)))
-		modest := f.chanceModest(at, to, cost, share)
+		modest := f.chanceModest(at, from, to, cost, share)
 		if claim.Days.First <= span.First {
 			// It would have reached further back if the dataset were older.
 			to = max(to, min(2*to, horizon))
@@ -145,6 +149,9 @@ func (f *Forecast) learnAnalysts(book *budget.Book, asks []*budget.Ask) {
 		from, to := ages(book, claim)
 		cost := float32(min(claim.Cost, book.MaxAdvance())) / float32(book.Cap())
 		for m, age := range milestones {
+			if m == lastMilestone && from >= age {
+				age = to // or older days would count nowhere
+			}
 			f.Lifetimes[at*len(milestones)+m] += jobs * cost * float32(max(0, min(to, age)-from))
 		}
 	}
@@ -196,20 +203,30 @@ func (f *Forecast) likeness() float64 {
 	return part * part
 }
 
-// chanceModest estimates whether a job was modest, from what its analyst has
+// chanceModest estimates whether a job on some ages was modest, from what its analyst has
 // usually asked of a block by the age of the job's oldest. The books know
 // exactly, but each only for its own days.
-func (f *Forecast) chanceModest(at, age int, cost, share float64) float32 {
+func (f *Forecast) chanceModest(at, from, to int, cost, share float64) float32 {
 	if cost > share {
 		return 0
 	}
-	age = min(age, milestones[len(milestones)-1], int((f.Steps-f.Since[at])/budget.StepsPerDay)+1)
+	tenure := int((f.Steps-f.Since[at])/budget.StepsPerDay) + 1
+	age := min(to, milestones[lastMilestone], tenure)
 	m := sort.SearchInts(milestones[:], age)
 	totals := f.Lifetimes[at*len(milestones):]
 	asked := float64(totals[m])
 	if m > 0 {
 		asked -= float64(totals[m]-totals[m-1]) * float64(milestones[m]-age) / float64(milestones[m]-milestones[m-1])
 	}
-	shares := (asked + cost) / share
+	// That misses a flood on days that are older than the tenure. So a job that leaves out the newest
+	// days answers for all that its analyst has asked between the milestones around it.
+	actual := asked / newcomerShares
+	if from >= milestones[0] {
+		before := min(sort.SearchInts(milestones[:], from+1), lastMilestone) - 1
+		after := min(sort.SearchInts(milestones[:], to), lastMilestone)
+		actual = float64(totals[after]-totals[before]) * min(1, float64(tenure)/float64(to-from))
+	}
+	actual *= max(1, f.window(usualDays)/float64(tenure)) // the means also span the time before a newcomer came
+	shares := max(asked+cost, actual) / share
 	return float32(1 / (1 + math.Pow(shares, sharpness)))
 }
