@@ -94,11 +94,23 @@ func canSpare(view *catalog.View, self transport.NodeID, reports []report, state
 	}
 	for id, group := range slices.Insert(status.Shards, 0, status.Catalog) {
 		// The group's own list may name this node for a replica on the other disk. Stopped replicas are in no report.
-		votes := stopped || slices.ContainsFunc(own.Replicas, func(r replica.Status) bool { return int(r.Group) == id && r.Applied > 0 })
+		votes := stopped || slices.ContainsFunc(own.Replicas, func(r replica.Status) bool {
+			return int(r.Group) == id && r.Applied > 0 && !wasRemoved(r, reports)
+		})
 		members := len(group.Members)
 		if votes && (group.Leader == 0 || 2*len(slices.DeleteFunc(group.Members, cannotVote)) <= members) {
 			return false
 		}
 	}
 	return true
+}
+
+// wasRemoved reports whether a replica that has got further no longer has this one as a member. Only a leader would tell it so.
+func wasRemoved(own replica.Status, reports []report) bool {
+	return slices.ContainsFunc(reports, func(r report) bool {
+		return slices.ContainsFunc(r.Replicas, func(other replica.Status) bool {
+			return other.Group == own.Group && other.Applied > own.Applied &&
+				!slices.ContainsFunc(other.Members, func(m replica.Member) bool { return m.Replica == own.Replica })
+		})
+	})
 }

@@ -32,6 +32,11 @@ func TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt(t *testing.T) {
 		stopped(s)
 		s.stateless, s.reports[3].Node.NotReady = true, "its replicas have stopped"
 	}
+	outdated := func(s *scene) {
+		s.reports[1].Replicas[0].Leading, s.reports[1].Replicas[0].Applied = false, 2
+		s.reports[0].Replicas[0].Replica = 7
+	}
+	stillAMember := func(s *scene) { s.reports[1].Replicas[0].Members[0].Replica = 7 }
 	type changes = []func(*scene)
 	for name, c := range map[string]struct {
 		changes changes
@@ -56,6 +61,8 @@ func TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt(t *testing.T) {
 		"it stopped, and a member is new":          {changes{shardIsLed, stopped, isNew}, false},
 		"it stopped, and may be what is missed":    {changes{stopped}, false},
 		"its answers cannot be opened":             {changes{full, lacksAnswers, func(s *scene) { s.reports[0].Answers.Closed = true }}, true},
+		"its replica was removed long ago":         {changes{outdated}, true},
+		"its replica is only behind":               {changes{outdated, stillAMember}, false},
 		"another hidden folder is full":            {changes{hidden, lacksBlocks, lacksAnswers}, true},
 		"two hidden folders stopped without votes": {changes{hidden, bothStopped}, true},
 		"a voter on a hidden folder stopped":       {changes{func(s *scene) { s.reports[2].HiddenFolder, s.reports[2].Node.NotReady = true, "stopped" }}, false},
