@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -24,6 +25,9 @@ type Custody struct {
 	// FewZones is true if the node has served since then in a cluster whose writes need only one zone.
 	// Only then can one of its answers have all of its copies in the node's zone.
 	FewZones bool
+	// Awaited names an earlier disk of the node, until that is back, if so many went at once that
+	// they may have the only copies of some answers. They may only be mounted late.
+	Awaited uint64
 }
 
 // CustodyOf returns the zero Custody for a node that the View does not list.
@@ -37,6 +41,13 @@ func (v *View) CustodyOf(id transport.NodeID) Custody {
 // FewestCopies is how many nodes each answer is known to have reached. After the number of
 // replicas is raised, that stays a majority of the old number until the cluster has settled.
 func (v *View) FewestCopies() int { return v.Replicas/2 + 1 }
+
+// CouldHoldEveryCopy reports whether some answer may be on no other nodes.
+func (v *View) CouldHoldEveryCopy(nodes []transport.NodeID) bool {
+	return len(nodes) >= v.FewestCopies() && slices.ContainsFunc(nodes, func(id transport.NodeID) bool {
+		return v.CustodyOf(id).FewZones || v.Node(id).Zone != v.Node(nodes[0]).Zone
+	})
+}
 
 // SpreadsOverZones reports whether a write must reach two zones. That takes three zones, and enough
 // nodes outside each for a majority. Otherwise one zone holds a ledger majority, and writes must go
@@ -71,10 +82,23 @@ func (v *View) followArrangement(change *catalogpb.Arrange) {
 // settled returns the custody after the cluster has settled with these disks.
 func (v *View) settled(disks map[uint32]uint64) []Custody {
 	custody, fewZones := make([]Custody, len(v.Nodes)), !v.SpreadsOverZones()
+	var replaced []transport.NodeID
 	for i, node := range v.Nodes {
-		custody[i] = Custody{Accounted: true}
-		if node.State == Active {
-			custody[i] = Custody{Disk: disks[uint32(node.ID)], FewZones: fewZones}
+		was, disk := v.CustodyOf(node.ID), disks[uint32(node.ID)]
+		custody[i] = Custody{Accounted: true, Awaited: was.Awaited}
+		if node.State != Active {
+			continue
+		}
+		custody[i] = Custody{Disk: disk, FewZones: fewZones, Awaited: was.Awaited}
+		if disk == was.Awaited {
+			custody[i].Awaited = 0
+		} else if was.Disk != 0 && was.Disk != disk {
+			replaced = append(replaced, node.ID)
+		}
+	}
+	if v.CouldHoldEveryCopy(replaced) {
+		for _, id := range replaced {
+			custody[id-1].Awaited = cmp.Or(custody[id-1].Awaited, v.CustodyOf(id).Disk)
 		}
 	}
 	return custody

@@ -74,8 +74,10 @@ func lostDisks(view *catalog.View, reports []report) (gone []transport.NodeID, m
 			gone = append(gone, node.ID)
 		}
 	}
-	anyMayBeLost := couldHoldEveryCopy(view, gone)
-	return gone, func(id transport.NodeID) bool { return anyMayBeLost || !view.CustodyOf(id).Accounted }
+	anyMayBeLost := view.CouldHoldEveryCopy(gone)
+	return gone, func(id transport.NodeID) bool {
+		return anyMayBeLost || !view.CustodyOf(id).Accounted || hasAwaitedDisk(view, id, reports[id-1])
+	}
 }
 
 // checkSilentNodes applies the count that catalog.Custody explains.
@@ -89,7 +91,7 @@ func checkSilentNodes(view *catalog.View, reports []report) (found problems) {
 	}
 	isDraining := func(id transport.NodeID) bool { return view.Node(id).State == catalog.Draining }
 	switch {
-	case !couldHoldEveryCopy(view, slices.Concat(silent, gone)):
+	case !view.CouldHoldEveryCopy(slices.Concat(silent, gone)):
 	case len(silent) == 0:
 		// A disk may only be late. It can come back to a node in service, but not to a removed one.
 		if slices.ContainsFunc(gone, isDraining) {
@@ -103,10 +105,22 @@ func checkSilentNodes(view *catalog.View, reports []report) (found problems) {
 	return found
 }
 
-func couldHoldEveryCopy(view *catalog.View, nodes []transport.NodeID) bool {
-	return len(nodes) >= view.FewestCopies() && slices.ContainsFunc(nodes, func(id transport.NodeID) bool {
-		return view.CustodyOf(id).FewZones || view.Node(id).Zone != view.Node(nodes[0]).Zone
-	})
+// checkAwaitedDisk is for a node's removal, after which no disk can come back to it. It is no matter of health.
+func checkAwaitedDisk(view *catalog.View, id transport.NodeID, r report) (found problems) {
+	var awaiting []transport.NodeID
+	for _, node := range view.Nodes {
+		if view.CustodyOf(node.ID).Awaited != 0 {
+			awaiting = append(awaiting, node.ID)
+		}
+	}
+	if slices.Contains(awaiting, id) && len(awaiting) >= view.FewestCopies() && !hasAwaitedDisk(view, id, r) {
+		found.add(answers, "nodes %v came back on other disks together, and their earlier ones may have the only copies of some answers", awaiting)
+	}
+	return found
+}
+
+func hasAwaitedDisk(view *catalog.View, id transport.NodeID, r report) bool {
+	return r.isReady() && r.Answers.Disk != 0 && r.Answers.Disk == view.CustodyOf(id).Awaited
 }
 
 var errUnsettled = errors.New("some answers are not on all of their keepers")

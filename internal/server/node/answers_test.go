@@ -74,6 +74,23 @@ func TestDrainingNodesThatReturnOnOtherDisksAreStillNeeded(t *testing.T) {
 	}
 }
 
+func TestANodeIsNeededWhileItsEarlierDiskMayHaveTheOnlyCopies(t *testing.T) {
+	for script, needed := range map[string]bool{
+		"empty1 empty4 settle drain1 settle":              true,
+		"empty1 empty4 settle drain1 mount1":              false,
+		"empty1 empty4 settle mount4 settle drain1":       false,
+		"empty1 empty4 settle drain4 force4 settle lose1": true,
+		"empty1 settle empty4 settle drain1":              false,
+		"empty1 empty2 empty3 settle drain1":              false, // in one zone
+		"empty4 empty7 settle drain1":                     false,
+	} {
+		view := playScript(t, "aaabbbccc", "settle "+script)
+		if found := checkAwaitedDisk(view.View, 1, view.reports(catalog.Draining)[0]); len(found) > 0 != needed {
+			t.Errorf("after %q: %v", script, found.texts())
+		}
+	}
+}
+
 type scriptedView struct {
 	*catalog.View
 	disks map[uint32]uint64
@@ -114,6 +131,8 @@ func playScript(t *testing.T, zones, script string) scriptedView {
 			apply(&catalogpb.Entry{Change: &catalogpb.Entry_Settle{Settle: &catalogpb.Settle{BaseVersion: v.Arranged, Disks: v.disks}}})
 		case verb == "empty":
 			v.disks[id]++
+		case verb == "mount":
+			v.disks[id]--
 		default:
 			node := &catalogpb.Node{Id: id, Zone: zones[id-1 : id], State: uint32(states[verb])}
 			change := &catalogpb.Arrange{BaseVersion: v.Arranged, Nodes: []*catalogpb.Node{node}, LosesAnswers: verb == "force"}
