@@ -168,6 +168,9 @@ func (c *Catalog) repeatRevocation(ctx context.Context, lost *catalogpb.Entry, k
 // standInName is for a lost user or dataset whose name another has taken.
 func standInName(id uint32, name string) string { return fmt.Sprintf("lost_%d_%.40s", id, name) }
 
+// IsStandIn reports whether the user is a lost one, under another name than their jobs have.
+func (u *User) IsStandIn() bool { return u.Name == standInName(u.ID, "user") }
+
 // keepNumbers adds those of another history's users and datasets whose numbers are still free.
 // The users have no token, and the datasets no day. A loaded dataset whose number is taken keeps
 // its name at least, so that nobody creates it again with a fresh cap.

@@ -80,6 +80,37 @@ func TestNoUserGetsTheJobsOfOneWhomTheCatalogLost(t *testing.T) {
 	}
 }
 
+// The shard is on other nodes than the catalog's two, so it keeps bob's job under the number that eve gets.
+func TestAUserWithALostUsersNumberIsNotShownTheirJobs(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 5, Replicas: 3})
+	days := loadVisits(t, cluster)
+	request := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1", Reuse: new(false)}
+	wantStatus := func(user *client.Client, id string, want int) {
+		clustertest.Await(t, func() error {
+			if reply, err := user.SubmitRaw(t.Context(), id, request, time.Minute); reply.Status != want {
+				return fmt.Errorf("the job %s got %d, %w", id, reply.Status, err)
+			}
+			return nil
+		})
+	}
+	var eve *client.Client
+	forkCatalog(t, cluster, func() {
+		wantStatus(cluster.Admin.WithToken(addAnalyst(t, cluster.Admin, "bob")), "private", http.StatusOK)
+	}, func(through *client.Client) { eve = cluster.Admin.WithToken(addAnalyst(t, through, "eve")) })
+	wantStatus(eve, "own", http.StatusOK)
+	if list, err := eve.Jobs(t.Context(), "", 10); err != nil || len(list.Jobs) != 1 {
+		t.Fatalf("a user who has sent one job has %+v, %v", list.Jobs, err)
+	}
+	wantStatus(eve, "private", http.StatusConflict)
+	_, reading := eve.Job(t.Context(), "private", 0)
+	_, cancelling := eve.Cancel(t.Context(), "private")
+	for _, err := range []error{reading, cancelling} {
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusNotFound {
+			t.Errorf("another's job gave %v", err)
+		}
+	}
+}
+
 func TestALostReplacementOfTokensDoesNotUndoALaterRevocation(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	addAnalyst(t, cluster.Admin, "ada")

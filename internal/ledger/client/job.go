@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"crypto/sha256"
+	"hash/crc32"
 	"time"
 
 	"ration/internal/catalog"
@@ -84,6 +85,17 @@ type Job struct {
 
 	// Unlisted says that it went ahead without its analyst's index. It is not known if Created.
 	Unlisted bool
+
+	owner uint32 // see pb.Job
+}
+
+func ownerOf(user *catalog.User) uint32 {
+	return crc32.ChecksumIEEE([]byte(user.Name))
+}
+
+// isAnothers reports whether a job under a user's number was sent by a user whom the catalog has lost.
+func (j *Job) isAnothers(user *catalog.User) bool {
+	return j != nil && j.owner != 0 && j.owner != ownerOf(user) && !user.IsStandIn()
 }
 
 // Obstacle is empty for a job that has not been tried since it last could have run.
@@ -138,7 +150,7 @@ func (r *Request) message(user *catalog.User) *pb.Job {
 		Id: r.ID, Claim: pb.NewClaim(r.Dataset, r.Claim), Request: r.Text, RevokedAt: user.RevokedAt, UntilMillis: max(0, user.Until.UnixMilli()),
 		Fingerprint: r.Fingerprint, Alikes: alikes, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
 		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
-		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan,
+		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user),
 	}
 }
 
@@ -159,7 +171,7 @@ func JobOf(record, source *pb.Record) *Job {
 		Request: requestOf(record.Job), State: State(record.State), SubmittedMillis: record.SubmittedMillis,
 		CatalogVersion: record.CatalogVersion, Revoked: record.Revoked, Obstacle: obstacleOf(record.Obstacle),
 		Head: Head{record.Head.GetCharges(), record.Head.GetChain()}, Unsent: record.Unsent(),
-		Unlisted: record.Job.Indexing == pb.Indexing_INDEXING_LATER,
+		Unlisted: record.Job.Indexing == pb.Indexing_INDEXING_LATER, owner: record.Job.Owner,
 	}
 	if paid := cmp.Or(source, record); paid.State == pb.State_STATE_ABANDONED {
 		job.State = Abandoned

@@ -33,7 +33,11 @@ func (c *Client) lookUp(ctx context.Context, user *catalog.User, shard int, id s
 // Find returns a job from its ID alone. The index may be down or behind, so
 // ErrUnknownJob means that every shard has said that it has no such job.
 func (c *Client) Find(ctx context.Context, user *catalog.User, id string) (*Job, error) {
-	return c.findAmong(ctx, user, id, c.claimsOf(ctx, user, id))
+	job, err := c.findAmong(ctx, user, id, c.claimsOf(ctx, user, id))
+	if job.isAnothers(user) {
+		return nil, ErrUnknownJob
+	}
+	return job, err
 }
 
 // claimsOf returns the requests that a user's index has under an ID, or none if it does not answer.
@@ -95,8 +99,10 @@ func (c *Client) askEveryHome(ctx context.Context, request *pb.Request) (*Job, e
 // is no job, one may be on its way to any shard, so all of them bind the ID.
 func (c *Client) Cancel(ctx context.Context, user *catalog.User, id string) (*Job, error) {
 	cancel := cancelRequest(user, id)
-	job, err := c.Find(ctx, user, id)
+	job, err := c.findAmong(ctx, user, id, c.claimsOf(ctx, user, id))
 	switch {
+	case job.isAnothers(user):
+		return nil, ErrUnknownJob
 	case errors.Is(err, ErrUnknownJob):
 		return c.askEveryHome(ctx, cancel)
 	case err != nil || job.State != Waiting:
@@ -136,7 +142,7 @@ func (c *Client) List(ctx context.Context, user *catalog.User, waitingOn *day.Ra
 			return nil, 0, err
 		}
 		// An ID may be claimed for a job that never reached its home's log.
-		if job := jobIn(reply, nil); job != nil && !job.Unsent || unavailable {
+		if job := jobIn(reply, nil); job != nil && !job.Unsent && !job.isAnothers(user) || unavailable {
 			jobs = append(jobs, Listed{index.Listings[i].Id, job, failure})
 		}
 	}

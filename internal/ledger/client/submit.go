@@ -55,7 +55,7 @@ func (c *Client) own(ctx context.Context, user *catalog.User, request *Request, 
 			return nil, ErrConflict
 		}
 	}
-	if !job.Unsent && !bytes.Equal(job.Text, request.Text) {
+	if !job.Unsent && !bytes.Equal(job.Text, request.Text) || job.isAnothers(user) {
 		return nil, ErrConflict
 	}
 	return job, nil

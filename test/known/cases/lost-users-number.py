@@ -1,16 +1,16 @@
-"""A user who is added after an unnoticed rollback gets the jobs of one whom the catalog lost.
+"""A user who is added after an unnoticed rollback bears the spend of one whom the catalog lost.
 
 Five nodes have three replicas. One of the catalog's is down, and a second is copied. Then bob is added, and
 runs a job. The copy is restored and meets the node that was down, and eve is added. She gets bob's number,
-and the shard, which was never rolled back, has his job under it. The control doesn't restore the copy.
+and the shard, which was never rolled back, has his charge under it. The control doesn't restore the copy.
 """
 
 # known: racy
 
-import time
+from typing import Any
 
 from lab import CONTROL, Cluster, verdict
-from steps import DAY, copy_machine, healthy, restore_machine, visits
+from steps import DAY, copy_machine, healthy, restore_machine, until, visits
 
 cluster = Cluster(nodes=5)
 visits(cluster)
@@ -31,13 +31,16 @@ if not CONTROL:
     restore_machine(cluster, restored)
 cluster.start(restored)
 cluster.start(away)
-eve = cluster.user("eve")
+cluster.user("eve")
 for node in shard:
     cluster.start(node)
 
-reply, deadline = 0, time.time() + 60
-while reply not in (200, 404) and time.time() < deadline:
-    time.sleep(0.5)
-    reply, _ = cluster.http("GET", "/v1/jobs/private", eve, node=away)
-assert reply in (200, 404), reply
-verdict(reply == 404, f"eve has sent no job, and a read of bob's gets {reply}")
+
+def usage() -> Any:
+    code, reply = cluster.http("GET", f"/v1/datasets/visits/usage?from={DAY}&to={DAY}", node=away)
+    return code == 200 and [analyst["name"] for analyst in reply["analysts"]]
+
+
+spenders = until(usage)
+assert spenders
+verdict(spenders == ["bob"], f"only bob has sent a job, and the day's usage names {spenders}")

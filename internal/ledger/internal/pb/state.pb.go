@@ -361,8 +361,10 @@ type Job struct {
 	// The hash of the logical plan. Nothing is computed for the job under another.
 	Plan []byte `protobuf:"bytes,16,opt,name=plan,proto3" json:"plan,omitempty"`
 	// When its token expires, as a time of day, or 0. It is cancelled if it is waiting then.
-	UntilMillis   int64    `protobuf:"varint,30,opt,name=until_millis,json=untilMillis,proto3" json:"until_millis,omitempty"`
-	Alikes        []*Alike `protobuf:"bytes,17,rep,name=alikes,proto3" json:"alikes,omitempty"`
+	UntilMillis int64    `protobuf:"varint,30,opt,name=until_millis,json=untilMillis,proto3" json:"until_millis,omitempty"`
+	Alikes      []*Alike `protobuf:"bytes,17,rep,name=alikes,proto3" json:"alikes,omitempty"`
+	// A checksum of its analyst's name, or 0. A catalog that was rolled back can give the analyst's number to another.
+	Owner         uint32 `protobuf:"fixed32,18,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +516,13 @@ func (x *Job) GetAlikes() []*Alike {
 		return x.Alikes
 	}
 	return nil
+}
+
+func (x *Job) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
 }
 
 // Alike is a job's question under the fingerprint of another kind of noise.
@@ -3153,7 +3162,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xac\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xc2\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -3174,7 +3183,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\fdata_history\x18\x0f \x01(\x06R\vdataHistory\x12\x12\n" +
 	"\x04plan\x18\x10 \x01(\fR\x04plan\x12!\n" +
 	"\funtil_millis\x18\x1e \x01(\x03R\vuntilMillis\x12,\n" +
-	"\x06alikes\x18\x11 \x03(\v2\x14.ration.ledger.AlikeR\x06alikesJ\x04\b\x03\x10\x04\"U\n" +
+	"\x06alikes\x18\x11 \x03(\v2\x14.ration.ledger.AlikeR\x06alikes\x12\x14\n" +
+	"\x05owner\x18\x12 \x01(\aR\x05ownerJ\x04\b\x03\x10\x04\"U\n" +
 	"\x05Alike\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x14\n" +
 	"\x05wants\x18\x02 \x01(\x01R\x05wants\x12\x14\n" +
