@@ -16,7 +16,7 @@ a majority, and [sells a cap again](bug-rollback-spends-cap-twice.md). Promise 1
 | missing, or older than a run of the node elsewhere | cannot tell: its replicas are *unconfirmed* |
 
 The kernel's boot ID would miss a disk that is restored without a boot. A file's inode and change time come back with a snapshot of the volume. Docker's
-default profile closes the kernel's keyring. The file is named by the mark file's path and the disk, since copies of one cluster share every ID. Each start deletes the files
+default profile closes the kernel's keyring. The file is named by the mark file's path and the disk, since copies of one cluster share every ID. A start that finds over 512 deletes those
 that nobody has locked and whose mark files are gone. That a replica is unconfirmed is saved in the log, so a restart during the wait proves nothing, and a restart after it does not wait again.
 
 **An unconfirmed replica compares logs, and not marks.** The first plan was only to wait for enough peers' challenges. But a peer that has the entry

@@ -95,7 +95,7 @@ func (m *machineMemory) open() (err error) {
 	if err := syscall.Flock(int(m.file.Fd()), syscall.LOCK_SH); err != nil {
 		return err
 	}
-	forgetDeletedNodes()
+	forgetDeletedNodes(memoryFolder(), spareMemoryFiles)
 	if _, err = m.file.WriteAt([]byte(m.markFile), raftlog.MarkBytes); err != nil {
 		return errors.Join(err, os.Remove(m.file.Name()))
 	}
@@ -129,9 +129,16 @@ func makeMemoryFolder() error {
 	return nil
 }
 
-// forgetDeletedNodes removes the files that are not in use, and whose mark files are gone.
-func forgetDeletedNodes() {
-	paths, _ := filepath.Glob(filepath.Join(memoryFolder(), "*")) // the pattern is well formed
+// spareMemoryFiles are left alone, since a mark file that seems gone may be in another container.
+// Only a machine that makes many short-lived clusters has more.
+const spareMemoryFiles = 512
+
+// forgetDeletedNodes removes the files that are not in use and whose mark files are gone, if a folder has more than spare.
+func forgetDeletedNodes(folder string, spare int) {
+	paths, _ := filepath.Glob(filepath.Join(folder, "*")) // the pattern is well formed
+	if len(paths) <= spare {
+		return
+	}
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
 		if err != nil || len(data) <= raftlog.MarkBytes {

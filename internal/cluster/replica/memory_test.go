@@ -44,7 +44,22 @@ func TestAMachinesMemoryKeepsNodesApartAndForgetsDeletedOnes(t *testing.T) {
 	if mark := open(paths[stopped]).Recall(8); mark != (raftlog.Mark{}) {
 		t.Errorf("another disk recalls %+v", mark)
 	}
+	forgetDeletedNodes(memoryFolder(), 0)
 	if left, running := MemoryFiles(paths[deleted]), MemoryFiles(paths[hidden]); len(left) != 0 || len(running) != 1 {
 		t.Errorf("a deleted node has %q, and a running one %q", left, running)
+	}
+}
+
+func TestTheMarkOfAStoppedNodeInAnotherContainerIsKept(t *testing.T) {
+	folder := t.TempDir()
+	path := filepath.Join(folder, "other")
+	if err := os.WriteFile(path, append(raftlog.Mark{Disk: 7}.Append(nil), filepath.Join(folder, "unseen", "mark")...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, spare := range []int{spareMemoryFiles, 0} {
+		forgetDeletedNodes(folder, spare)
+		if _, err := os.Stat(path); (err == nil) != (spare > 0) {
+			t.Errorf("with %d files to spare, it gives %v", spare, err)
+		}
 	}
 }
