@@ -77,6 +77,7 @@ func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog
 	if err != nil {
 		return Prospect{}, err
 	}
+	book.UnlockForArrival(claim.Days)
 	prospect := Prospect{Verdict: book.Check(claim)}
 	for _, reply := range replies {
 		pb.NoteDoubt(prospect.Verdict, dataset.ID, reply.GetHolds())

@@ -146,6 +146,17 @@ func TestAnArrivalUnlocksEachOfItsDaysOnceWhicheverShardWasAway(t *testing.T) {
 	}
 }
 
+func TestAJobWithNoPatienceRunsOnWhatItsArrivalUnlocks(t *testing.T) {
+	c := newCluster(t, 2, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 10})
+	for first, want := range []pb.State{pb.State_STATE_ANSWERED, pb.State_STATE_EXPIRED} {
+		job := newJob(want.String(), int32(first), int32(first), testCap/10+int64(first))
+		job.PatienceMillis = 0
+		c.submit(job)
+		c.run(2 * time.Second)
+		c.wantState(c.lookup(job), want)
+	}
+}
+
 func TestAClockThatJumpsUnlocksOneStep(t *testing.T) {
 	c := newCluster(t, 2, &budget.Settings{Policy: budget.PolicyDPFT, Parameter: 10})
 	c.run(time.Second)

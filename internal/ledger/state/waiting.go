@@ -39,7 +39,7 @@ type line struct {
 func lineOf(waiter *pb.Waiter) line { return line{waiter.Claim.Analyst, waiter.Claim.Days()} }
 
 // conflictGraceMillis lets a job with no patience outlast a clash with another
-// job's holds, which says nothing about whether it fits.
+// job's holds, which says nothing about whether it fits, or see the pass that follows its own unlocking.
 const conflictGraceMillis = 1000
 
 func openWaitingJobs(store kv.Store) waitingJobs {
@@ -69,7 +69,7 @@ func (w *waitingJobs) count(waiter *pb.Waiter, sign int) {
 func (s *Shard) enqueue(record *pb.Record) []byte {
 	job, stored := record.Job, record.Append(nil)
 	patience := job.PatienceMillis
-	if ledger.SpansShards(job.Claim.Days(), s.shards) {
+	if ledger.SpansShards(job.Claim.Days(), s.shards) || s.format >= FormatV3 && s.datasets[job.Claim.Dataset].book.UnlocksByArrival() {
 		patience = max(patience, conflictGraceMillis)
 	}
 	if job.UntilMillis != 0 {

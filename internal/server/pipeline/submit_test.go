@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -108,6 +109,17 @@ func TestAQueuedJobRunsThoughItsHomesLeaderCannotReachItsData(t *testing.T) {
 	f.othersReach.Store(true)
 	f.awaitStored("job")
 	f.wantSpent("0.5")
+}
+
+func TestAQuoteCountsWhatItsJobsArrivalWouldUnlock(t *testing.T) {
+	f := newFixture(t, 2, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 10})
+	for rho, runs := range map[json.Number]bool{"100": true, "101": false} {
+		request := count()
+		request.Rho = rho
+		if quote, err := f.nodes[0].Quote(t.Context(), f.user, request); err != nil || quote.RunsNow != runs {
+			t.Errorf("at %s the quote is %+v, with %v", rho, quote, err)
+		}
+	}
 }
 
 func TestAChargeWhoseDataIsLostCanBeAbandoned(t *testing.T) {
