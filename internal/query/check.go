@@ -45,7 +45,9 @@ func (p *planner) maySearch(steps int) bool {
 func (p *planner) noteUnmatched(like *expr.Node) {
 	c, pattern := &p.table.Columns[like.Reads-1], like.Args[1].Value.Text()
 	if like.Args[0].Op == expr.Variable && isPrefixPattern(pattern) {
-		p.prefixed(like)
+		if p.maySearch(p.prefixSteps(like)) {
+			p.prefixed(like)
+		}
 		return
 	}
 	for code := range c.Size() + 1 {

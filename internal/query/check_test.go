@@ -50,7 +50,11 @@ func TestTheSearchForANoteRefusesNoQuery(t *testing.T) {
 		table.Columns[0].Values = append(table.Columns[0].Values, fmt.Sprintf("%c%04d", 'A'+code/2700, code%2700))
 	}
 	const sql = "SELECT CASE WHEN SUBSTR(diagnosis, 1, 3) IN ('U07', 'Z20') THEN 'covid' ELSE 'other' END, COUNT(*) FROM visits GROUP BY 1"
-	for query, notes := range map[string]int{sql: 0, strings.Replace(sql, "Z20", "z20", 1): 1} {
+	prefixes := "SELECT COUNT(*) FROM visits WHERE FALSE"
+	for code := range 100 {
+		prefixes += fmt.Sprintf(" OR diagnosis LIKE 'A%03d%%'", 2*code)
+	}
+	for query, notes := range map[string]int{sql: 0, strings.Replace(sql, "Z20", "z20", 1): 1, prefixes: 0} {
 		if plan, err := prepare(query, &table, clinicDays, hugeRho); err != nil || len(plan.Notes) != notes {
 			t.Errorf("%s: got %v, or not %d notes", query, err, notes)
 		}

@@ -48,6 +48,7 @@ func (p *planner) filter(n *expr.Node, wanted expr.Truths) *column.Filter {
 	case n.Op == expr.In && n.Args[0].Op == expr.Variable && n.Reads > dayVariable:
 		return p.among(n.Reads, p.listedNumbers(n), wanted)
 	case n.Function == expr.Like && n.Args[0].Op == expr.Variable && isPrefixPattern(n.Args[1].Value.Text()):
+		p.spend(n, p.prefixSteps(n))
 		return p.among(n.Reads, p.prefixed(n), wanted)
 	case (n.Function == expr.Less || n.Function == expr.AtMost) && isPlain(n.Args[0]) && isPlain(n.Args[1]) && n.Reads > dayVariable && !p.isCategory(n.Reads):
 		return p.among(n.Reads, p.beyondThreshold(n), wanted)
@@ -144,10 +145,11 @@ func isPrefixPattern(pattern string) bool {
 	return strings.HasSuffix(pattern, "%") && !strings.ContainsAny(pattern[:len(pattern)-1], `%_\`)
 }
 
+func (p *planner) prefixSteps(n *expr.Node) int { return len(p.table.Columns[n.Reads-1].Values) / 8 }
+
 // prefixed returns the codes of a category that are LIKE a prefix and a %.
 func (p *planner) prefixed(n *expr.Node) (set []column.Span) {
 	c, prefix := &p.table.Columns[n.Reads-1], strings.TrimSuffix(n.Args[1].Value.Text(), "%")
-	p.spend(n, len(c.Values)/8)
 	for code, value := range c.Values {
 		if strings.HasPrefix(value, prefix) {
 			set = extend(set, column.Span{First: uint32(code), Last: uint32(code)})

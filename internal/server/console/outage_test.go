@@ -50,10 +50,14 @@ func (f *form) followTheLinkTo(chromium, url string) *tab {
 	return other
 }
 
+const freeQuote = `{"cost":1,"from":"2024-01-04","to":"2024-01-10","errors":[],"reused":true,"runs_now":true}`
+
 // failTheList answers for the list of jobs alone.
-func (g *gateway) failTheList(failure http.HandlerFunc) {
+func (g *gateway) failTheList(failure http.HandlerFunc) { g.failPath("/v1/jobs", failure) }
+
+func (g *gateway) failPath(path string, failure http.HandlerFunc) {
 	g.fail(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/jobs" {
+		if r.URL.Path == path {
 			failure(w, r)
 		} else {
 			g.node.ServeHTTP(w, r)
@@ -256,13 +260,54 @@ func TestOutages(t *testing.T) {
 	})
 
 	run("pays-nothing-at-a-price-that-was-free", func(f *form, g *gateway) {
-		g.fail(replyWith(http.StatusOK, `{"cost":1,"from":"2024-01-04","to":"2024-01-10","errors":[],"reused":true,"runs_now":true}`), "POST")
+		g.fail(replyWith(http.StatusOK, freeQuote), "POST")
 		f.set("#amount", "50")
 		f.expect("#price", "free")
 		g.mend()
 		f.click("#run")
 		f.expect("#result", "Nothing was sent")
 		f.wantJobs()
+	})
+
+	run("sends-no-lost-job-again-at-a-price-that-was-free", func(f *form, g *gateway) {
+		g.fail(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == "PUT" {
+				hangUp(w, r)
+			}
+			replyWith(http.StatusOK, freeQuote)(w, r)
+		}, "POST", "PUT")
+		f.set("#amount", "50")
+		f.expect("#price", "free")
+		f.sendInVain()
+		f.expect("#price", "free", "Run sends your job")
+		g.mend()
+		f.click("#run")
+		f.expect("#result", "Nothing was sent")
+		f.wantJobs()
+	})
+
+	run("opens-while-the-datasets-cannot-be-listed", func(f *form, g *gateway) {
+		g.failPath("/v1/datasets", noMajority)
+		f.click(`nav [href="#/jobs"]`)
+		f.expect("#jobs", "no jobs yet")
+		f.click(`nav [href="#/query"]`)
+		f.run()
+		f.expect("#answer", "Charged")
+	})
+
+	run("known-an-unfinished-cancel-ends-a-later-job", func(f *form, g *gateway) {
+		f.askTooMuch()
+		g.fail(noMajority, "PUT", "DELETE")
+		f.sendInVain()
+		f.click("#cancel")
+		f.expect("#cancelling", "not yet known to be cancelled")
+		other := &form{tab: openTab(f.t, chromium, url), cluster: cluster}
+		other.signIn(f.token)
+		other.expect("#price", "Cost")
+		other.leaveAJobWaiting()
+		g.mend()
+		f.awaitJobs(client.Cancelled) // once this fails, take the bug out of the README's known issues
+		f.t.Skip("KNOWN BUG: the first tab's Cancel ended the second tab's job")
 	})
 
 	run("cancels-a-job-that-is-on-its-way", func(f *form, g *gateway) {

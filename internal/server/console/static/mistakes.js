@@ -23,7 +23,7 @@ export function blame({ code, message, position } = {}, datasets) {
     case "no_days":
       return { field: "from", message };
     case "unknown_dataset":
-      return { field: "sql", message: `FROM must name a dataset: ${datasets.map(loaded).join(", ") || "there is none yet"}.` };
+      return { field: "sql", message: `FROM must name a dataset: ${datasets.map(loaded).join(", ") || "none can be listed"}.` };
     case "bad_cost":
     case "cost_too_low":
     case "error_needs_counts":

@@ -21,7 +21,8 @@ export async function queryPage({ argument, signal }) {
     for (const id of argument.split(",")) if (/^[\w.:@+=~-]{1,128}$/.test(id)) cancelJob(id, () => {});
     history.replaceState(null, "", "#/query");
   }
-  const { datasets } = await listDatasets(signal);
+  // The list needs more shards than a job does, and only helps to write one.
+  const { datasets } = await listDatasets(signal).catch((error) => (error.reason?.code === "no_majority" ? { datasets: [] } : Promise.reject(error)));
   const draft = recall().draft ?? firstDraft(datasets.find((dataset) => dataset.loaded.length > 0));
   const inputs = {
     sql: el("textarea", { id: "sql", rows: 4, spellcheck: false, ariaLabel: "SQL" }),
@@ -126,8 +127,16 @@ export async function queryPage({ argument, signal }) {
     runButton.disabled = true;
     const [current, chosen, replacing] = [takeResult(), priced, replace.checked];
     const { body, free, again, earlier } = chosen;
-    if (again) return showLatest(current, again.body);
+    async function confirmFree() {
+      if (free && !(await call("POST", "/v1/quote", { body, signal: current }).catch(() => current.throwIfAborted()))?.reused) {
+        throw new Error("Nothing was sent, since the answer may no longer be free. See the price, and choose Run again.");
+      }
+    }
     try {
+      if (again) {
+        await confirmFree();
+        return showLatest(current, again.body);
+      }
       // The price may be hours old, and another tab may have asked since.
       const now = await standing(chosen, current).catch((error) => {
         current.throwIfAborted();
@@ -135,9 +144,7 @@ export async function queryPage({ argument, signal }) {
       });
       const unseen = now.earlier.filter(({ id }) => !earlier.some((job) => job.id === id));
       if (unseen.length > 0) throw new Error(`Nothing was sent, since ${describeJobs(unseen)} asks the same. See the price, and choose Run again.`);
-      if (free && !(await call("POST", "/v1/quote", { body, signal: current }).catch(() => current.throwIfAborted()))?.reused) {
-        throw new Error("Nothing was sent, since the answer may no longer be free. See the price, and choose Run again.");
-      }
+      await confirmFree();
       const { answered, cancelled } = await withdraw(replacing ? earlier : [], current);
       fill(replaced,
         cancelled.length > 0 && notice("info", `Cancelled ${describeJobs(cancelled)}, at no charge.`),
