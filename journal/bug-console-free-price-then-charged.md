@@ -7,3 +7,5 @@
 **Fix.** Run asks again for a free price, and sends nothing unless it still holds. A load between that quote and the job can still make it pay.
 
 **Test.** `TestOutages/pays-nothing-at-a-price-that-was-free`.
+
+**Still open.** Closing that last moment needs a job that may only reuse, which the API lacks, and which was not built. `test/known/cases/load-after-free-quote.py` sends what the console sends.

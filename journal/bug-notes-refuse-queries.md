@@ -6,6 +6,8 @@
 
 **Fix.** That search has an allowance of its own, of the same size, and gives up the note when it ends. It does not depend on whether the job is stored already, so a retry has the same notes.
 
+The first fix missed `LIKE 'prefix%'`, which the same tester then showed: 100 prefixes were refused. It now uses that allowance too.
+
 **Cost.** Planning the worst query can take twice as long, and a query with many such expressions may lack a note.
 
 **Test.** `TestTheSearchForANoteRefusesNoQuery`.
