@@ -23,7 +23,7 @@ type IDForm struct {
 // An idShape is what is left of an ID without its particular letters and digits.
 type idShape struct {
 	Marks   uint64     `json:"marks,omitempty"`  // a bit for each kind of punctuation
-	Breaks  uint8      `json:"breaks,omitempty"` // how many marks it has, if it has no letters
+	Breaks  uint8      `json:"breaks,omitempty"` // how many of its marks follow no letters
 	Letters letterCase `json:"letters,omitempty"`
 	Inner   letterCase `json:"inner,omitempty"` // of the letters after a digit, which are no mere prefix
 	Head    idPart     `json:"head,omitzero"`   // up to and with the last mark
@@ -111,14 +111,17 @@ func shapeOf(id []byte) (shape idShape) {
 		id = id[len("0x"):]
 	}
 	var all, inner, afterDigit uint64
-	head, breaks := 0, 0
+	head, breaks, inGroup := 0, 0, uint64(0)
 	for i, b := range id {
-		all, inner = all|traits[b], inner|traits[b]&afterDigit
+		all, inner, inGroup = all|traits[b], inner|traits[b]&afterDigit, inGroup|traits[b]
 		switch {
 		case traits[b] == 0:
 			afterDigit = traitCases
 		case traits[b]&traitMarks != 0:
-			head, breaks = i+1, breaks+1
+			if inGroup&^traitMarks == 0 {
+				breaks++
+			}
+			head, inGroup = i+1, 0
 			shape.Spaced = shape.Spaced || b == ' ' && i > 0 && id[i-1] == ' '
 		}
 	}
@@ -127,9 +130,7 @@ func shapeOf(id []byte) (shape idShape) {
 	if shape.beyondASCII {
 		shape.addBeyondASCII(id)
 	}
-	if shape.Word = afterDigit == 0 && shape.Letters != 0; shape.Letters == 0 {
-		shape.Breaks = capped(breaks)
-	}
+	shape.Word, shape.Breaks = afterDigit == 0 && shape.Letters != 0, capped(breaks)
 	shape.Head, shape.Tail = partOf(id[:head]), partOf(id[head:])
 	shape.Tail.Width = capped(width - head)
 	return shape
@@ -196,12 +197,14 @@ func (a idShape) agrees(b idShape, all []idShape) bool {
 }
 
 func (a idShape) addsTo(b idShape, all []idShape) bool {
-	return a.addsMarks(b) || a.addsLetters(b, all) || a.changesCase(b, all) ||
+	return a.addsMarks(b, all) || a.addsLetters(b, all) || a.changesCase(b, all) ||
 		addsZeros(a, b, all, func(s idShape) idPart { return s.Head }) || addsZeros(a, b, all, func(s idShape) idPart { return s.Tail })
 }
 
-func (a idShape) addsMarks(b idShape) bool {
-	return a.Marks != b.Marks || b.Letters == 0 && a.Breaks > b.Breaks ||
+// addsMarks passes over the groups of IDs that have letters among their digits, since those lack letters by chance.
+func (a idShape) addsMarks(b idShape, all []idShape) bool {
+	return a.Marks != b.Marks ||
+		a.Breaks > b.Breaks && (a.Letters|b.Letters == 0 || !slices.ContainsFunc(all, func(s idShape) bool { return s.Inner != 0 })) ||
 		a.Spaced && int(a.Head.Width)+int(a.Tail.Width) > int(b.Head.Width)+int(b.Tail.Width)
 }
 
@@ -215,8 +218,9 @@ func (a idShape) addsLetters(b idShape, all []idShape) bool {
 	case a.Letters == 0 || b.Letters != 0 || a.Radix || !a.NotHex && hasHashes(all):
 		return false
 	}
-	// A letter may take the place of a digit, as in 1235-K beside 1234-5.
-	return !slices.ContainsFunc(all, func(s idShape) bool { return s.Inner != 0 && s.Tail.Width == a.Tail.Width }) ||
+	// A letter may take the place of a digit, as in 1235-K beside 1234-5, but not follow a number as wide as b.
+	return a.Tail.Last == b.Tail.Width && a.Tail.Width > b.Tail.Width ||
+		!slices.ContainsFunc(all, func(s idShape) bool { return s.Inner != 0 && s.Tail.Width == a.Tail.Width }) ||
 		!slices.ContainsFunc(all, func(s idShape) bool { return s.Letters == 0 && s.Tail.Width == a.Tail.Width })
 }
 

@@ -154,6 +154,7 @@ func TestIDsOfTwoFormsStopALoadOrTheNext(t *testing.T) {
 			{"00000017", "MRN00017"}, {"00000017", "E0000017"}, {"H1P017", "H1P17"}, {"17", "17A"},
 			{"17", "患者17"}, {"a1e000000001234", "a1e1234"}, {"4ebb02c4", "0x4ebb02c4"}, {uuid, "Pat" + uuid},
 			{"123-45-6789", "12345-6789"}, {"0a4ebb2c", "a4ebb2c"}, {"PT-91b7584a", "pt-91b7584a"},
+			{"H1-623-83-2096", "H1-623832096"}, {"MRN-623-832096", "MRN-623832096"}, {"NHS 623 832 096", "NHS 623832096"},
 			{"H1P017-3", "H1P17-3"}, {"0769654f9f0003a1", "769654f9f0003a1"},
 		},
 		schema.WideIDRules: {
@@ -180,6 +181,15 @@ func TestIDsOfTwoFormsStopALoadOrTheNext(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestALetterAfterANumberTakesNoDigitsPlace(t *testing.T) {
+	counter := []string{"7", "17", "170", "1700"}
+	form, _ := formOf(t, schema.OneFormIDRules, Options{}, counter...)
+	_, err := formOf(t, schema.OneFormIDRules, Options{IDForm: form}, "7V", "17V", "170V")
+	expectError(t, err, "another form than those of earlier loads")
+	_, err = formOf(t, schema.OneFormIDRules, Options{}, append(counter, "17A")...)
+	expectError(t, err, "have different forms")
 }
 
 func TestShortHashesThatArePaddedWiderStopTheLoad(t *testing.T) {
