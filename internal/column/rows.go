@@ -29,6 +29,9 @@ type Rows struct {
 // Everybody, in Rows.Doubted, stands for all patients.
 const Everybody uint64 = 0
 
+// Nobody, in Rows.Doubted, stands for no patient. It shows that a loader knew the day's record to be lost.
+const Nobody uint64 = 1
+
 // ErrDamaged says that stored or received bytes are not what was written.
 var ErrDamaged = errors.New("damaged data")
 

@@ -195,7 +195,7 @@ func (h *History) Limit(ctx context.Context, begins day.Day, tryOthers bool) err
 		slices.Sort(patients)
 	}
 	for of := range h.lost {
-		if d.doubted[of] = d.beyondDays[of]; h.blind[of] {
+		if d.doubted[of] = append([]uint64{column.Nobody}, d.beyondDays[of]...); h.blind[of] {
 			d.doubted[of] = []uint64{column.Everybody}
 		}
 	}

@@ -41,7 +41,10 @@ func (s *Service) combine(
 	case !errors.Is(err, blockstore.ErrUnavailable) || t.Appends:
 		return rows, explain(err)
 	case keepsRecord:
-		return rows, s.checkUnread(dataset, t, of)
+		if err = s.checkUnread(dataset, t, of); err == nil && len(rows.Doubted) == 0 {
+			err = apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadIncomplete, "every copy of %s was lost after this load began; begin another", of)
+		}
+		return rows, err
 	case t.AllowFewer || s.store.Lost(dataset, day.Range{First: of, Last: of}):
 		return rows, nil // a day that is lost is restored by replacing it
 	default:

@@ -14,6 +14,8 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/ingest"
+	"ration/internal/schema"
 	"ration/internal/server/blockstore"
 	"ration/internal/server/upload"
 )
@@ -157,6 +159,20 @@ func (s losingStore) EverKept(ctx context.Context, dataset *catalog.Dataset, day
 		}
 	}
 	return records, unread
+}
+
+func TestADayThatIsLostDuringItsReloadNeedsARestore(t *testing.T) {
+	c := newClusterWith(t, "days_per_year: 24")
+	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1")
+	c.check(err)
+	ticket, err := c.client.BeginLoad(t.Context(), "visits", apitypes.LoadRequest{From: new(first), To: new(first), IDRules: schema.OneFormIDRules})
+	c.check(err)
+	body, err := ingest.AppendDay(nil, column.Rows{Patients: []uint64{7}, Codes: [][]uint32{{0}}})
+	c.check(err)
+	c.lose(day.Range{First: first, Last: first})
+	if _, err := c.client.UploadDays(t.Context(), "visits", ticket.ID, first, body); !apitypes.HasCode(err, apitypes.CodeLoadIncomplete) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestOnlyALoadThatRestoresAllLostDaysGoesOnWithoutThem(t *testing.T) {
