@@ -211,7 +211,7 @@ func (c *coder) codeFields(first int) error {
 				err = field.checkEncoding(texts[row])
 				if field.other != nil {
 					vector[i], problem = *field.other, Other
-					if err == nil && len(field.byNumber) > 0 && !c.plan.options.AllowBadValues {
+					if err == nil && len(field.numbered) > 0 && !c.plan.options.AllowBadValues {
 						err = field.checkIsNoLostCode(texts[row])
 					}
 				}

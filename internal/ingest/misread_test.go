@@ -206,3 +206,19 @@ func TestNoSchemaSettingIsAdvisedForDates(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTextThatTheSchemaNamesGoesToOtherAsANumber(t *testing.T) {
+	s := testSchema(t, `columns: {x: {type: category, other: rest, map: {"01": home, "09": rest}, missing: ["00000"],
+  values: [home, rest, "02155", "1.5", "100000", "1551000119108", "10939881000119105", "2E60"]}}`)
+	row := func(code string) string { return "id;date;x\n1;2026-12-01;" + code + "\n" }
+	for _, code := range []string{
+		"1", "0", "2155.00", "2155,0", "1e+05", "1.551E+12", "1,55E+12", "1.09399E+16", "1.0939881000119104e+16",
+		"10939881000119104", "10939881000119100", "2.00E+60",
+	} {
+		_, _, err := readDays(s, write(t, row(code)), Options{Days: december})
+		expectError(t, err, "after it was stored as a number")
+	}
+	for _, code := range []string{"9", "001", "3", "2e+05", "1.56E+12", "1551000119109", "10939881000119103", "1E50", "Inf"} {
+		expectTwin(t, s, write(t, row(code)), Options{}, row("rest"))
+	}
+}

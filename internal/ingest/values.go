@@ -26,8 +26,8 @@ type vocabulary struct {
 	listed []listedNumber
 	// sameNumber holds two of a category's values that are one number, such as 414 and 0414.
 	sameNumber []string
-	byNumber   map[float64]string // a category's values that are numbers
-	hasPoints  bool               // some value is a number with a point, so 250.0 may not be 250
+	numbered   []numberedCode // in order, if there is an other
+	hasPoints  bool           // some value is a number with a point, so 250.0 may not be 250
 }
 
 type listedNumber struct {
@@ -39,15 +39,15 @@ const ambiguous = ^uint32(0)
 
 func newVocabulary(column *schema.Column, ignoreCase bool) vocabulary {
 	v, codeOf := vocabulary{named: map[string]uint32{}, loose: map[string]uint32{}, lowerCase: map[string]bool{}, ignoreCase: ignoreCase}, column.Coder()
-	v.byNumber = map[float64]string{}
+	byNumber := map[float64]string{}
 	for code, value := range column.Values {
 		v.named[value], v.lowerCase[strings.ToLower(value)] = uint32(code), true
 		v.hasPoints = v.hasPoints || strings.Contains(value, ".") && charsetOf([]byte(value))&letters == 0
 		if number, err := strconv.ParseFloat(value, 64); err == nil && charsetOf([]byte(value))&letters == 0 {
-			if earlier, taken := v.byNumber[number]; taken && len(value) <= spreadsheetDigits {
+			if earlier, taken := byNumber[number]; taken && len(value) <= spreadsheetDigits {
 				v.sameNumber = []string{earlier, value}
 			}
-			v.byNumber[number] = value
+			byNumber[number] = value
 		}
 	}
 	for _, text := range column.Missing {
@@ -71,7 +71,7 @@ func newVocabulary(column *schema.Column, ignoreCase bool) vocabulary {
 	}
 	if column.Other != nil {
 		code, _ := codeOf(*column.Other)
-		v.other = &code
+		v.other, v.numbered = &code, numberedCodes(v.named, code)
 	}
 	return v
 }
@@ -103,19 +103,6 @@ func (f *field) respelled(text []byte) (code uint32, found bool) {
 	}
 	code, found = f.loose[looseKey(text, f.ignoreCase)]
 	return code, found && code != ambiguous
-}
-
-// checkIsNoLostCode refuses an undeclared text that is how a program writes a declared value as a
-// number. 2155 may be 02155, and 250.0 may be 250.00, but each may also be a code of its own.
-func (f *field) checkIsNoLostCode(text []byte) error {
-	written := strings.Replace(string(text), ",", ".", 1)
-	number, err := strconv.ParseFloat(written, 64)
-	declared, found := f.byNumber[number]
-	if err != nil || !found || strings.TrimSuffix(written, ".0") != strconv.FormatFloat(number, 'f', -1, 64) {
-		return nil
-	}
-	return fmt.Errorf("%s is %q, which may be the declared %s after it was stored as a number; export it as text from the original source, "+
-		"or give --allow-bad-values if it is another code", f.header, text, declared)
 }
 
 func (f *field) category(text []byte) (uint32, Problem) {

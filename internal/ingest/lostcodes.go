@@ -1,0 +1,68 @@
+package ingest
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A numberedCode is a text that the schema names, and that a program would take for a number.
+type numberedCode struct {
+	number float64
+	text   string
+}
+
+// numberedCodes returns, in order, those that would be miscounted as other.
+func numberedCodes(named map[string]uint32, other uint32) (codes []numberedCode) {
+	for text, code := range named {
+		if number, err := strconv.ParseFloat(text, 64); err == nil && code != other && strings.ContainsAny(text, "0123456789") {
+			codes = append(codes, numberedCode{number, text})
+		}
+	}
+	slices.SortFunc(codes, func(a, b numberedCode) int {
+		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.text, b.text))
+	})
+	return codes
+}
+
+// checkIsNoLostCode refuses an undeclared text that is how a program writes a named one as a
+// number. 2155 may be 02155, and 250.0 may be 250.00, but each may also be a code of its own.
+func (f *field) checkIsNoLostCode(text []byte) error {
+	written := strings.Replace(string(text), ",", ".", 1)
+	number, err := strconv.ParseFloat(written, 64)
+	isPadded := len(text) > 1 && text[0] == '0' && written[1] != '.'
+	if err != nil || isPadded {
+		return nil
+	}
+	slack, isNumber := roundingSlack(text)
+	at, _ := slices.BinarySearchFunc(f.numbered, number-slack, func(c numberedCode, least float64) int { return cmp.Compare(c.number, least) })
+	if isNumber && at < len(f.numbered) && f.numbered[at].number <= number+slack {
+		return fmt.Errorf("%s is %q, which may be the declared %s after it was stored as a number; export it as text from the original source, "+
+			"or give --allow-bad-values if it is another code", f.header, text, f.numbered[at].text)
+	}
+	return nil
+}
+
+// roundingSlack returns how far a number may be from the one that was rounded to it. A long one
+// that neither a spreadsheet nor a double would give has not been through a number.
+func roundingSlack(text []byte) (slack float64, isNumber bool) {
+	const leastDigits = 3 // of a spreadsheet's 1.55E+12
+	if number, found := readScientific(text); found {
+		if !number.doubtful {
+			return 0, true
+		}
+		kept := max(leastDigits, len(strings.TrimRight(string(number.full), "0")))
+		return math.Pow10(len(number.full)-kept) / 2, true
+	}
+	switch digits := cutZeroFraction(text); {
+	case len(digits) <= spreadsheetDigits || !allDigits(digits):
+		return 0, true
+	case strings.Trim(string(digits[spreadsheetDigits:]), "0") == "":
+		return math.Pow10(len(digits) - spreadsheetDigits), true
+	default:
+		return 0, floatEvidence(digits, 64, true) >= 0
+	}
+}
