@@ -222,3 +222,23 @@ func TestNoTextThatTheSchemaNamesGoesToOtherAsANumber(t *testing.T) {
 		expectTwin(t, s, write(t, row(code)), Options{}, row("rest"))
 	}
 }
+
+func TestRowsOfOtherDaysHideNoBlankIDs(t *testing.T) {
+	text := "id,date\n" + strings.Repeat(repeated("%d,2026-11-01"), 100) + strings.Repeat(",2026-12-01\n", fewRows) + repeated("%d,2026-12-01")
+	_, _, err := readDays(testSchema(t, ""), write(t, text), Options{Days: december})
+	expectError(t, err, "5 of 15 rows, such as line 1002, have no patient ID")
+}
+
+func TestRowsOfAnyWidthAboveTheHeaderAreNoTitles(t *testing.T) {
+	const second = "id,date,x\n2,2026-12-02,5\n"
+	s := testSchema(t, smallNumber)
+	for _, first := range []string{
+		"mrn,day,dose,note\n" + repeated("%d,2026-12-01,5,a"), repeated("2026-12-01,P%d"), repeated("%d;2026-12-01;5"),
+	} {
+		_, _, err := readDays(s, write(t, first+second), Options{Days: december})
+		expectError(t, err, "is a row of data above the header")
+	}
+	for _, titles := range []string{"From,2026-12-01\nTo,2026-12-31\n", "Report 7,2026-12-01\nRows,1\n", "Sites,3\nWards,14\n"} {
+		expectTwin(t, s, write(t, titles+second), Options{}, second)
+	}
+}

@@ -19,7 +19,7 @@ func isMuch(count, rows int64) bool {
 const confirmBadValues = "or give --allow-bad-values to load the file as it is"
 
 // checkValues refuses a file that would lose values or rows without the steward's having said so.
-// Of its rows, those that were selected had their fields read.
+// Of its rows, only those on the days being loaded had their IDs read, and those with an ID were selected.
 func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces bool) error {
 	nulls := map[int]int64{}
 	for _, finding := range findings {
@@ -35,7 +35,7 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 		case NoDay:
 			what, advice, among = "no readable date", "check the day's column in the schema, give --date-format", rows
 		case NoPatient:
-			what, advice, among = "no patient ID", "check the unit's column in the schema", rows
+			what, advice, among = "no patient ID", "check the unit's column in the schema", selected+finding.Count
 		case UnknownPatient:
 			what, advice = "a patient who is not in the patient file", "check that file and its key"
 		case Unreadable:
@@ -46,12 +46,11 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 		case Undeclared:
 			what = "a " + finding.Column + " that the schema doesn't declare"
 			advice = "put a declared value in its place in the file" + orSchema("missing, map, other or ignore_case")
-			among = finding.Count // a single one stops the load
 		default:
 		}
-		if what != "" && isMuch(finding.Count, among) {
+		if what != "" && (finding.Problem == Undeclared || isMuch(finding.Count, among)) {
 			return fmt.Errorf("%d of %d rows, such as %s, have %s; %s, %s",
-				finding.Count, rows, finding.firstExample(), what, advice, confirmBadValues)
+				finding.Count, among, finding.firstExample(), what, advice, confirmBadValues)
 		}
 		if finding.Problem.MakesNull() {
 			nulls[finding.subject] += finding.Count

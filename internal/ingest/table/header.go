@@ -37,6 +37,7 @@ func (p *part) findHeader(head []byte) (header, error) {
 		p.top = topRows(rows)
 		return header{}, nil
 	}
+	inAnyDialect := slices.Clone(rows)
 	if at := slices.IndexFunc(rows, func(row header) bool { return row.matches(wanted) >= min(2, len(wanted)) }); at >= 0 {
 		found := rows[at].dialect
 		rows = slices.DeleteFunc(rows, func(row header) bool { return row.dialect != found })
@@ -62,14 +63,44 @@ func (p *part) findHeader(head []byte) (header, error) {
 	if best.nextLine > best.line+1 && !p.options.Multiline {
 		return header{}, errLineBreak(best.line)
 	}
-	for _, row := range rows {
-		if row.dialect == best.dialect && row.line < best.line && p.isRecord(row.names, best) {
-			return header{}, fmt.Errorf("line %d is a row of data above the header, which is on line %d; "+
-				"move the header to the top", row.line, best.line)
-		}
+	if line, found := p.dataAbove(best, inAnyDialect); found {
+		return header{}, fmt.Errorf("line %d is a row of data above the header, which is on line %d; "+
+			"move the header to the top, or put the files that were joined in a folder, and load that", line, best.line)
 	}
 	best.dialect.multiline = p.options.Multiline
 	return best, nil
+}
+
+// dataAbove finds a row that is no title. It reads as a record under the header, or it and a later
+// one of its width each have a date, and a digit in a field that is no date.
+func (p *part) dataAbove(under header, rows []header) (line int64, found bool) {
+	type layout struct {
+		dialect dialect
+		width   int
+	}
+	dated := map[layout]int64{}
+	for _, row := range rows {
+		if row.dialect.newline != under.dialect.newline || row.line >= under.line {
+			continue
+		}
+		if row.dialect == under.dialect && p.isRecord(row.names, under) {
+			return row.line, true
+		}
+		if p.hasDateAndID(row.names) {
+			like := layout{row.dialect, len(row.names)}
+			if line, found = dated[like]; found {
+				return line, true
+			}
+			dated[like] = row.line
+		}
+	}
+	return 0, false
+}
+
+func (p *part) hasDateAndID(fields []string) bool {
+	isDate := func(field string) bool { return p.options.IsDate != nil && p.options.IsDate([]byte(field)) }
+	return slices.ContainsFunc(fields, isDate) &&
+		slices.ContainsFunc(fields, func(field string) bool { return strings.ContainsAny(field, "0123456789") && !isDate(field) })
 }
 
 func (p *part) isRecord(fields []string, under header) bool {

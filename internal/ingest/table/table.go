@@ -38,6 +38,8 @@ type Options struct {
 	IsSurelyRecord func(values [][]byte) bool
 	// IsRecord reports whether values of the wanted columns look like a row's, and not like a title's.
 	IsRecord func(values [][]byte) bool
+	// IsDate, if set, tells a field that every row has, so that rows with other columns than the header's are known too.
+	IsDate func(field []byte) bool
 }
 
 // A Kind says what a column's values were before they became text.
