@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"ration/internal/cluster/replica/core"
 	"ration/internal/cluster/replica/raftlog"
+	"ration/internal/day"
 	"ration/internal/ledger/client"
 	"ration/internal/ledger/internal/pb"
 )
@@ -65,6 +67,7 @@ func (w *world) forkHistory() {
 	w.takeBackup(victim)
 	w.work(3 * time.Second)
 	w.run(3 * time.Second)
+	w.leaveHolds(shard)
 	mend()
 
 	mend = w.cut(witnesses, append(ignorant, victim), true)
@@ -84,6 +87,23 @@ func (w *world) forkHistory() {
 		}
 	}
 	w.await("the return of the lost answers", time.Minute, func() bool { return len(w.errands) == 0 })
+}
+
+// leaveHolds sends cheap jobs across a home's edge. It returns as soon as one is provably
+// charged, while the other shard has yet to log that.
+func (w *world) leaveHolds(home int) {
+	edge := int32(cmp.Or(home, w.shards) * day.RunDays)
+	if edge > w.newestDay() {
+		return
+	}
+	for range 4 {
+		j := w.newJob(w.newID(), edge-1, edge)
+		j.claim.Cost, j.reuse = 1, false
+		w.submit(j)
+	}
+	for end, before := w.now+time.Second, w.model.fork.proven(); w.now < end && w.model.fork.proven() == before; {
+		w.run(time.Millisecond)
+	}
 }
 
 // demandRelease looks a job up until it shows its first charge, unless its ID was used again.
@@ -114,7 +134,7 @@ func (p *process) salvage(kept *raftlog.KeptState) {
 		shard := shardOf(core.GroupID(kept.Group))
 		store, _, _ := p.stores.Open(kept.Store)
 		for {
-			t.sleep(time.Second)
+			t.sleep(t.between(time.Second, 2*time.Second)) // so that shards recover in any order
 			differ, err := t.client.Recover(context.Background(), shard, store)
 			if err != nil {
 				continue
@@ -141,6 +161,16 @@ func (f *fork) noteEntry(node core.NodeID, name entryName, batch *pb.Batch) {
 			f.provable[nonce] = f.provable[nonce] || node != f.victim
 		}
 	}
+}
+
+// proven counts the charges that are provable by now.
+func (f *fork) proven() (count int) {
+	for _, provable := range f.provable {
+		if provable {
+			count++
+		}
+	}
+	return count
 }
 
 func (f *fork) noteRelease(paid *client.Release) {
