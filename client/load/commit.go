@@ -36,7 +36,7 @@ func (l *loader) commit(ctx context.Context, id string, request apitypes.CommitR
 	case apitypes.HasCode(err, apitypes.CodeNotInForce):
 		return committed, fmt.Errorf("%w\nTo make sure later, add to the same command: --resume %s", err, l.mark(id)+id)
 	case isRefusal(err):
-		return committed, fmt.Errorf("nothing was loaded: %w", err)
+		return committed, l.failed(context.WithoutCancel(ctx), err)
 	}
 	return committed, &UnknownOutcome{ID: l.mark(id) + id, Cause: err}
 }

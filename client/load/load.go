@@ -230,12 +230,12 @@ func (l *loader) retryConflicts(ctx context.Context, try func() error) error {
 	}
 }
 
-// failed words an error that came before a commit.
+// failed words an error after which this try can't be committed.
 func (l *loader) failed(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	if l.options.Resume != "" { // the catalog has not refused the earlier try
+	if l.options.Resume != "" { // the earlier try, or an earlier resume of it, may yet be committed
 		return &UnknownOutcome{ID: l.options.Resume, Cause: err}
 	}
 	return fmt.Errorf("nothing was loaded: %w", err)
@@ -251,7 +251,7 @@ type loader struct {
 	rows    *ingest.Days
 	hashKey []byte // which no other dataset has
 	resumes string // the ID of the ticket in Options.Resume
-	// loadsBefore counts the dataset's loads at the first attempt. It is nil until then.
+	// loadsBefore is the first ticket's count of loads. It is nil until then.
 	loadsBefore *int
 	isOverdue   bool // it has asked for a turn
 }
@@ -280,13 +280,11 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 		if !isRefusal(err) {
 			return report, err
 		}
-		l.options.Resume = ""
 	}
 	if err := l.rows.CheckReplacing(); err != nil && !l.options.Append && ticket.LoadedDays > 0 {
 		return nil, l.failed(ctx, err)
 	}
-	l.loadsBefore = cmp.Or(l.loadsBefore, &ticket.Loads)
-	if rivals := ticket.Loads - *l.loadsBefore; rivals >= mostRivals {
+	if rivals := l.countRivals(ticket); rivals >= mostRivals {
 		return nil, l.failed(ctx, fmt.Errorf("%d other loads of %s finished first, and each made this one start again; "+
 			"pause them until it is done", rivals, l.dataset))
 	}
@@ -314,6 +312,15 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 	}
 	report.LoadCommit, err = l.commit(ctx, ticket.ID, commit)
 	return report, err
+}
+
+// countRivals returns how many loads have overtaken this one.
+func (l *loader) countRivals(ticket apitypes.LoadTicket) int {
+	if ticket.Loads == 0 && ticket.LoadedDays > 0 {
+		return 0 // a node of release 0.2 doesn't count them
+	}
+	l.loadsBefore = cmp.Or(l.loadsBefore, &ticket.Loads)
+	return ticket.Loads - *l.loadsBefore
 }
 
 func (l *loader) report(ticket apitypes.LoadTicket) *Report {

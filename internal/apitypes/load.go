@@ -49,7 +49,7 @@ type LoadRequest struct {
 	AllowFewer  bool           `json:"allow_fewer,omitempty" doc:"Let the load leave a loaded day with under half of its rows."`
 	IDRules     schema.IDRules `json:"id_rules,omitempty" doc:"The newest rules for spelling patients' IDs that the loader knows."`
 	Resumes     string         `json:"resumes,omitempty" doc:"The ID of a load of the same rows. Only one of the two, and of all that resume it, is published, and a commit of any then reports that one."`
-	Overdue     bool           `json:"overdue,omitempty" doc:"Other loads keep finishing first. Under days_per_year, tickets say wait for the next 5 seconds."`
+	Overdue     bool           `json:"overdue,omitempty" doc:"Other loads keep finishing first. The dataset's tickets say wait for the next 5 seconds."`
 }
 
 // LoadTicket holds what a steward needs to code a file and upload it.
@@ -59,9 +59,9 @@ type LoadTicket struct {
 	HashKey    []byte          `json:"hash_key" doc:"Secret key of the hashes of patient IDs."`
 	IDForm     json.RawMessage `json:"id_form,omitempty" doc:"What the dataset's IDs look like, once some are loaded."`
 	Loaded     []Span          `json:"loaded" doc:"All of the dataset's days."`
-	Loads      int             `json:"loads" doc:"How many loads the dataset has had."`
+	Loads      int             `json:"loads" doc:"How many of the dataset's loads would have collided with this one: those of its days, or all under days_per_year."`
 	LoadedDays int             `json:"loaded_days" doc:"How many of the days are already loaded."`
-	Wait       bool            `json:"wait,omitempty" doc:"Some load is overdue, and a commit of this one would make it start again. Ask again later."`
+	Wait       bool            `json:"wait,omitempty" doc:"Some load is overdue, and a commit of this one may make it start again. Ask again later."`
 }
 
 // Upload counts what became of uploaded rows. All is zero unless they are appended.

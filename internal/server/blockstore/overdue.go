@@ -9,8 +9,8 @@ import (
 	"ration/internal/server/blockstore/blockstorepb"
 )
 
-// Under days_per_year any commit spoils every draft, so a long load would never finish beside a
-// frequent feed. It therefore asks for a turn, and other loaders wait. That is only a courtesy,
+// A commit spoils the drafts of its days, and under days_per_year all, so a long load would never finish
+// beside a frequent feed. It therefore asks for a turn, and other loaders wait. That is only a courtesy,
 // kept in memory: a node that misses it, or a loader that ignores it, costs the long load a try.
 
 // turnTime is how long a request for a turn holds, unless it is repeated.

@@ -3,6 +3,9 @@ package upload_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -276,8 +279,7 @@ func TestALoadThatKeepsLosingSaysToPauseTheOthers(t *testing.T) {
 		if r.Method == http.MethodPut {
 			fed.Do(func() {
 				for id := range uint64(100) {
-					rival := catalog.Load{ID: id, Days: day.Range{First: first, Last: first}}
-					if _, err := c.catalogs.Catalog(1).CommitLoad(t.Context(), "admin", "visits", rival, catalog.LoadBase{}); err != nil {
+					if err := c.commitRival(id, first); err != nil {
 						t.Error(err)
 					}
 				}
@@ -351,5 +353,77 @@ func TestResumingNeverDeniesALoadThatWentThrough(t *testing.T) {
 	c.options.Resume = ""
 	if _, err := c.load(t.Context(), 1, false, rows...); err == nil || !strings.Contains(err.Error(), "has no value in any") {
 		t.Errorf("replacing the day with an empty column: got %v", err)
+	}
+}
+
+func TestAFailedResumeDeniesNoEarlierResume(t *testing.T) {
+	c := newCluster(t)
+	c.loseCommit(false, true, "a,2020-12-01,1")
+	c.check(c.commitRival(1, first))
+	// The first try is refused now, but an earlier resume of it may still commit.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if r.Method == http.MethodPut {
+			cancel()
+			panic(http.ErrAbortHandler)
+		}
+		serve()
+	}))
+	var unknown *load.UnknownOutcome
+	if _, err := c.load(ctx, 1, true, "a,2020-12-01,1"); !errors.As(err, &unknown) || unknown.ID != c.options.Resume {
+		t.Errorf("got %v", err)
+	}
+}
+
+// commitRival records a load of a day, with no blocks.
+func (c *cluster) commitRival(id uint64, of day.Day) error {
+	_, err := c.catalogs.Catalog(1).CommitLoad(c.Context(), "admin", "visits", catalog.Load{ID: id, Days: day.Range{First: of, Last: of}}, catalog.LoadBase{})
+	return err
+}
+
+func TestOnlyLoadsThatCollideAreRivals(t *testing.T) {
+	for unit, want := range map[string]int{"protect: day": 1, "days_per_year: 24": 2} {
+		c := newClusterWith(t, unit)
+		c.check(c.commitRival(1, first))
+		c.check(c.commitRival(2, first+1))
+		request := apitypes.LoadRequest{From: &first, To: &first, IDRules: schema.OneFormIDRules}
+		ticket, err := c.service(c.stores[0], admissiontest.New(2)).Begin(t.Context(), c.dataset(), request)
+		if err != nil || ticket.Loads != want {
+			t.Errorf("%s: got %d, %v", unit, ticket.Loads, err)
+		}
+	}
+}
+
+func TestALoadOfRelease020IsSettled(t *testing.T) {
+	for _, arrived := range []bool{true, false} {
+		c := newCluster(t)
+		encoded, err := binary.Append(nil, binary.LittleEndian, struct {
+			Format               uint8
+			Nonce                [8]byte
+			Dataset              uint32
+			From, To             day.Day
+			Appends, KeepRepeats bool
+			BaseVersion          uint64
+		}{Format: 1, Dataset: c.dataset().ID, From: first, To: first, Appends: true})
+		c.check(err)
+		old := oneRowLoad{c, base64.RawURLEncoding.EncodeToString(encoded)}
+		if err := old.upload(c.stores[0]); !apitypes.HasCode(err, apitypes.CodeUnknownLoad) {
+			t.Errorf("an upload gave %v", err)
+		}
+		if sum := sha256.Sum256([]byte(old.id)); arrived {
+			c.check(c.commitRival(binary.LittleEndian.Uint64(sum[:]), first))
+		} else {
+			if err := old.commit(c.stores[0]); !apitypes.HasCode(err, apitypes.CodeLoadIncomplete) {
+				t.Errorf("the commit gave %v", err)
+			}
+			resumed := c.begin(apitypes.LoadRequest{Append: true, Resumes: old.id})
+			c.check(resumed.upload(c.stores[0]))
+			c.check(resumed.commit(c.stores[0]))
+		}
+		c.check(old.commit(c.stores[0]))
+		if err := c.begin(apitypes.LoadRequest{Append: true, Resumes: old.id}).upload(c.stores[0]); !apitypes.HasCode(err, apitypes.CodeLoadPublished) {
+			t.Errorf("a further resume gave %v", err)
+		}
 	}
 }

@@ -104,16 +104,21 @@ func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request a
 	if err != nil {
 		return apitypes.LoadTicket{}, err
 	}
-	if request.Overdue && dataset.Schema.Unit.ProtectsPatient() {
+	if request.Overdue {
 		s.store.AskForTurn(ctx, dataset)
 	}
 	spans, _, _ := dataset.Resolve(days)
 	reply := apitypes.LoadTicket{
 		ID: t.String(), Schema: dataset.Schema,
-		HashKey: dataset.HashKey, IDForm: dataset.IDForm, Loaded: dataset.Loaded(), Loads: len(dataset.Loads), Wait: s.store.IsTurnAsked(dataset),
+		HashKey: dataset.HashKey, IDForm: dataset.IDForm, Loaded: dataset.Loaded(), Wait: s.store.IsTurnAsked(dataset),
 	}
 	for _, span := range spans {
 		reply.LoadedDays += span.Days.Len()
+	}
+	for i := range dataset.Loads {
+		if dataset.Schema.Unit.ProtectsPatient() || dataset.Loads[i].Days.Intersect(days).Len() > 0 {
+			reply.Loads++
+		}
 	}
 	return reply, nil
 }
@@ -228,7 +233,7 @@ func badRows(of day.Day, cause error) error {
 // Commit publishes a load, all of whose days must have been uploaded. Only a refusal
 // among apitypes.LoadRefusals is final.
 func (s *Service) Commit(ctx context.Context, actor string, dataset *catalog.Dataset, id string, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
-	t, err := parseTicket(id, dataset.ID)
+	t, err := parseAnyTicket(id, dataset.ID)
 	if err != nil {
 		return apitypes.LoadCommit{}, err
 	}

@@ -1,6 +1,7 @@
 package upload_test
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -9,8 +10,11 @@ import (
 
 	"ration/client/load"
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/schema"
+	"ration/internal/server/admission/admissiontest"
+	"ration/internal/server/upload"
 )
 
 func TestALoadThatKeepsLosingGetsATurn(t *testing.T) {
@@ -34,6 +38,22 @@ func TestALoadThatKeepsLosingGetsATurn(t *testing.T) {
 	c.check(err)
 	c.expect("[[7] [1]]")
 }
+
+func TestALoadGetsATurnUnderProtectDay(t *testing.T) {
+	c := newCluster(t)
+	store := &turnStore{Store: c.stores[0]}
+	request := apitypes.LoadRequest{From: &first, To: &first, IDRules: schema.OneFormIDRules, Overdue: true}
+	if _, err := c.service(store, admissiontest.New(2)).Begin(t.Context(), c.dataset(), request); err != nil || !store.asked {
+		t.Errorf("no turn was asked for: %v", err)
+	}
+}
+
+type turnStore struct {
+	upload.Store
+	asked bool
+}
+
+func (s *turnStore) AskForTurn(context.Context, *catalog.Dataset) { s.asked = true }
 
 func TestALoadWaitsWhileAnotherIsOverdue(t *testing.T) {
 	c := newClusterWith(t, "days_per_year: 24")
