@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -128,5 +129,18 @@ func TestAKeptHoldIsSpentOnlyIfItsHomeCommittedIt(t *testing.T) {
 	for range 2 {
 		c.recover([]state.Kept{kept})
 		c.wantBalance(20, 27, 0, 10)
+	}
+}
+
+// The shard has yet to hear that the catalog has given a lost load's version to another.
+func TestAnAnswerIsNotReusedForAnotherLoadWithItsVersion(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	for i, step := range []struct {
+		history uint64
+		want    pb.State
+	}{{7, pb.State_STATE_ANSWERED}, {7, pb.State_STATE_REUSED}, {8, pb.State_STATE_ANSWERED}} {
+		job := newJob(fmt.Sprint(i), 0, 6, 10)
+		job.Fingerprint, job.Reuse, job.DataHistory = []byte("question"), true, step.history
+		c.wantState(c.submit(job), step.want)
 	}
 }

@@ -133,6 +133,8 @@ var plantedBugs = map[string][]patch{
 	}},
 	"reuse of replaced rows": {{
 		"ledger/state/reuse.go", "AppendUint64(text, version)", "AppendUint64(text, 0)",
+	}, {
+		"ledger/state/reuse.go", "history != job.DataHistory", "false",
 	}},
 	"a pinned block is dropped": {{
 		"ledger/state/unfinished.go", "oldest = job.catalogVersion", "",

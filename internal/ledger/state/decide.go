@@ -107,7 +107,7 @@ func (s *Shard) pin(pending *pb.Record, decide *pb.Decide) *UnfinishedJob {
 		seal = ledger.SealTerms(s.catalogVersion, version, decide.Nonce, terms[:])
 	}
 	d.charges.append(s.chargeOf(job.Claim, decide.Attempt, job.Id, seal))
-	s.offerForReuse(job, decide.Unreadable)
+	s.offerForReuse(job, history, decide.Unreadable)
 	s.leaveQueue(pending, pb.State_STATE_ANSWERED)
 	return s.unfinished.add(&pb.Record{
 		Job: job, State: pending.State, SubmittedMillis: pending.SubmittedMillis, CatalogVersion: pending.CatalogVersion,

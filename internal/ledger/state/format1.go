@@ -69,7 +69,7 @@ func (s *Shard) decideFormat1(decide *pb.Decide) {
 		charges := &s.datasets[job.Claim.Dataset].charges
 		charges.append(s.chargeOf(record.Job.Claim, decide.Attempt, job.Id, record.Release.Seal))
 		record.Head = charges.head()
-		s.offerForReuse(record.Job, false)
+		s.offerForReuse(record.Job, 0, false)
 		s.finish(record, pb.State_STATE_ANSWERED)
 	case record.Obstacle.Verdict.Final():
 		s.finish(record, pb.State_STATE_REFUSED)

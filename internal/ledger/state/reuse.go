@@ -93,6 +93,10 @@ func (s *Shard) SourceFor(job *pb.Job) *pb.Source {
 			source = s.sourceWith(job, alike.Fingerprint, accuracy{job.Claim.Cost, alike.Wants})
 		}
 	}
+	// Until the shard has heard of a fork, one version may name two loads.
+	if history := source.GetDataHistory(); history != 0 && job.DataHistory != 0 && history != job.DataHistory && job.DataVersion == s.DataVersion(job.Claim) {
+		return nil
+	}
 	return source
 }
 
@@ -157,33 +161,33 @@ func (s *Shard) reuse(record *pb.Record, readable *pb.JobKey) bool {
 }
 
 // offerForReuse notes a release as a source for its question.
-func (s *Shard) offerForReuse(job *pb.Job, unreadable bool) {
-	s.offerWith(job, job.Fingerprint, accuracyOf(job), unreadable)
+func (s *Shard) offerForReuse(job *pb.Job, history uint64, unreadable bool) {
+	s.offerWith(job, job.Fingerprint, accuracyOf(job), history, unreadable)
 	for _, alike := range job.Alikes {
 		if alike.Gives > 0 {
-			s.offerWith(job, alike.Fingerprint, accuracy{job.Claim.Cost, alike.Gives}, unreadable)
+			s.offerWith(job, alike.Fingerprint, accuracy{job.Claim.Cost, alike.Gives}, history, unreadable)
 		}
 	}
 }
 
 // offerWith notes a release under one fingerprint. One that is paid for while the scope
 // is narrower than anyone stays its analyst's own for good.
-func (s *Shard) offerWith(job *pb.Job, fingerprint []byte, offered accuracy, unreadable bool) {
+func (s *Shard) offerWith(job *pb.Job, fingerprint []byte, offered accuracy, history uint64, unreadable bool) {
 	shared, own := s.sourceKeys(job, fingerprint)
 	if shared == nil {
 		return
 	}
 	if s.scopeOf(job) == budget.Reuse_REUSE_ANYONE {
-		s.offerUnder(shared, job, offered, unreadable)
+		s.offerUnder(shared, job, offered, history, unreadable)
 	}
 	if s.scopeOf(job) == budget.Reuse_REUSE_OWN || s.format >= FormatV3 {
-		s.offerUnder(own, job, offered, unreadable)
+		s.offerUnder(own, job, offered, history, unreadable)
 	}
 }
 
 // offerUnder makes a release the newest source of a key, in place of all that are no better. It leaves
 // out one that is no better than the newest, unless the job paid because it could not read its source.
-func (s *Shard) offerUnder(key []byte, job *pb.Job, offered accuracy, unreadable bool) {
+func (s *Shard) offerUnder(key []byte, job *pb.Job, offered accuracy, history uint64, unreadable bool) {
 	var name sourceName
 	copy(name[:], key)
 	if known := s.knownSources[name]; known.noiseSize > 0 && !unreadable && s.satisfies(known, offered) {
@@ -192,7 +196,7 @@ func (s *Shard) offerUnder(key []byte, job *pb.Job, offered accuracy, unreadable
 	if len(s.knownSources) == maxKnownSources {
 		clear(s.knownSources)
 	}
-	source := &pb.Source{Analyst: job.Claim.Analyst, Id: job.Id, Cost: offered.cost, NoiseSize: offered.noiseSize}
+	source := &pb.Source{Analyst: job.Claim.Analyst, Id: job.Id, Cost: offered.cost, NoiseSize: offered.noiseSize, DataHistory: history}
 	earlier := s.sourcesUnder(key)
 	s.knownSources[name] = offered
 	if earlier == nil {

@@ -1538,7 +1538,9 @@ type Source struct {
 	// Absent in format 1.
 	NoiseSize float64 `protobuf:"fixed64,4,opt,name=noise_size,json=noiseSize,proto3" json:"noise_size,omitempty"`
 	// More accurate ones, which could not be read when a later one was paid for. The best is first.
-	PassedOver    []*Source `protobuf:"bytes,6,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	PassedOver []*Source `protobuf:"bytes,6,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	// That of the release. See Pin.
+	DataHistory   uint64 `protobuf:"fixed64,7,opt,name=data_history,json=dataHistory,proto3" json:"data_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1606,6 +1608,13 @@ func (x *Source) GetPassedOver() []*Source {
 		return x.PassedOver
 	}
 	return nil
+}
+
+func (x *Source) GetDataHistory() uint64 {
+	if x != nil {
+		return x.DataHistory
+	}
+	return 0
 }
 
 // Header is the state that a shard writes whole at each checkpoint.
@@ -3265,7 +3274,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04Told\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\x04R\x05pages\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\rR\x05bytes\"\xa3\x01\n" +
+	"\x05bytes\x18\x03 \x01(\rR\x05bytes\"\xc6\x01\n" +
 	"\x06Source\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -3273,7 +3282,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\x126\n" +
 	"\vpassed_over\x18\x06 \x03(\v2\x15.ration.ledger.SourceR\n" +
-	"passedOverJ\x04\b\x05\x10\x06\"\x83\x03\n" +
+	"passedOver\x12!\n" +
+	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\x83\x03\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +

@@ -1255,6 +1255,12 @@ func (m *Source) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DataHistory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DataHistory))
+		i--
+		dAtA[i] = 0x39
+	}
 	if len(m.PassedOver) > 0 {
 		for iNdEx := len(m.PassedOver) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.PassedOver[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3353,6 +3359,9 @@ func (m *Source) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DataHistory != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7307,6 +7316,16 @@ func (m *Source) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataHistory", wireType)
+			}
+			m.DataHistory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DataHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14268,6 +14287,16 @@ func (m *Source) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataHistory", wireType)
+			}
+			m.DataHistory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DataHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
