@@ -27,5 +27,7 @@ These came after `c466be6`: one request to an ID, the queue for absent days, reu
 | All, up to `30c3a0d` | 8 | 6,473; 6,541; 6,520 | 6,220; 6,393; 6,136 |
 | `26159af`, every shard is told every ID | 8 | 6,094; 6,775; 6,857 | 6,256; 6,260; 6,048 |
 | `8092051`, a hash in each frame | 8 | 5,477; 6,033; 5,482 | 6,096; 5,810; 5,611 |
+| All from `30c3a0d` to `0fc00f0` | 1 | 7,451; 8,080; 8,652 | 7,754; 8,319; 8,781 |
+| All from `30c3a0d` to `0fc00f0` | 8 | 5,582; 6,304; 6,766 | 5,983; 6,751; 6,252 |
 
-Each row had its own machine, so only its two sides compare. On eight shards the fixes cost about 5%, and telling the IDs accounts for that. On one shard no cost shows.
+The rows are from different machines, so only a row's two sides compare. On eight shards the fixes cost about 5%, and telling the IDs accounts for that. On one shard no cost shows.
