@@ -12,4 +12,6 @@
 
 **Cost.** One more kind of request between nodes, and one more call to each node in a search while a whole stripe is down.
 
+**Limit,** by reading. Each day is judged by itself. If links are so cut that every day is in some node's reach and no node reaches them all, a wide job is charged, and its answer waits until one does.
+
 **Not taken.** Asking another node whether it doubts the block: one that has not looked yet has no doubt, and the job would be charged for a lost day. Asking in the ledger would take a call for each waiting job, and not for each search.

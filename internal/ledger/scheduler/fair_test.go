@@ -105,12 +105,14 @@ func TestAFloodDoesNotPassForModestDemand(t *testing.T) {
 	for name, flood := range map[string]struct {
 		age, length         day.Day
 		jobsADay, inUseDays int
+		parts               privacy.Rho // of the cap, of which each job asks one
 	}{
-		"on old days":                  {100, 300, 5, 1},
-		"on one old week":              {370, 7, 500, 1},
-		"past the horizon":             {1150, 300, 500, 1},
-		"by a newcomer on old days":    {100, 300, 5, 20},
-		"by a newcomer on recent days": {5, 300, 5, 20},
+		"on old days":                  {100, 300, 5, 1, 50},
+		"of small jobs from age six":   {6, 394, 50, 1, 2000},
+		"on one old week":              {370, 7, 500, 1, 50},
+		"past the horizon":             {1150, 300, 500, 1, 50},
+		"by a newcomer on old days":    {100, 300, 5, 20, 50},
+		"by a newcomer on recent days": {5, 300, 5, 20, 50},
 	} {
 		const newest, flooder, other = 1499, 1, 2
 		book := budget.NewBook(privacy.One, 0, 1)
@@ -124,7 +126,7 @@ func TestAFloodDoesNotPassForModestDemand(t *testing.T) {
 				demand.Observe(claim(10+analyst, next-6, next, privacy.One/5000))
 			}
 			for i := 0; today >= 0 && i < flood.jobsADay; i++ {
-				demand.Observe(claim(flooder, next-flood.age-flood.length+1, next-flood.age, privacy.One/50))
+				demand.Observe(claim(flooder, next-flood.age-flood.length+1, next-flood.age, privacy.One/flood.parts))
 			}
 			for range budget.StepsPerDay {
 				book.Unlock(Step(book, &demand))

@@ -212,6 +212,9 @@ func (f *Forecast) chanceModest(at, from, to int, cost, share float64) float32 {
 	}
 	tenure := int((f.Steps-f.Since[at])/budget.StepsPerDay) + 1
 	age := min(to, milestones[lastMilestone], tenure)
+	if from < milestones[0] {
+		age = min(to, milestones[lastMilestone], from+max(tenure, milestones[0])) // leaving out a few days gains nothing
+	}
 	m := sort.SearchInts(milestones[:], age)
 	totals := f.Lifetimes[at*len(milestones):]
 	asked := float64(totals[m])
