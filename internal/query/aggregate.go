@@ -120,6 +120,8 @@ func (p *planner) bindAggregate(call *syntax.Expr, form aggregateForm) *expr.Nod
 		p.bindsWhole(a.argument)
 		p.bindsWhole(a.filter)
 	}
+	p.recheckSame(a.argument, p.aggregates[i].argument)
+	p.recheckSame(a.filter, p.aggregates[i].filter)
 	return expr.NewVariable(p.firstSlot()+i, a.resultType(), -1, call.Offset)
 }
 

@@ -172,9 +172,10 @@ func (p *planner) bindResult() (keys []*expr.Node) {
 	return keys
 }
 
-// bindsWhole lists an expression, which may be nil, for noteUndeclared.
+// bindsWhole lists an expression, which may be nil, for noteUndeclared, and checks its constant parts.
 func (p *planner) bindsWhole(n *expr.Node) {
 	if n != nil {
+		p.refuseRounded(n, n.Folded)
 		p.expressions = append(p.expressions, n)
 	}
 }
@@ -188,6 +189,7 @@ func (p *planner) grouped(n *expr.Node, keys []*expr.Node) *expr.Node {
 	return n.Rewrite(func(part *expr.Node) *expr.Node {
 		for i, key := range keys {
 			if expr.Equal(part, key) {
+				p.recheckSame(part, key)
 				return part.StandIn(p.keySlot(i))
 			}
 		}

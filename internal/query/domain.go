@@ -66,6 +66,7 @@ func (p *planner) tabulate(n *expr.Node, most int) []piece {
 	if t.last = size - 1; !t.cover(0, t.last) {
 		return nil
 	}
+	p.recheckRuns(n, t.pieces)
 	if n.Reads != dayVariable {
 		t.pieces = append(t.pieces, piece{column.Span{First: size, Last: size}, p.evalAt(n, size)})
 	}
@@ -73,6 +74,7 @@ func (p *planner) tabulate(n *expr.Node, most int) []piece {
 }
 
 func (p *planner) evalAt(n *expr.Node, code uint32) expr.Value {
+	p.recheck(n, code)
 	p.values[n.Reads] = p.decode(n.Reads, code)
 	return n.Eval(p.values)
 }
@@ -116,6 +118,8 @@ func (t *tabulation) addIfConstant(first, last uint32) bool {
 	t.ranges[n.Reads] = expr.Between(t.decode(n.Reads, first), t.decode(n.Reads, last))
 	value, constant := n.Bound(t.ranges).Single()
 	if constant {
+		t.recheck(n, first)
+		t.recheck(n, last)
 		t.add(first, last, value)
 	}
 	return constant

@@ -161,6 +161,7 @@ func (p *planner) inequality(n *expr.Node, wanted expr.Truths) *column.Filter {
 		}
 		return nil
 	}
+	p.recheckDecimals(n)
 	if wanted&expr.False != 0 {
 		f = opposite
 	}

@@ -119,6 +119,7 @@ type planner struct {
 
 	bindSteps, steps int // left
 	noteSteps        int // left, see maySearch
+	recheckSteps     int // taken, see refuseRounded
 	values           []expr.Value
 	ranges           []expr.Range
 	widths           []int // by column, once widthOf has been asked
@@ -220,6 +221,7 @@ func prepareUnder(sampler uint32, statement *Statement, table *schema.Schema, ch
 
 func (p *planner) plan() {
 	where := p.rowBinder("WHERE").Condition(p.tree.Where)
+	p.recheckDays(where)
 	p.narrowDays(where)
 	p.bindsWhole(where)
 	keys := p.bindResult()
@@ -228,6 +230,7 @@ func (p *planner) plan() {
 	p.Scan = &column.Scan{Days: p.Days, Where: orNil(p.where)}
 	p.planKeys(keys)
 	p.checkDigits()
+	p.recheckResults()
 	p.reviseTinyResults()
 	p.merged = mergedDays(p.table.Unit, p.Days, p.Scan.Keys)
 	p.planAggregates()

@@ -76,7 +76,7 @@ func (p *planner) splitOn(n, pivot *expr.Node) (branches []branch) {
 		for ; len(pieces) > 0 && expr.Compare(pieces[0].value, value) == 0; pieces = pieces[1:] {
 			set = extend(set, pieces[0].Span)
 		}
-		branches = p.appendBranch(branches, p.in(pivot.Reads, set), n, pivot, expr.NewConstant(value, pivot.Type, pivot.Offset))
+		branches = p.appendBranch(branches, p.in(pivot.Reads, set), n, pivot, p.fixedAt(pivot, set[0].First, value))
 	}
 	return branches
 }
@@ -87,10 +87,12 @@ func (p *planner) appendBranch(branches []branch, when *column.Filter, n, part, 
 		return branches
 	}
 	p.spend(n, 4*n.Size)
-	return append(branches, branch{when, n.Rewrite(func(candidate *expr.Node) *expr.Node {
+	value := n.Rewrite(func(candidate *expr.Node) *expr.Node {
 		if expr.Equal(candidate, part) {
 			return replacement
 		}
 		return nil
-	})})
+	})
+	p.refuseRounded(n, value.Folded)
+	return append(branches, branch{when, value})
 }

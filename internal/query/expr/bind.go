@@ -94,6 +94,9 @@ func (b Binder) all(exprs []*syntax.Expr) []*Node {
 func number(e *syntax.Expr) *Node {
 	v, places := parseNumber(e.Text)
 	n := NewConstant(v, Numeric, e.Offset)
+	if v.denominator == formFloat {
+		n.precise, n.computes = new(n.Folded.read(e.Text, v)), true
+	}
 	switch n.places = places; {
 	case v.IsNull():
 		syntax.Refuse(syntax.WrongType, e.Offset, "this number is too large: stay below 1e308")
@@ -186,33 +189,37 @@ func equal(a, b *Node) *Node {
 		a, b = b, a
 	}
 	if b.Op == Constant && !b.Value.IsNull() {
-		return member(a, b.Value)
+		return member(a, []*Node{b}, b.Value)
 	}
 	return logic(And, apply(AtMost, Boolean, a, b), apply(AtMost, Boolean, b, a))
 }
 
-func member(n *Node, set ...Value) *Node {
+// member tests n against a set. If that has numbers, constants are their nodes.
+func member(n *Node, constants []*Node, set ...Value) *Node {
 	slices.SortFunc(set, Compare)
-	return build(Node{Op: In, Type: Boolean, Args: []*Node{n}, Set: set, setDigest: digestOf(set), Offset: n.Offset})
+	in := Node{Op: In, Type: Boolean, Args: []*Node{n}, Set: set, setDigest: digestOf(set), Offset: n.Offset}
+	in.keepPrecise(constants)
+	return build(in)
 }
 
 func (b Binder) in(subject *Node, list []*syntax.Expr) *Node {
 	set := make([]Value, 0, len(list))
-	var others []*Node
+	var constants, others []*Node
 	for _, e := range list {
 		if e.Kind == syntax.String && subject.Type == Text {
 			b.spend(e, 1+len(e.Text)/bytesPerStep)
 			set = append(set, String(e.Text))
 		} else if item := b.Bind(e); item.Op == Constant && !item.Value.IsNull() && subject.Type != Untyped && (!subject.Type.IsNumber() || item.Type <= subject.Type) {
-			set = append(set, Coerce(item, subject.Type).Value)
+			item = Coerce(item, subject.Type)
+			set, constants = append(set, item.Value), append(constants, item)
 		} else {
 			others = append(others, equal(subject, item))
 		}
 	}
 	if len(others) == 0 {
-		return member(subject, set...)
+		return member(subject, constants, set...)
 	}
-	return logic(Or, append(others, member(subject, set...))...)
+	return logic(Or, append(others, member(subject, constants, set...))...)
 }
 
 // choose builds a CASE from its arms.

@@ -76,7 +76,7 @@ func convert(n *Node, to Type) *Node {
 	case from.isWhole() && to.IsNumber() || from == Boolean && to == Integer:
 		return withPlaces(n.retyped(to), 0)
 	case from == Integer && to == Boolean:
-		return not(member(n, Whole(0)))
+		return not(member(n, nil, Whole(0)))
 	}
 	syntax.Refuse(syntax.WrongType, n.Offset, "%v cannot be cast to %v: cast a boolean to int first, or take a part of a date with EXTRACT", from, to)
 	return nil

@@ -71,6 +71,14 @@ type Node struct {
 	// Width bounds the bytes of a text, as JSON writes it. It is 0 for other types.
 	Width int
 
+	// Decides is set if rounding to a float could change a comparison or a step within: see Recheck.
+	Decides bool
+	// Folded is what rounding did to the constant parts.
+	Folded     Doubt
+	computes   bool      // some part can outgrow a fraction
+	precise    *precise  // a constant's value, if that is not Value
+	preciseSet []precise // Set likewise
+
 	places    int    // that PostgreSQL would print
 	setDigest string // stands for Set, if that is long
 	folding   int    // the work of evaluating constant parts that no Binder has counted yet
@@ -109,11 +117,18 @@ func logic(op Op, args ...*Node) *Node {
 
 // build completes a node that has arguments, and simplifies it.
 func build(n Node) *Node {
-	folding := 0
+	folding, doubt := 0, Doubt{Wrong: n.Folded.Wrong}
 	for _, arg := range n.Args {
 		folding, arg.folding = folding+arg.folding, 0
+		doubt = Doubt{doubt.Wrong || arg.Folded.Wrong, doubt.Work + arg.Folded.Work}
 	}
+	n.Folded = Doubt{}
 	built := simplified(n)
+	if doubt != (Doubt{}) {
+		doubted := *built
+		doubted.Folded = Doubt{doubt.Wrong || built.Folded.Wrong, doubt.Work + built.Folded.Work}
+		built = &doubted
+	}
 	built.folding += folding
 	checkSize(built.folding, n.Offset)
 	return built
@@ -140,8 +155,8 @@ func simplified(n Node) *Node {
 	n.Width = n.width()
 	n.Size += n.extraSteps()
 	checkSize(n.Size, n.Offset)
-	if n.Reads == NoVariable {
-		folded := NewConstant(n.Eval(nil), n.Type, n.Offset)
+	if n.noteRounding(); n.Reads == NoVariable {
+		folded := n.Fixed(n.Eval(nil), nil)
 		folded.places, folded.folding = n.places, n.Size-len(n.Args)-1
 		return folded
 	}
