@@ -6,6 +6,6 @@
 
 **Fix.** The marks that follow a group without letters are counted in every ID. The counts must agree, unless the dataset has letters after digits, where a group can lack letters by chance.
 
-**Cost.** IDs of one system with unequal numbers of groups, such as `F-1000` beside `F-1001-1`, or `ST-MARY-1000` beside `N-7-1002`, now need `--exact-ids`.
+**Cost.** It stopped sound IDs such as `F-1000` beside `F-1001-1`, and missed others. [A simpler rule](bug-regrouped-ids-after-letters.md) has replaced it.
 
 **Test.** Three more pairs in `TestIDsOfTwoFormsStopALoadOrTheNext`.

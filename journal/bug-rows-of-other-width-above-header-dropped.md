@@ -9,4 +9,4 @@ Found by the tester of loads. Of two joined exports, the first had 90 rows and o
 **Limits.** A single such row still passes for a title, since `Report 7,2026-12-01` looks the same. The patient file need have no date, so the rule is not for it:
 the report counts the visits of patients that it lacks.
 
-**Cost.** Two titles of that form must be taken out.
+**Cost.** Two titles of that form [need a flag](bug-dated-titles-stop-load.md).

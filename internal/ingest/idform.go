@@ -23,14 +23,13 @@ type IDForm struct {
 // An idShape is what is left of an ID without its particular letters and digits.
 type idShape struct {
 	Marks   uint64     `json:"marks,omitempty"`  // a bit for each kind of punctuation
-	Breaks  uint8      `json:"breaks,omitempty"` // how many of its marks follow no letters
+	Breaks  uint8      `json:"breaks,omitempty"` // how many marks it has
 	Letters letterCase `json:"letters,omitempty"`
 	Inner   letterCase `json:"inner,omitempty"` // of the letters after a digit, which are no mere prefix
 	Head    idPart     `json:"head,omitzero"`   // up to and with the last mark
 	Tail    idPart     `json:"tail,omitzero"`
 	NotHex  bool       `json:"not_hex,omitempty"` // it has a letter beyond F
 	Radix   bool       `json:"radix,omitempty"`   // it is 0x and then hexadecimal; the x counts as no letter
-	Spaced  bool       `json:"spaced,omitempty"`  // it has two spaces in a row
 	Word    bool       `json:"word,omitempty"`    // it has letters and no digit
 
 	beyondASCII bool // never set in a shape that is kept
@@ -111,18 +110,14 @@ func shapeOf(id []byte) (shape idShape) {
 		id = id[len("0x"):]
 	}
 	var all, inner, afterDigit uint64
-	head, breaks, inGroup := 0, 0, uint64(0)
+	head, breaks := 0, 0
 	for i, b := range id {
-		all, inner, inGroup = all|traits[b], inner|traits[b]&afterDigit, inGroup|traits[b]
+		all, inner = all|traits[b], inner|traits[b]&afterDigit
 		switch {
 		case traits[b] == 0:
 			afterDigit = traitCases
 		case traits[b]&traitMarks != 0:
-			if inGroup&^traitMarks == 0 {
-				breaks++
-			}
-			head, inGroup = i+1, 0
-			shape.Spaced = shape.Spaced || b == ' ' && i > 0 && id[i-1] == ' '
+			head, breaks = i+1, breaks+1
 		}
 	}
 	shape.Marks, shape.Letters, shape.Inner = shape.Marks|all&traitMarks, letterCase(all&traitCases), letterCase(inner)
@@ -197,15 +192,15 @@ func (a idShape) agrees(b idShape, all []idShape) bool {
 }
 
 func (a idShape) addsTo(b idShape, all []idShape) bool {
-	return a.addsMarks(b, all) || a.addsLetters(b, all) || a.changesCase(b, all) ||
+	return a.addsMarks(b) || a.addsLetters(b, all) || a.changesCase(b, all) ||
 		addsZeros(a, b, all, func(s idShape) idPart { return s.Head }) || addsZeros(a, b, all, func(s idShape) idPart { return s.Tail })
 }
 
-// addsMarks passes over the groups of IDs that have letters among their digits, since those lack letters by chance.
-func (a idShape) addsMarks(b idShape, all []idShape) bool {
-	return a.Marks != b.Marks ||
-		a.Breaks > b.Breaks && (a.Letters|b.Letters == 0 || !slices.ContainsFunc(all, func(s idShape) bool { return s.Inner != 0 })) ||
-		a.Spaced && int(a.Head.Width)+int(a.Tail.Width) > int(b.Head.Width)+int(b.Tail.Width)
+// addsMarks reports whether a has other marks than b, or more of them among as many letters and digits.
+// Numbers of any two lengths must have equally many.
+func (a idShape) addsMarks(b idShape) bool {
+	unmarked := func(s idShape) int { return int(s.Head.Width) + int(s.Tail.Width) - int(s.Breaks) }
+	return a.Marks != b.Marks || a.Breaks > b.Breaks && (a.Letters|b.Letters == 0 || unmarked(a) == unmarked(b))
 }
 
 // addsLetters reports whether a may be the number or hash b with a prefix or a check letter.

@@ -241,4 +241,8 @@ func TestRowsOfAnyWidthAboveTheHeaderAreNoTitles(t *testing.T) {
 	for _, titles := range []string{"From,2026-12-01\nTo,2026-12-31\n", "Report 7,2026-12-01\nRows,1\n", "Sites,3\nWards,14\n"} {
 		expectTwin(t, s, write(t, titles+second), Options{}, second)
 	}
+	path := write(t, "Run date,2026-12-02,Run time,06:15\nPeriod,2026-12-01,Site,H1\n"+second)
+	_, _, err := readDays(s, path, Options{Days: december})
+	expectError(t, err, "--allow-bad-values")
+	expectTwin(t, s, path, Options{AllowBadValues: true}, second)
 }

@@ -163,7 +163,7 @@ func (p *plan) open(l *layout, path string) (err error) {
 	options := table.Options{
 		Encoding: l.encoding, INT96: p.options.INT96, Quotes: p.options.Quotes, Multiline: p.options.Multiline, IsRecord: l.isRecord, Key: l.key,
 	}
-	if !l.ofPatients {
+	if !l.ofPatients && !p.options.AllowBadValues {
 		options.IsDate = l.fields[0].canRead
 	}
 	if !p.options.AllowBadValues {

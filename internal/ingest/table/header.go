@@ -63,17 +63,18 @@ func (p *part) findHeader(head []byte) (header, error) {
 	if best.nextLine > best.line+1 && !p.options.Multiline {
 		return header{}, errLineBreak(best.line)
 	}
-	if line, found := p.dataAbove(best, inAnyDialect); found {
-		return header{}, fmt.Errorf("line %d is a row of data above the header, which is on line %d; "+
-			"move the header to the top, or put the files that were joined in a folder, and load that", line, best.line)
+	if err := p.checkAbove(best, inAnyDialect); err != nil {
+		return header{}, err
 	}
 	best.dialect.multiline = p.options.Multiline
 	return best, nil
 }
 
-// dataAbove finds a row that is no title. It reads as a record under the header, or it and a later
+// checkAbove refuses a row that is no title. It reads as a record under the header, or it and a later
 // one of its width each have a date, and a digit in a field that is no date.
-func (p *part) dataAbove(under header, rows []header) (line int64, found bool) {
+func (p *part) checkAbove(under header, rows []header) error {
+	const problem = "line %d is a row of data above the header, which is on line %d; " +
+		"move the header to the top, or put the files that were joined in a folder, and load that"
 	type layout struct {
 		dialect dialect
 		width   int
@@ -84,17 +85,17 @@ func (p *part) dataAbove(under header, rows []header) (line int64, found bool) {
 			continue
 		}
 		if row.dialect == under.dialect && p.isRecord(row.names, under) {
-			return row.line, true
+			return fmt.Errorf(problem, row.line, under.line)
 		}
 		if p.hasDateAndID(row.names) {
 			like := layout{row.dialect, len(row.names)}
-			if line, found = dated[like]; found {
-				return line, true
+			if line, found := dated[like]; found {
+				return fmt.Errorf(problem+"; if it is a title, take it out or give --allow-bad-values", line, under.line)
 			}
 			dated[like] = row.line
 		}
 	}
-	return 0, false
+	return nil
 }
 
 func (p *part) hasDateAndID(fields []string) bool {
