@@ -7,10 +7,10 @@ machines of five were restored together.
 
 **Cause.** Any node's answer counted towards confirming a replica: also that of a node without the voter, and that of a replica which was itself unconfirmed.
 
-**Fix.** An answer counts only if it is the voter's own, or if the node's mark file knows no other disk that could come back. And a replica assumes that any
-minority was restored with it, so of five it leaves one unconfirmed or lost peer out of the count.
+**Fix.** An answer counts only if it is the voter's own. A first version also took that of a node whose mark file knew no other disk, but the marks can be on a late disk too. And a replica assumes that any
+minority was restored with it, so of five it leaves one unconfirmed peer out of the count.
 
-**Cost.** Two more boots wait four minutes: one beside a node whose `data_dir` is empty while its mark is not, and one of two or more machines of five while a fifth is down.
+**Cost.** Two more boots wait four minutes: one beside a node whose disk is empty or was set aside, and one of two or more machines of five while a fifth is down.
 
-**Test.** `TestANodeWithoutItsDiskVouchesForNobody`, `TestTwoRestoredMachinesOfFiveDoNotVouchForEachOther` and `TestNobodyWaitsForAReinstalledMachine`. Two tests that booted four
+**Test.** `TestANodeWithoutItsDiskVouchesForNobody`, `TestTwoRestoredMachinesOfFiveDoNotVouchForEachOther` and `TestAReinstalledMachineIsReplacedAfterTheWait`. Two tests that booted four
 machines of five and expected no wait now boot one, and all five.

@@ -25,7 +25,7 @@ while the one that knows is up. So the replica asks for each voter's term and la
 a candidate or a leader only if at least half of the voters, without itself, are no further on. Every majority that it was in has one of those. It is confirmed once
 that holds for its own log. The voters are the newest that any peer shows, or it would wait for members that left while it was down.
 
-At first any node's answer counted, which [left two holes](bug-restored-machine-does-not-wait.md). A reinstalled machine's still does, since waiting would not bring its disk back. A rollback beside one is thus two lost disks.
+At first any node's answer counted, which [left two holes](bug-restored-machine-does-not-wait.md).
 
 **The wait is four minutes,** and starts when a majority has answered, as promise 5's five do. Then the replica votes, and the status calls it unconfirmed.
 

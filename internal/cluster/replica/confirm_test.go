@@ -1,11 +1,8 @@
 package replica_test
 
 import (
-	"path"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/replica/replicatest"
@@ -71,7 +68,7 @@ func TestARestoredMachineWaitsForThePeerThatKnowsBetter(t *testing.T) {
 	}
 }
 
-// Node 1 has the entries on a disk that is not mounted yet.
+// Node 1 has the entries and its marks on disks that are not mounted yet.
 func TestANodeWithoutItsDiskVouchesForNobody(t *testing.T) {
 	t.Parallel()
 	c := startWaiting(t, 3, new(time.Hour))
@@ -82,10 +79,10 @@ func TestANodeWithoutItsDiskVouchesForNobody(t *testing.T) {
 	c.Kill(1)
 	c.Kill(2)
 	late := c.Disks[1]
-	c.Disks[1], c.Disks[2] = vfs.NewCrashableMem(), old
-	must(t, c.Disks[1].MkdirAll(path.Dir(replicatest.MarkFile), 0o700))
-	must(t, vfs.CopyAcrossFS(late, replicatest.MarkFile, c.Disks[1], replicatest.MarkFile))
-	c.boot(1, 2, 3)
+	c.Disks[1], c.Disks[2] = nil, old
+	c.boot(2)
+	c.Start(1)
+	c.Start(3)
 	c.wantNoService(3)
 	c.Kill(1)
 	c.Disks[1] = late
@@ -113,9 +110,9 @@ func TestTwoRestoredMachinesOfFiveDoNotVouchForEachOther(t *testing.T) {
 	c.add(4, 0, 1, 0)
 }
 
-func TestNobodyWaitsForAReinstalledMachine(t *testing.T) {
+func TestAReinstalledMachineIsReplacedAfterTheWait(t *testing.T) {
 	t.Parallel()
-	c := startWaiting(t, 3, new(time.Hour))
+	c := startWaiting(t, 3, new(time.Second))
 	c.settle(0, 1, 2, 3)
 	for _, node := range []replica.NodeID{1, 2, 3} {
 		c.Kill(node)
@@ -123,6 +120,7 @@ func TestNobodyWaitsForAReinstalledMachine(t *testing.T) {
 	c.Disks[1] = nil
 	c.boot(1, 2, 3)
 	c.add(2, 0, 1, 0)
+	c.awaitConfirmed(2, 3)
 }
 
 // Node 5 has the entry, but dies before it has saved node 2's mark. Nodes 2 to 4 are a majority without it.

@@ -35,8 +35,6 @@ type statement struct {
 	Reach       reach
 	Replica     uint64 // 0 if it has none
 	Unconfirmed bool
-	// OnlyDisk says that no other replica of the node can come back, as one on a disk that is mounted late does.
-	OnlyDisk bool
 }
 
 // confirmation is an unconfirmed replica's.
@@ -72,12 +70,12 @@ func (r *replica) askReach(node NodeID) {
 	r.node.send(node, message{verb: verbAskReach, group: r.group.id})
 }
 
-// tellReach answers for a node without a replica too: nobody need wait for what it has lost for good.
+// tellReach answers for a node without a replica too, so that it is asked less often.
 func (g *group) tellReach(to NodeID, question message) {
 	if g.recreating {
 		return
 	}
-	own := statement{OnlyDisk: len(g.node.Log.OtherDisks()) == 0}
+	var own statement
 	answer, members := message{verb: verbReach, group: g.id, replica: question.mark.Boot}, new(pb.ConfState)
 	if r := g.replica; r != nil {
 		own.Reach, own.Replica, own.Unconfirmed = r.reach(), r.id, r.confirmation != nil && !r.confirmation.saving
@@ -114,12 +112,12 @@ func (r *replica) electorates() (voters, outgoing []uint64) {
 }
 
 // peersWithin counts the other voters that have answered, and had got no further than limit.
-// The unsure ones may have forgotten something too, or are lost for good.
+// The unsure ones may have forgotten something too. A node without the voter may have it on a disk that is late.
 func (r *replica) peersWithin(voters []uint64, limit reach) (sure, unsure int) {
 	for _, voter := range voters {
 		switch said := r.confirmation.reached[nodeOf(voter)]; {
-		case said.Replica != voter && !said.OnlyDisk || !said.Reach.within(limit):
-		case said.Replica != voter || said.Unconfirmed:
+		case said.Replica != voter || !said.Reach.within(limit):
+		case said.Unconfirmed:
 			unsure++
 		default:
 			sure++
