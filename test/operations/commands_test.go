@@ -166,3 +166,25 @@ func TestInitServesClientsOverTLSOnly(t *testing.T) {
 		t.Errorf("init overwrote a cluster's keys: %s", output)
 	}
 }
+
+func TestTheListOfURLsFollowsANodesConfiguration(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	awaitListed := func(url string) {
+		clustertest.Await(t, func() error {
+			if _, listed := get(t, cluster.Node(1).URL+"/v1/node-urls", cluster.AdminToken); !strings.Contains(listed, url) {
+				return fmt.Errorf("the list is %s", listed)
+			}
+			return nil
+		})
+	}
+	first := cluster.Node(2).URL
+	awaitListed(first)
+	cluster.Stop(2)
+	second := strings.Replace(first, "127.0.0.1", "localhost", 1)
+	path := filepath.Join(cluster.ConfigDir(2), node.ConfigFile)
+	text, err := os.ReadFile(path)
+	must(t, err)
+	must(t, os.WriteFile(path, []byte(strings.Replace(string(text), first, second, 1)), 0o600))
+	cluster.Restart(2)
+	awaitListed(second)
+}

@@ -58,7 +58,7 @@ type node struct {
 	jobs        *pipeline.Service
 	host        *replica.Host
 
-	urls                 sync.Map    // by node ID; a move takes a restart of every node
+	urls                 sync.Map    // by node ID, as each last said
 	answersLost          atomic.Bool // and the catalog has yet to be told
 	frozenGroups         atomic.Pointer[[]replica.GroupID]
 	installedCertificate atomic.Pointer[tls.Certificate] // from the files
@@ -208,6 +208,7 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 	}
 	defer n.host.Close()
 	n.transport.Serve(transport.Status, n.serveReport)
+	n.transport.OnChange(n.forgetURL)
 
 	var loops sync.WaitGroup
 	defer loops.Wait()

@@ -10,7 +10,7 @@ import (
 )
 
 // URLs lists where clients reach the active nodes. The catalog has only a node's first
-// address, so one that may have moved is asked, and left out until it has answered.
+// URL, so each is asked once after it has come up. One that has moved is left out until it has answered.
 func (n *node) URLs(ctx context.Context) []string {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
@@ -18,9 +18,7 @@ func (n *node) URLs(ctx context.Context) []string {
 	active, addresses := view.NodesIn(catalog.Active), n.peers(view)
 	var calls sync.WaitGroup
 	for _, node := range active {
-		if addresses[node.ID] == node.PeerAddress {
-			n.urls.Store(node.ID, node.URL)
-		} else if _, known := n.urls.Load(node.ID); !known {
+		if _, known := n.urls.Load(node.ID); !known && (n.transport.Up(node.ID) || addresses[node.ID] != node.PeerAddress) {
 			calls.Go(func() {
 				var said report
 				if reply, err := n.transport.Call(ctx, node.ID, transport.Status, nil); err == nil && json.Unmarshal(reply, &said) == nil {
@@ -34,7 +32,15 @@ func (n *node) URLs(ctx context.Context) []string {
 	for _, node := range active {
 		if url, known := n.urls.Load(node.ID); known {
 			urls = append(urls, url.(string))
+		} else if addresses[node.ID] == node.PeerAddress {
+			urls = append(urls, node.URL)
 		}
 	}
 	return urls
+}
+
+func (n *node) forgetURL(node transport.NodeID, up bool) {
+	if up {
+		n.urls.Delete(node)
+	}
 }
