@@ -6,7 +6,7 @@
 
 **Cause.** Settling recorded the new disks, and forgot that the old ones could hold every copy of an answer.
 
-**Fix.** In that case the catalog remembers each old disk until it is back. While enough of them are out, removing one of their nodes needs `--lose answers`.
+**Fix.** In that case the catalog remembers each old disk until it is back. While enough of them are out, removing one of their nodes needs `--lose answers`, and `blocks` as well if some days count as lost.
 
 Calling the cluster unhealthy until a steward acknowledges would have alarmed after any two lost disks, whose answers nearly always have a third copy.
 

@@ -95,7 +95,7 @@ func checkSilentNodes(view *catalog.View, reports []report) (found problems) {
 	case len(silent) == 0:
 		// A disk may only be late. It can come back to a node in service, but not to a removed one.
 		if slices.ContainsFunc(gone, isDraining) {
-			found.add(answers, "nodes %v are without the disks that may have the only copies of some answers", gone)
+			found.add(onEarlierDisks(reports), "nodes %v are without the disks that may have the only copies of some answers", gone)
 		}
 	case len(gone) == 0:
 		found.add(answers, "nodes %v are silent, and may have the only copies of some answers", silent)
@@ -106,17 +106,25 @@ func checkSilentNodes(view *catalog.View, reports []report) (found problems) {
 }
 
 // checkAwaitedDisk is for a node's removal, after which no disk can come back to it. It is no matter of health.
-func checkAwaitedDisk(view *catalog.View, id transport.NodeID, r report) (found problems) {
+func checkAwaitedDisk(view *catalog.View, id transport.NodeID, reports []report) (found problems) {
 	var awaiting []transport.NodeID
 	for _, node := range view.Nodes {
 		if view.CustodyOf(node.ID).Awaited != 0 {
 			awaiting = append(awaiting, node.ID)
 		}
 	}
-	if slices.Contains(awaiting, id) && len(awaiting) >= view.FewestCopies() && !hasAwaitedDisk(view, id, r) {
-		found.add(answers, "nodes %v came back on other disks together, and their earlier ones may have the only copies of some answers", awaiting)
+	if slices.Contains(awaiting, id) && len(awaiting) >= view.FewestCopies() && !hasAwaitedDisk(view, id, reports[id-1]) {
+		found.add(onEarlierDisks(reports), "nodes %v came back on other disks together, and their earlier ones may have the only copies of some answers", awaiting)
 	}
 	return found
+}
+
+// onEarlierDisks is what only such disks may have. Blocks are listed, so those at stake show as lost days.
+func onEarlierDisks(reports []report) stakes {
+	if len(checkLostDays(reports)) > 0 {
+		return answers | blocks
+	}
+	return answers
 }
 
 func hasAwaitedDisk(view *catalog.View, id transport.NodeID, r report) bool {

@@ -9,6 +9,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/transport"
+	"ration/internal/server/blockstore"
 )
 
 func TestHealthWaitsForAnswersOnActiveAndDrainingNodes(t *testing.T) {
@@ -85,8 +86,13 @@ func TestANodeIsNeededWhileItsEarlierDiskMayHaveTheOnlyCopies(t *testing.T) {
 		"empty4 empty7 settle drain1":                     false,
 	} {
 		view := playScript(t, "aaabbbccc", "settle "+script)
-		if found := checkAwaitedDisk(view.View, 1, view.reports(catalog.Draining)[0]); len(found) > 0 != needed {
+		reports := view.reports(catalog.Draining)
+		if found := checkAwaitedDisk(view.View, 1, reports); len(found) > 0 != needed {
 			t.Errorf("after %q: %v", script, found.texts())
+		}
+		reports[8].LostDays = []blockstore.LostDays{{Dataset: "visits"}}
+		if _, err := checkAwaitedDisk(view.View, 1, reports).checkRemoval(1, answers); err != nil != needed {
+			t.Errorf("with lost days, after %q: %v", script, err)
 		}
 	}
 }

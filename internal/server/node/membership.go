@@ -95,7 +95,7 @@ func (n *node) remove(ctx context.Context, actor string, id uint32, lose []strin
 			return false, apitypes.Errorf(http.StatusConflict, "node_active", `node %d is in service: run "ration cluster drain %[1]d" first`, id)
 		}
 		// The disk is looked at first, so that one which has just come back is then seen to hand its answers over.
-		awaited := checkAwaitedDisk(view, node.ID, n.gather(ctx, view)[node.ID-1])
+		awaited := checkAwaitedDisk(view, node.ID, n.gather(ctx, view))
 		_, found := n.examine(ctx, view)
 		found = append(found, awaited...)
 		atStake, err := found.checkRemoval(id, accepted)

@@ -243,7 +243,7 @@ func checkLostDays(reports []report) (found problems) {
 		for _, lost := range r.LostDays {
 			if !slices.Contains(known, lost) {
 				known = append(known, lost)
-				found.add(nothing, "every copy of %s from %s to %s is lost: load those days again", lost.Dataset, lost.Days.First, lost.Days.Last)
+				found.add(nothing, "every copy of %s from %s to %s is lost: mount any disk that is late, or else load those days again", lost.Dataset, lost.Days.First, lost.Days.Last)
 			}
 		}
 	}
