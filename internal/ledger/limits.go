@@ -3,12 +3,20 @@ package ledger
 import "time"
 
 const (
-	// MaxWaitingJobs and MaxWaitingBytes bound one analyst's queue at one home.
+	// MaxWaitingJobs and MaxWaitingBytes bound one analyst's queue at one home. See also QueueLimit.
 	MaxWaitingJobs  = 250_000
 	MaxWaitingBytes = 256 << 20
 	// WatchLife is how long a home remembers that a node waits for a job.
 	WatchLife = 15 * time.Second
 )
+
+// QueueLimit returns how many jobs one analyst may have waiting at a home whose node has this much memory.
+// A node may hold every shard, so the shards divide MaxWaitingJobs for each 4 GiB among them.
+// MaxWaitingBytes falls in proportion.
+func QueueLimit(memoryBytes int64, shards int) int {
+	const memoryForMost, fewest = 4 << 30, 100
+	return int(min(max(memoryBytes/(memoryForMost/MaxWaitingJobs)/int64(shards), fewest), MaxWaitingJobs))
+}
 
 // Load counts what a shard's leader has in hand.
 type Load struct {

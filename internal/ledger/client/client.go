@@ -48,6 +48,8 @@ type Signal interface {
 type Client struct {
 	// Frozen, if it is set before any call, lists the shards that have lost most of their disks.
 	Frozen func(context.Context) []int
+	// MemoryBytes, if it is set before any Machine is made, is the memory that the node may use.
+	MemoryBytes int64
 
 	// behindMark, if set, reports whether the node has had a newer catalog than it has now.
 	behindMark func() bool

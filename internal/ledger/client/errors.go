@@ -5,7 +5,6 @@ import (
 	"net/http"
 
 	"ration/internal/apitypes"
-	"ration/internal/ledger"
 )
 
 // The refusals that callers tell apart.
@@ -21,8 +20,7 @@ var (
 
 var (
 	errQueueFull = apitypes.Errorf(http.StatusTooManyRequests, "too_many_waiting",
-		"You have %d jobs or %d MiB of requests waiting for budget, which is the limit. Cancel some, or retry later.",
-		ledger.MaxWaitingJobs, ledger.MaxWaitingBytes>>20)
+		"You have as many jobs, or bytes of requests, waiting for budget at this job's shard as its node has memory for. Cancel some, or retry later.")
 	errStopping = apitypes.Errorf(http.StatusServiceUnavailable, "node_stopping",
 		"This node is stopping. Retry with the same ID through another node.")
 	errTimeUp = errors.New("no reply came in time")

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -130,6 +132,8 @@ func (e *environment) Alarm(job pb.Key) {
 func (e *environment) Report(load ledger.Load) { e.client.shards[e.shard].load.Store(&load) }
 
 func (e *environment) EntryGap() time.Duration { return e.relay.EntryGap() }
+
+func (e *environment) MemoryBytes() int64 { return cmp.Or(e.client.MemoryBytes, math.MaxInt64) }
 
 func (e *environment) Random(secret []byte) { e.client.host.Random(secret) }
 

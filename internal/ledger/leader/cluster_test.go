@@ -37,6 +37,8 @@ type cluster struct {
 	hurried  []uint32 // the nodes that were told that an answer is awaited
 	// tokensEnd is when every user's last token expires.
 	tokensEnd int64
+	// memoryBytes is each node's.
+	memoryBytes int64
 	// What the nodes find.
 	unreadable, noData bool
 	firstWithData      int32  // earlier days are out of reach
@@ -60,7 +62,7 @@ type member struct {
 }
 
 func newCluster(t *testing.T, shards int, settings *budget.Settings) *cluster {
-	c := &cluster{t: t, now: time.Unix(1_800_000_000, 0), replies: map[uint64]*pb.Reply{}, reminded: map[uint32][]*pb.Record{}}
+	c := &cluster{t: t, memoryBytes: 1 << 40, now: time.Unix(1_800_000_000, 0), replies: map[uint64]*pb.Reply{}, reminded: map[uint32][]*pb.Record{}}
 	c.catalog = &pb.Configure{CatalogVersion: 1, Datasets: []*pb.DatasetChange{{
 		Id: 1, Cap: testCap, Settings: pb.EncodeOrdered(settings), Newest: testDays - 1, Changes: []*pb.DayChange{{Last: testDays - 1, Version: 1}},
 	}}}
@@ -139,6 +141,7 @@ func (m *member) Self() uint32            { return 2 }
 func (m *member) Up(node uint32) bool     { return node != m.downNode }
 func (m *member) Alarm(pb.Key)            { m.alarms++ }
 func (m *member) Report(ledger.Load)      {}
+func (m *member) MemoryBytes() int64      { return m.memoryBytes }
 func (m *member) EntryGap() time.Duration { return 0 }
 func (m *member) Nodes() []uint32         { return []uint32{1, 2, 3} }
 func (m *member) Random(secret []byte)    { rand.Read(secret) }

@@ -79,7 +79,7 @@ func (l *leader) submit(from caller, encoded []byte, dataless bool) {
 		}
 	case l.IsBehind(job.Claim.Dataset, job.DataVersion):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
-	case l.QueueIsFull(key.Analyst):
+	case l.QueueIsFull(key.Analyst, ledger.QueueLimit(l.env.MemoryBytes(), l.shards)):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_QUEUE_FULL})
 	case l.IsMisused(&job): // its entry would say so too, but meanwhile it would count against others at no cost
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})

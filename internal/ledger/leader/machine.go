@@ -42,6 +42,8 @@ type Env interface {
 	Report(load ledger.Load)
 	// EntryGap is the least time between entries that are not full.
 	EntryGap() time.Duration
+	// MemoryBytes is the memory that the node may use.
+	MemoryBytes() int64
 	// Random fills secret with bytes that nobody can guess.
 	Random(secret []byte)
 	// Go runs slow work that touches nothing of the Machine's, now or later.

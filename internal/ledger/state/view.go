@@ -79,10 +79,10 @@ func (s *Shard) Waiting() int { return len(s.waiting.byKey) }
 // WaitingOn counts the jobs that wait for a dataset's budget.
 func (s *Shard) WaitingOn(dataset uint32) int { return s.waiting.perDataset[dataset] }
 
-// QueueIsFull reports whether an analyst may have no more jobs waiting here.
-func (s *Shard) QueueIsFull(analyst uint32) bool {
+// QueueIsFull reports whether an analyst may have no more jobs waiting here, under a ledger.QueueLimit.
+func (s *Shard) QueueIsFull(analyst uint32, limit int) bool {
 	queue := s.waiting.perAnalyst[analyst]
-	return queue.jobs >= ledger.MaxWaitingJobs || queue.bytes >= ledger.MaxWaitingBytes
+	return queue.jobs >= limit || queue.bytes >= ledger.MaxWaitingBytes*limit/ledger.MaxWaitingJobs
 }
 
 // Unfinished returns a job whose answer is still to be stored, or nil.

@@ -175,7 +175,7 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 	var stopCalls func()
 	n.ledger, stopCalls = client.Connect(n.transport, n.catalog, n.host)
 	defer stopCalls()
-	n.ledger.Frozen = n.frozenShards
+	n.ledger.Frozen, n.ledger.MemoryBytes = n.frozenShards, size.MemoryBytes
 	n.accounts = account.New(n.catalog, n.ledger)
 	n.store, err = blockstore.Open(blockstore.Config{
 		Dir: blocksFolder, Transport: n.transport, Catalog: n.catalog,
