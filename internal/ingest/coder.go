@@ -187,6 +187,9 @@ func (c *coder) codeFields(first int) error {
 		if c.batch.Kinds[f] >= table.ExactNumber {
 			numbers = &c.typed
 		}
+		if err := field.checkFloats(c.batch.Kinds[f], texts, c.selected); err != nil && !c.plan.options.AllowBadValues {
+			return err
+		}
 		maps := len(field.named) > 0 && field.column.Type != schema.Category
 		for i, row := range c.selected {
 			if maps {

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"ration/internal/ingest/table"
+	"ration/internal/schema"
 )
 
 // A numberedCode is a text that the schema names, and that a program would take for a number.
@@ -32,6 +35,9 @@ func numberedCodes(named map[string]uint32, other uint32) (codes []numberedCode)
 // number. 2155 may be 02155, and 250.0 may be 250.00, but each may also be a code of its own.
 func (f *field) checkIsNoLostCode(text []byte) error {
 	written := strings.Replace(string(text), ",", ".", 1)
+	if strings.Contains(written, ",") { // two commas are separators of thousands
+		written = string(plainSpelling(text))
+	}
 	number, err := strconv.ParseFloat(written, 64)
 	isPadded := len(text) > 1 && text[0] == '0' && written[1] != '.'
 	if err != nil || isPadded {
@@ -46,14 +52,29 @@ func (f *field) checkIsNoLostCode(text []byte) error {
 	return nil
 }
 
+// checkFloats refuses codes that are too long for their floating-point type, if the schema has such a code too.
+func (f *field) checkFloats(kind table.Kind, texts [][]byte, rows []int32) error {
+	if kind <= table.ExactNumber || len(f.numbered) == 0 || f.column.Type != schema.Category {
+		return nil
+	}
+	longest := f.numbered[len(f.numbered)-1].text
+	if holdsExactly(kind, []byte(longest)) {
+		return nil
+	}
+	for _, row := range rows {
+		if text := texts[row]; !isBlank(text) && !holdsExactly(kind, text) {
+			return fmt.Errorf("%s is %q in a column of floats, which have too few digits for codes such as the declared %s; "+
+				"export it as text from the original source, or give --allow-bad-values if no code was rounded", f.header, text, longest)
+		}
+	}
+	return nil
+}
+
 // roundingSlack returns how far a number may be from the one that was rounded to it. A long one
 // that neither a spreadsheet nor a double would give has not been through a number.
 func roundingSlack(text []byte) (slack float64, isNumber bool) {
 	const leastDigits = 3 // of a spreadsheet's 1.55E+12
 	if number, found := readScientific(text); found {
-		if !number.doubtful {
-			return 0, true
-		}
 		kept := max(leastDigits, len(strings.TrimRight(string(number.full), "0")))
 		return math.Pow10(len(number.full)-kept) / 2, true
 	}

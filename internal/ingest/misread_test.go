@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"math"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -213,7 +214,7 @@ func TestNoTextThatTheSchemaNamesGoesToOtherAsANumber(t *testing.T) {
 	row := func(code string) string { return "id;date;x\n1;2026-12-01;" + code + "\n" }
 	for _, code := range []string{
 		"1", "0", "2155.00", "2155,0", "1e+05", "1.551E+12", "1,55E+12", "1.09399E+16", "1.0939881000119104e+16",
-		"10939881000119104", "10939881000119100", "2.00E+60",
+		"10939881000119104", "10939881000119100", "2.00E+60", "1.551e+12", "1,551,000,119,108",
 	} {
 		_, _, err := readDays(s, write(t, row(code)), Options{Days: december})
 		expectError(t, err, "after it was stored as a number")
@@ -245,4 +246,22 @@ func TestRowsOfAnyWidthAboveTheHeaderAreNoTitles(t *testing.T) {
 	_, _, err := readDays(s, path, Options{Days: december})
 	expectError(t, err, "--allow-bad-values")
 	expectTwin(t, s, path, Options{AllowBadValues: true}, second)
+}
+
+func TestAFloatTooSmallForTheDeclaredCodesStopsTheLoad(t *testing.T) {
+	type row struct {
+		ID   string  `parquet:"id"`
+		Date string  `parquet:"date"`
+		X    float32 `parquet:"x"`
+	}
+	long := testSchema(t, `columns: {x: {type: category, other: rest, values: [rest, "7", "44054006", "50000000"]}}`)
+	short := testSchema(t, `columns: {x: {type: category, other: rest, values: [rest, "7"]}}`)
+	for _, code := range []float32{44054006, 50000001} {
+		path := writeParquet(t, []row{{"1", "2026-12-01", code}})
+		_, _, err := readDays(long, path, Options{Days: december})
+		expectError(t, err, "too few digits")
+		expectTwin(t, short, path, Options{}, "id,date,x\n1,2026-12-01,rest\n")
+	}
+	path := writeParquet(t, []row{{"1", "2026-12-01", 7}, {"2", "2026-12-01", float32(math.NaN())}})
+	expectTwin(t, long, path, Options{}, "id,date,x\n1,2026-12-01,7\n2,2026-12-01,\n")
 }
