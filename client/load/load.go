@@ -213,7 +213,6 @@ func (l *loader) retryConflicts(ctx context.Context, try func() error) error {
 	began, stopAsking := time.Now(), func() {}
 	defer func() { stopAsking() }()
 	for attempt, pauses := 1, 1; ; attempt, pauses = attempt+1, pauses+1 {
-		started := time.Now()
 		err := try()
 		passing := apitypes.HasCode(err, apitypes.CodeLoadConflict) || apitypes.HasCode(err, apitypes.CodeLoadPublished) && l.resumes != "" ||
 			apitypes.HasCode(err, apitypes.CodeLoadIncomplete) && attempt < incompleteAttempts
@@ -224,7 +223,7 @@ func (l *loader) retryConflicts(ctx context.Context, try func() error) error {
 			stopAsking, pauses = l.askForTurn(ctx), 0 // the others are waiting
 		}
 		// A pause as long as an attempt lets rival loads finish one after another.
-		if !pause(ctx, rand.N(time.Duration(pauses)*time.Since(started)+1)) {
+		if !pause(ctx, rand.N(time.Duration(pauses)*time.Since(l.started)+1)) {
 			return l.failed(ctx, err)
 		}
 	}
@@ -253,7 +252,8 @@ type loader struct {
 	resumes string // the ID of the ticket in Options.Resume
 	// loadsBefore is the first ticket's count of loads. It is nil until then.
 	loadsBefore *int
-	isOverdue   bool // it has asked for a turn
+	isOverdue   bool      // it has asked for a turn
+	started     time.Time // this attempt, after any wait for its turn
 }
 
 func (l *loader) request() apitypes.LoadRequest {

@@ -36,6 +36,7 @@ func (l *loader) askForTurn(ctx context.Context) (stop func()) {
 // beginInTurn takes a ticket once no other load is overdue.
 func (l *loader) beginInTurn(ctx context.Context) (apitypes.LoadTicket, error) {
 	for {
+		l.started = time.Now()
 		ticket, err := l.cluster.BeginLoad(ctx, l.dataset, l.request())
 		if err != nil || !ticket.Wait || l.isOverdue || l.options.DryRun {
 			return ticket, err
