@@ -4,7 +4,8 @@
 
 **Cause.** The quote read the days as they were. The home queued the job, and ended it before the pass that follows an arrival.
 
-**Fix.** A quote unlocks its copy of the days for one arrival. Under `dpf-n` every job waits at least a second, as one across shards does.
+**Fix.** A quote unlocks its copy of the days for one arrival. Under `dpf-n` every job may wait at least four seconds. I first gave it one, and on 40 shards 10 jobs of 40 still expired, as the tester of the fixes found:
+their other shards heard of them only after a pass, and the next was a second away. Now none does.
 
 **Tests.** `TestAQuoteCountsWhatItsJobsArrivalWouldUnlock` and `TestAJobWithNoPatienceRunsOnWhatItsArrivalUnlocks`.
 

@@ -24,6 +24,8 @@ type attempt struct {
 	untilMillis int64
 
 	submitter *caller // only on arrival
+	// cannotWait says that it arrived when its analyst's queue was full.
+	cannotWait bool
 	// probe asks the shards what stands in the job's way, and holds nothing.
 	probe bool
 	// ordered takes holds one shard at a time, the home's among them. Of two
@@ -176,6 +178,10 @@ func (l *leader) conclude(a *attempt) {
 	}
 	if a.obstacle != nil {
 		l.resolveAttempt(a, false)
+	}
+	if a.cannotWait && a.obstacle != nil && a.readable == nil && !a.obstacle.Verdict.Final() {
+		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_QUEUE_FULL})
+		return
 	}
 	if a.obstacle == nil || a.submitter != nil || a.readable != nil || a.obstacle.Verdict.Final() || l.isPast(a.untilMillis) {
 		l.proposeDecision(a, pin)

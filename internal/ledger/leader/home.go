@@ -66,6 +66,7 @@ func (l *leader) submit(from caller, encoded []byte, dataless bool) {
 	var job pb.Job
 	pb.Must(job.UnmarshalVTUnsafe(encoded))
 	key := job.Key()
+	full := l.QueueIsFull(key.Analyst, ledger.QueueLimit(l.env.MemoryBytes(), l.shards))
 	switch running := l.attempts[key]; {
 	case running != nil && running.submitter != nil:
 		if *running.submitter != from {
@@ -79,15 +80,22 @@ func (l *leader) submit(from caller, encoded []byte, dataless bool) {
 		}
 	case l.IsBehind(job.Claim.Dataset, job.DataVersion):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
-	case l.QueueIsFull(key.Analyst, ledger.QueueLimit(l.env.MemoryBytes(), l.shards)):
+	case full && (dataless || !l.mayRunAtOnce(&job)):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_QUEUE_FULL})
 	case l.IsMisused(&job): // its entry would say so too, but meanwhile it would count against others at no cost
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
 	case dataless:
 		l.start(&attempt{encoded: encoded, submitter: new(from), obstacle: &pb.Obstacle{NoData: true}}, &job)
 	default:
-		l.start(&attempt{encoded: encoded, submitter: new(from)}, &job)
+		l.start(&attempt{encoded: encoded, submitter: new(from), cannotWait: full}, &job)
 	}
+}
+
+// mayRunAtOnce reports whether a new job is free, or fits as far as its home can tell. Just after another
+// shard has turned down one of the analyst's, no more are tried, since each try logs a claim on its ID.
+func (l *leader) mayRunAtOnce(job *pb.Job) bool {
+	doubted := ledger.SpansShards(job.Claim.Days(), l.shards) && l.recently(l.refusedAt[job.Claim.Analyst], vettingTime)
+	return l.SourceFor(job) != nil || !doubted && l.advise(job.Claim) == nil
 }
 
 // lookup replies with a job's record, once this replica is shown still to lead.

@@ -152,9 +152,18 @@ func TestAJobWithNoPatienceRunsOnWhatItsArrivalUnlocks(t *testing.T) {
 		job := newJob(want.String(), int32(first), int32(first), testCap/10+int64(first))
 		job.PatienceMillis = 0
 		c.submit(job)
-		c.run(2 * time.Second)
+		c.run(5 * time.Second)
 		c.wantState(c.lookup(job), want)
 	}
+
+	wide := newJob("wide", 20, 40, testCap/10)
+	wide.PatienceMillis = 0
+	c.lose = func(_ int, request *pb.Request) bool { return request.GetLearn() != nil }
+	c.submit(wide)
+	c.run(time.Second) // in which its other shard does not hear of it
+	c.lose = nil
+	c.run(5 * time.Second)
+	c.wantState(c.lookup(wide), pb.State_STATE_ANSWERED)
 }
 
 func TestAClockThatJumpsUnlocksOneStep(t *testing.T) {

@@ -3,6 +3,7 @@ package leader
 import (
 	"strconv"
 	"testing"
+	"time"
 
 	"ration/internal/ledger/internal/pb"
 )
@@ -26,4 +27,32 @@ func TestTheShardsDivideWhatAnAnalystMayHaveWaiting(t *testing.T) {
 	if !isRefused(next) {
 		t.Error("a job beyond the shard's part of the bytes was taken")
 	}
+}
+
+func TestAFullQueueTurnsAwayOnlyJobsThatWouldWait(t *testing.T) {
+	c := newCluster(t, 2, locked())
+	c.memoryBytes = 1
+	c.change(func(_ uint64, dataset *pb.DatasetChange) {
+		dataset.Changes = []*pb.DayChange{{First: 20, Last: 30, PartsPerMillion: 1_000_000}}
+	})
+	c.run(time.Second)
+	for i := range 100 {
+		c.wantState(c.submit(newJob(strconv.Itoa(i), 40, 40, 50)), pb.State_STATE_WAITING)
+	}
+	c.wantState(c.submit(newJob("fits", 20, 30, testCap)), pb.State_STATE_ANSWERED)
+	free := newJob("free", 20, 30, testCap)
+	free.Fingerprint, free.Reuse = []byte("fits"), true
+	c.wantState(c.submit(free), pb.State_STATE_REUSED)
+
+	c.change(func(_ uint64, dataset *pb.DatasetChange) {
+		dataset.Changes = []*pb.DayChange{{First: 84, Last: 84, PartsPerMillion: 1_000_000}}
+	})
+	c.run(time.Second)
+	for _, job := range []*pb.Job{newJob("locked at home", 41, 41, 50), newJob("locked elsewhere", 83, 84, 50), newJob("again", 83, 84, 50)} {
+		if reply := c.await(c.begin(job)); reply.Status != pb.Status_STATUS_QUEUE_FULL || c.lookup(job) != nil {
+			t.Errorf("job %q gets %v", job.Id, reply)
+		}
+	}
+	c.run(time.Second)
+	c.wantBalance(83, 84, 0, 0)
 }

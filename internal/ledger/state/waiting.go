@@ -39,8 +39,12 @@ type line struct {
 func lineOf(waiter *pb.Waiter) line { return line{waiter.Claim.Analyst, waiter.Claim.Days()} }
 
 // conflictGraceMillis lets a job with no patience outlast a clash with another
-// job's holds, which says nothing about whether it fits, or see the pass that follows its own unlocking.
+// job's holds, which says nothing about whether it fits.
 const conflictGraceMillis = 1000
+
+// arrivalGraceMillis lets it run on what its own arrival unlocks: its other shards must
+// hear of that, and the next pass may then be a second away.
+const arrivalGraceMillis = 4000
 
 func openWaitingJobs(store kv.Store) waitingJobs {
 	w := waitingJobs{
@@ -69,8 +73,11 @@ func (w *waitingJobs) count(waiter *pb.Waiter, sign int) {
 func (s *Shard) enqueue(record *pb.Record) []byte {
 	job, stored := record.Job, record.Append(nil)
 	patience := job.PatienceMillis
-	if ledger.SpansShards(job.Claim.Days(), s.shards) || s.format >= FormatV3 && s.datasets[job.Claim.Dataset].book.UnlocksByArrival() {
+	if ledger.SpansShards(job.Claim.Days(), s.shards) {
 		patience = max(patience, conflictGraceMillis)
+	}
+	if s.format >= FormatV3 && s.datasets[job.Claim.Dataset].book.UnlocksByArrival() {
+		patience = max(patience, arrivalGraceMillis)
 	}
 	if job.UntilMillis != 0 {
 		// It leaves the queue just after its token has expired, whatever the two clocks' rounding.
