@@ -123,7 +123,7 @@ func shapeOf(id []byte) (shape idShape) {
 	shape.Marks, shape.Letters, shape.Inner = shape.Marks|all&traitMarks, letterCase(all&traitCases), letterCase(inner)
 	shape.NotHex, shape.beyondASCII = all&traitNotHex != 0, all&traitBeyondASCII != 0
 	if shape.beyondASCII {
-		shape.addBeyondASCII(id)
+		breaks += shape.addBeyondASCII(id)
 	}
 	shape.Word, shape.Breaks = afterDigit == 0 && shape.Letters != 0, capped(breaks)
 	shape.Head, shape.Tail = partOf(id[:head]), partOf(id[head:])
@@ -133,7 +133,8 @@ func shapeOf(id []byte) (shape idShape) {
 
 func capped(n int) uint8 { return uint8(min(n, math.MaxUint8)) }
 
-func (s *idShape) addBeyondASCII(id []byte) {
+// addBeyondASCII returns how many marks it found.
+func (s *idShape) addBeyondASCII(id []byte) (breaks int) {
 	var caseless letterCase
 	for _, r := range string(id) {
 		switch {
@@ -146,9 +147,13 @@ func (s *idShape) addBeyondASCII(id []byte) {
 			caseless = eitherCase
 		default:
 			s.Marks |= traitOtherMark
+			if unicode.IsPunct(r) || unicode.IsSpace(r) {
+				breaks++
+			}
 		}
 	}
 	s.Letters = cmp.Or(s.Letters, caseless)
+	return breaks
 }
 
 func partOf(text []byte) idPart {
@@ -192,15 +197,8 @@ func (a idShape) agrees(b idShape, all []idShape) bool {
 }
 
 func (a idShape) addsTo(b idShape, all []idShape) bool {
-	return a.addsMarks(b) || a.addsLetters(b, all) || a.changesCase(b, all) ||
+	return a.Marks != b.Marks || a.Breaks > b.Breaks || a.addsLetters(b, all) || a.changesCase(b, all) ||
 		addsZeros(a, b, all, func(s idShape) idPart { return s.Head }) || addsZeros(a, b, all, func(s idShape) idPart { return s.Tail })
-}
-
-// addsMarks reports whether a has other marks than b, or more of them among as many letters and digits.
-// Numbers of any two lengths must have equally many.
-func (a idShape) addsMarks(b idShape) bool {
-	unmarked := func(s idShape) int { return int(s.Head.Width) + int(s.Tail.Width) - int(s.Breaks) }
-	return a.Marks != b.Marks || a.Breaks > b.Breaks && (a.Letters|b.Letters == 0 || unmarked(a) == unmarked(b))
 }
 
 // addsLetters reports whether a may be the number or hash b with a prefix or a check letter.

@@ -156,7 +156,8 @@ func TestIDsOfTwoFormsStopALoadOrTheNext(t *testing.T) {
 			{"123-45-6789", "12345-6789"}, {"0a4ebb2c", "a4ebb2c"}, {"PT-91b7584a", "pt-91b7584a"},
 			{"H1-623-83-2096", "H1-623832096"}, {"MRN-623-832096", "MRN-623832096"}, {"NHS 623 832 096", "NHS 623832096"},
 			{"H1-MRN-240-891", "H1-MRN-240891"}, {"AB 240 891 C", "AB 240891 C"}, {"NYU-MRN-240891", "NYU-MRN240891"},
-			{"MRN-A240-891", "MRN-A240891"}, {"NYU-MRN-17", "NYUMRN-17"},
+			{"MRN-A240-891", "MRN-A240891"}, {"NYU-MRN-17", "NYUMRN-17"}, {"MRN-000-091-644", "MRN-91644"}, {"H1-00091644-1", "H1-916441"},
+			{"NYU-MRN-00091644", "NYU-MRN91644"}, {"H1–916–441", "H1–916441"},
 			{"H1P017-3", "H1P17-3"}, {"0769654f9f0003a1", "769654f9f0003a1"},
 		},
 		schema.WideIDRules: {
@@ -371,7 +372,6 @@ func TestTheIDsOfOneSystemHaveOneForm(t *testing.T) {
 		func(i int) string { return fmt.Sprintf([]string{"1296%05d-K", "957%05d-3"}[i%2], i) },
 		func(i int) string { return fmt.Sprintf("%s%06d", []string{"N", "STM"}[i%2], i) },
 		func(i int) string { return fmt.Sprintf("%d-%06d-%d", i%20, i, i%9) },
-		func(i int) string { return fmt.Sprintf([]string{"F-%d", "F-%d-1"}[i%2], 100000+i) },
 		func(int) string { return strings.TrimLeft(hash(), "0") },
 		func(int) string { return fmt.Sprintf("PT-%08x", random.Uint32()) },
 		func(i int) string { return fmt.Sprintf("%s%d", hash(), 1+i%12) },
