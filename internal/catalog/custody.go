@@ -18,7 +18,7 @@ import (
 
 // Custody is what the catalog knows of one node's answers.
 type Custody struct {
-	// Disk names the disk that the node had when the cluster last settled, or is 0.
+	// Disk names the disk that the node had when the cluster last settled, or its first since. It is 0 if neither is known.
 	Disk uint64
 	// Accounted is true if the node is out of service, and the others have all that it had.
 	Accounted bool
@@ -115,9 +115,23 @@ func (c *Catalog) Settle(ctx context.Context, view *View, disks map[uint32]uint6
 	return err
 }
 
+// NoteFirstDisks records the disks of nodes that have entered service since the cluster settled, and so take answers.
+func (c *Catalog) NoteFirstDisks(ctx context.Context, view *View, disks map[uint32]uint64) error {
+	change := &catalogpb.Settle{BaseVersion: view.Arranged, Disks: disks, OnlyFirstDisks: true}
+	_, err := c.commit(ctx, ClusterActor, &catalogpb.Entry{Change: &catalogpb.Entry_Settle{Settle: change}})
+	return err
+}
+
 func (v *View) settle(change *catalogpb.Settle) error {
 	if change.BaseVersion != v.Arranged {
 		return errNodesChanged
+	}
+	if change.OnlyFirstDisks {
+		v.custody = slices.Clone(v.custody)
+		for i := range v.custody {
+			v.custody[i].Disk = cmp.Or(v.custody[i].Disk, change.Disks[uint32(i+1)])
+		}
+		return nil
 	}
 	settled := v.settled(change.Disks)
 	for i, was := range v.custody {

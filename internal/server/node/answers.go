@@ -17,6 +17,7 @@ type answersReport struct {
 	Missing, Surplus int
 	Fault            string
 	Closed           bool // by that fault, so that it cannot be read either
+	Opened           bool // so that Disk is known
 	// Disk changes if the node's answers, or all of its data, are emptied or rolled back.
 	Disk uint64
 }
@@ -24,6 +25,7 @@ type answersReport struct {
 func (n *node) reportAnswers() answersReport {
 	status := n.answers.Status()
 	r := answersReport{Version: status.Version, Missing: status.Missing, Surplus: status.Surplus, Disk: status.Folder ^ n.host.Disk()}
+	r.Opened = status.Folder != 0
 	if status.Fault != nil {
 		r.Fault, r.Closed = diskFault(status.Fault), status.Folder == 0
 	}
@@ -146,6 +148,17 @@ func (n *node) settle(ctx context.Context, view *catalog.View, reports []report)
 		return errUnsettled
 	}
 	return n.catalog.Settle(ctx, view, disks)
+}
+
+// firstDisks returns the disks of the nodes in service that have none on record.
+func firstDisks(view *catalog.View, reports []report) map[uint32]uint64 {
+	disks := map[uint32]uint64{}
+	for _, node := range view.NodesIn(catalog.Active) {
+		if r := reports[node.ID-1]; view.CustodyOf(node.ID).Disk == 0 && r.isReady() && r.Answers.Opened {
+			disks[uint32(node.ID)] = r.Answers.Disk
+		}
+	}
+	return disks
 }
 
 // noteLostAnswer has reportLosses tell the cluster. A retry of an answer whose loss a

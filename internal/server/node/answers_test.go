@@ -77,13 +77,14 @@ func TestDrainingNodesThatReturnOnOtherDisksAreStillNeeded(t *testing.T) {
 
 func TestANodeIsNeededWhileItsEarlierDiskMayHaveTheOnlyCopies(t *testing.T) {
 	for script, needed := range map[string]bool{
-		"empty1 empty4 settle drain1 settle":              true,
-		"empty1 empty4 settle drain1 mount1":              false,
-		"empty1 empty4 settle mount4 settle drain1":       false,
-		"empty1 empty4 settle drain4 force4 settle lose1": true,
-		"empty1 settle empty4 settle drain1":              false,
-		"empty1 empty2 empty3 settle drain1":              false, // in one zone
-		"empty4 empty7 settle drain1":                     false,
+		"empty1 empty4 settle drain1 settle":                                         true,
+		"empty1 empty4 settle drain1 mount1":                                         false,
+		"empty1 empty4 settle mount4 settle drain1":                                  false,
+		"empty1 empty4 settle drain4 force4 settle lose1":                            true,
+		"empty1 settle empty4 settle drain1":                                         false,
+		"empty1 empty2 empty3 settle drain1":                                         false, // in one zone
+		"drain1 drain4 settle resume1 resume4 note empty1 empty4 note settle drain1": true,
+		"empty4 empty7 settle drain1":                                                false,
 	} {
 		view := playScript(t, "aaabbbccc", "settle "+script)
 		reports := view.reports(catalog.Draining)
@@ -105,7 +106,7 @@ type scriptedView struct {
 func (v scriptedView) reports(alsoUp ...catalog.NodeState) []report {
 	reports := make([]report, len(v.Nodes))
 	for _, node := range v.NodesIn(append(alsoUp, catalog.Active)...) {
-		reports[node.ID-1] = report{Node: apitypes.NodeStatus{Up: true}, Answers: answersReport{Disk: v.disks[uint32(node.ID)]}}
+		reports[node.ID-1] = report{Node: apitypes.NodeStatus{Up: true}, Answers: answersReport{Disk: v.disks[uint32(node.ID)], Opened: true}}
 	}
 	return reports
 }
@@ -135,6 +136,9 @@ func playScript(t *testing.T, zones, script string) scriptedView {
 		switch {
 		case step == "settle":
 			apply(&catalogpb.Entry{Change: &catalogpb.Entry_Settle{Settle: &catalogpb.Settle{BaseVersion: v.Arranged, Disks: v.disks}}})
+		case step == "note":
+			change := &catalogpb.Settle{BaseVersion: v.Arranged, Disks: firstDisks(v.View, v.reports()), OnlyFirstDisks: true}
+			apply(&catalogpb.Entry{Change: &catalogpb.Entry_Settle{Settle: change}})
 		case verb == "empty":
 			v.disks[id]++
 		case verb == "mount":

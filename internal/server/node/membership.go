@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/url"
@@ -130,7 +131,9 @@ func (n *node) replaceSilentNodes(ctx context.Context) {
 		asked := n.catalog.View()
 		reports := n.gather(ctx, asked)
 		n.recordRelease(ctx, asked, reports)
-		_ = n.settle(ctx, asked, reports) // the next look tries again
+		if err, disks := n.settle(ctx, asked, reports), firstDisks(asked, reports); errors.Is(err, errUnsettled) && len(disks) > 0 {
+			_ = n.catalog.NoteFirstDisks(ctx, asked, disks) // the next look tries again
+		}
 		for i, report := range reports {
 			id := transport.NodeID(i + 1)
 			// A node whose disk has failed answers, and is of no more use than one that doesn't.
