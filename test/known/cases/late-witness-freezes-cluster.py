@@ -1,8 +1,8 @@
 """After a rollback, mounting the late disk of the node that knows better freezes the shard.
 
-lib/rollback.py restores a machine unnoticed. The node that knows better starts on an empty folder, and gets its
-vote there. It leaves that for its disk, which exposes the restored machine before the node votes again. The
-control doesn't restore the snapshot.
+lib/rollback.py restores a machine unnoticed. The node that knows better starts on an empty folder, and gets
+its vote there. It leaves that for its disk, which exposes the restored machine before the node votes again.
+The control doesn't restore the snapshot.
 """
 
 # known: racy
