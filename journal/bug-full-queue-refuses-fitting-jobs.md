@@ -4,8 +4,10 @@
 
 **Cause.** The home asked whether the queue was full before it knew whether the job would wait.
 
-**Fix.** With a full queue, a job is still tried if it is free or fits at its home. It gets 429 if the try would leave it waiting.
+**Fix.** With a full queue, a job that is free or fits at its home first asks its other shards, and holds and claims nothing. It gets 429 if it would have to wait, and otherwise runs as any other.
 
 **Test.** `TestAFullQueueTurnsAwayOnlyJobsThatWouldWait`. In the tester's script both jobs now get 200.
 
-**Cost.** A job that another shard turns down has claimed its ID by then, so only the same request can use that ID. To bound those claims, the analyst's jobs across shards get 429 untried at that home for the next 10 seconds, while the queue stays full.
+**Cost.** One more round for a job that arrives at a full queue. One that loses a race after that round gets 429 with its ID claimed.
+
+**Tried first.** Trying the job at once, and refusing its analyst's wide jobs for 10 seconds after one was turned down, to bound the claims logged. One retried job then shut out 23 of 25 that fitted, and its 429 bound its ID.

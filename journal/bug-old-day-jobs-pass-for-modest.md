@@ -9,10 +9,11 @@ demand, which every younger block set aside. A newcomer's means also span days b
 
 **Fix.** The guess takes the larger of that and a second figure, which is scaled up to the analyst's own tenure. For a job that leaves out the newest week, it is all that they have asked around the job's ages.
 The tester then found that small jobs on ages 6 to 399 still held the job up for 12 days. So within the newest week, the tenure now counts from the job's youngest day.
+The tester of the fixes then held it up for 4 days from age 7. So older jobs too are now judged by at least a week of their analyst's asking.
 
-**Test.** `TestAFloodDoesNotPassForModestDemand`, with six kinds of flood. In both of the tester's scripts the job now runs at once.
+**Test.** `TestAFloodDoesNotPassForModestDemand`, with seven kinds of flood. In all three of the testers' scripts the job now runs at once.
 
-**Cost.** None seen. At seed 201, all modest jobs of the 22 traces still run and no block is exhausted. `peers` leaves 0.1 points more unanswered, `pilot` 10.7 fewer, and six others up to 0.7 fewer. The forecast's format is the same.
+**Cost.** None seen. At seed 201, all modest jobs of the 22 traces still run and no block is exhausted. `peers` leaves 0.1 points more unanswered, `pilot` 11.2 fewer, and six others up to 0.7 fewer. The forecast's format is the same.
 
 | Tried | Floods that still closed the week | `returns`: modest jobs of a year or more |
 |---|---|---|

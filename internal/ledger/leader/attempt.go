@@ -24,7 +24,7 @@ type attempt struct {
 	untilMillis int64
 
 	submitter *caller // only on arrival
-	// cannotWait says that it arrived when its analyst's queue was full.
+	// cannotWait says that it arrived when its analyst's queue was full. A probe then comes first, and claims no ID.
 	cannotWait bool
 	// probe asks the shards what stands in the job's way, and holds nothing.
 	probe bool
@@ -74,6 +74,10 @@ func (a *attempt) refuse(verdict *budget.Verdict) {
 	a.block().Verdict = budget.Merge(a.block().Verdict, verdict)
 }
 
+func (a *attempt) wouldWait() bool {
+	return a.obstacle != nil && a.readable == nil && !a.obstacle.Verdict.Final()
+}
+
 func (a *attempt) missShard(shard int) {
 	a.block().Unreachable = append(a.block().Unreachable, uint32(shard))
 }
@@ -92,7 +96,7 @@ func (l *leader) start(a *attempt, job *pb.Job) {
 	a.key, a.claim, a.dataVersion, a.untilMillis = job.Key(), job.Claim, job.DataVersion, job.UntilMillis
 	l.attempts[a.key] = a
 	a.startedAt, a.awaited = l.now, 1
-	if a.submitter != nil {
+	if a.submitter != nil && !a.probe {
 		l.claimID(a, job)
 	}
 	if source := l.SourceFor(job); source != nil {
@@ -172,6 +176,10 @@ func (l *leader) conclude(a *attempt) {
 			a.refuse(verdict)
 		}
 	}
+	if a.cannotWait && a.probe && !a.wouldWait() {
+		l.start(&attempt{encoded: a.encoded, submitter: a.submitter, cannotWait: true, vetted: true, after: a.after}, pb.Decode[pb.Job](a.encoded))
+		return
+	}
 	pin := l.pinFor(a)
 	if a.probe {
 		a.block()
@@ -179,7 +187,7 @@ func (l *leader) conclude(a *attempt) {
 	if a.obstacle != nil {
 		l.resolveAttempt(a, false)
 	}
-	if a.cannotWait && a.obstacle != nil && a.readable == nil && !a.obstacle.Verdict.Final() {
+	if a.cannotWait && a.wouldWait() {
 		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_QUEUE_FULL})
 		return
 	}

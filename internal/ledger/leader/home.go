@@ -80,22 +80,15 @@ func (l *leader) submit(from caller, encoded []byte, dataless bool) {
 		}
 	case l.IsBehind(job.Claim.Dataset, job.DataVersion):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
-	case full && (dataless || !l.mayRunAtOnce(&job)):
+	case full && (dataless || l.SourceFor(&job) == nil && l.advise(job.Claim) != nil):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_QUEUE_FULL})
 	case l.IsMisused(&job): // its entry would say so too, but meanwhile it would count against others at no cost
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
 	case dataless:
 		l.start(&attempt{encoded: encoded, submitter: new(from), obstacle: &pb.Obstacle{NoData: true}}, &job)
 	default:
-		l.start(&attempt{encoded: encoded, submitter: new(from), cannotWait: full}, &job)
+		l.start(&attempt{encoded: encoded, submitter: new(from), cannotWait: full, probe: full}, &job)
 	}
-}
-
-// mayRunAtOnce reports whether a new job is free, or fits as far as its home can tell. Just after another
-// shard has turned down one of the analyst's, no more are tried, since each try logs a claim on its ID.
-func (l *leader) mayRunAtOnce(job *pb.Job) bool {
-	doubted := ledger.SpansShards(job.Claim.Days(), l.shards) && l.recently(l.refusedAt[job.Claim.Analyst], vettingTime)
-	return l.SourceFor(job) != nil || !doubted && l.advise(job.Claim) == nil
 }
 
 // lookup replies with a job's record, once this replica is shown still to lead.

@@ -55,4 +55,15 @@ func TestAFullQueueTurnsAwayOnlyJobsThatWouldWait(t *testing.T) {
 	}
 	c.run(time.Second)
 	c.wantBalance(83, 84, 0, 0)
+
+	c.change(func(_ uint64, dataset *pb.DatasetChange) {
+		dataset.Changes = []*pb.DayChange{{First: 83, Last: 83, PartsPerMillion: 10_000}}
+	})
+	c.run(time.Second)
+	cheaper := newJob("again", 83, 84, 10)
+	cheaper.Request = []byte("cheaper")
+	c.wantState(c.submit(cheaper), pb.State_STATE_ANSWERED)
+	cheaper = newJob("locked elsewhere", 84, 84, 10)
+	cheaper.Request = []byte("cheaper")
+	c.wantState(c.submit(cheaper), pb.State_STATE_ANSWERED) // a job that was turned away has not taken its ID
 }

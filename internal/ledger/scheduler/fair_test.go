@@ -109,6 +109,7 @@ func TestAFloodDoesNotPassForModestDemand(t *testing.T) {
 	}{
 		"on old days":                  {100, 300, 5, 1, 50},
 		"of small jobs from age six":   {6, 394, 50, 1, 2000},
+		"of small jobs from age seven": {7, 393, 50, 1, 5000},
 		"on one old week":              {370, 7, 500, 1, 50},
 		"past the horizon":             {1150, 300, 500, 1, 50},
 		"by a newcomer on old days":    {100, 300, 5, 20, 50},

@@ -227,7 +227,7 @@ func (f *Forecast) chanceModest(at, from, to int, cost, share float64) float32 {
 	if from >= milestones[0] {
 		before := min(sort.SearchInts(milestones[:], from+1), lastMilestone) - 1
 		after := min(sort.SearchInts(milestones[:], to), lastMilestone)
-		actual = float64(totals[after]-totals[before]) * min(1, float64(tenure)/float64(to-from))
+		actual = float64(totals[after]-totals[before]) * min(1, float64(max(tenure, milestones[0]))/float64(to-from))
 	}
 	actual *= max(1, f.window(usualDays)/float64(tenure)) // the means also span the time before a newcomer came
 	shares := max(asked+cost, actual) / share
