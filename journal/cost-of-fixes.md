@@ -29,5 +29,7 @@ These came after `c466be6`: one request to an ID, the queue for absent days, reu
 | `8092051`, a hash in each frame | 8 | 5,477; 6,033; 5,482 | 6,096; 5,810; 5,611 |
 | All from `30c3a0d` to `0fc00f0` | 1 | 7,451; 8,080; 8,652 | 7,754; 8,319; 8,781 |
 | All from `30c3a0d` to `0fc00f0` | 8 | 5,582; 6,304; 6,766 | 5,983; 6,751; 6,252 |
+| All from `2222b32` to `597c440` | 8 | 5,631; 6,258; 6,015 | 5,539; 6,061; 6,012 |
+| The same, with `varied:8000:2` | 8 | 3,284; 3,384; 3,542 | 3,237; 3,617; 3,347 |
 
 The rows are from different machines, so only a row's two sides compare. On eight shards the fixes cost about 5%, and telling the IDs accounts for that. On one shard no cost shows.
