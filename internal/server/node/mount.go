@@ -76,6 +76,9 @@ func canSpare(view *catalog.View, self transport.NodeID, reports []report, state
 		if r := &reports[i]; r.HiddenFolder {
 			r.Node.NotReady, r.Node.BlocksMissing, r.Answers.Fault, r.Answers.Missing, r.Answers.Version = "", 0, "", 0, view.Arranged
 		}
+		if i != int(self)-1 { // it keeps what it has yet to hand over, perhaps to this very folder
+			reports[i].Answers.Surplus = 0
+		}
 	}
 	status, found := summarize(view, nil, reports)
 	elsewhere := checkSilentNodes(view, reports).texts() // about answers that are not on this folder

@@ -63,6 +63,7 @@ func TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt(t *testing.T) {
 		"its answers cannot be opened":             {changes{full, lacksAnswers, func(s *scene) { s.reports[0].Answers.Closed = true }}, true},
 		"its replica was removed long ago":         {changes{outdated}, true},
 		"its replica is only behind":               {changes{outdated, stillAMember}, false},
+		"it is full, and another stands in":        {changes{full, func(s *scene) { s.reports[3].Answers.Surplus = 1 }}, true},
 		"another hidden folder is full":            {changes{hidden, lacksBlocks, lacksAnswers}, true},
 		"two hidden folders stopped without votes": {changes{hidden, bothStopped}, true},
 		"a voter on a hidden folder stopped":       {changes{func(s *scene) { s.reports[2].HiddenFolder, s.reports[2].Node.NotReady = true, "stopped" }}, false},
