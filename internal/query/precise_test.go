@@ -49,6 +49,15 @@ func TestAQueryThatRoundingWouldChangeIsRefused(t *testing.T) {
 	}
 }
 
+func TestTheWorkOfADeepConstantDoesNotOverflow(t *testing.T) {
+	for depth := 50; depth <= 64; depth++ {
+		sql := countIf + "age > " + strings.Repeat("ABS(", depth) + "1e-20" + strings.Repeat(")", depth)
+		if _, err := prepare(sql, clinic, clinicDays, hugeRho); err == nil {
+			t.Errorf("a depth of %d is within the allowance", depth)
+		}
+	}
+}
+
 func TestAChargedJobIsNotRefusedForRounding(t *testing.T) {
 	like := must(prepare(countIf+"age >= 4", clinic, clinicDays, hugeRho))
 	for sampler := uint32(1); sampler <= Sampler; sampler++ {

@@ -115,12 +115,15 @@ func logic(op Op, args ...*Node) *Node {
 	return build(Node{Op: op, Type: Boolean, Args: args, Offset: args[0].Offset})
 }
 
+// mostWork is beyond every allowance. A function that uses its argument twice doubles the work, which must not overflow.
+const mostWork = 1 << 24
+
 // build completes a node that has arguments, and simplifies it.
 func build(n Node) *Node {
 	folding, doubt := 0, Doubt{Wrong: n.Folded.Wrong}
 	for _, arg := range n.Args {
 		folding, arg.folding = folding+arg.folding, 0
-		doubt = Doubt{doubt.Wrong || arg.Folded.Wrong, doubt.Work + arg.Folded.Work}
+		doubt = Doubt{doubt.Wrong || arg.Folded.Wrong, min(doubt.Work+arg.Folded.Work, mostWork)}
 	}
 	n.Folded = Doubt{}
 	built := simplified(n)
