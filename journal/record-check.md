@@ -19,3 +19,22 @@ Counting the limits that the manual states as failures, 34 passed.
 In every other run no cap was passed, spend equalled the answers, and no retry had other bytes.
 
 **Not checked:** wrong clocks, a fault of over five minutes with a node being replaced, relays, power cuts that drop unsynced writes, and the fixes after `a6b216c`.
+
+## The newest check
+
+Another tester who wrote none of the fixes recorded two runs on `9a10645`, on clusters of 16 shards, with 7,945 IDs, 47,485 requests and 53 faults. Three runs just before, on `3e24123`,
+had 25,763 IDs and 110 faults. The faults were kills of one or all nodes, pauses, partitions, and one-way and slow links, and analysts' queues were kept full. The checker caught two errors that were planted in a record.
+
+| Promise | Verdict |
+|---|---|
+| No cap is passed, and the audit agrees | Held |
+| All or nothing, and paid once | Held. No hold was left at the end, but the 30 seconds were not checked. |
+| No answer before its charge | Held under kills |
+| A retry is identical and free | Held. A removal can still [lose answers](bug-remove-takes-twice-late-disks.md), which these runs did not try. |
+| A minority grants nothing, and says why | Held |
+| Final states, patience, values across loads, reuse | Held |
+| One ID names one request | Broken for 3 IDs on `3e24123`, all during a partition, as is [known](bug-id-names-two-requests.md) |
+| A job that fits runs within five minutes | Partly checked: none with 10 seconds of patience or more expired |
+| Fairness, noise, privacy, scale, wrong clocks, relays | Not checked |
+
+Power cuts that drop unsynced writes were tried on earlier commits, between `30c3a0d` and `0fc00f0`, by the tester of disks and upgrades: seven runs on loop devices, with 37,160 jobs, and none failed.
