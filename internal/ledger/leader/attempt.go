@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ration/internal/ledger"
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
@@ -24,6 +26,8 @@ type attempt struct {
 	untilMillis int64
 
 	submitter *caller // only on arrival
+	// given is what its node says stands in the way of a charge.
+	given *pb.Obstacle
 	// cannotWait says that it arrived when its analyst's queue was full. A probe then comes first, and claims no ID.
 	cannotWait bool
 	// probe asks the shards what stands in the job's way, and holds nothing.
@@ -96,6 +100,9 @@ func (l *leader) start(a *attempt, job *pb.Job) {
 	a.key, a.claim, a.dataVersion, a.untilMillis = job.Key(), job.Claim, job.DataVersion, job.UntilMillis
 	l.attempts[a.key] = a
 	a.startedAt, a.awaited = l.now, 1
+	if a.given != nil {
+		a.obstacle = proto.CloneOf(a.given)
+	}
 	if a.submitter != nil && !a.probe {
 		l.claimID(a, job)
 	}
@@ -171,13 +178,15 @@ func (l *leader) conclude(a *attempt) {
 		l.yield(a)
 		return
 	}
-	if a.obstacle == nil && !a.counted && !a.holdsAt(l.index) {
+	// The log would find out if a job without data can never fit, but one that cannot wait does not get that far.
+	unjudged := a.cannotWait && a.given.GetNoData() && !a.obstacle.Unchecked
+	if unjudged || a.obstacle == nil && !a.counted && !a.holdsAt(l.index) {
 		if verdict := l.advise(a.claim); verdict != nil {
 			a.refuse(verdict)
 		}
 	}
 	if a.cannotWait && a.probe && !a.wouldWait() {
-		l.start(&attempt{encoded: a.encoded, submitter: a.submitter, cannotWait: true, vetted: true, after: a.after}, pb.Decode[pb.Job](a.encoded))
+		l.start(&attempt{encoded: a.encoded, submitter: a.submitter, given: a.given, cannotWait: true, vetted: true, after: a.after}, pb.Decode[pb.Job](a.encoded))
 		return
 	}
 	pin := l.pinFor(a)

@@ -61,16 +61,15 @@ func (l *leader) noteOn(key pb.Key) *note {
 }
 
 // submit replies with the job's first durable state, or its present one. A repeat is never logged.
-// A dataless job is not charged now: it waits until this leader finds its days within reach.
-func (l *leader) submit(from caller, encoded []byte, dataless bool) {
+// A job that is given an obstacle is not charged now. One without data waits until this leader finds its days within reach.
+func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle) {
 	var job pb.Job
 	pb.Must(job.UnmarshalVTUnsafe(encoded))
 	key := job.Key()
-	full := l.QueueIsFull(key.Analyst, ledger.QueueLimit(l.env.MemoryBytes(), l.shards))
 	switch running := l.attempts[key]; {
 	case running != nil && running.submitter != nil:
 		if *running.submitter != from {
-			running.then(func() { l.submit(from, encoded, dataless) })
+			running.then(func() { l.submit(from, encoded, given) })
 		}
 	case l.Stored(key) != nil:
 		if l.IsMisused(&job) && l.Record(key).Unsent() { // the cancellation came too late for another request
@@ -80,14 +79,11 @@ func (l *leader) submit(from caller, encoded []byte, dataless bool) {
 		}
 	case l.IsBehind(job.Claim.Dataset, job.DataVersion):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
-	case full && (dataless || l.SourceFor(&job) == nil && l.advise(job.Claim) != nil):
-		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_QUEUE_FULL})
 	case l.IsMisused(&job): // its entry would say so too, but meanwhile it would count against others at no cost
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
-	case dataless:
-		l.start(&attempt{encoded: encoded, submitter: new(from), obstacle: &pb.Obstacle{NoData: true}}, &job)
 	default:
-		l.start(&attempt{encoded: encoded, submitter: new(from), cannotWait: full, probe: full}, &job)
+		full := l.QueueIsFull(key.Analyst, ledger.QueueLimit(l.env.MemoryBytes(), l.shards))
+		l.start(&attempt{encoded: encoded, submitter: new(from), given: given, cannotWait: full, probe: full}, &job)
 	}
 }
 

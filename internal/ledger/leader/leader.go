@@ -147,9 +147,9 @@ func (l *leader) handle(from caller, request *pb.Request) {
 	}
 	switch request := request.Kind.(type) {
 	case *pb.Request_Submit:
-		l.submit(from, request.Submit, false)
+		l.submit(from, request.Submit, nil)
 	case *pb.Request_SubmitDataless:
-		l.submit(from, request.SubmitDataless, true)
+		l.submit(from, request.SubmitDataless, &pb.Obstacle{NoData: true})
 	case *pb.Request_Lookup:
 		l.lookup(from, pb.Key{Analyst: request.Lookup.Analyst, ID: request.Lookup.Id}, request.Lookup.Brief)
 	case *pb.Request_Watch:

@@ -67,3 +67,40 @@ func TestAFullQueueTurnsAwayOnlyJobsThatWouldWait(t *testing.T) {
 	cheaper.Request = []byte("cheaper")
 	c.wantState(c.submit(cheaper), pb.State_STATE_ANSWERED) // a job that was turned away has not taken its ID
 }
+
+func TestAFullQueueHidesNoOtherOutcome(t *testing.T) {
+	c := newCluster(t, 2, locked())
+	c.memoryBytes = 1
+	c.change(func(_ uint64, dataset *pb.DatasetChange) {
+		dataset.Changes = []*pb.DayChange{{First: 27, Last: 27, PartsPerMillion: 1_000_000}, {First: 30, Last: 30, PartsPerMillion: 1_000_000}}
+	})
+	c.run(time.Second)
+	c.wantState(c.submit(newJob("spends elsewhere", 27, 27, testCap)), pb.State_STATE_ANSWERED)
+	c.wantState(c.submit(newJob("spends at home", 30, 30, testCap)), pb.State_STATE_ANSWERED)
+	for i := range 100 {
+		c.wantState(c.submit(newJob(strconv.Itoa(i), 40, 40, 50)), pb.State_STATE_WAITING)
+	}
+	c.run(time.Second)
+	dataless := func(job *pb.Job) *pb.Reply {
+		return c.ask(c.homeOf(job), &pb.Request{Kind: &pb.Request_SubmitDataless{SubmitDataless: pb.Encode(job)}})
+	}
+	used, free := newJob("spends elsewhere", 41, 41, 50), newJob("free", 30, 30, testCap)
+	used.Request = []byte("another")
+	free.Fingerprint, free.Reuse = []byte("spends at home"), true
+	for name, test := range map[string]struct {
+		reply  *pb.Reply
+		status pb.Status
+		state  pb.State
+	}{
+		"spent at home":       {reply: c.await(c.begin(newJob("a", 30, 30, 50))), state: pb.State_STATE_REFUSED},
+		"spent elsewhere":     {reply: c.await(c.begin(newJob("b", 27, 28, 50))), state: pb.State_STATE_REFUSED},
+		"a used ID":           {reply: c.await(c.begin(used)), status: pb.Status_STATUS_CONFLICT},
+		"dataless and spent":  {reply: dataless(newJob("c", 30, 30, 50)), state: pb.State_STATE_REFUSED},
+		"dataless and free":   {reply: dataless(free), state: pb.State_STATE_REUSED},
+		"dataless and locked": {reply: dataless(newJob("d", 41, 41, 50)), status: pb.Status_STATUS_QUEUE_FULL},
+	} {
+		if state := pb.Decode[pb.Record](test.reply.Record).GetState(); test.reply.Status != test.status || state != test.state {
+			t.Errorf("%s: got %v and %v", name, test.reply.Status, state)
+		}
+	}
+}
