@@ -68,6 +68,7 @@ type JobRequest struct {
 	MinGroupSize int64       `json:"min_group_size,omitempty" doc:"With error: the fewest rows of a group whose means and rates must meet it."`
 	Patience     *float64    `json:"patience,omitempty" doc:"Seconds that the job may wait for budget. Default: a day."`
 	Reuse        *bool       `json:"reuse,omitempty" doc:"Accept an earlier release of the same question, free. Default: true."`
+	ReuseOnly    bool        `json:"reuse_only,omitempty" doc:"Refuse a new job unless an earlier release answers it, free."`
 }
 
 // Days returns the range that r asks about.

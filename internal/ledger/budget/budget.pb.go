@@ -80,6 +80,8 @@ const (
 	Obstacle_OBSTACLE_OVER_LIMIT  Obstacle = 2
 	Obstacle_OBSTACLE_NEVER_FITS  Obstacle = 3
 	Obstacle_OBSTACLE_MISSING_DAY Obstacle = 4
+	// The job may not pay. Its home says so, and no book does.
+	Obstacle_OBSTACLE_NOT_FREE Obstacle = 5
 )
 
 // Enum value maps for Obstacle.
@@ -90,6 +92,7 @@ var (
 		2: "OBSTACLE_OVER_LIMIT",
 		3: "OBSTACLE_NEVER_FITS",
 		4: "OBSTACLE_MISSING_DAY",
+		5: "OBSTACLE_NOT_FREE",
 	}
 	Obstacle_value = map[string]int32{
 		"OBSTACLE_UNSPECIFIED": 0,
@@ -97,6 +100,7 @@ var (
 		"OBSTACLE_OVER_LIMIT":  2,
 		"OBSTACLE_NEVER_FITS":  3,
 		"OBSTACLE_MISSING_DAY": 4,
+		"OBSTACLE_NOT_FREE":    5,
 	}
 )
 
@@ -1050,13 +1054,14 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x05Reuse\x12\x10\n" +
 	"\fREUSE_ANYONE\x10\x00\x12\r\n" +
 	"\tREUSE_OWN\x10\x01\x12\r\n" +
-	"\tREUSE_OFF\x10\x02*\x84\x01\n" +
+	"\tREUSE_OFF\x10\x02*\x9b\x01\n" +
 	"\bObstacle\x12\x18\n" +
 	"\x14OBSTACLE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOBSTACLE_SHORT\x10\x01\x12\x17\n" +
 	"\x13OBSTACLE_OVER_LIMIT\x10\x02\x12\x17\n" +
 	"\x13OBSTACLE_NEVER_FITS\x10\x03\x12\x18\n" +
-	"\x14OBSTACLE_MISSING_DAY\x10\x04B\x1fZ\x1dration/internal/ledger/budgetb\x06proto3"
+	"\x14OBSTACLE_MISSING_DAY\x10\x04\x12\x15\n" +
+	"\x11OBSTACLE_NOT_FREE\x10\x05B\x1fZ\x1dration/internal/ledger/budgetb\x06proto3"
 
 var (
 	file_internal_ledger_budget_budget_proto_rawDescOnce sync.Once

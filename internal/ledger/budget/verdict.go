@@ -8,6 +8,9 @@ import (
 // Final reports whether waiting cannot help the claim.
 func (v *Verdict) Final() bool { return v.GetObstacle() > Obstacle_OBSTACLE_SHORT }
 
+// NotFree returns the verdict on a job that may only reuse a release, and cannot.
+func NotFree() *Verdict { return &Verdict{Obstacle: Obstacle_OBSTACLE_NOT_FREE} }
+
 // Range returns the days from the first to the last that have the obstacle.
 func (v *Verdict) Range() day.Range { return day.Range{First: day.Day(v.First), Last: day.Day(v.Last)} }
 

@@ -23,7 +23,9 @@ type Request struct {
 	Fingerprint []byte
 	Alikes      []Alike
 	Reuse       bool
-	Patience    time.Duration
+	// ReuseOnly has a new job refused unless it is free. The ledger does not store it.
+	ReuseOnly bool
+	Patience  time.Duration
 	// Noise is what the cost pays for, as a receipt gives it. NoiseSize is ledger.NoiseSize of that.
 	Noise     []byte
 	NoiseSize float64

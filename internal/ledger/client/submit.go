@@ -27,9 +27,12 @@ func (c *Client) submit(ctx context.Context, user *catalog.User, request *Reques
 	job, home := request.message(user), c.Home(request.Claim.Days)
 	job.Indexing = job.IndexingAt(home, c.Shards())
 	submission := &pb.Request{Bearer: bearerOf(user)}
-	if dataless {
+	switch {
+	case request.ReuseOnly:
+		submission.Kind = &pb.Request_SubmitReuseOnly{SubmitReuseOnly: pb.Encode(job)}
+	case dataless:
 		submission.Kind = &pb.Request_SubmitDataless{SubmitDataless: pb.Encode(job)}
-	} else {
+	default:
 		submission.Kind = &pb.Request_Submit{Submit: pb.Encode(job)}
 	}
 	reply, err := c.ask(ctx, home, required, submission)

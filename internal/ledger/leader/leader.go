@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
 )
@@ -150,6 +151,8 @@ func (l *leader) handle(from caller, request *pb.Request) {
 		l.submit(from, request.Submit, nil)
 	case *pb.Request_SubmitDataless:
 		l.submit(from, request.SubmitDataless, &pb.Obstacle{NoData: true})
+	case *pb.Request_SubmitReuseOnly:
+		l.submit(from, request.SubmitReuseOnly, &pb.Obstacle{Verdict: budget.NotFree()})
 	case *pb.Request_Lookup:
 		l.lookup(from, pb.Key{Analyst: request.Lookup.Analyst, ID: request.Lookup.Id}, request.Lookup.Brief)
 	case *pb.Request_Watch:

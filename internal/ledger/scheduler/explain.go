@@ -18,6 +18,7 @@ const (
 	CodeBudgetLocked    = "budget_locked"
 	CodeBudgetHeld      = "budget_held"
 	CodeBudgetInDoubt   = "budget_in_doubt"
+	CodeNotFree         = "not_free"
 )
 
 // farthestNamed is as far as today's pace of unlocking says anything.
@@ -28,6 +29,8 @@ const farthestNamed = 100 * 24 * time.Hour
 func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration, settings *budget.Settings) (code, message string, wait time.Duration) {
 	days, tightest, free := describeDays(verdict), day.Day(verdict.Tightest), privacy.Rho(verdict.Free)
 	switch verdict.Obstacle {
+	case budget.Obstacle_OBSTACLE_NOT_FREE:
+		return CodeNotFree, "This job was to run only if it is free, and no earlier release that can be read answers it now. Nothing was charged.", 0
 	case budget.Obstacle_OBSTACLE_MISSING_DAY:
 		return CodeDayNotLoaded, fmt.Sprintf("No data is loaded for %s. Ask for loaded days only.", days), 0
 	case budget.Obstacle_OBSTACLE_NEVER_FITS:

@@ -269,6 +269,21 @@ func TestOutages(t *testing.T) {
 		f.wantJobs()
 	})
 
+	run("pays-nothing-if-a-free-price-ends-after-the-last-quote", func(f *form, g *gateway) {
+		g.fail(replyWith(http.StatusOK, freeQuote), "POST")
+		f.set("#amount", "50")
+		f.expect("#price", "free")
+		f.click("#run")
+		f.await(`document.querySelector("#answer, #refused") !== null`)
+		f.wantJobs("refused")
+		f.expect("#refused", "Nothing was charged")
+		g.mend()
+		f.set("#amount", "40")
+		f.expect("#price", "± 40")
+		f.run()
+		f.expect("#answer", "Charged")
+	})
+
 	run("sends-no-lost-job-again-at-a-price-that-was-free", func(f *form, g *gateway) {
 		g.fail(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == "PUT" {

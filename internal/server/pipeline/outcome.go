@@ -88,7 +88,7 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 	switch outcome.State {
 	case apitypes.Refused:
 		// A retry must not say that the job would run now: under this ID it never will.
-		if stored.Created {
+		if stored.Created && outcome.Reason.Code != scheduler.CodeNotFree {
 			outcome.Offer = s.offerIfIdle(ctx, user, dataset, claim)
 		}
 	case apitypes.Answered:

@@ -153,7 +153,7 @@ func (p prepared) request(user *catalog.User, id string, request apitypes.JobReq
 	return &client.Request{
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identity,
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: plan[:],
-		Reuse: request.MayReuse(), Patience: request.PatienceOrDefault(),
+		Reuse: request.MayReuse(), ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),
 		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: query.Sampler,
 		Fingerprint: p.Fingerprint[:], NoiseSize: ledger.NoiseSize(p.Noises), Alikes: alikes,
 	}

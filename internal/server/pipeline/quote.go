@@ -36,6 +36,10 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 		}
 		quote.Reused = err == nil
 	}
+	if !quote.Reused && request.ReuseOnly {
+		quote.Reason = explain(client.Obstacle{Verdict: budget.NotFree()}, claim, 0, p.dataset.Settings)
+		return quote, nil
+	}
 	if !quote.Reused && prospect.Verdict == nil && !s.Blocks.ReachableByAny(p.dataset, p.Days) {
 		quote.Reason = explain(client.Obstacle{NoData: true}, claim, request.PatienceOrDefault(), p.dataset.Settings)
 		return quote, nil

@@ -37,3 +37,34 @@ func TestABetterAnswerWithAnotherKindOfNoiseIsReused(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatMayOnlyReuseNeverPays(t *testing.T) {
+	for _, shards := range []int{1, 3} {
+		f := newFixture(t, shards, immediate())
+		free := count()
+		free.ReuseOnly = true
+		wantRefused := func(id string) {
+			t.Helper()
+			if got, err := f.submit(1, id, free); err != nil || got.State != apitypes.Refused || got.Reason.Code != "not_free" || got.Offer != nil {
+				t.Fatalf("job %s is %+v, with %v", id, got.Job, err)
+			}
+			if quote, err := f.nodes[1].Quote(t.Context(), f.user, free); err != nil || quote.RunsNow || quote.Reason.Code != "not_free" {
+				t.Fatalf("its quote is %+v, with %v", quote, err)
+			}
+		}
+		wantRefused("before any answer")
+		f.answered(0, "paid", count())
+		f.awaitStored("paid")
+		if !f.answered(1, "free", free).Reused || f.answered(1, "paid", free).Reused {
+			t.Error("a new job is not reused, or a retry is")
+		}
+		f.load(2)
+		f.await("the load", func() bool {
+			quote, err := f.nodes[1].Quote(t.Context(), f.user, count())
+			return err == nil && !quote.Reused
+		})
+		wantRefused("after a load")
+		f.answered(1, "free", free)
+		f.wantSpent("0.5")
+	}
+}

@@ -92,7 +92,7 @@ func (s *Service) decide(ctx context.Context, user *catalog.User, p prepared, re
 		return s.Ledger.Earlier(ctx, user, request, err)
 	}
 	submit := s.Ledger.Submit
-	if !s.Blocks.Reachable(p.dataset, p.Days) {
+	if !request.ReuseOnly && !s.Blocks.Reachable(p.dataset, p.Days) {
 		if request.Patience < leastPatienceForData {
 			return s.Ledger.Earlier(ctx, user, request, errNoData)
 		}

@@ -339,6 +339,7 @@ type Request struct {
 	//
 	//	*Request_Submit
 	//	*Request_SubmitDataless
+	//	*Request_SubmitReuseOnly
 	//	*Request_Lookup
 	//	*Request_Watch
 	//	*Request_Cancel
@@ -430,6 +431,15 @@ func (x *Request) GetSubmitDataless() []byte {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_SubmitDataless); ok {
 			return x.SubmitDataless
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSubmitReuseOnly() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_SubmitReuseOnly); ok {
+			return x.SubmitReuseOnly
 		}
 	}
 	return nil
@@ -647,6 +657,11 @@ type Request_SubmitDataless struct {
 	SubmitDataless []byte `protobuf:"bytes,28,opt,name=submit_dataless,json=submitDataless,proto3,oneof"`
 }
 
+type Request_SubmitReuseOnly struct {
+	// The same for a job that is refused unless it can reuse a release.
+	SubmitReuseOnly []byte `protobuf:"bytes,30,opt,name=submit_reuse_only,json=submitReuseOnly,proto3,oneof"`
+}
+
 type Request_Lookup struct {
 	Lookup *Lookup `protobuf:"bytes,3,opt,name=lookup,proto3,oneof"`
 }
@@ -748,6 +763,8 @@ type Request_Recover struct {
 func (*Request_Submit) isRequest_Kind() {}
 
 func (*Request_SubmitDataless) isRequest_Kind() {}
+
+func (*Request_SubmitReuseOnly) isRequest_Kind() {}
 
 func (*Request_Lookup) isRequest_Kind() {}
 
@@ -1880,12 +1897,13 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xfe\b\n" +
+	"\x06_shard\"\xac\t\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x18\n" +
 	"\x06submit\x18\x02 \x01(\fH\x00R\x06submit\x12)\n" +
-	"\x0fsubmit_dataless\x18\x1c \x01(\fH\x00R\x0esubmitDataless\x12/\n" +
+	"\x0fsubmit_dataless\x18\x1c \x01(\fH\x00R\x0esubmitDataless\x12,\n" +
+	"\x11submit_reuse_only\x18\x1e \x01(\fH\x00R\x0fsubmitReuseOnly\x12/\n" +
 	"\x06lookup\x18\x03 \x01(\v2\x15.ration.ledger.LookupH\x00R\x06lookup\x12-\n" +
 	"\x05watch\x18\x04 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x05watch\x12/\n" +
 	"\x06cancel\x18\x05 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x06cancel\x12\x18\n" +
@@ -2129,6 +2147,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 	file_internal_ledger_internal_pb_message_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Submit)(nil),
 		(*Request_SubmitDataless)(nil),
+		(*Request_SubmitReuseOnly)(nil),
 		(*Request_Lookup)(nil),
 		(*Request_Watch)(nil),
 		(*Request_Cancel)(nil),

@@ -127,6 +127,8 @@ export async function queryPage({ argument, signal }) {
     runButton.disabled = true;
     const [current, chosen, replacing] = [takeResult(), priced, replace.checked];
     const { body, free, again, earlier } = chosen;
+    const atPrice = (body) => (free ? { ...body, reuse_only: true } : body);
+    // This spares the earlier jobs, which would be cancelled for one that is then refused.
     async function confirmFree() {
       if (free && !(await call("POST", "/v1/quote", { body, signal: current }).catch(() => current.throwIfAborted()))?.reused) {
         throw new Error("Nothing was sent, since the answer may no longer be free. See the price, and choose Run again.");
@@ -135,7 +137,7 @@ export async function queryPage({ argument, signal }) {
     try {
       if (again) {
         await confirmFree();
-        return showLatest(current, again.body);
+        return showLatest(current, atPrice(again.body));
       }
       // The price may be hours old, and another tab may have asked since.
       const now = await standing(chosen, current).catch((error) => {
@@ -150,7 +152,7 @@ export async function queryPage({ argument, signal }) {
         cancelled.length > 0 && notice("info", `Cancelled ${describeJobs(cancelled)}, at no charge.`),
         answered && notice("info", "Your earlier job had been answered already, for the data as it was then, so nothing more was bought. Here is its answer."));
       remember({ latest: { id: (answered ?? now).id, body, delivered: answered !== undefined }, draft: Object.assign(draft, { insteadOf: undefined }) });
-      showLatest(current, answered ? undefined : body);
+      showLatest(current, answered ? undefined : atPrice(body));
     } catch (error) {
       showFailure(result)(error);
       if (!current.aborted) requote();
