@@ -19,6 +19,4 @@ float's digits in aggregates that would be planned as one. No plan comes from th
 `cost * 3.14159265358979323846`, against 20 with a short constant. The checks have their own allowance, so they take no steps from a query that fitted before.
 
 **Not done:** Making `Value` itself long would give the answers, but changes its equality, on which shared totals, and so prices and stored jobs, rest.
-Refusing every long constant would refuse `cost > 123.45600000000002`. Powers, roots and logarithms are not worked out again: PostgreSQL rounds those too.
-Nor is arithmetic on noisy values. What the selected list, `HAVING` and `ORDER BY` compute from the keys is checked for as many groups as the allowance
-covers, which is at least several thousand for a short expression, and not beyond.
+Refusing every long constant would refuse `cost > 123.45600000000002`. This check missed some forms, and [a stricter one](bug-long-numeric-missed.md) took its place.

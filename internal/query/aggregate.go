@@ -219,14 +219,13 @@ func (p *planner) planCount(a *aggregate, when *column.Filter) {
 // widenJointIntervals finds the columns, such as the greatest of several counts, whose interval
 // fails whenever that of any one aggregate does.
 func (p *planner) widenJointIntervals() {
-	isNoisy := func(n *expr.Node) bool { return n.Op == expr.Variable && n.Reads < p.keySlot(0) }
 	for _, o := range p.outputs {
-		if !o.noisy || o.value.Reads != expr.ManyVariables || !o.value.Type.IsNumber() || o.value.IsSmooth(isNoisy) {
+		if !o.noisy || o.value.Reads != expr.ManyVariables || !o.value.Type.IsNumber() || o.value.IsSmooth(p.isNoisy) {
 			continue
 		}
 		read := map[int]bool{}
 		o.value.Find(func(n *expr.Node) bool {
-			if isNoisy(n) {
+			if p.isNoisy(n) {
 				read[n.Reads-p.firstSlot()] = true
 			}
 			return false

@@ -67,7 +67,7 @@ func (p *planner) column(e *syntax.Expr) *expr.Node {
 		if c.Type == schema.Category {
 			return expr.NewTextVariable(i+1, p.widthOf(i), e.Offset)
 		}
-		return expr.NewVariable(i+1, columnTypes[c.Type], c.Places, e.Offset)
+		return expr.NewVariable(i+1, columnTypes[c.Type], c.Places, e.Offset).Within(max(-c.Min, c.Min+int64(c.Size())))
 	}
 	switch {
 	case p.isUnit(e):
@@ -150,7 +150,9 @@ func (p *planner) bindResult() (keys []*expr.Node) {
 			e = p.referent(e)
 		}
 		key := p.rowBinder("GROUP BY").Bind(e)
-		if key.Op != expr.Constant && !slices.ContainsFunc(keys, func(other *expr.Node) bool { return expr.Equal(key, other) }) {
+		if i := slices.IndexFunc(keys, func(other *expr.Node) bool { return expr.Equal(key, other) }); i >= 0 {
+			p.recheckSame(key, keys[i])
+		} else if key.Op != expr.Constant {
 			keys = append(keys, key)
 			p.bindsWhole(key)
 		}

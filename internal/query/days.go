@@ -26,7 +26,7 @@ func (s *Statement) days(table *schema.Schema, sampler uint32) (first, last *day
 	// An end in the outermost year comes from a test that recurs, such as one of the month.
 	searched, plausible := day.Range{First: day.Date(1899, 1, 1), Last: day.Date(2200, 12, 31)}, day.Range{First: day.Date(1900, 1, 1), Last: day.Date(2199, 12, 31)}
 	p := newPlanner(s, table, searched)
-	p.sampler = sampler
+	p.sampler, p.unchecked = sampler, true
 	p.narrowDays(p.rowBinder("WHERE").Condition(s.tree.Where))
 	if plausible.Contains(p.Days.First) {
 		first = &p.Days.First
@@ -52,6 +52,7 @@ func (p *planner) narrowDays(where *expr.Node) {
 	for i := range p.ranges {
 		p.ranges[i] = expr.Range{HasValue: true, HasNull: true}
 	}
+	p.recheckBeyond(where)
 	first, found := p.outermostDay(where, p.Days, false)
 	if !found {
 		syntax.Refuse(syntax.NoDays, mention.Offset, "WHERE allows no day from %v: change the condition or the range", p.Days)
@@ -69,6 +70,7 @@ func (p *planner) outermostDay(where *expr.Node, days day.Range, latest bool) (d
 		p.spend(where, where.Size)
 		p.ranges[dayVariable] = expr.Between(expr.Whole(int64(days.First)), expr.Whole(int64(days.Last)))
 		if possible := where.Bound(p.ranges).Truths()&expr.True != 0; !possible || days.Len() == 1 {
+			p.recheckDropped(where, !possible)
 			return days.First, possible
 		}
 	}

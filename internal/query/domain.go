@@ -52,6 +52,7 @@ func (p *Plan) decode(variable int, code uint32) expr.Value {
 type piece struct {
 	column.Span
 	value expr.Value
+	truth *expr.Range // see recheck
 }
 
 // tabulate returns the value at every code of the one variable that n reads,
@@ -66,17 +67,17 @@ func (p *planner) tabulate(n *expr.Node, most int) []piece {
 	if t.last = size - 1; !t.cover(0, t.last) {
 		return nil
 	}
-	p.recheckRuns(n, t.pieces)
 	if n.Reads != dayVariable {
-		t.pieces = append(t.pieces, piece{column.Span{First: size, Last: size}, p.evalAt(n, size)})
+		t.pieces = append(t.pieces, p.pieceAt(n, size))
 	}
 	return t.pieces
 }
 
-func (p *planner) evalAt(n *expr.Node, code uint32) expr.Value {
-	p.recheck(n, code)
+func (p *planner) evalAt(n *expr.Node, code uint32) expr.Value { return p.pieceAt(n, code).value }
+
+func (p *planner) pieceAt(n *expr.Node, code uint32) piece {
 	p.values[n.Reads] = p.decode(n.Reads, code)
-	return n.Eval(p.values)
+	return p.recheck(n, column.Span{First: code, Last: code}, n.Eval(p.values))
 }
 
 type tabulation struct {
@@ -99,7 +100,7 @@ func (t *tabulation) cover(first, last uint32) bool {
 	if last-first < leastBisected || t.isCategory(variable) {
 		for code := first; code <= last; code++ {
 			t.spend(n, n.Size)
-			t.add(code, code, t.evalAt(n, code))
+			t.add(t.pieceAt(n, code))
 		}
 		return t.repeat()
 	}
@@ -118,9 +119,7 @@ func (t *tabulation) addIfConstant(first, last uint32) bool {
 	t.ranges[n.Reads] = expr.Between(t.decode(n.Reads, first), t.decode(n.Reads, last))
 	value, constant := n.Bound(t.ranges).Single()
 	if constant {
-		t.recheck(n, first)
-		t.recheck(n, last)
-		t.add(first, last, value)
+		t.add(t.recheck(n, column.Span{First: first, Last: last}, value))
 	}
 	return constant
 }
@@ -140,17 +139,20 @@ func (t *tabulation) repeat() bool {
 			break
 		}
 		t.spend(t.node, t.node.Size)
-		if t.add(next, next, t.evalAt(t.node, next)); len(t.pieces) != count+1 {
+		if t.add(t.pieceAt(t.node, next)); len(t.pieces) != count+1 {
 			break
 		}
 	}
 	return len(t.pieces) <= t.most
 }
 
-func (t *tabulation) add(first, last uint32, value expr.Value) {
-	if count := len(t.pieces); count > 0 && t.pieces[count-1].value == value {
-		t.pieces[count-1].Last = last
+func (t *tabulation) add(next piece) {
+	if count := len(t.pieces); count > 0 && t.pieces[count-1].value == next.value {
+		open := &t.pieces[count-1]
+		if open.Last = next.Last; next.truth != nil {
+			open.truth = new(open.bounds().Union(*next.truth))
+		}
 	} else {
-		t.pieces = append(t.pieces, piece{column.Span{First: first, Last: last}, value})
+		t.pieces = append(t.pieces, next)
 	}
 }

@@ -120,8 +120,10 @@ func (p *planner) listedNumbers(n *expr.Node) (set []column.Span) {
 	p.spend(n, stepsPerSearch*len(n.Set))
 	for _, value := range n.Set {
 		code, found := sort.Find(int(p.size(n.Reads)), func(code int) int { return expr.Compare(value, p.decode(n.Reads, uint32(code))) })
-		p.recheck(n, uint32(code))
-		p.recheck(n, uint32(max(code-1, 0)))
+		if n.Rounds {
+			p.evalAt(n, uint32(code))
+			p.evalAt(n, uint32(max(code-1, 0)))
+		}
 		if found {
 			set = append(set, column.Span{First: uint32(code), Last: uint32(code)})
 		}

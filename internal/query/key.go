@@ -59,7 +59,7 @@ func (p *planner) planKeys(keys []*expr.Node) {
 				d.key.Groups++
 			}
 		} else {
-			d, ok = p.partition(together, MaxGroups)
+			d, ok = p.partition(together, MaxGroups, slots...)
 		}
 		if groups *= d.key.Groups; !ok || groups > MaxGroups {
 			syntax.Refuse(syntax.TooLarge, key.Offset, "every declared value gets a row, which here makes more than %d: group by fewer columns, or by bands such as FLOOR(cost / 1000)", MaxGroups)
@@ -79,6 +79,8 @@ type class struct {
 	span  column.Span    // if the expressions read one variable
 	when  *column.Filter // if not
 	tuple []expr.Value
+	// truths has the bounds of each value with every digit, or is nil if no expression rounds.
+	truths []expr.Range
 	// listed says that the class gets a group even if no other shares its tuple.
 	// It is false where only an undeclared NULL would make the group.
 	listed bool
@@ -87,8 +89,8 @@ type class struct {
 
 // partition groups rows by the values of expressions, in ascending order. They
 // must read one and the same variable, unless there is only one. It returns
-// false if there are more than about most groups.
-func (p *planner) partition(nodes []*expr.Node, most int) (d dimension, ok bool) {
+// false if there are more than about most groups. Only keys have slots.
+func (p *planner) partition(nodes []*expr.Node, most int, slots ...int) (d dimension, ok bool) {
 	var classes []class
 	variable := nodes[0].Reads
 	if variable >= 0 {
@@ -98,6 +100,9 @@ func (p *planner) partition(nodes []*expr.Node, most int) (d dimension, ok bool)
 	}
 	if classes == nil {
 		return d, false
+	}
+	for i, slot := range slots {
+		p.recheckKey(nodes[i], slot, i, classes)
 	}
 
 	sorted := make([]*class, len(classes))
@@ -151,6 +156,7 @@ func (p *planner) classesOfCodes(nodes []*expr.Node, most int) (classes []class)
 	variable := nodes[0].Reads
 	classes = make([]class, 0, len(tables[0]))
 	tuples := make([]expr.Value, 0, min(len(tables[0])*len(nodes), p.steps)) // each value takes a step
+	rounds := slices.ContainsFunc(nodes, func(n *expr.Node) bool { return n.Rounds })
 	for len(tables[0]) > 0 {
 		p.spend(nodes[0], len(nodes))
 		c := class{span: tables[0][0].Span}
@@ -159,6 +165,9 @@ func (p *planner) classesOfCodes(nodes []*expr.Node, most int) (classes []class)
 		}
 		for i, table := range tables {
 			tuples, c.listed = append(tuples, table[0].value), c.listed || !table[0].value.IsNull()
+			if rounds {
+				c.truths = append(c.truths, table[0].bounds())
+			}
 			if table[0].Last == c.span.Last {
 				tables[i] = table[1:]
 			}
@@ -176,7 +185,7 @@ func (p *planner) classesOfRows(classes []class, when *column.Filter, n *expr.No
 	switch {
 	case when == noRow:
 	case n.Op == expr.Constant:
-		return append(classes, class{when: when, tuple: []expr.Value{n.Value}, listed: !n.Value.IsNull() || p.declared(when)})
+		return append(classes, class{when: when, tuple: []expr.Value{n.Value}, truths: []expr.Range{n.Truth()}, listed: !n.Value.IsNull() || p.declared(when)})
 	case n.Type == expr.Boolean:
 		for _, v := range []expr.Value{expr.Bool(false), expr.Bool(true), expr.Null} {
 			branches = append(branches, branch{p.filter(n, v.Truth()), expr.NewConstant(v, n.Type, n.Offset)})

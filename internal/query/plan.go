@@ -119,7 +119,6 @@ type planner struct {
 
 	bindSteps, steps int // left
 	noteSteps        int // left, see maySearch
-	recheckSteps     int // taken, see refuseRounded
 	values           []expr.Value
 	ranges           []expr.Range
 	widths           []int // by column, once widthOf has been asked
@@ -130,6 +129,10 @@ type planner struct {
 	expressions []*expr.Node                 // all that were bound, whole
 	lists       map[*expr.Node][]column.Span // the results of listed
 	revised     bool                         // see revise
+
+	recheckSteps int                               // taken, see refuseRounded
+	unchecked    bool                              // for rounding
+	keyTruths    map[int]map[expr.Value]expr.Range // by slot, see recheckKey
 }
 
 func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *planner {
@@ -205,7 +208,7 @@ var (
 func prepareUnder(sampler uint32, statement *Statement, table *schema.Schema, charge Charge) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
 	p := newPlanner(statement, table, charge.Days)
-	p.sampler = sampler
+	p.sampler, p.unchecked = sampler, !charge.Waited || sampler == charge.Sampler
 	p.accepted, p.bindSteps, p.steps = true, acceptedSteps, acceptedSteps
 	p.plan()
 	covers := func(noise privacy.Noise, s statistic) bool {
@@ -221,7 +224,6 @@ func prepareUnder(sampler uint32, statement *Statement, table *schema.Schema, ch
 
 func (p *planner) plan() {
 	where := p.rowBinder("WHERE").Condition(p.tree.Where)
-	p.recheckDays(where)
 	p.narrowDays(where)
 	p.bindsWhole(where)
 	keys := p.bindResult()

@@ -1,54 +1,89 @@
 package query
 
 import (
-	"math"
 	"slices"
 
+	"ration/internal/column"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 )
 
-// A new query is refused if rounding to a float would change a condition or a step for some declared
-// value. That is all that happens here: a plan is the same with these checks and without them.
+// A new query is refused unless it is proved, for every declared value, that rounding to a float changes no
+// condition, step or group. That is all that happens here: a plan is the same with these checks and without them.
 
 // maxRecheckSteps is an allowance of its own, so that the checks take no steps from planning.
-const maxRecheckSteps = 400_000
+const maxRecheckSteps = 1_200_000
+
+const roundedNote = "This job was accepted before an upgrade, and would now be refused: it needs more than 18 digits, and rounding may have put rows on the wrong side of a boundary."
+
+func (p *planner) checks(n *expr.Node) bool { return n != nil && n.Rounds && !p.unchecked }
 
 func (p *planner) refuseRounded(n *expr.Node, doubt expr.Doubt) {
-	if p.accepted || doubt == (expr.Doubt{}) {
+	if p.unchecked {
 		return
 	}
 	p.pauser.count(doubt.Work)
-	if p.recheckSteps += doubt.Work; doubt.Wrong || p.recheckSteps > maxRecheckSteps {
-		syntax.Refuse(syntax.Unsupported, n.Offset, "this needs more than 18 digits, and rounding could put a row on the wrong side of a boundary: "+
-			"write shorter constants, or a fraction as a division, as in age / 3.0")
-	}
-}
-
-// recheck checks an expression of one variable at a code. It is called wherever the planner takes a value
-// for a code or for both ends of a run of codes, and so on each side of every boundary.
-func (p *planner) recheck(n *expr.Node, code uint32) {
-	if n.Decides && !p.accepted {
-		p.values[n.Reads] = p.decode(n.Reads, code)
-		p.refuseRounded(n, n.Recheck(p.values))
-	}
-}
-
-// fixedAt returns a constant for the value that an expression of one variable has at a code.
-func (p *planner) fixedAt(n *expr.Node, code uint32, value expr.Value) *expr.Node {
-	p.values[n.Reads] = p.decode(n.Reads, code)
-	return n.Fixed(value, p.values)
-}
-
-// recheckRuns checks that no run of codes has one value only because several were rounded to it.
-func (p *planner) recheckRuns(n *expr.Node, pieces []piece) {
-	if p.accepted || !n.Type.IsNumber() || n.Type == expr.Float {
+	if p.recheckSteps += doubt.Work; !doubt.Wrong && p.recheckSteps <= maxRecheckSteps {
 		return
 	}
-	for _, run := range pieces {
-		if _, _, exact := run.value.Exact(); !exact && run.First < run.Last {
-			first, last := p.fixedAt(n, run.First, run.value), p.fixedAt(n, run.Last, run.value)
-			p.refuseRounded(n, expr.Doubt{Wrong: !expr.SameDigits(first, last), Work: first.Folded.Work + last.Folded.Work})
+	const instead = "write shorter constants, or a fraction as a division, as in age / 3.0; or allow the rounding with floats, as in LN(cost::float) / LN(2)"
+	switch {
+	case p.accepted:
+		p.unchecked, p.Notes = true, append(p.Notes, roundedNote)
+	case doubt.Wrong:
+		syntax.Refuse(syntax.Unsupported, n.Offset, "this needs more than 18 digits, and rounding could put a row on the wrong side of a boundary: %s", instead)
+	default:
+		syntax.Refuse(syntax.TooComplex, n.Offset, "this may need more than 18 digits, and has too many values to check their rounding: group more coarsely, %s", instead)
+	}
+}
+
+// recheck checks the value that an expression of one variable was found to have over a run of codes.
+// The piece has a truth only if the expression rounds.
+func (p *planner) recheck(n *expr.Node, run column.Span, value expr.Value) piece {
+	if !p.checks(n) {
+		return piece{run, value, nil}
+	}
+	p.ranges[n.Reads] = expr.Only(p.decode(n.Reads, run.First)).Union(expr.Only(p.decode(n.Reads, run.Last)))
+	truth, doubt := n.Recheck(value, p.ranges)
+	p.refuseRounded(n, doubt)
+	return piece{run, value, new(truth)}
+}
+
+func (run piece) bounds() expr.Range {
+	if run.truth != nil {
+		return *run.truth
+	}
+	return expr.Only(run.value)
+}
+
+// recheckKey checks that a key, the ith of its classes, has the groups that it would have with every digit.
+func (p *planner) recheckKey(key *expr.Node, slot, i int, classes []class) {
+	if !p.checks(key) {
+		return
+	}
+	pieces, truths := make([]piece, len(classes)), map[expr.Value]expr.Range{}
+	for j, c := range classes {
+		if _, known := c.truths[i].Single(); !known { // which is so of a root, but also of many values
+			p.refuseRounded(key, expr.Doubt{Wrong: key.Reads < 0 || p.pieceAt(key, c.span.First).bounds() != c.truths[i]})
+		}
+		pieces[j], truths[c.tuple[i]] = piece{value: c.tuple[i], truth: &c.truths[i]}, c.truths[i]
+	}
+	p.recheckOrder(key, pieces)
+	if p.keyTruths == nil {
+		p.keyTruths = map[int]map[expr.Value]expr.Range{}
+	}
+	p.keyTruths[slot] = truths
+}
+
+// recheckOrder checks that values are equal, and are in order, just where their truths are.
+func (p *planner) recheckOrder(n *expr.Node, pieces []piece) {
+	slices.SortFunc(pieces, func(a, b piece) int { return expr.Compare(a.value, b.value) })
+	for i := 1; i < len(pieces); i++ {
+		a, b := pieces[i-1].bounds(), pieces[i].bounds()
+		if expr.Compare(pieces[i-1].value, pieces[i].value) == 0 {
+			p.refuseRounded(n, expr.Doubt{Wrong: a != b})
+		} else {
+			p.refuseRounded(n, expr.Doubt{Wrong: expr.Compare(a.High, b.Low) >= 0})
 		}
 	}
 }
@@ -66,53 +101,76 @@ func (p *planner) recheckDecimals(n *expr.Node) {
 	p.refuseRounded(n, expr.Doubt{Wrong: rounded != nil})
 }
 
-// recheckParts checks the largest parts of n, which may be nil, that read only the variables from first
-// to last, on each of the values that load gives them. It stops when noteSteps run out.
-func (p *planner) recheckParts(n *expr.Node, first, last int, load func(part *expr.Node, values []expr.Value, i int) bool) {
-	if n == nil || !n.Decides || p.accepted || !p.maySearch(n.Size) {
-		return
+// recheckDropped checks that WHERE, if it seems to, rules out all of the planner's ranges.
+func (p *planner) recheckDropped(where *expr.Node, dropped bool) {
+	if dropped && p.checks(where) {
+		truth, doubt := where.Recheck(expr.Null, p.ranges)
+		p.refuseRounded(where, expr.Doubt{Wrong: truth.Truths()&expr.True != 0, Work: doubt.Work})
 	}
-	if n.Find(func(v *expr.Node) bool { return v.Op == expr.Variable && (v.Reads < first || v.Reads > last) }) != nil {
-		for _, arg := range n.Args {
-			p.recheckParts(arg, first, last, load)
+}
+
+// recheckBeyond checks the day before and the day after those asked for, since WHERE may have chosen them.
+func (p *planner) recheckBeyond(where *expr.Node) {
+	for _, d := range []int64{int64(p.Days.First) - 1, int64(p.Days.Last) + 1} {
+		if p.checks(where) {
+			p.ranges[dayVariable] = expr.Only(expr.Whole(d))
+			p.recheckDropped(where, where.Bound(p.ranges).Truths()&expr.True == 0)
 		}
-		return
-	}
-	values := make([]expr.Value, p.firstSlot()+p.slots)
-	for i := 0; load(n, values, i) && p.maySearch(2*n.Size); i++ {
-		doubt := n.Recheck(values)
-		p.maySearch(doubt.Work)
-		p.refuseRounded(n, expr.Doubt{Wrong: doubt.Wrong})
 	}
 }
 
-// recheckDays checks the days that were asked for, of which WHERE is about to drop some.
-func (p *planner) recheckDays(where *expr.Node) {
-	p.noteSteps = maxRecheckSteps
-	p.recheckParts(where, dayVariable, dayVariable, func(_ *expr.Node, values []expr.Value, i int) bool {
-		values[dayVariable] = p.decode(dayVariable, uint32(i))
-		return i < p.Days.Len()
-	})
-}
-
-// recheckResults checks what is computed from the keys.
+// recheckResults checks what is computed for each group.
 func (p *planner) recheckResults() {
-	load := func(part *expr.Node, values []expr.Value, group int) bool {
-		for i := range p.dimensions {
-			d := &p.dimensions[i]
-			if d.key.Groups > 0 && part.Find(func(v *expr.Node) bool { return slices.Contains(d.slots, v.Reads) }) != nil {
-				d.load(p.Plan, values, group%d.key.Groups)
-				group /= d.key.Groups
-			}
-		}
-		return group == 0
-	}
-	p.noteSteps = maxRecheckSteps
-	p.recheckParts(p.having, p.keySlot(0), math.MaxInt, load)
+	p.recheckParts(p.having)
 	for _, o := range p.outputs {
-		p.recheckParts(o.value, p.keySlot(0), math.MaxInt, load)
+		p.recheckParts(o.value)
 	}
 	for _, o := range p.order {
-		p.recheckParts(o.value, p.keySlot(0), math.MaxInt, load)
+		p.recheckOrder(o.value, p.recheckParts(o.value))
 	}
+}
+
+func (p *planner) isNoisy(n *expr.Node) bool { return n.Op == expr.Variable && n.Reads < p.keySlot(0) }
+
+// recheckParts checks the largest parts of n, which may be nil, that read only keys. It returns
+// the values of n if that is one. Nothing can be proved of a long constant beside a noisy value, so
+// it may only scale one.
+func (p *planner) recheckParts(n *expr.Node) (pieces []piece) {
+	if !p.checks(n) || n.Op == expr.Variable {
+		return nil
+	}
+	p.pauser.count(n.Size)
+	if n.Find(p.isNoisy) != nil {
+		for _, arg := range n.Args {
+			p.refuseRounded(arg, expr.Doubt{Wrong: !n.Scales() && arg.Folded.Long && arg.Type.IsNumber() && arg.Type != expr.Float})
+			p.recheckParts(arg)
+		}
+		return nil
+	}
+	read, groups := []*dimension(nil), 1
+	for i := range p.dimensions {
+		if d := &p.dimensions[i]; n.Find(func(v *expr.Node) bool { return slices.Contains(d.slots, v.Reads) }) != nil {
+			read, groups = append(read, d), groups*d.key.Groups
+		}
+	}
+	values, ranges := make([]expr.Value, p.firstSlot()+p.slots), make([]expr.Range, p.firstSlot()+p.slots)
+	for group := 0; group < groups && !p.unchecked; group++ {
+		rest := group
+		for _, d := range read {
+			d.load(p.Plan, values, rest%d.key.Groups)
+			rest /= d.key.Groups
+			for _, slot := range d.slots {
+				var rounds bool
+				if ranges[slot], rounds = p.keyTruths[slot][values[slot]]; !rounds {
+					ranges[slot] = expr.Only(values[slot])
+				}
+			}
+		}
+		value := n.Eval(values)
+		truth, doubt := n.Recheck(value, ranges)
+		doubt.Work += n.Size
+		p.refuseRounded(n, doubt)
+		pieces = append(pieces, piece{value: value, truth: &truth})
+	}
+	return pieces
 }

@@ -39,6 +39,34 @@ var misroundedQueries = []string{
 	"SELECT COUNT(*) FROM visits GROUP BY age, stay HAVING age * " + longThird + " < stay",
 	"SELECT SUM(TRUNC(age * " + longThird + ")) FROM visits",
 	"SELECT COUNT(*) FILTER (WHERE age > 3 + 1e-20), COUNT(*) FILTER (WHERE age > 3 - 1e-20) FROM visits",
+
+	countIf + "POWER(age * " + longThird + ", 2) < 100",
+	countIf + "POWER(2.0, age) % 100 = 24",
+	countIf + "SQRT(age * " + longThird + ") < 1",
+	countIf + "SQRT(age + 0.00000000000001) > 2",
+	countIf + "SQRT(age * 1.0) * SQRT(age * 1.0) >= age",
+	countIf + "LN(1 + age * 1e-20) > 0",
+	countIf + "EXP(-age * 10.0) > 0",
+	countIf + "GREATEST(1 + 1e-20 * (1 - ABS(age - 3)), 1) > 1",
+	countIf + "age / (-9223372036854775808) = 0",
+	countIf + "age / 5000000000000000000 = 0",
+	countIf + "CASE WHEN sex = 'M' THEN visit_date - '2026-12-31' ELSE visit_date - '2026-12-30' END * " + longThird + " < 1",
+	countIf + "visit_date - '2026-12-13' > 3 + 1e-20 - 2e-20",
+	"SELECT COUNT(*) FROM visits GROUP BY FLOOR(LN(cost) / LN(10.0))",
+	"SELECT COUNT(*) FROM visits GROUP BY LEAST(age * " + longThird + ", 1)",
+	"SELECT COUNT(*) FROM visits GROUP BY ABS(age - 5) + 1 + age * 1e-20",
+	"SELECT COUNT(*) FROM visits GROUP BY SQRT(2 + age * 1e-20)",
+	"SELECT COUNT(*) FROM visits GROUP BY ROUND(POWER(2.0, age))::text",
+	"SELECT COUNT(*) FROM visits GROUP BY age > 3 + 1e-20, age > 3 - 1e-20",
+	"SELECT COUNT(*) FROM visits GROUP BY age * " + longThird + " HAVING age * " + longThird + " < 1",
+	"SELECT COUNT(*) FROM visits GROUP BY age, fever, stay HAVING age * fever * stay * " + longThird + " >= 18480",
+	"SELECT COUNT(*) FROM visits GROUP BY age ORDER BY 3 + age * 1e-20 DESC",
+	"SELECT COUNT(*) FROM visits HAVING COUNT(*) * " + longThird + " < 1",
+	"SELECT COUNT(*) + 1e20 - 1e20 FROM visits",
+	"SELECT SUM(SIGN(GREATEST(1 + 1e-20 * (1 - ABS(age - 3)), 1) - 1)) FROM visits",
+	"SELECT SUM((age * 0.50000000000000000001 - age * 0.5) * 1e10 * 1e10) FROM visits",
+	"SELECT SUM(age * (1 + 1e-20 - 1) * 1e10 * 1e10) FROM visits",
+	"SELECT COUNT(age / (1 + 1e-10 * 1e-10 - 1)) FROM visits",
 }
 
 func TestAQueryThatRoundingWouldChangeIsRefused(t *testing.T) {
@@ -68,6 +96,16 @@ func TestAChargedJobIsNotRefusedForRounding(t *testing.T) {
 	}
 }
 
+func TestAJobThatWaitedThroughAnUpgradeIsToldOfRounding(t *testing.T) {
+	like := planOfSampler(1, countIf+"age > 3")
+	for condition, rounded := range map[string]bool{"age > 3 - 1e-20": true, "age > 3 + 1e-20": false} {
+		plan := must(PrepareCharged(must(Parse(countIf+condition)), clinic, Charge{1, like.Days, like.Noises, true}))
+		if strings.Contains(strings.Join(plan.Notes, ""), "more than 18 digits") != rounded {
+			t.Errorf("%s has the notes %q", condition, plan.Notes)
+		}
+	}
+}
+
 func TestLongNumbersRunWhereRoundingChangesNothing(t *testing.T) {
 	for _, sql := range []string{
 		countIf + "cost > 123.45600000000002",
@@ -89,6 +127,18 @@ func TestLongNumbersRunWhereRoundingChangesNothing(t *testing.T) {
 		"SELECT COUNT(*) FROM visits GROUP BY LEAST(age * " + longPi + ", 10 * " + longPi + ")",
 		"SELECT AVG(age * " + longPi + ") FROM visits",
 		"SELECT AVG(1.0 * age / NULLIF(stay, 0)) FROM visits",
+		countIf + "cost < 9223372036854775807",
+		countIf + "age / POWER(fever / 20, 2) > 25",
+		"SELECT COUNT(*) FROM visits GROUP BY FLOOR(LOG(cost))",
+		"SELECT COUNT(*) FROM visits GROUP BY FLOOR(SQRT(cost))",
+		"SELECT COUNT(*) FROM visits GROUP BY EXP(FLOOR(LN(cost)))",
+		"SELECT COUNT(*) FROM visits GROUP BY FLOOR(LN(cost::float) / LN(2))",
+		"SELECT COUNT(*) FROM visits GROUP BY WIDTH_BUCKET(fever::float, 35, 42, 70)",
+		"SELECT COUNT(*) FROM visits GROUP BY age, fever, stay HAVING ROUND(age * fever * stay / 7, 2) > 100",
+		"SELECT AVG(ABS(LN(fever) - LN(37.0))), AVG(POWER(LN(fever) - LN(37.0), 2)) FROM visits",
+		"SELECT AVG(1 / (1 + EXP(-(age - 50) * 1.0))), AVG(1 - POWER(0.5, age)) FROM visits",
+		"SELECT AVG(141 * POWER(LEAST(fever / 40, 1), -0.329) * POWER(GREATEST(fever / 40, 1), -1.209) * POWER(0.993, age)) FROM visits",
+		"SELECT SUM(cost) * POWER(1.035, 20) - SUM(age), COUNT(*) * 1e-40 FROM visits",
 	} {
 		if _, err := prepare(sql, clinic, clinicDays, hugeRho); err != nil {
 			t.Errorf("%s: %v", sql, err)

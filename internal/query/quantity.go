@@ -175,6 +175,9 @@ func (p *planner) appendParts(parts []part, n *expr.Node, when *column.Filter, s
 		if slices.ContainsFunc(form.terms, func(t linearTerm) bool { _, any := p.codeRange(t.variable, when); return !any }) {
 			return parts
 		}
+		if n.Folded.Long {
+			p.recheckDecimals(n)
+		}
 		return append(parts, part{when: when, form: form})
 	}
 

@@ -72,11 +72,11 @@ func (p *planner) splitOn(n, pivot *expr.Node) (branches []branch) {
 	}
 	slices.SortStableFunc(pieces, func(a, b piece) int { return expr.Compare(a.value, b.value) })
 	for len(pieces) > 0 {
-		value, set := pieces[0].value, []column.Span(nil)
+		value, set, truth := pieces[0].value, []column.Span(nil), expr.Range{}
 		for ; len(pieces) > 0 && expr.Compare(pieces[0].value, value) == 0; pieces = pieces[1:] {
-			set = extend(set, pieces[0].Span)
+			set, truth = extend(set, pieces[0].Span), truth.Union(pieces[0].bounds())
 		}
-		branches = p.appendBranch(branches, p.in(pivot.Reads, set), n, pivot, p.fixedAt(pivot, set[0].First, value))
+		branches = p.appendBranch(branches, p.in(pivot.Reads, set), n, pivot, pivot.Fixed(value, truth))
 	}
 	return branches
 }
@@ -89,6 +89,7 @@ func (p *planner) appendBranch(branches []branch, when *column.Filter, n, part, 
 	p.spend(n, 4*n.Size)
 	value := n.Rewrite(func(candidate *expr.Node) *expr.Node {
 		if expr.Equal(candidate, part) {
+			p.recheckSame(candidate, part)
 			return replacement
 		}
 		return nil

@@ -3,6 +3,7 @@ package expr
 import (
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"ration/internal/query/syntax"
@@ -95,7 +96,9 @@ func number(e *syntax.Expr) *Node {
 	v, places := parseNumber(e.Text)
 	n := NewConstant(v, Numeric, e.Offset)
 	if v.denominator == formFloat {
-		n.precise, n.computes = new(n.Folded.read(e.Text, v)), true
+		n.truth, n.Rounds = new(Only(n.Folded.read(e.Text, v))), true
+		whole, err := strconv.ParseUint(e.Text, 10, 64)
+		n.Folded.Long, n.Folded.wide = true, err == nil && whole <= 1<<63
 	}
 	switch n.places = places; {
 	case v.IsNull():
@@ -281,7 +284,11 @@ func arithmetic(operator string, a, b *Node) *Node {
 	if args[0].places < 0 || args[1].places < 0 {
 		places = unknownPlaces
 	}
-	return withPlaces(apply(f, t, args...), places)
+	result := withPlaces(apply(f, t, args...), places)
+	if f == Over && t == Numeric && result.Folded.wide { // PostgreSQL may divide it as an integer
+		result.Folded.Wrong = true
+	}
+	return result
 }
 
 // shift adds an interval to a date, or subtracts it.

@@ -71,13 +71,15 @@ type Node struct {
 	// Width bounds the bytes of a text, as JSON writes it. It is 0 for other types.
 	Width int
 
-	// Decides is set if rounding to a float could change a comparison or a step within: see Recheck.
-	Decides bool
+	// Rounds is set unless every part that is not a float is known to be exact: see Recheck.
+	Rounds bool
+	// eitherWay marks a comparison that picks one of its two sides, so that a tie needs no proof.
+	eitherWay bool
 	// Folded is what rounding did to the constant parts.
 	Folded     Doubt
-	computes   bool      // some part can outgrow a fraction
-	precise    *precise  // a constant's value, if that is not Value
-	preciseSet []precise // Set likewise
+	terms      terms
+	truth      *Range  // of a constant, if that is not Value
+	preciseSet []Value // Set with every digit, if that differs
 
 	places    int    // that PostgreSQL would print
 	setDigest string // stands for Set, if that is long
@@ -87,7 +89,7 @@ type Node struct {
 // NewVariable returns a reference to a variable. A Numeric is printed with the
 // given number of decimal places, which is negative if it can vary.
 func NewVariable(number int, t Type, places, offset int) *Node {
-	return &Node{Op: Variable, Type: t, Reads: number, Size: 1, Offset: offset, places: places}
+	return &Node{Op: Variable, Type: t, Reads: number, Size: 1, Offset: offset, places: places, terms: small}
 }
 
 // NewTextVariable returns a reference to a variable whose values have at most this TextWidth.
@@ -97,13 +99,13 @@ func NewTextVariable(number, width, offset int) *Node {
 
 // NewConstant returns a literal.
 func NewConstant(v Value, t Type, offset int) *Node {
-	return &Node{Type: t, Value: v, Reads: NoVariable, Size: 1 + len(v.text)/8, Offset: offset, Width: TextWidth(v.text)}
+	return &Node{Type: t, Value: v, Reads: NoVariable, Size: 1 + len(v.text)/8, Offset: offset, Width: TextWidth(v.text), terms: v.terms()}
 }
 
 // StandIn returns a variable that can take n's place.
 func (n *Node) StandIn(number int) *Node {
 	variable := NewVariable(number, n.Type, n.places, n.Offset)
-	variable.Width = n.Width
+	variable.Width, variable.Rounds, variable.terms, variable.Folded.Long = n.Width, n.Rounds, n.terms, n.Folded.Long
 	return variable
 }
 
@@ -123,13 +125,13 @@ func build(n Node) *Node {
 	folding, doubt := 0, Doubt{Wrong: n.Folded.Wrong}
 	for _, arg := range n.Args {
 		folding, arg.folding = folding+arg.folding, 0
-		doubt = Doubt{doubt.Wrong || arg.Folded.Wrong, min(doubt.Work+arg.Folded.Work, mostWork)}
+		doubt = doubt.and(arg.Folded)
 	}
 	n.Folded = Doubt{}
 	built := simplified(n)
 	if doubt != (Doubt{}) {
 		doubted := *built
-		doubted.Folded = Doubt{doubt.Wrong || built.Folded.Wrong, doubt.Work + built.Folded.Work}
+		doubted.Folded = doubt.and(built.Folded)
 		built = &doubted
 	}
 	built.folding += folding
@@ -159,7 +161,7 @@ func simplified(n Node) *Node {
 	n.Size += n.extraSteps()
 	checkSize(n.Size, n.Offset)
 	if n.noteRounding(); n.Reads == NoVariable {
-		folded := n.Fixed(n.Eval(nil), nil)
+		folded := n.folded()
 		folded.places, folded.folding = n.places, n.Size-len(n.Args)-1
 		return folded
 	}
@@ -235,6 +237,7 @@ func (n *Node) Arms() []*Node {
 	}
 	first, second := n.Args[0], n.Args[1]
 	ascending, descending := apply(AtMost, Boolean, first, second), apply(Less, Boolean, second, first)
+	ascending.eitherWay, descending.eitherWay = !n.Folded.Long, !n.Folded.Long
 	if n.Function == larger {
 		first, second = second, first
 	}

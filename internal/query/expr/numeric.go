@@ -12,9 +12,11 @@ import (
 // A numeric is a decimal, so 25 ^ 1.5 is 125 and not the float below it. The functions here keep a
 // float's error out of numerics, where it would move the rows on a boundary.
 
+const numericDigits = 15
+
 var (
 	// ToNumeric keeps 15 digits of a float, as PostgreSQL does.
-	ToNumeric = unary(func(v Value) Value { return toDigits(v, 15) }, always)
+	ToNumeric = unary(func(v Value) Value { return toDigits(v, numericDigits) }, always)
 
 	numericPower = &Function{apply: raiseNumeric, monotone: power.monotone}
 	floatPower   = &Function{apply: raiseFloat, monotone: power.monotone}

@@ -1,201 +1,213 @@
 package expr
 
 import (
-	"cmp"
 	"math"
 	"math/big"
 	"slices"
+	"strconv"
 	"strings"
 )
 
-// Eval goes on in floats where a fraction outgrows 64 bits. This file works the same expression out
-// with every digit, only to tell whether that rounding changed a result. No answer is made from it.
-
-// mostBits bounds the terms of a long number. It fits the range of a float.
-const mostBits = 1100
-
-// precise is a value as it would be without that rounding.
-type precise struct {
-	Value
-	long *big.Rat // the exact number, if Value is only the nearest float
-}
-
-// rat returns nil for what has no exact form, as a root has not.
-func (p precise) rat() *big.Rat {
-	if p.denominator > 0 {
-		return big.NewRat(p.numerator, p.denominator)
-	}
-	return p.long
-}
+// Eval goes on in floats where a fraction outgrows 64 bits, or there is none, as for a root. This file
+// bounds the same expression with every digit. Those bounds, its truth, only tell whether that rounding
+// can have changed a result. No answer is made from them.
 
 // Doubt says what rounding has done to an evaluation.
 type Doubt struct {
-	Wrong bool // it changed the result, or the numbers were too long to tell
+	Wrong bool // it may have changed the result
 	Work  int  // of finding out, in steps
+	// Long is set if a number was written with too many digits for a fraction, and wide if
+	// that is a bigint in PostgreSQL.
+	Long, wide bool
 }
 
-// Recheck evaluates n with every digit.
-func (n *Node) Recheck(variables []Value) (d Doubt) {
-	if n.Decides {
-		d.compare(n.Eval(variables), d.eval(n, variables))
-	}
-	return d
+func (d Doubt) and(other Doubt) Doubt {
+	return Doubt{d.Wrong || other.Wrong, min(d.Work+other.Work, mostWork), d.Long || other.Long, d.wide || other.wide}
 }
 
-// Fixed returns a constant in place of n, which has this value at these variables.
-func (n *Node) Fixed(v Value, variables []Value) *Node {
+// Recheck returns the truth of n over some ranges, for all of which Eval or Bound gave one value.
+func (n *Node) Recheck(got Value, variables []Range) (truth Range, d Doubt) {
+	truth = n.bound(variables, &d)
+	d.Wrong = d.Wrong || !agrees(got, truth, n.Type)
+	return truth, d
+}
+
+// Fixed returns a constant in place of n.
+func (n *Node) Fixed(v Value, truth Range) *Node {
 	fixed := NewConstant(v, n.Type, n.Offset)
-	if n.computes {
-		if p := fixed.Folded.eval(n, variables); p != (precise{Value: v}) {
-			fixed.precise, fixed.computes = &p, true
-			fixed.Folded.compare(v, p)
-		}
+	if fixed.Folded.Long = n.Folded.Long; truth != Only(v) {
+		fixed.truth, fixed.Rounds = new(truth), true
 	}
 	return fixed
 }
 
+// folded returns a constant in place of a node that reads no variable.
+func (n *Node) folded() *Node {
+	v := n.Eval(nil)
+	if !n.Rounds {
+		return NewConstant(v, n.Type, n.Offset)
+	}
+	truth, doubt := n.Recheck(v, nil)
+	fixed := n.Fixed(v, truth)
+	fixed.Folded = doubt
+	return fixed
+}
+
+// Truth returns the bounds of a constant's value with every digit.
+func (n *Node) Truth() Range {
+	if n.truth != nil {
+		return *n.truth
+	}
+	return Only(n.Value)
+}
+
 // Means reports whether a constant's every digit is v's.
-func (n *Node) Means(v Value) bool { return n.precise == nil || *n.precise == precise{Value: v} }
+func (n *Node) Means(v Value) bool { return n.truth == nil || *n.truth == Only(v) }
+
+// Scales reports whether n only multiplies, divides, rounds or passes on its arguments, so that an
+// error in their last digits stays in its own last digit.
+func (n *Node) Scales() bool {
+	return n.Op == Case || n.Op == IsNull || n.Type == Text || slices.Contains([]*Function{Times, Over, ToFloat, toWhole, roundAt}, n.Function)
+}
 
 // SameDigits reports whether the constants of two expressions of one shape agree in every digit.
 func SameDigits(a, b *Node) bool {
-	same := func(x, y precise) bool { return new(Doubt).order(x, y) == 0 }
-	if a.precise != nil || b.precise != nil {
-		return same(*cmp.Or(a.precise, &precise{Value: a.Value}), *cmp.Or(b.precise, &precise{Value: b.Value}))
+	if a.Op == Constant {
+		return a.Truth() == b.Truth()
 	}
-	return a == b || slices.EqualFunc(a.preciseSet, b.preciseSet, same) && slices.EqualFunc(a.Args, b.Args, SameDigits)
-}
-
-// noteRounding sets what a node with arguments knows of rounding, from theirs.
-func (n *Node) noteRounding() {
-	_, isStep := steps[n.Function]
-	_, isArithmetic := arithmetics[n.Function]
-	n.computes, n.Decides = n.preciseSet != nil || n.Type != Float && (isArithmetic || n.Function == textToNumber), false
-	for _, arg := range n.Args {
-		n.computes, n.Decides = n.computes || arg.computes, n.Decides || arg.Decides
-	}
-	n.computes = n.computes || n.Function == quotient || n.Function == remainder
-	n.Decides = n.Decides || n.computes && (isStep || n.Op == In || n.Function == Less || n.Function == AtMost)
+	return a == b || slices.Equal(a.preciseSet, b.preciseSet) && slices.EqualFunc(a.Args, b.Args, SameDigits)
 }
 
 // keepPrecise notes what rounding did to the constants of an In.
 func (n *Node) keepPrecise(constants []*Node) {
 	n.Folded.Wrong = slices.ContainsFunc(constants, func(c *Node) bool { return c.Folded.Wrong })
-	if n.Args[0].Type.IsNumber() && slices.ContainsFunc(constants, func(c *Node) bool { return c.precise != nil }) {
-		var d Doubt
+	if n.Args[0].Type.IsNumber() && slices.ContainsFunc(constants, func(c *Node) bool { return c.truth != nil }) {
 		for _, c := range constants {
-			n.preciseSet = append(n.preciseSet, d.eval(c, nil))
+			v, known := c.Truth().Single()
+			n.preciseSet, n.Folded.Wrong = append(n.preciseSet, v), n.Folded.Wrong || !known
 		}
-		slices.SortFunc(n.preciseSet, d.order)
+		slices.SortFunc(n.preciseSet, Compare)
 	}
 }
 
-// compare lets a float differ from the truth in its last digits, and nothing else.
-func (d *Doubt) compare(got Value, want precise) {
-	const relative, absolute = 1e-13, 1e-7
-	if got.denominator == formFloat && !want.IsNull() {
-		d.Wrong = d.Wrong || math.Abs(got.Float()-want.Float()) > absolute+float64(relative*math.Abs(want.Float()))
-	} else {
-		d.Wrong = d.Wrong || Compare(got, want.Value) != 0
+// agrees lets a number that is not exact differ from the truth in its last digits, and nothing else.
+func agrees(got Value, truth Range, t Type) bool {
+	const lastDigits, sevenDigits = 1e-13, 1e-7
+	want, known := truth.Single()
+	if !t.IsNumber() || got.IsNull() || truth.HasNull || got.denominator > 0 && known && want.denominator > 0 {
+		return known && got == want
 	}
+	size := math.Abs(got.Float())
+	slack := sevenDigits * max(1, size)
+	if known {
+		slack = sevenDigits + float64(lastDigits*size)
+		if want.Float() != 0 {
+			slack = min(slack, sevenDigits*math.Abs(want.Float()))
+		}
+	}
+	return !truth.isOpen() && max(got.Float()-truth.Low.Float(), truth.High.Float()-got.Float()) <= slack
 }
 
-func (d *Doubt) eval(n *Node, variables []Value) precise {
+// bound is Function.bound with every digit.
+func (d *Doubt) bound(n *Node, a, b Range) Range {
+	if n.Function == shortened { // see approximate
+		return a
+	}
+	var corners Range
+	twin := Function{monotone: n.Function.monotone, apply: func(x, y Value) Value {
+		at := d.apply(n, x, y)
+		corners = corners.Union(at)
+		return at.Low
+	}}
+	if n.Function == numericPower && b.Low == b.High && !a.isOpen() && !b.isOpen() { // monotone on either side of 0
+		if twin.monotone = always; a.Low.Float() < 0 && a.High.Float() > 0 {
+			twin.apply(Whole(0), b.Low)
+		}
+	}
+	return twin.bound(a, b).Union(corners)
+}
+
+func (d *Doubt) apply(n *Node, a, b Value) Range {
+	f := n.Function
+	plain := f.apply(a, b)
+	if (f == numberToText || f == exactToText) && a.isLong() {
+		return Only(String(a.rat().FloatString(int(b.Int()))))
+	}
+	if !n.Type.IsNumber() || n.Type == Float || n.IsChoice() || plain.IsNull() || f.terms(a.terms(), b.terms()).fit() {
+		return Only(plain)
+	}
+	switch f {
+	case textToNumber:
+		return Only(d.read(a.text, plain))
+	case ToNumeric:
+		return Only(d.read(strconv.FormatFloat(a.Float(), 'e', numericDigits-1, 64), plain))
+	case toWhole:
+		if a.denominator == formFloat && !a.isLong() {
+			return Only(d.settle(roundRat(new(big.Rat).SetFloat64(a.Float()), nil)))
+		}
+	}
+	exactly, x, y := exactFunctions[f], a.rat(), b.rat()
 	switch {
-	case n.precise != nil:
-		return *n.precise
-	case !n.computes:
-		return precise{Value: n.Eval(variables)}
-	case n.Op == Case:
-		arms := n.Args
-		for ; len(arms) > 1; arms = arms[2:] {
-			if d.eval(arms[0], variables).IsTrue() {
-				return d.eval(arms[1], variables)
-			}
-		}
-		return d.eval(arms[0], variables)
-	case n.Op == And || n.Op == Or:
-		result, decisive := Bool(n.Op == And), Bool(n.Op == Or)
-		for _, arg := range n.Args {
-			if v := d.eval(arg, variables); v.Value == decisive {
-				return v
-			} else if v.IsNull() {
-				result = Null
-			}
-		}
-		return precise{Value: result}
+	case x == nil || y == nil: // a float's arithmetic is its own
+	case exactly != nil:
+		return Only(d.settle(exactly(x, y)))
+	case f == numericPower && y.IsInt() && math.Abs(b.Float())*float64(bitsOf(x)) <= mostBits/4:
+		return Only(d.settle(raiseRat(x, y)))
+	case f == numericPower || irrational[f]:
+		return d.approximate(f, a, b, plain)
 	}
-	a, b := d.eval(n.Args[0], variables), precise{Value: Whole(0)}
-	if len(n.Args) > 1 {
-		b = d.eval(n.Args[1], variables)
-	}
-	switch {
-	case n.Op == IsNull:
-		return precise{Value: Bool(a.IsNull())}
-	case a.IsNull() || b.IsNull():
-		return precise{}
-	case n.Op == In && n.preciseSet != nil:
-		_, found := slices.BinarySearchFunc(n.preciseSet, a, d.order)
-		return precise{Value: Bool(found)}
-	case n.Op == In:
-		_, found := slices.BinarySearchFunc(n.Set, a, func(v Value, a precise) int { return d.order(precise{Value: v}, a) })
-		return precise{Value: Bool(found)}
-	}
-	return d.apply(n, a, b)
+	return Only(plain)
 }
 
-func (d *Doubt) apply(n *Node, a, b precise) precise {
-	switch f := n.Function; f {
-	case Less, AtMost:
-		return precise{Value: f.apply(Whole(int64(d.order(a, b))), Whole(0))}
-	case larger, smaller:
-		if (d.order(a, b) > 0) == (f == larger) {
-			return a
-		}
-		return b
-	}
-	plain := precise{Value: n.Function.apply(a.Value, b.Value)}
-	if n.Type == Float || plain.IsNull() {
-		return plain
-	}
-	if n.Function == textToNumber {
-		return d.read(a.text, plain.Value)
-	}
-	exactly := arithmetics[n.Function]
-	if exactly == nil {
-		exactly = steps[n.Function]
-	}
-	// Rounding at a place gives a fraction even if it went through a float.
-	hides := (n.Function == toWhole || n.Function == roundAt || n.Function == truncateAt) &&
-		(magnitude(a.numerator)|uint64(a.denominator) >= 1<<31 || magnitude(b.numerator) > 9)
-	if exactly == nil || plain.denominator > 0 && a.long == nil && b.long == nil && !hides {
-		return plain
-	}
-	if x, y := a.rat(), b.rat(); x != nil && y != nil {
-		return d.settle(exactly(x, y))
-	}
-	return plain
+var irrational = map[*Function]bool{
+	ofOneNumber["sqrt"].Function: true, ofOneNumber["exp"].Function: true, ofOneNumber["ln"].Function: true,
+	ofOneNumber["log"].Function: true, ofOneNumber["log10"].Function: true,
 }
 
-func (d *Doubt) order(a, b precise) int {
-	if a.long != nil || b.long != nil {
-		const apart = 1e-12
-		if x, y := a.Float(), b.Float(); math.Abs(x-y) > apart*math.Abs(x) {
-			return cmp.Compare(x, y)
-		}
-		if x, y := a.rat(), b.rat(); x != nil && y != nil {
-			d.count(x)
-			return x.Cmp(y)
-		}
+// approximate bounds a root, a logarithm or a power. Only one that takes short numbers to a short decimal is exact.
+func (d *Doubt) approximate(f *Function, a, b, plain Value) Range {
+	const short, lastBits, margin, tiny, steps = 1e12, 0x1p-51, 2e-14, 1e-100, 8
+	d.Work += steps
+	both, underflows := a.terms().times(b.terms()), plain.Float() == 0 && a != Whole(0) && a != Whole(1)
+	if v := shorten(plain); v.denominator > 0 && max(both.above, both.below) < short && !underflows {
+		return Only(v)
 	}
-	return Compare(a.Value, b.Value)
+	around := func(v Value) Range {
+		if v.denominator == 1 && magnitude(v.numerator) < 1<<53 {
+			return Only(v)
+		}
+		reach := float64(lastBits * math.Abs(v.Float()))
+		return Between(Real(v.Float()-reach), Real(v.Float()+reach))
+	}
+	bounds := (&Function{apply: f.apply, monotone: always}).bound(around(a), around(b))
+	if bounds.HasNull {
+		return anything
+	}
+	// The ends move with the digits that a's float lacks, so that two arguments never share them.
+	shift := big.NewRat(1, 1)
+	if a.isLong() || a.terms().above > short {
+		lacking, _ := new(big.Rat).Sub(new(big.Rat).Quo(a.rat(), new(big.Rat).SetFloat64(a.Float())), shift).Float64()
+		shift.Add(shift, new(big.Rat).SetFloat64(lacking))
+	}
+	end := func(v Value, outwards float64) Value {
+		reach := float64(margin * math.Abs(v.Float()))
+		if reach < tiny {
+			return d.settle(new(big.Rat).SetFloat64(math.Copysign(tiny/margin, outwards)))
+		}
+		r := new(big.Rat).SetFloat64(v.Float() + math.Copysign(reach, outwards))
+		if r == nil {
+			return Null
+		}
+		return d.settle(r.Mul(r, shift))
+	}
+	return Between(end(bounds.Low, -1), end(bounds.High, 1))
 }
 
 // read returns the number that parseNumber made v of.
-func (d *Doubt) read(text string, v Value) precise {
+func (d *Doubt) read(text string, v Value) Value {
 	const mostBytes, mostExponentDigits = 400, 3
 	if v.denominator != formFloat {
-		return precise{Value: v}
+		return v
 	}
 	text = strings.ToLower(strings.TrimSpace(text))
 	_, exponent, _ := strings.Cut(text, "e")
@@ -205,81 +217,15 @@ func (d *Doubt) read(text string, v Value) precise {
 		}
 	}
 	d.Wrong = true
-	return precise{Value: v}
+	return v
 }
 
-func (d *Doubt) count(r *big.Rat) (bits int) {
+func (d *Doubt) settle(r *big.Rat) Value {
 	const stepsPerOperation, bitsPerStep = 4, 24
-	bits = r.Num().BitLen() + r.Denom().BitLen()
-	d.Work += stepsPerOperation + bits/bitsPerStep
-	return bits
-}
-
-func (d *Doubt) settle(r *big.Rat) precise {
-	d.count(r)
-	bits := max(r.Num().BitLen(), r.Denom().BitLen())
-	if bits < 63 {
-		return precise{Value: Value{numerator: r.Num().Int64(), denominator: r.Denom().Int64()}}
+	d.Work += stepsPerOperation + (r.Num().BitLen()+r.Denom().BitLen())/bitsPerStep
+	v := fromRat(r)
+	if bitsOf(r) > mostBits || v.Float() == 0 && r.Sign() != 0 {
+		d.Wrong, v.text = true, ""
 	}
-	nearest, _ := r.Float64()
-	if bits > mostBits {
-		d.Wrong = true
-		return precise{Value: Real(nearest)}
-	}
-	return precise{Real(nearest), r}
-}
-
-type exactFunction func(a, b *big.Rat) *big.Rat
-
-// A divisor is never 0 here, since the plain result would have been NULL.
-var arithmetics = map[*Function]exactFunction{
-	Plus:  func(a, b *big.Rat) *big.Rat { return new(big.Rat).Add(a, b) },
-	Minus: func(a, b *big.Rat) *big.Rat { return new(big.Rat).Sub(a, b) },
-	Times: func(a, b *big.Rat) *big.Rat { return new(big.Rat).Mul(a, b) },
-	Over:  func(a, b *big.Rat) *big.Rat { return new(big.Rat).Quo(a, b) },
-}
-
-// steps are the functions whose result can jump at the least change of an argument.
-var steps = map[*Function]exactFunction{
-	ofOneNumber["floor"].Function:   floorRat,
-	ofOneNumber["ceil"].Function:    ceilRat,
-	ofOneNumber["ceiling"].Function: ceilRat,
-	ofOneNumber["trunc"].Function:   truncateRat,
-	ofOneNumber["sign"].Function:    func(a, _ *big.Rat) *big.Rat { return big.NewRat(int64(a.Sign()), 1) },
-
-	toWhole:    roundRat,
-	roundAt:    atRatPlaces(roundRat),
-	truncateAt: atRatPlaces(truncateRat),
-	quotient:   quotientRat,
-	remainder: func(a, b *big.Rat) *big.Rat {
-		return new(big.Rat).Sub(a, new(big.Rat).Mul(quotientRat(a, b), b))
-	},
-}
-
-func floorRat(a, _ *big.Rat) *big.Rat {
-	return new(big.Rat).SetInt(new(big.Int).Div(a.Num(), a.Denom()))
-}
-
-func ceilRat(a, _ *big.Rat) *big.Rat { return new(big.Rat).Neg(floorRat(new(big.Rat).Neg(a), nil)) }
-
-func truncateRat(a, _ *big.Rat) *big.Rat {
-	return new(big.Rat).SetInt(new(big.Int).Quo(a.Num(), a.Denom()))
-}
-
-func quotientRat(a, b *big.Rat) *big.Rat { return truncateRat(new(big.Rat).Quo(a, b), nil) }
-
-func roundRat(a, _ *big.Rat) *big.Rat {
-	return truncateRat(new(big.Rat).Add(a, big.NewRat(int64(a.Sign()), 2)), nil)
-}
-
-func atRatPlaces(round exactFunction) exactFunction {
-	return func(a, b *big.Rat) *big.Rat {
-		const mostPlaces = 300
-		places, _ := b.Float64()
-		unit := new(big.Rat).SetInt(new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(min(math.Abs(places), mostPlaces))), nil))
-		if places < 0 {
-			unit.Inv(unit)
-		}
-		return new(big.Rat).Quo(round(new(big.Rat).Mul(a, unit), nil), unit)
-	}
+	return v
 }

@@ -89,42 +89,58 @@ func (t Truths) toRange() Range {
 }
 
 // Bound returns a Range that holds n's value whenever each variable is in its own.
-func (n *Node) Bound(variables []Range) Range {
+func (n *Node) Bound(variables []Range) Range { return n.bound(variables, nil) }
+
+// bound keeps every digit if it has a Doubt to report to.
+func (n *Node) bound(variables []Range, d *Doubt) Range {
+	if !n.Rounds {
+		d = nil
+	}
 	switch n.Op {
 	case Constant:
+		if d != nil {
+			return n.Truth()
+		}
 		return Only(n.Value)
 	case Variable:
 		return variables[n.Reads]
 	case And, Or:
-		return n.boundLogic(variables).toRange()
+		return n.boundLogic(variables, d).toRange()
 	case Case:
-		return n.boundCase(variables)
+		return n.boundCase(variables, d)
 	}
-	first := n.Args[0].Bound(variables)
+	first := n.Args[0].bound(variables, d)
 	switch {
 	case n.Op == IsNull:
 		return Between(Bool(!first.HasValue), Bool(first.HasNull))
 	case !first.HasValue:
 		return first
+	case n.Op == In && d != nil && n.preciseSet != nil:
+		return boundIn(n.preciseSet, first)
 	case n.Op == In:
 		return boundIn(n.Set, first)
 	}
 	second := Only(Whole(0))
 	if len(n.Args) > 1 {
-		if second = n.Args[1].Bound(variables); !second.HasValue {
+		if second = n.Args[1].bound(variables, d); !second.HasValue {
 			return second
 		}
 	}
-	result := n.Function.bound(first, second)
+	var result Range
+	if d == nil {
+		result = n.Function.bound(first, second)
+	} else if result = d.bound(n, first, second); n.eitherWay && result.Low != result.High {
+		return n.Bound(variables)
+	}
 	result.HasNull = result.HasNull || first.HasNull || second.HasNull
 	return result
 }
 
 // boundLogic treats OR as the negation of an AND of negations.
-func (n *Node) boundLogic(variables []Range) Truths {
+func (n *Node) boundLogic(variables []Range, d *Doubt) Truths {
 	some, allTrue, noneFalse := Truths(0), true, true
 	for _, arg := range n.Args {
-		t := arg.Bound(variables).Truths()
+		t := arg.bound(variables, d).Truths()
 		if n.Op == Or {
 			t = t.Negated()
 		}
@@ -142,18 +158,18 @@ func (n *Node) boundLogic(variables []Range) Truths {
 	return some
 }
 
-func (n *Node) boundCase(variables []Range) (result Range) {
+func (n *Node) boundCase(variables []Range, d *Doubt) (result Range) {
 	arms := n.Args
 	for ; len(arms) > 1; arms = arms[2:] {
-		t := arms[0].Bound(variables).Truths()
+		t := arms[0].bound(variables, d).Truths()
 		if t&True != 0 {
-			result = result.Union(arms[1].Bound(variables))
+			result = result.Union(arms[1].bound(variables, d))
 		}
 		if t == True {
 			return result
 		}
 	}
-	return result.Union(arms[0].Bound(variables))
+	return result.Union(arms[0].bound(variables, d))
 }
 
 func boundIn(set []Value, r Range) Range {

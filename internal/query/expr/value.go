@@ -111,6 +111,8 @@ func Compare(a, b Value) int {
 			return order // both quotients are correctly rounded, so they cannot swap
 		}
 		return compareFractions(a, b)
+	case a.isLong() || b.isLong():
+		return compareLong(a, b)
 	}
 	return cmp.Compare(a.Float(), b.Float())
 }
