@@ -19,6 +19,8 @@ variance may not grow either, unless the job asked only for an error. Jobs with 
 **Still open.**
 
 - Beyond its own `min_group_size`, an answer counts as its worst noise, which misses some with means of very different ranges (`test/known/cases/reuse-misses-better-answer.py`).
+  One more fingerprint cannot close it. The inverse of a mean's margin is (A / error + 2) / size, where A follows its range. With two ranges, two answers can each be the better for one mean, so
+  no single number orders them. A fingerprint for each `error` would only move the miss to jobs that change both. The ledger would have to keep and compare every noise, which changes its format.
 - What 0.2.0 answered under `off` has no fingerprint left. Finding it would take planning every stored job again, which was not tried.
 
 **Beside it.** Kept plans were suspected of showing by their speed what others ask under `own` or `off`. None is kept then, but one from before such a change was still

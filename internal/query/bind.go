@@ -129,6 +129,16 @@ func (p *planner) referent(e *syntax.Expr) *syntax.Expr {
 	return e
 }
 
+// hidesAlias reports whether a term of GROUP BY names a column, which there, unlike in ORDER BY, comes
+// before an alias. Columns are in lower case, so a quoted "Age" is the column only if it is no alias.
+func (p *planner) hidesAlias(e *syntax.Expr) bool {
+	if e.Kind != syntax.Column || !p.isColumn(e.Text) {
+		return false
+	}
+	item := p.itemNamed(e)
+	return e.Text == strings.ToLower(e.Text) || item == nil || item.Kind == syntax.Column && strings.EqualFold(item.Text, e.Text) || !p.revise()
+}
+
 // bindResult binds all that is computed per group, and returns the distinct keys.
 func (p *planner) bindResult() (keys []*expr.Node) {
 	binder := p.groupBinder()
@@ -145,8 +155,7 @@ func (p *planner) bindResult() (keys []*expr.Node) {
 	}
 
 	for _, e := range p.tree.GroupBy {
-		// Here, unlike in ORDER BY, a column of the dataset hides an alias.
-		if e.Kind != syntax.Column || !p.isColumn(e.Text) {
+		if !p.hidesAlias(e) {
 			e = p.referent(e)
 		}
 		key := p.rowBinder("GROUP BY").Bind(e)
