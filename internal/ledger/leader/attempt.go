@@ -52,7 +52,9 @@ type attempt struct {
 
 	obstacle *pb.Obstacle
 	rival    *pb.Listing // another request that its ID names
-	// What became of the release that it could reuse.
+	// The release that it could reuse, when the dataset had so many charges here, and what became of that.
+	source     pb.Key
+	charges    uint64
 	readable   *pb.JobKey
 	unreadable bool
 
@@ -100,14 +102,22 @@ func (l *leader) start(a *attempt, job *pb.Job) {
 	a.key, a.claim, a.dataVersion, a.untilMillis = job.Key(), job.Claim, job.DataVersion, job.UntilMillis
 	l.attempts[a.key] = a
 	a.startedAt, a.awaited = l.now, 1
-	if a.given != nil {
-		a.obstacle = proto.CloneOf(a.given)
-	}
 	if a.submitter != nil && !a.probe {
 		l.claimID(a, job)
 	}
-	if source := l.SourceFor(job); source != nil {
-		l.checkSource(a, source.Key())
+	l.proceed(a, l.SourceFor(job))
+}
+
+// proceed takes an attempt on from the search for a release that it could reuse, which may have found none.
+func (l *leader) proceed(a *attempt, source *pb.Source) {
+	a.obstacle, a.asked, a.unasked, a.readable = nil, nil, nil, nil
+	if a.given != nil {
+		a.obstacle = proto.CloneOf(a.given)
+	}
+	a.charges = l.Dataset(a.claim.Dataset).Charges()
+	if source != nil {
+		a.source = source.Key()
+		l.checkSource(a, a.source)
 		return
 	}
 	l.takeHolds(a)
@@ -176,6 +186,12 @@ func (l *leader) heard(a *attempt) {
 func (l *leader) conclude(a *attempt) {
 	if a.rival != nil {
 		l.yield(a)
+		return
+	}
+	if source := l.newerSource(a); source != nil {
+		l.resolveAttempt(a, false)
+		a.awaited = 1
+		l.proceed(a, source)
 		return
 	}
 	// The log would find out if a job without data can never fit, but one that cannot wait does not get that far.

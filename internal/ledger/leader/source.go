@@ -47,6 +47,20 @@ func (l *leader) checkSource(a *attempt, source pb.Key) {
 	})
 }
 
+// newerSource returns a release for a job that was paid for while its attempt waited, or nil. One that is
+// paid for later still needs no check: it cannot be stored before the entry that decides this job.
+func (l *leader) newerSource(a *attempt) *pb.Source {
+	if l.Dataset(a.claim.Dataset).Charges() == a.charges || a.submitter == nil && l.Waiter(a.key) == nil {
+		return nil
+	}
+	var job pb.Job
+	pb.Must(job.UnmarshalVTUnsafe(a.encoded))
+	if source := l.SourceFor(&job); source != nil && source.Key() != a.source {
+		return source
+	}
+	return nil
+}
+
 // readSource has a node read a stored answer. If it cannot, that may be its own links' fault, so a second
 // one tries: this leader's, which reaches a majority. A client that its node then fails goes on to another.
 func (l *leader) readSource(node uint32, paid *pb.Release, done func(readable, heard bool)) {

@@ -2,8 +2,11 @@ package leader
 
 import (
 	"testing"
+	"time"
 
+	"ration/internal/day"
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/privacy"
 )
 
 func TestOneNodesBrokenLinksMakeNoJobPay(t *testing.T) {
@@ -16,5 +19,41 @@ func TestOneNodesBrokenLinksMakeNoJobPay(t *testing.T) {
 		c.lameNode = node
 		reply := c.await(c.sendFrom(node, 0, &pb.Request{Kind: &pb.Request_Submit{Submit: pb.Encode(again)}}))
 		c.wantState(pb.Decode[pb.Record](reply.Record), pb.State_STATE_REUSED)
+	}
+}
+
+func TestAReleaseThatIsStoredDuringAnAttemptIsReused(t *testing.T) {
+	for name, test := range map[string]struct {
+		first      int32
+		cost       int64
+		unreadable bool
+		want       pb.State
+	}{
+		"it would pay":           {28, 10, false, pb.State_STATE_REUSED},
+		"it would be refused":    {28, testCap, false, pb.State_STATE_REUSED},
+		"it holds":               {27, 10, false, pb.State_STATE_REUSED},
+		"it holds, and must pay": {27, 10, true, pb.State_STATE_ANSWERED},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, immediate())
+			c.submit(newJob("tells the home what each shard lacks", 30, 30, 10))
+			slow, quick := newJob("slow", test.first, 28, test.cost), newJob("quick", test.first, 28, test.cost)
+			slow.Claim.Analyst, slow.Fingerprint, slow.Reuse = 2, quick.Fingerprint, true
+			c.unreadable = test.unreadable
+			c.lose = func(to int, request *pb.Request) bool { return to == 2 && request.GetRound() != nil } // its analyst's index
+			call := c.begin(slow)
+			c.notifyStored(quick, c.submit(quick).Release.Nonce)
+			if c.replies[call] != nil {
+				t.Fatal("the slow job was decided first")
+			}
+			c.lose = nil
+			c.wantState(pb.Decode[pb.Record](c.await(call).Record), test.want)
+			c.run(time.Second)
+			spent := privacy.Rho(test.cost)
+			if test.unreadable {
+				spent *= 2
+			}
+			c.wantBalance(day.Day(test.first), 28, 0, spent)
+		})
 	}
 }

@@ -40,6 +40,9 @@ func (d *Dataset) Demand() *scheduler.Demand { return &d.demand }
 // Head returns the end of the charge log.
 func (d *Dataset) Head() *pb.Head { return d.charges.head() }
 
+// Charges returns the length of that log.
+func (d *Dataset) Charges() uint64 { return d.charges.length }
+
 // Pages returns up to limit pages of the charge log, from the first on.
 func (d *Dataset) Pages(first uint64, limit int) [][]byte { return d.charges.pages(first, limit) }
 
