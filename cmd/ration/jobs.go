@@ -95,9 +95,13 @@ func newJobsCancel() *cobra.Command {
 			return printJob(command, job)
 		}
 		return printResult(command, job.Raw, func(w io.Writer) {
-			if job.State == client.Abandoned {
+			switch {
+			case job.State == client.Abandoned:
 				fmt.Fprintf(w, "Too late to cancel. %s\n", job.Reason.Message)
-			} else {
+			case job.From == nil: // the cluster has no request under the ID
+				fmt.Fprintf(w, "You have no job %s, and one that is still on its way under that ID will never run. "+
+					"If you meant another, it is not cancelled: find its ID with \"ration jobs\".\n", job.ID)
+			default:
 				fmt.Fprintf(w, "Job %s is %s. Nothing was charged.\n", job.ID, job.State)
 			}
 		})

@@ -80,6 +80,7 @@ func TestCommandLine(t *testing.T) {
 		other := newAnalyst(t, cluster, "second")
 		other.expect(1, `"state":"refused"`, "jobs", "get", "mine", "--json")
 		other.expect(0, `"state":"cancelled".*before any job had it`, "jobs", "cancel", "mine", "--json")
+		other.expect(0, `^You have no job mistyped\b`, "jobs", "cancel", "mistyped")
 		other.expect(0, `"jobs":\[\]`, "jobs", "list", "--json")
 	})
 
