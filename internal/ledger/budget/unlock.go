@@ -60,10 +60,14 @@ func (b *Book) UnlocksByArrival() bool {
 
 // UnlockForArrival unlocks 1/N of the cap of each of a new job's days, if that is the policy.
 func (b *Book) UnlockForArrival(days day.Range) {
-	if !b.UnlocksByArrival() {
-		return
+	if b.UnlocksByArrival() {
+		b.UnlockPart(days, int64(b.settings.PolicyParameter()))
 	}
-	n := privacy.Rho(b.settings.PolicyParameter())
+}
+
+// UnlockPart unlocks one of so many equal parts of the cap of each day, whatever the policy.
+func (b *Book) UnlockPart(days day.Range, parts int64) {
+	n := privacy.Rho(parts)
 	for r, i := range b.loadedDays(days) {
 		r.raise(i, min(r.unlocked[i]+(b.cap+n-1)/n, b.cap))
 	}

@@ -146,6 +146,23 @@ func TestAnArrivalUnlocksEachOfItsDaysOnceWhicheverShardWasAway(t *testing.T) {
 	}
 }
 
+func TestAShardThatWasAwayUnlocksAsThePolicyWasAtTheArrival(t *testing.T) {
+	for _, later := range []*budget.Settings{{Policy: budget.PolicyDPFN, Parameter: 2}, {Policy: budget.PolicyDPFN, Parameter: 100}, locked()} {
+		c := newCluster(t, 2, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 10})
+		c.cut(0)
+		c.wantState(c.submit(newJob("wide", 27, 28, testCap)), pb.State_STATE_WAITING)
+		c.change(func(version uint64, dataset *pb.DatasetChange) {
+			dataset.Settings, dataset.SettingsVersion = pb.EncodeOrdered(later), version
+		})
+		c.run(time.Second)
+		c.members[0].restart()
+		c.run(5 * time.Second)
+		if away, home := c.block(27).Unlocked, c.block(28).Unlocked; away != testCap/10 || home != testCap/10 {
+			t.Errorf("after a change to %v, the days have %d and %d unlocked", later, away, home)
+		}
+	}
+}
+
 func TestAJobWithNoPatienceRunsOnWhatItsArrivalUnlocks(t *testing.T) {
 	c := newCluster(t, 2, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 10})
 	for first, want := range []pb.State{pb.State_STATE_ANSWERED, pb.State_STATE_EXPIRED} {

@@ -96,6 +96,7 @@ func (s *Shard) noteArrival(claim *pb.Claim) {
 		s.arrivals.unlocked[s.index]++
 		s.arrivals.append(&pb.Listings{Arrivals: []*pb.Arrival{{
 			Number: s.arrivals.unlocked[s.index], Claim: claim, CatalogVersion: max(d.settingsVersion, s.DataVersion(claim)),
+			Parts: int64(d.book.Settings().PolicyParameter()),
 		}}})
 	}
 }
@@ -115,7 +116,11 @@ func (s *Shard) learn(arrived *pb.Listings) pb.Status {
 		}
 		if last := &s.arrivals.unlocked[ledger.Home(claim.Days(), s.shards)]; arrival.Number > *last {
 			*last = arrival.Number
-			s.datasets[claim.Dataset].book.UnlockForArrival(claim.Days())
+			if book := s.datasets[claim.Dataset].book; arrival.Parts > 0 {
+				book.UnlockPart(claim.Days(), arrival.Parts)
+			} else {
+				book.UnlockForArrival(claim.Days())
+			}
 		}
 	}
 	return pb.Status_STATUS_OK

@@ -1413,8 +1413,10 @@ type Arrival struct {
 	Claim  *Claim `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The least catalog version that a shard must have.
 	CatalogVersion uint64 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The policy's N when the job arrived. If it is 0, the shard takes its own.
+	Parts         int64 `protobuf:"varint,4,opt,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Arrival) Reset() {
@@ -1464,6 +1466,13 @@ func (x *Arrival) GetClaim() *Claim {
 func (x *Arrival) GetCatalogVersion() uint64 {
 	if x != nil {
 		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *Arrival) GetParts() int64 {
+	if x != nil {
+		return x.Parts
 	}
 	return 0
 }
@@ -3266,11 +3275,12 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\rmissed_millis\x18\x05 \x01(\x03R\fmissedMillis\"r\n" +
 	"\bListings\x122\n" +
 	"\blistings\x18\x01 \x03(\v2\x16.ration.ledger.ListingR\blistings\x122\n" +
-	"\barrivals\x18\x02 \x03(\v2\x16.ration.ledger.ArrivalR\barrivals\"v\n" +
+	"\barrivals\x18\x02 \x03(\v2\x16.ration.ledger.ArrivalR\barrivals\"\x8c\x01\n" +
 	"\aArrival\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"H\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12\x14\n" +
+	"\x05parts\x18\x04 \x01(\x03R\x05parts\"H\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\x04R\x05pages\x12\x14\n" +
