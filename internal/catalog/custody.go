@@ -1,8 +1,8 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
+	"reflect"
 	"slices"
 	"time"
 
@@ -16,18 +16,44 @@ import (
 // answer is on one of the rest. Once those have copied all they have to its keepers, the
 // cluster is *settled*, and the count starts again. The catalog records those moments.
 
+// A Disk is what a node keeps its answers on.
+type Disk struct {
+	ID uint64
+	// Later is true if it is not the first that the node had.
+	Later bool
+}
+
+// firstDisk stands for the disk of a node from release 0.2.0, which listed none.
+const firstDisk = 1
+
+func (d Disk) is(name uint64) bool { return name == d.ID || name == firstDisk && !d.Later }
+
+// IsAmong reports whether a list of a Custody has the disk.
+func (d Disk) IsAmong(names []uint64) bool { return slices.ContainsFunc(names, d.is) }
+
+// Others returns the rest of such a list.
+func (d Disk) Others(names []uint64) (others []uint64) {
+	for _, name := range names {
+		if !d.is(name) {
+			others = append(others, name)
+		}
+	}
+	return others
+}
+
 // Custody is what the catalog knows of one node's answers.
 type Custody struct {
-	// Disk names the disk that the node had when the cluster last settled, or its first since. It is 0 if neither is known.
-	Disk uint64
+	// Disks names the disk that the node had when the cluster last settled, and those listed since.
+	// A node takes answers on no other, so none can leave unnoticed.
+	Disks []uint64
 	// Accounted is true if the node is out of service, and the others have all that it had.
 	Accounted bool
 	// FewZones is true if the node has served since then in a cluster whose writes need only one zone.
 	// Only then can one of its answers have all of its copies in the node's zone.
 	FewZones bool
-	// Awaited names an earlier disk of the node, until that is back, if so many went at once that
+	// Awaited names earlier disks of the node, each until it is back, if so many went at once that
 	// they may have the only copies of some answers. They may only be mounted late.
-	Awaited uint64
+	Awaited []uint64
 }
 
 // CustodyOf returns the zero Custody for a node that the View does not list.
@@ -63,7 +89,11 @@ func (v *View) SpreadsOverZones() bool {
 
 // followArrangement brings the custody in line with nodes that have just been arranged.
 func (v *View) followArrangement(change *catalogpb.Arrange) {
-	v.custody = slices.Concat(v.custody, make([]Custody, len(v.Nodes)-len(v.custody)))
+	var added Custody
+	if !v.Allows(Release030) {
+		added.Disks = []uint64{firstDisk}
+	}
+	v.custody = slices.Concat(v.custody, slices.Repeat([]Custody{added}, len(v.Nodes)-len(v.custody)))
 	for _, node := range change.Nodes {
 		if NodeState(node.State) == Removed && !change.LosesAnswers {
 			v.custody[node.Id-1].Accounted = true
@@ -79,45 +109,58 @@ func (v *View) followArrangement(change *catalogpb.Arrange) {
 	}
 }
 
-// settled returns the custody after the cluster has settled with these disks.
-func (v *View) settled(disks map[uint32]uint64) []Custody {
+// settled returns the custody after the cluster has settled, and the nodes that have left a disk since it last did.
+func (v *View) settled(change *catalogpb.Settle) (custody []Custody, replaced []transport.NodeID) {
 	custody, fewZones := make([]Custody, len(v.Nodes)), !v.SpreadsOverZones()
-	var replaced []transport.NodeID
 	for i, node := range v.Nodes {
-		was, disk := v.CustodyOf(node.ID), disks[uint32(node.ID)]
+		was, disk := v.CustodyOf(node.ID), diskIn(change, node.ID)
 		custody[i] = Custody{Accounted: true, Awaited: was.Awaited}
 		if node.State != Active {
 			continue
 		}
-		custody[i] = Custody{Disk: disk, FewZones: fewZones, Awaited: was.Awaited}
-		if disk == was.Awaited {
-			custody[i].Awaited = 0
-		} else if was.Disk != 0 && was.Disk != disk {
+		custody[i] = Custody{Disks: []uint64{disk.ID}, FewZones: fewZones, Awaited: disk.Others(was.Awaited)}
+		if disk.Others(was.Disks) != nil {
 			replaced = append(replaced, node.ID)
 		}
 	}
 	if v.CouldHoldEveryCopy(replaced) {
 		for _, id := range replaced {
-			custody[id-1].Awaited = cmp.Or(custody[id-1].Awaited, v.CustodyOf(id).Disk)
+			custody[id-1].Awaited = slices.Concat(custody[id-1].Awaited, diskIn(change, id).Others(v.CustodyOf(id).Disks))
 		}
 	}
-	return custody
+	return custody, replaced
+}
+
+func newSettle(view *View, disks map[transport.NodeID]Disk) *catalogpb.Settle {
+	change := &catalogpb.Settle{BaseVersion: view.Arranged, Disks: map[uint32]uint64{}}
+	for id, disk := range disks {
+		change.Disks[uint32(id)] = disk.ID
+		if disk.Later {
+			change.OnLaterDisks = append(change.OnLaterDisks, uint32(id))
+		}
+	}
+	return change
+}
+
+func diskIn(change *catalogpb.Settle, id transport.NodeID) Disk {
+	return Disk{change.Disks[uint32(id)], slices.Contains(change.OnLaterDisks, uint32(id))}
 }
 
 // Settle records, unless it is no news, that under a view's nodes every answer is on all
-// of its keepers. disks names the disk of each active node.
-func (c *Catalog) Settle(ctx context.Context, view *View, disks map[uint32]uint64) error {
-	if slices.Equal(view.custody, view.settled(disks)) {
+// of its keepers. disks has the disk of each active node.
+func (c *Catalog) Settle(ctx context.Context, view *View, disks map[transport.NodeID]Disk) error {
+	change := newSettle(view, disks)
+	if settled, _ := view.settled(change); reflect.DeepEqual(view.custody, settled) {
 		return nil
 	}
-	change := &catalogpb.Settle{BaseVersion: view.Arranged, Disks: disks}
 	_, err := c.commit(ctx, ClusterActor, &catalogpb.Entry{Change: &catalogpb.Entry_Settle{Settle: change}})
 	return err
 }
 
-// NoteFirstDisks records the disks of nodes that have entered service since the cluster settled, and so take answers.
-func (c *Catalog) NoteFirstDisks(ctx context.Context, view *View, disks map[uint32]uint64) error {
-	change := &catalogpb.Settle{BaseVersion: view.Arranged, Disks: disks, OnlyFirstDisks: true}
+// ListDisk adds a disk to those of this node's Custody.
+func (c *Catalog) ListDisk(ctx context.Context, disk Disk) error {
+	change := newSettle(c.View(), map[transport.NodeID]Disk{c.config.Self: disk})
+	change.OnlyListing = true
 	_, err := c.commit(ctx, ClusterActor, &catalogpb.Entry{Change: &catalogpb.Entry_Settle{Settle: change}})
 	return err
 }
@@ -126,19 +169,18 @@ func (v *View) settle(change *catalogpb.Settle) error {
 	if change.BaseVersion != v.Arranged {
 		return errNodesChanged
 	}
-	if change.OnlyFirstDisks {
+	if change.OnlyListing {
 		v.custody = slices.Clone(v.custody)
 		for i := range v.custody {
-			v.custody[i].Disk = cmp.Or(v.custody[i].Disk, change.Disks[uint32(i+1)])
+			if disk := diskIn(change, transport.NodeID(i+1)); disk.ID != 0 {
+				v.custody[i].Disks = append(disk.Others(v.custody[i].Disks), disk.ID)
+			}
 		}
 		return nil
 	}
-	settled := v.settled(change.Disks)
-	for i, was := range v.custody {
-		if was.Disk != 0 && settled[i].Disk != 0 && was.Disk != settled[i].Disk {
-			v.LostAnswersAcknowledged = time.Time{} // more may have gone with that disk
-		}
+	var replaced []transport.NodeID
+	if v.custody, replaced = v.settled(change); len(replaced) > 0 {
+		v.LostAnswersAcknowledged = time.Time{} // more may have gone with those disks
 	}
-	v.custody = settled
 	return nil
 }

@@ -1124,10 +1124,12 @@ type Settle struct {
 	BaseVersion uint64 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	// Of the active nodes, by ID.
 	Disks map[uint32]uint64 `protobuf:"bytes,2,rep,name=disks,proto3" json:"disks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// The cluster has not settled. Only the disks of nodes that have none on record are noted.
-	OnlyFirstDisks bool `protobuf:"varint,3,opt,name=only_first_disks,json=onlyFirstDisks,proto3" json:"only_first_disks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The cluster has not settled. The disks are only added to those that their nodes have used.
+	OnlyListing bool `protobuf:"varint,3,opt,name=only_listing,json=onlyListing,proto3" json:"only_listing,omitempty"`
+	// The nodes whose disk is not the first that they had.
+	OnLaterDisks  []uint32 `protobuf:"varint,4,rep,packed,name=on_later_disks,json=onLaterDisks,proto3" json:"on_later_disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settle) Reset() {
@@ -1174,11 +1176,18 @@ func (x *Settle) GetDisks() map[uint32]uint64 {
 	return nil
 }
 
-func (x *Settle) GetOnlyFirstDisks() bool {
+func (x *Settle) GetOnlyListing() bool {
 	if x != nil {
-		return x.OnlyFirstDisks
+		return x.OnlyListing
 	}
 	return false
+}
+
+func (x *Settle) GetOnLaterDisks() []uint32 {
+	if x != nil {
+		return x.OnLaterDisks
+	}
+	return nil
 }
 
 // ReportLoss says, for people, what a node has found to be lost for good.
@@ -1977,11 +1986,12 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\v2\x14.ration.catalog.NodeR\x05nodes\x125\n" +
 	"\tplacement\x18\x03 \x03(\v2\x17.ration.catalog.MembersR\tplacement\x12#\n" +
 	"\rloses_answers\x18\x04 \x01(\bR\flosesAnswers\x12\x1a\n" +
-	"\bexamined\x18\x05 \x01(\x04R\bexamined\"\xc8\x01\n" +
+	"\bexamined\x18\x05 \x01(\x04R\bexamined\"\xe7\x01\n" +
 	"\x06Settle\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x127\n" +
-	"\x05disks\x18\x02 \x03(\v2!.ration.catalog.Settle.DisksEntryR\x05disks\x12(\n" +
-	"\x10only_first_disks\x18\x03 \x01(\bR\x0eonlyFirstDisks\x1a8\n" +
+	"\x05disks\x18\x02 \x03(\v2!.ration.catalog.Settle.DisksEntryR\x05disks\x12!\n" +
+	"\fonly_listing\x18\x03 \x01(\bR\vonlyListing\x12$\n" +
+	"\x0eon_later_disks\x18\x04 \x03(\rR\fonLaterDisks\x1a8\n" +
 	"\n" +
 	"DisksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

@@ -187,6 +187,9 @@ func (s *Store) sync(arrivals []*arrival) {
 		records = append(records, a.records...)
 	}
 	err := s.withShelf(func(shelf *shelf) error {
+		if err := s.checkFolder(shelf); err != nil {
+			return err
+		}
 		err := shelf.write(records)
 		if err != nil && shelf.refused.Swap(&records) == nil {
 			s.nudge()
@@ -200,6 +203,13 @@ func (s *Store) sync(arrivals []*arrival) {
 		s.unsyncedBytes.Add(-int64(a.bytes))
 		a.result <- err
 	}
+}
+
+func (s *Store) checkFolder(shelf *shelf) error {
+	if s.config.CheckFolder == nil {
+		return nil
+	}
+	return s.config.CheckFolder(shelf.folder)
 }
 
 // countStandIns shows in Status the records that were written in the place of a keeper.
@@ -228,6 +238,9 @@ func (s *Store) vouch(shelf *shelf, keys []recordKey, version uint64) (vouched [
 	view := s.steering.Load()
 	if view.Version < version {
 		return nil, fmt.Errorf("node %d has yet to act on version %d of the catalog", s.self, version)
+	}
+	if err := s.checkFolder(shelf); err != nil {
+		return nil, err
 	}
 	l := s.layoutOf(view)
 	keys = slices.DeleteFunc(keys, func(key recordKey) bool { return !slices.Contains(l.Keepers(key.stripe()), s.self) })

@@ -59,7 +59,9 @@ type Config struct {
 	Linger time.Duration
 	// OnLost, if set, is told of each read that fails with ErrLost.
 	OnLost func(Key)
-	FS     vfs.FS // nil is the real file system
+	// CheckFolder, if set, can refuse to let others rely on the copies in a Status.Folder. It must not block.
+	CheckFolder func(folder uint64) error
+	FS          vfs.FS // nil is the real file system
 }
 
 // limits are the same on every node. Only tests shorten them.

@@ -17,15 +17,17 @@ type answersReport struct {
 	Missing, Surplus int
 	Fault            string
 	Closed           bool // by that fault, so that it cannot be read either
-	Opened           bool // so that Disk is known
 	// Disk changes if the node's answers, or all of its data, are emptied or rolled back.
-	Disk uint64
+	Disk      uint64
+	LaterDisk bool
 }
+
+func (r answersReport) disk() catalog.Disk { return catalog.Disk{ID: r.Disk, Later: r.LaterDisk} }
 
 func (n *node) reportAnswers() answersReport {
 	status := n.answers.Status()
-	r := answersReport{Version: status.Version, Missing: status.Missing, Surplus: status.Surplus, Disk: status.Folder ^ n.host.Disk()}
-	r.Opened = status.Folder != 0
+	disk, _ := n.diskOf(status.Folder)
+	r := answersReport{Version: status.Version, Missing: status.Missing, Surplus: status.Surplus, Disk: disk.ID, LaterDisk: disk.Later}
 	if status.Fault != nil {
 		r.Fault, r.Closed = diskFault(status.Fault), status.Folder == 0
 	}
@@ -71,14 +73,15 @@ func isSilent(node catalog.Node, r report) bool {
 func lostDisks(view *catalog.View, reports []report) (gone []transport.NodeID, mayBeNeeded func(transport.NodeID) bool) {
 	for _, node := range view.Nodes {
 		custody, r := view.CustodyOf(node.ID), reports[node.ID-1]
-		hasNewDisk := r.isReady() && custody.Disk != 0 && custody.Disk != r.Answers.Disk
-		if !custody.Accounted && !isSilent(node, r) && (hasNewDisk || node.State == catalog.Removed) {
+		hasLeftDisk := r.isReady() && r.Answers.disk().Others(custody.Disks) != nil
+		if !custody.Accounted && !isSilent(node, r) && (hasLeftDisk || node.State == catalog.Removed) {
 			gone = append(gone, node.ID)
 		}
 	}
 	anyMayBeLost := view.CouldHoldEveryCopy(gone)
 	return gone, func(id transport.NodeID) bool {
-		return anyMayBeLost || !view.CustodyOf(id).Accounted || hasAwaitedDisk(view, id, reports[id-1])
+		custody, r := view.CustodyOf(id), reports[id-1]
+		return anyMayBeLost || !custody.Accounted || r.isReady() && r.Answers.disk().IsAmong(custody.Awaited)
 	}
 }
 
@@ -111,11 +114,15 @@ func checkSilentNodes(view *catalog.View, reports []report) (found problems) {
 func checkAwaitedDisk(view *catalog.View, id transport.NodeID, reports []report) (found problems) {
 	var awaiting []transport.NodeID
 	for _, node := range view.Nodes {
-		if view.CustodyOf(node.ID).Awaited != 0 {
+		if view.CustodyOf(node.ID).Awaited != nil {
 			awaiting = append(awaiting, node.ID)
 		}
 	}
-	if slices.Contains(awaiting, id) && len(awaiting) >= view.FewestCopies() && !hasAwaitedDisk(view, id, reports[id-1]) {
+	away := view.CustodyOf(id).Awaited
+	if r := reports[id-1]; r.isReady() {
+		away = r.Answers.disk().Others(away)
+	}
+	if away != nil && len(awaiting) >= view.FewestCopies() {
 		found.add(onEarlierDisks(reports), "nodes %v came back on other disks together, and their earlier ones may have the only copies of some answers", awaiting)
 	}
 	return found
@@ -129,36 +136,21 @@ func onEarlierDisks(reports []report) stakes {
 	return answers
 }
 
-func hasAwaitedDisk(view *catalog.View, id transport.NodeID, r report) bool {
-	return r.isReady() && r.Answers.Disk != 0 && r.Answers.Disk == view.CustodyOf(id).Awaited
-}
-
 var errUnsettled = errors.New("some answers are not on all of their keepers")
 
 // settle records in the catalog that the reports show every answer on all of its keepers.
 func (n *node) settle(ctx context.Context, view *catalog.View, reports []report) error {
-	disks := map[uint32]uint64{}
+	disks := map[transport.NodeID]catalog.Disk{}
 	for _, node := range view.NodesIn(catalog.Active) {
 		if !reports[node.ID-1].isReady() {
 			return errUnsettled
 		}
-		disks[uint32(node.ID)] = reports[node.ID-1].Answers.Disk
+		disks[node.ID] = reports[node.ID-1].Answers.disk()
 	}
 	if len(checkAnswers(view, reports)) > 0 {
 		return errUnsettled
 	}
 	return n.catalog.Settle(ctx, view, disks)
-}
-
-// firstDisks returns the disks of the nodes in service that have none on record.
-func firstDisks(view *catalog.View, reports []report) map[uint32]uint64 {
-	disks := map[uint32]uint64{}
-	for _, node := range view.NodesIn(catalog.Active) {
-		if r := reports[node.ID-1]; view.CustodyOf(node.ID).Disk == 0 && r.isReady() && r.Answers.Opened {
-			disks[uint32(node.ID)] = r.Answers.Disk
-		}
-	}
-	return disks
 }
 
 // noteLostAnswer has reportLosses tell the cluster. A retry of an answer whose loss a

@@ -77,14 +77,18 @@ func TestDrainingNodesThatReturnOnOtherDisksAreStillNeeded(t *testing.T) {
 
 func TestANodeIsNeededWhileItsEarlierDiskMayHaveTheOnlyCopies(t *testing.T) {
 	for script, needed := range map[string]bool{
-		"empty1 empty4 settle drain1 settle":                                         true,
-		"empty1 empty4 settle drain1 mount1":                                         false,
-		"empty1 empty4 settle mount4 settle drain1":                                  false,
-		"empty1 empty4 settle drain4 force4 settle lose1":                            true,
-		"empty1 settle empty4 settle drain1":                                         false,
-		"empty1 empty2 empty3 settle drain1":                                         false, // in one zone
-		"drain1 drain4 settle resume1 resume4 note empty1 empty4 note settle drain1": true,
-		"empty4 empty7 settle drain1":                                                false,
+		"empty1 empty4 settle drain1 settle":                                           true,
+		"empty1 empty4 settle drain1 mount1":                                           false,
+		"empty1 empty4 settle mount4 settle drain1":                                    false,
+		"empty1 empty4 settle drain4 force4 settle lose1":                              true,
+		"empty1 settle empty4 settle drain1":                                           false,
+		"empty1 empty2 empty3 settle drain1":                                           false, // in one zone
+		"drain1 drain4 settle resume1 resume4 list1 list4 empty1 empty4 settle drain1": true,
+		"empty1 empty4 settle mount1 mount4 settle drain1":                             true,
+		"empty1 empty4 settle mount1 settle mount4 settle drain1":                      false,
+		"empty1 empty4 list1 list4 mount1 mount4 settle drain1":                        true,
+		"empty1 empty4 mount1 mount4 settle drain1":                                    false, // they took no answers
+		"empty4 empty7 settle drain1":                                                  false,
 	} {
 		view := playScript(t, "aaabbbccc", "settle "+script)
 		reports := view.reports(catalog.Draining)
@@ -98,15 +102,44 @@ func TestANodeIsNeededWhileItsEarlierDiskMayHaveTheOnlyCopies(t *testing.T) {
 	}
 }
 
+func TestTheDisksOfAnEarlierReleaseAreAwaitedUnlisted(t *testing.T) {
+	for script, needed := range map[string]bool{
+		"settle drain1":                             false,
+		"empty1 empty4 settle drain1":               true,
+		"empty1 empty4 list1 list4 settle drain1":   true,
+		"empty1 empty4 mount1 mount4 settle drain1": false,
+		"empty1 empty4 settle mount1 settle drain1": false,
+	} {
+		view := playScript(t, "aaabbbccc", script)
+		if found := checkAwaitedDisk(view.View, 1, view.reports(catalog.Draining)); len(found) > 0 != needed {
+			t.Errorf("after %q: %v", script, found.texts())
+		}
+	}
+}
+
+// A scriptedView begins as a cluster of release 0.2.0.
 type scriptedView struct {
 	*catalog.View
 	disks map[uint32]uint64
 }
 
+const originalDisk = 100
+
+func (v scriptedView) settle(disks map[uint32]uint64, onlyListing bool) *catalogpb.Entry {
+	change := &catalogpb.Settle{BaseVersion: v.Arranged, Disks: disks, OnlyListing: onlyListing}
+	for id, disk := range disks {
+		if disk != originalDisk {
+			change.OnLaterDisks = append(change.OnLaterDisks, id)
+		}
+	}
+	return &catalogpb.Entry{Change: &catalogpb.Entry_Settle{Settle: change}}
+}
+
 func (v scriptedView) reports(alsoUp ...catalog.NodeState) []report {
 	reports := make([]report, len(v.Nodes))
 	for _, node := range v.NodesIn(append(alsoUp, catalog.Active)...) {
-		reports[node.ID-1] = report{Node: apitypes.NodeStatus{Up: true}, Answers: answersReport{Disk: v.disks[uint32(node.ID)], Opened: true}}
+		disk := v.disks[uint32(node.ID)]
+		reports[node.ID-1] = report{Node: apitypes.NodeStatus{Up: true}, Answers: answersReport{Disk: disk, LaterDisk: disk != originalDisk}}
 	}
 	return reports
 }
@@ -123,22 +156,22 @@ func playScript(t *testing.T, zones, script string) scriptedView {
 	var nodes []catalog.Node
 	for i, zone := range zones {
 		nodes = append(nodes, catalog.Node{ID: transport.NodeID(i + 1), Zone: string(zone), PeerAddress: fmt.Sprint(i)})
-		v.disks[uint32(i+1)] = 1
+		v.disks[uint32(i+1)] = originalDisk
 	}
 	founding, _, err := catalog.Found(nodes, 1, 3)
 	if err != nil {
 		t.Fatal(err)
 	}
+	founding.Release = uint32(catalog.Release020)
 	apply(founding)
 	states := map[string]catalog.NodeState{"drain": catalog.Draining, "lose": catalog.Lost, "resume": catalog.Active, "force": catalog.Removed}
 	for step := range strings.FieldsSeq(script) {
 		verb, id := step[:len(step)-1], uint32(step[len(step)-1]-'0')
 		switch {
 		case step == "settle":
-			apply(&catalogpb.Entry{Change: &catalogpb.Entry_Settle{Settle: &catalogpb.Settle{BaseVersion: v.Arranged, Disks: v.disks}}})
-		case step == "note":
-			change := &catalogpb.Settle{BaseVersion: v.Arranged, Disks: firstDisks(v.View, v.reports()), OnlyFirstDisks: true}
-			apply(&catalogpb.Entry{Change: &catalogpb.Entry_Settle{Settle: change}})
+			apply(v.settle(v.disks, false))
+		case verb == "list":
+			apply(v.settle(map[uint32]uint64{id: v.disks[id]}, true))
 		case verb == "empty":
 			v.disks[id]++
 		case verb == "mount":

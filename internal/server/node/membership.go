@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"net/url"
@@ -131,9 +130,7 @@ func (n *node) replaceSilentNodes(ctx context.Context) {
 		asked := n.catalog.View()
 		reports := n.gather(ctx, asked)
 		n.recordRelease(ctx, asked, reports)
-		if err, disks := n.settle(ctx, asked, reports), firstDisks(asked, reports); errors.Is(err, errUnsettled) && len(disks) > 0 {
-			_ = n.catalog.NoteFirstDisks(ctx, asked, disks) // the next look tries again
-		}
+		_ = n.settle(ctx, asked, reports) // the next look tries again
 		for i, report := range reports {
 			id := transport.NodeID(i + 1)
 			// A node whose disk has failed answers, and is of no more use than one that doesn't.

@@ -19,10 +19,13 @@ import (
 // It is at most mountInterval, and mountIntervalPerNode for each node.
 const mountInterval, mountIntervalPerNode = 500 * time.Millisecond, 100 * time.Millisecond
 
+// settleTries is how many looks a node that can be spared waits for the cluster to settle. A full folder never lets it.
+const settleTries = 30
+
 // watchDisk starts the node again if data_dir is no longer the folder that it claimed. One that is only
 // hidden may have votes and copies by now, so the node keeps to it until the cluster can spare them.
 func (n *node) watchDisk(ctx context.Context, stop context.CancelCauseFunc) {
-	for waiting := false; ; {
+	for waiting, tries := false, 0; ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -30,7 +33,7 @@ func (n *node) watchDisk(ctx context.Context, stop context.CancelCauseFunc) {
 		}
 		hidden, emptied := n.folderState()
 		switch {
-		case emptied || hidden && n.mayLeaveDisk(ctx):
+		case emptied || hidden && n.mayLeaveDisk(ctx, &tries):
 			n.logger.Warn("data_dir was emptied, moved or mounted over; starting again with what is there now")
 			stop(errStartAgain)
 			return
@@ -52,7 +55,7 @@ func (n *node) folderState() (hidden, emptied bool) {
 }
 
 // mayLeaveDisk is true for one node at a time: each says that it is leaving before it asks the others.
-func (n *node) mayLeaveDisk(ctx context.Context) (may bool) {
+func (n *node) mayLeaveDisk(ctx context.Context, tries *int) (may bool) {
 	n.leavingDisk.Store(true)
 	defer func() { n.leavingDisk.Store(may) }()
 	view := n.catalog.View()
@@ -60,7 +63,17 @@ func (n *node) mayLeaveDisk(ctx context.Context) (may bool) {
 	if n.catalog.BehindMark() || view.Version == 1 && n.host.Stateless() {
 		return true
 	}
-	return canSpare(view, n.transport.Self(), n.gather(ctx, view), n.host.Stateless())
+	self, reports := n.transport.Self(), n.gather(ctx, view)
+	if !canSpare(view, self, slices.Clone(reports), n.host.Stateless()) {
+		return false
+	}
+	// Unless the cluster settles between two nodes, they count as having left their folders together.
+	gone, _ := lostDisks(view, reports)
+	if len(gone) == 0 || !reports[self-1].Answers.disk().IsAmong(view.CustodyOf(self).Disks) || *tries >= settleTries {
+		return true
+	}
+	*tries++
+	return n.settle(ctx, view, reports) == nil
 }
 
 // canSpare reports whether the other nodes have every copy that they should, and majorities without this one.

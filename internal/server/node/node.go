@@ -58,8 +58,9 @@ type node struct {
 	jobs        *pipeline.Service
 	host        *replica.Host
 
-	urls                 sync.Map    // by node ID, as each last said
-	answersLost          atomic.Bool // and the catalog has yet to be told
+	urls                 sync.Map      // by node ID, as each last said
+	answersLost          atomic.Bool   // and the catalog has yet to be told
+	unlistedFolder       atomic.Uint64 // of answers, if it has refused some for that
 	frozenGroups         atomic.Pointer[[]replica.GroupID]
 	installedCertificate atomic.Pointer[tls.Certificate] // from the files
 	chosenCertificate    atomic.Pointer[certificateChoice]
@@ -189,7 +190,7 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 	defer n.store.Close()
 	n.answers, err = answerstore.Open(answerstore.Config{
 		Cores: n.admission.Cores, Dir: answersFolder, Transport: n.transport, Catalog: n.catalog,
-		Linger: answerstore.DefaultLinger, OnLost: n.noteLostAnswer, Logger: n.logger,
+		Linger: answerstore.DefaultLinger, OnLost: n.noteLostAnswer, CheckFolder: n.checkListed, Logger: n.logger,
 	})
 	if err != nil {
 		return err
@@ -219,6 +220,7 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 	loops.Go(func() { n.reportLosses(ctx) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
+	loops.Go(func() { n.listDisk(ctx) })
 	loops.Go(func() { n.watchDisk(ctx, stop) })
 	loops.Go(func() { n.followFreeDisk(ctx) })
 	loops.Go(func() { returnMemoryWhenIdle(ctx) })

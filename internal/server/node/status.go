@@ -61,7 +61,8 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 		r.Node.CertificateEnds = certificate.Leaf.NotAfter
 		r.Node.CertificateSHA256 = fmt.Sprintf("%x", sha256.Sum256(certificate.Leaf.Raw))
 	}
-	r.Disk, r.Exposed = n.host.Disk(), n.host.Exposed()
+	r.Disk, _ = n.host.Disk()
+	r.Exposed = n.host.Exposed()
 	r.HiddenFolder, _ = n.folderState()
 	r.Answers, r.LostDays = n.reportAnswers(), blocks.Lost
 	r.Node.AnswersMissing, r.LeavingDisk = r.Answers.Missing, n.leavingDisk.Load()
