@@ -390,7 +390,7 @@ class Ledger:
         self.unseen: set[int] = set()
         self.absent: list[int] = []
         # Of the jobs whose home is absent: what the answers cost, and what the other shards show.
-        self.unseen_released, self.unseen_shown = Totals(), Totals()
+        self.unseen_released, self.unseen_shown, self.unseen_charged = Totals(), Totals(), Totals()
         self.datasets: set[str] = set()
 
     def fail(self, code: str, message: str) -> None:
@@ -595,6 +595,8 @@ class Ledger:
         if not any_charged:
             return
         self.commit(days, cost)
+        if last in self.unseen:
+            self.unseen_charged.add(days, cost)
         is_whole = payment is not None and count >= self.width_of(days)
         if not is_whole:
             unseen = self.unseen_shards(days)
@@ -637,9 +639,19 @@ class Ledger:
             self.join_parts(parts)
         self.ended = True
 
+    def count_unseen(self, signed: Terms) -> None:
+        """Count a release whose home is absent. If all its shards are, nothing else has counted it."""
+        days = range(signed.first, signed.last + 1)
+        is_hidden = len(self.unseen_shards(days)) == self.width_of(days)
+        (self.committed if is_hidden else self.unseen_released).add(days, signed.cost)
+
     def check_unseen_homes(self) -> None:
         """Require the shards that are shown to have paid, day by day, for the answers of absent homes."""
-        for day, missing in (self.unseen_released.by_day() - self.unseen_shown.by_day()).items():
+        released = self.unseen_released.by_day()
+        for day, uncounted in (released - self.unseen_charged.by_day()).items():
+            if day in self.unseen:
+                self.committed.add(range(day, day + 1), uncounted)
+        for day, missing in (released - self.unseen_shown.by_day()).items():
             if day not in self.unseen:
                 lacking = f"{to_date(day)} lacks {to_rho(missing)} of what the answers of absent shards cost"
                 self.fail("missing_charge", f"{lacking}. {OR_LATER}")
@@ -842,11 +854,9 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
     if receipt.price > receipt.cost:
         short = f"paid {to_rho(receipt.cost)} for noise that costs {to_rho(receipt.price)}"
         return Problem("underpriced", f"{name} {short}")
-    if days[-1] in ledger.unseen:
-        return None
     if not 0 <= home < ledger.shard_count:
         return Problem("missing_charge", f"{name} was charged by shard {home}, which is not in the export")
-    if mark and mark.length > ledger.shards[home].at.length:
+    if mark and days[-1] not in ledger.unseen and mark.length > ledger.shards[home].at.length:
         past = f"charge {mark.length} of shard {home}, past its end"
         return Problem("rolled_back", f"{name} is {past}. {OR_LATER}")
     if analyst:
@@ -895,8 +905,10 @@ def check_seal(ledger: Ledger, rows: Iterator[Row], counts: Counter[str]) -> Non
         signed = read_terms(terms)
         if signed.last in ledger.unseen:
             if counted != signed:
-                ledger.unseen_released.add(range(signed.first, signed.last + 1), signed.cost)
-            counted = signed
+                ledger.count_unseen(signed)
+            if first_answer and answer != first_answer:
+                ledger.fail("two_answers", f"one charge at {signed} has paid for two different answers")
+            counted, first_answer = signed, first_answer or answer
             continue
         counted, is_reuse = count_lost(ledger, counted, signed), last
         counts["unmarked"] += not is_marked
@@ -911,6 +923,8 @@ def check_seal(ledger: Ledger, rows: Iterator[Row], counts: Counter[str]) -> Non
             fail_answer(ledger, number, problem)
     if earlier and ledger.earlier and earlier.last not in ledger.unseen:
         count_lost(ledger, counted, earlier)
+    elif earlier and ledger.earlier and counted != earlier:
+        ledger.count_unseen(earlier)
 
 
 def check_charge(name: str, claimed: Payment, paid: Payment | None) -> Problem | None:
@@ -934,6 +948,11 @@ def check_job(ledger: Ledger, name: str, rows: Iterator[Row], counts: Counter[st
             paid = paid or Payment(terms, seal, place, chain, is_whole=last)
             continue
         signature, is_reuse = last, chain is None
+        if ledger.unseen and read_terms(terms).last in ledger.unseen:
+            if first_signature not in (None, signature):
+                fail_answer(ledger, number, Problem("two_answers", f"{name} was given two different answers"))
+            first_signature = signature
+            continue
         problem = None if is_reuse else check_charge(name, Payment(terms, seal, place, chain, True), paid)
         if problem:
             fail_answer(ledger, number, problem)

@@ -66,7 +66,7 @@ func (v *verifier) takeReply(judged verdict) bool {
 		return false
 	case v.unseen.days[opened.Release.Days.Last]:
 		counts.Unseen++
-		v.addSealUse(sealUseOf(v.lines, opened))
+		v.addReceipt(v.lines, opened)
 	default:
 		if opened.Alone {
 			counts.ReceiptsAlone++
@@ -138,15 +138,19 @@ func (v *verifier) checkSealUses() {
 			if use.whole {
 				seen.payment, seen.paid = use.terms, true
 			}
-		case use.line != fromEarlier && v.unseen.days[use.days.Last]:
+		case use.line == fromEarlier && v.earlier == nil:
+		case v.unseen.days[use.days.Last]:
 			if seen.counted != use.terms {
-				v.unseen.released.add(use.days, use.cost)
-				seen.counted = use.terms
+				v.countUnseen(use.terms)
 			}
+			if seen.contradicts(use) {
+				v.fail(CodeTwoAnswers, "one charge at %s has paid for two different answers", use.terms)
+			}
+			seen.counted, seen.answer = use.terms, cmp.Or(seen.answer, use.answer)
 		case use.line != fromEarlier:
 			v.countLost(&seen, use.terms)
 			v.checkUse(&seen, use)
-		case v.earlier != nil && !v.unseen.days[use.days.Last]:
+		default:
 			v.countLost(&seen, use.terms)
 			if seen.contradicts(use) {
 				v.fail(CodeTwoAnswers, "a job at %s had another answer in the earlier export", use.terms)
@@ -192,6 +196,11 @@ func (v *verifier) checkReceipt(seen *jobSoFar, m mention) {
 	}
 	paid, counts := seen.payment, v.report.Answers
 	switch own := !m.reuse; {
+	case v.unseen.days[m.days.Last]:
+		if seen.answered && seen.signature != m.signature {
+			fail(CodeTwoAnswers, "was given two different answers")
+		}
+		seen.signature, seen.answered = m.signature, true
 	case own && (!seen.charged || paid.position != m.position || paid.seal != m.seal):
 		fail(CodeMissingCharge, "should be charge %d of shard %d, but that is for something else", m.position, m.job.home)
 	case own && paid.cost == m.cost && paid.chain != m.chain:
@@ -258,10 +267,10 @@ func (v *verifier) judge(reader *canonical.Reader, text []byte) verdict {
 		return fail(CodeUnderpriced, "paid %s for noise that costs %s", paid, price)
 	}
 	switch {
-	case place == nil || v.unseen.days[opened.Release.Days.Last]:
+	case place == nil:
 	case place.Shard >= v.shards:
 		return fail(CodeMissingCharge, "was charged by shard %d, which is not in the export", place.Shard)
-	case place.Charges > v.heads[place.Shard].length:
+	case place.Charges > v.heads[place.Shard].length && !v.unseen.days[opened.Release.Days.Last]:
 		return fail(CodeRolledBack, "is charge %d of shard %d, whose log ends at %d. %s",
 			place.Charges, place.Shard, v.heads[place.Shard].length, orLater)
 	}

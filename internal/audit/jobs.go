@@ -165,6 +165,9 @@ func (v *verifier) closeAttempt(a attempt) {
 		return
 	}
 	v.commit(a.first.terms)
+	if v.unseen.days[a.first.days.Last] {
+		v.unseen.charged.add(a.first.days, a.first.cost)
+	}
 	shards := v.shardsOf(a.first.days)
 	whole := a.payment != nil && len(a.shards) >= shards
 	if !whole {

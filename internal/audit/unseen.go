@@ -9,12 +9,12 @@ import (
 )
 
 // unseen is what an export admits that it lacks. The report counts each such day as spent to
-// its cap, so an exporter gains nothing by leaving a shard out.
+// its cap, or further if the evidence says so, so an exporter gains nothing by leaving a shard out.
 type unseen struct {
 	days   map[day.Day]bool
 	absent []int // shards
-	// Of the jobs whose home is absent: what the answers cost, and what the other shards show.
-	released, shown totals
+	// Of the jobs whose home is absent: what the answers cost, what the other shards show, and what they have charged.
+	released, shown, charged totals
 }
 
 // skipShard takes the line of a shard that could not be read.
@@ -50,12 +50,23 @@ func (v *verifier) unseenShards(days day.Range) map[int]bool {
 	return shards
 }
 
+// countUnseen counts a signed release whose home is absent.
+func (v *verifier) countUnseen(signed terms) {
+	if len(v.unseenShards(signed.days)) == v.shardsOf(signed.days) { // so no other shard has counted it
+		v.committed.add(signed.days, signed.cost)
+	} else {
+		v.unseen.released.add(signed.days, signed.cost)
+	}
+}
+
 // checkUnseenHomes requires the shards that are shown to have paid for the answers of absent homes.
 // Only a home's charge names its job, so this goes by each day's sum.
 func (v *verifier) checkUnseenHomes() {
-	released, shown := v.unseen.released.byDay(), v.unseen.shown.byDay()
+	released, shown, charged := v.unseen.released.byDay(), v.unseen.shown.byDay(), v.unseen.charged.byDay()
 	for _, d := range slices.Sorted(maps.Keys(released)) {
-		if missing := released[d] - shown[d]; missing > 0 && !v.unseen.days[d] {
+		if v.unseen.days[d] {
+			v.committed.add(day.Range{First: d, Last: d}, max(0, released[d]-charged[d]))
+		} else if missing := released[d] - shown[d]; missing > 0 {
 			v.fail(CodeMissingCharge, "%s lacks %s of what the answers of absent shards cost. %s", d, missing, orLater)
 			v.committed.add(day.Range{First: d, Last: d}, missing)
 			v.lost.add(day.Range{First: d, Last: d}, missing)

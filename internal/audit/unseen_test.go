@@ -1,10 +1,12 @@
 package audit
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"ration/internal/audit/receipt"
+	"ration/internal/day"
 	"ration/internal/privacy"
 )
 
@@ -60,4 +62,31 @@ func TestAnAnswerWithAnAbsentHomeMustBePaidOnTheShardsThatAreShown(t *testing.T)
 	if report.Blocks[0].Spent != wide.Cost {
 		t.Errorf("the first day is %+v", report.Blocks[0])
 	}
+}
+
+func TestAnAbsentShardsDaysAreHeldToTheirCapByWhatWasReleased(t *testing.T) {
+	home, ask := shardCount-1, privacy.Ask{Rho: "0.6"}
+	last := day.Range{First: loaded.Last, Last: loaded.Last}
+	for _, days := range []day.Range{last, loaded} {
+		b := newBooks(t, privacy.Cap{Rho: privacy.Rho(1e12)})
+		b.answer("kept", days, ask)
+		earlier, kept := b.export(), b.answers
+		verifyBoth(t, evidence{export: b.exportWithout(home), earlier: earlier, answers: slices.Concat(kept, kept)})
+		b.reply("lost", b.release(last, ask), &receipt.Charge{Chain: make([]byte, 32), Charges: 1, Shard: home})
+		for _, e := range []evidence{{answers: b.answers}, {answers: b.answers[1:], earlier: earlier}} {
+			e.export = b.exportWithout(home)
+			report := verifyBoth(t, e, CodeOverCap)
+			if block := report.Blocks[len(report.Blocks)-1]; block.Spent.String() != "1.2" {
+				t.Errorf("after a job on %s, the last day is %+v", days, block)
+			}
+		}
+	}
+}
+
+func TestAJobWithAnAbsentHomeHasOneAnswer(t *testing.T) {
+	home, ask := shardCount-1, privacy.Ask{Rho: "0.1"}
+	b := newBooks(t, privacy.Cap{Rho: privacy.Rho(1e12)})
+	b.answer("job", weekOn(day.Run(home)), ask)
+	b.answer("job", weekOn(day.Run(home)), ask)
+	verifyBoth(t, evidence{export: b.exportWithout(home), answers: b.answers}, CodeTwoAnswers)
 }

@@ -135,7 +135,7 @@ type verifier struct {
 func newVerifier(limits sortLimits) *verifier {
 	return &verifier{
 		report: &Report{Problems: []Problem{}}, digest: sha256.New(), history: newHistory(), jobs: newJobs(limits),
-		unseen: unseen{days: map[day.Day]bool{}, released: totals{}, shown: totals{}},
+		unseen: unseen{days: map[day.Day]bool{}, released: totals{}, shown: totals{}, charged: totals{}},
 	}
 }
 
