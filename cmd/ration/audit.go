@@ -49,6 +49,9 @@ func newAuditExport() *cobra.Command {
 				break
 			}
 		}
+		if err == nil && *partial {
+			err = noteAbsentFrom(command.ErrOrStderr(), *out)
+		}
 		if err != nil {
 			return err
 		}
@@ -56,6 +59,17 @@ func newAuditExport() *cobra.Command {
 			fmt.Fprintf(w, "Saved. Check it with: ration audit verify %s --answers FILE\n", *out)
 		})
 	})
+}
+
+func noteAbsentFrom(notes io.Writer, path string) error {
+	export, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer export.Close()
+	absent, err := audit.ChargedJobs(export, func(audit.JobName) error { return nil })
+	noteAbsent(notes, absent)
+	return err
 }
 
 // saveExport leaves the path as it was unless the whole export arrives.

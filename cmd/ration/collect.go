@@ -69,12 +69,19 @@ func collectReceipts(ctx context.Context, cluster *client.Client, export io.Read
 		}
 		return err
 	}
-	err := audit.ChargedJobs(export, func(name audit.JobName) error {
+	absent, err := audit.ChargedJobs(export, func(name audit.JobName) error {
 		group.Go(func() error { return collect(name) })
 		return ctx.Err()
 	})
 	if failed := group.Wait(); failed != nil {
 		return failed
 	}
+	noteAbsent(notes, absent)
 	return err
+}
+
+func noteAbsent(notes io.Writer, shards []uint64) {
+	for _, shard := range shards {
+		fmt.Fprintf(notes, "Shard %d has no reachable majority and is left out, with all of its jobs.\n", shard)
+	}
 }

@@ -7,8 +7,8 @@ import (
 )
 
 // ChargedJobs calls each for every job that an export charges, until it returns an error.
-// It checks nothing.
-func ChargedJobs(export io.Reader, each func(JobName) error) (err error) {
+// It checks nothing, and lists the shards that the export leaves out.
+func ChargedJobs(export io.Reader, each func(JobName) error) (absent []uint64, err error) {
 	users := newVerifier(standardSortLimits)
 	defer users.close()
 	readErr := eachLine(export, parseLine, func(number int, text []byte, l *line) bool {
@@ -17,10 +17,12 @@ func ChargedJobs(export io.Reader, each func(JobName) error) (err error) {
 			err = fmt.Errorf("line %d of the export: %w", number, l.err)
 		case l.kind == "header" || l.kind == "change":
 			err = users.take(number, text, l)
+		case l.kind == "absent":
+			absent = append(absent, l.other.shard)
 		case l.kind == "charge" && l.charge.Seal != nil && analyst != "":
 			err = each(JobName{analyst, l.charge.ID})
 		}
 		return err == nil
 	})
-	return cmp.Or(err, readErr)
+	return absent, cmp.Or(err, readErr)
 }

@@ -62,8 +62,11 @@ func TestAFrozenShardEndsNeitherRevocationsNorExportsOfOtherDays(t *testing.T) {
 		t.Errorf("a dataset with no day on the frozen shard gave\n%s", report)
 	}
 	cluster.Run("cluster", "rotate-key")
-	cluster.Run("audit", "receipts", "visits", "--partial")
-	cluster.Run("audit", "export", "visits", "--out", export, "--partial")
+	for _, args := range [][]string{{"audit", "receipts", "visits", "--partial"}, {"audit", "export", "visits", "--out", export, "--partial"}} {
+		if said, err := cluster.Command(args...).CombinedOutput(); err != nil || !strings.Contains(string(said), "is left out, with all of its jobs") {
+			t.Errorf("%s gave %v: %s", args, err, said)
+		}
+	}
 	if report := cluster.Run("audit", "verify", export); !strings.Contains(report, "are absent from the export") {
 		t.Errorf("a partial export gave\n%s", report)
 	}
