@@ -58,12 +58,12 @@ Each shard's replicas are spread over the zones.`,
 			authority := filepath.Join(dir, deploy.ClientAuthorityFile)
 			result := map[string]any{
 				"admin_token": folder.AdminToken(), "ca": authority, "nodes": nodes,
-				"survives": founded.Survives(), "warnings": founded.Warnings(),
+				"survives": founded.Survives(nil), "warnings": founded.Warnings(),
 			}
 			return printResult(command, result, func(w io.Writer) {
 				fmt.Fprint(w, "Copy each folder to its machine, and run \"ration node --config FOLDER\" there:\n\n")
 				printTable(w, []string{"MACHINE", "FOLDER"}, rows)
-				printLayout(w, founded.Replicas, founded.Survives(), founded.Warnings())
+				printLayout(w, founded.Replicas, founded.Survives(nil), founded.Warnings())
 				fmt.Fprintf(w, "\nThe cluster serves once all of them have started. Then:\n\n  export RATION_URL=%s\n  export RATION_CA=%s\n  export RATION_TOKEN=%s\n  ration status\n",
 					strings.Join(urls[:min(3, len(urls))], ","), shellWord(authority), folder.AdminToken())
 				fmt.Fprintf(w, "\nKeep %s safe and away from the nodes: it is needed to add one, and it can sign receipts.\n", dir)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net"
@@ -9,6 +10,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
 )
 
 // GroupName names a Raft group for people.
@@ -20,12 +22,13 @@ func GroupName(group replica.GroupID) string {
 }
 
 // Survives says which failures leave every group a majority, and every block and answer a copy.
-func (v *View) Survives() apitypes.Survives {
+// addresses has those of the nodes that have moved, if any.
+func (v *View) Survives(addresses map[transport.NodeID]string) apitypes.Survives {
 	s := apitypes.Survives{Nodes: (v.Replicas - 1) / 2, Zone: len(v.endangeredByZone()) == 0}
 	// Placement knows nothing of machines, so the fullest ones may hold a replica on each node.
 	onMachine := map[string]int{}
 	for _, node := range v.NodesIn(Active) {
-		host, _, _ := net.SplitHostPort(node.PeerAddress) // checked when the node was added
+		host, _, _ := net.SplitHostPort(cmp.Or(addresses[node.ID], node.PeerAddress)) // any that are malformed count as one
 		onMachine[host]++
 	}
 	lost := 0

@@ -42,8 +42,8 @@ func TestALayoutSaysWhatItSurvives(t *testing.T) {
 			t.Errorf("zones %q: whether a write needs two differs from whether one can be spared", c.zones)
 		}
 		warnings := strings.Join(view.Warnings(), ";")
-		if view.Survives() != c.want || !strings.Contains(warnings, c.warning) || c.warning == "" && warnings != "" {
-			t.Errorf("hosts %q in zones %q give %+v and %q", c.hosts, c.zones, view.Survives(), warnings)
+		if view.Survives(nil) != c.want || !strings.Contains(warnings, c.warning) || c.warning == "" && warnings != "" {
+			t.Errorf("hosts %q in zones %q give %+v and %q", c.hosts, c.zones, view.Survives(nil), warnings)
 		}
 	}
 }

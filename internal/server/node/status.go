@@ -155,7 +155,7 @@ func (n *node) examine(ctx context.Context, view *catalog.View) (apitypes.Status
 
 // summarize joins the reports, of which reports[i] is from node i+1.
 func summarize(view *catalog.View, addresses map[transport.NodeID]string, reports []report) (apitypes.Status, problems) {
-	status := apitypes.Status{Replicas: view.Replicas, Release: uint32(view.Release), Survives: view.Survives(), Warnings: view.Warnings()}
+	status := apitypes.Status{Replicas: view.Replicas, Release: uint32(view.Release), Survives: view.Survives(addresses), Warnings: view.Warnings()}
 	var found problems
 	for _, loss := range view.Losses {
 		if loss == catalog.LostAnswers {

@@ -58,3 +58,14 @@ func TestAnswersThatNoNodeHadMayBeOnLateDisks(t *testing.T) {
 		t.Errorf("got %q", found[0].text)
 	}
 }
+
+func TestAMovedNodeCountsOnItsNewMachine(t *testing.T) {
+	view := &catalog.View{Replicas: 3, Nodes: []catalog.Node{{ID: 1, PeerAddress: "a:1"}, {ID: 2, PeerAddress: "b:1"}, {ID: 3, PeerAddress: "c:1"}}}
+	for moved, want := range map[string]int{"a:2": 0, "d:1": 1} {
+		addresses := view.Peers()
+		addresses[3] = moved
+		if status, _ := summarize(view, addresses, make([]report, 3)); status.Survives.Machines != want {
+			t.Errorf("with node 3 at %s: %+v", moved, status.Survives)
+		}
+	}
+}
