@@ -130,7 +130,9 @@ func confirmRenewals(results []renewedNode, fingerprints map[uint32]string, befo
 	for _, node := range after {
 		i := slices.IndexFunc(results, func(result renewedNode) bool { return result.ID == node.ID })
 		switch {
-		case i < 0 || results[i].Outcome != outcomePending || !node.Up:
+		case i < 0 || !node.Up:
+		case results[i].Outcome != outcomePending:
+			results[i].Ends = node.CertificateEnds
 		case node.CertificateSHA256 == fingerprints[node.ID]:
 			results[i].Outcome = outcomeRenewed
 		case node.NotReady == "" && node.CatalogVersion >= renewedBy:

@@ -202,7 +202,7 @@ func TestAClockThatIsAheadLocksNobodyOut(t *testing.T) {
 func TestAMovedNodeGetsACertificateForItsNewName(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{TLS: true, Nodes: 1})
-	dir := operatorsCopy(t, cluster)
+	dir, backup := operatorsCopy(t, cluster), operatorsCopy(t, cluster)
 	rename := func(configDir string) {
 		config, err := node.ReadConfig(configDir)
 		must(t, err)
@@ -219,6 +219,13 @@ func TestAMovedNodeGetsACertificateForItsNewName(t *testing.T) {
 	rename(filepath.Join(dir, "config", "node1"))
 	cluster.Run("cluster", "renew", "--dir", dir)
 	certificate, err := served(cluster, 1, cluster.Roots())
+	must(t, err)
+	must(t, certificate.VerifyHostname("moved.example.org"))
+
+	if said, err := cluster.Command("cluster", "renew", "--dir", backup).CombinedOutput(); err == nil {
+		t.Errorf("a folder from before the move gave %s", said)
+	}
+	certificate, err = served(cluster, 1, cluster.Roots())
 	must(t, err)
 	must(t, certificate.VerifyHostname("moved.example.org"))
 }

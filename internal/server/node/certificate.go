@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
+	"net/url"
 	"slices"
 	"time"
 
@@ -53,12 +54,19 @@ func (n *node) certificate() *tls.Certificate {
 	choice := n.chosenCertificate.Load()
 	if choice == nil || choice.installed != installed || choice.renewals != len(renewals) {
 		choice = &certificateChoice{installed, len(renewals), installed}
-		for i := len(renewals) - 1; i >= 0 && choice.renewed == installed; i-- { // the newest that fits
-			choice.renewed = renew(installed, renewals[i])
+		for _, renewal := range renewals { // the newest that fits, unless it would lose the name that the node has moved to
+			if next := renew(installed, renewal); next != installed && (n.isNamedIn(next) || !n.isNamedIn(choice.renewed)) {
+				choice.renewed = next
+			}
 		}
 		n.chosenCertificate.Store(choice)
 	}
 	return newestThatHasBegun(installed, choice.renewed, time.Now())
+}
+
+func (n *node) isNamedIn(certificate *tls.Certificate) bool {
+	own, err := url.Parse(n.config.URL)
+	return err == nil && certificate.Leaf.VerifyHostname(own.Hostname()) == nil
 }
 
 // newestThatHasBegun passes over a certificate that was made by a clock which was ahead.
