@@ -10,8 +10,8 @@
 
 Calling the cluster unhealthy until a steward acknowledges would have alarmed after any two lost disks, whose answers nearly always have a third copy.
 
-A second tester lost answers in the same way on nodes that were added while another was down, since only settling recorded a disk. The catalog's leader now notes a node's first disk at its
-next look, within ten seconds. A disk that is already late by then, as at the first start after an upgrade from 0.2.0, is still unknown.
+A second tester lost answers in the same way on nodes that were added while another was down, since only settling recorded a disk. Having the catalog's leader note a node's first disk at its
+next look left a gap of ten seconds, which [a later fix](bug-remove-takes-unnoted-disks.md) closed.
 
 **Cost.** After disks were truly lost together, removing those nodes needs the flag for good.
 

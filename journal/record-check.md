@@ -30,7 +30,7 @@ had 25,763 IDs and 110 faults. The faults were kills of one or all nodes, pauses
 | No cap is passed, and the audit agrees | Held |
 | All or nothing, and paid once | Held. No hold was left at the end, but the 30 seconds were not checked. |
 | No answer before its charge | Held under kills |
-| A retry is identical and free | Held. A removal can still [lose answers](bug-remove-takes-twice-late-disks.md), which these runs did not try. |
+| A retry is identical and free | Held. A removal could then still [lose answers](bug-remove-takes-twice-late-disks.md), which these runs did not try. |
 | A minority grants nothing, and says why | Held |
 | Final states, patience, values across loads, reuse | Held |
 | One ID names one request | Broken for 3 IDs on `3e24123`, all during a partition, as is [known](bug-id-names-two-requests.md) |
