@@ -29,6 +29,7 @@ roots and logarithms, 12 had differed from PostgreSQL. None of 7,500 does now.
 `cost::float`. The allowance is three times as large, so the check can take about 300 ms.
 
 **Wrong guesses.** The first allowance refused the mean of a formula for kidney function, with three powers. Proving the ties of `LEAST` and `ABS` refused `AVG(ABS(LN(fever) - LN(37.0)))`, though either side will do there.
+Bounds that followed only the base of a power let `GROUP BY POWER(2.5, 0.5 + age * 1e-20)` merge its groups.
 `COUNT(*) * 1e-40` was suspected of reading 0, and does not.
 
 **Not checked.** Arithmetic on noisy values still goes on in floats where it outgrows 18 digits, so a result that is exactly on a tie can round the other way.

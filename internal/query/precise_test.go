@@ -56,6 +56,7 @@ var misroundedQueries = []string{
 	"SELECT COUNT(*) FROM visits GROUP BY LEAST(age * " + longThird + ", 1)",
 	"SELECT COUNT(*) FROM visits GROUP BY ABS(age - 5) + 1 + age * 1e-20",
 	"SELECT COUNT(*) FROM visits GROUP BY SQRT(2 + age * 1e-20)",
+	"SELECT COUNT(*) FROM visits GROUP BY POWER(2.5, 0.5 + age * 1e-20)",
 	"SELECT COUNT(*) FROM visits GROUP BY ROUND(POWER(2.0, age))::text",
 	"SELECT COUNT(*) FROM visits GROUP BY age > 3 + 1e-20, age > 3 - 1e-20",
 	"SELECT COUNT(*) FROM visits GROUP BY age * " + longThird + " HAVING age * " + longThird + " < 1",

@@ -1,6 +1,8 @@
 package expr
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"math"
 	"math/big"
 	"slices"
@@ -166,41 +168,41 @@ var irrational = map[*Function]bool{
 
 // approximate bounds a root, a logarithm or a power. Only one that takes short numbers to a short decimal is exact.
 func (d *Doubt) approximate(f *Function, a, b, plain Value) Range {
-	const short, lastBits, margin, tiny, steps = 1e12, 0x1p-51, 2e-14, 1e-100, 8
+	const short, lastBits, margin, tiny, steps = 1e12, 0x1p-51, 2e-14, 1e-86, 8
 	d.Work += steps
 	both, underflows := a.terms().times(b.terms()), plain.Float() == 0 && a != Whole(0) && a != Whole(1)
 	if v := shorten(plain); v.denominator > 0 && max(both.above, both.below) < short && !underflows {
 		return Only(v)
 	}
 	around := func(v Value) Range {
-		if v.denominator == 1 && magnitude(v.numerator) < 1<<53 {
-			return Only(v)
-		}
 		reach := float64(lastBits * math.Abs(v.Float()))
 		return Between(Real(v.Float()-reach), Real(v.Float()+reach))
 	}
-	bounds := (&Function{apply: f.apply, monotone: always}).bound(around(a), around(b))
+	exponents := Only(b)
+	if b.denominator != 1 {
+		exponents = around(b)
+	}
+	bounds := (&Function{apply: f.apply, monotone: always}).bound(around(a), exponents)
 	if bounds.HasNull {
 		return anything
 	}
-	// The ends move with the digits that a's float lacks, so that two arguments never share them.
-	shift := big.NewRat(1, 1)
-	if a.isLong() || a.terms().above > short {
-		lacking, _ := new(big.Rat).Sub(new(big.Rat).Quo(a.rat(), new(big.Rat).SetFloat64(a.Float())), shift).Float64()
-		shift.Add(shift, new(big.Rat).SetFloat64(lacking))
+	// Both ends move by a hash of the arguments, far less than the margin, so that the bounds of other
+	// arguments are neither these nor within them. Equal bounds then stand for equal values.
+	name := []byte(a.text + b.text)
+	for _, term := range []int64{a.numerator, a.denominator, b.numerator, b.denominator} {
+		name = binary.AppendVarint(name, term)
 	}
-	end := func(v Value, outwards float64) Value {
-		reach := float64(margin * math.Abs(v.Float()))
-		if reach < tiny {
-			return d.settle(new(big.Rat).SetFloat64(math.Copysign(tiny/margin, outwards)))
-		}
-		r := new(big.Rat).SetFloat64(v.Float() + math.Copysign(reach, outwards))
+	hash := float64(crc32.ChecksumIEEE(name)>>8) * 0x1p-24
+	reach := max(float64(margin*max(-bounds.Low.Float(), bounds.High.Float())), tiny)
+	end := func(v float64) Value {
+		r := new(big.Rat).SetFloat64(v)
 		if r == nil {
 			return Null
 		}
-		return d.settle(r.Mul(r, shift))
+		_, scale := math.Frexp(reach / 8)
+		return d.settle(r.Add(r, new(big.Rat).SetFloat64(math.Ldexp(hash, scale))))
 	}
-	return Between(end(bounds.Low, -1), end(bounds.High, 1))
+	return Between(end(bounds.Low.Float()-reach), end(bounds.High.Float()+reach))
 }
 
 // read returns the number that parseNumber made v of.
