@@ -50,6 +50,21 @@ func TestPartialPeriodsAreMarked(t *testing.T) {
 		"WHERE visit_date >= '2027-01-01' GROUP BY EXTRACT(year FROM visit_date), to_char(visit_date, 'MM') || sex":  {3, 4, 5},
 		"GROUP BY LEFT(to_char(visit_date, 'YYYY-MM-DD'), 7)":                                                        {0, 2},
 		"GROUP BY date_trunc('month', visit_date), visit_date":                                                       nil,
+
+		"GROUP BY LEFT(visit_date::text, 7)":                                          {0, 2},
+		"GROUP BY LEFT(visit_date::text, 7) || sex":                                   {0, 1, 2, 6, 7, 8},
+		"GROUP BY visit_date - EXTRACT(dow FROM visit_date)::int":                     {0, 7},
+		"GROUP BY visit_date - EXTRACT(day FROM visit_date)::int + 1":                 {0, 2},
+		"GROUP BY (visit_date - '2026-12-10') / 7":                                    nil,
+		"WHERE visit_date < '2027-02-03' GROUP BY (visit_date - '2026-12-10') / 7":    {6},
+		"WHERE visit_date >= '2027-01-01' GROUP BY LEFT(visit_date::text, 4)":         {0},
+		"GROUP BY CASE WHEN visit_date < '2027-01-01' THEN 'before' ELSE 'after' END": nil,
+		"GROUP BY visit_date::text":                                                   nil,
+
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-31' AND EXTRACT(isodow FROM visit_date) <= 5 GROUP BY date_trunc('week', visit_date)": nil,
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-28' AND EXTRACT(isodow FROM visit_date) <= 5 GROUP BY date_trunc('week', visit_date)": {5},
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-30' AND visit_date <> '2027-01-24' GROUP BY date_trunc('week', visit_date)":           {5},
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2026-12-25' GROUP BY date_trunc('week', visit_date)":                                          {0},
 	} {
 		got := data.exactly(t, "SELECT COUNT(*) FROM visits "+tail)
 		if !slices.Equal(got.Partial, want) || (got.Notes == nil) != (want == nil) {

@@ -2,8 +2,10 @@ package query
 
 import (
 	"slices"
+	"time"
 
 	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/query/expr"
 )
 
@@ -19,8 +21,15 @@ const (
 // the range, if one does. A row is partial if each of its keys allows some day of one such period.
 func (p *planner) cutPeriods(keys []*expr.Node) (cut [2]column.Span) {
 	var periods []*expr.Node
+	p.noteSteps = maxSteps
 	for _, key := range keys {
-		periods = append(periods, key.Periods(dayVariable)...)
+		parts := key.Periods(dayVariable)
+		if parts == nil {
+			if part := key.Find(p.actsAsPeriod); part != nil {
+				parts = append(parts, part)
+			}
+		}
+		periods = append(periods, parts...)
 	}
 	// Under sampler 1, the period was the tuple of the keys that read the date alone.
 	first := slices.DeleteFunc(slices.Clone(keys), func(key *expr.Node) bool { return key.Reads != dayVariable })
@@ -52,6 +61,57 @@ func isPeriodic(key *expr.Node) bool {
 	return key.Find(func(n *expr.Node) bool { return n.Function != nil && n.Function.Periodic }) != nil
 }
 
+// actsAsPeriod reports whether, around both ends of the range, an expression has one value for just a
+// week, month, quarter or year. That finds periods which are made from a date's text, or by arithmetic.
+func (p *planner) actsAsPeriod(n *expr.Node) bool {
+	valueOn := func(d day.Day) expr.Value {
+		p.values[dayVariable] = expr.Whole(int64(d))
+		return n.Eval(p.values)
+	}
+	holdsFor := func(first, next day.Day) bool {
+		if !p.maySearch(3*n.Size) || valueOn(first-1) == valueOn(first) {
+			return false
+		}
+		d, value := first+1, valueOn(first)
+		for d <= next && p.maySearch(n.Size) && valueOn(d) == value {
+			d++
+		}
+		return d == next && p.noteSteps >= 0
+	}
+	around := func(d day.Day) bool {
+		year, month, _ := d.Time().Date()
+		return slices.ContainsFunc([]day.Day{0, 1, 2, 3, 4, 5, 6}, func(back day.Day) bool { return holdsFor(d-back, d-back+7) }) ||
+			slices.ContainsFunc([]time.Month{1, 3, 12}, func(months time.Month) bool {
+				start := month - (month-1)%months
+				return holdsFor(day.Date(year, start, 1), day.Date(year, start+months, 1))
+			})
+	}
+	return p.noteSteps >= 0 && n.Reads == dayVariable && n.Op != expr.Variable && n.Type != expr.Boolean && around(p.Days.First) && around(p.Days.Last)
+}
+
+// skippedWeekdays counts the days just past one end whose weekday WHERE rules out all through the range.
+// No period has those, so none is short for lack of them.
+func (p *planner) skippedWeekdays(inwards int64) (days int64) {
+	size := int64(p.size(dayVariable))
+	if size < 7 {
+		return 0
+	}
+	var counted [7]bool // by days from the end
+	for _, span := range p.allowed(p.where, dayVariable) {
+		for code := int64(span.First); code <= min(int64(span.Last), int64(span.First)+6); code++ {
+			if inwards > 0 {
+				counted[code%7] = true
+			} else {
+				counted[(size-1-code)%7] = true
+			}
+		}
+	}
+	for days < 6 && !counted[6-days] {
+		days++
+	}
+	return days
+}
+
 // daysOfCutPeriod counts the scanned days of the period at one end, or returns 0 if the period stops there too.
 func (p *planner) daysOfCutPeriod(periods []*expr.Node, end, inwards int64) (days uint32) {
 	valuesOn := func(dayNumber int64) (values []expr.Value) {
@@ -66,6 +126,9 @@ func (p *planner) daysOfCutPeriod(periods []*expr.Node, end, inwards int64) (day
 	outside := valuesOn(end - inwards)
 	for days < min(p.size(dayVariable), longestPeriod) && slices.Equal(outside, valuesOn(end+inwards*int64(days))) {
 		days++
+	}
+	if skipped := p.skippedWeekdays(inwards); days > 0 && skipped > 0 && !slices.Equal(outside, valuesOn(end-inwards*(1+skipped))) && p.revise() {
+		return 0
 	}
 	return days
 }
