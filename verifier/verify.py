@@ -1027,6 +1027,11 @@ def audit(options: argparse.Namespace) -> Json:
 def list_not_seen(ledger: Ledger, jobs_without: int, is_pinned: bool) -> Iterator[str]:
     if ledger.absent:
         yield f"shards {ledger.absent} are absent from the export, so their days count as spent to the cap"
+    if ledger.earlier and ledger.earlier.absent:
+        yield (
+            f"shards {ledger.earlier.absent} are absent from the earlier export, so nothing shows that they "
+            "were not rolled back: give an older one too, in another run"
+        )
     if jobs_without > 0:
         yield f"{jobs_without} charged jobs have no answer or receipt in --answers"
     if not is_pinned:

@@ -11,8 +11,8 @@ import (
 // unseen is what an export admits that it lacks. The report counts each such day as spent to
 // its cap, or further if the evidence says so, so an exporter gains nothing by leaving a shard out.
 type unseen struct {
-	days   map[day.Day]bool
-	absent []int // shards
+	days                  map[day.Day]bool
+	absent, absentEarlier []int // shards
 	// Of the jobs whose home is absent: what the answers cost, what the other shards show, and what they have charged.
 	released, shown, charged totals
 }
@@ -84,6 +84,9 @@ func (v *verifier) listNotSeen(options Options) {
 	}
 	if len(v.unseen.absent) > 0 {
 		note("shards %v are absent from the export, so their days count as spent to the cap", v.unseen.absent)
+	}
+	if v.earlier != nil && len(v.unseen.absentEarlier) > 0 {
+		note("shards %v are absent from the earlier export, so nothing shows that they were not rolled back: give an older one too, in another run", v.unseen.absentEarlier)
 	}
 	without := v.report.Jobs - v.report.JobsOfUnseenHomes
 	if v.report.Answers != nil {

@@ -44,7 +44,10 @@ func TestAnAbsentShardsDaysCountAsSpentAndTheRestIsChecked(t *testing.T) {
 				t.Fatalf("without shard %d: %+v", absent, block)
 			}
 		}
-		verifyBoth(t, evidence{export: b.export(), earlier: partial.export})
+		later := evidence{export: b.export(), earlier: partial.export, answers: b.answers}
+		verifyBoth(t, later)
+		later.strict = true
+		verifyBoth(t, later, CodeNotSeen)
 		partial.strict = true
 		verifyBoth(t, partial, CodeNotSeen)
 

@@ -61,7 +61,7 @@ func Verify(export io.Reader, options Options) (*Report, error) {
 		if problems := earlier.report.Problems; len(problems) > 0 {
 			v.fail(CodeBadEarlier, "the earlier export fails by itself: %s", problems[0].Message)
 		} else {
-			v.earlier = new(earlier.marks)
+			v.earlier, v.unseen.absentEarlier = new(earlier.marks), earlier.unseen.absent
 		}
 	}
 	if err := v.check(export, options); err != nil {
