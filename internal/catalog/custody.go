@@ -18,17 +18,28 @@ import (
 
 // A Disk is what a node keeps its answers on.
 type Disk struct {
+	// ID changes in its DamageBits alone when the disk forgets some answers.
 	ID uint64
 	// Later is true if it is not the first that the node had.
 	Later bool
 }
 
+// DamageBits is the part of a Disk's ID that tells its states apart.
+const DamageBits = 1<<16 - 1
+
 // firstDisk stands for the disk of a node from release 0.2.0, which listed none.
 const firstDisk = 1
 
-func (d Disk) is(name uint64) bool { return name == d.ID || name == firstDisk && !d.Later }
+func (d Disk) isExactly(name uint64) bool { return name == d.ID || name == firstDisk && !d.Later }
 
-// IsAmong reports whether a list of a Custody has the disk.
+func (d Disk) is(name uint64) bool { return d.isExactly(name) || name^d.ID <= DamageBits }
+
+// MayLack reports whether the disk may be without some answers that those in a list of a Custody had.
+func (d Disk) MayLack(names []uint64) bool {
+	return slices.ContainsFunc(names, func(name uint64) bool { return !d.isExactly(name) })
+}
+
+// IsAmong reports whether such a list has the disk, in whatever state.
 func (d Disk) IsAmong(names []uint64) bool { return slices.ContainsFunc(names, d.is) }
 
 // Others returns the rest of such a list.
@@ -51,7 +62,7 @@ type Custody struct {
 	// FewZones is true if the node has served since then in a cluster whose writes need only one zone.
 	// Only then can one of its answers have all of its copies in the node's zone.
 	FewZones bool
-	// Awaited names earlier disks of the node, each until it is back, if so many went at once that
+	// Awaited names earlier disks of the node, until enough are back, if so many went at once that
 	// they may have the only copies of some answers. They may only be mounted late.
 	Awaited []uint64
 }
@@ -62,6 +73,18 @@ func (v *View) CustodyOf(id transport.NodeID) Custody {
 		return Custody{}
 	}
 	return v.custody[id-1]
+}
+
+// Awaiting lists the nodes that have Awaited disks.
+func (v *View) Awaiting() []transport.NodeID { return awaiting(v.custody) }
+
+func awaiting(custody []Custody) (nodes []transport.NodeID) {
+	for i, c := range custody {
+		if c.Awaited != nil {
+			nodes = append(nodes, transport.NodeID(i+1))
+		}
+	}
+	return nodes
 }
 
 // FewestCopies is how many nodes each answer is known to have reached. After the number of
@@ -109,9 +132,10 @@ func (v *View) followArrangement(change *catalogpb.Arrange) {
 	}
 }
 
-// settled returns the custody after the cluster has settled, and the nodes that have left a disk since it last did.
+// settled returns the custody after the cluster has settled, and the nodes that have left a disk or forgotten answers since it last did.
 func (v *View) settled(change *catalogpb.Settle) (custody []Custody, replaced []transport.NodeID) {
 	custody, fewZones := make([]Custody, len(v.Nodes)), !v.SpreadsOverZones()
+	var returned bool
 	for i, node := range v.Nodes {
 		was, disk := v.CustodyOf(node.ID), diskIn(change, node.ID)
 		custody[i] = Custody{Accounted: true, Awaited: was.Awaited}
@@ -119,13 +143,18 @@ func (v *View) settled(change *catalogpb.Settle) (custody []Custody, replaced []
 			continue
 		}
 		custody[i] = Custody{Disks: []uint64{disk.ID}, FewZones: fewZones, Awaited: disk.Others(was.Awaited)}
-		if disk.Others(was.Disks) != nil {
+		returned = returned || disk.IsAmong(was.Awaited)
+		if disk.MayLack(was.Disks) {
 			replaced = append(replaced, node.ID)
 		}
 	}
 	if v.CouldHoldEveryCopy(replaced) {
 		for _, id := range replaced {
-			custody[id-1].Awaited = slices.Concat(custody[id-1].Awaited, diskIn(change, id).Others(v.CustodyOf(id).Disks))
+			custody[id-1].Awaited = append(custody[id-1].Awaited, diskIn(change, id).Others(v.CustodyOf(id).Disks)...)
+		}
+	} else if returned && len(awaiting(custody)) < v.FewestCopies() {
+		for i := range custody {
+			custody[i].Awaited = nil
 		}
 	}
 	return custody, replaced
@@ -173,7 +202,7 @@ func (v *View) settle(change *catalogpb.Settle) error {
 		v.custody = slices.Clone(v.custody)
 		for i := range v.custody {
 			if disk := diskIn(change, transport.NodeID(i+1)); disk.ID != 0 {
-				v.custody[i].Disks = append(disk.Others(v.custody[i].Disks), disk.ID)
+				v.custody[i].Disks = append(slices.DeleteFunc(slices.Clone(v.custody[i].Disks), disk.isExactly), disk.ID)
 			}
 		}
 		return nil

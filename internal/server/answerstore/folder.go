@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ration/internal/catalog"
 	"ration/internal/cluster/database"
 	"ration/internal/format"
 )
@@ -19,7 +20,8 @@ const (
 	formatNamePattern = "format.%d"
 )
 
-// idNamePattern names an empty file with a random number, which shows when a folder was emptied.
+// idNamePattern names an empty file with a random number, which shows when a folder was emptied,
+// and in its catalog.DamageBits when it may have forgotten some answers.
 const idNamePattern = "folder.%d"
 
 // CheckFormat returns format.ErrNewer if a later release has written the folder.
@@ -64,4 +66,16 @@ func makeFolder(fs vfs.FS, dir string) (id uint64, err error) {
 		}
 	}
 	return id, errors.Join(syncDir(fs, dir), syncDir(fs, fs.PathDir(dir)))
+}
+
+// noteForgotten changes the folder's ID. It must come before the index is changed, which leaves no other trace.
+func (s *shelf) noteForgotten() error {
+	fs, dir := s.segments.fs, s.segments.dir
+	path := func(id uint64) string { return fs.PathJoin(dir, fmt.Sprintf(idNamePattern, id)) }
+	next := s.folder&^catalog.DamageBits | (s.folder+1)&catalog.DamageBits
+	if err := fs.Rename(path(s.folder), path(next)); err != nil {
+		return err
+	}
+	s.folder = next
+	return syncDir(fs, dir)
 }

@@ -2,6 +2,7 @@ package answerstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,7 +103,7 @@ func (s *shelf) catchUp() error {
 		delete(usages, segment)
 	}
 	if len(usages) > 0 {
-		return fmt.Errorf("%w: %d files of answers are gone", database.ErrDamaged, len(usages))
+		return cmp.Or(s.noteForgotten(), fmt.Errorf("%w: %d files of answers are gone", database.ErrDamaged, len(usages)))
 	}
 	return nil
 }
@@ -114,7 +115,7 @@ func (s *shelf) catchUpWith(segment uint32, indexed int) error {
 	case err != nil:
 		return err
 	case info.Size() < int64(indexed):
-		return fmt.Errorf("%w: %s was cut short", database.ErrDamaged, path)
+		return cmp.Or(s.noteForgotten(), fmt.Errorf("%w: %s was cut short", database.ErrDamaged, path))
 	case info.Size() == int64(indexed):
 		return context.Cause(s.ctx)
 	}
@@ -124,6 +125,15 @@ func (s *shelf) catchUpWith(segment uint32, indexed int) error {
 	}
 	if err := s.segments.makeDurable(segment, indexed, data[indexed:]); err != nil {
 		return err
+	}
+	unread := len(data) - indexed
+	for _, r := range intactRecords(data[indexed:]) {
+		unread -= len(r)
+	}
+	if unread > 0 { // a write that was never confirmed looks the same as damage to one that was
+		if err := s.noteForgotten(); err != nil {
+			return err
+		}
 	}
 	v := s.visit()
 	defer v.close()

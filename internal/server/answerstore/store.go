@@ -213,7 +213,7 @@ type Status struct {
 	// all who keep the same stripes. It is 0 at first, while one does not answer, and while
 	// a draining node still takes writes.
 	Version uint64
-	Folder  uint64 // changes if the node's folder of answers is emptied
+	Folder  uint64 // changes if the node's folder of answers is emptied, or may have forgotten some
 	Answers int    // copies held
 	Missing int    // wanted here, and absent or unreadable; an estimate while many are being fetched
 	Surplus int    // not wanted here, and not yet safe elsewhere

@@ -17,7 +17,7 @@ type answersReport struct {
 	Missing, Surplus int
 	Fault            string
 	Closed           bool // by that fault, so that it cannot be read either
-	// Disk changes if the node's answers, or all of its data, are emptied or rolled back.
+	// Disk changes if the node's answers, or all of its data, are emptied, damaged or rolled back.
 	Disk      uint64
 	LaterDisk bool
 }
@@ -73,8 +73,8 @@ func isSilent(node catalog.Node, r report) bool {
 func lostDisks(view *catalog.View, reports []report) (gone []transport.NodeID, mayBeNeeded func(transport.NodeID) bool) {
 	for _, node := range view.Nodes {
 		custody, r := view.CustodyOf(node.ID), reports[node.ID-1]
-		hasLeftDisk := r.isReady() && r.Answers.disk().Others(custody.Disks) != nil
-		if !custody.Accounted && !isSilent(node, r) && (hasLeftDisk || node.State == catalog.Removed) {
+		mayLack := r.isReady() && r.Answers.disk().MayLack(custody.Disks)
+		if !custody.Accounted && !isSilent(node, r) && (mayLack || node.State == catalog.Removed) {
 			gone = append(gone, node.ID)
 		}
 	}
@@ -112,18 +112,12 @@ func checkSilentNodes(view *catalog.View, reports []report) (found problems) {
 
 // checkAwaitedDisk is for a node's removal, after which no disk can come back to it. It is no matter of health.
 func checkAwaitedDisk(view *catalog.View, id transport.NodeID, reports []report) (found problems) {
-	var awaiting []transport.NodeID
-	for _, node := range view.Nodes {
-		if view.CustodyOf(node.ID).Awaited != nil {
-			awaiting = append(awaiting, node.ID)
-		}
-	}
 	away := view.CustodyOf(id).Awaited
 	if r := reports[id-1]; r.isReady() {
 		away = r.Answers.disk().Others(away)
 	}
-	if away != nil && len(awaiting) >= view.FewestCopies() {
-		found.add(onEarlierDisks(reports), "nodes %v came back on other disks together, and their earlier ones may have the only copies of some answers", awaiting)
+	if away != nil {
+		found.add(onEarlierDisks(reports), "nodes %v came back on other disks while further copies were gone, and their earlier ones may have the only copies of some answers", view.Awaiting())
 	}
 	return found
 }

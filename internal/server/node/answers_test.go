@@ -45,6 +45,8 @@ func TestSilentNodesAreNeededOnlyIfTheyCouldHoldEveryCopy(t *testing.T) {
 		{noZones, "lose1 settle resume1 lose1 lose2", true},
 		{noZones, "lose1 empty2", true},
 		{noZones, "empty2 settle lose1", false},
+		{noZones, "lose1 damage2 list2", true},
+		{noZones, "damage2 settle lose1", false},
 		{noZones, "empty1 empty2", false},
 		{noZones, "drain1 settle empty2", false},
 		{noZones, "drain1 settle empty2 empty3", true},
@@ -88,6 +90,9 @@ func TestANodeIsNeededWhileItsEarlierDiskMayHaveTheOnlyCopies(t *testing.T) {
 		"empty1 empty4 settle mount1 settle mount4 settle drain1":                      false,
 		"empty1 empty4 list1 list4 mount1 mount4 settle drain1":                        true,
 		"empty1 empty4 mount1 mount4 settle drain1":                                    false, // they took no answers
+		"empty1 damage4 settle drain1":                                                 true,
+		"damage1 damage4 settle lose1":                                                 false,
+		"damage1 empty1 empty4 settle mount1 settle lose1":                             false,
 		"empty4 empty7 settle drain1":                                                  false,
 	} {
 		view := playScript(t, "aaabbbccc", "settle "+script)
@@ -123,12 +128,12 @@ type scriptedView struct {
 	disks map[uint32]uint64
 }
 
-const originalDisk = 100
+const originalDisk, nextDisk = 100 << 16, 1 << 16
 
 func (v scriptedView) settle(disks map[uint32]uint64, onlyListing bool) *catalogpb.Entry {
 	change := &catalogpb.Settle{BaseVersion: v.Arranged, Disks: disks, OnlyListing: onlyListing}
 	for id, disk := range disks {
-		if disk != originalDisk {
+		if disk >= originalDisk+nextDisk {
 			change.OnLaterDisks = append(change.OnLaterDisks, id)
 		}
 	}
@@ -139,7 +144,7 @@ func (v scriptedView) reports(alsoUp ...catalog.NodeState) []report {
 	reports := make([]report, len(v.Nodes))
 	for _, node := range v.NodesIn(append(alsoUp, catalog.Active)...) {
 		disk := v.disks[uint32(node.ID)]
-		reports[node.ID-1] = report{Node: apitypes.NodeStatus{Up: true}, Answers: answersReport{Disk: disk, LaterDisk: disk != originalDisk}}
+		reports[node.ID-1] = report{Node: apitypes.NodeStatus{Up: true}, Answers: answersReport{Disk: disk, LaterDisk: disk >= originalDisk+nextDisk}}
 	}
 	return reports
 }
@@ -173,9 +178,11 @@ func playScript(t *testing.T, zones, script string) scriptedView {
 		case verb == "list":
 			apply(v.settle(map[uint32]uint64{id: v.disks[id]}, true))
 		case verb == "empty":
+			v.disks[id] += nextDisk
+		case verb == "damage":
 			v.disks[id]++
 		case verb == "mount":
-			v.disks[id]--
+			v.disks[id] -= nextDisk
 		default:
 			node := &catalogpb.Node{Id: id, Zone: zones[id-1 : id], State: uint32(states[verb])}
 			change := &catalogpb.Arrange{BaseVersion: v.Arranged, Nodes: []*catalogpb.Node{node}, LosesAnswers: verb == "force"}

@@ -43,7 +43,7 @@ func (n *node) listDisk(ctx context.Context) {
 		if !known || n.catalog.BehindMark() || slices.Contains(custody.Disks, disk.ID) {
 			continue
 		}
-		if offered != 0 || !custody.Accounted && disk.Others(custody.Disks) == nil {
+		if offered != 0 || !custody.Accounted && !disk.MayLack(custody.Disks) {
 			_ = n.catalog.ListDisk(ctx, disk) // the next turn or offer tries again
 		}
 	}
