@@ -260,6 +260,24 @@ func TestNodeOnAReadOnlyDiskSaysSoAndRecovers(t *testing.T) {
 	wantSpentOnce(t, cluster, days)
 }
 
+func TestANodeOnAReadOnlyDiskCanBeRemoved(t *testing.T) {
+	disk := smallDisk(t)
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 4, Configure: func(config *node.Config) {
+		if strings.HasSuffix(config.DataDir, "2") {
+			config.DataDir = filepath.Join(disk, "data")
+		}
+	}})
+	days := spendOnce(t, cluster)
+	cluster.AwaitHealthy()
+	cluster.Stop(2)
+	must(t, exec.Command("mount", "-o", "remount,ro", disk).Run())
+	cluster.Restart(2)
+	awaitProblem(t, cluster.Through(1), "read-only file system")
+	cluster.Run("cluster", "drain", "2")
+	cluster.Run("cluster", "remove", "2", "--wait", "2m")
+	wantSpentOnce(t, cluster, days)
+}
+
 // smallDisk mounts a file system that a test can fill.
 func smallDisk(t *testing.T) string {
 	dir := t.TempDir()

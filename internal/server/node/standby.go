@@ -30,7 +30,7 @@ func (n *node) standBy(ctx context.Context, clients net.Listener, fault error, c
 		return json.Marshal(report{Node: apitypes.NodeStatus{
 			Up: true, URL: n.config.URL, Version: Version(), Started: n.started.UTC().Truncate(time.Second),
 			Release: uint32(catalog.ThisRelease), NotReady: refusal.Message,
-		}})
+		}, Answers: answersReport{Fault: diskFault(fault), Closed: true}})
 	})
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
