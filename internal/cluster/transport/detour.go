@@ -1,6 +1,9 @@
 package transport
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A broken link between a node and a leader causes no election while the other
 // members still hear the leader, so the node could reach a majority and yet not
@@ -23,36 +26,47 @@ type way struct {
 // detour passes a message to some peer that is up, to be sent on. Only a few may reach
 // the receiver, so it takes the one that the receiver has just been heard through. Without
 // such a one the choice varies, so that a resend does not meet a second broken link each time.
-func (t *Transport) detour(to NodeID, kind Kind, payload []byte) {
+// The sender is zero for this node's own message.
+func (t *Transport) detour(sender, to NodeID, kind Kind, payload []byte) {
 	var via *peer
-	if last := t.peer(to).way.Load(); last != nil && time.Since(last.at) < wayLife && !last.via.down.Load() {
+	if last := t.peer(to).way.Load(); last != nil && time.Since(last.at) < wayLife && !last.via.down.Load() && last.via.node != sender {
 		via = last.via
 	} else {
-		via = t.anyPeerUp()
+		via = t.anyPeerUp(sender)
 	}
 	if via != nil {
-		via.lanes[urgent].offer(frame{verb: verbSendOn, kind: kind, call: uint64(to), payload: payload})
+		via.lanes[urgent].offer(frame{verb: verbSendOn, kind: kind, call: uint64(sender)<<32 | uint64(to), payload: payload})
 	}
 }
 
-func (t *Transport) anyPeerUp() *peer {
+func (t *Transport) anyPeerUp(besides NodeID) *peer {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, p := range t.peers {
-		if !p.down.Load() && !t.excludes(p.node) {
+		if !p.down.Load() && !t.excludes(p.node) && p.node != besides {
 			return p
 		}
 	}
 	return nil
 }
 
-// receiveDetour plays the third node's part, or the receiver's. There is never a second hop.
+// receiveDetour plays the third node's part, a fourth's, or the receiver's. A third node that is cut
+// from the receiver too takes a second hop, as between two leaders that only their own followers reach.
+// There is never another.
 func (p *peer) receiveDetour(f frame) {
-	t, other := p.transport, NodeID(f.call)
+	t, other, first := p.transport, NodeID(f.call), NodeID(f.call>>32)
+	sender := cmp.Or(first, p.node)
 	switch {
-	case t.excludes(p.node) || t.excludes(other):
-	case f.verb == verbSendOn && other != t.self:
-		t.peer(other).lanes[urgent].offer(frame{verb: verbSentOn, kind: f.kind, call: uint64(p.node), payload: f.payload})
+	case t.excludes(p.node) || t.excludes(other) || t.excludes(sender):
+	case f.verb == verbSendOn && other != t.self && sender != t.self:
+		if first != 0 {
+			t.peer(first).way.Store(&way{p, time.Now()})
+		}
+		to := t.peer(other)
+		to.lanes[urgent].offer(frame{verb: verbSentOn, kind: f.kind, call: uint64(sender), payload: f.payload})
+		if first == 0 && to.down.Load() {
+			t.detour(sender, other, f.kind, f.payload)
+		}
 	case f.verb == verbSentOn:
 		t.peer(other).way.Store(&way{p, time.Now()})
 		t.deliver(other, f.kind, f.payload)

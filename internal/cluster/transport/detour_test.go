@@ -62,3 +62,33 @@ func TestADetourKeepsToTheOneNodeThatReachesBothEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestADetourTakesASecondHopWhereNoNodeReachesBothEnds(t *testing.T) {
+	const near, far = 1, 4
+	network := transporttest.New(t, far)
+	for node := transport.NodeID(near); node <= far; node++ {
+		neighbours := map[transport.NodeID]string{}
+		for other := max(near, node-1); other <= min(far, node+1); other++ {
+			neighbours[other] = network.Address(other)
+		}
+		network.Node(node).SetPeers(neighbours)
+	}
+	for node := transport.NodeID(near); node < far; node++ {
+		network.Node(node).Send(node+1, transport.Raft, nil) // a detour takes only peers that are known
+	}
+	network.Node(far).Handle(transport.Route, func(from transport.NodeID, payload []byte) {
+		network.Node(far).Send(from, transport.JobReply, payload)
+	})
+	echoes := make(chan transport.NodeID, 1<<12)
+	network.Node(near).Handle(transport.JobReply, func(from transport.NodeID, _ []byte) { echoes <- from })
+
+	for giveUp := time.Now().Add(time.Minute); len(echoes) == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatal("no message came back")
+		}
+		network.Node(near).Send(far, transport.Route, nil)
+	}
+	if from := <-echoes; from != far || network.Node(near).Up(far) {
+		t.Errorf("the echo came from %d, which is up: %v", from, network.Node(near).Up(far))
+	}
+}

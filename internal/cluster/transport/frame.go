@@ -17,7 +17,7 @@ const (
 	verbCancel
 	verbPing
 	verbPong
-	verbSendOn // a message on a detour; its call number is its receiver
+	verbSendOn // a message on a detour; its call number is its receiver, and on a second hop has its sender in the high half
 	verbSentOn // the same, from the third node; its call number is its sender
 	verbWarn   // the node in its call number has gone quiet
 )

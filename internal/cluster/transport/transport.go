@@ -162,7 +162,7 @@ func (t *Transport) Send(to NodeID, kind Kind, payload []byte) {
 		message := frame{verb: verbMessage, kind: kind, payload: payload}
 		p.laneFor(message).offer(message)
 		if p.down.Load() && kind.takesDetours() {
-			t.detour(to, kind, payload)
+			t.detour(0, to, kind, payload)
 		}
 	}
 }
