@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"path"
 	"reflect"
 	"slices"
 	"strings"
@@ -288,6 +289,9 @@ func (c *Client) attempt(ctx context.Context, node *node, r request) (Reply, err
 			node.failed()
 		}
 		return Reply{}, fmt.Errorf("%s: %w", node.url, err)
+	}
+	if r.isJob && namesAnother(reply.Body, path.Base(r.path)) {
+		reply.Body = nil // so it counts as a gateway's own
 	}
 	r.delivery.heard(reply)
 	if reply.Status < http.StatusInternalServerError || isFinishing(reply) {

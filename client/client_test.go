@@ -8,6 +8,7 @@ import (
 	"log"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"strings"
 	"sync"
 	"testing"
@@ -39,10 +40,15 @@ func newScript(t *testing.T, replies ...Reply) *script {
 			panic(http.ErrAbortHandler)
 		}
 		w.WriteHeader(reply.Status)
-		_, _ = w.Write(reply.Body)
+		_, _ = w.Write(bodyFor(r, reply))
 	}))
 	t.Cleanup(s.Close)
 	return s
+}
+
+// bodyFor makes a reply about the job "a" one about the request's.
+func bodyFor(r *http.Request, reply Reply) []byte {
+	return []byte(strings.Replace(string(reply.Body), `"id":"a"`, `"id":"`+path.Base(r.URL.Path)+`"`, 1))
 }
 
 func (s *script) asked() []string {

@@ -78,9 +78,9 @@ func TestAJobIsAnsweredWhileItsFirstCopyStillHangs(t *testing.T) {
 					panic(http.ErrAbortHandler)
 				case gaveUp.Load():
 					w.WriteHeader(expired.Status)
-					_, _ = w.Write(expired.Body)
+					_, _ = w.Write(bodyFor(r, expired))
 				default:
-					_, _ = w.Write(answered.Body)
+					_, _ = w.Write(bodyFor(r, answered))
 				}
 			})
 			var config Config

@@ -28,7 +28,7 @@ func TestQuerySendsOneRequestUntilItIsAnswered(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if job.Rows[0][0] != json.Number("9007199254740993") || *job.Intervals[0][0] != (Interval{"1", ""}) || !bytes.Equal(job.Raw, answered.Body) {
+	if job.Rows[0][0] != json.Number("9007199254740993") || *job.Intervals[0][0] != (Interval{"1", ""}) || !bytes.Equal(bytes.Replace(job.Raw, []byte(job.ID), []byte("a"), 1), answered.Body) {
 		t.Errorf("got %+v", job)
 	}
 	asked := node.asked()
@@ -45,7 +45,7 @@ func TestAJobThatIsRefusedForOverloadOffersToQueue(t *testing.T) {
 			reply = apitypes.Errorf(http.StatusTooManyRequests, "overloaded", "slow down").Reply()
 		}
 		w.WriteHeader(reply.Status)
-		_, _ = w.Write(reply.Body)
+		_, _ = w.Write(bodyFor(r, reply))
 	}))
 	defer node.Close()
 	if _, err := connect(t, Config{URLs: []string{node.URL}}).Query(t.Context(), countJob); err != nil {

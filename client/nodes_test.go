@@ -16,7 +16,7 @@ func TestABusyNodeIsSparedUnlessNoOtherIsWell(t *testing.T) {
 	defer busy.Close()
 	c := connect(t, Config{URLs: []string{busy.URL, newScript(t, answered).URL}})
 	for range 2 {
-		if _, err := c.SubmitRaw(t.Context(), "job", JobRequest{}, 0); err != nil {
+		if _, err := c.SubmitRaw(t.Context(), "a", JobRequest{}, 0); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -28,6 +28,14 @@ func isFromNode(reply Reply) bool {
 	return bytes.HasPrefix(reply.Body, []byte("{")) && bytes.Contains(reply.Body, []byte(`"id":`)) && jobState.Match(reply.Body)
 }
 
+var firstID = regexp.MustCompile(`"id":\s*"([^"\\]*)"`)
+
+// namesAnother reports whether a body is about another job, as when a cache mixes up its replies.
+func namesAnother(body []byte, id string) bool {
+	named := firstID.FindSubmatch(body)
+	return named != nil && string(named[1]) != id
+}
+
 // unloggedRefusal returns the error of a node's reply that refuses one request for a job, or nil for any other reply.
 func unloggedRefusal(reply Reply) *Error {
 	refusal, ok := errors.AsType[*Error](reply.Err())

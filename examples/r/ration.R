@@ -111,7 +111,7 @@ ration_attempt <- function(url, job, wait_seconds) {
   }
   if (nzchar(job$ca_file)) request <- httr2::req_options(request, cainfo = path.expand(job$ca_file))
   # With any verbosity, httr2 would replace note_sent.
-  tryCatch(ration_read(httr2::req_perform(request, verbosity = 0)), error = function(failure) {
+  tryCatch(ration_read(httr2::req_perform(request, verbosity = 0), job$id), error = function(failure) {
     # Only the message is the same in every version of httr2 and curl.
     problem <- paste0(url, ": ", conditionMessage(failure))
     if (!grepl("certificate", problem, ignore.case = TRUE)) return(ration_failure("unavailable", "unreachable", problem))
@@ -124,11 +124,11 @@ ration_attempt <- function(url, job, wait_seconds) {
   })
 }
 
-# A gateway may send any status and any body, and none of its own is final.
-ration_read <- function(response) {
+# A gateway may send any status and any body, and none of its own is final. Nor is another job's.
+ration_read <- function(response, id) {
   status <- httr2::resp_status(response)
   reply <- tryCatch(httr2::resp_body_json(response), error = function(failure) NULL)
-  has_state <- is.list(reply) && is.character(reply[["state"]])
+  has_state <- is.list(reply) && is.character(reply[["state"]]) && (is.null(reply[["id"]]) || identical(reply[["id"]], as.character(id)))
   is_job <- has_state && !is.null(reply[["id"]]) && reply$state %in% c("answered", "waiting", "cancelled", "expired", "abandoned")
   if (is_job && status < 300) return(c(reply, raw = httr2::resp_body_string(response, "UTF-8")))
   if (status < 300 || !has_state || !is.list(reply[["reason"]]) || !is.character(reply[["reason"]][["code"]])) {

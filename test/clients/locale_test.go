@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -20,7 +21,7 @@ func TestRSendsItsQueryUnchangedInAnyLocale(t *testing.T) {
 		var job client.JobRequest
 		_ = json.NewDecoder(r.Body).Decode(&job)
 		w.Header().Set("Content-Type", "application/json")
-		fmt.Fprintf(w, `{"id":"a","state":"answered","columns":["n"],"rows":[[1]],"intervals":[[[0,2]]],"notes":["got %x"]}`, job.SQL)
+		fmt.Fprintf(w, `{"id":%q,"state":"answered","columns":["n"],"rows":[[1]],"intervals":[[[0,2]]],"notes":["got %x"]}`, path.Base(r.URL.Path), job.SQL)
 	}))
 	defer node.Close()
 	intact := fmt.Sprintf("Note: got %x\n", "Zürich")

@@ -35,6 +35,9 @@ func logged(status int, state string) step {
 	return step{status, fmt.Sprintf(`{"id":"ID","state":%q,"reason":{"code":"short","message":"no"}}`, state)}
 }
 
+// ofAnother is what a gateway sends that mixes up its replies.
+func ofAnother(s step) step { return step{s.status, strings.Replace(s.body, "ID", "ID-2", 1)} }
+
 var (
 	lost, silence = step{status: hangsUp}, step{status: staysSilent}
 	answer        = step{200, `{"id":"ID","state":"answered","columns":["n"],"rows":[[7]],"intervals":[[[6,8]]],"charged":1}`}
@@ -71,6 +74,8 @@ var outcomes = map[string]struct {
 	"a gateway's 410":                  {steps: []step{{410, `{"message":"gone"}`}}, want: unknown, once: true},
 	"a gateway's success":              {steps: []step{{200, `{"ok":true}`}}, want: unknown, once: true},
 	"a gateway's state":                {steps: []step{{200, `{"state":"ok"}`}, {200, `{"id":"ID","state":"ok"}`}, {410, `{"state":"expired"}`}, answer}, want: answered},
+	"another job's end":                {steps: []step{lost, ofAnother(logged(410, "cancelled")), ofAnother(logged(422, "refused")), answer}, want: answered},
+	"another job's answer":             {steps: []step{ofAnother(answer)}, want: unknown, once: true},
 	"a bad token under a new ID":       {steps: []step{expiredToken}, want: uncharged},
 	"a gateway's state at the end":     {steps: []step{{200, `{"state":"ok"}`}}, want: unknown, once: true},
 	"a gateway restarts":               {steps: []step{lost, {404, "no routes"}, {302, ""}, {200, "<p>Sign in"}, answer}, want: answered},

@@ -16,7 +16,7 @@ import time
 from collections.abc import Sequence
 from http import HTTPStatus
 from typing import Any
-from urllib.parse import SplitResult, urlsplit
+from urllib.parse import SplitResult, unquote_to_bytes, urlsplit
 
 from ration.connections import Connections
 from ration.errors import RefusedError, UnavailableError
@@ -219,6 +219,8 @@ class Nodes:
             if isinstance(outcome, Exception):
                 raise outcome
             status, reply = outcome
+            if of_job and _names_another(reply, path):
+                reply = b""  # so it counts as a gateway's own
             if _is_result(status, reply, of_job=of_job):
                 self._current = node
                 return reply
@@ -263,6 +265,13 @@ def _hopeless(url: SplitResult, error: Exception) -> Reason | None:
 
 
 _JOB_STATE = re.compile(rb'"state":\s*"(?:answered|waiting|cancelled|expired|abandoned)"')
+_FIRST_ID = re.compile(rb'"id":\s*"([^"\\]*)"')
+
+
+def _names_another(body: bytes, path: str) -> bool:
+    """Tells whether a body is about another job than the path's, as when a cache mixes up its replies."""
+    named = _FIRST_ID.search(body)
+    return named is not None and named[1] != unquote_to_bytes(urlsplit(path).path.rpartition("/")[2])
 
 
 def _is_result(status: int, body: bytes, *, of_job: bool) -> bool:
