@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"ration/internal/day"
+	"ration/internal/kv"
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
 )
 
 func TestAnIndexCatchesUpAndListsNewestFirst(t *testing.T) {
@@ -227,6 +229,41 @@ func TestAnIDStaysTakenWhileItsIndexAndItsHomeAreAway(t *testing.T) {
 			job.Request = []byte("other")
 			c.wantConflict(job)
 		}
+	}
+}
+
+func TestIDsOfAnEarlierFormatStayTakenWhileTheirHomeIsAway(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	home := c.members[1]
+	home.store = kv.Memory{}
+	home.machine = NewMachine(1, 2, home.store, home)
+	apply := func(command []byte) {
+		home.machine.Apply(home.term, 0, pb.Encode(&pb.Batch{Format: state.FormatV2, Commands: [][]byte{command}}))
+	}
+	apply(pb.Encode(&pb.Command{Kind: &pb.Command_Configure{Configure: c.catalog}}))
+	const jobs = 2500
+	for i := range jobs {
+		job := newJob(fmt.Sprint(i), day.RunDays, day.RunDays, []int64{1, 1, testCap + 1}[min(i, 2)])
+		job.Indexing = pb.Indexing_INDEXING_HERE
+		apply(pb.DecideCommand(&pb.Decide{Job: job, Seed: []byte("seed"), Nonce: []byte("nonce")}, nil))
+	}
+	apply(pb.Encode(&pb.Command{Kind: &pb.Command_End{End: &pb.End{Analyst: 1, Id: "1", State: pb.State_STATE_ABANDONED}}}))
+	home.restart()
+	c.change(func(uint64, *pb.DatasetChange) {})
+	for range 3 {
+		c.run(time.Second)
+		c.sent = nil
+		home.restart()
+	}
+	c.run(time.Second)
+	if slices.ContainsFunc(c.sent, func(request *pb.Request) bool { return len(request.GetLearn()) > unloggedBytes }) {
+		t.Error("a new leader told the IDs again")
+	}
+	c.cut(1)
+	for i := range jobs {
+		job := newJob(fmt.Sprint(i), 0, 0, 1)
+		job.Request = []byte("other")
+		c.wantConflict(job)
 	}
 }
 

@@ -44,6 +44,7 @@ func (l *leader) spreadIDs() {
 		}
 		listings, next := l.ArrivalsFrom(to.next)
 		if next == to.next {
+			l.spreadOldIDs(shard, gap)
 			continue
 		}
 		endsPage := next.Page > to.next.Page
@@ -60,6 +61,28 @@ func (l *leader) spreadIDs() {
 			}
 		})
 	}
+}
+
+// spreadOldIDs uses the turns in which a shard has all of the arrivals.
+func (l *leader) spreadOldIDs(shard int, gap time.Duration) {
+	listings, told := l.OldIDs(shard)
+	if told == nil {
+		return
+	}
+	to := &l.spreading[shard]
+	to.calling, to.dueAt = true, l.now.Add(gap)
+	log := func() {
+		l.proposeLazily(&pb.Command{Kind: &pb.Command_Told{Told: told}}, func(state.Result) { to.calling = false })
+	}
+	if len(listings) == 0 {
+		log()
+		return
+	}
+	l.call(shard, &pb.Request{Kind: &pb.Request_Learn{Learn: listings}}, func(reply *pb.Reply) {
+		if to.calling = reply != nil; to.calling {
+			log()
+		}
+	})
 }
 
 // learnFrom is the other shard's side. It drops what comes meanwhile, or a slow shard would log every resend.

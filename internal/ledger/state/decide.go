@@ -155,12 +155,18 @@ func (s *Shard) finish(record *pb.Record, state pb.State) []byte {
 	s.leaveQueue(record, state)
 	record.Job.Noise, record.Job.Plan = nil, nil
 	stored := record.Append(nil)
-	if s.format == FormatV1 {
-		s.records.set(record.Job.Key(), stored) // its answer is in it, and may be too large for a page
+	s.setFinal(record)
+	return stored
+}
+
+// setFinal leaves a record of an earlier format in the store, as its release did: OldIDs looks for it there.
+// In format 1 its answer is in it, and may be too large for a page.
+func (s *Shard) setFinal(record *pb.Record) {
+	if s.format < FormatV3 {
+		s.records.set(record.Job.Key(), record.Append(nil))
 	} else {
 		s.records.setFinal(record)
 	}
-	return stored
 }
 
 // leaveQueue makes a record final, and drops what only a waiting job needs.

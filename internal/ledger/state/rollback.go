@@ -164,6 +164,6 @@ func (s *Shard) recoverRecord(record *pb.Record, place uint64) {
 		s.unfinished.add(record, place)
 	} else {
 		s.markAnswer(record, place)
-		s.records.setFinal(record)
+		s.setFinal(record)
 	}
 }

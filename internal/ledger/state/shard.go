@@ -33,6 +33,7 @@ type Shard struct {
 	unfinished     unfinishedJobs
 	listings       listings
 	arrivals       arrivals
+	oldUntold      [][]byte               // as in the Header
 	unlisted       map[int]int            // by index shard, the jobs here that it has not heard of
 	forwards       map[string]*pb.Forward // by key
 	// knownSources has, by key, accuracies that the best Source has at least.
@@ -93,6 +94,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	requireFormat(header.Format)
 	s.format, s.clockMillis, s.fork = header.Format, header.ClockMillis, header.Fork
 	s.catalogVersion, s.waiting.tickets, s.listings.old = header.CatalogVersion, header.Tickets, header.Listings
+	s.oldUntold = header.OldUntold
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
 		d.steppedMillis, d.settingsVersion, d.loads = stored.SteppedMillis, stored.SettingsVersion, openLoads(store, stored.Id)
@@ -133,7 +135,7 @@ func (s *Shard) Checkpoint() {
 	header := &pb.Header{
 		Format: s.format, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis, Fork: s.fork,
 		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(),
-		Untold: s.arrivals.untold, ToldBytes: s.arrivals.toldBytes, Arrivals: s.arrivals.unlocked,
+		Untold: s.arrivals.untold, ToldBytes: s.arrivals.toldBytes, Arrivals: s.arrivals.unlocked, OldUntold: s.oldUntold,
 	}
 	for _, id := range s.DatasetIDs() {
 		d := s.datasets[id]
@@ -157,6 +159,9 @@ func (s *Shard) Apply(term uint64, batch *pb.Batch, report func(command int, r R
 	requireFormat(batch.Format)
 	s.term, s.nowMillis, s.clockMillis = term, batch.NowMillis, batch.ClockMillis
 	for i, command := range batch.Commands {
+		if s.format < FormatV3 && batch.Format >= FormatV3 {
+			s.noteOldIDs()
+		}
 		switch {
 		case batch.Format == FormatV1:
 			s.applyFormat1(pb.Decode[pb.Command](command))
@@ -203,7 +208,7 @@ func (s *Shard) applyCommand(command *pb.Command) (r Result) {
 	case *pb.Command_Learn:
 		r.Status = s.learn(pb.Decode[pb.Listings](command.Learn))
 	case *pb.Command_Told:
-		s.arrivals.markTold(command.Told)
+		s.markTold(command.Told)
 	case *pb.Command_Configure:
 		if command.Configure.CatalogVersion > s.catalogVersion {
 			s.configure(command.Configure)

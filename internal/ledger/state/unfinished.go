@@ -88,16 +88,16 @@ func (u *unfinishedJobs) recordOf(job *UnfinishedJob) []byte {
 	return u.records.get(job.Key())
 }
 
-// end stores a job's record without its seed, and forgets the job.
-func (u *unfinishedJobs) end(job *UnfinishedJob, record *pb.Record) {
+// endUnfinished stores a job's record without its seed, and forgets the job.
+func (s *Shard) endUnfinished(job *UnfinishedJob, record *pb.Record) {
 	record.Release.Seed = nil
-	u.records.setFinal(record)
 	if job.record == nil {
-		u.records.unset(job.Key())
-		u.records.store.Delete(storageKey(job.Key(), prefixUnfinished))
+		s.records.unset(job.Key())
+		s.store.Delete(storageKey(job.Key(), prefixUnfinished))
 	}
+	s.setFinal(record)
 	job.record, job.finished = nil, true
-	delete(u.byKey, job.Key())
+	delete(s.unfinished.byKey, job.Key())
 }
 
 // markStored trades a job's seed for its answer's key. The first word stands.
@@ -114,7 +114,7 @@ func (s *Shard) markStored(stored *pb.Stored) {
 	}
 	release.AnswerSha256, release.AnswerBytes, release.AnswerStripe = stored.AnswerSha256, stored.AnswerBytes, stored.AnswerStripe
 	s.markAnswer(&record, job.Place)
-	s.unfinished.end(job, &record)
+	s.endUnfinished(job, &record)
 }
 
 // markAnswer notes a stored answer beside its charge, if that is sealed as format 3 does it.
@@ -129,7 +129,7 @@ func (s *Shard) abandon(key pb.Key) []byte {
 	if job := s.unfinished.byKey[key]; job != nil {
 		record := pb.Decode[pb.Record](s.unfinished.recordOf(job))
 		record.State = pb.State_STATE_ABANDONED
-		s.unfinished.end(job, record)
+		s.endUnfinished(job, record)
 	}
 	return s.Stored(key)
 }

@@ -1479,10 +1479,12 @@ func (x *Arrival) GetParts() int64 {
 
 // Told says that a shard has logged the IDs in this many pages of a home's arrivals, and bytes of the next.
 type Told struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Pages         uint64                 `protobuf:"varint,2,opt,name=pages,proto3" json:"pages,omitempty"`
-	Bytes         uint32                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Pages uint64                 `protobuf:"varint,2,opt,name=pages,proto3" json:"pages,omitempty"`
+	Bytes uint32                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// If it is set, this is about the jobs from before format 3 instead: the shard has those under lower keys.
+	OldKey        []byte `protobuf:"bytes,4,opt,name=old_key,json=oldKey,proto3" json:"old_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1536,6 +1538,13 @@ func (x *Told) GetBytes() uint32 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *Told) GetOldKey() []byte {
+	if x != nil {
+		return x.OldKey
+	}
+	return nil
 }
 
 // Source is a release that other jobs with its question may reuse.
@@ -1643,7 +1652,9 @@ type Header struct {
 	// By home, the number of the last Arrival that has unlocked days here.
 	Arrivals []uint64 `protobuf:"varint,17,rep,packed,name=arrivals,proto3" json:"arrivals,omitempty"`
 	// By shard, how much it has of its page in untold.
-	ToldBytes     []uint32 `protobuf:"varint,18,rep,packed,name=told_bytes,json=toldBytes,proto3" json:"told_bytes,omitempty"`
+	ToldBytes []uint32 `protobuf:"varint,18,rep,packed,name=told_bytes,json=toldBytes,proto3" json:"told_bytes,omitempty"`
+	// By shard, the first key of a job from before format 3 whose ID it may lack. It is empty if there were none.
+	OldUntold     [][]byte `protobuf:"bytes,19,rep,name=old_untold,json=oldUntold,proto3" json:"old_untold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1751,6 +1762,13 @@ func (x *Header) GetArrivals() []uint64 {
 func (x *Header) GetToldBytes() []uint32 {
 	if x != nil {
 		return x.ToldBytes
+	}
+	return nil
+}
+
+func (x *Header) GetOldUntold() [][]byte {
+	if x != nil {
+		return x.OldUntold
 	}
 	return nil
 }
@@ -3280,11 +3298,12 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
 	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12\x14\n" +
-	"\x05parts\x18\x04 \x01(\x03R\x05parts\"H\n" +
+	"\x05parts\x18\x04 \x01(\x03R\x05parts\"a\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\x04R\x05pages\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\rR\x05bytes\"\xc6\x01\n" +
+	"\x05bytes\x18\x03 \x01(\rR\x05bytes\x12\x17\n" +
+	"\aold_key\x18\x04 \x01(\fR\x06oldKey\"\xc6\x01\n" +
 	"\x06Source\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -3293,7 +3312,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\x126\n" +
 	"\vpassed_over\x18\x06 \x03(\v2\x15.ration.ledger.SourceR\n" +
 	"passedOver\x12!\n" +
-	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\x83\x03\n" +
+	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xa2\x03\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -3306,7 +3325,9 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06untold\x18\x10 \x03(\x04R\x06untold\x12\x1a\n" +
 	"\barrivals\x18\x11 \x03(\x04R\barrivals\x12\x1d\n" +
 	"\n" +
-	"told_bytes\x18\x12 \x03(\rR\ttoldBytes\"=\n" +
+	"told_bytes\x18\x12 \x03(\rR\ttoldBytes\x12\x1d\n" +
+	"\n" +
+	"old_untold\x18\x13 \x03(\fR\toldUntold\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
 	"\x06places\x18\x02 \x03(\x04R\x06places\"\xac\x01\n" +
