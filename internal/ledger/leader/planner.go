@@ -23,7 +23,9 @@ const (
 	maxPasses = 16 // at once on one leader, each for its own dataset
 	// maxGrantedRunning keeps a long queue that is unlocked from delaying new jobs by more than a few entries.
 	maxGrantedRunning = 128
-	waitersPerPage    = 1000
+	// maxRetriedBytes does the same for long requests, since a decision logs its job again.
+	maxRetriedBytes = 2 * entryBytes
+	waitersPerPage  = 1000
 )
 
 // planner decides when passes run, and acts on their advice. The leader of the
@@ -33,6 +35,8 @@ type planner struct {
 	plans   map[uint32]*plan
 	passes  int
 	granted []*pb.Waiter // in the order that they should start
+	// retriedBytes is the size of the jobs that retryInTurn has under way.
+	retriedBytes int
 }
 
 // plan is a leader's timers for one dataset.
@@ -48,6 +52,7 @@ type plan struct {
 	owedSince  time.Time // when it last had no waiting job
 	unanswered time.Time // when to stop waiting for one; zero if none is awaited
 	alone      bool      // it needs a pass of its own
+	doomed     []uint64  // the tickets, yet to be tried, that the last sweep found can never fit
 }
 
 func (l *leader) planFor(dataset uint32) *plan {
@@ -65,6 +70,7 @@ func (l *leader) tickPlans() {
 			central = (central + l.shards - 1) % l.shards
 		}
 		l.nudge(id, p, central)
+		l.refuseDoomed(p)
 		if p.running || l.passes == maxPasses {
 			continue
 		}
@@ -187,9 +193,28 @@ func (l *leader) acceptGrant(grant *pb.Grant) {
 			l.granted = append(l.granted, waiter)
 		}
 	}
-	for _, ticket := range grant.Doomed {
-		if waiter := l.WaiterWithTicket(ticket); waiter != nil && l.attempts[waiter.Key()] == nil {
-			l.retry(waiter.Key(), true)
+	if len(grant.Doomed) > 0 {
+		p.doomed = grant.Doomed
+	}
+}
+
+// mayRetry reports whether there is room for another retryInTurn.
+func (l *leader) mayRetry() bool { return l.retriedBytes < maxRetriedBytes }
+
+// retryInTurn is retry for one of any number of jobs that the home takes up by itself.
+func (l *leader) retryInTurn(key pb.Key, probe bool) {
+	if running := l.retry(key, probe); running != nil {
+		size := len(running.encoded)
+		l.retriedBytes += size
+		running.then(func() { l.retriedBytes -= size })
+	}
+}
+
+// refuseDoomed tries the jobs that can never fit, as far as there is room.
+func (l *leader) refuseDoomed(p *plan) {
+	for ; len(p.doomed) > 0 && l.mayRetry(); p.doomed = p.doomed[1:] {
+		if waiter := l.WaiterWithTicket(p.doomed[0]); waiter != nil && l.attempts[waiter.Key()] == nil {
+			l.retryInTurn(waiter.Key(), true)
 		}
 	}
 }
@@ -197,7 +222,7 @@ func (l *leader) acceptGrant(grant *pb.Grant) {
 // startGranted starts granted jobs, a bounded number at a time. New arrivals
 // count against the bound, but cannot shut granted jobs out.
 func (l *leader) startGranted() {
-	for started := 0; len(l.granted) > 0 && (started == 0 || len(l.attempts) < maxGrantedRunning); started++ {
+	for started := 0; len(l.granted) > 0 && l.mayRetry() && (started == 0 || len(l.attempts) < maxGrantedRunning); started++ {
 		waiter := l.granted[0]
 		l.granted = l.granted[1:]
 		if l.Waiter(waiter.Key()) == nil {
@@ -206,7 +231,7 @@ func (l *leader) startGranted() {
 		key := waiter.Key()
 		if running := l.attempts[key]; running == nil {
 			l.noteOn(key).granted = false
-			l.retry(key, false)
+			l.retryInTurn(key, false)
 		} else {
 			running.then(func() { l.granted = append(l.granted, waiter) })
 		}

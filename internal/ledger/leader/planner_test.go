@@ -163,6 +163,38 @@ func TestAShardThatWasAwayUnlocksAsThePolicyWasAtTheArrival(t *testing.T) {
 	}
 }
 
+func TestLongJobsThatAllStopWaitingAtOnceDoNotFillTheLog(t *testing.T) {
+	for want, end := range map[pb.State]func(*cluster){
+		pb.State_STATE_REFUSED: func(c *cluster) {
+			c.change(func(version uint64, dataset *pb.DatasetChange) {
+				settings := locked()
+				settings.Limits = map[uint32]int64{1: 0}
+				dataset.Settings, dataset.SettingsVersion = pb.EncodeOrdered(settings), version
+			})
+		},
+		pb.State_STATE_ANSWERED:  func(c *cluster) { c.unlockEarly(1_000_000) },
+		pb.State_STATE_CANCELLED: func(c *cluster) { c.tokensEnd = c.now.UnixMilli() },
+	} {
+		c := newCluster(t, 1, locked())
+		c.memoryBytes = 4 << 30
+		var job *pb.Job
+		for i := range 100 {
+			job = newJob(fmt.Sprint(i), 0, 0, testCap/100)
+			job.Request = make([]byte, 256<<10)
+			c.wantState(c.submit(job), pb.State_STATE_WAITING)
+		}
+		end(c)
+		longest := 0
+		for range 4000 {
+			c.run(5 * time.Millisecond)
+			longest = max(longest, len(c.members[0].machine.leader.entries))
+		}
+		if got := c.lookup(job).State; got != want || longest > 4 {
+			t.Errorf("the last job is %v, want %v, and a new one would have waited behind %d entries", got, want, longest)
+		}
+	}
+}
+
 func TestAJobWithNoPatienceRunsOnWhatItsArrivalUnlocks(t *testing.T) {
 	c := newCluster(t, 2, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 10})
 	for first, want := range []pb.State{pb.State_STATE_ANSWERED, pb.State_STATE_EXPIRED} {

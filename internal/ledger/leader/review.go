@@ -25,7 +25,7 @@ func (l *leader) reviewWaiting() {
 	}
 	seen := 0
 	for waiter := range l.WaitersFrom(l.unreviewedTicket) {
-		if seen == reviewedPerTick {
+		if seen == reviewedPerTick || !l.mayRetry() {
 			l.unreviewedTicket = waiter.Ticket
 			return
 		}
@@ -35,7 +35,7 @@ func (l *leader) reviewWaiting() {
 			l.noteOn(key).dataless = dataless
 		}
 		if l.attempts[key] == nil && l.needsReview(key) {
-			l.retry(key, true)
+			l.retryInTurn(key, true)
 		}
 	}
 	l.unreviewedTicket, l.reviewedAt = 0, l.now
