@@ -30,6 +30,16 @@ type call struct {
 
 func (c *call) context() context.Context { return c.ctx }
 
+func (c *call) submitsJob() bool {
+	return c.request.Method == http.MethodPut && strings.HasPrefix(c.request.URL.Path, "/v1/jobs/")
+}
+
+// isProxied reports whether a proxy says that it has passed the request on. It may have tried other nodes first.
+func (c *call) isProxied() bool {
+	header := c.request.Header
+	return header["X-Forwarded-For"] != nil || header["Forwarded"] != nil || header["Via"] != nil
+}
+
 // ended returns why the request's work must stop, or nil.
 func (c *call) ended() error { return context.Cause(c.ctx) }
 
@@ -68,7 +78,7 @@ func (c *call) reply(reply apitypes.Reply, rest ...[]byte) error {
 func (c *call) settle(reply apitypes.Reply, rest [][]byte) (apitypes.Reply, [][]byte, int) {
 	if c.admitted != nil {
 		if revoked := c.admitted.Revoked(c.server.Catalog.View()); revoked != nil {
-			c.jobMayLive = c.request.Method == http.MethodPut && strings.HasPrefix(c.request.URL.Path, "/v1/jobs/")
+			c.jobMayLive = c.submitsJob()
 			reply, rest = c.server.explain(c, revoked).Reply(), nil
 		} else if reply.Status == http.StatusServiceUnavailable && c.ended() == admission.ErrDeadline {
 			reply = c.server.explain(c, admission.ErrDeadline).Reply()

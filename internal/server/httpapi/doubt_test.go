@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +35,15 @@ func TestAJobThatMayBeChargedIsNotCalledRefused(t *testing.T) {
 	f.Jobs = outlivedJobs{meanwhile: func() error { return f.ask("operator", "DELETE /v1/users/analyst/tokens", "").Err() }}
 	expectDoubt(f.ask("analyst", "PUT /v1/jobs/a", countJob), http.StatusUnauthorized)
 	f.refuse("analyst", "PUT /v1/jobs/b", countJob, http.StatusUnauthorized, "token_revoked")
+
+	// A proxy may have sent it to another node first, while the token was good.
+	for _, header := range []string{"X-Forwarded-For", "Forwarded", "Via"} {
+		r, w := httptest.NewRequest(http.MethodPut, "/v1/jobs/c", strings.NewReader(countJob)), httptest.NewRecorder()
+		r.Header.Set("Authorization", "Bearer "+f.tokens["analyst"])
+		r.Header.Set(header, "192.0.2.1")
+		f.ServeHTTP(w, r)
+		expectDoubt(apitypes.Reply{Status: w.Code, Body: w.Body.Bytes()}, http.StatusUnauthorized)
+	}
 
 	// The node that it was passed to may have a later catalog, and may yet run it.
 	f = newFixture(t)

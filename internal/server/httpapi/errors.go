@@ -41,7 +41,8 @@ var catalogStatuses = map[string]int{
 // unexpected error goes only to the log, as nobody has checked what it reveals.
 func (s *Server) explain(c *call, err error) *apitypes.Error {
 	failure := *s.classify(c, err)
-	if c.jobMayLive && failure.Code != apitypes.CodeIDReused {
+	tokenEnded := failure.Code == catalog.CodeTokenExpired || failure.Code == catalog.CodeTokenRevoked
+	if c.jobMayLive && failure.Code != apitypes.CodeIDReused || tokenEnded && c.submitsJob() && c.isProxied() {
 		failure.State = apitypes.Unavailable
 	}
 	return &failure
