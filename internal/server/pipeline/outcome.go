@@ -89,7 +89,7 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 	case apitypes.Refused:
 		// A retry must not say that the job would run now: under this ID it never will.
 		if stored.Created && outcome.Reason.Code != scheduler.CodeNotFree {
-			outcome.Offer = s.offerIfIdle(ctx, user, dataset, claim)
+			outcome.Offer = s.offerIfIdle(ctx, user, dataset, &stored.Request)
 		}
 	case apitypes.Answered:
 		given, err := s.answerOf(ctx, stored, until)

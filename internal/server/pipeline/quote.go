@@ -53,7 +53,7 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 		return quote, nil
 	}
 	quote.Reason = explain(client.Obstacle{Verdict: prospect.Verdict}, claim, request.PatienceOrDefault(), p.dataset.Settings)
-	quote.Offer = s.Accounts.Offer(ctx, user, p.dataset, claim)
+	quote.Offer = s.offer(ctx, user, p.dataset, claim, request)
 	if quote.Reason.WaitSeconds > 0 {
 		quote.WaitSeconds = &quote.Reason.WaitSeconds
 	}
@@ -81,16 +81,6 @@ func (s *Service) DryRun(ctx context.Context, user *catalog.User, request apityp
 	}
 	job := apitypes.Job{ID: "dry-run", State: apitypes.Answered, From: &p.Days.First, To: &p.Days.Last}
 	return Outcome{Job: job, Answer: rehearsed}, nil
-}
-
-// offerIfIdle makes an offer, unless reading every shard for it would have to wait.
-func (s *Service) offerIfIdle(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, claim budget.Claim) *apitypes.Offer {
-	turn := s.Admission.TryRead(ctx)
-	if turn == nil {
-		return nil
-	}
-	defer turn.Release()
-	return s.Accounts.Offer(ctx, user, dataset, claim)
 }
 
 func columnErrors(errors []query.ColumnError) []apitypes.ColumnError {
