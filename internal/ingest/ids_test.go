@@ -266,6 +266,40 @@ func TestRoundedIDsStopTheLoad(t *testing.T) {
 	}
 }
 
+func TestRoundedIDsAreToldFromSoundOnes(t *testing.T) {
+	single := func(id int) string { return strconv.FormatFloat(float64(id), 'f', -1, 32) }
+	checked := func(i int, spell func(id int) string) string {
+		if i%11 == 0 {
+			return strconv.Itoa(11e15+i*7919) + "X"
+		}
+		return spell(11e16 + i*79193)
+	}
+	for name, c := range map[string]struct {
+		id      func(i int) string
+		rounded bool
+	}{
+		"even doubles":       {func(i int) string { return fmt.Sprintf("%.1f", float64(89e14+i*1_000_000_000_007)) }, true},
+		"even floats":        {func(i int) string { return single(20260000+i) + ".0" }, true},
+		"bare floats":        {func(i int) string { return single(410052300 + i*7) }, true},
+		"long bare floats":   {func(i int) string { return single(9e9 + i*7919) }, true},
+		"beside letters":     {func(i int) string { return checked(i, func(id int) string { return strconv.Itoa(id / 1000 * 1000) }) }, true},
+		"sound with letters": {func(i int) string { return checked(i, strconv.Itoa) }, false},
+		"in ones":            {func(i int) string { return strconv.Itoa(20260000 + i) }, false},
+		"in tens":            {func(i int) string { return strconv.Itoa(202600000 + i*10) }, false},
+		"in hundreds":        {func(i int) string { return strconv.Itoa(410052300 + i*100) }, false},
+		"in thousands":       {func(i int) string { return strconv.Itoa(4100523000 + i*1000) }, false},
+	} {
+		var file strings.Builder
+		for i := range 300 {
+			fmt.Fprintf(&file, "%s,2026-12-01\n", c.id(i))
+		}
+		_, _, err := readDays(testSchema(t, ""), write(t, "id,date\n"+file.String()), Options{Days: december})
+		if (err != nil) != c.rounded || c.rounded && !strings.Contains(err.Error(), "has rounded") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
 func TestFloatsTooLargeForEveryIDStopTheLoad(t *testing.T) {
 	type row struct {
 		Date   string  `parquet:"date"`
