@@ -55,8 +55,12 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration
 	if wait > farthestNamed {
 		wait = 0
 	}
+	start := describeStart(wait, patience, verdict.ByChance)
+	if settings.GetPolicy() == budget.PolicyDPFN {
+		start, wait = "Under this dataset's policy, budget is unlocked only as more jobs arrive for those days, so nobody can tell when it will run.", 0
+	}
 	return CodeBudgetLocked, fmt.Sprintf("Not enough budget is open to you yet on %s: this job asks for rho %s a day, and %s has %s free for it. %s A lower cost would run sooner.",
-		days, claim.Cost, tightest, free, describeStart(wait, patience, verdict.ByChance)), wait
+		days, claim.Cost, tightest, free, start), wait
 }
 
 func describeDays(verdict *budget.Verdict) string {

@@ -63,3 +63,11 @@ func TestExplainNamesOnlyWhatUnlockingWillDo(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTimeIsNamedWhereOnlyArrivalsUnlock(t *testing.T) {
+	verdict := &budget.Verdict{Obstacle: budget.Obstacle_OBSTACLE_SHORT, Days: 1, Steps: 1}
+	code, message, wait := Explain(verdict, budget.Claim{Cost: 1}, time.Hour, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 10})
+	if code != CodeBudgetLocked || wait != 0 || !strings.Contains(message, "as more jobs arrive") {
+		t.Errorf("got %s, %v: %s", code, wait, message)
+	}
+}
