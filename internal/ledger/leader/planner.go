@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/day"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/scheduler"
 	"ration/internal/ledger/state"
@@ -159,9 +160,9 @@ func (l *leader) survey(from caller, survey *pb.Survey) {
 	if !survey.Waiters {
 		return
 	}
-	seen := 0
+	seen, dataless := 0, map[day.Range]bool{}
 	for waiter := range l.WaitersFrom(survey.AfterTicket + 1) {
-		if waiter.Claim.Dataset == survey.Dataset && l.competes(waiter.Key()) {
+		if waiter.Claim.Dataset == survey.Dataset && l.competes(waiter, dataless) {
 			reply.Waiters = append(reply.Waiters, &pb.Waiter{Ticket: waiter.Ticket, Claim: waiter.Claim, ArrivalMillis: waiter.ArrivalMillis})
 		}
 		if seen++; seen == waitersPerPage {
@@ -173,12 +174,26 @@ func (l *leader) survey(from caller, survey *pb.Survey) {
 
 // competes reports whether a pass should find room for a waiting job. One that
 // may hold budget must not be counted twice, and one without data must not keep others out.
-func (l *leader) competes(key pb.Key) bool {
+// Whether it is still without is asked anew, and kept in dataless for other jobs with its days.
+func (l *leader) competes(waiter *pb.Waiter, dataless map[day.Range]bool) bool {
+	key := waiter.Key()
 	if running := l.attempts[key]; running != nil && !running.probe {
 		return false
 	}
 	note := l.notes[key]
-	return note == nil || !note.dataless
+	if note == nil || !note.dataless {
+		return true
+	}
+	days := waiter.Claim.Days()
+	if _, asked := dataless[days]; !asked {
+		dataless[days] = l.lacksData(waiter.Claim)
+	}
+	note.dataless = dataless[days]
+	return !note.dataless
+}
+
+func (l *leader) lacksData(claim *pb.Claim) bool {
+	return l.env.Pin(claim, l.DataVersion(claim)) == nil
 }
 
 func (l *leader) acceptGrant(grant *pb.Grant) {

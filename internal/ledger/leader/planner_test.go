@@ -195,6 +195,20 @@ func TestLongJobsThatAllStopWaitingAtOnceDoNotFillTheLog(t *testing.T) {
 	}
 }
 
+func TestAJobWhoseDataIsBackDoesNotWaitForTheWalkRoundTheQueue(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	c.noData = true
+	job := newJob("waits", 0, 0, 10)
+	c.ask(0, &pb.Request{Kind: &pb.Request_SubmitDataless{SubmitDataless: pb.Encode(job)}})
+	c.run(5 * time.Second)
+	c.noData = false
+	for range 2000 {
+		c.members[0].machine.leader.reviewedAt = c.now // as if a long queue kept the walk away
+		c.run(5 * time.Millisecond)
+	}
+	c.wantState(c.lookup(job), pb.State_STATE_ANSWERED)
+}
+
 func TestAJobWithNoPatienceRunsOnWhatItsArrivalUnlocks(t *testing.T) {
 	c := newCluster(t, 2, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 10})
 	for first, want := range []pb.State{pb.State_STATE_ANSWERED, pb.State_STATE_EXPIRED} {

@@ -31,7 +31,7 @@ func (l *leader) reviewWaiting() {
 		}
 		seen++
 		key := waiter.Key()
-		if dataless := l.env.Pin(waiter.Claim, l.DataVersion(waiter.Claim)) == nil; dataless || l.notes[key] != nil {
+		if dataless := l.lacksData(waiter.Claim); dataless || l.notes[key] != nil {
 			l.noteOn(key).dataless = dataless
 		}
 		if l.attempts[key] == nil && l.needsReview(key) {
