@@ -22,4 +22,3 @@ Not taken: a hash of the whole request, since a retyped form seldom has the same
 - A new tab reads each earlier job of the question once.
 - While a shard is away nobody can say that an ID is free. The price says so, and Run uses the ID: the ledger then gives an earlier job's answer, or refuses, and never charges twice.
 - A proxy's log has the hash of a question, which can be checked against a guess.
-- A load between the last quote and the job can still make a free form pay. Closing that needs a job that may only reuse, which the API lacks.

@@ -79,6 +79,20 @@ func TestTheManualsProxiesPassLoadsJobsAndExportsAndSkipAPausedNode(t *testing.T
 			ask(http.MethodGet, "/readyz", "")
 			runExample(t, cluster, t.TempDir(), "env", "RATION_URL="+url, "bash", "-euxc", throughProxy)
 
+			// A node hangs up on a body that comes without a token, which must not count as its failure.
+			for range 3 {
+				request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url+"/v1/jobs/large", strings.NewReader(strings.Repeat(" ", 20<<20)))
+				clustertest.Must(t, err)
+				if response, err := http.DefaultClient.Do(request); err == nil {
+					_ = response.Body.Close()
+				}
+			}
+			response, err := http.Get(url + "/healthz")
+			clustertest.Must(t, err)
+			if _ = response.Body.Close(); response.StatusCode == http.StatusBadGateway {
+				t.Error("one caller has made the proxy give up on every node")
+			}
+
 			cluster.Signal(int(cluster.AwaitHealthy().Shards[0].Leader), syscall.SIGSTOP)
 			for i := range 4 { // the proxies take the nodes in turn
 				began := time.Now()
