@@ -71,3 +71,34 @@ func TestAFrozenShardEndsNeitherRevocationsNorExportsOfOtherDays(t *testing.T) {
 		t.Errorf("a partial export gave\n%s", report)
 	}
 }
+
+func TestAnExportCallsNoSilentShardEmptyByAnOldCatalog(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 6, Shards: 2, Replicas: 3})
+	status := cluster.AwaitHealthy()
+	behind, ahead := status.Shards[0].Wanted, status.Shards[1].Wanted
+	if countShared(behind, ahead) != 0 || countShared(behind, status.Catalog.Wanted) > 1 {
+		t.Fatalf("shard 0 on %v is not apart from shard 1 on %v and the catalog on %v", behind, ahead, status.Catalog.Wanted)
+	}
+	first := day.Date(2026, 1, 1)
+	if first.Run().Shard(2) != 0 {
+		first += day.RunDays
+	}
+	cluster.LoadVisits(synth.Schema(), synth.Spec{From: first, Days: 1, Rows: 10})
+	cluster.AwaitHealthy()
+	for _, id := range behind {
+		cluster.Kill(int(id))
+	}
+	cluster.LoadMore("visits", synth.Spec{From: first + day.RunDays, Days: 1, Rows: 10})
+	for _, id := range ahead {
+		cluster.Kill(int(id))
+	}
+	for _, id := range behind {
+		cluster.Restart(int(id))
+	}
+	export := filepath.Join(t.TempDir(), "export")
+	clustertest.Await(t, func() error { return cluster.Command("audit", "export", "visits", "--out", export, "--partial").Run() })
+	if report := cluster.Run("audit", "verify", export); !strings.Contains(report, "are absent from the export") {
+		t.Errorf("an export without the shard of the newest day gave\n%s", report)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"ration/internal/audit"
 	"ration/internal/catalog"
 	"ration/internal/ledger"
+	"ration/internal/ledger/client"
 )
 
 // catalogPatience bounds the wait for a version of the catalog that a shard has.
@@ -22,7 +23,7 @@ var errCatalogBehind = apitypes.Errorf(http.StatusServiceUnavailable, catalog.Co
 	"This node's copy of the catalog is behind the ledger. Try again, through another node if you can.")
 
 // Export writes a dataset's signed audit export. It writes nothing until every shard
-// with a day of the dataset has answered. A partial export marks the silent ones absent instead.
+// that may have a day of the dataset has answered. A partial export marks the silent ones absent instead.
 func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, partial bool, w io.Writer) error {
 	export := audit.Export{Dataset: dataset.Schema.Name, Taken: time.Now()}
 	states := s.States(ctx, dataset)
@@ -36,11 +37,14 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, partial 
 			return errCatalogBehind
 		}
 	}
+	// A silent shard's first load may be what this node's copy of the catalog lacks.
+	anySilent := slices.ContainsFunc(states, func(state client.ShardState) bool { return state.Err != nil })
+	mayLackLoads := anySilent && s.catalog.Recheck(ctx, "load") != nil
 	view := s.catalog.View()
 	export.Changes = s.catalog.Changes(0)
 	for index, state := range states {
 		if state.Err != nil {
-			absent := hasDaysOn(view, dataset.ID, index)
+			absent := mayLackLoads || hasDaysOn(view, dataset.ID, index)
 			if absent && !partial || ctx.Err() != nil {
 				return state.Err
 			}
