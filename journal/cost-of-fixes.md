@@ -33,3 +33,17 @@ These came after `c466be6`: one request to an ID, the queue for absent days, reu
 | The same, with `varied:8000:2` | 8 | 3,284; 3,384; 3,542 | 3,237; 3,617; 3,347 |
 
 The rows are from different machines, so only a row's two sides compare. On eight shards the fixes cost about 5%, and telling the IDs accounts for that. On one shard no cost shows.
+
+## On 200 nodes
+
+`BenchmarkTwoHundredNodes` passed three times of three at `e617eaf`, with its coordinator killed halfway through reserving; [the manual](../docs/operator.md#what-a-node-costs) has the figures.
+It takes six minutes on an idle machine, and two earlier tries had been stopped too soon, one of them on a busy machine. A shorter form, with 300 users and the 1,100 days in 22 loads, was run in turn with release 0.2.0:
+
+| | `1f58b1b` | `e617eaf` |
+|---|---|---|
+| From starting the processes to serving, s | 17.9; 12.1; 12.0 | 38.6; 34.4; 29.4 |
+| A load of 50 days, median, ms | 1,274; 1,189; 1,179 | 1,149; 1,201; 1,228 |
+| A three-year count, median, ms | 54; 52; 53 | 33; 33; 33 |
+| An emptied node serves again, ms | 259; 153; 150 | 385; 383; 417 |
+
+Founding so many nodes on one machine takes over twice as long as it did. Which fix costs that was not looked into.
