@@ -15,5 +15,5 @@ still 429 `too_many_waiting`. It is decided on arrival and not in the log, so no
 
 **Cost:** A user whose jobs all wait at one of many shards is refused sooner: at 6,250 with 40 shards and nodes of 4 GiB. With one shard and 4 GiB or more nothing changes.
 
-**Not shown:** That long requests need the smaller limit: 1.2 GB of them waiting left a node of 1,024 MiB at 759. The limit is for each user, so many users together can
-still queue more than a node holds, and a node with much less memory than its shards' leaders keeps what they accept.
+**Not shown:** That long requests need the smaller limit: 1.2 GB of them waiting left a node of 1,024 MiB at 759. [Many users together](bug-full-queues-pass-memory.md) have a limit of their own.
+A node with much less memory than its shards' leaders keeps what they accept.

@@ -6,6 +6,8 @@ const (
 	// MaxWaitingJobs and MaxWaitingBytes bound one analyst's queue at one home. See also QueueLimit.
 	MaxWaitingJobs  = 250_000
 	MaxWaitingBytes = 256 << 20
+	// AlwaysWaitingJobs is how many short requests an analyst may have there, however little room is left.
+	AlwaysWaitingJobs = 100
 	// WatchLife is how long a home remembers that a node waits for a job.
 	WatchLife = 15 * time.Second
 )
@@ -14,9 +16,13 @@ const (
 // A node may hold every shard, so the shards divide MaxWaitingJobs for each 4 GiB among them.
 // MaxWaitingBytes falls in proportion.
 func QueueLimit(memoryBytes int64, shards int) int {
-	const memoryForMost, fewest = 4 << 30, 100
-	return int(min(max(memoryBytes/(memoryForMost/MaxWaitingJobs)/int64(shards), fewest), MaxWaitingJobs))
+	const memoryForMost = 4 << 30
+	return int(min(max(memoryBytes/(memoryForMost/MaxWaitingJobs)/int64(shards), AlwaysWaitingJobs), MaxWaitingJobs))
 }
+
+// NodeQueueLimit returns how many jobs of all analysts may wait at the leaders on a node with this much memory.
+// Each takes about 1.3 KB there, and some on the followers.
+func NodeQueueLimit(memoryBytes int64) int64 { return memoryBytes / (4 << 10) }
 
 // Load counts what a shard's leader has in hand.
 type Load struct {

@@ -135,6 +135,8 @@ func (e *environment) EntryGap() time.Duration { return e.relay.EntryGap() }
 
 func (e *environment) MemoryBytes() int64 { return cmp.Or(e.client.MemoryBytes, math.MaxInt64) }
 
+func (e *environment) WaitingOnNode() int { return e.client.Load().Waiting }
+
 func (e *environment) Random(secret []byte) { e.client.host.Random(secret) }
 
 func (e *environment) Go(work func()) { e.client.host.Go(work) }

@@ -39,6 +39,8 @@ type cluster struct {
 	tokensEnd int64
 	// memoryBytes is each node's.
 	memoryBytes int64
+	// waitingElsewhere counts the jobs that wait at a node's other leaders.
+	waitingElsewhere int
 	// What the nodes find.
 	unreadable, noData bool
 	firstWithData      int32  // earlier days are out of reach
@@ -142,6 +144,7 @@ func (m *member) Up(node uint32) bool     { return node != m.downNode }
 func (m *member) Alarm(pb.Key)            { m.alarms++ }
 func (m *member) Report(ledger.Load)      {}
 func (m *member) MemoryBytes() int64      { return m.memoryBytes }
+func (m *member) WaitingOnNode() int      { return m.machine.shard.Waiting() + m.waitingElsewhere }
 func (m *member) EntryGap() time.Duration { return 0 }
 func (m *member) Nodes() []uint32         { return []uint32{1, 2, 3} }
 func (m *member) Random(secret []byte)    { rand.Read(secret) }

@@ -82,9 +82,16 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle) {
 	case l.IsMisused(&job): // its entry would say so too, but meanwhile it would count against others at no cost
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
 	default:
-		full := l.QueueIsFull(key.Analyst, ledger.QueueLimit(l.env.MemoryBytes(), l.shards))
+		full := l.mayQueueNoMore(key.Analyst)
 		l.start(&attempt{encoded: encoded, submitter: new(from), given: given, cannotWait: full, probe: full}, &job)
 	}
+}
+
+// mayQueueNoMore reports whether an analyst has reached their own limit, or has as many jobs waiting as the node has room left for.
+func (l *leader) mayQueueNoMore(analyst uint32) bool {
+	memory, own := l.env.MemoryBytes(), l.WaitingOf(analyst)
+	return l.QueueIsFull(analyst, ledger.QueueLimit(memory, l.shards)) ||
+		own >= ledger.AlwaysWaitingJobs && int64(own+l.env.WaitingOnNode()) >= ledger.NodeQueueLimit(memory)
 }
 
 // lookup replies with a job's record, once this replica is shown still to lead.

@@ -44,6 +44,8 @@ type Env interface {
 	EntryGap() time.Duration
 	// MemoryBytes is the memory that the node may use.
 	MemoryBytes() int64
+	// WaitingOnNode sums the waiting jobs that the node's leaders last reported.
+	WaitingOnNode() int
 	// Random fills secret with bytes that nobody can guess.
 	Random(secret []byte)
 	// Go runs slow work that touches nothing of the Machine's, now or later.

@@ -104,3 +104,21 @@ func TestAFullQueueHidesNoOtherOutcome(t *testing.T) {
 		}
 	}
 }
+
+func TestAllAnalystsQueuesTogetherFitTheNodesMemory(t *testing.T) {
+	c := newCluster(t, 1, locked())
+	c.memoryBytes, c.waitingElsewhere = 8<<20, 560 // 488 jobs for one analyst, and 2,048 for all
+	for analyst, want := range []int{488, 488, 256, 128, 100, 100} {
+		taken := 0
+		for ; taken < 1000; taken++ {
+			job := newJob(strconv.Itoa(taken), 0, 0, 50)
+			job.Claim.Analyst = uint32(analyst + 1)
+			if c.await(c.begin(job)).Status == pb.Status_STATUS_QUEUE_FULL {
+				break
+			}
+		}
+		if taken != want {
+			t.Errorf("analyst %d has %d jobs waiting, want %d", analyst+1, taken, want)
+		}
+	}
+}

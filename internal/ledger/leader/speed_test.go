@@ -41,6 +41,7 @@ func (e *hotEnv) SendShard(_ int, message []byte)   { e.toShards = append(e.toSh
 func (e *hotEnv) SendNode(_ uint32, message []byte) { e.toNodes = append(e.toNodes, message) }
 func (*hotEnv) Route(int) (uint64, bool)            { return 1, true }
 func (*hotEnv) MemoryBytes() int64                  { return 1 << 40 }
+func (*hotEnv) WaitingOnNode() int                  { return 0 }
 func (*hotEnv) EntryGap() time.Duration             { return 0 }
 func (*hotEnv) Nodes() []uint32                     { return nil }
 func (*hotEnv) TokensEnd(uint32, uint64) int64      { return 0 }

@@ -43,6 +43,7 @@ func (*observer) SendShard(int, []byte)          {}
 func (*observer) Route(int) (uint64, bool)       { return 0, false }
 func (*observer) Catalog(uint64) *pb.Configure   { return nil }
 func (*observer) MemoryBytes() int64             { return 1 << 40 }
+func (*observer) WaitingOnNode() int             { return 0 }
 func (*observer) EntryGap() time.Duration        { return 0 }
 func (*observer) Nodes() []uint32                { return nil }
 func (*observer) TokensEnd(uint32, uint64) int64 { return 0 }

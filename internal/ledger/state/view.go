@@ -82,6 +82,9 @@ func (s *Shard) Waiting() int { return len(s.waiting.byKey) }
 // WaitingOn counts the jobs that wait for a dataset's budget.
 func (s *Shard) WaitingOn(dataset uint32) int { return s.waiting.perDataset[dataset] }
 
+// WaitingOf counts an analyst's waiting jobs.
+func (s *Shard) WaitingOf(analyst uint32) int { return s.waiting.perAnalyst[analyst].jobs }
+
 // QueueIsFull reports whether an analyst may have no more jobs waiting here, under a ledger.QueueLimit.
 func (s *Shard) QueueIsFull(analyst uint32, limit int) bool {
 	queue := s.waiting.perAnalyst[analyst]
