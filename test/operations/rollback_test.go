@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -134,6 +135,45 @@ func TestAMachineThatRanAfterARollbackIsReportedWhenItIsExposed(t *testing.T) {
 	cluster.Restart(2)
 	awaitProblem(t, cluster.Through(3), "node 2 ran after its machine was rolled back")
 	acknowledgeUntilHealthy(t, cluster)
+}
+
+// Node 1 heals on its mount point. Its disk then exposes node 2, before it has a vote there.
+func TestALateDiskThatExposesARollbackFreezesNothing(t *testing.T) {
+	for _, lostJobs := range []int{2, 60} { // so that either history is the longer
+		t.Run(fmt.Sprint(lostJobs), func(t *testing.T) { mountAfterARollback(t, lostJobs) })
+	}
+}
+
+func mountAfterARollback(t *testing.T, lostJobs int) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := loadVisits(t, cluster)
+	cluster.AwaitHealthy()
+	cluster.Kill(3)
+	restore := copyMachine(t, cluster, 2)
+	for job := range lostJobs {
+		request := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "0.001", Reuse: new(false)}
+		_, err := cluster.Through(1).SubmitRaw(t.Context(), fmt.Sprint("lost", job), request, time.Minute)
+		must(t, err)
+	}
+	cluster.Kill(1)
+	restore()
+	cluster.Restart(3)
+	cluster.AwaitServing(3)
+	dir := cluster.Node(1).Dir
+	must(t, os.Rename(dir, dir+".unmounted"))
+	cluster.Restart(1)
+	cluster.AwaitHealthy()
+	cluster.Signal(1, syscall.SIGSTOP)
+	swap(t, dir, dir+".unmounted")
+	cluster.Signal(1, syscall.SIGCONT)
+
+	awaitProblem(t, cluster.Through(3), "has put their charges back")
+	acknowledgeUntilHealthy(t, cluster)
+	budget, err := cluster.Admin.Budget(t.Context(), "visits", days)
+	must(t, err)
+	if spent := budget.Blocks[0].Spent; spent != privacy.Rho(lostJobs)*privacy.One/1000 {
+		t.Errorf("after %d jobs, the spend is %s", lostJobs, spent)
+	}
 }
 
 func TestTheBalanceShowsACapThatWasSpentTwice(t *testing.T) {

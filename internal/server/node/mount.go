@@ -35,6 +35,12 @@ func (n *node) watchDisk(ctx context.Context, stop context.CancelCauseFunc) {
 		switch {
 		case emptied || hidden && n.mayLeaveDisk(ctx, &tries):
 			n.logger.Warn("data_dir was emptied, moved or mounted over; starting again with what is there now")
+			n.left.noteLeft(n.host.Status())
+			stop(errStartAgain)
+			return
+		case !hidden && n.needsLeftFolder(ctx):
+			n.logger.Warn("a group has no majority without the folder that this node has left; going back to it until the cluster can spare it")
+			n.left.inUse = true
 			stop(errStartAgain)
 			return
 		case hidden && !waiting:
@@ -60,7 +66,7 @@ func (n *node) mayLeaveDisk(ctx context.Context, tries *int) (may bool) {
 	defer func() { n.leavingDisk.Store(may) }()
 	view := n.catalog.View()
 	// A folder on which the node has yet to catch up with the catalog has nothing to spare.
-	if n.catalog.BehindMark() || view.Version == 1 && n.host.Stateless() {
+	if n.catalog.BehindMark() && !n.left.inUse || view.Version == 1 && n.host.Stateless() {
 		return true
 	}
 	self, reports := n.transport.Self(), n.gather(ctx, view)

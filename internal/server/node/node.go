@@ -47,6 +47,7 @@ type node struct {
 	started     time.Time
 	stopping    atomic.Bool
 	leavingDisk atomic.Bool
+	left        *leftFolder // only claimDisk and watchDisk use it
 	metrics     *metrics
 	admission   *admission.Controller
 	transport   *transport.Transport
@@ -78,16 +79,18 @@ func Run(ctx context.Context, dir string, scanCores int) error {
 		}
 		dir = filepath.Join(working, dir)
 	}
+	var left leftFolder
+	defer left.forget()
 	for {
 		// Every part has acted on a forked catalog, so they all start again.
-		err := run(ctx, dir, scanCores)
+		err := run(ctx, dir, scanCores, &left)
 		if !errors.Is(err, catalog.ErrForked) && !errors.Is(err, errStartAgain) {
 			return err
 		}
 	}
 }
 
-func run(ctx context.Context, dir string, scanCores int) (err error) {
+func run(ctx context.Context, dir string, scanCores int, left *leftFolder) (err error) {
 	config, err := ReadConfig(dir)
 	if err != nil {
 		return err
@@ -103,7 +106,7 @@ func run(ctx context.Context, dir string, scanCores int) (err error) {
 	if err != nil {
 		return err
 	}
-	n := &node{config: config.Resolved(dir), clusterID: ClusterID(identity.ReceiptKey), started: time.Now()}
+	n := &node{config: config.Resolved(dir), clusterID: ClusterID(identity.ReceiptKey), started: time.Now(), left: left}
 	n.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", self)
 	slog.SetDefault(n.logger) // for libraries that use package log
 	n.metrics = newMetrics(n)

@@ -34,6 +34,12 @@ func (n *node) ownerFile() string {
 // to a disk which is mounted there later.
 func (n *node) claimDisk(identity Identity) error {
 	own := n.ownerFile()
+	if n.left.inUse {
+		if n.left.enter(own) {
+			return nil
+		}
+		n.left.forget()
+	}
 	if err := checkOwner(n.config, own, identity); err != nil {
 		return err
 	}

@@ -174,10 +174,15 @@ func (r *replica) withholds(m *pb.Message) bool {
 	case m.GetTerm() < r.term:
 		return false
 	case m.GetType() == pb.MsgSnap && r.store != nil: // too dear to send twice for a node that is down
-		awaited = func(voter uint64) bool { return r.unvouched(voter) && r.node.Network.Up(nodeOf(voter)) }
+		awaited = r.upAndUnvouched
 	case m.GetType() != pb.MsgApp || !slices.ContainsFunc(m.Entries, r.overwrites):
 		return false
 	}
+	return r.awaitsWord(awaited)
+}
+
+// awaitsWord reports whether the replica must keep its entries a little longer, since some voter may yet confess.
+func (r *replica) awaitsWord(awaited func(voter uint64) bool) bool {
 	// A confession comes before its node's next disk is trusted, so it is looked for last.
 	if r.heldTicks < vouchWaitTicks && slices.ContainsFunc(r.members.Voters, awaited) ||
 		r.node.testimony.hasConfession(r.group.id) {
@@ -195,4 +200,8 @@ func (r *replica) overwrites(entry *pb.Entry) bool {
 
 func (r *replica) unvouched(voter uint64) bool {
 	return voter != r.id && !r.node.testimony.trusts(nodeOf(voter))
+}
+
+func (r *replica) upAndUnvouched(voter uint64) bool {
+	return r.unvouched(voter) && r.node.Network.Up(nodeOf(voter))
 }

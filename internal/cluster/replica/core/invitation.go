@@ -2,6 +2,7 @@ package core
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"ration/internal/cluster/replica/raftlog"
@@ -49,7 +50,11 @@ func (r *replica) receiveRemoval(from NodeID, m message) {
 	case m.replica != r.id || r.divergence != nil:
 	case m.flag && r.store != nil:
 		r.diverge(nil, newReplicaID(from, 0), r.term+1)
-	case m.number >= max(r.commit, r.origin.GetFloor().GetIndex()) && (r.store != nil || r.unwanted()):
+	case m.number < max(r.commit, r.origin.GetFloor().GetIndex()) || r.store == nil && !r.unwanted():
+	case r.store != nil && r.endsInDoubt(math.MaxUint64): // the other's log may start too late to tell
+		r.diverge(nil, newReplicaID(from, 0), r.term+1)
+	case r.store != nil && r.awaitsWord(r.upAndUnvouched): // it will be told again
+	default:
 		r.node.Logger.Info("deleting a replica that its group no longer has", "group", r.group.id)
 		store := r.origin.Store
 		r.recreate(&raftlog.Origin{}, nil, func() { r.node.Stores.Drop(store) })
