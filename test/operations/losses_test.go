@@ -129,6 +129,21 @@ func TestALostAnswerIsReportedUntilAStewardAcknowledgesIt(t *testing.T) {
 	s.Run("status", "--wait", "2m")
 }
 
+func TestARetryJustBeforeAnAcknowledgementDoesNotBringTheLossBack(t *testing.T) {
+	s := strandAnAnswer(t)
+	for id := 1; id <= 3; id++ {
+		s.Run("cluster", "remove", fmt.Sprint(id), "--lose", "answers")
+	}
+	wantUnavailable(t, s.Cluster, 4, s.request)
+	awaitProblem(t, s.Through(4), "some stored answers have lost every copy")
+	for id := 4; id <= 6; id++ {
+		wantUnavailable(t, s.Cluster, id, s.request)
+	}
+	s.Run("cluster", "acknowledge")
+	time.Sleep(time.Second) // several of the nodes' turns to report
+	s.Run("status", "--wait", "2m")
+}
+
 func TestALostDayIsNamedAndChargesNothingUntilItIsLoadedAgain(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{Nodes: 4, Replicas: 3})
 	spec := synth.Spec{From: day.Date(2026, 1, 1), Days: 40, Rows: 400}

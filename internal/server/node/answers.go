@@ -147,10 +147,14 @@ func (n *node) settle(ctx context.Context, view *catalog.View, reports []report)
 	return n.catalog.Settle(ctx, view, disks)
 }
 
-// noteLostAnswer has reportLosses tell the cluster. A retry of an answer whose loss a
-// steward has acknowledged is no news.
+// noteLostAnswer has reportLosses tell the cluster.
 func (n *node) noteLostAnswer(key answerstore.Key) {
-	if time.UnixMilli(key.Millis).After(n.catalog.View().LostAnswersAcknowledged) {
-		n.answersLost.Store(true)
+	if n.isNewLoss(key.Millis) {
+		n.lostAnswer.Store(key.Millis)
 	}
+}
+
+// isNewLoss is false for an answer from before a steward last acknowledged that some are lost.
+func (n *node) isNewLoss(answerMillis int64) bool {
+	return time.UnixMilli(answerMillis).After(n.catalog.View().LostAnswersAcknowledged)
 }

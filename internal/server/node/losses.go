@@ -19,8 +19,8 @@ func (n *node) reportLosses(ctx context.Context) {
 			return
 		case <-time.After(lossReportInterval):
 		}
-		if n.answersLost.Load() && n.catalog.ReportLoss(ctx, catalog.LostAnswers) == nil {
-			n.answersLost.Store(false)
+		if lost := n.lostAnswer.Load(); lost != 0 && (!n.isNewLoss(lost) || n.catalog.ReportLoss(ctx, catalog.LostAnswers) == nil) {
+			n.lostAnswer.CompareAndSwap(lost, 0)
 		}
 		if n.host.Leader(catalog.Group) == n.transport.Self() {
 			_ = n.catalog.RetireExposedKey(ctx) // the next turn tries again

@@ -60,7 +60,7 @@ type node struct {
 	host        *replica.Host
 
 	urls                 sync.Map      // by node ID, as each last said
-	answersLost          atomic.Bool   // and the catalog has yet to be told
+	lostAnswer           atomic.Int64  // the Millis of one, if the catalog has yet to be told
 	unlistedFolder       atomic.Uint64 // of answers, if it has refused some for that
 	frozenGroups         atomic.Pointer[[]replica.GroupID]
 	installedCertificate atomic.Pointer[tls.Certificate] // from the files
