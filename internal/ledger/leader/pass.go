@@ -45,7 +45,7 @@ type place struct {
 func (l *leader) newPass(dataset uint32, central bool) *pass {
 	timers := l.planFor(dataset)
 	timers.running, timers.wanted, timers.alone = true, false, false
-	l.passes++
+	l.passes, l.lastPassed = l.passes+1, dataset
 	p := &pass{leader: l, dataset: dataset, central: central, startedAt: l.now}
 	for shard := range l.shards {
 		if l.reachable(shard) {

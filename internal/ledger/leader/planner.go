@@ -36,6 +36,8 @@ type planner struct {
 	plans   map[uint32]*plan
 	passes  int
 	granted []*pb.Waiter // in the order that they should start
+	// lastPassed is the dataset of the newest pass. The places for passes go round from there.
+	lastPassed uint32
 	// retriedBytes is the size of the jobs that retryInTurn has under way.
 	retriedBytes int
 }
@@ -64,7 +66,9 @@ func (l *leader) planFor(dataset uint32) *plan {
 }
 
 func (l *leader) tickPlans() {
-	for _, id := range l.DatasetIDs() {
+	ids := l.DatasetIDs()
+	next, _ := slices.BinarySearch(ids, l.lastPassed+1)
+	for _, id := range slices.Concat(ids[next:], ids[:next]) {
 		d, p := l.Dataset(id), l.planFor(id)
 		central := d.Book().Newest().Run().Shard(l.shards)
 		for l.isDown(central) {
@@ -161,8 +165,8 @@ func (l *leader) survey(from caller, survey *pb.Survey) {
 		return
 	}
 	seen, dataless := 0, map[day.Range]bool{}
-	for waiter := range l.WaitersFrom(survey.AfterTicket + 1) {
-		if waiter.Claim.Dataset == survey.Dataset && l.competes(waiter, dataless) {
+	for waiter := range l.WaitersOn(survey.Dataset, survey.AfterTicket+1) {
+		if l.competes(waiter, dataless) {
 			reply.Waiters = append(reply.Waiters, &pb.Waiter{Ticket: waiter.Ticket, Claim: waiter.Claim, ArrivalMillis: waiter.ArrivalMillis})
 		}
 		if seen++; seen == waitersPerPage {

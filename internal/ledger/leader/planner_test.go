@@ -209,6 +209,51 @@ func TestAJobWhoseDataIsBackDoesNotWaitForTheWalkRoundTheQueue(t *testing.T) {
 	c.wantState(c.lookup(job), pb.State_STATE_ANSWERED)
 }
 
+// withDatasets adds to the first dataset until there are so many, each with a waiting job, and returns the last one's.
+func (c *cluster) withDatasets(count uint32) (last *pb.Job) {
+	c.catalog.CatalogVersion++
+	for id := uint32(2); id <= count; id++ {
+		dataset := proto.CloneOf(c.catalog.Datasets[0])
+		dataset.Id = id
+		c.catalog.Datasets = append(c.catalog.Datasets, dataset)
+	}
+	c.run(time.Second)
+	for id := uint32(1); id <= count; id++ {
+		last = newJob(fmt.Sprint("on ", id), 0, 0, 50)
+		last.Claim.Dataset = id
+		c.wantState(c.submit(last), pb.State_STATE_WAITING)
+	}
+	return last
+}
+
+func TestEveryDatasetGetsAPassWhileOthersAlwaysWantOne(t *testing.T) {
+	const datasets = 3 * maxPasses
+	c := newCluster(t, 1, locked())
+	last := c.withDatasets(datasets)
+	c.change(func(uint64, *pb.DatasetChange) {
+		c.catalog.Datasets[datasets-1].Changes = []*pb.DayChange{{PartsPerMillion: 1_000_000}}
+	})
+	for range 4000 {
+		for id := uint32(1); id < datasets; id++ { // as when passes take longer than they rest
+			p := c.members[0].machine.leader.planFor(id)
+			p.wanted, p.restUntil = true, time.Time{}
+		}
+		c.run(5 * time.Millisecond)
+	}
+	c.wantState(c.lookup(last), pb.State_STATE_ANSWERED)
+}
+
+func TestASurveyPassesOverNoOtherDatasetsQueue(t *testing.T) {
+	c := newCluster(t, 1, locked())
+	for i := range waitersPerPage {
+		c.begin(newJob(fmt.Sprint(i), 0, 0, 50))
+	}
+	c.withDatasets(2)
+	if reply := c.ask(0, surveyRequest(&pb.Survey{Dataset: 2, Waiters: true})); len(reply.Waiters) != 1 || reply.Next != 0 {
+		t.Errorf("the first page has %d jobs, and goes on after %d", len(reply.Waiters), reply.Next)
+	}
+}
+
 func TestAJobWithNoPatienceRunsOnWhatItsArrivalUnlocks(t *testing.T) {
 	c := newCluster(t, 2, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 10})
 	for first, want := range []pb.State{pb.State_STATE_ANSWERED, pb.State_STATE_EXPIRED} {

@@ -84,7 +84,7 @@ func (s *Shard) decideFormat1(decide *pb.Decide) {
 func (s *Shard) leaveFormat1(configure *pb.Configure) {
 	s.format = FormatV2
 	s.configure(configure)
-	for waiter := range s.waiting.from(0) {
+	for waiter := range s.WaitersFrom(0) {
 		key := waiter.Key()
 		record := pb.Decode[pb.Record](s.Stored(key))
 		record.Job.Noise = pb.Decode[pb.Release](s.store.Get(storageKey(key, prefixCandidate))).Noise

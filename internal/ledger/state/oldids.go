@@ -26,7 +26,7 @@ func (s *Shard) noteOldIDs() {
 	keys := slices.SortedFunc(maps.Keys(s.unfinished.byKey), func(a, b pb.Key) int {
 		return cmp.Or(cmp.Compare(a.Analyst, b.Analyst), cmp.Compare(a.ID, b.ID))
 	})
-	for waiter := range s.waiting.from(0) {
+	for waiter := range s.WaitersFrom(0) {
 		keys = append(keys, waiter.Key())
 	}
 	for _, key := range keys {

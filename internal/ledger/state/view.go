@@ -74,7 +74,14 @@ func (s *Shard) Waiter(key pb.Key) *pb.Waiter { return s.waiting.byKey[key] }
 func (s *Shard) WaiterWithTicket(ticket uint64) *pb.Waiter { return s.waiting.withTicket(ticket) }
 
 // WaitersFrom yields the waiting jobs with this ticket or a later one, in order.
-func (s *Shard) WaitersFrom(ticket uint64) iter.Seq[*pb.Waiter] { return s.waiting.from(ticket) }
+func (s *Shard) WaitersFrom(ticket uint64) iter.Seq[*pb.Waiter] {
+	return s.waiting.from(s.waiting.queue, ticket)
+}
+
+// WaitersOn is WaitersFrom for one dataset.
+func (s *Shard) WaitersOn(dataset uint32, ticket uint64) iter.Seq[*pb.Waiter] {
+	return s.waiting.from(s.waiting.queues[dataset], ticket)
+}
 
 // Waiting counts the jobs that wait.
 func (s *Shard) Waiting() int { return len(s.waiting.byKey) }

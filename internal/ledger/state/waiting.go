@@ -22,6 +22,8 @@ type waitingJobs struct {
 	// queue is in ticket order. It keeps jobs that have left until they are
 	// the greater part, so byKey has the last word.
 	queue []*pb.Waiter
+	// queues is the same for each dataset.
+	queues map[uint32][]*pb.Waiter
 	// lines has the tickets of those that still wait, in order.
 	lines      map[line][]uint64
 	perAnalyst map[uint32]queueSize
@@ -49,6 +51,7 @@ const arrivalGraceMillis = 4000
 func openWaitingJobs(store kv.Store) waitingJobs {
 	w := waitingJobs{
 		store: store, byKey: map[pb.Key]*pb.Waiter{}, lines: map[line][]uint64{}, perAnalyst: map[uint32]queueSize{}, perDataset: map[uint32]int{},
+		queues: map[uint32][]*pb.Waiter{},
 	}
 	for _, value := range store.Range([]byte{prefixWaiter}, []byte{prefixWaiter + 1}) {
 		w.insert(pb.Decode[pb.Waiter](slices.Clone(value)))
@@ -59,6 +62,7 @@ func openWaitingJobs(store kv.Store) waitingJobs {
 func (w *waitingJobs) insert(waiter *pb.Waiter) {
 	w.byKey[waiter.Key()] = waiter
 	w.queue = append(w.queue, waiter)
+	w.queues[waiter.Claim.Dataset] = append(w.queues[waiter.Claim.Dataset], waiter)
 	w.lines[lineOf(waiter)] = append(w.lines[lineOf(waiter)], waiter.Ticket)
 	w.count(waiter, 1)
 }
@@ -108,10 +112,17 @@ func (w *waitingJobs) remove(key pb.Key) bool {
 	w.store.Delete(numberedKey(prefixWaiter, 0, waiter.Ticket))
 	w.count(waiter, -1)
 	w.leaveLine(waiter)
-	if len(w.queue) > 2*len(w.byKey) {
-		w.queue = slices.DeleteFunc(w.queue, func(other *pb.Waiter) bool { return !w.has(other) })
-	}
+	dataset := waiter.Claim.Dataset
+	w.queue, w.queues[dataset] = w.tidy(w.queue, len(w.byKey)), w.tidy(w.queues[dataset], w.perDataset[dataset])
 	return true
+}
+
+// tidy drops the jobs that have left a queue, once they outnumber those that wait.
+func (w *waitingJobs) tidy(queue []*pb.Waiter, waiting int) []*pb.Waiter {
+	if len(queue) <= 2*waiting {
+		return queue
+	}
+	return slices.DeleteFunc(queue, func(other *pb.Waiter) bool { return !w.has(other) })
 }
 
 // leaveLine closes the gap from the nearer end, so that a long line drains in linear time.
@@ -131,10 +142,10 @@ func (w *waitingJobs) leaveLine(waiter *pb.Waiter) {
 
 func (w *waitingJobs) has(waiter *pb.Waiter) bool { return w.byKey[waiter.Key()] != nil }
 
-// from yields the waiting jobs with this ticket or a later one, in order.
-func (w *waitingJobs) from(ticket uint64) iter.Seq[*pb.Waiter] {
+// from yields a queue's waiting jobs with this ticket or a later one, in order.
+func (w *waitingJobs) from(queue []*pb.Waiter, ticket uint64) iter.Seq[*pb.Waiter] {
 	return func(yield func(*pb.Waiter) bool) {
-		for _, waiter := range w.queue[w.position(ticket):] {
+		for _, waiter := range queue[position(queue, ticket):] {
 			if w.has(waiter) && !yield(waiter) {
 				return
 			}
@@ -144,13 +155,13 @@ func (w *waitingJobs) from(ticket uint64) iter.Seq[*pb.Waiter] {
 
 // withTicket returns a job that still waits, or nil.
 func (w *waitingJobs) withTicket(ticket uint64) *pb.Waiter {
-	if at := w.position(ticket); at < len(w.queue) && w.queue[at].Ticket == ticket && w.has(w.queue[at]) {
+	if at := position(w.queue, ticket); at < len(w.queue) && w.queue[at].Ticket == ticket && w.has(w.queue[at]) {
 		return w.queue[at]
 	}
 	return nil
 }
 
-func (w *waitingJobs) position(ticket uint64) int {
-	at, _ := slices.BinarySearchFunc(w.queue, ticket, func(waiter *pb.Waiter, ticket uint64) int { return cmp.Compare(waiter.Ticket, ticket) })
+func position(queue []*pb.Waiter, ticket uint64) int {
+	at, _ := slices.BinarySearchFunc(queue, ticket, func(waiter *pb.Waiter, ticket uint64) int { return cmp.Compare(waiter.Ticket, ticket) })
 	return at
 }
