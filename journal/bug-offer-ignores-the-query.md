@@ -4,8 +4,10 @@
 
 **Cause.** An offer came from the job's days and ρ alone.
 
-**Fix.** Each part of an offer is planned as the request that would take it. It is left out unless that plan has the offered days and costs no more.
+**Fix.** Each part of an offer is planned as the request that would take it. It is left out if that plan fails or costs more, and it names the days that the plan would pay for.
 
 **Test.** `TestAnOfferSuitsItsQuery`.
 
 **Cost.** Up to two more plans for a quote or refusal with an offer. If the nearest range does not suit, no further one is sought.
+
+**Tried first.** Leaving out a range that `WHERE` narrows. The retester found that 169 of 683 blocked quotes then lost an offer that would have run.

@@ -19,18 +19,23 @@ func (s *Service) offer(ctx context.Context, user *catalog.User, dataset *catalo
 	if offer == nil {
 		return nil
 	}
-	needs := func(other apitypes.JobRequest, days day.Range, most privacy.Rho) bool {
+	// paying returns the days that would pay for another request, which WHERE may narrow, if it costs no more than most.
+	paying := func(other apitypes.JobRequest, most privacy.Rho) (first, last *day.Day) {
 		plan, _, err := s.plan(ctx, s.Catalog.View(), other)
-		return err == nil && plan.Days == days && plan.Cost <= most
+		if err != nil || plan.Cost > most {
+			return nil, nil
+		}
+		return new(plan.Days.First), new(plan.Days.Last)
 	}
-	cheaper := apitypes.JobRequest{SQL: request.SQL, From: request.From, To: request.To, Rho: json.Number(offer.Rho.String())}
-	if offer.Rho > 0 && !needs(cheaper, claim.Days, offer.Rho) {
-		offer.Rho = 0
+	if offer.Rho > 0 {
+		cheaper := apitypes.JobRequest{SQL: request.SQL, From: request.From, To: request.To, Rho: json.Number(offer.Rho.String())}
+		if first, _ := paying(cheaper, offer.Rho); first == nil {
+			offer.Rho = 0
+		}
 	}
 	if offer.From != nil {
-		if request.From, request.To = *offer.From, *offer.To; !needs(request, request.Days(), claim.Cost) {
-			offer.From, offer.To = nil, nil
-		}
+		request.From, request.To = *offer.From, *offer.To
+		offer.From, offer.To = paying(request, claim.Cost)
 	}
 	if offer.Rho == 0 && offer.From == nil {
 		return nil

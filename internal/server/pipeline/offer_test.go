@@ -14,17 +14,18 @@ func TestAnOfferSuitsItsQuery(t *testing.T) {
 	f.answered(0, "leaves a little", apitypes.JobRequest{SQL: plain, From: 0, To: 6, Rho: "999.9"})
 	f.answered(0, "leaves too little", apitypes.JobRequest{SQL: plain + " WHERE sex = 'F'", From: 7, To: 13, Rho: "999.999999999"})
 	for i, test := range []struct {
-		request   apitypes.JobRequest
-		rho, days bool
+		request apitypes.JobRequest
+		rho     bool
+		last    string // of the days that are offered
 	}{
-		{apitypes.JobRequest{SQL: plain + " WHERE sex = 'M'", From: 0, To: 6}, true, true},
-		{apitypes.JobRequest{SQL: plain + " WHERE day <= '1970-01-07'", From: 0, To: 6}, true, false},
-		{apitypes.JobRequest{SQL: plain + " WHERE day <= '1970-01-16'", From: 0, To: 6}, true, false},
-		{apitypes.JobRequest{SQL: plain, From: 7, To: 13}, false, true},
+		{apitypes.JobRequest{SQL: plain + " WHERE sex = 'M'", From: 0, To: 6}, true, "1970-01-21"},
+		{apitypes.JobRequest{SQL: plain + " WHERE day <= '1970-01-07'", From: 0, To: 6}, true, ""},
+		{apitypes.JobRequest{SQL: plain + " WHERE day <= '1970-01-16'", From: 0, To: 6}, true, "1970-01-16"},
+		{apitypes.JobRequest{SQL: plain, From: 7, To: 13}, false, "1970-01-21"},
 	} {
 		test.request.Rho = json.Number("1")
 		check := func(offer *apitypes.Offer) bool {
-			return offer != nil && (offer.Rho > 0) == test.rho && (offer.From != nil) == test.days
+			return (offer.Rho > 0) == test.rho && (offer.To == nil && test.last == "" || offer.To != nil && offer.To.String() == test.last)
 		}
 		// A loaded machine may make no offer in time.
 		var quote apitypes.Quote
