@@ -40,7 +40,7 @@ type Options struct {
 	// Append keeps the rows that the days already have. Otherwise the file's replace them.
 	Append bool
 	// Repeats says what an appended row is if it equals a stored one in every
-	// declared column. Unless it is set, a file with both such rows and new ones is refused.
+	// declared column that does not use the patient file. Unless it is set, a file with both such rows and new ones is refused.
 	// KeepRepeats also lets a folder have the same rows in several of its files.
 	Repeats Repeats
 	// AllowFewer lets the file replace a day's rows with under half as many.
@@ -300,7 +300,7 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 	}
 	if counts.Repeats > 0 && counts.Added > 0 && l.options.Repeats == "" {
 		return nil, l.failed(ctx, fmt.Errorf("beside %d new rows, the file has %d that equal stored ones "+
-			"in patient, day and every declared column; give --repeats skip if it overlaps an earlier file, "+
+			"in patient, day and every declared column of this file; give --repeats skip if it overlaps an earlier file, "+
 			"or --repeats keep if they are further visits", counts.Added, counts.Repeats))
 	}
 	report := l.report(ticket)

@@ -45,7 +45,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.Var(&from, "from", "first day to load")
 	flags.Var(&to, "to", "last day to load")
 	flags.BoolVar(&options.Append, "append", false, "add the rows to those that the days already have")
-	flags.StringVar((*string)(&options.Repeats), "repeats", "", "`skip` or keep appended rows that equal stored ones in every declared column")
+	flags.StringVar((*string)(&options.Repeats), "repeats", "", "`skip` or keep appended rows that equal stored ones in every declared column of this file")
 	flags.BoolVar(&options.AllowFewer, "allow-fewer", false, "let the file replace a day's rows with under half as many")
 	flags.StringVar((*string)(&options.Restore), "restore", "", "`all` or some: which of the rows that lost days were ever given are in the file")
 	flags.BoolVar(&options.AllowBadValues, "allow-bad-values", false, "store undeclared values as NULL, and go on however many are bad")

@@ -33,6 +33,8 @@ type coder struct {
 	rows, coded int64         // all that it saw, and those whose fields it read
 	recent      []recentCodes // for each field
 
+	midnightsOn map[day.Day]*midnights // of the day's column, by the date as written
+
 	// findings has an entry for each field, then each of the schema's columns
 	// (used by the derived ones), and last for whole rows.
 	findings []findings
@@ -42,6 +44,7 @@ type coder struct {
 	hashes   []uint64   // of the selected rows' patients
 	suspects []int      // positions in hashes, for checkStayApart
 	vectors  [][]uint32 // for each field, the selected rows' values
+	flaws    []flaw     // of the selected rows of a patient file
 }
 
 func newCoder(plan *plan, layout *layout) *coder {
@@ -52,10 +55,11 @@ func newCoder(plan *plan, layout *layout) *coder {
 		ids: idSpeller{
 			rules: plan.schema.Unit.IDRules, exact: plan.exactIDs, vouched: plan.options.ExactIDs, reencoded: layout.encoding != nil,
 		},
-		shapes:  newSightings(),
-		habits:  newHabits(layout),
-		recent:  make([]recentCodes, len(layout.fields)),
-		vectors: make([][]uint32, len(layout.fields)),
+		shapes:      newSightings(),
+		habits:      newHabits(layout),
+		midnightsOn: map[day.Day]*midnights{},
+		recent:      make([]recentCodes, len(layout.fields)),
+		vectors:     make([][]uint32, len(layout.fields)),
 	}
 	for _, field := range layout.fields {
 		c.findings = append(c.findings, findings{column: field.header})
@@ -183,7 +187,7 @@ func (c *coder) codeFields(first int) error {
 		field, texts := &c.layout.fields[f], c.batch.Columns[f]
 		vector := slices.Grow(c.vectors[f][:0], len(c.selected))[:len(c.selected)]
 		c.vectors[f] = vector
-		numbers := &c.numbers
+		numbers := &c.numbers[f]
 		if c.batch.Kinds[f] >= table.ExactNumber {
 			numbers = &c.typed
 		}
@@ -224,6 +228,9 @@ func (c *coder) codeFields(first int) error {
 			}
 			if problem != 0 {
 				c.findings[f].note(problem, c.batch.Lines[row], texts[row])
+				if c.layout.ofPatients {
+					c.flaws = append(c.flaws, flaw{i, f, problem})
+				}
 			}
 		}
 	}
@@ -233,9 +240,9 @@ func (c *coder) codeFields(first int) error {
 // date reads a date in the field at a position.
 func (c *coder) date(position int, text []byte, line int64) (uint32, Problem, error) {
 	f := &c.layout.fields[position]
-	reading, err := f.dates.Read(text)
+	reading, err := f.readDate(text)
 	if err != nil {
-		reading, err = f.dates.Read(plainText(text))
+		reading, err = f.readDate(plainText(text))
 	}
 	switch err {
 	case nil:
@@ -246,14 +253,18 @@ func (c *coder) date(position int, text []byte, line int64) (uint32, Problem, er
 			return 0, 0, fmt.Errorf("%s is %q, and this dataset's zone, %s, is another on each machine; export local times without an offset",
 				f.header, text, c.plan.schema.Day.Zone)
 		}
-		count := &c.midnights[position]
-		count.zoned++
-		if reading.Midnight && reading.Written != reading.Day {
-			count.moved++
-			count.first.note(line, f.header, text)
-			if c.plan.options.Midnight == MidnightIsDate {
-				return uint32(reading.Written), 0, nil
+		moves := reading.Midnight && reading.Written != reading.Day
+		if days := c.plan.options.Days; position > 0 || c.layout.ofPatients {
+			c.midnights[position].note(moves, line, f.header, text)
+		} else if days.First <= reading.Written && reading.Written <= days.Last+1 { // the next midnight may move to the last day
+			if c.midnightsOn[reading.Written] == nil {
+				c.midnightsOn[reading.Written] = &midnights{}
 			}
+			c.midnightsOn[reading.Written].note(moves, line, f.header, text)
+			c.midnights[position].note(moves, line, f.header, text)
+		}
+		if moves && c.plan.options.Midnight == MidnightIsDate {
+			return uint32(reading.Written), 0, nil
 		}
 		return uint32(reading.Day), 0, nil
 	case dates.ErrUnreadable:

@@ -86,24 +86,29 @@ day: {column: %s, zone: UTC}
 columns:
 `, name, role(unit, "patient_id"), role(date, "visit_date"))
 	var undecided, leftOut []string
-	seen := map[string]bool{sqlName(unit): true, sqlName(date): true}
+	seen := map[string]string{sqlName(unit): table.Signs(unit), sqlName(date): table.Signs(date)} // the signs of each name's heading
 columns:
 	for _, heading := range header {
 		name := sqlName(heading)
-		if heading == "" || seen[name] {
+		signs, taken := seen[name]
+		for number := 2; taken && signs != table.Signs(heading); number++ {
+			name = fmt.Sprintf("%.59s_%d", sqlName(heading), number)
+			signs, taken = seen[name]
+		}
+		if heading == "" || taken {
 			continue
 		}
-		seen[name] = true
+		seen[name] = table.Signs(heading)
 		for _, guess := range usual {
 			if guess.name.MatchString(name) {
-				text = fmt.Appendf(text, "  %s: {%s, nullable: true%s}\n", name, guess.declaration, source(heading))
+				text = fmt.Appendf(text, "  %s: {%s, nullable: true%s}\n", name, guess.declaration, source(name, heading))
 				continue columns
 			}
 		}
 		if identifying.MatchString(name) && !strings.HasSuffix(name, "concept_id") {
 			leftOut = append(leftOut, name)
 		} else {
-			undecided = append(undecided, fmt.Sprintf("  # %s: {type: category, values_file: %[1]s.txt, nullable: true%s}\n", name, source(heading)))
+			undecided = append(undecided, fmt.Sprintf("  # %s: {type: category, values_file: %[1]s.txt, nullable: true%s}\n", name, source(name, heading)))
 		}
 	}
 	if len(undecided) > 0 {
@@ -138,12 +143,12 @@ func role(heading, name string) string {
 	if heading == "" {
 		return name + `, source: "PUT ITS HEADER HERE"`
 	}
-	return sqlName(heading) + source(heading)
+	return sqlName(heading) + source(sqlName(heading), heading)
 }
 
-// source returns the setting that ties a heading to its sqlName, if it needs one.
-func source(heading string) string {
-	if sqlName(heading) == table.Identifier(heading) {
+// source returns the setting that ties a heading to a name, if it needs one.
+func source(name, heading string) string {
+	if name == table.Identifier(heading) && table.Signs(heading) == "" {
 		return ""
 	}
 	return ", source: " + strconv.Quote(heading)

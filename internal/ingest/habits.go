@@ -1,8 +1,12 @@
 package ingest
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+
+	"ration/internal/day"
 )
 
 // habits are what one file shows of the program that wrote it. They settle the values that have
@@ -11,8 +15,8 @@ import (
 type habits struct {
 	firstLine, lastLine int64 // of a run within one file
 
-	numbers   numberReader
-	midnights []midnights // for each field
+	numbers   []numberReader // for each field
+	midnights []midnights    // for each field
 	exponents exponents
 }
 
@@ -24,17 +28,28 @@ type midnights struct {
 	first doubt
 }
 
+func (m *midnights) note(moves bool, line int64, header string, text []byte) {
+	m.zoned++
+	if moves {
+		m.moved++
+		m.first.note(line, header, text)
+	}
+}
+
+func (m *midnights) merge(other *midnights) {
+	m.zoned, m.moved = m.zoned+other.zoned, m.moved+other.moved
+	m.first.merge(other.first)
+}
+
 func newHabits(l *layout) *habits {
-	return &habits{numbers: numberReader{mark: l.decimalMark}, midnights: make([]midnights, len(l.fields))}
+	return &habits{numbers: slices.Repeat([]numberReader{{mark: l.decimalMark}}, len(l.fields)), midnights: make([]midnights, len(l.fields))}
 }
 
 func (h *habits) merge(other *habits) {
-	h.numbers.merge(&other.numbers)
 	h.exponents.merge(other.exponents)
-	for field, counted := range other.midnights {
-		total := &h.midnights[field]
-		total.zoned, total.moved = total.zoned+counted.zoned, total.moved+counted.moved
-		total.first.merge(counted.first)
+	for field := range other.midnights {
+		h.numbers[field].merge(&other.numbers[field])
+		h.midnights[field].merge(&other.midnights[field])
 	}
 }
 
@@ -66,28 +81,73 @@ func checkHabits(coders []*coder) error {
 			return err
 		}
 	}
-	return nil
+	return checkDaysOfMidnights(coders)
 }
 
 func (h *habits) check(p *plan, l *layout) error {
-	if open := h.numbers.settle(); open.line != 0 {
-		return fmt.Errorf("%s: %s is %s, where the mark could set off thousands or a fraction; give %s point or %[4]s comma%s",
-			l.file.Where(open.line), open.header, open.text, l.flag("decimal-mark"), h.numbers.contradiction())
+	for _, numbers := range h.numbers {
+		if open := numbers.settle(); open.line != 0 {
+			return fmt.Errorf("%s: %s is %s, where the mark could set off thousands or a fraction; give %s point or %[4]s comma%s",
+				l.file.Where(open.line), open.header, open.text, l.flag("decimal-mark"), numbers.contradiction())
+		}
 	}
 	if open := h.exponents.settle(); open.line != 0 {
 		return fmt.Errorf("%s: %s is %q, %w", l.file.Where(open.line), open.header, open.text, errDoubtful)
 	}
-	for _, counted := range h.midnights {
-		first, mostly := counted.first, 2*counted.moved > counted.zoned
-		switch {
-		case mostly && p.options.Midnight == "":
-			return fmt.Errorf("%s: %s is %q, and most of that column is at midnight, which is on another day in %s; "+
-				"give --midnight date if these stand for the dates as written, or --midnight instant if they are real times",
-				l.file.Where(first.line), first.header, first.text, p.schema.Day.Zone)
-		case !mostly && counted.moved > 0 && p.options.Midnight == MidnightIsDate:
-			return fmt.Errorf("%s: %s is %q, among real times, and --midnight date would move it to another day; "+
-				"export the dates without a time, and leave that flag out", l.file.Where(first.line), first.header, first.text)
+	for field, counted := range h.midnights {
+		if err := counted.check(p, l, "that column"); err != nil {
+			return err
+		}
+		if field == 0 && !l.ofPatients {
+			continue // checkDaysOfMidnights does the rest
+		}
+		if err := counted.checkAreDates(p, l); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (m *midnights) mostly() bool { return 2*m.moved > m.zoned }
+
+func (m *midnights) check(p *plan, l *layout, among string) error {
+	if !m.mostly() || p.options.Midnight != "" {
+		return nil
+	}
+	return fmt.Errorf("%s: %s is %q, and most of %s is at midnight, which is on another day in %s; "+
+		"give --midnight date if these stand for the dates as written, or --midnight instant if they are real times",
+		l.file.Where(m.first.line), m.first.header, m.first.text, among, p.schema.Day.Zone)
+}
+
+// checkAreDates refuses --midnight date where it would move real times.
+func (m *midnights) checkAreDates(p *plan, l *layout) error {
+	if m.mostly() || m.moved == 0 || p.options.Midnight != MidnightIsDate {
+		return nil
+	}
+	return fmt.Errorf("%s: %s is %q, among real times, and --midnight date would move it to another day; "+
+		"export the dates without a time, and leave that flag out", l.file.Where(m.first.line), m.first.header, m.first.text)
+}
+
+// checkDaysOfMidnights judges the day's column for each date as written, since a file may have times only
+// before or since a change of system. Dates with too few midnights to show a pattern are judged together.
+func checkDaysOfMidnights(coders []*coder) error {
+	plan, layout, days := coders[0].plan, coders[0].layout, map[day.Day]*midnights{}
+	for _, coder := range coders {
+		for of, counted := range coder.midnightsOn {
+			days[of] = cmp.Or(days[of], &midnights{})
+			days[of].merge(counted)
+		}
+	}
+	var rest midnights
+	for _, of := range slices.Sorted(maps.Keys(days)) {
+		counted := days[of]
+		if counted.moved < fewRows && (counted.moved == 0 || counted.mostly()) {
+			rest.merge(counted)
+			continue
+		}
+		if err := cmp.Or(counted.check(plan, layout, "that date"), counted.checkAreDates(plan, layout)); err != nil {
+			return err
+		}
+	}
+	return rest.checkAreDates(plan, layout)
 }

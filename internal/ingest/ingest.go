@@ -139,6 +139,9 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 			return err
 		}
 	}
+	if err := d.checkJoined(workers); err != nil {
+		return err
+	}
 	for _, rows := range d.spill.rows {
 		if rows == 0 {
 			d.report.EmptyDays++

@@ -28,13 +28,18 @@ type Merged struct {
 
 // Merge adds late rows to a day's stored ones, as far as the limit per patient has room.
 // A stored row always stays, so an append changes no answer about the rows before it. Unless keepRepeats is set, a late row that equals a stored one in every column
-// is that row again, so merging the same rows twice changes nothing.
+// is that row again, so merging the same rows twice changes nothing. Columns that use the patient file
+// don't count, since that may have changed between the two loads.
 func Merge(s *schema.Schema, stored, late column.Rows, of day.Day, keepRepeats bool) (column.Rows, Merged) {
 	all := column.Rows{Patients: slices.Concat(stored.Patients, late.Patients), Codes: make([][]uint32, len(late.Codes))}
+	visits := column.Rows{Patients: all.Patients}
 	for c := range all.Codes {
 		all.Codes[c] = slices.Concat(stored.Codes[c], late.Codes[c])
+		if !slices.ContainsFunc(s.Columns[c].Sources(), isOfPatient) {
+			visits.Codes = append(visits.Codes, all.Codes[c])
+		}
 	}
-	kept, beyond, repeats := choose(all, len(stored.Patients), s.Unit.RowsPerDay, of, !keepRepeats)
+	kept, beyond, repeats := choose(visits, len(stored.Patients), s.Unit.RowsPerDay, of, !keepRepeats)
 	counts := Merged{Dropped: len(beyond), Repeats: repeats}
 	for _, row := range kept {
 		if int(row) >= len(stored.Patients) {
@@ -42,6 +47,11 @@ func Merge(s *schema.Schema, stored, late column.Rows, of day.Day, keepRepeats b
 		}
 	}
 	return pick(all, kept), counts
+}
+
+func isOfPatient(source string) bool {
+	_, ofPatient := schema.PatientHeader(source)
+	return ofPatient
 }
 
 // choose returns the positions of the rows to keep, in an order that depends

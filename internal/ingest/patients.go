@@ -14,7 +14,7 @@ import (
 // ID. It is an open-addressed table with the values beside the key, so that a
 // visit costs one cache miss where a map and a slice would cost three.
 type patientTable struct {
-	// A slot is the two halves of a hash, the patient's line, and the values.
+	// A slot is the two halves of a hash, the patient's line, the values, and their flaws.
 	// It is free if the line is 0.
 	slots     []uint32
 	slotWords int
@@ -23,13 +23,34 @@ type patientTable struct {
 
 const slotHeadWords = 3
 
+// A flaw is a problem with a field of one of a batch's selected rows.
+type flaw struct {
+	row, field int
+	problem    Problem
+}
+
+// weighed lists the problems that are counted again for each visit. A slot has a field's position in it in flawBits.
+var weighed = [1 << flawBits]Problem{0, Empty, Unreadable, MissingCode}
+
+const (
+	flawBits     = 2
+	flawsInAWord = 32 / flawBits
+)
+
+// flawOf returns a field's problem, from what find returned after the values.
+func flawOf(flaws []uint32, field int) Problem {
+	return weighed[flaws[field/flawsInAWord]>>(field%flawsInAWord*flawBits)%(1<<flawBits)]
+}
+
 func readPatients(ctx context.Context, plan *plan, days *Days) (*patientTable, error) {
 	if err := plan.open(&plan.patients, plan.options.PatientFile); err != nil {
 		return nil, err
 	}
 	file := plan.patients.file
 	defer file.Close()
-	t := &patientTable{slotWords: slotHeadWords + len(plan.patients.fields)}
+	fields := len(plan.patients.fields)
+	noFlaws := make([]uint32, (fields+flawsInAWord-1)/flawsInAWord)
+	t := &patientTable{slotWords: slotHeadWords + fields + len(noFlaws)}
 	var coders []*coder
 	var gathered []*[]uint32 // each goroutine's patients, as slots
 	err := file.Scan(ctx, func() func(*table.Batch) error {
@@ -45,12 +66,19 @@ func readPatients(ctx context.Context, plan *plan, days *Days) (*patientTable, e
 			if err := c.codeFields(0); err != nil {
 				return err
 			}
+			before := len(*slots)
 			for i, hash := range c.hashes {
 				*slots = append(*slots, uint32(hash>>32), uint32(hash), uint32(batch.Lines[c.selected[i]]))
 				for _, vector := range c.vectors {
 					*slots = append(*slots, vector[i])
 				}
+				*slots = append(*slots, noFlaws...)
 			}
+			for _, found := range c.flaws {
+				flaws := (*slots)[before+found.row*t.slotWords+slotHeadWords+fields:]
+				flaws[found.field/flawsInAWord] |= uint32(max(0, slices.Index(weighed[:], found.problem))) << (found.field % flawsInAWord * flawBits)
+			}
+			c.flaws = c.flaws[:0]
 			return nil
 		}
 	})
@@ -67,6 +95,7 @@ func readPatients(ctx context.Context, plan *plan, days *Days) (*patientTable, e
 		}
 		t.unknown = append(t.unknown, null)
 	}
+	t.unknown = append(t.unknown, noFlaws...)
 	return t, t.build(gathered, &plan.patients)
 }
 

@@ -36,6 +36,8 @@ type layout struct {
 	key    string // the header of the patient ID
 	fields []field
 
+	standIns map[string]string // see table.Options
+
 	ofPatients  bool
 	encoding    encoding.Encoding // nil for UTF-8
 	decimalMark byte
@@ -53,7 +55,8 @@ type field struct {
 	nullable bool // of the column, or of the one that is derived from the date
 
 	dates     *dates.Parser
-	yearAlone bool // a bare year stands for its 1 January
+	ownDates  *dates.Parser // in the column's format, where a flag gives another
+	yearAlone bool          // a bare year stands for its 1 January
 }
 
 // An input names a field.
@@ -104,6 +107,13 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 		return nil, err
 	}
 	p.add(dayHeader, field{dates: dayDates})
+	isDay := func(source string) bool { return table.Identifier(source) == table.Identifier(dayHeader) }
+	// The day's name in SQL stands for the day in a file without such a header, unless that would make two dates one.
+	if !isDay(s.Day.Column) && !slices.ContainsFunc(s.Columns, func(c schema.Column) bool {
+		return slices.Contains(c.Sources(), s.Day.Column) && (!c.Derived() || slices.ContainsFunc(c.Sources(), isDay))
+	}) {
+		p.visits.standIns = map[string]string{s.Day.Column: dayHeader}
+	}
 	for i := range s.Columns {
 		column := &s.Columns[i]
 		// Datasets of earlier releases had no such setting, and were promised a match in any case.
@@ -113,21 +123,32 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 			switch {
 			case !column.Derived():
 				from = p.add(source, field{column: column, vocabulary: newVocabulary(column, ignoreCase), nullable: column.Nullable})
-			case table.Identifier(source) != table.Identifier(dayHeader) && source != s.Day.Column:
-				format := options.DateFormat
-				if _, ofPatient := schema.PatientHeader(source); ofPatient {
-					format = options.PatientsDateFormat
-				}
-				parser, err := s.Day.Parser(cmp.Or(column.Format, format))
-				if err != nil {
+			case !isDay(source):
+				date := field{nullable: column.Nullable, yearAlone: position == 0 && len(column.YearsBetween) > 0}
+				if date.dates, date.ownDates, err = p.dateParsers(column, source); err != nil {
 					return nil, err
 				}
-				from = p.add(source, field{dates: parser, nullable: column.Nullable, yearAlone: position == 0 && len(column.YearsBetween) > 0})
+				from = p.add(source, date)
 			}
 			p.inputs[i] = append(p.inputs[i], from)
 		}
 	}
 	return p, nil
+}
+
+// dateParsers returns the parser of one of a column's dates, in which a flag replaces the schema's format.
+// --date-format may be meant for the day alone, so a column that has a format of its own keeps that too.
+func (p *plan) dateParsers(column *schema.Column, source string) (parser, own *dates.Parser, err error) {
+	given := p.options.DateFormat
+	if _, ofPatient := schema.PatientHeader(source); ofPatient {
+		given = p.options.PatientsDateFormat
+	} else if given != "" && column.Format != "" && column.Format != p.schema.Day.Format {
+		if own, err = p.schema.Day.Parser(column.Format); err != nil {
+			return nil, nil, err
+		}
+	}
+	parser, err = p.schema.Day.Parser(cmp.Or(given, column.Format))
+	return parser, own, err
 }
 
 func (p *plan) add(source string, f field) (added input) {
@@ -162,6 +183,7 @@ func findEncoding(name string) (encoding.Encoding, error) {
 func (p *plan) open(l *layout, path string) (err error) {
 	options := table.Options{
 		Encoding: l.encoding, INT96: p.options.INT96, Quotes: p.options.Quotes, Multiline: p.options.Multiline, IsRecord: l.isRecord, Key: l.key,
+		StandIns: l.standIns,
 	}
 	if !l.ofPatients && !p.options.AllowBadValues {
 		options.IsDate = l.fields[0].canRead
@@ -179,8 +201,16 @@ func (p *plan) open(l *layout, path string) (err error) {
 	if p.schema.Day.Zone == "UTC" {
 		options.INT96 = table.UTC // both clocks give the same days
 	}
-	l.file, err = table.Open(path, options)
-	return err
+	if l.file, err = table.Open(path, options); err != nil {
+		return err
+	}
+	for i := range l.fields {
+		f := &l.fields[i]
+		if l.standIns[f.header] != "" && !slices.ContainsFunc(l.file.Header, func(name string) bool { return table.Identifier(name) == table.Identifier(f.header) }) {
+			f.dates, f.ownDates = l.fields[0].dates, nil // it is the day
+		}
+	}
+	return nil
 }
 
 // flag returns the name of the command's flag that sets something for this file.
@@ -223,11 +253,28 @@ func (l *layout) isSurelyRecord(values [][]byte) bool {
 	return !isBlank(values[len(l.fields)])
 }
 
+var errTwoFormats = errors.New("--date-format and the column's format in the schema read it as two dates; export that column as YYYY-MM-DD")
+
+func (f *field) readDate(text []byte) (dates.Reading, error) {
+	reading, err := f.dates.Read(text)
+	if f.ownDates == nil {
+		return reading, err
+	}
+	switch own, ownErr := f.ownDates.Read(text); {
+	case ownErr != nil:
+		return reading, err
+	case err == nil && own != reading:
+		return reading, errTwoFormats
+	default:
+		return own, nil
+	}
+}
+
 func (f *field) canRead(text []byte) bool {
 	var problem Problem
 	switch {
 	case f.column == nil:
-		_, err := f.dates.Parse(text)
+		_, err := f.readDate(text)
 		return !errors.Is(err, dates.ErrUnreadable) // a date that stops the load is still a date
 	case f.column.Type == schema.Category:
 		_, problem = f.category(text)

@@ -154,8 +154,15 @@ func (d *Days) gather(coders []*coder) error {
 	if err := checkHabits(coders); err != nil {
 		return err
 	}
-	if _, err := d.IDForm(options.IDForm); err != nil || options.AllowBadValues {
+	if _, err := d.IDForm(options.IDForm); err != nil {
 		return err
+	}
+	return d.checkFindings(layout, found, rows, coded)
+}
+
+func (d *Days) checkFindings(layout *layout, found []Finding, rows, coded int64) error {
+	if d.plan.options.AllowBadValues {
+		return nil
 	}
 	if d.ifReplacing == nil {
 		d.ifReplacing = layout.checkValues(found, rows, coded, true)

@@ -85,13 +85,17 @@ func TestAFolderWithOneExportTwiceStopsTheLoad(t *testing.T) {
 	}
 }
 
-// arrowSchemaOfDuration describes a table whose one column is a duration, as Arrow does.
-func arrowSchemaOfDuration(column string) string {
+// arrowSchemaOf describes a table of one column, as Arrow does. Type 10 is a timestamp, and 18 a duration.
+func arrowSchemaOf(column string, kind byte, zone string) string {
 	b := flatbuffers.NewBuilder(0)
-	name := b.CreateString(column)
-	b.StartObject(3)
+	name, zoneName := b.CreateString(column), b.CreateString(zone)
+	b.StartObject(2)
+	b.PrependUOffsetTSlot(1, zoneName, 0)
+	details := b.EndObject()
+	b.StartObject(4)
+	b.PrependUOffsetTSlot(3, details, 0)
 	b.PrependUOffsetTSlot(0, name, 0)
-	b.PrependByteSlot(2, 18, 0)
+	b.PrependByteSlot(2, kind, 0)
 	fields := b.CreateVectorOfTables([]flatbuffers.UOffsetT{b.EndObject()})
 	b.StartObject(2)
 	b.PrependUOffsetTSlot(1, fields, 0)
@@ -109,7 +113,7 @@ func TestParquetTypesThatLoseMeaningStopTheLoad(t *testing.T) {
 		Wait int64    `parquet:"wait"`
 		Wide [16]byte `parquet:"wide"`
 	}
-	path := writeParquet(t, []row{{1, "2026-12-01", 600, [16]byte{'1'}}}, parquet.KeyValueMetadata("ARROW:schema", arrowSchemaOfDuration("wait")))
+	path := writeParquet(t, []row{{1, "2026-12-01", 600, [16]byte{'1'}}}, parquet.KeyValueMetadata("ARROW:schema", arrowSchemaOf("wait", 18, "")))
 	for want, column := range map[string]string{
 		"holds durations":              "{type: integer, min: 0, max: 999, source: wait}",
 		"holds raw bytes":              "{type: integer, min: 0, max: 999, source: wide}",

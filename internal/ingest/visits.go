@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"unicode"
 
 	"ration/internal/day"
 	"ration/internal/ingest/table"
@@ -18,7 +19,8 @@ type visitCoder struct {
 	patients *patientTable // nil without a patient file
 	writer   *spillWriter
 
-	otherDays int64
+	otherDays      int64
+	joinedFindings []findings // for each field of the patient file, by visit
 
 	dayOfRow []uint32   // for each row of the batch
 	lines    []int64    // of the selected rows, as are the rest
@@ -28,11 +30,12 @@ type visitCoder struct {
 
 func newVisitCoder(plan *plan, patients *patientTable, writer *spillWriter) *visitCoder {
 	return &visitCoder{
-		coder:    newCoder(plan, &plan.visits),
-		patients: patients,
-		writer:   writer,
-		joined:   make([][]uint32, len(plan.patients.fields)),
-		columns:  make([][]uint32, len(plan.schema.Columns)),
+		coder:          newCoder(plan, &plan.visits),
+		patients:       patients,
+		writer:         writer,
+		joinedFindings: make([]findings, len(plan.patients.fields)),
+		joined:         make([][]uint32, len(plan.patients.fields)),
+		columns:        make([][]uint32, len(plan.schema.Columns)),
 	}
 }
 
@@ -96,18 +99,35 @@ func (v *visitCoder) selectDays() (err error) {
 	return nil
 }
 
-// checkIsNoHeader refuses a row without a date if it has words for its date and its ID. The rows
-// below another file's header would be read by the wrong names.
+// checkIsNoHeader refuses a row without a date if it has words for its date and its ID, and no value
+// besides. The rows below another file's header would be read by the wrong names.
 func (v *visitCoder) checkIsNoHeader(row int) error {
 	date, id := v.batch.Columns[0][row], v.batch.Columns[len(v.layout.fields)][row]
-	if isBlank(id) || twoDigits.Match(date) || twoDigits.Match(id) || allDigits(id) {
+	isWord := func(text []byte) bool {
+		return !isBlank(text) && bytes.ContainsFunc(text, unicode.IsLetter) && !twoDigits.Match(text)
+	}
+	if !isWord(id) || !isWord(date) {
 		return nil
 	}
+	advice, names := "", []string{string(id), string(date)}
+	if likeliest(names, unitPatterns) == "" && likeliest(names, dayPatterns) == "" {
+		readable, unreadable := false, false
+		for f := 1; f < len(v.layout.fields); f++ {
+			if text := v.batch.Columns[f][row]; !isBlank(text) && !bytes.Equal(text, date) {
+				canRead := v.layout.fields[f].canRead(text)
+				readable, unreadable = readable || canRead, unreadable || !canRead
+			}
+		}
+		if readable && !unreadable || v.plan.options.AllowBadValues {
+			return nil
+		}
+		advice = "; if it is a row without a date, give --allow-bad-values"
+	}
 	return fmt.Errorf("%q and %q look like a second header, with other columns or another order than the first; "+
-		"put the files that were joined in a folder, and load that", id, date)
+		"put the files that were joined in a folder, and load that%s", id, date, advice)
 }
 
-var twoDigits = regexp.MustCompile(`\d\d`)
+var twoDigits = regexp.MustCompile(`\d.*\d`)
 
 func (v *visitCoder) join() {
 	for f := range v.joined {
@@ -118,10 +138,32 @@ func (v *visitCoder) join() {
 		if !found {
 			v.ofRows().note(UnknownPatient, v.lines[i], nil)
 		}
-		for f, value := range values {
+		for f, value := range values[:len(v.joined)] {
 			v.joined[f] = append(v.joined[f], value)
+			if problem := flawOf(values[len(v.joined):], f); problem != 0 {
+				v.joinedFindings[f].note(problem, v.lines[i], nil)
+			}
 		}
 	}
+}
+
+// checkJoined holds the patient file's values to the rule for bad values once more, now as the visits got them.
+func (d *Days) checkJoined(workers []*visitCoder) error {
+	layout := &d.plan.patients
+	var found []Finding
+	for f := range layout.fields {
+		for _, problem := range weighed {
+			finding := Finding{Column: "patients." + layout.fields[f].header, Problem: problem, subject: f}
+			for _, worker := range workers {
+				finding.merge(worker.joinedFindings[f].byProblem[problem])
+			}
+			if finding.Count > 0 {
+				finding.locate(d.plan.visits.file)
+				found = append(found, finding)
+			}
+		}
+	}
+	return d.checkFindings(layout, found, d.report.Kept, d.report.Kept)
 }
 
 func (v *visitCoder) vector(from input) []uint32 {

@@ -57,7 +57,7 @@ func (p *part) findHeader(head []byte) (header, error) {
 		}
 	}
 	var err error
-	if best.positions, err = locate(best.names, wanted, p.fromPath); err != nil {
+	if best.positions, err = p.locate(best.names); err != nil {
 		return header{}, err
 	}
 	if best.nextLine > best.line+1 && !p.options.Multiline {
@@ -230,23 +230,56 @@ func Identifier(name string) string {
 	return strings.Join(words, "_")
 }
 
-// locate returns the position of each wanted column. A name that is spelled
-// exactly beats one that differs in case or punctuation, and either beats a folder's name.
-func locate(names, wanted []string, fromPath map[string]string) ([]int, error) {
+// Signs returns the marks that are part of a name's meaning, as in NEUT#, NEUT% and ER-.
+func Signs(name string) (signs string) {
+	for i, r := range name {
+		if unicode.IsSymbol(r) || r == '#' || r == '%' || r == '-' && i == len(name)-1 {
+			signs += string(r)
+		}
+	}
+	return signs
+}
+
+// matching returns the positions of the names that fit a wanted one best: those spelled exactly, or else
+// with the same signs. Failing that, one of the two may lack the signs, unless they tell wanted columns apart.
+func matching(names, wanted []string, name string) []int {
+	identifier, signs := Identifier(name), Signs(name)
+	hasTwin := slices.ContainsFunc(wanted, func(other string) bool { return Identifier(other) == identifier && Signs(other) != signs })
+	var exact, similar, loose []int
+	for position, found := range names {
+		switch {
+		case found == name:
+			exact = append(exact, position)
+		case found == "" || Identifier(found) != identifier:
+		case Signs(found) == signs:
+			similar = append(similar, position)
+		case !hasTwin && (signs == "" || Signs(found) == ""):
+			loose = append(loose, position)
+		}
+	}
+	switch {
+	case len(exact) > 0:
+		return exact
+	case len(similar) > 0:
+		return similar
+	}
+	return loose
+}
+
+// locate returns the position of each wanted column. A header beats a folder's name, and either beats a stand-in.
+func (p *part) locate(names []string) ([]int, error) {
+	wanted, fromPath := slices.Clone(p.options.Wanted), p.fromPath
+	for i, name := range wanted {
+		_, isInPath := fromPath[Identifier(name)]
+		if standIn, found := p.options.StandIns[name]; found && !isInPath && len(matching(names, wanted, name)) == 0 {
+			wanted[i] = standIn
+		}
+	}
+	p.options.Wanted = wanted
 	var positions []int
 	var missing []string
 	for _, name := range wanted {
-		var exact, similar []int
-		for position, found := range names {
-			if found == name {
-				exact = append(exact, position)
-			} else if found != "" && Identifier(found) == Identifier(name) {
-				similar = append(similar, position)
-			}
-		}
-		if len(exact) == 0 {
-			exact = similar
-		}
+		exact := matching(names, wanted, name)
 		_, isInPath := fromPath[Identifier(name)]
 		switch {
 		case len(exact) == 0 && isInPath:

@@ -26,7 +26,7 @@ func (p *part) openParquet() (err error) {
 	for _, column := range columns {
 		p.header = append(p.header, column.Name())
 	}
-	if p.positions, err = locate(p.header, p.options.Wanted, p.fromPath); err != nil {
+	if p.positions, err = p.locate(p.header); err != nil {
 		return err
 	}
 	sources := make([]source, len(p.positions))
@@ -81,11 +81,12 @@ func newSource(file *parquet.File, column *parquet.Column, clock Clock) (source,
 			return source{}, err
 		}
 	}
-	if isDuration(file, column.Name()) {
+	isDuration, zone := arrowType(file, column.Name())
+	if isDuration {
 		return source{}, fmt.Errorf("column %s holds durations, whose unit a schema can't give; "+
 			"export it as a number of minutes, hours or days", column.Name())
 	}
-	spell := spellerFor(column, clock)
+	spell := spellerFor(column, clock, zoneOf(file, column.Name(), zone))
 	if spell == nil {
 		return source{}, fmt.Errorf("column %s holds lists, structures, intervals or times of day; "+
 			"export it as text, numbers, booleans or dates", column.Name())

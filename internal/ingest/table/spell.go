@@ -22,7 +22,7 @@ import (
 type speller func(text []byte, value parquet.Value) []byte
 
 // spellerFor returns nil for a column that has no plain values.
-func spellerFor(column *parquet.Column, clock Clock) speller {
+func spellerFor(column *parquet.Column, clock Clock, zone *time.Location) speller {
 	if !column.Leaf() || column.Repeated() {
 		return nil
 	}
@@ -37,7 +37,7 @@ func spellerFor(column *parquet.Column, clock Clock) speller {
 			return day.Day(value.Int32()).Time().AppendFormat(text, time.DateOnly)
 		}
 	case *format.TimestampType:
-		return timestampSpeller(logical)
+		return timestampSpeller(logical, zone)
 	case *format.DecimalType:
 		return func(text []byte, value parquet.Value) []byte { return appendDecimal(text, value, int(logical.Scale)) }
 	case *format.UUIDType:
@@ -63,7 +63,9 @@ func spellerFor(column *parquet.Column, clock Clock) speller {
 	case parquet.Int32, parquet.Int64:
 		return appendInteger
 	case parquet.Int96:
-		return func(text []byte, value parquet.Value) []byte { return appendTime(text, int96Time(value), clock == UTC) }
+		return func(text []byte, value parquet.Value) []byte {
+			return appendTime(text, int96Time(value), clock == UTC, zone)
+		}
 	case parquet.Float:
 		return func(text []byte, value parquet.Value) []byte {
 			return strconv.AppendFloat(text, float64(value.Float()), 'f', -1, 32)
@@ -83,7 +85,7 @@ func appendInteger(text []byte, value parquet.Value) []byte {
 	return strconv.AppendInt(text, value.Int64(), 10)
 }
 
-func timestampSpeller(timestamp *format.TimestampType) speller {
+func timestampSpeller(timestamp *format.TimestampType, zone *time.Location) speller {
 	instant := func(nanos int64) time.Time { return time.Unix(0, nanos) }
 	switch timestamp.Unit.Value.(type) {
 	case *format.MilliSeconds:
@@ -92,12 +94,18 @@ func timestampSpeller(timestamp *format.TimestampType) speller {
 		instant = time.UnixMicro
 	}
 	return func(text []byte, value parquet.Value) []byte {
-		return appendTime(text, instant(value.Int64()), timestamp.IsAdjustedToUTC)
+		return appendTime(text, instant(value.Int64()), timestamp.IsAdjustedToUTC, zone)
 	}
 }
 
-// appendTime spells an instant with a Z, and a wall-clock time without.
-func appendTime(text []byte, moment time.Time, isInstant bool) []byte {
+// appendTime spells an instant with a Z, and a wall-clock time without. An instant at midnight
+// in the column's zone may stand for that date, so it has the zone's offset, as it would in CSV.
+func appendTime(text []byte, moment time.Time, isInstant bool, zone *time.Location) []byte {
+	if isInstant && zone != time.UTC {
+		if hour, minute, second := moment.In(zone).Clock(); hour+minute+second == 0 {
+			return moment.In(zone).AppendFormat(text, time.RFC3339)
+		}
+	}
 	text = moment.UTC().AppendFormat(text, time.RFC3339)
 	if !isInstant {
 		return text[:len(text)-len("Z")]

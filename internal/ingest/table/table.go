@@ -21,6 +21,8 @@ import (
 type Options struct {
 	// Wanted names the columns, in any case. With none, see File.Top.
 	Wanted []string
+	// StandIns gives, for a wanted column, the one to read if a file lacks it.
+	StandIns map[string]string
 	// Encoding is that of CSV without a byte-order mark. Nil means UTF-8.
 	Encoding encoding.Encoding
 	// INT96, if set, overrides what a Parquet file says of such timestamps.

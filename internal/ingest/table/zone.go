@@ -1,8 +1,11 @@
 package table
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"strings"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 )
@@ -22,22 +25,44 @@ func clockOf(file *parquet.File, column string) (Clock, error) {
 	if _, bySpark := file.Lookup("org.apache.spark.sql.parquet.row.metadata"); bySpark {
 		return UTC, nil
 	}
-	var frame struct {
-		Columns []struct {
-			Name string `json:"field_name"`
-			Type string `json:"pandas_type"`
-		}
-	}
-	if notes, byPandas := file.Lookup("pandas"); byPandas && json.Unmarshal([]byte(notes), &frame) == nil {
-		for _, described := range frame.Columns {
-			switch {
-			case described.Name == column && described.Type == "datetime":
-				return Local, nil
-			case described.Name == column && described.Type == "datetimetz":
-				return UTC, nil
-			}
-		}
+	switch pandasColumnOf(file, column).Type {
+	case "datetime":
+		return Local, nil
+	case "datetimetz":
+		return UTC, nil
 	}
 	return "", fmt.Errorf("column %s holds INT96 timestamps, and the file doesn't say in which zone; "+
 		"give --int96 utc if they are in UTC, or --int96 local if they are in the schema's zone", column)
+}
+
+// A pandasColumn is what pandas notes about a column.
+type pandasColumn struct {
+	Name     string `json:"field_name"`
+	Type     string `json:"pandas_type"`
+	Metadata struct{ Timezone string }
+}
+
+func pandasColumnOf(file *parquet.File, column string) pandasColumn {
+	var frame struct{ Columns []pandasColumn }
+	if notes, byPandas := file.Lookup("pandas"); byPandas && json.Unmarshal([]byte(notes), &frame) == nil {
+		for _, described := range frame.Columns {
+			if described.Name == column {
+				return described
+			}
+		}
+	}
+	return pandasColumn{}
+}
+
+// zoneOf returns the zone in which a column's instants were written, or UTC if the file names no known one.
+func zoneOf(file *parquet.File, column, byArrow string) *time.Location {
+	name := cmp.Or(byArrow, pandasColumnOf(file, column).Metadata.Timezone)
+	if fixed, err := time.Parse("-07:00", strings.TrimPrefix(name, "UTC")); err == nil {
+		_, offset := fixed.Zone()
+		return time.FixedZone(name, offset)
+	}
+	if zone, err := time.LoadLocation(name); err == nil {
+		return zone
+	}
+	return time.UTC
 }

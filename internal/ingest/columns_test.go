@@ -1,0 +1,155 @@
+package ingest
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+)
+
+func expectRows(t *testing.T, columns, text string, options Options, want string) {
+	t.Helper()
+	s := testSchema(t, columns)
+	options.Days = december
+	if days, _, err := readDays(s, write(t, text), options); err != nil || spell(s, days) != want {
+		t.Errorf("got %s, %v; want %s", spell(s, days), err, want)
+	}
+}
+
+func TestAHeaderBeatsTheDaysName(t *testing.T) {
+	s := testSchema(t, "columns: {stay: {type: integer, min: 0, max: 60, days_between: [date, left]}}")
+	for _, c := range []struct{ source, text, want string }{
+		{"left", "id,date,left\n1,2026-11-25,2026-12-02\n", "2:7"},
+		{"billed", "id,date,left,billed\n1,2026-11-25,2026-12-04,2026-12-02\n", "2:9"},
+		{"billed", "id,left,billed\n1,2026-12-04,2026-12-02\n", "2:2"},
+	} {
+		s.Day.Source = c.source
+		if days, _, err := readDays(s, write(t, c.text), Options{Days: december}); err != nil || spell(s, days) != c.want {
+			t.Errorf("%+v: got %s, %v", c, spell(s, days), err)
+		}
+	}
+	s.Day.Source = "left"
+	_, _, err := readDays(s, write(t, "id,left\n1,2026-12-02\n"), Options{Days: december})
+	expectError(t, err, "the header lacks date")
+}
+
+func TestSignsTellHeadersApart(t *testing.T) {
+	const both = `columns: {n: {type: integer, min: 0, max: 99, source: "%s"}, share: {type: integer, min: 0, max: 99, source: "%s"}}`
+	for _, names := range [][2]string{{"NEUT#", "NEUT%"}, {"CD4", "CD4%"}, {"ER", "ER-"}} {
+		columns := fmt.Sprintf(both, names[0], names[1])
+		expectRows(t, columns, strings.ToLower("id,date,"+names[1]+","+names[0]+"\n1,20261201,61,4\n"), Options{}, "1:4,61")
+		for i, name := range names {
+			_, _, err := readDays(testSchema(t, columns), write(t, "id,date,"+name+"\n1,20261201,4\n"), Options{Days: december})
+			expectError(t, err, "the header lacks "+names[1-i]+",")
+		}
+	}
+	expectRows(t, fmt.Sprintf(both, "cost", "Cost"), "id,date,Cost ($)\n1,20261201,4\n", Options{}, "1:4,4")
+	if text := string(draft("t", []string{"NEUT#", "NEUT%"})); !strings.Contains(text, `source: "NEUT#"`) || !strings.Contains(text, `neut_2.txt, nullable: true, source: "NEUT%"`) {
+		t.Errorf("the draft lacks a column:\n%s", text)
+	}
+}
+
+func TestEachColumnShowsItsOwnDecimalMark(t *testing.T) {
+	const columns = "columns: {cost: {type: integer, min: 0, max: 5000}, temp: {type: decimal, min: 30, max: 45, places: 1}}"
+	const text = "id;date;cost;temp\n1;20261201;1.250;37.5\n"
+	_, _, err := readDays(testSchema(t, columns), write(t, text), Options{Days: december})
+	expectError(t, err, "cost is 1.250")
+	expectRows(t, columns, text, Options{DecimalMark: ','}, "1:1250,37.5")
+}
+
+func TestParquetsMidnightsAreInTheColumnsZone(t *testing.T) {
+	type row struct {
+		ID   int64     `parquet:"pid"`
+		Date time.Time `parquet:"date"`
+	}
+	s, rows := testSchema(t, ""), []row{{1, time.Date(2026, 12, 1, 23, 0, 0, 0, time.UTC)}}
+	s.Unit.Source = "pid"
+	for _, note := range [][2]string{
+		{"ARROW:schema", arrowSchemaOf("date", 10, "Europe/Berlin")},
+		{"ARROW:schema", arrowSchemaOf("date", 10, "+01:00")},
+		{"pandas", `{"columns": [{"field_name": "date", "metadata": {"timezone": "Europe/Berlin"}}]}`},
+	} {
+		path := writeParquet(t, rows, parquet.KeyValueMetadata(note[0], note[1]))
+		_, _, err := readDays(s, path, Options{Days: december})
+		expectError(t, err, "give --midnight date")
+		expectTwin(t, s, path, Options{Midnight: MidnightIsDate}, "pid,date\n1,2026-12-02\n")
+		expectTwin(t, s, path, Options{Midnight: MidnightIsInstant}, "pid,date\n1,2026-12-01\n")
+	}
+}
+
+func TestRealTimesOfOtherDaysHideNoMidnights(t *testing.T) {
+	s := testSchema(t, "")
+	for _, other := range []string{"2026-11", "2026-12"} {
+		times := repeated("%d,"+other+"-20T15:00:00Z") + repeated("%d,"+other+"-21T15:00:00Z")
+		path := write(t, "id,date\n"+repeated("%d,2026-12-01T00:00:00Z")+times)
+		_, _, err := readDays(s, path, Options{Days: december})
+		expectError(t, err, "give --midnight date")
+		expectTwin(t, s, path, Options{Midnight: MidnightIsDate}, "id,date\n"+repeated("%d,2026-12-01")+times)
+	}
+	evening := "id,date\n" + repeated("%d,2026-12-04T15:00:00Z") + "1,2026-12-05T00:00:00Z\n"
+	expectTwin(t, s, write(t, evening), Options{}, "id,date\n"+repeated("%d,2026-12-04")+"1,2026-12-04\n")
+}
+
+func TestAPatientsBadValuesCountForEachVisit(t *testing.T) {
+	s := testSchema(t, `patients: {key: id}
+columns:
+  age: {type: integer, min: 0, max: 110, years_between: [patients.born, date]}
+  kg: {type: integer, min: 0, max: 300, source: patients.kg}`)
+	register, visits := "id,born,kg\n", write(t, "id,date\n"+repeated("%d,2026-12-01"))
+	for patient := range 2000 {
+		register += fmt.Sprintf("%d,1980-01-05,70\n", 1000+patient)
+	}
+	for values, want := range map[string]string{
+		"29225,70": "have an unreadable patients.born", ",70": "born has no value in any of the 10 rows", "1980-01-05,-9": "have a patients.kg that is out of bounds",
+	} {
+		options := Options{Days: december, PatientFile: write(t, register+repeated("%d,"+values))}
+		_, _, err := readDays(s, visits, options)
+		expectError(t, err, want)
+		if _, _, err := readDays(s, write(t, "id,date\n"+repeated("1%d,2026-12-01")), options); err != nil {
+			t.Errorf("the visits of other patients: %v", err)
+		}
+	}
+}
+
+func TestAVisitIsTheSameWhateverThePatientFileSays(t *testing.T) {
+	s := testSchema(t, joinedColumns)
+	read := func(patient string) Options {
+		return Options{Days: december, PatientFile: write(t, "person,gender,born\n1,"+patient+"\n")}
+	}
+	stored, _, err := readDays(s, write(t, "id,date,left\n1,20261201,20261202\n"), read("F,1970"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for left, want := range map[string]Merged{"20261202": {Repeats: 1}, "20261203": {Added: 1}} {
+		late, _, err := readDays(s, write(t, "id,date,left\n1,20261201,"+left+"\n"), read("M,1971"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if rows, got := Merge(s, stored[0], late[0], december.First, false); got != want || len(rows.Patients) != 1+want.Added {
+			t.Errorf("%s: got %+v, want %+v", left, got, want)
+		}
+	}
+}
+
+func TestAColumnsFormatDoesNotOverrideAFlag(t *testing.T) {
+	const stay = "columns: {stay: {type: integer, min: 0, max: 365, days_between: [date, left], format: DD/MM/YYYY}}"
+	options := Options{Days: december, DateFormat: "MM/DD/YYYY"}
+	_, _, err := readDays(testSchema(t, stay), write(t, "id,date,left\n1,12/02/2026,01/05/2027\n"), options)
+	expectError(t, err, "--date-format and the column's format")
+	expectRows(t, stay, "id,date,left\n1,12/02/2026,12/15/2026\n", options, "2:13")
+	expectRows(t, stay, "id,date,left\n1,12/02/2026,15/12/2026\n", options, "2:13")
+	expectRows(t, "patients: {key: id}\ncolumns: {age: {type: integer, min: 0, max: 99, years_between: [patients.born, date], format: DD/MM/YYYY}}",
+		"id,date\n1,20261201\n", Options{PatientFile: write(t, "id,born\n1,12/05/1980\n"), PatientsDateFormat: "MM/DD/YYYY"}, "1:45")
+}
+
+func TestAWordForADateIsNoHeader(t *testing.T) {
+	const good = "id,date,x\nA1B,20261201,5\n"
+	for _, dirty := range []string{"K3X9AB2Q,unknown,", "KXAB,########,", "KXAB,TBD,7"} {
+		expectRows(t, smallNumber, good+dirty+"\n", Options{}, "1:5")
+	}
+	expectRows(t, smallNumber, good+"KXAB,TBD,\n", Options{AllowBadValues: true}, "1:5")
+	_, _, err := readDays(testSchema(t, smallNumber), write(t, good+"mrn,day,los\n"), Options{Days: december, AllowBadValues: true})
+	expectError(t, err, "look like a second header")
+}
