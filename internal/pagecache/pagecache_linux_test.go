@@ -22,15 +22,20 @@ func TestADroppedFileMustBeReadFromTheDisk(t *testing.T) {
 	if err := errors.Join(err, file.Sync()); err != nil {
 		t.Fatal(err)
 	}
-	readFromMemory := func() error {
-		_, err := unix.Preadv2(int(file.Fd()), [][]byte{page}, 0, unix.RWF_NOWAIT)
-		return err
+	// A read would fetch the page again, even one that may not wait.
+	inMemory := func() bool {
+		var found unix.Cachestat_t
+		if err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &found, 0); err != nil {
+			t.Skip("this system cannot say what is in memory:", err)
+		}
+		return found.Cache > 0
 	}
-	if err := readFromMemory(); err != nil {
-		t.Skip("this file system cannot say what is in memory:", err)
+	var system unix.Statfs_t
+	if unix.Statfs(path, &system) != nil || system.Type == unix.TMPFS_MAGIC || !inMemory() {
+		t.Skip("the file is not both on a disk and in memory")
 	}
 	Drop(vfs.Default, path)
-	if err := readFromMemory(); !errors.Is(err, unix.EAGAIN) {
-		t.Errorf("a read that may not wait for the disk gave %v", err)
+	if inMemory() {
+		t.Error("the file is still in memory")
 	}
 }
