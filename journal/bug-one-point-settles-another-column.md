@@ -6,4 +6,7 @@ Found by the tester of loading. One `37.5` among temperatures made every cost of
 
 **Fix.** Each column has its own. `TestEachColumnShowsItsOwnDecimalMark` shows it.
 
-**Cost.** A column of text whose fractions are all like `1.015` needs `--decimal-mark`.
+**A try that went too far.** That rule alone stopped a laboratory's plain CSV, where a specific gravity is always like `1.015`. Other columns now count for one whose
+bounds are within ±100, since it can hardly mean 1015. `TestOtherColumnsShowTheMarkOfOneThatHasNoThousands` shows it.
+
+**Cost.** A column of text with wider bounds, whose fractions are all like `1.015`, needs `--decimal-mark`.

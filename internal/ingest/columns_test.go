@@ -59,6 +59,13 @@ func TestEachColumnShowsItsOwnDecimalMark(t *testing.T) {
 	expectRows(t, columns, text, Options{DecimalMark: ','}, "1:1250,37.5")
 }
 
+func TestOtherColumnsShowTheMarkOfOneThatHasNoThousands(t *testing.T) {
+	const columns = "columns: {gravity: {type: decimal, min: 1, max: 2, places: 3}, temp: {type: decimal, min: 30, max: 45, places: 1}}"
+	expectRows(t, columns, "id,date,gravity,temp\n1,20261201,1.015,37.5\n", Options{}, "1:1.015,37.5")
+	_, _, err := readDays(testSchema(t, columns), write(t, "id,date,gravity,temp\n1,20261201,1.015,37\n"), Options{Days: december})
+	expectError(t, err, "gravity is 1.015")
+}
+
 func TestParquetsMidnightsAreInTheColumnsZone(t *testing.T) {
 	type row struct {
 		ID   int64     `parquet:"pid"`

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"ration/internal/day"
+	"ration/internal/schema"
 )
 
 // habits are what one file shows of the program that wrote it. They settle the values that have
@@ -85,7 +87,14 @@ func checkHabits(coders []*coder) error {
 }
 
 func (h *habits) check(p *plan, l *layout) error {
-	for _, numbers := range h.numbers {
+	var all numberReader
+	for field := range h.numbers {
+		all.merge(&h.numbers[field])
+	}
+	for field, numbers := range h.numbers {
+		if numbers.mark == 0 && isFarBelowThousands(l.fields[field].column) && all.sawPoint && !all.sawComma {
+			numbers.sawPoint = true
+		}
 		if open := numbers.settle(); open.line != 0 {
 			return fmt.Errorf("%s: %s is %s, where the mark could set off thousands or a fraction; give %s point or %[4]s comma%s",
 				l.file.Where(open.line), open.header, open.text, l.flag("decimal-mark"), numbers.contradiction())
@@ -106,6 +115,12 @@ func (h *habits) check(p *plan, l *layout) error {
 		}
 	}
 	return nil
+}
+
+// isFarBelowThousands reports whether a column's bounds speak against reading 1.015 as 1015, so that other columns may show its mark.
+func isFarBelowThousands(column *schema.Column) bool {
+	const most = 100
+	return column != nil && float64(max(column.Max, -column.Min)) <= most*math.Pow10(column.Places)
 }
 
 func (m *midnights) mostly() bool { return 2*m.moved > m.zoned }
