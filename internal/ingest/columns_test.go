@@ -46,6 +46,8 @@ func TestSignsTellHeadersApart(t *testing.T) {
 		}
 	}
 	expectRows(t, fmt.Sprintf(both, "cost", "Cost"), "id,date,Cost ($)\n1,20261201,4\n", Options{}, "1:4,4")
+	_, _, err := readDays(testSchema(t, fmt.Sprintf(both, "CD8", "CD4%")), write(t, "id,date,CD8,CD4\n1,20261201,4,4\n"), Options{Days: december})
+	expectError(t, err, "the header lacks CD4%,")
 	if text := string(draft("t", []string{"NEUT#", "NEUT%"})); !strings.Contains(text, `source: "NEUT#"`) || !strings.Contains(text, `neut_2.txt, nullable: true, source: "NEUT%"`) {
 		t.Errorf("the draft lacks a column:\n%s", text)
 	}

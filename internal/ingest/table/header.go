@@ -242,6 +242,7 @@ func Signs(name string) (signs string) {
 
 // matching returns the positions of the names that fit a wanted one best: those spelled exactly, or else
 // with the same signs. Failing that, one of the two may lack the signs, unless they tell wanted columns apart.
+// A wanted # or % is never spared, as CD4 is a count and CD4% a share.
 func matching(names, wanted []string, name string) []int {
 	identifier, signs := Identifier(name), Signs(name)
 	hasTwin := slices.ContainsFunc(wanted, func(other string) bool { return Identifier(other) == identifier && Signs(other) != signs })
@@ -253,7 +254,7 @@ func matching(names, wanted []string, name string) []int {
 		case found == "" || Identifier(found) != identifier:
 		case Signs(found) == signs:
 			similar = append(similar, position)
-		case !hasTwin && (signs == "" || Signs(found) == ""):
+		case !hasTwin && (signs == "" || Signs(found) == "" && !strings.ContainsAny(signs, "#%")):
 			loose = append(loose, position)
 		}
 	}
