@@ -4,8 +4,10 @@
 
 **Cause.** A job that is noted to be without data is left out of every pass, and only the walk round the whole queue took that note back.
 
-**Fix.** Each pass asks anew for the jobs that have the note, once for each range of days in a page of them.
+**Fix.** The note names one day that is out of reach, and each pass asks whether that one is back.
 
-**Test.** `TestAJobWhoseDataIsBackDoesNotWaitForTheWalkRoundTheQueue`.
+**Tests.** `TestAJobWhoseDataIsBackDoesNotWaitForTheWalkRoundTheQueue` and `TestASurveyLooksUpOneDayOfEachJobWithoutData`.
 
-**Cost.** During such an outage a pass makes those lookups on the leader's loop.
+**Cost.** During such an outage, one search by halves for each job, and one day's lookup for it in each pass.
+
+**Tried first.** Asking about each job's whole range in each pass. The retester queued three-year jobs with different ranges, and each page of them held the leader's loop for 100 ms.

@@ -325,7 +325,9 @@ func (l *leader) endAttempt(a *attempt, r state.Result) {
 func (l *leader) noteWait(a *attempt, waiter *pb.Waiter) {
 	note := l.noteOn(a.key)
 	note.obstacle, note.checkedAt = a.obstacle, l.now
-	note.dataless = note.dataless || a.obstacle.NoData
+	if a.obstacle.NoData {
+		l.noteLackOfData(waiter)
+	}
 	note.clashed = note.clashed || a.submitter == nil && !a.probe
 	if a.submitter != nil {
 		heap.Push(&l.expiries, expiryOf(l.Shard, waiter))

@@ -44,6 +44,7 @@ type cluster struct {
 	// What the nodes find.
 	unreadable, noData bool
 	firstWithData      int32  // earlier days are out of reach
+	daysLookedUp       int    // in all questions about reach
 	unchecking         bool   // no node says whether it can read an answer
 	checks             int    // how often a node was asked to read an answer
 	lameNode           uint32 // can read no answer
@@ -131,6 +132,7 @@ func (m *member) Route(shard int) (uint64, bool) {
 	return m.members[shard].term, !m.members[shard].down
 }
 func (m *member) Pin(claim *pb.Claim, version uint64) *pb.Pin {
+	m.daysLookedUp += claim.Days().Len()
 	if m.noData || claim.First < m.firstWithData {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
@@ -41,7 +42,7 @@ type note struct {
 	checkedAt      time.Time
 	uncheckedSince time.Time // when a check of its source first met silence
 	clashed        bool      // a granted attempt lost to another job
-	dataless       bool      // some of its days have no copy within reach
+	lacking        *day.Day  // one of its days that had no copy within reach
 	granted        bool      // it is in planner.granted
 	watchers       watchers
 }

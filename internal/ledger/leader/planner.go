@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"ration/internal/day"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/scheduler"
 	"ration/internal/ledger/state"
@@ -164,9 +163,9 @@ func (l *leader) survey(from caller, survey *pb.Survey) {
 	if !survey.Waiters {
 		return
 	}
-	seen, dataless := 0, map[day.Range]bool{}
+	seen := 0
 	for waiter := range l.WaitersOn(survey.Dataset, survey.AfterTicket+1) {
-		if l.competes(waiter, dataless) {
+		if l.competes(waiter) {
 			reply.Waiters = append(reply.Waiters, &pb.Waiter{Ticket: waiter.Ticket, Claim: waiter.Claim, ArrivalMillis: waiter.ArrivalMillis})
 		}
 		if seen++; seen == waitersPerPage {
@@ -178,26 +177,11 @@ func (l *leader) survey(from caller, survey *pb.Survey) {
 
 // competes reports whether a pass should find room for a waiting job. One that
 // may hold budget must not be counted twice, and one without data must not keep others out.
-// Whether it is still without is asked anew, and kept in dataless for other jobs with its days.
-func (l *leader) competes(waiter *pb.Waiter, dataless map[day.Range]bool) bool {
-	key := waiter.Key()
-	if running := l.attempts[key]; running != nil && !running.probe {
+func (l *leader) competes(waiter *pb.Waiter) bool {
+	if running := l.attempts[waiter.Key()]; running != nil && !running.probe {
 		return false
 	}
-	note := l.notes[key]
-	if note == nil || !note.dataless {
-		return true
-	}
-	days := waiter.Claim.Days()
-	if _, asked := dataless[days]; !asked {
-		dataless[days] = l.lacksData(waiter.Claim)
-	}
-	note.dataless = dataless[days]
-	return !note.dataless
-}
-
-func (l *leader) lacksData(claim *pb.Claim) bool {
-	return l.env.Pin(claim, l.DataVersion(claim)) == nil
+	return !l.stillLacksData(waiter)
 }
 
 func (l *leader) acceptGrant(grant *pb.Grant) {

@@ -254,6 +254,20 @@ func TestASurveyPassesOverNoOtherDatasetsQueue(t *testing.T) {
 	}
 }
 
+func TestASurveyLooksUpOneDayOfEachJobWithoutData(t *testing.T) {
+	const jobs = 50
+	c := newCluster(t, 1, locked())
+	for i := range int32(jobs) {
+		c.wantState(c.submit(newJob(fmt.Sprint(i), i, testDays-1, 50)), pb.State_STATE_WAITING)
+	}
+	c.firstWithData = jobs
+	c.run(10 * time.Second)
+	c.daysLookedUp = 0
+	if reply := c.ask(0, surveyRequest(&pb.Survey{Dataset: 1, Waiters: true})); len(reply.Waiters) > 0 || c.daysLookedUp > 3*jobs { // a pass and the walk may look too
+		t.Errorf("%d jobs compete, after %d days were looked up", len(reply.Waiters), c.daysLookedUp)
+	}
+}
+
 func TestAJobWithNoPatienceRunsOnWhatItsArrivalUnlocks(t *testing.T) {
 	c := newCluster(t, 2, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 10})
 	for first, want := range []pb.State{pb.State_STATE_ANSWERED, pb.State_STATE_EXPIRED} {

@@ -31,9 +31,7 @@ func (l *leader) reviewWaiting() {
 		}
 		seen++
 		key := waiter.Key()
-		if dataless := l.lacksData(waiter.Claim); dataless || l.notes[key] != nil {
-			l.noteOn(key).dataless = dataless
-		}
+		l.noteLackOfData(waiter)
 		if l.attempts[key] == nil && l.needsReview(key) {
 			l.retryInTurn(key, true)
 		}

@@ -1,0 +1,42 @@
+package leader
+
+import (
+	"ration/internal/day"
+	"ration/internal/ledger/internal/pb"
+)
+
+// A waiting job with a day out of reach is left out of passes. The home notes one such day, so
+// that each pass can ask whether it is back at a cost that does not grow with the job's range.
+
+// noteLackOfData notes a day of a waiting job that has no copy within reach, if there is one.
+func (l *leader) noteLackOfData(waiter *pb.Waiter) {
+	dataset, days := waiter.Claim.Dataset, waiter.Claim.Days()
+	if l.stillLacksData(waiter) || !l.lacksData(dataset, days) {
+		return
+	}
+	for days.First < days.Last {
+		if half := (day.Range{First: days.First, Last: days.First + (days.Last-days.First)/2}); l.lacksData(dataset, half) {
+			days = half
+		} else {
+			days.First = half.Last + 1
+		}
+	}
+	l.noteOn(waiter.Key()).lacking = new(days.First)
+}
+
+// stillLacksData reports whether a job has a noted day that is out of reach, and forgets one that is back.
+func (l *leader) stillLacksData(waiter *pb.Waiter) bool {
+	note := l.notes[waiter.Key()]
+	if note == nil || note.lacking == nil {
+		return false
+	}
+	if !l.lacksData(waiter.Claim.Dataset, day.Range{First: *note.lacking, Last: *note.lacking}) {
+		note.lacking = nil
+	}
+	return note.lacking != nil
+}
+
+func (l *leader) lacksData(dataset uint32, days day.Range) bool {
+	claim := &pb.Claim{Dataset: dataset, First: int32(days.First), Last: int32(days.Last)}
+	return l.env.Pin(claim, l.DataVersion(claim)) == nil
+}
