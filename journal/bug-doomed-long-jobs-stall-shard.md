@@ -4,8 +4,10 @@
 
 **Cause.** A decision logs its job again, and the home proposed every doomed job's in one turn. Jobs that were granted, or that the walk round the queue took up, were bounded only by their number.
 
-**Fix.** All that a home retries by itself shares one bound of 2 MiB under way.
+**Fix.** A home retries no more jobs by itself once 2 MiB of them were started in this turn, or are on their way into its log.
 
-**Test.** `TestLongJobsThatAllStopWaitingAtOnceDoNotFillTheLog`.
+**Tests.** `TestLongJobsThatAllStopWaitingAtOnceDoNotFillTheLog` and `TestLongJobsThatAwaitASlowShardKeepNoOtherFromStarting`.
 
-**Cost.** Only about eight of the longest requests are retried at a time. Short ones meet the bound on their number first.
+**Cost.** Only about eight of the longest requests are logged at a time. Wide ones that have gathered behind a slow shard's vote can still reach the log together.
+
+**Tried first.** Counting a job from the start of its attempt. The retester slowed one shard, and nine long jobs that awaited its votes kept a job of a healthy shard waiting for over five minutes.

@@ -249,6 +249,10 @@ func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {
 		l.env.Random(l.secrets[:])
 		decide.Nonce, decide.Seed = l.secrets[:ledger.NonceBytes], l.secrets[ledger.NonceBytes:]
 	}
+	if a.submitter == nil {
+		l.decidingBytes += len(a.encoded)
+		a.then(func() { l.decidingBytes -= len(a.encoded) })
+	}
 	l.openEntry(0).add(pb.DecideCommand(decide, a.encoded), func(r state.Result) {
 		l.resolveAttempt(a, r.Charged != nil)
 		if a.obstacle == nil && r.Charged == nil {

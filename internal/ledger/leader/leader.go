@@ -83,6 +83,7 @@ func (l *leader) turn(now time.Time) []byte {
 	for len(l.finished) > 0 {
 		(<-l.finished)()
 	}
+	l.startedBytes = 0
 	l.startGranted()
 	l.answerSettledReads()
 	l.answerLongRead()

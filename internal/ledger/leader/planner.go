@@ -37,8 +37,8 @@ type planner struct {
 	granted []*pb.Waiter // in the order that they should start
 	// lastPassed is the dataset of the newest pass. The places for passes go round from there.
 	lastPassed uint32
-	// retriedBytes is the size of the jobs that retryInTurn has under way.
-	retriedBytes int
+	// The size of the waiting jobs that retryInTurn has started in this turn, and of those whose decision is yet to be applied.
+	startedBytes, decidingBytes int
 }
 
 // plan is a leader's timers for one dataset.
@@ -201,15 +201,14 @@ func (l *leader) acceptGrant(grant *pb.Grant) {
 	}
 }
 
-// mayRetry reports whether there is room for another retryInTurn.
-func (l *leader) mayRetry() bool { return l.retriedBytes < maxRetriedBytes }
+// mayRetry reports whether there is room for another retryInTurn. Jobs that await
+// other shards do not count, or a slow one would hold up those that have no need of it.
+func (l *leader) mayRetry() bool { return l.startedBytes+l.decidingBytes < maxRetriedBytes }
 
 // retryInTurn is retry for one of any number of jobs that the home takes up by itself.
 func (l *leader) retryInTurn(key pb.Key, probe bool) {
 	if running := l.retry(key, probe); running != nil {
-		size := len(running.encoded)
-		l.retriedBytes += size
-		running.then(func() { l.retriedBytes -= size })
+		l.startedBytes += len(running.encoded)
 	}
 }
 

@@ -268,6 +268,25 @@ func TestASurveyLooksUpOneDayOfEachJobWithoutData(t *testing.T) {
 	}
 }
 
+func TestLongJobsThatAwaitASlowShardKeepNoOtherFromStarting(t *testing.T) {
+	c := newCluster(t, 2, locked())
+	c.memoryBytes = 4 << 30
+	for i := range 50 {
+		long := newJob(fmt.Sprint(i), 27, 28, 10)
+		long.Request = make([]byte, 256<<10)
+		c.wantState(c.submit(long), pb.State_STATE_WAITING)
+	}
+	own := newJob("own", 30, 30, testCap)
+	c.wantState(c.submit(own), pb.State_STATE_WAITING)
+	c.lose = func(_ int, request *pb.Request) bool { return len(reserves(request)) > 0 }
+	c.unlockEarly(1_000_000)
+	for len(c.members[1].machine.leader.undecided) == 0 {
+		c.run(5 * time.Millisecond)
+	}
+	c.run(500 * time.Millisecond) // in which no vote has timed out
+	c.wantBalance(30, 30, 0, testCap)
+}
+
 func TestAJobWithNoPatienceRunsOnWhatItsArrivalUnlocks(t *testing.T) {
 	c := newCluster(t, 2, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 10})
 	for first, want := range []pb.State{pb.State_STATE_ANSWERED, pb.State_STATE_EXPIRED} {
