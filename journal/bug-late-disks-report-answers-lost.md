@@ -4,7 +4,7 @@
 
 **Cause.** A read that every node denies is reported to the catalog, where it stays until a steward acknowledges it. A node cannot tell a late disk from a lost one.
 
-**Fix.** The status names both causes, and the manual says what to do for each. The report itself stays until it is acknowledged, so the tester's script, which looks for it, still objects.
+**Still open.** The status names both causes, and the manual says what to do for each. The report itself stays until it is acknowledged, so it is a known issue.
 I did not build a way to take it back: that needs every failed read to be stored and tried again, and a mistake there would hide a real loss.
 
-**Test.** `TestAnswersThatNoNodeHadMayBeOnLateDisks`.
+**Test.** `TestAnswersThatNoNodeHadMayBeOnLateDisks` for the wording. `test/known/cases/late-disks-report-answers-lost.py` shows the report that stays.

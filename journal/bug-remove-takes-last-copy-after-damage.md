@@ -11,6 +11,6 @@ One late disk beside a damaged one is now awaited too: the wait ends when a disk
 
 **Cost.** A dead node needs `--lose answers` if another has had a torn write since the cluster settled.
 
-**Still so.** A file that loses whole records from its end, beyond what the index on disk knows, leaves no trace.
+**Still so.** A file that loses whole records from its end, beyond what the index on disk knows, leaves no trace. That is [a known issue](bug-shortened-answers-file-unnoticed.md).
 
 **Test.** `TestASilentNodeIsNotRemovedWhenTheOtherCopyIsDamaged`, and the scripts with `damage` in `internal/server/node`.
