@@ -9,7 +9,7 @@ If `answers/` has a disk of its own and only that is late, the marks do not help
 
 **Cause.** Release 0.2.0 named no disk in the catalog, and no folder of answers. So a node counts as on its first disk unless its mark file knows another, and that file follows only the replicas' disk.
 
-**Not built.** A folder that this release makes could count as a later one. But a new cluster, and one from 0.1.0, which had no such folder, start with the same entry in the catalog, and their
-nodes would need `--lose answers` for good. Telling them apart changes what old entries of the catalog mean, and the folder must record where it came from.
+**Not built.** A folder that this release makes could count as a later one. But a cluster from 0.1.0 had no such folder, and starts with the same entry in the catalog, so its
+nodes would need `--lose answers` for good. The folder would also have to record which release made it, which is a new format.
 
 **Test.** Still open: `test/known/cases/upgrade-hides-late-disks.py`, which has the second form.
