@@ -194,6 +194,11 @@ func (l *leader) conclude(a *attempt) {
 		l.proceed(a, source)
 		return
 	}
+	if a.given.GetVerdict().Final() && a.obstacle.Unchecked {
+		// It may be free, and can neither pay nor wait, so its node is to ask again.
+		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_BEHIND})
+		return
+	}
 	// The log would find out if a job without data can never fit, but one that cannot wait does not get that far.
 	unjudged := a.cannotWait && a.given.GetNoData() && !a.obstacle.Unchecked
 	if unjudged || a.obstacle == nil && !a.counted && !a.holdsAt(l.index) {

@@ -57,3 +57,19 @@ func TestAReleaseThatIsStoredDuringAnAttemptIsReused(t *testing.T) {
 		})
 	}
 }
+
+func TestSilenceRefusesNoJobThatMayOnlyReuse(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	first, again := newJob("first", 0, 6, 10), newJob("again", 0, 6, 10)
+	again.Fingerprint, again.Reuse, again.Indexing = first.Fingerprint, true, pb.Indexing_INDEXING_HERE
+	c.notifyStored(first, c.submit(first).Release.Nonce)
+	submit := func() *pb.Reply {
+		return c.ask(0, &pb.Request{Kind: &pb.Request_SubmitReuseOnly{SubmitReuseOnly: pb.Encode(again)}})
+	}
+	c.unchecking, c.downNode = true, 1
+	if reply := submit(); reply.Status != pb.Status_STATUS_BEHIND || c.lookup(again) != nil {
+		t.Fatalf("with no word of its source it gets %v, and is %v", reply.Status, c.lookup(again).GetState())
+	}
+	c.unchecking, c.downNode = false, 0
+	c.wantState(pb.Decode[pb.Record](submit().Record), pb.State_STATE_REUSED)
+}
