@@ -18,7 +18,9 @@ const OfferTimeout = 250 * time.Millisecond
 func (s *Service) Offer(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, claim budget.Claim) *apitypes.Offer {
 	ctx, cancel := context.WithTimeout(ctx, OfferTimeout)
 	defer cancel()
-	cost, days := scheduler.Offer(s.Glance(ctx, user, dataset), claim)
+	book := s.Glance(ctx, user, dataset)
+	book.UnlockForArrival(book.Span()) // whichever days the job that takes the offer has
+	cost, days := scheduler.Offer(book, claim)
 	if days.Len() > 0 {
 		return &apitypes.Offer{Rho: cost, From: &days.First, To: &days.Last}
 	}

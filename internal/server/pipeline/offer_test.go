@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"ration/internal/apitypes"
+	"ration/internal/ledger/budget"
+	"ration/internal/privacy"
 )
 
 func TestAnOfferSuitsItsQuery(t *testing.T) {
@@ -44,4 +46,16 @@ func TestAnOfferSuitsItsQuery(t *testing.T) {
 			t.Errorf("%s is offered %+v, and when refused %+v", test.request.SQL, quote.Offer, refused.Offer)
 		}
 	}
+}
+
+func TestAnOfferCountsWhatItsOwnArrivalUnlocks(t *testing.T) {
+	f := newFixture(t, 1, &budget.Settings{Policy: budget.PolicyDPFN, Parameter: 10})
+	var quote apitypes.Quote
+	f.await("a tenth of the cap to be offered", func() bool {
+		var err error
+		quote, err = f.nodes[0].Quote(t.Context(), f.user, apitypes.JobRequest{SQL: "SELECT COUNT(*) FROM visits", Rho: "500"})
+		f.must(err)
+		return quote.Offer != nil && quote.Offer.Rho >= 100*privacy.One
+	})
+	f.answered(0, "as offered", apitypes.JobRequest{SQL: "SELECT COUNT(*) FROM visits", Rho: json.Number(quote.Offer.Rho.String())})
 }
