@@ -1,0 +1,36 @@
+"""The list of an analyst's jobs leaves out a paid one, with no sign that anything is missing.
+
+Six nodes hold two shards. Shard 0, which has ann's index, loses its majority, and she pays for a job on
+shard 1. Shard 1 then loses its majority, and shard 0 gets its own back. In the control the index is up
+when she pays.
+"""
+
+# known: racy
+
+from typing import Any
+
+from lab import CONTROL, Cluster, verdict
+from steps import DAY_OF_SHARD_0, DAY_OF_SHARD_1, charged, healthy, members, spend, until, visits
+
+cluster = Cluster(nodes=6, shards=2)
+visits(cluster, DAY_OF_SHARD_1, DAY_OF_SHARD_0)
+ann = cluster.user("ann")
+index, home = (members(shard) for shard in healthy(cluster)["shards"])
+assert not set(index) & set(home)
+away = [] if CONTROL else index[:2]
+for node in away:
+    cluster.kill(node)
+assert charged(spend(cluster, ann, "paid", DAY_OF_SHARD_1, home[0])) == 1
+for node in home[:2]:
+    cluster.kill(node)
+for node in away:
+    cluster.start(node)
+
+
+def listing() -> Any:
+    code, reply = cluster.http("GET", "/v1/jobs", ann, node=index[2])
+    return code == 200 and reply
+
+
+listed = [job["id"] for job in until(listing)["jobs"]]
+verdict("paid" in listed, f"ann has paid for a job, and her list has {listed}")
