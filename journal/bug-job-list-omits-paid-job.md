@@ -4,7 +4,24 @@
 
 **Cause.** `List` takes the index's page as whole. A job that went ahead without its index reaches it only from its home.
 
-**Not fixed,** and no fix was tried. An index that was away cannot know what a home that is now away has. So a list could be sure only by asking every shard, and would have to fail, or say that it is partial, whenever any is away.
-That needs a new message and a change in every client, or else ends listing during any shard's outage. Fetching the job by its ID rightly gives 503.
+**Tried, and taken out.** The index's leader refused the list until every other shard had told it that it lacks none of their jobs. It asked with an empty round, whose reply
+names the indexes that are behind, at the start of its term, after a pause and when a shard came back. That took about 30 lines and no new message.
+
+| Six nodes, two shards | As it is | With the rule |
+|---|---|---|
+| The index returns while the job's home is away | An empty list | 503, and the job is listed once its home is back |
+| The other shard is away, and has none of her jobs | The whole list | The whole list |
+| The same, and the index's leader is killed | The whole list | 503 after 10 s, and again once the killed node was back |
+
+So one election at the index ended listing for the rest of another shard's outage, when the list is most wanted: it is what shows that shard's jobs as `unavailable`.
+`TestAClaimWithoutAJobYieldsToTheJobThatTheIndexMissed`, which lists while a home is away, failed for the same reason. Logging what the leader was told would not help, since the index may have been away since.
+
+The rule also left the bug open. In the leader's scripted cluster, two shards were parted while both kept their leaders. The home charged a job, and the index, which had been told that it was whole, gave an empty list.
+
+**Why no such rule can work.** A job may depend on no shard but its own, so a home that is cut off from the index goes on charging. To the index, that home looks the same as one that is down and charges nothing.
+Any rule that lists during the second lists wrongly during the first.
+
+**Left to try.** Refuse the list whenever any shard is away, which ends the documented `unavailable` entries. Or ask every shard, and name in the reply those that did not answer, which needs a new field
+and a change in every client. Fetching the job by its ID rightly gives 503.
 
 **Test.** `test/known/cases/job-list-omits-paid-job.py`, which is expected to fail.
