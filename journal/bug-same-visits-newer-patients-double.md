@@ -4,6 +4,6 @@ Found by the tester of loading. A file of 1,000 visits, appended twice with `--r
 
 **Cause.** Rows were compared in the patient file's columns too.
 
-**Fix.** A merge compares only the columns that don't use that file. The stored row stays as it is. `TestAVisitIsTheSameWhateverThePatientFileSays` shows it.
+**Fix.** A merge leaves out the columns that have nothing from the visit but its day. The stored row stays as it is. `TestAVisitIsTheSameWhateverThePatientFileSays` shows it.
 
-**Cost.** Two visits of a day that differ only in a column derived with a patient's date count as repeats.
+**Cost.** None. [One form of it is open](bug-overlap-after-corrected-patient-date.md).

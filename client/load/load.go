@@ -40,7 +40,7 @@ type Options struct {
 	// Append keeps the rows that the days already have. Otherwise the file's replace them.
 	Append bool
 	// Repeats says what an appended row is if it equals a stored one in every
-	// declared column that does not use the patient file. Unless it is set, a file with both such rows and new ones is refused.
+	// declared column that takes more than the day from this file. Unless it is set, a file with both such rows and new ones is refused.
 	// KeepRepeats also lets a folder have the same rows in several of its files.
 	Repeats Repeats
 	// AllowFewer lets the file replace a day's rows with under half as many.

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+
+	"ration/internal/column"
+	"ration/internal/day"
 )
 
 func expectRows(t *testing.T, columns, text string, options Options, want string) {
@@ -33,6 +36,12 @@ func TestAHeaderBeatsTheDaysName(t *testing.T) {
 	s.Day.Source = "left"
 	_, _, err := readDays(s, write(t, "id,left\n1,2026-12-02\n"), Options{Days: december})
 	expectError(t, err, "the header lacks date")
+	s.Day.Source = "billed"
+	const with, without = "id,date,left,billed\n1,20261125,20261204,20261202\n", "id,left,billed\n2,20261204,20261202\n"
+	for _, files := range []map[string]string{{"a.csv": with, "b.csv": without}, {"a.csv": without, "b.csv": with}} {
+		_, _, err = readDays(s, writeFolder(t, files), Options{Days: december})
+		expectError(t, err, "only some of the files have the header date")
+	}
 }
 
 func TestSignsTellHeadersApart(t *testing.T) {
@@ -48,6 +57,10 @@ func TestSignsTellHeadersApart(t *testing.T) {
 	expectRows(t, fmt.Sprintf(both, "cost", "Cost"), "id,date,Cost ($)\n1,20261201,4\n", Options{}, "1:4,4")
 	_, _, err := readDays(testSchema(t, fmt.Sprintf(both, "CD8", "CD4%")), write(t, "id,date,CD8,CD4\n1,20261201,4,4\n"), Options{Days: december})
 	expectError(t, err, "the header lacks CD4%,")
+	_, _, err = readDays(testSchema(t, fmt.Sprintf(both, "CD8", "CD4")), write(t, "id,date,CD8,CD4%\n1,20261201,4,4\n"), Options{Days: december})
+	expectError(t, err, "the header lacks CD4,")
+	_, _, err = readDays(testSchema(t, fmt.Sprintf(both, "cd8", "cd4")), write(t, "id,date,CD8,CD4,CD4%\n1,20261201,4,4,4\n"), Options{Days: december})
+	expectError(t, err, "cd4")
 	if text := string(draft("t", []string{"NEUT#", "NEUT%"})); !strings.Contains(text, `source: "NEUT#"`) || !strings.Contains(text, `neut_2.txt, nullable: true, source: "NEUT%"`) {
 		t.Errorf("the draft lacks a column:\n%s", text)
 	}
@@ -58,7 +71,9 @@ func TestEachColumnShowsItsOwnDecimalMark(t *testing.T) {
 	const text = "id;date;cost;temp\n1;20261201;1.250;37.5\n"
 	_, _, err := readDays(testSchema(t, columns), write(t, text), Options{Days: december})
 	expectError(t, err, "cost is 1.250")
-	expectRows(t, columns, text, Options{DecimalMark: ','}, "1:1250,37.5")
+	expectRows(t, columns, "id;date;cost;temp\n1;20261201;1.250;37,5\n", Options{DecimalMark: ','}, "1:1250,37.5")
+	_, _, err = readDays(testSchema(t, columns), write(t, "id;date;cost;temp\n1;20261201;1.250;37,5\n"), Options{Days: december, DecimalMark: '.'})
+	expectError(t, err, "point was given")
 }
 
 func TestOtherColumnsShowTheMarkOfOneThatHasNoThousands(t *testing.T) {
@@ -66,6 +81,8 @@ func TestOtherColumnsShowTheMarkOfOneThatHasNoThousands(t *testing.T) {
 	expectRows(t, columns, "id,date,gravity,temp\n1,20261201,1.015,37.5\n", Options{}, "1:1.015,37.5")
 	_, _, err := readDays(testSchema(t, columns), write(t, "id,date,gravity,temp\n1,20261201,1.015,37\n"), Options{Days: december})
 	expectError(t, err, "gravity is 1.015")
+	_, _, err = readDays(testSchema(t, columns), write(t, "id;date;gravity;temp\n1;20261201;1,015;37.5\n"), Options{Days: december})
+	expectError(t, err, "gravity is 1,015")
 }
 
 func TestParquetsMidnightsAreInTheColumnsZone(t *testing.T) {
@@ -99,6 +116,45 @@ func TestRealTimesOfOtherDaysHideNoMidnights(t *testing.T) {
 	}
 	evening := "id,date\n" + repeated("%d,2026-12-04T15:00:00Z") + "1,2026-12-05T00:00:00Z\n"
 	expectTwin(t, s, write(t, evening), Options{}, "id,date\n"+repeated("%d,2026-12-04")+"1,2026-12-04\n")
+}
+
+func TestSoundMidnightsAreNotJudgedByAnotherFileOrAPartOfADate(t *testing.T) {
+	s, times := testSchema(t, ""), repeated("%d,2026-12-04T15:00:00Z")+repeated("1%d,2026-12-04T16:00:00Z")
+	evening, days := write(t, "id,date\n"+times+repeated("2%d,2026-12-05T00:00:00Z")), day.Range{First: december.First, Last: december.First + 3}
+	if _, _, err := readDays(s, evening, Options{Days: days}); err != nil {
+		t.Errorf("a last slot at midnight UTC: %v", err)
+	}
+	_, _, err := readDays(s, evening, Options{Days: days, Midnight: MidnightIsDate})
+	expectError(t, err, "among real times")
+	sites := writeFolder(t, map[string]string{"a.csv": "id,date\n" + repeated("2%d,2026-12-04T00:00:00Z"), "b.csv": "id,date\n" + times})
+	expectTwin(t, s, sites, Options{Midnight: MidnightIsDate}, "id,date\n"+repeated("2%d,2026-12-04")+times)
+}
+
+func TestVisitsMayAllLackANullableValueOfThePatientFile(t *testing.T) {
+	s := testSchema(t, "patients: {key: id}\ncolumns: {kg: {type: integer, min: 0, max: 300, source: patients.kg, nullable: true}}")
+	register := write(t, "id,kg\n"+repeated("%d,")+repeated("1%d,70"))
+	days, err := Read(t.Context(), s, testKey, write(t, "id,date\n"+repeated("%d,2026-12-01")), Options{Days: december, PatientFile: register})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer days.Close()
+	if err := days.CheckReplacing(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAVisitsOwnDateTellsItApartBesideAPatientsDate(t *testing.T) {
+	s := testSchema(t, "patients: {key: id}\ncolumns: {wait: {type: integer, min: 0, max: 99, days_between: [patients.seen, left]}}")
+	read := func(left string) column.Rows {
+		days, _, err := readDays(s, write(t, "id,date,left\n1,20261201,"+left+"\n"), Options{Days: december, PatientFile: write(t, "id,seen\n1,20261130\n")})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return days[0]
+	}
+	if _, got := Merge(s, read("20261202"), read("20261220"), december.First, false); got != (Merged{Added: 1}) {
+		t.Errorf("got %+v", got)
+	}
 }
 
 func TestAPatientsBadValuesCountForEachVisit(t *testing.T) {
@@ -146,11 +202,16 @@ func TestAColumnsFormatDoesNotOverrideAFlag(t *testing.T) {
 	const stay = "columns: {stay: {type: integer, min: 0, max: 365, days_between: [date, left], format: DD/MM/YYYY}}"
 	options := Options{Days: december, DateFormat: "MM/DD/YYYY"}
 	_, _, err := readDays(testSchema(t, stay), write(t, "id,date,left\n1,12/02/2026,01/05/2027\n"), options)
-	expectError(t, err, "--date-format and the column's format")
+	expectError(t, err, "the flag and the column's format")
 	expectRows(t, stay, "id,date,left\n1,12/02/2026,12/15/2026\n", options, "2:13")
 	expectRows(t, stay, "id,date,left\n1,12/02/2026,15/12/2026\n", options, "2:13")
-	expectRows(t, "patients: {key: id}\ncolumns: {age: {type: integer, min: 0, max: 99, years_between: [patients.born, date], format: DD/MM/YYYY}}",
-		"id,date\n1,20261201\n", Options{PatientFile: write(t, "id,born\n1,12/05/1980\n"), PatientsDateFormat: "MM/DD/YYYY"}, "1:45")
+	const age = "patients: {key: id}\ncolumns: {age: {type: integer, min: 0, max: 99, years_between: [patients.born, date], format: DD/MM/YYYY}}"
+	born := func(date string) Options {
+		return Options{Days: december, PatientFile: write(t, "id,born\n1,"+date+"\n"), PatientsDateFormat: "MM/DD/YYYY"}
+	}
+	expectRows(t, age, "id,date\n1,20261201\n", born("12/15/1980"), "1:45")
+	_, _, err = readDays(testSchema(t, age), write(t, "id,date\n1,20261201\n"), born("12/05/1980"))
+	expectError(t, err, "the flag and the column's format")
 }
 
 func TestAWordForADateIsNoHeader(t *testing.T) {
@@ -159,6 +220,8 @@ func TestAWordForADateIsNoHeader(t *testing.T) {
 		expectRows(t, smallNumber, good+dirty+"\n", Options{}, "1:5")
 	}
 	expectRows(t, smallNumber, good+"KXAB,TBD,\n", Options{AllowBadValues: true}, "1:5")
-	_, _, err := readDays(testSchema(t, smallNumber), write(t, good+"mrn,day,los\n"), Options{Days: december, AllowBadValues: true})
-	expectError(t, err, "look like a second header")
+	for _, header := range []string{"mrn,day,los", "Tag,Fall,Dauer"} {
+		_, _, err := readDays(testSchema(t, smallNumber), write(t, good+header+"\n"), Options{Days: december, AllowBadValues: true})
+		expectError(t, err, "look like a second header")
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"ration/internal/day"
 	"ration/internal/schema"
@@ -83,21 +84,28 @@ func checkHabits(coders []*coder) error {
 			return err
 		}
 	}
+	// Files that each have only dates or only times need no other's evidence for --midnight date.
+	mixes := func(part *habits) bool { return part.midnights[0].checkAreDates(plan, layout) != nil }
+	if layout.ofPatients || plan.options.Midnight == MidnightIsDate && !slices.ContainsFunc(parts, mixes) {
+		return nil
+	}
 	return checkDaysOfMidnights(coders)
 }
 
 func (h *habits) check(p *plan, l *layout) error {
-	var all numberReader
+	all := numberReader{mark: l.decimalMark}
 	for field := range h.numbers {
 		all.merge(&h.numbers[field])
 	}
+	if err := all.check(l); err != nil {
+		return err
+	}
 	for field, numbers := range h.numbers {
-		if numbers.mark == 0 && isFarBelowThousands(l.fields[field].column) && all.sawPoint && !all.sawComma {
-			numbers.sawPoint = true
+		if isFarBelowThousands(l.fields[field].column) && !strings.Contains(numbers.doubtful.text, ",") {
+			continue
 		}
-		if open := numbers.settle(); open.line != 0 {
-			return fmt.Errorf("%s: %s is %s, where the mark could set off thousands or a fraction; give %s point or %[4]s comma%s",
-				l.file.Where(open.line), open.header, open.text, l.flag("decimal-mark"), numbers.contradiction())
+		if err := numbers.check(l); err != nil {
+			return err
 		}
 	}
 	if open := h.exponents.settle(); open.line != 0 {
@@ -115,6 +123,15 @@ func (h *habits) check(p *plan, l *layout) error {
 		}
 	}
 	return nil
+}
+
+func (r *numberReader) check(l *layout) error {
+	open := r.settle()
+	if open.line == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s: %s is %s, where the mark could set off thousands or a fraction; give %s point or %[4]s comma%s",
+		l.file.Where(open.line), open.header, open.text, l.flag("decimal-mark"), r.contradiction())
 }
 
 // isFarBelowThousands reports whether a column's bounds speak against reading 1.015 as 1015, so that other columns may show its mark.
@@ -144,7 +161,8 @@ func (m *midnights) checkAreDates(p *plan, l *layout) error {
 }
 
 // checkDaysOfMidnights judges the day's column for each date as written, since a file may have times only
-// before or since a change of system. Dates with too few midnights to show a pattern are judged together.
+// before or since a change of system. Dates with too few midnights to show a pattern are judged together,
+// and so is the one after the last day, of which the file may have only the first hours.
 func checkDaysOfMidnights(coders []*coder) error {
 	plan, layout, days := coders[0].plan, coders[0].layout, map[day.Day]*midnights{}
 	for _, coder := range coders {
@@ -156,7 +174,7 @@ func checkDaysOfMidnights(coders []*coder) error {
 	var rest midnights
 	for _, of := range slices.Sorted(maps.Keys(days)) {
 		counted := days[of]
-		if counted.moved < fewRows && (counted.moved == 0 || counted.mostly()) {
+		if counted.moved < fewRows && (counted.moved == 0 || counted.mostly()) || of > plan.options.Days.Last {
 			rest.merge(counted)
 			continue
 		}

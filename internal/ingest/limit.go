@@ -28,14 +28,14 @@ type Merged struct {
 
 // Merge adds late rows to a day's stored ones, as far as the limit per patient has room.
 // A stored row always stays, so an append changes no answer about the rows before it. Unless keepRepeats is set, a late row that equals a stored one in every column
-// is that row again, so merging the same rows twice changes nothing. Columns that use the patient file
-// don't count, since that may have changed between the two loads.
+// is that row again, so merging the same rows twice changes nothing. Columns that the patient file
+// decides don't count, since that may have changed between the two loads.
 func Merge(s *schema.Schema, stored, late column.Rows, of day.Day, keepRepeats bool) (column.Rows, Merged) {
 	all := column.Rows{Patients: slices.Concat(stored.Patients, late.Patients), Codes: make([][]uint32, len(late.Codes))}
 	visits := column.Rows{Patients: all.Patients}
 	for c := range all.Codes {
 		all.Codes[c] = slices.Concat(stored.Codes[c], late.Codes[c])
-		if !slices.ContainsFunc(s.Columns[c].Sources(), isOfPatient) {
+		if !isOfPatientAndDay(s, &s.Columns[c]) {
 			visits.Codes = append(visits.Codes, all.Codes[c])
 		}
 	}
@@ -49,9 +49,12 @@ func Merge(s *schema.Schema, stored, late column.Rows, of day.Day, keepRepeats b
 	return pick(all, kept), counts
 }
 
-func isOfPatient(source string) bool {
-	_, ofPatient := schema.PatientHeader(source)
-	return ofPatient
+// isOfPatientAndDay reports whether a column has nothing from a visit but its day.
+func isOfPatientAndDay(s *schema.Schema, c *schema.Column) bool {
+	return !slices.ContainsFunc(c.Sources(), func(source string) bool {
+		_, ofPatient := schema.PatientHeader(source)
+		return !ofPatient && (!c.Derived() || source != s.Day.Column && !isDayHeader(s, source))
+	})
 }
 
 // choose returns the positions of the rows to keep, in an order that depends

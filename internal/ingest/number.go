@@ -10,8 +10,8 @@ import (
 // A numberReader reads numbers exactly, as programs and spreadsheets write
 // them. Most spellings have one meaning. 1,234 and 1.234 have two, so without
 // a declared mark they are read in the English way and remembered, and the load
-// fails unless the rest of the column bears that out. With a declared mark, it
-// fails if the rest of the column goes against that.
+// fails unless the rest of the column and of the file bear that out. With a declared mark, it
+// fails if either goes against that.
 type numberReader struct {
 	mark byte // the declared decimal mark, or 0
 
@@ -56,9 +56,9 @@ func (r *numberReader) settle() doubt {
 func (r *numberReader) contradiction() string {
 	switch {
 	case r.mark == ',' && r.sawPoint && !r.sawComma:
-		return " (comma was given, but the column's other numbers have a point)"
+		return " (comma was given, but other numbers have a point)"
 	case r.mark == '.' && r.sawComma && !r.sawPoint:
-		return " (point was given, but the column's other numbers have a comma)"
+		return " (point was given, but other numbers have a comma)"
 	}
 	return ""
 }

@@ -107,7 +107,7 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 		return nil, err
 	}
 	p.add(dayHeader, field{dates: dayDates})
-	isDay := func(source string) bool { return table.Identifier(source) == table.Identifier(dayHeader) }
+	isDay := func(source string) bool { return isDayHeader(s, source) }
 	// The day's name in SQL stands for the day in a file without such a header, unless that would make two dates one.
 	if !isDay(s.Day.Column) && !slices.ContainsFunc(s.Columns, func(c schema.Column) bool {
 		return slices.Contains(c.Sources(), s.Day.Column) && (!c.Derived() || slices.ContainsFunc(c.Sources(), isDay))
@@ -136,13 +136,18 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 	return p, nil
 }
 
+func isDayHeader(s *schema.Schema, source string) bool {
+	return table.Identifier(source) == table.Identifier(cmp.Or(s.Day.Source, s.Day.Column))
+}
+
 // dateParsers returns the parser of one of a column's dates, in which a flag replaces the schema's format.
-// --date-format may be meant for the day alone, so a column that has a format of its own keeps that too.
+// The flag may be meant for other dates, so a column that has a format of its own keeps that too.
 func (p *plan) dateParsers(column *schema.Column, source string) (parser, own *dates.Parser, err error) {
 	given := p.options.DateFormat
 	if _, ofPatient := schema.PatientHeader(source); ofPatient {
 		given = p.options.PatientsDateFormat
-	} else if given != "" && column.Format != "" && column.Format != p.schema.Day.Format {
+	}
+	if given != "" && column.Format != "" && column.Format != p.schema.Day.Format {
 		if own, err = p.schema.Day.Parser(column.Format); err != nil {
 			return nil, nil, err
 		}
@@ -253,7 +258,7 @@ func (l *layout) isSurelyRecord(values [][]byte) bool {
 	return !isBlank(values[len(l.fields)])
 }
 
-var errTwoFormats = errors.New("--date-format and the column's format in the schema read it as two dates; export that column as YYYY-MM-DD")
+var errTwoFormats = errors.New("the flag and the column's format in the schema read it as two dates; export that column as YYYY-MM-DD")
 
 func (f *field) readDate(text []byte) (dates.Reading, error) {
 	reading, err := f.dates.Read(text)

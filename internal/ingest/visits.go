@@ -99,8 +99,8 @@ func (v *visitCoder) selectDays() (err error) {
 	return nil
 }
 
-// checkIsNoHeader refuses a row without a date if it has words for its date and its ID, and no value
-// besides. The rows below another file's header would be read by the wrong names.
+// checkIsNoHeader refuses a row without a date if it has words for its date and its ID, unless its other
+// fields are all values or empty. The rows below another file's header would be read by the wrong names.
 func (v *visitCoder) checkIsNoHeader(row int) error {
 	date, id := v.batch.Columns[0][row], v.batch.Columns[len(v.layout.fields)][row]
 	isWord := func(text []byte) bool {
@@ -109,22 +109,19 @@ func (v *visitCoder) checkIsNoHeader(row int) error {
 	if !isWord(id) || !isWord(date) {
 		return nil
 	}
-	advice, names := "", []string{string(id), string(date)}
-	if likeliest(names, unitPatterns) == "" && likeliest(names, dayPatterns) == "" {
-		readable, unreadable := false, false
+	if names := []string{string(id), string(date)}; likeliest(names, unitPatterns) == "" && likeliest(names, dayPatterns) == "" {
+		others, unreadable := false, false
 		for f := 1; f < len(v.layout.fields); f++ {
-			if text := v.batch.Columns[f][row]; !isBlank(text) && !bytes.Equal(text, date) {
-				canRead := v.layout.fields[f].canRead(text)
-				readable, unreadable = readable || canRead, unreadable || !canRead
+			if text := v.batch.Columns[f][row]; !bytes.Equal(text, date) {
+				others, unreadable = true, unreadable || !isBlank(text) && !v.layout.fields[f].canRead(text)
 			}
 		}
-		if readable && !unreadable || v.plan.options.AllowBadValues {
+		if others && !unreadable {
 			return nil
 		}
-		advice = "; if it is a row without a date, give --allow-bad-values"
 	}
 	return fmt.Errorf("%q and %q look like a second header, with other columns or another order than the first; "+
-		"put the files that were joined in a folder, and load that%s", id, date, advice)
+		"put the files that were joined in a folder, and load that", id, date)
 }
 
 var twoDigits = regexp.MustCompile(`\d.*\d`)
@@ -157,7 +154,7 @@ func (d *Days) checkJoined(workers []*visitCoder) error {
 			for _, worker := range workers {
 				finding.merge(worker.joinedFindings[f].byProblem[problem])
 			}
-			if finding.Count > 0 {
+			if finding.Count > 0 && (problem != Empty || !layout.fields[f].nullable) { // a day's patients may all be alive
 				finding.locate(d.plan.visits.file)
 				found = append(found, finding)
 			}

@@ -153,6 +153,12 @@ func (f *File) openMember(m member) (*part, error) {
 	if err != nil {
 		return nil, m.named(err)
 	}
+	for i, name := range f.located {
+		if opened.options.Wanted[i] != name {
+			opened.close()
+			return nil, m.named(fmt.Errorf("only some of the files have the header %s; load the others apart", f.options.Wanted[i]))
+		}
+	}
 	return opened, nil
 }
 

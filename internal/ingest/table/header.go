@@ -241,8 +241,8 @@ func Signs(name string) (signs string) {
 }
 
 // matching returns the positions of the names that fit a wanted one best: those spelled exactly, or else
-// with the same signs. Failing that, one of the two may lack the signs, unless they tell wanted columns apart.
-// A wanted # or % is never spared, as CD4 is a count and CD4% a share.
+// with the same signs. One of the two may lack the signs, unless they tell wanted columns apart.
+// Only a name in SQL, which can have none, is spared a # or %: CD4 is a count, and CD4% a share.
 func matching(names, wanted []string, name string) []int {
 	identifier, signs := Identifier(name), Signs(name)
 	hasTwin := slices.ContainsFunc(wanted, func(other string) bool { return Identifier(other) == identifier && Signs(other) != signs })
@@ -254,17 +254,15 @@ func matching(names, wanted []string, name string) []int {
 		case found == "" || Identifier(found) != identifier:
 		case Signs(found) == signs:
 			similar = append(similar, position)
-		case !hasTwin && (signs == "" || Signs(found) == "" && !strings.ContainsAny(signs, "#%")):
+		case name != identifier && strings.ContainsAny(signs+Signs(found), "#%"):
+		case !hasTwin && (signs == "" || Signs(found) == ""):
 			loose = append(loose, position)
 		}
 	}
-	switch {
-	case len(exact) > 0:
+	if len(exact) > 0 {
 		return exact
-	case len(similar) > 0:
-		return similar
 	}
-	return loose
+	return append(similar, loose...)
 }
 
 // locate returns the position of each wanted column. A header beats a folder's name, and either beats a stand-in.

@@ -90,6 +90,7 @@ type File struct {
 
 	path      string
 	options   Options
+	located   []string // the first member's wanted columns, with its stand-ins
 	size      int64
 	readBytes atomic.Int64
 	first     *part          // the first member, until Scan takes it
@@ -119,6 +120,7 @@ func Open(path string, options Options) (*File, error) {
 	if f.first, err = f.openMember(f.members[0]); err != nil {
 		return nil, err
 	}
+	f.located = f.first.options.Wanted
 	f.Header, f.Top = slices.Clone(f.first.header), f.first.top
 	f.Header = append(f.Header, slices.Sorted(maps.Keys(f.first.fromPath))...)
 	return f, nil
