@@ -31,6 +31,11 @@ These came after `c466be6`: one request to an ID, the queue for absent days, reu
 | All from `30c3a0d` to `0fc00f0` | 8 | 5,582; 6,304; 6,766 | 5,983; 6,751; 6,252 |
 | All from `2222b32` to `597c440` | 8 | 5,631; 6,258; 6,015 | 5,539; 6,061; 6,012 |
 | The same, with `varied:8000:2` | 8 | 3,284; 3,384; 3,542 | 3,237; 3,617; 3,347 |
+| `7d708a8`, rounding is proved harmless, with `varied:8000:2` | 8 | 2,659; 3,384; 3,216 | 3,041; 3,277; 2,812 |
+| `e3bc2e6`, a second look for reuse; other tenants took the processors in three runs | 8 | 5,744; 4,231; 5,256 | 4,311; 3,229; 5,468 |
+| `2ab80ba`, answers only on listed disks | 8 | 6,060; 6,176; 6,015 | 6,144; 6,183; 6,280 |
+| All from `e617eaf` to `4490645` | 8 | 5,656; 6,609; 6,511 | 6,130; 6,622; 6,280 |
+| The same, with `varied:8000:2` | 8 | 3,372; 4,315; 3,796 | 4,001; 4,325; 3,697 |
 
 The rows are from different machines, so only a row's two sides compare. On eight shards the fixes cost about 5%, and telling the IDs accounts for that. On one shard no cost shows.
 
