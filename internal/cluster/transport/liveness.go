@@ -175,6 +175,8 @@ func (t *Transport) monitor() {
 	}
 }
 
+func (t *Transport) isLossless() bool { return t.config.Lossless != nil && t.config.Lossless() }
+
 // beat hangs up a lane that stays silent while it has frames to answer, or may have to bring a reply.
 func (l *lane) beat(awaiting bool) {
 	heard := l.heard.Swap(false)
@@ -182,7 +184,7 @@ func (l *lane) beat(awaiting bool) {
 		l.offer(frame{verb: verbPong})
 	}
 	owes := l.owed.Load() || awaiting && l.index != consensus
-	if heard || !owes || l.newest() == nil {
+	if heard || !owes || l.newest() == nil || l.peer.transport.isLossless() {
 		l.silentBeats = 0
 		return
 	}
@@ -213,8 +215,7 @@ func (p *peer) beat() {
 	if p.idleBeats == downBeats {
 		p.recent.Store(false)
 	}
-	lossless := p.transport.config.Lossless
-	if p.down.Load() || (p.owed.Load() || awaiting) && (lossless == nil || !lossless()) {
+	if p.down.Load() || (p.owed.Load() || awaiting) && !p.transport.isLossless() {
 		p.silentBeats++
 		p.followSilence()
 	}

@@ -124,6 +124,19 @@ func TestOneSilentConnectionIsReplacedWhileTheOthersLive(t *testing.T) {
 	callUntilAnswered(t, time.Hour, func() bool { return !oneDied.Swap(true) })
 }
 
+func TestASlowReaderKeepsItsConnectionWhereNothingIsLost(t *testing.T) {
+	t.Parallel()
+	network := transporttest.New(t, 2)
+	watch(t, network)
+	network.Node(2).Handle(transport.Route, func(transport.NodeID, []byte) {
+		time.Sleep(10 * time.Second) // holds up the connection's reader past a lane's limit on silence
+	})
+	network.Node(1).Send(2, transport.Route, nil)
+	if _, err := network.Node(1).Call(t.Context(), 2, transport.Status, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestACallOutlastsItsLimitWhileItsBytesMove(t *testing.T) {
 	t.Parallel()
 	callUntilAnswered(t, time.Second, func() bool {
