@@ -6,4 +6,4 @@ Found by the tester of the fixes to loading. One had real times with a last slot
 
 **Fix.** That date is judged with the rest, and `--midnight date` passes if no single file mixes dates and times. `TestSoundMidnightsAreNotJudgedByAnotherFileOrAPartOfADate` shows it, and so does the tester's script on a cluster.
 
-**Cost.** Dates without times that begin on the day after the last are weighed against the whole column.
+**Cost.** It caused [one bug](bug-next-days-midnights-land-on-last-day.md) and left [another](bug-midnight-date-moves-real-times-in-mixed-file.md).

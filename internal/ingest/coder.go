@@ -33,7 +33,7 @@ type coder struct {
 	rows, coded int64         // all that it saw, and those whose fields it read
 	recent      []recentCodes // for each field
 
-	midnightsOn map[day.Day]*midnights // of the day's column, by the date as written
+	midnightsOn map[day.Day]*midnights // of the day's column, by the date as written; those after the day after the last are one
 
 	// findings has an entry for each field, then each of the schema's columns
 	// (used by the derived ones), and last for whole rows.
@@ -256,12 +256,14 @@ func (c *coder) date(position int, text []byte, line int64) (uint32, Problem, er
 		moves := reading.Midnight && reading.Written != reading.Day
 		if days := c.plan.options.Days; position > 0 || c.layout.ofPatients {
 			c.midnights[position].note(moves, line, f.header, text)
-		} else if days.First <= reading.Written && reading.Written <= days.Last+1 { // the next midnight may move to the last day
-			if c.midnightsOn[reading.Written] == nil {
-				c.midnightsOn[reading.Written] = &midnights{}
+		} else if written := min(reading.Written, days.Last+2); written >= days.First {
+			if c.midnightsOn[written] == nil {
+				c.midnightsOn[written] = &midnights{}
 			}
-			c.midnightsOn[reading.Written].note(moves, line, f.header, text)
-			c.midnights[position].note(moves, line, f.header, text)
+			c.midnightsOn[written].note(moves, line, f.header, text)
+			if written <= days.Last+1 { // the next midnight may move to the last day
+				c.midnights[position].note(moves, line, f.header, text)
+			}
 		}
 		if moves && c.plan.options.Midnight == MidnightIsDate {
 			return uint32(reading.Written), 0, nil

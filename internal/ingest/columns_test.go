@@ -83,6 +83,10 @@ func TestOtherColumnsShowTheMarkOfOneThatHasNoThousands(t *testing.T) {
 	expectError(t, err, "gravity is 1.015")
 	_, _, err = readDays(testSchema(t, columns), write(t, "id;date;gravity;temp\n1;20261201;1,015;37.5\n"), Options{Days: december})
 	expectError(t, err, "gravity is 1,015")
+	_, _, err = readDays(testSchema(t, columns), write(t, "id;date;gravity;temp\n1;20261201;1.015;37.5\n2;20261201;1,015;37.5\n"), Options{Days: december})
+	expectError(t, err, "gravity is 1.015")
+	_, _, err = readDays(testSchema(t, columns), write(t, "id;date;gravity;temp\n1;20261201;1.015;37,5\n2;20261201;1.02;37,5\n"), Options{Days: december, DecimalMark: ','})
+	expectError(t, err, "comma was given")
 }
 
 func TestParquetsMidnightsAreInTheColumnsZone(t *testing.T) {
@@ -130,6 +134,17 @@ func TestSoundMidnightsAreNotJudgedByAnotherFileOrAPartOfADate(t *testing.T) {
 	expectTwin(t, s, sites, Options{Midnight: MidnightIsDate}, "id,date\n"+repeated("2%d,2026-12-04")+times)
 }
 
+func TestAFileThatChangesBetweenDatesAndTimesMovesNoVisit(t *testing.T) {
+	s, days := testSchema(t, ""), day.Range{First: december.First, Last: december.First + 3}
+	dates := func(date string) string { return repeated("%d,2026-12-" + date + "T00:00:00Z") }
+	times := repeated("%d,2026-12-04T15:00:00Z") + repeated("1%d,2026-12-04T16:00:00Z")
+	_, _, err := readDays(s, write(t, "id,date\n"+times+dates("05")+dates("06")), Options{Days: days})
+	expectError(t, err, "give --midnight date")
+	mixed := "id,date\n" + dates("01") + dates("02") + dates("03") + times + "99,2026-12-04T00:00:00Z\n"
+	_, _, err = readDays(s, write(t, mixed), Options{Days: days, Midnight: MidnightIsDate})
+	expectError(t, err, "among real times")
+}
+
 func TestVisitsMayAllLackANullableValueOfThePatientFile(t *testing.T) {
 	s := testSchema(t, "patients: {key: id}\ncolumns: {kg: {type: integer, min: 0, max: 300, source: patients.kg, nullable: true}}")
 	register := write(t, "id,kg\n"+repeated("%d,")+repeated("1%d,70"))
@@ -144,16 +159,20 @@ func TestVisitsMayAllLackANullableValueOfThePatientFile(t *testing.T) {
 }
 
 func TestAVisitsOwnDateTellsItApartBesideAPatientsDate(t *testing.T) {
-	s := testSchema(t, "patients: {key: id}\ncolumns: {wait: {type: integer, min: 0, max: 99, days_between: [patients.seen, left]}}")
-	read := func(left string) column.Rows {
-		days, _, err := readDays(s, write(t, "id,date,left\n1,20261201,"+left+"\n"), Options{Days: december, PatientFile: write(t, "id,seen\n1,20261130\n")})
-		if err != nil {
-			t.Fatal(err)
+	for _, header := range []string{"left", "date"} { // the second is the day's name in SQL
+		s := testSchema(t, "patients: {key: id}\ncolumns: {wait: {type: integer, min: 0, max: 99, days_between: [patients.seen, "+header+"]}}")
+		s.Day.Source = "start"
+		read := func(date string) column.Rows {
+			options := Options{Days: december, PatientFile: write(t, "id,seen\n1,20261130\n")}
+			days, _, err := readDays(s, write(t, "id,start,"+header+"\n1,20261201,"+date+"\n"), options)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return days[0]
 		}
-		return days[0]
-	}
-	if _, got := Merge(s, read("20261202"), read("20261220"), december.First, false); got != (Merged{Added: 1}) {
-		t.Errorf("got %+v", got)
+		if _, got := Merge(s, read("20261202"), read("20261220"), december.First, false); got != (Merged{Added: 1}) {
+			t.Errorf("%s: got %+v", header, got)
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"ration/internal/day"
 	"ration/internal/schema"
@@ -85,7 +84,7 @@ func checkHabits(coders []*coder) error {
 		}
 	}
 	// Files that each have only dates or only times need no other's evidence for --midnight date.
-	mixes := func(part *habits) bool { return part.midnights[0].checkAreDates(plan, layout) != nil }
+	mixes := func(part *habits) bool { return part.midnights[0].mixed() }
 	if layout.ofPatients || plan.options.Midnight == MidnightIsDate && !slices.ContainsFunc(parts, mixes) {
 		return nil
 	}
@@ -101,7 +100,7 @@ func (h *habits) check(p *plan, l *layout) error {
 		return err
 	}
 	for field, numbers := range h.numbers {
-		if isFarBelowThousands(l.fields[field].column) && !strings.Contains(numbers.doubtful.text, ",") {
+		if numbers.mark == 0 && !numbers.commaInDoubt && isFarBelowThousands(l.fields[field].column) {
 			continue
 		}
 		if err := numbers.check(l); err != nil {
@@ -142,6 +141,8 @@ func isFarBelowThousands(column *schema.Column) bool {
 
 func (m *midnights) mostly() bool { return 2*m.moved > m.zoned }
 
+func (m *midnights) mixed() bool { return 0 < m.moved && m.moved < m.zoned }
+
 func (m *midnights) check(p *plan, l *layout, among string) error {
 	if !m.mostly() || p.options.Midnight != "" {
 		return nil
@@ -162,7 +163,7 @@ func (m *midnights) checkAreDates(p *plan, l *layout) error {
 
 // checkDaysOfMidnights judges the day's column for each date as written, since a file may have times only
 // before or since a change of system. Dates with too few midnights to show a pattern are judged together,
-// and so is the one after the last day, of which the file may have only the first hours.
+// and so is the one after the last day, if the file may have only its first hours.
 func checkDaysOfMidnights(coders []*coder) error {
 	plan, layout, days := coders[0].plan, coders[0].layout, map[day.Day]*midnights{}
 	for _, coder := range coders {
@@ -171,10 +172,12 @@ func checkDaysOfMidnights(coders []*coder) error {
 			days[of].merge(counted)
 		}
 	}
+	_, goesOn := days[plan.options.Days.Last+2]
+	delete(days, plan.options.Days.Last+2)
 	var rest midnights
 	for _, of := range slices.Sorted(maps.Keys(days)) {
 		counted := days[of]
-		if counted.moved < fewRows && (counted.moved == 0 || counted.mostly()) || of > plan.options.Days.Last {
+		if counted.moved < fewRows && (counted.moved == 0 || counted.mostly()) || of > plan.options.Days.Last && !goesOn {
 			rest.merge(counted)
 			continue
 		}

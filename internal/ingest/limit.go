@@ -53,7 +53,7 @@ func Merge(s *schema.Schema, stored, late column.Rows, of day.Day, keepRepeats b
 func isOfPatientAndDay(s *schema.Schema, c *schema.Column) bool {
 	return !slices.ContainsFunc(c.Sources(), func(source string) bool {
 		_, ofPatient := schema.PatientHeader(source)
-		return !ofPatient && (!c.Derived() || source != s.Day.Column && !isDayHeader(s, source))
+		return !ofPatient && (!c.Derived() || !isDayHeader(s, source))
 	})
 }
 

@@ -17,6 +17,7 @@ type numberReader struct {
 
 	sawPoint, sawComma bool  // as the certain decimal mark of some number
 	doubtful           doubt // the first such value
+	commaInDoubt       bool  // in any of them
 
 	buffer []byte
 }
@@ -42,6 +43,7 @@ func (d *doubt) merge(other doubt) {
 func (r *numberReader) merge(other *numberReader) {
 	r.sawPoint, r.sawComma = r.sawPoint || other.sawPoint, r.sawComma || other.sawComma
 	r.doubtful.merge(other.doubtful)
+	r.commaInDoubt = r.commaInDoubt || other.commaInDoubt
 }
 
 // settle returns a doubtful value that may have been misread, if there is one.
@@ -116,6 +118,7 @@ func (r *numberReader) readSlowly(text []byte, f *field, line int64) (value int6
 	switch {
 	case doubtful:
 		r.doubtful.note(line, f.header, text)
+		r.commaInDoubt = r.commaInDoubt || bytes.IndexByte(body, ',') >= 0
 	case hasFraction || bytes.ContainsAny(whole, ".,"):
 		r.sawPoint, r.sawComma = r.sawPoint || mark == '.', r.sawComma || mark == ','
 	}

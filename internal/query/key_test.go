@@ -61,10 +61,11 @@ func TestPartialPeriodsAreMarked(t *testing.T) {
 		"GROUP BY CASE WHEN visit_date < '2027-01-01' THEN 'before' ELSE 'after' END": nil,
 		"GROUP BY visit_date::text":                                                   nil,
 
-		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-31' AND EXTRACT(isodow FROM visit_date) <= 5 GROUP BY date_trunc('week', visit_date)": nil,
-		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-28' AND EXTRACT(isodow FROM visit_date) <= 5 GROUP BY date_trunc('week', visit_date)": {5},
-		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-30' AND visit_date <> '2027-01-24' GROUP BY date_trunc('week', visit_date)":           {5},
-		"WHERE visit_date BETWEEN '2026-12-21' AND '2026-12-25' GROUP BY date_trunc('week', visit_date)":                                          {0},
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-31' AND EXTRACT(isodow FROM visit_date) <= 5 GROUP BY date_trunc('week', visit_date)":                 nil,
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-28' AND EXTRACT(isodow FROM visit_date) <= 5 GROUP BY date_trunc('week', visit_date)":                 {5},
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-30' AND visit_date <> '2027-01-24' GROUP BY date_trunc('week', visit_date)":                           {5},
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2026-12-30' AND visit_date NOT BETWEEN '2026-12-24' AND '2026-12-27' GROUP BY date_trunc('week', visit_date)": {1},
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2026-12-25' GROUP BY date_trunc('week', visit_date)":                                                          {0},
 	} {
 		got := data.exactly(t, "SELECT COUNT(*) FROM visits "+tail)
 		if !slices.Equal(got.Partial, want) || (got.Notes == nil) != (want == nil) {

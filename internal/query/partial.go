@@ -93,7 +93,7 @@ func (p *planner) actsAsPeriod(n *expr.Node) bool {
 // No period has those, so none is short for lack of them.
 func (p *planner) skippedWeekdays(inwards int64) (days int64) {
 	size := int64(p.size(dayVariable))
-	if size < 7 {
+	if size < 3*7 { // a shorter range may lack a weekday for its holidays alone
 		return 0
 	}
 	var counted [7]bool // by days from the end

@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""A month that the range cuts short is not marked `partial` if another column shifts its date."""
+"""A period that the range cuts short is not marked `partial` if another column shifts its date,
+or if it is a week since the first day, by integer division.
+"""
 
 from lab import CONTROL, Cluster, verdict, write
 
@@ -11,4 +13,7 @@ c.cli("load", "visits", file, "--from", FIRST, "--to", LAST)
 date = "visit_date" if CONTROL else "visit_date + stay"
 sql = f"SELECT date_trunc('month', {date}), COUNT(*) FROM visits GROUP BY 1"
 answer = c.job(c.admin, "j", sql, FIRST, LAST, rho=1000)[1]
-verdict(0 in answer.get("partial", []), f"of {answer['rows']}, partial has {answer.get('partial')}")
+week = f"FLOOR((visit_date - DATE '{FIRST}') / 7.0)" if CONTROL else f"(visit_date - DATE '{FIRST}') / 7"
+weeks = c.job(c.admin, "k", f"SELECT {week}, COUNT(*) FROM visits GROUP BY 1", FIRST, LAST, rho=1000)[1]
+marked = answer.get("partial", []), weeks.get("partial", [])
+verdict(0 in marked[0] and 1 in marked[1], f"the months and weeks that are marked: {marked}")
