@@ -6,4 +6,7 @@ What is left of [a bug](bug-same-visits-newer-patients-double.md) that the teste
 
 **Tried.** Leaving such columns out of the comparison [lost real visits](bug-append-drops-visit-by-derived-column.md), which is worse, and was undone. Telling the two apart needs the visit's own date in the block.
 
+The tester of the mends showed it also for an age that names the day by `day.column` where that has a `source`. A merge can't tell whether the file had such a header, and taking it for the day
+[lost visits](bug-append-drops-visit-by-own-day-named-header.md).
+
 **Test.** `test/known/cases/overlap-after-corrected-patient-date.py`, which is expected to fail.

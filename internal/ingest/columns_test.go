@@ -37,6 +37,10 @@ func TestAHeaderBeatsTheDaysName(t *testing.T) {
 	_, _, err := readDays(s, write(t, "id,left\n1,2026-12-02\n"), Options{Days: december})
 	expectError(t, err, "the header lacks date")
 	s.Day.Source = "billed"
+	partition := writeFolder(t, map[string]string{"date=2026-12-01/a.csv": "id,left,billed\n1,20261204,20261202\n"})
+	if days, _, err := readDays(s, partition, Options{Days: december}); err != nil || spell(s, days) != "2:2" {
+		t.Errorf("a partition with the day's name: got %s, %v", spell(s, days), err)
+	}
 	const with, without = "id,date,left,billed\n1,20261125,20261204,20261202\n", "id,left,billed\n2,20261204,20261202\n"
 	for _, files := range []map[string]string{{"a.csv": with, "b.csv": without}, {"a.csv": without, "b.csv": with}} {
 		_, _, err = readDays(s, writeFolder(t, files), Options{Days: december})
@@ -54,6 +58,7 @@ func TestSignsTellHeadersApart(t *testing.T) {
 			expectError(t, err, "the header lacks "+names[1-i]+",")
 		}
 	}
+	expectRows(t, fmt.Sprintf(both, "SpO2", "HbA1c"), "id,date,SpO2 [%],HbA1c (%)\n1,20261201,97,6\n", Options{}, "1:97,6")
 	expectRows(t, fmt.Sprintf(both, "cost", "Cost"), "id,date,Cost ($)\n1,20261201,4\n", Options{}, "1:4,4")
 	_, _, err := readDays(testSchema(t, fmt.Sprintf(both, "CD8", "CD4%")), write(t, "id,date,CD8,CD4\n1,20261201,4,4\n"), Options{Days: december})
 	expectError(t, err, "the header lacks CD4%,")
@@ -221,6 +226,10 @@ func TestAColumnsFormatDoesNotOverrideAFlag(t *testing.T) {
 	const stay = "columns: {stay: {type: integer, min: 0, max: 365, days_between: [date, left], format: DD/MM/YYYY}}"
 	options := Options{Days: december, DateFormat: "MM/DD/YYYY"}
 	_, _, err := readDays(testSchema(t, stay), write(t, "id,date,left\n1,12/02/2026,01/05/2027\n"), options)
+	expectError(t, err, "the flag and the column's format")
+	alike := testSchema(t, stay)
+	alike.Day.Format = "DD/MM/YYYY"
+	_, _, err = readDays(alike, write(t, "id,date,left\n1,12/02/2026,01/05/2027\n"), options)
 	expectError(t, err, "the flag and the column's format")
 	expectRows(t, stay, "id,date,left\n1,12/02/2026,12/15/2026\n", options, "2:13")
 	expectRows(t, stay, "id,date,left\n1,12/02/2026,15/12/2026\n", options, "2:13")

@@ -147,7 +147,7 @@ func (p *plan) dateParsers(column *schema.Column, source string) (parser, own *d
 	if _, ofPatient := schema.PatientHeader(source); ofPatient {
 		given = p.options.PatientsDateFormat
 	}
-	if given != "" && column.Format != "" && column.Format != p.schema.Day.Format {
+	if given != "" && column.Format != "" {
 		if own, err = p.schema.Day.Parser(column.Format); err != nil {
 			return nil, nil, err
 		}
@@ -211,7 +211,7 @@ func (p *plan) open(l *layout, path string) (err error) {
 	}
 	for i := range l.fields {
 		f := &l.fields[i]
-		if l.standIns[f.header] != "" && !slices.ContainsFunc(l.file.Header, func(name string) bool { return table.Identifier(name) == table.Identifier(f.header) }) {
+		if l.file.StandsIn(i) {
 			f.dates, f.ownDates = l.fields[0].dates, nil // it is the day
 		}
 	}

@@ -240,6 +240,8 @@ func Signs(name string) (signs string) {
 	return signs
 }
 
+var withoutUnit = strings.NewReplacer("(%)", "", "[%]", "")
+
 // matching returns the positions of the names that fit a wanted one best: those spelled exactly, or else
 // with the same signs. One of the two may lack the signs, unless they tell wanted columns apart.
 // Only a name in SQL, which can have none, is spared a # or %: CD4 is a count, and CD4% a share.
@@ -254,7 +256,7 @@ func matching(names, wanted []string, name string) []int {
 		case found == "" || Identifier(found) != identifier:
 		case Signs(found) == signs:
 			similar = append(similar, position)
-		case name != identifier && strings.ContainsAny(signs+Signs(found), "#%"):
+		case name != identifier && strings.ContainsAny(signs+Signs(withoutUnit.Replace(found)), "#%"):
 		case !hasTwin && (signs == "" || Signs(found) == ""):
 			loose = append(loose, position)
 		}
@@ -265,12 +267,11 @@ func matching(names, wanted []string, name string) []int {
 	return append(similar, loose...)
 }
 
-// locate returns the position of each wanted column. A header beats a folder's name, and either beats a stand-in.
+// locate returns the position of each wanted column. A header beats a stand-in, and either beats a folder's name.
 func (p *part) locate(names []string) ([]int, error) {
 	wanted, fromPath := slices.Clone(p.options.Wanted), p.fromPath
 	for i, name := range wanted {
-		_, isInPath := fromPath[Identifier(name)]
-		if standIn, found := p.options.StandIns[name]; found && !isInPath && len(matching(names, wanted, name)) == 0 {
+		if standIn, found := p.options.StandIns[name]; found && len(matching(names, wanted, name)) == 0 {
 			wanted[i] = standIn
 		}
 	}

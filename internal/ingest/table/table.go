@@ -126,6 +126,9 @@ func Open(path string, options Options) (*File, error) {
 	return f, nil
 }
 
+// StandsIn reports whether the wanted column at a position is read from its stand-in.
+func (f *File) StandsIn(position int) bool { return f.located[position] != f.options.Wanted[position] }
+
 // Close releases the file.
 func (f *File) Close() {
 	if f.first != nil {
