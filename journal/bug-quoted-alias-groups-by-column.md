@@ -4,7 +4,7 @@
 
 **Cause.** In `GROUP BY` a column hides an alias, and columns are matched in any case. In PostgreSQL a quoted name keeps its case, so `"Diagnosis"` is no column.
 
-**Fix.** A name with a capital is the alias if there is one. Otherwise it is still the column, so no query that ran is refused. The change goes through [`revise`](revised-plans.md): an earlier charge keeps its bytes.
+**Fix.** A name with a capital is the alias if there is one. Otherwise it is still the column. `GROUP BY "Age" ORDER BY age` is now refused, as the column is then no key. The change goes through [`revise`](revised-plans.md): an earlier charge keeps its bytes.
 
 **Test.** `TestAQuotedAliasIsNotTakenForAColumnInAnotherCase`.
 
