@@ -1,11 +1,12 @@
-# A node went on storing answers in a file that had been deleted
+# A node goes on storing answers in a file that was deleted or replaced (open)
 
 **Found by** the tester of the record. The newest file of answers was deleted under a running node. It noticed, reported health, and confirmed new copies that it could never read, so one later fault lost a paid answer.
+The tester of the last mends showed the same for a file that is replaced by a copy.
 
-**Cause.** The writer kept the file open, while readers open it by name. Repair wrote the fetched copies into the same file.
+**Cause.** The writer keeps the file open, while readers open it by name. Repair writes the fetched copies into the same file.
 
-**Fix.** A read that finds its file gone closes the store, which opens again as after a restart. That already counts a missing file as damage, and fetches its answers.
+**Tried, and undone.** A read that found its file gone closed the store, which opened again as after a restart. That ended the first case, but not the second, and it [overwrote a file that came back](bug-returned-answers-file-overwritten.md).
 
-**Cost.** Until some read meets the file, as a retry or the daily scrub does, its deletion is unnoticed, like other damage.
+**Left to try.** End the open file at any failed read of it, without opening the store again, so that no number is used twice.
 
-**Test.** `TestASegmentThatIsDeletedWhileOpenIsWrittenNoMore`, and the tester's script on a cluster.
+**Test.** `test/known/cases/deleted-answers-file-still-written.py`, which is expected to fail.

@@ -6,4 +6,4 @@ Found by the tester of the fixes to loading. One file had `CD4` and `CD4%`, and 
 
 **Fix.** A plain name that fits two headers is refused again, and a source that is spelled out must agree in `#` and `%`. `TestSignsTellHeadersApart` shows it, and so does the tester's script on a cluster.
 
-**Cost.** A plain name still reads a lone `CD4%`, since drafts of 0.2.0 rely on that. The first form of this fix also refused `HbA1c (%)` for `source: HbA1c`, which the tester of the mends saw. A `%` in brackets is now a unit.
+**Cost.** A plain name still reads a lone `CD4%`, since drafts of 0.2.0 rely on that. `HbA1c (%)` is refused for `source: HbA1c`; [sparing it](bug-percent-in-brackets-beats-count.md) was undone.

@@ -20,7 +20,7 @@ In every other run no cap was passed, spend equalled the answers, and no retry h
 
 **Not checked:** wrong clocks, a fault of over five minutes with a node being replaced, relays, power cuts that drop unsynced writes, and the fixes after `a6b216c`.
 
-## The newest check
+## A later check
 
 Another tester who wrote none of the fixes recorded two runs on `9a10645`, on clusters of 16 shards, with 7,945 IDs, 47,485 requests and 53 faults. Three runs just before, on `3e24123`,
 had 25,763 IDs and 110 faults. The faults were kills of one or all nodes, pauses, partitions, and one-way and slow links, and analysts' queues were kept full. The checker caught two errors that were planted in a record.
@@ -38,3 +38,20 @@ had 25,763 IDs and 110 faults. The faults were kills of one or all nodes, pauses
 | Fairness, noise, privacy, scale, wrong clocks, relays | Not checked |
 
 Power cuts that drop unsynced writes were tried on earlier commits, between `30c3a0d` and `0fc00f0`, by the tester of disks and upgrades: seven runs on loop devices, with 37,160 jobs, and none failed.
+
+## The newest check
+
+A third tester recorded seven runs on `ec3ec8e`, with two checkers: 90,094 jobs, 307,115 requests and 163 faults. The faults were kills, pauses, stops, slow and damaged disks, and partitions.
+The load had six datasets, four policies, long requests and 8,416 jobs that waited. Two small changes of that commit, to a header's sign and to a missing file of answers, were undone afterwards.
+
+| Promise | Verdict |
+|---|---|
+| No cap is passed; all or nothing, and paid once; no answer before its charge; a retry is identical and free | Held |
+| A minority grants nothing; final states, offers and quotes; both verifiers on 20 exports | Held |
+| A job that fits runs within five minutes | Broken in a case beside those runs, [behind a slow shard](bug-granted-queue-behind-slow-shard.md) |
+| A waiting job is told why | Broken [in the list of jobs](bug-list-keeps-budget-reason-without-data.md) |
+| An answer is on a majority of its keepers | Broken [if a file is deleted under a node](bug-deleted-answers-file-still-written.md) |
+| Reuse | Four jobs paid again during partitions, in earlier runs. That fits the limit on unreadable answers, and was not traced. |
+| Intervals, privacy, forgeries, rollbacks, founding, upgrades, power cuts | Not checked in these runs |
+
+The outside checker, with `-strict`, ran 54 scenarios on `e617eaf`, and 24 failed. They were put down to its own outdated rules, known issues, the manual's limits and nodes that still ran 0.1.0. For four scenarios that rests on reading alone.

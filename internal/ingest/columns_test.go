@@ -58,7 +58,8 @@ func TestSignsTellHeadersApart(t *testing.T) {
 			expectError(t, err, "the header lacks "+names[1-i]+",")
 		}
 	}
-	expectRows(t, fmt.Sprintf(both, "SpO2", "HbA1c"), "id,date,SpO2 [%],HbA1c (%)\n1,20261201,97,6\n", Options{}, "1:97,6")
+	_, _, refusal := readDays(testSchema(t, fmt.Sprintf(both, "CD8", "NEUT")), write(t, "id,date,CD8,NEUT (#),NEUT (%)\n1,20261201,4,4,61\n"), Options{Days: december})
+	expectError(t, refusal, "the header lacks NEUT,")
 	expectRows(t, fmt.Sprintf(both, "cost", "Cost"), "id,date,Cost ($)\n1,20261201,4\n", Options{}, "1:4,4")
 	_, _, err := readDays(testSchema(t, fmt.Sprintf(both, "CD8", "CD4%")), write(t, "id,date,CD8,CD4\n1,20261201,4,4\n"), Options{Days: december})
 	expectError(t, err, "the header lacks CD4%,")

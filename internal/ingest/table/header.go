@@ -240,8 +240,6 @@ func Signs(name string) (signs string) {
 	return signs
 }
 
-var withoutUnit = strings.NewReplacer("(%)", "", "[%]", "")
-
 // matching returns the positions of the names that fit a wanted one best: those spelled exactly, or else
 // with the same signs. One of the two may lack the signs, unless they tell wanted columns apart.
 // Only a name in SQL, which can have none, is spared a # or %: CD4 is a count, and CD4% a share.
@@ -256,7 +254,7 @@ func matching(names, wanted []string, name string) []int {
 		case found == "" || Identifier(found) != identifier:
 		case Signs(found) == signs:
 			similar = append(similar, position)
-		case name != identifier && strings.ContainsAny(signs+Signs(withoutUnit.Replace(found)), "#%"):
+		case name != identifier && strings.ContainsAny(signs+Signs(found), "#%"):
 		case !hasTwin && (signs == "" || Signs(found) == ""):
 			loose = append(loose, position)
 		}

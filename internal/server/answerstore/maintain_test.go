@@ -79,19 +79,6 @@ func TestHarmedDiskIsRepaired(t *testing.T) {
 	}
 }
 
-func TestASegmentThatIsDeletedWhileOpenIsWrittenNoMore(t *testing.T) {
-	c := newCluster(t, 3, 3)
-	c.put(1, 20)
-	c.settle()
-	folder := c.stores[2].Status().Folder
-	must(t, c.stores[2].withShelf(func(s *shelf) error { return s.db.Flush(nil) }))
-	must(t, c.disks[2].Remove((&segments{fs: c.disks[2], dir: testDir}).path(1)))
-	c.getAll(2)
-	c.eventually("the folder counts as damaged", func() bool { return !slices.Contains([]uint64{0, folder}, c.stores[2].Status().Folder) })
-	c.put(1, 20)
-	c.settle()
-}
-
 func TestIndexIsRebuiltWithoutPeers(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.put(1, 500)

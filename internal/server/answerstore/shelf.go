@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -185,10 +184,6 @@ func (s *shelf) read(v *visit, key recordKey) record {
 	}
 	if now != at {
 		return s.read(v, key) // it was moved meanwhile
-	}
-	if errors.Is(err, os.ErrNotExist) {
-		s.fail(err) // the writer may still have the file open; opening the shelf again shows what is gone
-		return nil
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
