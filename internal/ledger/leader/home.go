@@ -139,6 +139,9 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 	if note := l.notes[key]; note != nil {
 		reply.Obstacle = note.obstacle
 	}
+	if waiter := l.Waiter(key); brief && waiter != nil && l.stillLacksData(waiter) {
+		reply.Obstacle = &pb.Obstacle{NoData: true} // no pass tries it, so any other reason may be out of date
+	}
 	l.reply(to, reply)
 }
 

@@ -65,7 +65,8 @@ func newLeader(s *state.Shard, term uint64, env Env) *leader {
 		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, env: env, finished: make(chan func(), maxPasses),
 		listing: map[int]int{}, unlisting: map[int]int{}, spreading: newSpreading(s),
 		clock: time.Duration(s.ClockMillis()) * time.Millisecond, rounds: newRounds(s.Shards()), finisher: newFinisher(s),
-		mail: newMail(term, s.Index(), s.Shards()), home: newHome(s), recovery: newRecovery(s), planner: planner{plans: map[uint32]*plan{}},
+		mail: newMail(term, s.Index(), s.Shards()), home: newHome(s), recovery: newRecovery(s),
+		planner: planner{plans: map[uint32]*plan{}, granted: grantedJobs{lines: map[line][]*pb.Waiter{}}},
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 func (l *leader) load() ledger.Load {
 	load := ledger.Load{
 		Waiting: l.Waiting(), Deciding: len(l.attempts), Held: l.Held(), Unfinished: l.UnfinishedCount(),
-		InDoubt: len(l.inDoubt), Granted: len(l.granted),
+		InDoubt: len(l.inDoubt), Granted: l.granted.count,
 	}
 	for _, c := range l.chased {
 		if !c.inDoubt {

@@ -34,7 +34,7 @@ const (
 type planner struct {
 	plans   map[uint32]*plan
 	passes  int
-	granted []*pb.Waiter // in the order that they should start
+	granted grantedJobs
 	// lastPassed is the dataset of the newest pass. The places for passes go round from there.
 	lastPassed uint32
 	// The size of the waiting jobs that retryInTurn has started in this turn, and of those whose decision is yet to be applied.
@@ -193,7 +193,7 @@ func (l *leader) acceptGrant(grant *pb.Grant) {
 	for _, ticket := range grant.Tickets {
 		if waiter := l.WaiterWithTicket(ticket); waiter != nil && !l.noteOn(waiter.Key()).granted {
 			l.noteOn(waiter.Key()).granted = true
-			l.granted = append(l.granted, waiter)
+			l.granted.add(waiter, l.shards)
 		}
 	}
 	if len(grant.Doomed) > 0 {
@@ -224,9 +224,8 @@ func (l *leader) refuseDoomed(p *plan) {
 // startGranted starts granted jobs, a bounded number at a time. New arrivals
 // count against the bound, but cannot shut granted jobs out.
 func (l *leader) startGranted() {
-	for started := 0; len(l.granted) > 0 && l.mayRetry() && (started == 0 || len(l.attempts) < maxGrantedRunning); started++ {
-		waiter := l.granted[0]
-		l.granted = l.granted[1:]
+	for started := 0; l.granted.count > 0 && l.mayRetry() && (started == 0 || len(l.attempts) < maxGrantedRunning); started++ {
+		waiter := l.granted.next()
 		if l.Waiter(waiter.Key()) == nil {
 			continue
 		}
@@ -235,7 +234,7 @@ func (l *leader) startGranted() {
 			l.noteOn(key).granted = false
 			l.retryInTurn(key, false)
 		} else {
-			running.then(func() { l.granted = append(l.granted, waiter) })
+			running.then(func() { l.granted.add(waiter, l.shards) })
 		}
 	}
 }

@@ -434,3 +434,27 @@ func TestJobsWithoutDataKeepNobodyWaiting(t *testing.T) {
 	c.run(10 * time.Second)
 	c.wantBalance(55, 60, 0, 900)
 }
+
+func TestAListedJobLacksDataForAsLongAsADayIsAway(t *testing.T) {
+	c, job := newCluster(t, 1, locked()), newJob("a", 0, 6, testCap)
+	listed := func() *pb.Obstacle {
+		return c.ask(0, &pb.Request{Kind: &pb.Request_Lookup{Lookup: &pb.Lookup{Analyst: 1, Id: job.Id, Brief: true}}}).Obstacle
+	}
+	c.wantState(c.submit(job), pb.State_STATE_WAITING)
+	c.noData = true
+	c.run(5 * time.Second)
+	c.unlockEarly(1_000_000)
+	c.run(10 * time.Second)
+	if obstacle := listed(); !obstacle.GetNoData() || obstacle.Verdict != nil {
+		t.Errorf("with all unlocked, the obstacle is %v", obstacle)
+	}
+
+	c, job = newCluster(t, 1, locked()), newJob("b", 0, 6, testCap)
+	c.noData = true
+	c.ask(0, &pb.Request{Kind: &pb.Request_SubmitDataless{SubmitDataless: pb.Encode(job)}})
+	c.noData = false
+	c.run(10 * time.Second)
+	if obstacle := listed(); obstacle.GetNoData() || obstacle.GetVerdict() == nil {
+		t.Errorf("with its data back and its budget locked, the obstacle is %v", obstacle)
+	}
+}

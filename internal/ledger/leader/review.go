@@ -32,14 +32,15 @@ func (l *leader) reviewWaiting() {
 		seen++
 		key := waiter.Key()
 		l.noteLackOfData(waiter)
-		if l.attempts[key] == nil && l.needsReview(key) {
+		if l.attempts[key] == nil && l.needsReview(waiter) {
 			l.retryInTurn(key, true)
 		}
 	}
 	l.unreviewedTicket, l.reviewedAt = 0, l.now
 }
 
-func (l *leader) needsReview(key pb.Key) bool {
+func (l *leader) needsReview(waiter *pb.Waiter) bool {
+	key := waiter.Key()
 	record := l.Record(key)
 	obstacle := record.Obstacle
 	if note := l.notes[key]; note != nil && note.obstacle != nil {
@@ -49,6 +50,9 @@ func (l *leader) needsReview(key pb.Key) bool {
 		if l.reachable(int(shard)) {
 			return true
 		}
+	}
+	if obstacle.GetNoData() && !l.stillLacksData(waiter) {
+		return true
 	}
 	return l.isPast(l.tokenEnd(record.Job)) || l.SourceFor(record.Job) != nil
 }
