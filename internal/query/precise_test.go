@@ -68,6 +68,15 @@ var misroundedQueries = []string{
 	"SELECT SUM((age * 0.50000000000000000001 - age * 0.5) * 1e10 * 1e10) FROM visits",
 	"SELECT SUM(age * (1 + 1e-20 - 1) * 1e10 * 1e10) FROM visits",
 	"SELECT COUNT(age / (1 + 1e-10 * 1e-10 - 1)) FROM visits",
+
+	// 10 ^ 11.97 is 933254300796.991, which is within a float's error of a whole number.
+	countIf + "POWER(10.0, stay + 0.97) >= 933254300797",
+	countIf + "POWER(10.0, 11.97) = 933254300797",
+	countIf + "SQRT(stay + 250000000000.0) = 500000.000001",
+	"SELECT COUNT(*) FROM visits GROUP BY FLOOR(POWER(10.0, LEAST(stay, 11) + 0.97))",
+	"SELECT COUNT(*) FROM visits GROUP BY LEAST(TRUNC(POWER(10.0, stay + 0.97), 1), 1e12)",
+	"SELECT FLOOR(POWER(10.0, LEAST(stay, 11) + 0.97)), COUNT(*) FROM visits GROUP BY POWER(10.0, LEAST(stay, 11) + 0.97)",
+	"SELECT FLOOR(POWER(10.0, 11.97)), COUNT(*) FROM visits",
 }
 
 func TestAQueryThatRoundingWouldChangeIsRefused(t *testing.T) {
@@ -139,6 +148,11 @@ func TestLongNumbersRunWhereRoundingChangesNothing(t *testing.T) {
 		"SELECT AVG(ABS(LN(fever) - LN(37.0))), AVG(POWER(LN(fever) - LN(37.0), 2)) FROM visits",
 		"SELECT AVG(1 / (1 + EXP(-(age - 50) * 1.0))), AVG(1 - POWER(0.5, age)) FROM visits",
 		"SELECT AVG(141 * POWER(LEAST(fever / 40, 1), -0.329) * POWER(GREATEST(fever / 40, 1), -1.209) * POWER(0.993, age)) FROM visits",
+		countIf + "POWER(age * 1.0, 1.5) >= 125 AND POWER(age * 0.01, -0.5) < 2 AND SQRT(age * 0.01) <> 0.7",
+		countIf + "POWER(1.0, fever) = 1 AND POWER(0.0, fever) = 0 AND POWER(-1.0, 1000 + stay) = 1 AND POWER(1024.0, stay * 0.1) > 8",
+		countIf + "EXP(age * 0.1) > 1 AND LN(age * 0.1) >= 0 AND LOG(age * 0.001) >= -2",
+		"SELECT COUNT(*) FROM visits GROUP BY FLOOR(POWER(10.0, stay * 0.5)), ROUND(LN(fever), 6)",
+		"SELECT COUNT(*) FROM visits GROUP BY LN(LEAST(FLOOR(cost * " + longPi + "), 9) + 2)",
 		"SELECT SUM(cost) * POWER(1.035, 20) - SUM(age), COUNT(*) * 1e-40 FROM visits",
 	} {
 		if _, err := prepare(sql, clinic, clinicDays, hugeRho); err != nil {

@@ -21,16 +21,18 @@ type Doubt struct {
 	// Long is set if a number was written with too many digits for a fraction, and wide if
 	// that is a bigint in PostgreSQL.
 	Long, wide bool
+	stepped    bool // in one Recheck, the last digits of an argument decided a function such as FLOOR
 }
 
 func (d Doubt) and(other Doubt) Doubt {
-	return Doubt{d.Wrong || other.Wrong, min(d.Work+other.Work, mostWork), d.Long || other.Long, d.wide || other.wide}
+	return Doubt{Wrong: d.Wrong || other.Wrong, Work: min(d.Work+other.Work, mostWork), Long: d.Long || other.Long, wide: d.wide || other.wide}
 }
 
 // Recheck returns the truth of n over some ranges, for all of which Eval or Bound gave one value.
 func (n *Node) Recheck(got Value, variables []Range) (truth Range, d Doubt) {
 	truth = n.bound(variables, &d)
-	d.Wrong = d.Wrong || !agrees(got, truth, n.Type)
+	_, known := truth.Single()
+	d.Wrong = d.Wrong || !agrees(got, truth, n.Type) || d.stepped && !known
 	return truth, d
 }
 
@@ -126,7 +128,16 @@ func (d *Doubt) bound(n *Node, a, b Range) Range {
 			twin.apply(Whole(0), b.Low)
 		}
 	}
-	return twin.bound(a, b).Union(corners)
+	truth := twin.bound(a, b).Union(corners)
+	if truth.Low != truth.High && isStep(n.Function) && !a.isOpen() && agrees(Real(a.Low.Float()), a, Numeric) {
+		d.stepped = true
+	}
+	return truth
+}
+
+// isStep reports whether f makes a whole step of an error in its argument's last digits.
+func isStep(f *Function) bool {
+	return exactFunctions[f] != nil && !slices.Contains([]*Function{Plus, Minus, Times, Over, quotient, remainder}, f)
 }
 
 func (d *Doubt) apply(n *Node, a, b Value) Range {
@@ -170,8 +181,8 @@ var irrational = map[*Function]bool{
 func (d *Doubt) approximate(f *Function, a, b, plain Value) Range {
 	const short, lastBits, margin, tiny, steps = 1e12, 0x1p-51, 2e-14, 1e-86, 8
 	d.Work += steps
-	both, underflows := a.terms().times(b.terms()), plain.Float() == 0 && a != Whole(0) && a != Whole(1)
-	if v := shorten(plain); v.denominator > 0 && max(both.above, both.below) < short && !underflows {
+	both := a.terms().times(b.terms())
+	if v := shorten(plain); v.denominator > 0 && max(both.above, both.below) < short && d.gives(f, a, b, v) {
 		return Only(v)
 	}
 	around := func(v Value) Range {
@@ -205,6 +216,35 @@ func (d *Doubt) approximate(f *Function, a, b, plain Value) Range {
 	return Between(end(bounds.Low.Float()-reach), end(bounds.High.Float()+reach))
 }
 
+// gives proves that a root, a logarithm or a power of fractions is the fraction v, and not just near it.
+func (d *Doubt) gives(f *Function, a, b, v Value) bool {
+	switch f {
+	case numericPower:
+		return d.isPower(a, b, v)
+	case ofOneNumber["sqrt"].Function:
+		return d.isPower(a, Fraction(1, 2), v)
+	case ofOneNumber["exp"].Function:
+		return a == Whole(0)
+	case ofOneNumber["ln"].Function:
+		return a == Whole(1)
+	}
+	return d.isPower(Whole(10), v, a)
+}
+
+// isPower raises both sides of base ^ exponent = v to the exponent's denominator.
+func (d *Doubt) isPower(base, exponent, v Value) bool {
+	const mostFactors = 63 // that a fraction can have
+	if base.denominator == 1 && magnitude(base.numerator) <= 1 {
+		return true
+	}
+	if magnitude(exponent.numerator) > mostFactors || exponent.denominator > mostFactors {
+		return false
+	}
+	left, right := raiseRat(base.rat(), big.NewRat(exponent.numerator, 1)), raiseRat(v.rat(), big.NewRat(exponent.denominator, 1))
+	d.Work += stepsFor(left) + stepsFor(right)
+	return left.Cmp(right) == 0
+}
+
 // read returns the number that parseNumber made v of.
 func (d *Doubt) read(text string, v Value) Value {
 	const mostBytes, mostExponentDigits = 400, 3
@@ -222,9 +262,14 @@ func (d *Doubt) read(text string, v Value) Value {
 	return v
 }
 
-func (d *Doubt) settle(r *big.Rat) Value {
+// stepsFor returns the work of an operation that gave r.
+func stepsFor(r *big.Rat) int {
 	const stepsPerOperation, bitsPerStep = 4, 24
-	d.Work += stepsPerOperation + (r.Num().BitLen()+r.Denom().BitLen())/bitsPerStep
+	return stepsPerOperation + (r.Num().BitLen()+r.Denom().BitLen())/bitsPerStep
+}
+
+func (d *Doubt) settle(r *big.Rat) Value {
+	d.Work += stepsFor(r)
 	v := fromRat(r)
 	if bitsOf(r) > mostBits || v.Float() == 0 && r.Sign() != 0 {
 		d.Wrong, v.text = true, ""
