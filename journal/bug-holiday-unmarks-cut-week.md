@@ -6,4 +6,4 @@ Found by the tester of the fixes to queries. The range was ten days, and `WHERE`
 
 **Fix.** A weekday must be left out for three weeks or more. `TestPartialPeriodsAreMarked` shows it, and so does the tester's script on a cluster.
 
-**Cost.** In a shorter range [a whole week of weekdays is marked](bug-three-whole-weeks-marked.md), which errs on the side of caution.
+**Cost.** In a shorter range [a whole week of weekdays was marked](bug-three-whole-weeks-marked.md), and the fix for that replaced this rule.

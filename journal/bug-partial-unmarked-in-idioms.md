@@ -11,4 +11,5 @@ if `WHERE` rules out their weekday all through the range.
 
 **Cost.** See [revised plans](revised-plans.md).
 
-**Not done.** A period of a date that another column shifts, such as `date_trunc('week', visit_date + stay)`, is not marked. Which of its days are short depends on the rows. It is a known issue, with `test/known/cases/shifted-period-unmarked.py`, and no fix was tried.
+**Not done.** A period of a date that another column shifts, such as `date_trunc('week', visit_date + stay)`, is not marked. It is a known issue, with `test/known/cases/shifted-period-unmarked.py`.
+Each group would have to be worked out for the days outside the range too, and the planner knows groups only for the days that it scans. That was judged too large a change for a missing mark, and was not built.

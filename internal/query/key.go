@@ -34,9 +34,9 @@ func (d *dimension) load(p *Plan, variables []expr.Value, group int) {
 	}
 }
 
-func (p *planner) planKeys(keys []*expr.Node) {
+func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
 	groups := 1
-	cutPeriods := sync.OnceValue(func() [2]column.Span { return p.cutPeriods(keys) })
+	cutPeriods := sync.OnceValue(func() [2]column.Span { return p.cutPeriods(keys, where) })
 	for i, key := range keys {
 		alike := func(other *expr.Node) bool {
 			return other == key || other.Reads == key.Reads && key.Reads != expr.ManyVariables

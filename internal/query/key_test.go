@@ -66,6 +66,27 @@ func TestPartialPeriodsAreMarked(t *testing.T) {
 		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-30' AND visit_date <> '2027-01-24' GROUP BY date_trunc('week', visit_date)":                           {5},
 		"WHERE visit_date BETWEEN '2026-12-21' AND '2026-12-30' AND visit_date NOT BETWEEN '2026-12-24' AND '2026-12-27' GROUP BY date_trunc('week', visit_date)": {1},
 		"WHERE visit_date BETWEEN '2026-12-21' AND '2026-12-25' GROUP BY date_trunc('week', visit_date)":                                                          {0},
+
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-10' AND EXTRACT(isodow FROM visit_date) <= 5 GROUP BY date_trunc('week', visit_date)":                                                                                            nil,
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-03' AND to_char(visit_date, 'Dy') NOT IN ('Sat', 'Sun') GROUP BY date_trunc('week', visit_date)":                                                                                 nil,
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2026-12-27' AND (visit_date - '2026-01-05') % 7 < 5 GROUP BY date_trunc('week', visit_date)":                                                                                             nil,
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-10' AND NOT (EXTRACT(isodow FROM visit_date) > 5 OR visit_date = '2027-01-01') GROUP BY date_trunc('week', visit_date)":                                                          nil,
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2026-12-27' AND EXTRACT(isodow FROM visit_date) < 6 OR visit_date BETWEEN '2027-01-18' AND '2027-01-24' AND EXTRACT(isodow FROM visit_date) < 6 GROUP BY date_trunc('week', visit_date)": nil,
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-08' AND (EXTRACT(isodow FROM visit_date) <= 5 OR readmitted) GROUP BY date_trunc('week', visit_date)":                                                                            {2},
+		"WHERE visit_date BETWEEN '2026-12-22' AND '2027-01-07' AND EXTRACT(isodow FROM visit_date) <= 5 GROUP BY date_trunc('week', visit_date)":                                                                                            {0, 2},
+		"WHERE visit_date IN ('2026-12-21', '2026-12-28', '2026-12-29') GROUP BY date_trunc('week', visit_date)":                                                                                                                             {1},
+
+		"GROUP BY (visit_date - '2026-12-17') / 7":                                      nil,
+		"WHERE visit_date < '2027-01-16' GROUP BY (visit_date - '2026-12-17') / 7":      {4},
+		"WHERE visit_date > '2027-01-04' GROUP BY (DATE '2027-02-03' - visit_date) / 7": {4},
+
+		"GROUP BY EXTRACT(year FROM visit_date), EXTRACT(month FROM visit_date), EXTRACT(day FROM visit_date)": nil,
+		"GROUP BY FLOOR((EXTRACT(year FROM visit_date) - age) / 50)":                                           nil,
+		"GROUP BY LEFT(visit_date::text, 4)::int - stay":                                                       nil,
+		"GROUP BY EXTRACT(month FROM visit_date) * 10 + stay / 12":                                             {2, 3, 4, 5},
+		"GROUP BY EXTRACT(year FROM visit_date), EXTRACT(doy FROM visit_date)":                                 nil,
+		"GROUP BY date_trunc('week', visit_date), EXTRACT(isodow FROM visit_date)":                             nil,
+		"GROUP BY date_trunc('month', visit_date), date_trunc('day', visit_date)":                              nil,
 	} {
 		got := data.exactly(t, "SELECT COUNT(*) FROM visits "+tail)
 		if !slices.Equal(got.Partial, want) || (got.Notes == nil) != (want == nil) {

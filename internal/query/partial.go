@@ -19,51 +19,65 @@ const (
 
 // cutPeriods returns the scanned days of the week, month or year that reaches past each end of
 // the range, if one does. A row is partial if each of its keys allows some day of one such period.
-func (p *planner) cutPeriods(keys []*expr.Node) (cut [2]column.Span) {
-	var periods []*expr.Node
+func (p *planner) cutPeriods(keys []*expr.Node, where *expr.Node) (cut [2]column.Span) {
 	p.noteSteps = maxSteps
-	for _, key := range keys {
-		parts := key.Periods(dayVariable)
-		if parts == nil {
-			if part := key.Find(p.actsAsPeriod); part != nil {
-				parts = append(parts, part)
-			}
-		}
-		periods = append(periods, parts...)
-	}
-	// Under sampler 1, the period was the tuple of the keys that read the date alone.
-	first := slices.DeleteFunc(slices.Clone(keys), func(key *expr.Node) bool { return key.Reads != dayVariable })
-	isDate := func(key *expr.Node) bool { return key.Op == expr.Variable }
-	byDate := slices.ContainsFunc(first, isDate) // then no row is cut short
-	if !slices.ContainsFunc(first, isPeriodic) {
-		first = nil
-	}
-	if periods == nil || byDate || !slices.Equal(periods, first) && !p.revise() {
-		periods = first
-	}
-	if len(periods) == 0 {
-		return cut
-	}
+	dated := slices.DeleteFunc(slices.Clone(keys), func(key *expr.Node) bool { return key.Reads != dayVariable })
+	atFirst, atLast := p.periodsAt(p.Days.First, keys, dated), p.periodsAt(p.Days.Last, keys, dated)
 
 	lastCode := p.lastCode(dayVariable)
-	if days := p.daysOfCutPeriod(periods, int64(p.Days.First), 1); days > 0 {
+	if days := p.daysOfCutPeriod(atFirst, dated, where, int64(p.Days.First), 1); days > 0 {
 		p.cutEnds, cut[0] = p.cutEnds|firstEnd, column.Span{Last: days - 1}
 		p.note("The first period is partial: its days before %v are not counted.", p.Days.First)
 	}
-	if days := p.daysOfCutPeriod(periods, int64(p.Days.Last), -1); days > 0 {
+	if days := p.daysOfCutPeriod(atLast, dated, where, int64(p.Days.Last), -1); days > 0 {
 		p.cutEnds, cut[1] = p.cutEnds|lastEnd, column.Span{First: lastCode + 1 - days, Last: lastCode}
 		p.note("The last period is partial: its days after %v are not counted.", p.Days.Last)
 	}
 	return cut
 }
 
+// periodsAt returns the parts of the keys that name the period at one end. Those in dated read the date alone.
+func (p *planner) periodsAt(end day.Day, keys, dated []*expr.Node) (periods []*expr.Node) {
+	for _, key := range partsOfDate(keys) {
+		parts := key.Periods(dayVariable)
+		if parts == nil {
+			if part := key.Find(func(n *expr.Node) bool { return p.actsAsPeriod(n, end) }); part != nil {
+				parts = append(parts, part)
+			}
+		}
+		periods = append(periods, parts...)
+	}
+	first := dated // the period under sampler 1
+	if !slices.ContainsFunc(first, isPeriodic) {
+		first = nil
+	}
+	byDate := slices.ContainsFunc(dated, func(key *expr.Node) bool { return key.Op == expr.Variable }) // then no row is cut short
+	if periods == nil || byDate || !slices.Equal(periods, first) && !p.revise() {
+		return first
+	}
+	return periods
+}
+
+// partsOfDate returns the largest parts of some keys that read the date alone. It leaves out those in
+// a difference with another column, such as the year less the age, which is no period.
+func partsOfDate(keys []*expr.Node) (parts []*expr.Node) {
+	for _, key := range keys {
+		if key.Reads == dayVariable {
+			parts = append(parts, key)
+		} else if key.Reads == expr.ManyVariables && key.Function != expr.Minus {
+			parts = append(parts, partsOfDate(key.Args)...)
+		}
+	}
+	return parts
+}
+
 func isPeriodic(key *expr.Node) bool {
 	return key.Find(func(n *expr.Node) bool { return n.Function != nil && n.Function.Periodic }) != nil
 }
 
-// actsAsPeriod reports whether, around both ends of the range, an expression has one value for just a
+// actsAsPeriod reports whether, around one end of the range, an expression has one value for just a
 // week, month, quarter or year. That finds periods which are made from a date's text, or by arithmetic.
-func (p *planner) actsAsPeriod(n *expr.Node) bool {
+func (p *planner) actsAsPeriod(n *expr.Node, end day.Day) bool {
 	valueOn := func(d day.Day) expr.Value {
 		p.values[dayVariable] = expr.Whole(int64(d))
 		return n.Eval(p.values)
@@ -86,49 +100,102 @@ func (p *planner) actsAsPeriod(n *expr.Node) bool {
 				return holdsFor(day.Date(year, start, 1), day.Date(year, start+months, 1))
 			})
 	}
-	return p.noteSteps >= 0 && n.Reads == dayVariable && n.Op != expr.Variable && n.Type != expr.Boolean && around(p.Days.First) && around(p.Days.Last)
+	return p.noteSteps >= 0 && n.Reads == dayVariable && n.Op != expr.Variable && n.Type != expr.Boolean && around(end)
 }
 
-// skippedWeekdays counts the days just past one end whose weekday WHERE rules out all through the range.
-// No period has those, so none is short for lack of them.
-func (p *planner) skippedWeekdays(inwards int64) (days int64) {
-	size := int64(p.size(dayVariable))
-	if size < 3*7 { // a shorter range may lack a weekday for its holidays alone
-		return 0
+// weekdays is a set of the remainders of day numbers by 7.
+type weekdays uint8
+
+const everyWeekday weekdays = 1<<7 - 1
+
+func weekdayOf(dayNumber int64) weekdays { return 1 << ((dayNumber%7 + 7) % 7) }
+
+// weekdaysFor returns the weekdays on which a condition may have some truth. Only a test that comes out the same in
+// each of the five weeks around a day rules any out, so neither a holiday nor the end of a range does.
+func (p *planner) weekdaysFor(n *expr.Node, truth expr.Truths, near int64) weekdays {
+	switch {
+	case n == nil || n.Reads != dayVariable && n.Reads != expr.ManyVariables:
+		return everyWeekday
+	case n.Function == expr.Not:
+		return p.weekdaysFor(n.Args[0], truth.Negated(), near)
+	case n.Op == expr.And || n.Op == expr.Or:
+		inAll, inAny := everyWeekday, weekdays(0)
+		for _, arg := range n.Args {
+			days := p.weekdaysFor(arg, truth, near)
+			inAll, inAny = inAll&days, inAny|days
+		}
+		if (n.Op == expr.And) == (truth == expr.True) {
+			return inAll
+		}
+		return inAny
 	}
-	var counted [7]bool // by days from the end
-	for _, span := range p.allowed(p.where, dayVariable) {
-		for code := int64(span.First); code <= min(int64(span.Last), int64(span.First)+6); code++ {
-			if inwards > 0 {
-				counted[code%7] = true
-			} else {
-				counted[(size-1-code)%7] = true
-			}
+	const reach = 17
+	var may, mayNot weekdays
+	ranges := slices.Repeat([]expr.Range{{HasValue: true, HasNull: true}}, len(p.ranges))
+	for d := near - reach; d <= near+reach; d++ {
+		if !p.maySearch(n.Size) {
+			return everyWeekday
+		}
+		if ranges[dayVariable] = expr.Only(expr.Whole(d)); n.Bound(ranges).Truths()&truth != 0 {
+			may |= weekdayOf(d)
+		} else {
+			mayNot |= weekdayOf(d)
 		}
 	}
-	for days < 6 && !counted[6-days] {
-		days++
+	if may == 0 || may&mayNot != 0 {
+		return everyWeekday
 	}
-	return days
+	return may
 }
 
-// daysOfCutPeriod counts the scanned days of the period at one end, or returns 0 if the period stops there too.
-func (p *planner) daysOfCutPeriod(periods []*expr.Node, end, inwards int64) (days uint32) {
-	valuesOn := func(dayNumber int64) (values []expr.Value) {
+// daysOfCutPeriod counts the scanned days of the period at one end. It returns 0 unless one of their
+// rows lacks a day of that period, on a weekday that WHERE wants.
+func (p *planner) daysOfCutPeriod(periods, dated []*expr.Node, where *expr.Node, end, inwards int64) (days uint32) {
+	if len(periods) == 0 {
+		return 0
+	}
+	valuesOn := func(dayNumber int64, parts []*expr.Node) (values []expr.Value) {
 		p.values[dayVariable] = expr.Whole(dayNumber)
-		for _, period := range periods {
-			p.spend(period, period.Size)
-			values = append(values, period.Eval(p.values))
+		for _, part := range parts {
+			values = append(values, part.Eval(p.values))
 		}
 		return values
 	}
+	periodOn := func(dayNumber int64) []expr.Value {
+		for _, period := range periods {
+			p.spend(period, period.Size)
+		}
+		return valuesOn(dayNumber, periods)
+	}
 	const longestPeriod = 371
-	outside := valuesOn(end - inwards)
-	for days < min(p.size(dayVariable), longestPeriod) && slices.Equal(outside, valuesOn(end+inwards*int64(days))) {
+	outside := periodOn(end - inwards)
+	for days < min(p.size(dayVariable), longestPeriod) && slices.Equal(outside, periodOn(end+inwards*int64(days))) {
 		days++
 	}
-	if skipped := p.skippedWeekdays(inwards); days > 0 && skipped > 0 && !slices.Equal(outside, valuesOn(end-inwards*(1+skipped))) && p.revise() {
+	if days == 0 {
 		return 0
+	}
+
+	steps := 0
+	for _, part := range slices.Concat(periods, dated) {
+		steps += part.Size
+	}
+	var rows [][]expr.Value
+	for i := int64(0); i < int64(days) && p.maySearch(steps); i++ {
+		rows = append(rows, valuesOn(end+inwards*i, dated))
+	}
+	wanted := p.weekdaysFor(where, expr.True, end)
+	for d := end - inwards; p.maySearch(steps + len(rows)); d -= inwards {
+		if !slices.Equal(outside, valuesOn(d, periods)) {
+			if p.revise() {
+				return 0
+			}
+			break
+		}
+		row := valuesOn(d, dated)
+		if wanted&weekdayOf(d) != 0 && slices.ContainsFunc(rows, func(other []expr.Value) bool { return slices.Equal(row, other) }) {
+			break
+		}
 	}
 	return days
 }

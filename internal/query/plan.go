@@ -230,7 +230,7 @@ func (p *planner) plan() {
 
 	p.where = p.condition(where)
 	p.Scan = &column.Scan{Days: p.Days, Where: orNil(p.where)}
-	p.planKeys(keys)
+	p.planKeys(keys, where)
 	p.checkDigits()
 	p.recheckResults()
 	p.reviseTinyResults()
