@@ -116,3 +116,47 @@ func TestADiskThatWasAwayIsHeldToItsOwnLastMark(t *testing.T) {
 	mount("/true", "/empty")
 	open(t, fs)
 }
+
+func TestAMarkFileThatNeverMetADiskDoesNotRefuseIt(t *testing.T) {
+	emptyDisk := func(fs vfs.FS) *Log {
+		must(t, fs.RemoveAll("/data"))
+		return open(t, fs)
+	}
+	for name, test := range map[string]struct {
+		harm    func(fs vfs.FS, marks File)
+		refuses bool
+	}{
+		"a sound one": {harm: func(vfs.FS, File) {}},
+		"one that has condemned a disk": {refuses: true, harm: func(fs vfs.FS, marks File) {
+			must(t, Condemn(marks))
+			emptyDisk(fs)
+			emptyDisk(fs)
+		}},
+		"a damaged one": {refuses: true, harm: func(fs vfs.FS, marks File) {
+			_, err := marks.WriteAt([]byte("junk"), 0)
+			must(t, err)
+			emptyDisk(fs)
+		}},
+		"a full one": {refuses: true, harm: func(fs vfs.FS, _ File) {
+			for range maxMarks {
+				emptyDisk(fs)
+			}
+		}},
+	} {
+		fs := vfs.NewMem()
+		l := open(t, fs)
+		save(t, l, 0, 1, 1, "charge")
+		saved := l.Mark()
+		must(t, fs.Rename("/data", "/true"))
+		_, err := l.config.MarkFile.WriteAt(make([]byte, maxMarks*storedMarkBytes), 0) // its disk is late too
+		must(t, err)
+		test.harm(fs, emptyDisk(fs).config.MarkFile)
+
+		must(t, fs.RemoveAll("/data"))
+		must(t, fs.Rename("/true", "/data"))
+		l, err = tryOpen(t, fs)
+		if test.refuses != errors.Is(err, ErrBehindMark) || !test.refuses && (err != nil || !l.Covers(saved) || l.Original()) {
+			t.Errorf("%s gave %v", name, err)
+		}
+	}
+}
