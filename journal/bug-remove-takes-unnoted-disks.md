@@ -16,6 +16,6 @@ A disk that takes another's place is listed only when it is offered answers. Oth
 **Not built.** Counting every other disk in the mark file has that same false alarm. A file of the disks that took answers, beside the mark, would be a new format, and a dead node cannot report it.
 
 **Cost.** A node on a new disk refuses answers for about 100 ms, or for as long as the catalog has no majority, and others stand in. The catalog's entry for settling has one more field.
-A node of 0.2.0 that is upgraded without its disk and also without its mark is taken to be on its first disk. That is [a known issue](bug-upgrade-hides-late-disks.md).
+A node of 0.2.0 that was upgraded without its disk and also without its mark was taken to be on its first disk, until [a later fix](bug-upgrade-hides-late-disks.md).
 
 **Test.** `TestANodeIsNotRemovedWithoutADiskThatTookAnswersForAMoment` and `TestTheDisksOfAnEarlierReleaseAreAwaitedUnlisted`. In the first case, all twelve removals are now refused.

@@ -20,7 +20,7 @@ import (
 type Disk struct {
 	// ID changes in its DamageBits alone when the disk forgets some answers.
 	ID uint64
-	// Later is true if it is not the first that the node had.
+	// Later is false only for the one that the node had before release 0.3.0.
 	Later bool
 }
 
@@ -111,9 +111,9 @@ func (v *View) SpreadsOverZones() bool {
 }
 
 // followArrangement brings the custody in line with nodes that have just been arranged.
-func (v *View) followArrangement(change *catalogpb.Arrange) {
+func (v *View) followArrangement(change *catalogpb.Arrange, release Release) {
 	var added Custody
-	if !v.Allows(Release030) {
+	if release == Release020 {
 		added.Disks = []uint64{firstDisk}
 	}
 	v.custody = slices.Concat(v.custody, slices.Repeat([]Custody{added}, len(v.Nodes)-len(v.custody)))

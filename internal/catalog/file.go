@@ -92,7 +92,7 @@ func openFile(config Config) (_ *file, entries [][]byte, err error) {
 
 func barEarlierReleases(folder raftlog.DiskFolder) error {
 	barred := filepath.Join(folder.Path, barredName)
-	if info, err := os.Stat(barred); err == nil && !info.IsDir() {
+	if IsOfFirstRelease(folder.Path) {
 		if err := os.Rename(barred, filepath.Join(folder.Path, entriesName)); err != nil {
 			return err
 		}

@@ -30,3 +30,9 @@ func CheckFormat(dir string) error {
 	}
 	return nil
 }
+
+// IsOfFirstRelease reports whether no version after 0.1.0 has opened a node's copy of the catalog.
+func IsOfFirstRelease(dir string) bool {
+	info, err := os.Stat(filepath.Join(dir, barredName))
+	return err == nil && !info.IsDir()
+}

@@ -66,7 +66,7 @@ func ShardOf(group replica.GroupID) int { return int(group) - 1 }
 
 var errNodesChanged = refuse(CodeConflict, "the cluster's nodes changed meanwhile: try again")
 
-func (v *View) arrange(change *catalogpb.Arrange) error {
+func (v *View) arrange(change *catalogpb.Arrange, release Release) error {
 	if change.BaseVersion != v.Arranged {
 		return errNodesChanged
 	}
@@ -95,7 +95,7 @@ func (v *View) arrange(change *catalogpb.Arrange) error {
 			v.Placement[group] = append(v.Placement[group], transport.NodeID(id))
 		}
 	}
-	v.followArrangement(change)
+	v.followArrangement(change, release)
 	return nil
 }
 

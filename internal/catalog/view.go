@@ -89,7 +89,7 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_UnlockEarly:
 		err = next.alterDataset(change.UnlockEarly.Dataset, func(d *Dataset) error { return d.unlockEarly(next.Version, change.UnlockEarly) })
 	case *catalogpb.Entry_Arrange:
-		err = next.arrange(change.Arrange)
+		err = next.arrange(change.Arrange, release)
 	case *catalogpb.Entry_RaiseRelease:
 		err = next.raiseRelease(change.RaiseRelease)
 	case *catalogpb.Entry_RotateKey:
@@ -117,7 +117,7 @@ func (v *View) found(change *catalogpb.Found, release Release) error {
 	}
 	v.Shards, v.Replicas, v.userIndex = int(change.Shards), int(change.Replicas), new(sync.Map)
 	v.Release = release
-	if err := v.arrange(change.Arrange); err != nil {
+	if err := v.arrange(change.Arrange, release); err != nil {
 		return err
 	}
 	return v.addUser(change.Admin, release)

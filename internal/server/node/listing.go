@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ration/internal/catalog"
+	"ration/internal/server/answerstore"
 )
 
 const listInterval = 100 * time.Millisecond
@@ -15,7 +16,7 @@ const listInterval = 100 * time.Millisecond
 // diskOf names the disk that has a folder of answers. That is not known while the folder or the replicas are closed.
 func (n *node) diskOf(folder uint64) (_ catalog.Disk, known bool) {
 	id, later := n.host.Disk()
-	return catalog.Disk{ID: folder ^ id, Later: later}, folder != 0 && id != 0
+	return catalog.Disk{ID: folder ^ id, Later: later || !answerstore.IsInherited(folder)}, folder != 0 && id != 0
 }
 
 // checkListed keeps answers off a disk that the catalog would not miss.

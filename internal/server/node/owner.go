@@ -10,9 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/format"
+	"ration/internal/server/answerstore"
 )
 
 // An empty file in data_dir names the cluster and the node that own the data. It is
@@ -56,6 +58,12 @@ func (n *node) claimDisk(identity Identity) error {
 			return err
 		}
 		_ = file.Close() // nothing was written
+	}
+	// Release 0.1.0 had no folder of answers, so none can be late. Opening the catalog ends that evidence.
+	if catalog.IsOfFirstRelease(filepath.Join(n.config.DataDir, catalogFolder)) {
+		if err := answerstore.Inherit(vfs.Default, filepath.Join(n.config.DataDir, answersFolder)); err != nil {
+			return err
+		}
 	}
 	return os.Chdir(n.config.DataDir)
 }

@@ -1,7 +1,7 @@
-"""Nodes whose disks are late at their first start after 0.2.0 can be removed with the last copies.
+"""A folder that 0.2.0 left under a mount point is taken for the node's disk in the upgrade.
 
-The three nodes of the 0.2.0 cluster in test/upgrade start without their disks of answers. They are
-replaced and removed. The control starts them once with those disks before that.
+The three nodes of the 0.2.0 cluster in test/upgrade start without their disks of answers, on mount
+points where 0.2.0 once ran. They are replaced and removed. The control has bare mount points.
 """
 
 import json
@@ -17,13 +17,11 @@ with zipfile.ZipFile(SRC / "test/upgrade/testdata/0.2.0-with-public-test-keys.zi
 old = json.loads((DIR / "record.json").read_text())
 paid = [job for job in old["Ended"] if job["Status"] == 200]
 
-if CONTROL:
-    cluster = Cluster(shards=2)
-    healthy(cluster)
-    cluster.up.terminate()
-    cluster.up.wait()
 for answers in DIR.glob("data/*/answers"):
     answers.rename(answers.with_suffix(".disk"))
+    if not CONTROL:
+        (answers / "index").mkdir(parents=True)
+        (answers / "format.1").touch()
 cluster = Cluster(shards=2)
 healthy(cluster)
 

@@ -1,0 +1,81 @@
+package upgrade
+
+import (
+	"archive/zip"
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"ration/internal/testing/clustertest"
+)
+
+// startRelease starts a release's three nodes, after hiding what matches the patterns. mount brings that back.
+func startRelease(t *testing.T, release string, late ...string) (c *clustertest.Cluster, mount func()) {
+	archive, err := zip.OpenReader("testdata/" + release + "-with-public-test-keys.zip")
+	clustertest.Must(t, err)
+	defer archive.Close()
+	dir := t.TempDir()
+	clustertest.Must(t, os.CopyFS(dir, archive))
+	var hidden []string
+	for _, pattern := range late {
+		paths, _ := filepath.Glob(filepath.Join(dir, pattern))
+		for _, path := range paths {
+			clustertest.Must(t, os.Rename(path, path+".late"))
+			hidden = append(hidden, path[len(dir):])
+		}
+	}
+	c = clustertest.Start(t, clustertest.Options{CopyOf: os.DirFS(dir)})
+	return c, func() {
+		for id := 1; id <= 3; id++ {
+			c.Kill(id)
+		}
+		for _, path := range hidden {
+			clustertest.Must(t, os.RemoveAll(c.Dir+path))
+			clustertest.Must(t, os.Rename(c.Dir+path+".late", c.Dir+path))
+		}
+		for id := 1; id <= 3; id++ {
+			c.Restart(id)
+		}
+	}
+}
+
+func replace(c *clustertest.Cluster, old, added int) {
+	c.Run("cluster", "add", "--dir", c.Dir, "--replace", fmt.Sprint(old))
+	c.Restart(added)
+	c.AwaitHealthy()
+}
+
+func TestDisksThatAreLateInTheUpgradeAreAwaited(t *testing.T) {
+	c, mount := startRelease(t, "0.2.0", "data/*/answers")
+	c.AwaitHealthy()
+	replace(c, 1, 4)
+	output, err := c.Command("cluster", "remove", "1", "--wait", "1s").CombinedOutput()
+	if err == nil || !bytes.Contains(output, []byte("--lose answers")) {
+		t.Fatalf("the removal gave %s", output)
+	}
+	mount()
+	c.AwaitHealthy()
+	c.Run("cluster", "remove", "1", "--wait", "2m")
+}
+
+// The new nodes come while node 3 is down, so the catalog has yet to record the upgrade.
+func TestNoDiskIsAwaitedAfterAPlainUpgrade(t *testing.T) {
+	for _, release := range []string{"0.1.0", "0.2.0"} {
+		t.Run(release, func(t *testing.T) {
+			c, _ := startRelease(t, release)
+			c.Kill(3)
+			for id := 4; id <= 5; id++ {
+				c.Run("cluster", "add", "--dir", c.Dir)
+				c.Restart(id)
+			}
+			c.Restart(3)
+			c.AwaitHealthy()
+			for _, id := range []string{"1", "4"} {
+				c.Run("cluster", "drain", id)
+				c.Run("cluster", "remove", id, "--wait", "2m")
+			}
+		})
+	}
+}
