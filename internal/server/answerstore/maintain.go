@@ -27,7 +27,11 @@ func (s *Store) maintain(shelf *shelf) {
 		close(scrubbed)
 		s.nudge()
 		for shelf.ctx.Err() == nil {
-			sleep(shelf.ctx, s.limits.scrub)
+			select {
+			case <-shelf.ctx.Done():
+			case <-shelf.scrubDue:
+			case <-time.After(s.limits.scrub):
+			}
 			shelf.scrub()
 		}
 	})

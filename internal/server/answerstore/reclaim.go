@@ -78,7 +78,13 @@ func (s *shelf) delete(segments []uint32) error {
 	if err := s.db.Flush(s.ctx.Done()); err != nil {
 		return s.checked(err)
 	}
+	s.writing.Lock()
+	displaced := s.segments.displaced
+	s.writing.Unlock()
 	for _, segment := range segments {
+		if slices.Contains(displaced, segment) {
+			continue // the file with that name may have other records, which the next start indexes
+		}
 		if err := s.segments.fs.Remove(s.segments.path(segment)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}

@@ -49,6 +49,14 @@ func (s *shelf) scrub() {
 	}
 }
 
+// scrubSoon starts the next scrub early, since a whole file is in doubt.
+func (s *shelf) scrubSoon() {
+	select {
+	case s.scrubDue <- struct{}{}:
+	default:
+	}
+}
+
 // repairWaits is how many seconds a scrub gives repairs that it has overtaken.
 const repairWaits = 30
 

@@ -4,12 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const segmentNamePattern = "%010d.answers"
+
+var errDisplaced = errors.New("the newest file of answers was deleted, moved or replaced")
 
 // A location says where a record is. The zero location is nowhere.
 type location struct{ segment, offset, length uint32 }
@@ -27,6 +31,8 @@ type segments struct {
 	newest uint32
 	file   vfs.File // the newest, or nil if the next write must begin a segment
 	size   uint32   // of what is synced in file
+
+	displaced []uint32 // their names have come to mean another file, or none
 }
 
 func (s *segments) path(segment uint32) string {
@@ -47,8 +53,8 @@ func (s *segments) list() ([]uint32, error) {
 	return numbers, err
 }
 
-// append syncs data, and returns where it begins. After an error the next call
-// writes at the same place, so a full disk does not fill with segments.
+// append syncs data, and returns where it begins. After an error other than errDisplaced
+// the next call writes at the same place, so a full disk does not fill with segments.
 func (s *segments) append(data []byte) (location, error) {
 	if s.file == nil || s.size >= s.maxBytes {
 		if err := s.begin(); err != nil {
@@ -61,11 +67,39 @@ func (s *segments) append(data []byte) (location, error) {
 	if err := s.file.SyncData(); err != nil {
 		return location{}, err
 	}
+	if err := s.checkInPlace(); err != nil {
+		return location{}, err
+	}
 	start := location{segment: s.newest, offset: s.size}
 	s.size += uint32(len(data))
 	return start, nil
 }
 
+// checkInPlace ends the newest segment unless readers, who open it by name, get the file that is written.
+func (s *segments) checkInPlace() error {
+	written, err := s.file.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := s.fs.Stat(s.path(s.newest))
+	switch {
+	case err == nil && sameFile(written, named):
+		return nil
+	case err != nil && !errors.Is(err, os.ErrNotExist):
+		return err
+	}
+	s.displaced = append(s.displaced, s.newest)
+	return errors.Join(errDisplaced, s.close())
+}
+
+// sameFile is os.SameFile, which does not take a vfs.FileInfo. Files in memory all count as the same.
+func sameFile(a, b vfs.FileInfo) bool {
+	x, _ := a.Sys().(*syscall.Stat_t)
+	y, _ := b.Sys().(*syscall.Stat_t)
+	return x == nil || y == nil || x.Dev == y.Dev && x.Ino == y.Ino
+}
+
+// begin passes over a file that was put here with records in it. The next start indexes that.
 func (s *segments) begin() error {
 	if err := s.close(); err != nil {
 		return err
@@ -74,10 +108,14 @@ func (s *segments) begin() error {
 	if err != nil {
 		return err
 	}
-	if err := syncDir(s.fs, s.dir); err != nil {
+	info, err := file.Stat()
+	if err := errors.Join(err, syncDir(s.fs, s.dir)); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	s.newest, s.file, s.size = s.newest+1, file, 0
+	if info.Size() > 0 {
+		return s.begin()
+	}
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,8 @@ type shelf struct {
 	logger   *slog.Logger
 	nudge    func() // asks for a round of maintenance
 
+	scrubDue chan struct{} // has room for one request
+
 	ctx  context.Context // its cause is why the shelf must be closed
 	fail context.CancelCauseFunc
 
@@ -58,7 +61,7 @@ type shelf struct {
 func openShelf(ctx context.Context, config Config, segmentBytes uint32, nudge func()) (*shelf, error) {
 	s := &shelf{
 		segments: &segments{fs: config.FS, dir: config.Dir, maxBytes: segmentBytes},
-		logger:   config.Logger, nudge: nudge, damaged: map[recordKey]bool{},
+		logger:   config.Logger, nudge: nudge, damaged: map[recordKey]bool{}, scrubDue: make(chan struct{}, 1),
 	}
 	var err error
 	s.folder, err = makeFolder(config.FS, config.Dir)
@@ -190,6 +193,9 @@ func (s *shelf) read(v *visit, key recordKey) record {
 	if len(s.damaged) == 0 {
 		s.logger.Error("an answer is unreadable, and will be fetched again", "file", s.segments.path(at.segment), "error", err)
 		s.nudge()
+		if errors.Is(err, os.ErrNotExist) {
+			s.scrubSoon()
+		}
 	}
 	if len(s.damaged) < maxDamaged {
 		s.damaged[key] = true
@@ -270,7 +276,12 @@ func (s *shelf) append(v *visit, records []record) error {
 	if len(data) <= maxMessageBytes {
 		s.buffer = data
 	}
-	at, err := s.segments.append(data)
+	at, err := s.appendHere(data)
+	if errors.Is(err, errDisplaced) {
+		s.logger.Warn("going on in a new file, and checking every answer", "cause", err)
+		s.scrubSoon()
+		at, err = s.appendHere(data)
+	}
 	if err != nil {
 		return err
 	}
@@ -290,6 +301,19 @@ func (s *shelf) append(v *visit, records []record) error {
 	}
 	_, err = s.db.AsyncFlush()
 	return s.checked(err)
+}
+
+// appendHere writes into no folder but the one that the index describes.
+func (s *shelf) appendHere(data []byte) (location, error) {
+	fs := s.segments.fs
+	_, err := fs.Stat(fs.PathJoin(s.segments.dir, fmt.Sprintf(idNamePattern, s.folder)))
+	if errors.Is(err, os.ErrNotExist) {
+		err = errors.New("the folder of answers was emptied, moved or replaced: put it back, or restart the node")
+	}
+	if err != nil {
+		return location{}, err
+	}
+	return s.segments.append(data)
 }
 
 // remove takes keys out of the index, and leaves their space to reclaim. A crash
