@@ -11,5 +11,6 @@ and the retry gets 503. With the file left alone, the retry gets its bytes.
 call for `--lose answers`. An operator would learn to give that flag, which guards against likelier losses. It was taken out.
 
 **Not built.** Keeping each file's length elsewhere takes a second sync for every write. To catch an old copy of the whole folder, it must be beside the mark, in a new format.
+An unsynced note of the length in the same folder would be cheap, and would pass the test. But it goes back with the file when the folder is restored or a disk drops its last writes, which are the likely causes.
 
 **Test.** Still open: `test/known/cases/shortened-answers-file-unnoticed.py`.
