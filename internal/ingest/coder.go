@@ -255,14 +255,14 @@ func (c *coder) date(position int, text []byte, line int64) (uint32, Problem, er
 		}
 		moves := reading.Midnight && reading.Written != reading.Day
 		if days := c.plan.options.Days; position > 0 || c.layout.ofPatients {
-			c.midnights[position].note(moves, line, f.header, text)
+			c.midnights[position].note(reading.Midnight, moves, line, f.header, text)
 		} else if written := min(reading.Written, days.Last+2); written >= days.First {
 			if c.midnightsOn[written] == nil {
 				c.midnightsOn[written] = &midnights{}
 			}
-			c.midnightsOn[written].note(moves, line, f.header, text)
+			c.midnightsOn[written].note(reading.Midnight, moves, line, f.header, text)
 			if written <= days.Last+1 { // the next midnight may move to the last day
-				c.midnights[position].note(moves, line, f.header, text)
+				c.midnights[position].note(reading.Midnight, moves, line, f.header, text)
 			}
 		}
 		if moves && c.plan.options.Midnight == MidnightIsDate {

@@ -151,6 +151,23 @@ func TestAFileThatChangesBetweenDatesAndTimesMovesNoVisit(t *testing.T) {
 	expectError(t, err, "among real times")
 }
 
+// Where the writer has summer time, only some of its midnights may fall on another day in the schema's zone.
+func TestMidnightsThatStayOnTheirDateAreNoRealTimes(t *testing.T) {
+	s := testSchema(t, "columns: {stay: {type: integer, min: 0, max: 9, days_between: [date, left]}}")
+	staying := repeated("%d,2026-12-01,2026-12-06T00:00:00-05:00") + repeated("1%d,2026-12-02,2026-12-06T00:00:00-05:00")
+	path := write(t, "id,date,left\n"+staying+"99,2026-12-01,2026-12-06T00:00:00-04:00\n")
+	_, _, err := readDays(s, path, Options{Days: december})
+	expectError(t, err, "give --midnight date")
+	expectTwin(t, s, path, Options{Midnight: MidnightIsDate},
+		"id,date,left\n"+repeated("%d,2026-12-01,2026-12-06")+repeated("1%d,2026-12-02,2026-12-06")+"99,2026-12-01,2026-12-06\n")
+
+	s = testSchema(t, "")
+	path = write(t, "id,date\n"+repeated("%d,2026-12-03T00:00:00-05:00")+"99,2026-12-02T00:00:00-04:00\n")
+	_, _, err = readDays(s, path, Options{Days: december})
+	expectError(t, err, "give --midnight date")
+	expectTwin(t, s, path, Options{Midnight: MidnightIsDate}, "id,date\n"+repeated("%d,2026-12-03")+"99,2026-12-02\n")
+}
+
 func TestVisitsMayAllLackANullableValueOfThePatientFile(t *testing.T) {
 	s := testSchema(t, "patients: {key: id}\ncolumns: {kg: {type: integer, min: 0, max: 300, source: patients.kg, nullable: true}}")
 	register := write(t, "id,kg\n"+repeated("%d,")+repeated("1%d,70"))

@@ -25,13 +25,17 @@ type habits struct {
 // midnights counts a date column's timestamps that have an offset. Programs without a type for
 // dates store one as midnight UTC, and in America that instant is the evening before.
 type midnights struct {
-	zoned int64
-	moved int64 // those at midnight that fall on another day in the schema's zone
-	first doubt
+	zoned      int64
+	atMidnight int64
+	moved      int64 // those at midnight that fall on another day in the schema's zone, as London's do only in summer
+	first      doubt
 }
 
-func (m *midnights) note(moves bool, line int64, header string, text []byte) {
+func (m *midnights) note(atMidnight, moves bool, line int64, header string, text []byte) {
 	m.zoned++
+	if atMidnight {
+		m.atMidnight++
+	}
 	if moves {
 		m.moved++
 		m.first.note(line, header, text)
@@ -39,7 +43,7 @@ func (m *midnights) note(moves bool, line int64, header string, text []byte) {
 }
 
 func (m *midnights) merge(other *midnights) {
-	m.zoned, m.moved = m.zoned+other.zoned, m.moved+other.moved
+	m.zoned, m.atMidnight, m.moved = m.zoned+other.zoned, m.atMidnight+other.atMidnight, m.moved+other.moved
 	m.first.merge(other.first)
 }
 
@@ -139,9 +143,9 @@ func isFarBelowThousands(column *schema.Column) bool {
 	return column != nil && float64(max(column.Max, -column.Min)) <= most*math.Pow10(column.Places)
 }
 
-func (m *midnights) mostly() bool { return 2*m.moved > m.zoned }
+func (m *midnights) mostly() bool { return m.moved > 0 && 2*m.atMidnight > m.zoned }
 
-func (m *midnights) mixed() bool { return 0 < m.moved && m.moved < m.zoned }
+func (m *midnights) mixed() bool { return m.moved > 0 && m.atMidnight < m.zoned }
 
 func (m *midnights) check(p *plan, l *layout, among string) error {
 	if !m.mostly() || p.options.Midnight != "" {
