@@ -55,7 +55,7 @@ func (p *planner) noteUnmatched(like *expr.Node) {
 			return
 		}
 	}
-	p.note("No declared value of %s is like %.40q.", c.Name, pattern)
+	p.noteOf(c, "No declared value of %s is like %.40q.", c.Name, pattern)
 }
 
 // noteUnreached is for a list that is compared with an expression of a category.
@@ -71,7 +71,7 @@ func (p *planner) noteUnreached(in *expr.Node) {
 	}
 	for i, value := range in.Set {
 		if !reached[i] {
-			p.note("No declared value of %s comes to %.40q, so no row does.", c.Name, value.Text())
+			p.noteOf(c, "No declared value of %s comes to %.40q, so no row does.", c.Name, value.Text())
 		}
 	}
 }

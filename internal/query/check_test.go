@@ -43,6 +43,23 @@ func TestAMisspeltValueIsNotedWhateverItsCase(t *testing.T) {
 	}
 }
 
+func TestALongListHidesNoOtherNote(t *testing.T) {
+	for codes, want := range map[int]int{8: 8 + 3, 9: 9 + 3, 500: 9 + 3} {
+		list := "'J09'"
+		for code := range codes {
+			list += fmt.Sprintf(", 'K%03d'", code)
+		}
+		sql := "SELECT COUNT(*) FROM visits WHERE diagnosis IN (" + list + ") AND sex = 'f' GROUP BY date_trunc('month', visit_date)"
+		notes := must(prepare(sql, clinic, clinicDays, hugeRho)).Notes
+		if all := strings.Join(notes, ""); len(notes) != want || !strings.Contains(all, `"f"`) || strings.Contains(all, "Further") != (codes > 8) {
+			t.Errorf("with %d undeclared codes, the notes are %q", codes, notes)
+		}
+		if first := planOfSampler(1, sql).Notes; len(first) != 8 {
+			t.Errorf("with %d undeclared codes, sampler 1 has the notes %q", codes, first)
+		}
+	}
+}
+
 func TestTheSearchForANoteRefusesNoQuery(t *testing.T) {
 	table := *clinic
 	table.Columns = []schema.Column{{Name: "diagnosis", Type: schema.Category}}

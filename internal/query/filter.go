@@ -104,7 +104,7 @@ func (p *planner) listed(n *expr.Node) []column.Span {
 		if code >= 0 {
 			named = append(named, column.Span{First: uint32(code), Last: uint32(code)})
 		} else {
-			p.note("%.40q is not a declared value of %s, so no row has it.", value.Text(), c.Name)
+			p.noteOf(c, "%.40q is not a declared value of %s, so no row has it.", value.Text(), c.Name)
 		}
 	}
 	if p.lists == nil {
@@ -160,7 +160,7 @@ func (p *planner) prefixed(n *expr.Node) (set []column.Span) {
 		}
 	}
 	if set == nil {
-		p.note("No declared value of %s starts with %.40q.", c.Name, prefix)
+		p.noteOf(c, "No declared value of %s starts with %.40q.", c.Name, prefix)
 	}
 	return set
 }

@@ -128,6 +128,7 @@ type planner struct {
 
 	expressions []*expr.Node                 // all that were bound, whole
 	lists       map[*expr.Node][]column.Span // the results of listed
+	notesOf     map[*schema.Column]int       // how many, see noteOf
 	revised     bool                         // see revise
 
 	recheckSteps int                               // taken, see refuseRounded
@@ -302,13 +303,32 @@ func (p *Plan) plainTotal(o output) (int, bool) {
 	return i, o.noisy && o.value.Op == expr.Variable && (p.aggregates[i].kind == counted || p.aggregates[i].kind == summed)
 }
 
-// maxNotes keeps a long list of misspelt values from swelling the answer.
+// maxNotes keeps a long list of misspelt values from swelling the answer. It holds for each
+// column, and under sampler 1 for all notes together.
 const maxNotes = 8
 
-func (p *planner) note(format string, args ...any) {
-	if len(p.Notes) < maxNotes {
-		if text := fmt.Sprintf(format, args...); !slices.Contains(p.Notes, text) {
-			p.Notes = append(p.Notes, text)
-		}
+// note reports whether it added a note.
+func (p *planner) note(format string, args ...any) bool {
+	text := fmt.Sprintf(format, args...)
+	if slices.Contains(p.Notes, text) || len(p.Notes) >= maxNotes && !p.revise() {
+		return false
+	}
+	p.Notes = append(p.Notes, text)
+	return true
+}
+
+// noteOf notes a value or a pattern that a category lacks.
+func (p *planner) noteOf(c *schema.Column, format string, args ...any) {
+	if p.notesOf[c] > maxNotes {
+		return
+	}
+	if p.notesOf[c] == maxNotes && !slices.Contains(p.Notes, fmt.Sprintf(format, args...)) {
+		format, args = "Further values or patterns match no declared value of %s.", []any{c.Name}
+	}
+	if p.notesOf == nil {
+		p.notesOf = map[*schema.Column]int{}
+	}
+	if p.note(format, args...) {
+		p.notesOf[c]++
 	}
 }
