@@ -63,6 +63,8 @@ type Config struct {
 	// MarkFile is created and kept up to date by the Host. It must be outside the
 	// node's data folder, so that it shows when that is emptied or restored.
 	MarkFile string
+	// RosterDir, if MarkFile's disk may be mounted late, is a folder that the node never runs without.
+	RosterDir string
 	// The cluster began with nodes 1 to FirstNodes, and with the placement Founding.
 	// It is founded once all of those are up and blank.
 	FirstNodes int
