@@ -45,7 +45,7 @@ func Draft(path, encoding string, headerLine int64) ([]byte, error) {
 
 // Each list goes from the surest sign to the weakest.
 var (
-	unitPatterns = patterns(`^(patient|person|member|bene|subject|desynpuf)(_?(id|key|number))?$`, `(^|_)(patient|person|member|mrn|pat)(_|$)`)
+	unitPatterns = patterns(`^(patient|person|member|bene|subject|desynpuf)(_?(id|key|number))?$`, `(^|_)(patient|person|member|mrn|pat)(_?(id|key|number|num|nbr|no))?$`)
 	dayPatterns  = patterns(`^(visit|encounter|service|admit|admission)_?(start_)?(date|dt|day)$`, `^(start|date|day|clm_from_dt)$`, `(start|from|admit|visit).*(date|dt|time)`, `(date|_dt)$`, `(^|_)(dat(e|um|a)|fecha)|datum$`)
 	// identifying matches what should not be grouped by, or can't be declared.
 	identifying = regexp.MustCompile(`(^|_)(id|ssn|mrn|name|first|last|address|phone|email|description|notes?|stop|end|dt)$|date|time$`)
@@ -128,11 +128,15 @@ const derivedHelp = `
 # patients: {key: Id}
 `
 
-// likeliest returns the heading that matches the earliest pattern, if any does.
+// likeliest returns the heading that matches the earliest pattern, if just one does.
 func likeliest(header []string, patterns []*regexp.Regexp) string {
 	for _, pattern := range patterns {
-		if at := slices.IndexFunc(header, func(heading string) bool { return pattern.MatchString(sqlName(heading)) }); at >= 0 {
-			return header[at]
+		matching := slices.DeleteFunc(slices.Clone(header), func(heading string) bool { return !pattern.MatchString(sqlName(heading)) })
+		if len(matching) == 1 {
+			return matching[0]
+		}
+		if len(matching) > 1 {
+			break
 		}
 	}
 	return ""

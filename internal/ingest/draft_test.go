@@ -28,6 +28,23 @@ func TestADraftLoadsItsFileAndHoldsNoValue(t *testing.T) {
 	}
 }
 
+func TestADraftAsksWhereTheHeaderLeavesADoubt(t *testing.T) {
+	const asks = `source: "PUT ITS HEADER HERE"`
+	for header, want := range map[string]string{
+		"PAT_ENC_CSN_ID,PAT_ID,CONTACT_DATE":       "unit: {column: pat_id,",
+		"Patient Name,patient_age,MRN,visit_date":  "unit: {column: mrn,",
+		"PAT_ENC_CSN_ID,CONTACT_DATE":              "unit: {column: patient_id, " + asks,
+		"staff_member_id,pat_id,visit_date":        "unit: {column: patient_id, " + asks,
+		"patient_id,BIRTH_DATE,CONTACT_DATE":       "day: {column: visit_date, " + asks,
+		"patient_id,Date of Birth,Date of Service": "day: {column: visit_date, " + asks,
+		"patient_id,birth_date,service_date":       "day: {column: service_date,",
+	} {
+		if text := string(draft("visits", strings.Split(header, ","))); !strings.Contains(text, want) {
+			t.Errorf("%s: the draft lacks %s:\n%s", header, want, text)
+		}
+	}
+}
+
 func TestARecordIsNotTakenForAHeader(t *testing.T) {
 	for _, content := range []string{
 		"Zyx,2026-12-01,F\nWvu,2026-12-02,M\n", "Zyx,01-Mar-2015,-\n", "Zyx,-7,F\n",
