@@ -40,7 +40,10 @@ const (
 	maxUnits, maxSquaredUnits = 1 << 59, 1 << 45
 	// minRoundedUnits keeps seven digits of a factor that has to be rounded.
 	minRoundedUnits = 1e7
-	maxTable        = 5000
+	// Small values get finer units than maxScale, until the largest has ampleUnits. The noise follows
+	// that one, and has to dwarf the rounding of many millions of rows.
+	ampleUnits, finestScale = 1e9, 1e18
+	maxTable                = 5000
 	// A table of so few values is scanned faster as filtered counts.
 	fewValues = 4
 )
@@ -98,7 +101,13 @@ func (p *planner) chooseScale(parts []part, limit float64) int64 {
 	if scale = nearPowerOfTen(scale); scale > 0 && reach*float64(scale) <= limit {
 		return scale
 	}
-	for scale = maxScale; leastFactor*float64(scale) >= minRoundedUnits; scale /= 10 {
+	if scale = maxScale; reach*maxScale < ampleUnits && p.revise() {
+		for scale < finestScale && reach*float64(scale) < ampleUnits {
+			scale *= 10
+		}
+		leastFactor = min(leastFactor, reach)
+	}
+	for ; leastFactor*float64(scale) >= minRoundedUnits; scale /= 10 {
 		if reach*float64(scale) <= limit {
 			return scale
 		}
