@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -23,6 +24,16 @@ func TestWhereNarrowsTheDays(t *testing.T) {
 		if implied := fmt.Sprint(first, last); plan.Days.String() != c.paying || plan.Scan.Days != plan.Days || implied != c.implied || err != nil {
 			t.Errorf("%s: pays for %v and implies %s (%v), want %s and %s", c.where, plan.Days, implied, err, c.paying, c.implied)
 		}
+	}
+}
+
+func TestAConditionTooSlowToSearchAsksForTheRange(t *testing.T) {
+	statement := must(Parse("SELECT COUNT(*) FROM visits WHERE epiyear(visit_date) * 100 + epiweek(visit_date) BETWEEN 202651 AND 202702"))
+	if _, _, err := statement.Days(clinic); err == nil || !strings.Contains(err.Error(), "give from and to") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := Prepare(statement, clinic, clinicDays, hugeRho); err != nil {
+		t.Error(err)
 	}
 }
 

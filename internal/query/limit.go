@@ -47,6 +47,9 @@ func stepsFor(table *schema.Schema) int {
 // spend accounts for work on n.
 func (p *planner) spend(n *expr.Node, steps int) {
 	if p.steps -= steps; p.steps < 0 {
+		if p.seeksDays {
+			syntax.Refuse(syntax.TooComplex, n.Offset, "it would take too long to work out the days from this condition: give from and to as well")
+		}
 		syntax.Refuse(syntax.TooComplex, n.Offset, "this expression has too many cases to plan: compare wide columns with constants, and band them with FLOOR or CASE")
 	}
 	p.pauser.count(steps)

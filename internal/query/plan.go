@@ -124,6 +124,7 @@ type planner struct {
 	widths           []int // by column, once widthOf has been asked
 	bound            int   // steps of binding so far
 	accepted         bool
+	seeksDays        bool // among all days, as no range was given
 	pauser           pauser
 
 	expressions []*expr.Node                 // all that were bound, whole
