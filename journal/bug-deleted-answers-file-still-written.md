@@ -13,6 +13,6 @@ That starts a scrub, as does a read that finds its file gone, so the older answe
 The scrub made an old danger prompt: once its answers are fetched, a file counts as dead and is deleted by name, though the name may now mean a file that the operator put back. So a file that the writer found replaced is left for the next start to index.
 And nothing is written while `folder.N` is not in place, since every name in another folder means another file.
 
-**Cost.** Three `stat` calls for each sync, not timed. A node whose folder is away refuses answers until it is back. If its index then misses a table, the store opens again on what is there, as it always did.
+**Cost.** Three `stat` calls for each sync, which [does not show](cost-of-fixes.md). A node whose folder is away refuses answers until it is back. If its index then misses a table, the store opens again on what is there, as it always did.
 
 **Tests.** `internal/server/answerstore/displaced_test.go`. The testers' scripts for a deleted, a replaced and a returned file pass on a cluster.

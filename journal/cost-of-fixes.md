@@ -36,6 +36,8 @@ These came after `c466be6`: one request to an ID, the queue for absent days, reu
 | `2ab80ba`, answers only on listed disks | 8 | 6,060; 6,176; 6,015 | 6,144; 6,183; 6,280 |
 | All from `e617eaf` to `4490645` | 8 | 5,656; 6,609; 6,511 | 6,130; 6,622; 6,280 |
 | The same, with `varied:8000:2` | 8 | 3,372; 4,315; 3,796 | 4,001; 4,325; 3,697 |
+| `ac88a05`, granted jobs start in turns | 8 | 5,703; 5,993; 5,908 | 5,697; 6,063; 6,219 |
+| `d1dcb05`, a file of answers is checked at each sync | 8 | 5,558; 5,336; 5,969 | 5,666; 5,801; 6,021 |
 
 The rows are from different machines, so only a row's two sides compare. On eight shards the fixes cost about 5%, and telling the IDs accounts for that. On one shard no cost shows.
 
