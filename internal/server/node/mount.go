@@ -35,7 +35,7 @@ func (n *node) watchDisk(ctx context.Context, stop context.CancelCauseFunc) {
 		switch {
 		case emptied || hidden && n.mayLeaveDisk(ctx, &tries):
 			n.logger.Warn("data_dir was emptied, moved or mounted over; starting again with what is there now")
-			n.left.noteLeft(n.host.Status())
+			n.left.noteLeft(n.host.Status(), n.host.TakeMarkFile())
 			stop(errStartAgain)
 			return
 		case !hidden && n.needsLeftFolder(ctx):

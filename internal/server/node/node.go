@@ -47,7 +47,7 @@ type node struct {
 	started     time.Time
 	stopping    atomic.Bool
 	leavingDisk atomic.Bool
-	left        *leftFolder // only claimDisk and watchDisk use it
+	left        *leftFolder // only the start of a run and watchDisk use it
 	metrics     *metrics
 	admission   *admission.Controller
 	transport   *transport.Transport
@@ -165,7 +165,7 @@ func run(ctx context.Context, dir string, scanCores int, left *leftFolder) (err 
 
 	first := n.catalog.FirstView()
 	n.host = replica.New(replica.Config{
-		Dir: replicaFolder, MarkFile: n.config.MarkFile, RosterDir: n.config.rosterDir(dir),
+		Dir: replicaFolder, MarkFile: n.config.MarkFile, TakenMarkFile: n.left.markFileInUse(), RosterDir: n.config.rosterDir(dir),
 		FirstNodes: len(first.Nodes), Founding: first.Placement,
 		Nodes:     func() []replica.NodeID { return slices.Collect(maps.Keys(n.catalog.View().Peers())) },
 		MayFound:  func() bool { return n.catalog.View().Version == 1 && n.foundingRecord(dir) == "" },
