@@ -60,16 +60,17 @@ func (p *planner) noteUnmatched(like *expr.Node) {
 
 // noteUnreached is for a list that is compared with an expression of a category.
 func (p *planner) noteUnreached(in *expr.Node) {
-	c, reached := &p.table.Columns[in.Reads-1], make([]bool, len(in.Set))
-	for code, left := uint32(0), len(in.Set); code <= c.Size() && left > 0; code++ {
+	set := slices.Compact(slices.Clone(in.Set))
+	c, reached := &p.table.Columns[in.Reads-1], make([]bool, len(set))
+	for code, left := uint32(0), len(set); code <= c.Size() && left > 0; code++ {
 		if !p.maySearch(in.Args[0].Size) {
 			return
 		}
-		if i, found := slices.BinarySearchFunc(in.Set, p.evalAt(in.Args[0], code), expr.Compare); found && !reached[i] {
+		if i, found := slices.BinarySearchFunc(set, p.evalAt(in.Args[0], code), expr.Compare); found && !reached[i] {
 			reached[i], left = true, left-1
 		}
 	}
-	for i, value := range in.Set {
+	for i, value := range set {
 		if !reached[i] {
 			p.noteOf(c, "No declared value of %s comes to %.40q, so no row does.", c.Name, value.Text())
 		}

@@ -36,6 +36,7 @@ func TestAMisspeltValueIsNotedWhateverItsCase(t *testing.T) {
 		"diagnosis ILIKE 'j19'": 1, "diagnosis ILIKE 'k%'": 1, "LOWER(diagnosis) = 'j19'": 1, "LEFT(diagnosis, 1) = 'K'": 1,
 		"diagnosis ILIKE 'j18'": 0, "diagnosis ILIKE 'j%'": 0, "LOWER(diagnosis) = 'j18'": 0, "LEFT(diagnosis, 1) = 'J'": 0,
 		"NULLIF(diagnosis, 'A00') = ''": 1, "COALESCE(diagnosis, '') = ''": 0,
+		"LEFT(diagnosis, 1) IN ('J', 'A', 'J')": 0, "LEFT(diagnosis, 1) IN ('K', 'J', 'K')": 1,
 	} {
 		if got := must(prepare("SELECT COUNT(*) FROM visits WHERE "+test, clinic, clinicDays, hugeRho)).Notes; len(got) != notes {
 			t.Errorf("%s: the notes are %q", test, got)
