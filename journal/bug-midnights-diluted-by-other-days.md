@@ -6,4 +6,4 @@ Found by the tester of loading. In a whole-history export whose loaded days had 
 
 **Fix.** Only the loaded dates count, and each with 5 midnights or more is also judged alone. `TestRealTimesOfOtherDaysHideNoMidnights` shows it.
 
-**Cost.** A date whose real times are mostly midnight UTC needs `--midnight instant`. Fewer than 5 on a date, and those of other columns, are still weighed against all loaded rows.
+**Cost.** A date whose real times are mostly midnight UTC needs `--midnight instant`. Fewer than 5 on a date are still weighed against all loaded rows. Other columns [came later](bug-second-dates-midnights-diluted.md).

@@ -33,7 +33,8 @@ type coder struct {
 	rows, coded int64         // all that it saw, and those whose fields it read
 	recent      []recentCodes // for each field
 
-	midnightsOn map[day.Day]*midnights // of the day's column, by the date as written; those after the day after the last are one
+	midnightsOn    map[day.Day]*midnights // of the day's column, by the date as written; those after the day after the last are one
+	otherMidnights map[fieldOn]*midnights // of the other dates
 
 	// findings has an entry for each field, then each of the schema's columns
 	// (used by the derived ones), and last for whole rows.
@@ -55,11 +56,12 @@ func newCoder(plan *plan, layout *layout) *coder {
 		ids: idSpeller{
 			rules: plan.schema.Unit.IDRules, exact: plan.exactIDs, vouched: plan.options.ExactIDs, reencoded: layout.encoding != nil,
 		},
-		shapes:      newSightings(),
-		habits:      newHabits(layout),
-		midnightsOn: map[day.Day]*midnights{},
-		recent:      make([]recentCodes, len(layout.fields)),
-		vectors:     make([][]uint32, len(layout.fields)),
+		shapes:         newSightings(),
+		habits:         newHabits(layout),
+		midnightsOn:    map[day.Day]*midnights{},
+		otherMidnights: map[fieldOn]*midnights{},
+		recent:         make([]recentCodes, len(layout.fields)),
+		vectors:        make([][]uint32, len(layout.fields)),
 	}
 	for _, field := range layout.fields {
 		c.findings = append(c.findings, findings{column: field.header})
@@ -209,6 +211,8 @@ func (c *coder) codeFields(first int) error {
 				vector[i], problem, err = c.date(f, text, c.batch.Lines[row])
 			case field.column.Type == schema.Category:
 				vector[i], problem = c.recent[f].category(field, text)
+			case field.reversed:
+				vector[i], problem = field.column.Null(), whyNull(plainText(text))
 			case field.column.Type == schema.Boolean:
 				vector[i], problem = boolean(text)
 			default:
@@ -256,6 +260,11 @@ func (c *coder) date(position int, text []byte, line int64) (uint32, Problem, er
 		moves := reading.Midnight && reading.Written != reading.Day
 		if days := c.plan.options.Days; position > 0 || c.layout.ofPatients {
 			c.midnights[position].note(reading.Midnight, moves, line, f.header, text)
+			on := fieldOn{position, reading.Written}
+			if c.otherMidnights[on] == nil {
+				c.otherMidnights[on] = &midnights{}
+			}
+			c.otherMidnights[on].note(reading.Midnight, moves, line, f.header, text)
 		} else if written := min(reading.Written, days.Last+2); written >= days.First {
 			if c.midnightsOn[written] == nil {
 				c.midnightsOn[written] = &midnights{}

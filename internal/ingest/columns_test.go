@@ -168,6 +168,28 @@ func TestMidnightsThatStayOnTheirDateAreNoRealTimes(t *testing.T) {
 	expectTwin(t, s, path, Options{Midnight: MidnightIsDate}, "id,date\n"+repeated("%d,2026-12-03")+"99,2026-12-02\n")
 }
 
+func TestRealTimesHideNoMidnightsOfASecondDate(t *testing.T) {
+	s := testSchema(t, "columns: {stay: {type: integer, min: 0, max: 9, days_between: [date, left]}}")
+	times := "id,date,left\n" + repeated("%d,2026-12-02,2026-12-06T15:00:00Z") + repeated("1%d,2026-12-02,2026-12-07T15:00:00Z")
+	path := write(t, times+repeated("%d,2026-12-01,2026-12-05T00:00:00Z"))
+	_, _, err := readDays(s, path, Options{Days: december})
+	expectError(t, err, `line 22: left is "2026-12-05T00:00:00Z", and most of that date is at midnight`)
+	expectTwin(t, s, path, Options{Midnight: MidnightIsInstant}, times+repeated("%d,2026-12-01,2026-12-04"))
+	expectTwin(t, s, write(t, times+"1,2026-12-01,2026-12-05T00:00:00Z\n"), Options{}, times+"1,2026-12-01,2026-12-04\n")
+}
+
+func TestABooleanThatIsMappedToItsOppositeHasNoUsualSpellings(t *testing.T) {
+	s := testSchema(t, `columns: {died: {type: boolean, map: {"true": "false", "false": "true"}}}`)
+	_, _, err := readDays(s, write(t, "id,date,died\n"+repeated("%d,2026-12-01,True")), Options{Days: december})
+	expectError(t, err, "died")
+
+	s = testSchema(t, `columns: {smoker: {type: boolean, nullable: true, map: {"1": "false", "2": "true"}, missing: ["0"]}}`)
+	expectTwin(t, s, write(t, "id;date;smoker\n1;20261201;1,0\n2;20261201;2,0\n3;20261201;0,0\n"), Options{}, "id,date,smoker\n1,20261201,1\n2,20261201,2\n3,20261201,\n")
+
+	s = testSchema(t, `columns: {smoker: {type: boolean, nullable: true, map: {"1": "true", "2": "false"}, missing: ["N"]}}`)
+	expectTwin(t, s, write(t, "id,date,smoker\n1,20261201,Yes\n2,20261201,no\n"), Options{}, "id,date,smoker\n1,20261201,1\n2,20261201,2\n")
+}
+
 func TestVisitsMayAllLackANullableValueOfThePatientFile(t *testing.T) {
 	s := testSchema(t, "patients: {key: id}\ncolumns: {kg: {type: integer, min: 0, max: 300, source: patients.kg, nullable: true}}")
 	register := write(t, "id,kg\n"+repeated("%d,")+repeated("1%d,70"))

@@ -87,6 +87,9 @@ func checkHabits(coders []*coder) error {
 			return err
 		}
 	}
+	if err := checkOtherMidnights(coders); err != nil {
+		return err
+	}
 	// Files that each have only dates or only times need no other's evidence for --midnight date.
 	mixes := func(part *habits) bool { return part.midnights[0].mixed() }
 	if layout.ofPatients || plan.options.Midnight == MidnightIsDate && !slices.ContainsFunc(parts, mixes) {
@@ -190,4 +193,37 @@ func checkDaysOfMidnights(coders []*coder) error {
 		}
 	}
 	return rest.checkAreDates(plan, layout)
+}
+
+// fieldOn is the position of a field, and a date as it is written there.
+type fieldOn struct {
+	field int
+	date  day.Day
+}
+
+// checkOtherMidnights judges each date of the columns that are not the day's. As a whole they have mostly
+// real times, or another check has stopped the load, so --midnight date would be refused.
+func checkOtherMidnights(coders []*coder) error {
+	plan, layout, dates := coders[0].plan, coders[0].layout, map[fieldOn]*midnights{}
+	if plan.options.Midnight != "" {
+		return nil
+	}
+	for _, coder := range coders {
+		for on, counted := range coder.otherMidnights {
+			dates[on] = cmp.Or(dates[on], &midnights{})
+			dates[on].merge(counted)
+		}
+	}
+	var first doubt
+	for _, counted := range dates {
+		if counted.moved >= fewRows && counted.mostly() {
+			first.merge(counted.first)
+		}
+	}
+	if first.line == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s: %s is %q, and most of that date is at midnight, which is on another day in %s; "+
+		"export these without a time if they stand for the dates as written, or give --midnight instant if they are real times",
+		layout.where(first.line), first.header, first.text, plan.schema.Day.Zone)
 }

@@ -28,6 +28,8 @@ type vocabulary struct {
 	sameNumber []string
 	numbered   []numberedCode // in order, if there is an other
 	hasPoints  bool           // some value is a number with a point, so 250.0 may not be 250
+	// reversed is for a boolean whose map gives a usual spelling the opposite value. The others then mean nothing.
+	reversed bool
 }
 
 type listedNumber struct {
@@ -56,6 +58,9 @@ func newVocabulary(column *schema.Column, ignoreCase bool) vocabulary {
 	for text, value := range column.Map {
 		v.named[text], _ = codeOf(value)
 		v.lowerCase[strings.ToLower(text)] = true
+		if usual, problem := boolean([]byte(text)); column.Type == schema.Boolean && problem == 0 && v.named[text] == 1-usual {
+			v.reversed = true
+		}
 	}
 	for text, code := range v.named {
 		key := looseKey([]byte(text), ignoreCase)
@@ -123,7 +128,10 @@ func (f *field) mapped(text []byte) (code uint32, found bool) {
 	if code, found = f.named[string(text)]; found || charsetOf(text)&(numberMarks|unusualBytes) == 0 {
 		return code, found
 	}
-	code, found = f.named[string(cutZeroFraction(plainText(text)))]
+	if text = cutZeroFraction(plainText(text)); f.column.Type == schema.Boolean {
+		text = bytes.TrimSuffix(text, []byte(",0"))
+	}
+	code, found = f.named[string(text)]
 	return code, found
 }
 
