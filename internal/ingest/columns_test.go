@@ -190,6 +190,17 @@ func TestABooleanThatIsMappedToItsOppositeHasNoUsualSpellings(t *testing.T) {
 	expectTwin(t, s, write(t, "id,date,smoker\n1,20261201,Yes\n2,20261201,no\n"), Options{}, "id,date,smoker\n1,20261201,1\n2,20261201,2\n")
 }
 
+func TestACodeForNoValueIsKnownAfterA32BitFloat(t *testing.T) {
+	const column = "columns: {bmi: {type: decimal, min: 10, max: 80, places: 1, nullable: true"
+	s := testSchema(t, column+`, missing: ["999.9", "-9999.9"]}}`)
+	expectTwin(t, s, write(t, "id,date,bmi\n1,20261201,999.900024414062\n2,20261201,-9999.900390625\n3,20261201,999.901\n4,20261201,25.2999992370605\n"),
+		Options{}, "id,date,bmi\n1,20261201,\n2,20261201,\n3,20261201,80\n4,20261201,25.3\n")
+	for _, code := range []string{"999.9", "999.900024414062"} {
+		_, _, err := readDays(testSchema(t, column+"}}"), write(t, "id,date,bmi\n"+repeated("%d,20261201,"+code)+repeated("1%d,20261201,25")), Options{Days: december})
+		expectError(t, err, "bmi")
+	}
+}
+
 func TestVisitsMayAllLackANullableValueOfThePatientFile(t *testing.T) {
 	s := testSchema(t, "patients: {key: id}\ncolumns: {kg: {type: integer, min: 0, max: 300, source: patients.kg, nullable: true}}")
 	register := write(t, "id,kg\n"+repeated("%d,")+repeated("1%d,70"))

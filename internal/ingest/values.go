@@ -175,12 +175,16 @@ func (r *numberReader) code(f *field, text []byte, line int64) (uint32, Problem)
 		return f.column.Null(), whyNull(text)
 	}
 	for _, listed := range f.listed {
-		if listed.value == value && listed.finely == readFinely(text, r.mark, f.column) {
+		if listed.value == value && sevenDigits(listed.finely) == sevenDigits(readFinely(text, r.mark, f.column)) {
 			return listed.code, 0
 		}
 	}
 	code, problem := clamp(f.column, value)
-	if problem == BelowMin && value < 0 && f.column.Min >= 0 || problem != 0 && isNines(readFinely(text, r.mark, f.column), f.column) {
+	if problem == 0 {
+		return code, 0
+	}
+	finely := readFinely(text, r.mark, f.column)
+	if problem == BelowMin && value < 0 && f.column.Min >= 0 || isNines(finely, f.column) || isNines(sevenDigits(finely), f.column) {
 		problem = MissingCode
 	}
 	return code, problem
@@ -192,6 +196,15 @@ const morePlaces = 4
 func readFinely(text []byte, mark byte, column *schema.Column) int64 {
 	value, _ := (&numberReader{mark: mark}).read(plainText(text), &field{column: &schema.Column{Places: column.Places + morePlaces}}, 1)
 	return value
+}
+
+// sevenDigits rounds off what a 32-bit float may have changed, as in 999.900024.
+func sevenDigits(finely int64) int64 {
+	unit := int64(1)
+	for max(finely, -finely)/unit >= 1e7 {
+		unit *= 10
+	}
+	return (finely/unit + finely%unit*2/unit) * unit
 }
 
 // isNines reports whether a number from readFinely is 99, -999, 999.9 or the like.
