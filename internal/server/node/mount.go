@@ -12,6 +12,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
+	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/transport"
 )
 
@@ -43,6 +44,10 @@ func (n *node) watchDisk(ctx context.Context, stop context.CancelCauseFunc) {
 			n.left.inUse = true
 			stop(errStartAgain)
 			return
+		case !hidden && !n.left.inUse && n.markWasMounted():
+			n.logger.Warn("mark_file was replaced or mounted over; starting again with what is there now")
+			stop(errStartAgain)
+			return
 		case hidden && !waiting:
 			n.logger.Warn("data_dir was moved or mounted over; keeping to the folder that was there until the cluster can spare it")
 		}
@@ -58,6 +63,21 @@ func (n *node) folderState() (hidden, emptied bool) {
 	}
 	present, err := os.Stat(filepath.Join(n.config.DataDir, n.ownerFile()))
 	return errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(claimed, present), false
+}
+
+// markWasMounted reports whether mark_file now names another file, which knows this disk and would so go stale.
+// One that does not know it could refuse it, and waits for its own disk to be mounted.
+func (n *node) markWasMounted() bool {
+	if present, err := os.Stat(n.config.MarkFile); err != nil || os.SameFile(n.claimedMark, present) {
+		return false
+	}
+	file, err := os.Open(n.config.MarkFile)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	disk, _ := n.host.Disk()
+	return raftlog.Knows(file, disk)
 }
 
 // mayLeaveDisk is true for one node at a time: each says that it is leaving before it asks the others.
@@ -87,7 +107,7 @@ func canSpare(view *catalog.View, self transport.NodeID, reports []report, state
 	if view.Node(self) == nil || !reports[self-1].Node.Up || view.Replicas < 3 {
 		return false
 	}
-	own, asTold := &reports[self-1], slices.Clone(reports)
+	own, asTold, custody := &reports[self-1], slices.Clone(reports), view.CustodyOf(self)
 	stopped := !own.isReady() && !stateless
 	own.LeavingDisk, own.HiddenFolder = false, true
 	// What a hidden folder lacks or refuses is no reason to stay, since that folder is to be left too.
@@ -95,7 +115,9 @@ func canSpare(view *catalog.View, self transport.NodeID, reports []report, state
 		if r := &reports[i]; r.HiddenFolder {
 			r.Node.NotReady, r.Node.BlocksMissing, r.Answers.Fault, r.Answers.Missing, r.Answers.Version = "", 0, "", 0, view.Arranged
 		}
-		if i != int(self)-1 { // it keeps what it has yet to hand over, perhaps to this very folder
+		// Another node keeps what it has yet to hand over, perhaps to this very folder. One that the
+		// catalog does not miss has only what was left there, which the others have had since.
+		if i != int(self)-1 || !own.Answers.disk().IsAmong(slices.Concat(custody.Disks, custody.Awaited)) {
 			reports[i].Answers.Surplus = 0
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
 )
 
@@ -37,6 +38,16 @@ func TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt(t *testing.T) {
 		s.reports[0].Replicas[0].Replica = 7
 	}
 	stillAMember := func(s *scene) { s.reports[1].Replicas[0].Members[0].Replica = 7 }
+	standsIn := func(s *scene) { s.reports[0].Answers.Surplus, s.reports[0].Answers.Disk = 1, originalDisk }
+	settledOn := func(disk uint64) func(*scene) {
+		return func(s *scene) {
+			var err error
+			change := &catalogpb.Settle{Disks: map[uint32]uint64{1: disk}}
+			if s.view, err = s.view.Apply(&catalogpb.Entry{Change: &catalogpb.Entry_Settle{Settle: change}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
 	type changes = []func(*scene)
 	for name, c := range map[string]struct {
 		changes changes
@@ -52,7 +63,8 @@ func TestANodeLeavesAHiddenFolderOnlyIfTheClusterCanSpareIt(t *testing.T) {
 		"a member is new":                          {changes{isNew}, false},
 		"a node lacks blocks":                      {changes{lacksBlocks}, false},
 		"a node lacks answers":                     {changes{lacksAnswers}, false},
-		"it stands in for a keeper":                {changes{func(s *scene) { s.reports[0].Answers.Surplus = 1 }}, false},
+		"it stands in for a keeper":                {changes{standsIn, settledOn(originalDisk)}, false},
+		"it has answers from before it last left":  {changes{standsIn, settledOn(originalDisk + nextDisk)}, true},
 		"there is one copy of everything":          {changes{func(s *scene) { s.view.Replicas = 1 }}, false},
 		"it is full":                               {changes{full}, true},
 		"it is full, and a node lacks answers":     {changes{full, lacksAnswers}, false},

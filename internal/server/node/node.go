@@ -48,6 +48,7 @@ type node struct {
 	stopping    atomic.Bool
 	leavingDisk atomic.Bool
 	left        *leftFolder // only the start of a run and watchDisk use it
+	claimedMark os.FileInfo
 	metrics     *metrics
 	admission   *admission.Controller
 	transport   *transport.Transport
@@ -137,6 +138,7 @@ func run(ctx context.Context, dir string, scanCores int, left *leftFolder) (err 
 	} else if err != nil {
 		return err
 	}
+	n.claimedMark, _ = os.Stat(n.config.MarkFile) // if it is missing, any that comes is another
 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
