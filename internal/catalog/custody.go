@@ -132,6 +132,14 @@ func (v *View) followArrangement(change *catalogpb.Arrange, release Release) {
 	}
 }
 
+// forgetFirstDisks is for a catalog that no earlier release has changed since its founding, so that none stored an answer.
+func (v *View) forgetFirstDisks() {
+	v.custody = slices.Clone(v.custody)
+	for i := range v.custody {
+		v.custody[i].Disks = nil
+	}
+}
+
 // settled returns the custody after the cluster has settled, and the nodes that have left a disk or forgotten answers since it last did.
 func (v *View) settled(change *catalogpb.Settle) (custody []Custody, replaced []transport.NodeID) {
 	custody, fewZones := make([]Custody, len(v.Nodes)), !v.SpreadsOverZones()

@@ -70,6 +70,9 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	next := *v
 	next.Version++
 	release := max(Release020, Release(entry.Release))
+	if v.Version == 1 && release > Release020 {
+		next.forgetFirstDisks()
+	}
 	var err error
 	switch change := entry.Change.(type) {
 	case *catalogpb.Entry_Found:
