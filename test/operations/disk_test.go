@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -255,6 +256,17 @@ func TestNodeOnAReadOnlyDiskSaysSoAndRecovers(t *testing.T) {
 	awaitProblem(t, cluster.Through(1), "read-only file system")
 	if process := cluster.Node(2); process.CheckServing(t.Context()) == nil {
 		t.Error("the node says that it is ready")
+	}
+	// A proxy sends some of the console's files to every node.
+	for path, want := range map[string]int{"/": http.StatusOK, "/console/app.js": http.StatusOK, "/v1/jobs": http.StatusServiceUnavailable} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.Node(2).URL+path, nil)
+		must(t, err)
+		response, err := http.DefaultClient.Do(request)
+		must(t, err)
+		response.Body.Close()
+		if response.StatusCode != want {
+			t.Errorf("%s got %d, want %d", path, response.StatusCode, want)
+		}
 	}
 	must(t, exec.Command("mount", "-o", "remount,rw", disk).Run())
 	wantSpentOnce(t, cluster, days)

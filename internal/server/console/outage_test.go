@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -280,6 +281,56 @@ func TestOutages(t *testing.T) {
 		g.mend()
 		f.set("#amount", "40")
 		f.expect("#price", "± 40")
+		f.run()
+		f.expect("#answer", "Charged")
+	})
+
+	run("pays-nothing-for-keys-that-are-held", func(f *form, _ *gateway) {
+		press := func(repeat string) string {
+			return `document.querySelector("#sql").dispatchEvent(new KeyboardEvent("keydown", { key: "Enter", ctrlKey: true, repeat: ` + repeat + ` }))`
+		}
+		f.await(`!document.querySelector("#run").disabled && ` + press("true"))
+		if shown := f.text("#result"); shown != "" {
+			f.t.Errorf("a key that repeats gave %q", shown)
+		}
+		f.await(`/Charged/.test(document.querySelector("#result").innerText) || !` + press("false"))
+	})
+
+	run("pays-nothing-if-the-answer-on-offer-is-abandoned", func(f *form, g *gateway) {
+		g.fail(func(w http.ResponseWriter, r *http.Request) {
+			id, isJob := strings.CutPrefix(r.URL.Path, "/v1/jobs/")
+			switch {
+			case !isJob || !strings.HasSuffix(id, "-1"):
+				g.node.ServeHTTP(w, r)
+			case r.Method == "GET":
+				replyWith(http.StatusServiceUnavailable, `{"state":"unavailable","reason":{"code":"finishing","message":"Finishing."}}`)(w, r)
+			default:
+				replyWith(http.StatusGone, `{"id":"`+id+`","state":"abandoned"}`)(w, r)
+			}
+		}, "GET", "DELETE")
+		f.set("#amount", "50")
+		f.expect("#price", "± 50", "Buy nothing")
+		f.await(`/has no answer|Charged/.test(document.querySelector("#result").innerText) || document.querySelector("#run").click()`)
+		f.wantJobs()
+		f.run()
+		f.expect("#answer", "Charged")
+	})
+
+	run("prices-behind-a-balancer-with-a-node-cut-off", func(f *form, g *gateway) {
+		// Three nodes in turn give each price's list to the same one.
+		var cutOff atomic.Bool
+		g.fail(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/quote" {
+				cutOff.Store(true)
+			}
+			if r.URL.Path == "/v1/jobs" && cutOff.Swap(false) {
+				noMajority(w, r)
+			} else {
+				g.node.ServeHTTP(w, r)
+			}
+		}, "GET", "POST")
+		f.set("#amount", "50")
+		f.expect("#price", "± 50")
 		f.run()
 		f.expect("#answer", "Charged")
 	})

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"ration/internal/apitypes"
@@ -14,6 +15,7 @@ import (
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
 	"ration/internal/server/admission"
+	"ration/internal/server/console"
 )
 
 const standByInterval = 2 * time.Second
@@ -32,8 +34,14 @@ func (n *node) standBy(ctx context.Context, clients net.Listener, fault error, c
 			Release: uint32(catalog.ThisRelease), NotReady: refusal.Message,
 		}, Answers: answersReport{Fault: diskFault(fault), Closed: true}})
 	})
+	pages := console.Handler()
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			// Behind a proxy, a page's files come from every node.
+			if r.Method == http.MethodGet && (r.URL.Path == "/" || strings.HasPrefix(r.URL.Path, "/console/")) {
+				pages.ServeHTTP(w, r)
+				return
+			}
 			reply := refusal.Reply()
 			if r.URL.Path == "/healthz" {
 				reply = apitypes.NewReply(http.StatusOK, struct{}{})

@@ -151,6 +151,9 @@ export async function queryPage({ argument, signal }) {
       fill(replaced,
         cancelled.length > 0 && notice("info", `Cancelled ${describeJobs(cancelled)}, at no charge.`),
         answered && notice("info", "Your earlier job had been answered already, for the data as it was then, so nothing more was bought. Here is its answer."));
+      if (replacing && earlier.some(isAnswered) && !answered) {
+        throw new Error("Nothing was sent, since your earlier job has no answer after all. See the price, and choose Run again.");
+      }
       remember({ latest: { id: (answered ?? now).id, body, delivered: answered !== undefined }, draft: Object.assign(draft, { insteadOf: undefined }) });
       showLatest(current, answered ? undefined : atPrice(body));
     } catch (error) {
@@ -201,7 +204,7 @@ export async function queryPage({ argument, signal }) {
   // A date that goes from half written to empty has the same value, so it gives no input event.
   for (const name of ["from", "to"]) inputs[name].onkeyup = () => problems[name].hasChildNodes() && requote();
   inputs.sql.onkeydown = (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) runButton.click();
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) runButton.click();
   };
   edit(draft);
   if (recall().latest) showLatest(takeResult());

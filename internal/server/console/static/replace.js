@@ -49,7 +49,9 @@ async function waiting(sql, days, signal) {
   const jobs = [];
   let list;
   do {
-    list = await get(`/v1/jobs?${new URLSearchParams({ waiting_from: days.from, waiting_to: days.to, limit: 1000, before: list?.next ?? "" })}`, signal);
+    const path = `/v1/jobs?${new URLSearchParams({ waiting_from: days.from, waiting_to: days.to, limit: 1000, before: list?.next ?? "" })}`;
+    // A balancer that takes the nodes in turn may give this read of every price to the same one, which is cut off.
+    list = await get(path, signal).catch((error) => (error.status === 503 ? get(path, signal) : Promise.reject(error)));
     jobs.push(...list.jobs.filter((job) => words(job.sql) === words(sql)));
   } while (list.next);
   return jobs;
