@@ -97,15 +97,18 @@ func (c *Client) SubmitRaw(ctx context.Context, id string, job JobRequest, wait 
 }
 
 func (c *Client) submit(ctx context.Context, id string, job JobRequest, wait time.Duration, sent *delivery) (Reply, error) {
+	return c.awaitJob(ctx, id, request{method: http.MethodPut, body: jobBody(job), delivery: sent}, wait)
+}
+
+func (c *Client) awaitJob(ctx context.Context, id string, r request, wait time.Duration) (Reply, error) {
 	// Without a wait a node replies as soon as the job is answered or queued, so
 	// its silence can be told from a wait for budget.
-	submit := request{method: http.MethodPut, body: jobBody(job), delivery: sent}
-	submit.finishBy = time.Now().Add(wait)
-	reply, err := c.sendJob(ctx, id, submit, 0)
+	r.finishBy = time.Now().Add(wait)
+	reply, err := c.sendJob(ctx, id, r, 0)
 	if err != nil || reply.Status != http.StatusAccepted || wait <= 0 {
 		return reply, err
 	}
-	return c.sendJob(ctx, id, submit, wait)
+	return c.sendJob(ctx, id, r, wait)
 }
 
 // SubmitQueueing is SubmitRaw with the wait offered from the start, so that a busy node queues the job
@@ -117,7 +120,7 @@ func (c *Client) SubmitQueueing(ctx context.Context, id string, job JobRequest, 
 
 // Job reads one of the caller's jobs, and waits at most wait for it to end.
 func (c *Client) Job(ctx context.Context, id string, wait time.Duration) (*Job, error) {
-	return decodeJob(c.sendJob(ctx, id, request{method: http.MethodGet, finishBy: time.Now().Add(wait)}, wait))
+	return decodeJob(c.awaitJob(ctx, id, request{method: http.MethodGet}, wait))
 }
 
 // Cancel cancels a waiting job. If it comes too late it returns the answer.

@@ -53,6 +53,27 @@ func TestAJobThatIsRefusedForOverloadOffersToQueue(t *testing.T) {
 	}
 }
 
+// A paused node would keep a request for all of its wait.
+func TestAFetchWaitsOnlyOnceANodeHasSaidThatTheJobDoes(t *testing.T) {
+	waits := make(chan string, 100)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		waits <- r.FormValue("wait")
+		reply := waiting
+		if r.FormValue("wait") == "600" {
+			reply = answered
+		}
+		w.WriteHeader(reply.Status)
+		_, _ = w.Write(reply.Body)
+	}))
+	defer node.Close()
+	if job, err := connect(t, Config{URLs: []string{node.URL}}).Job(t.Context(), "a", 10*time.Minute); err != nil || job.State != Answered {
+		t.Fatalf("got %v, %v", job, err)
+	}
+	if first := <-waits; first != "" {
+		t.Errorf("the first request offered to wait %s s", first)
+	}
+}
+
 func TestRunReportsWaitsAndExpiry(t *testing.T) {
 	c := connect(t, Config{URLs: []string{newScript(t, waiting, expired).URL}})
 	var reasons []string

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import socket
+import ssl
 import threading
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -14,7 +15,8 @@ import pytest
 from conftest import Cluster
 
 import ration
-from ration.nodes import _Turns
+from ration.connections import Connections
+from ration.nodes import Nodes, _Turns
 
 COUNT = "SELECT COUNT(*) FROM visits"
 
@@ -70,6 +72,40 @@ def test_a_silent_node_is_hedged(cluster: Cluster, token: str, monkeypatch: pyte
     with socket.create_server(("127.0.0.1", 0)) as silent:
         client = ration.Client([f"http://127.0.0.1:{silent.getsockname()[1]}", cluster.urls[0]], token)
         assert client.run(COUNT, start="2026-12-02", end="2026-12-02", rho=0.001).state == "answered"
+
+
+def test_an_untrusted_node_does_not_end_a_slow_job(monkeypatch: pytest.MonkeyPatch) -> None:
+    failures = threading.Semaphore(0)
+    answer = b'{"id":"slow","state":"answered"}'
+
+    def exchange(node: Connections, *_: object) -> tuple[int, bytes]:
+        if node.url.hostname == "untrusted.invalid":
+            failures.release()
+            error = ssl.SSLCertVerificationError()
+            error.verify_code, error.verify_message = 20, "unknown authority"
+            raise error
+        for _try in range(4):
+            failures.acquire(timeout=60)
+        return 200, answer
+
+    monkeypatch.setattr(Connections, "exchange", exchange)
+    monkeypatch.setattr("random.randrange", lambda _: 0)
+    nodes = Nodes(["https://untrusted.invalid", "https://slow.invalid"], "token", None, 3600)
+    assert nodes.send("GET", "/v1/jobs/slow") == answer
+    with pytest.raises(ration.UnavailableError, match="RATION_CA"):
+        Nodes(["https://untrusted.invalid"] * 3, "token", None, 3600).send("GET", "/v1/jobs/slow")
+
+
+def test_a_fetch_does_not_spend_its_wait_on_a_silent_node(
+    cluster: Cluster, token: str, client: ration.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    job = client.run(COUNT, start="2026-12-02", end="2026-12-02", rho=0.001)
+    monkeypatch.setattr("random.randrange", lambda _: 0)
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        client = ration.Client([f"http://127.0.0.1:{silent.getsockname()[1]}", cluster.urls[0]], token)
+        assert client.job(job.id, wait_seconds=5).raw == job.raw
+        with silent.accept()[0] as connection:
+            assert b"wait=5" not in connection.recv(4096)
 
 
 def test_an_unknown_outcome_names_the_job(cluster: Cluster, token: str, client: ration.Client) -> None:

@@ -119,6 +119,10 @@ class Client:
 
     def job(self, id: str, *, wait_seconds: float = 0) -> Job:
         """Fetches one of your jobs again, free."""
+        # Without a wait a node replies at once, so its silence can be told from a wait for budget.
+        job = Job.of(self._nodes.send("GET", _job_path(id, 0), finish_seconds=wait_seconds))
+        if job.state != "waiting" or wait_seconds == 0:
+            return job
         path = _job_path(id, wait_seconds)
         return Job.of(self._nodes.send("GET", path, None, wait_seconds, finish_seconds=wait_seconds))
 
@@ -142,6 +146,8 @@ class Client:
             query = urlencode({"before": before, "limit": min(limit - len(jobs), _PAGE_SIZE)})
             page = json.loads(self._nodes.send("GET", f"/v1/jobs?{query}"))
             jobs += [job | {"reason": job.get("reason", {}).get("message")} for job in page["jobs"]]
+            if "incomplete" in page:
+                _log.warning("%s", page["incomplete"])
             before = page.get("next")
         frame = pd.DataFrame(
             jobs, columns=["id", "submitted", "state", "charged", "from", "to", "sql", "reason"]

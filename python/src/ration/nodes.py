@@ -141,6 +141,10 @@ class _Turns:
             return None
         return self._seconds_to_ask()
 
+    def all_have_failed(self) -> bool:
+        """Tells whether every node has been heard from, and none is still at work."""
+        return self.heard >= self._count and not self._asked
+
     def are_over(self) -> bool:
         if self.refusal and time.monotonic() >= self._stop_at:
             return True
@@ -213,7 +217,7 @@ class Nodes:
                 unreachable = Reason("unreachable", f"no node answered: {url.geturl()}: {outcome}")
                 hopeless = _hopeless(url, outcome) or hopeless
                 # One node with a bad certificate is passed over, as long as another replies.
-                if hopeless and not stated and turns.heard >= count:
+                if hopeless and not stated and turns.all_have_failed():
                     raise UnavailableError(hopeless)
                 continue
             if isinstance(outcome, Exception):
