@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -38,7 +39,7 @@ func newJobsList(use, short string) *cobra.Command {
 
 func printJobList(w io.Writer, list client.JobList) {
 	if len(list.Jobs) == 0 {
-		fmt.Fprintln(w, "You have no jobs.")
+		fmt.Fprintln(w, cmp.Or(printable(list.Incomplete), "You have no jobs."))
 		return
 	}
 	const sqlWidth = 60
@@ -64,6 +65,9 @@ func printJobList(w io.Writer, list client.JobList) {
 	}
 	printTable(w, []string{"ID", "SUBMITTED", "STATE", "CHARGED", "DAYS", "QUERY"}, rows)
 	fmt.Fprint(w, waits)
+	if list.Incomplete != "" {
+		fmt.Fprintf(w, "\n%s\n", printable(list.Incomplete))
+	}
 	if list.Next != "" {
 		fmt.Fprintf(w, "\nOlder jobs: ration jobs --before %s\n", list.Next)
 	}

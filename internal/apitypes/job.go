@@ -146,8 +146,9 @@ func (s JobSummary) MarshalJSON() ([]byte, error) {
 
 // JobList is one page of the caller's jobs, newest first.
 type JobList struct {
-	Jobs []JobSummary `json:"jobs"`
-	Next string       `json:"next,omitempty" doc:"Pass as before to get the next page. Absent on the last."`
+	Jobs       []JobSummary `json:"jobs"`
+	Next       string       `json:"next,omitempty" doc:"Pass as before to get the next page. Absent on the last."`
+	Incomplete string       `json:"incomplete,omitempty" doc:"On the first page, says why the list may lack jobs, paid ones too."`
 }
 
 // Quote tells what a job would cost and when it would run.

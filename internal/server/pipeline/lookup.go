@@ -89,7 +89,20 @@ const (
 	jobsPerStep = 25
 	// pageBytes ends a page of long queries early.
 	pageBytes = 2 << 20
+	// rollCall is how long a list waits to hear from every shard.
+	rollCall = time.Second
 )
+
+// hearsEveryShard looks for an ID that no job has, which only all shards together can say.
+func (s *Service) hearsEveryShard(ctx context.Context, user *catalog.User) bool {
+	if s.Ledger.Shards() == 1 {
+		return true // or the list fails
+	}
+	ctx, cancel := context.WithTimeout(ctx, rollCall)
+	defer cancel()
+	_, err := s.Ledger.Find(ctx, user, "")
+	return errors.Is(err, client.ErrUnknownJob)
+}
 
 // List returns a page of the user's jobs, newest first. Given waitingOn, it has only those that
 // wait for exactly these days, and the pages go from the oldest.
@@ -97,6 +110,10 @@ func (s *Service) List(ctx context.Context, user *catalog.User, waitingOn *day.R
 	next, err := strconv.ParseUint(cmp.Or(before, "0"), 10, 64)
 	if err != nil {
 		return list, apitypes.Errorf(http.StatusBadRequest, "bad_cursor", "before must be the next of an earlier page")
+	}
+	// A job that went ahead without its index reaches it only from its home.
+	if waitingOn == nil && next == 0 && !s.hearsEveryShard(ctx, user) {
+		list.Incomplete = "Part of the ledger does not answer, so this list may lack jobs, paid ones too. Fetch a job by its ID before you ask under a new one."
 	}
 	for bytes := 0; limit > 0 && bytes < pageBytes; limit -= jobsPerStep {
 		var step []client.Listed

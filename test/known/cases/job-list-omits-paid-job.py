@@ -1,4 +1,4 @@
-"""The list of an analyst's jobs leaves out a paid one, with no sign that anything is missing.
+"""The list of an analyst's jobs leaves out a paid one, and can only say that it may.
 
 Six nodes hold two shards. Shard 0, which has ann's index, loses its majority, and she pays for a job on
 shard 1. Shard 1 then loses its majority, and shard 0 gets its own back. In the control the index is up
@@ -32,5 +32,5 @@ def listing() -> Any:
     return code == 200 and reply
 
 
-listed = [job["id"] for job in until(listing)["jobs"]]
-verdict("paid" in listed, f"ann has paid for a job, and her list has {listed}")
+page = until(listing)
+verdict(any(job["id"] == "paid" for job in page["jobs"]), f"ann has paid for a job, and her list is {page}")

@@ -21,13 +21,13 @@ export async function jobsPage({ argument: id, signal }) {
   async function load(before = "", newer = []) {
     loading.abort();
     const page = await get(`/v1/jobs?${new URLSearchParams({ before })}`, AbortSignal.any([signal, (loading = new AbortController()).signal]));
-    list = { jobs: [...newer, ...page.jobs], next: page.next };
+    list = { jobs: [...newer, ...page.jobs], next: page.next, incomplete: before ? list.incomplete : page.incomplete };
     draw();
   }
   function draw() {
-    const { jobs, next } = list;
-    refill(place, [...cancelling.values()], el("section.card.tall",
-      table(["Submitted", "State", ["Query", "wide"], "Days", ["Charged (ρ)", "number"], ""], jobs.map(row), "You have run no jobs yet."),
+    const { jobs, next, incomplete } = list;
+    refill(place, [...cancelling.values()], incomplete && notice("warn", incomplete), el("section.card.tall",
+      table(["Submitted", "State", ["Query", "wide"], "Days", ["Charged (ρ)", "number"], ""], jobs.map(row), incomplete ? "None can be listed now." : "You have run no jobs yet."),
       next && el("div", button("Older jobs", () => load(next, jobs).catch(showFailure(place)), { id: "older" }))));
   }
   const refresh = () => load().catch(showFailure(place));
