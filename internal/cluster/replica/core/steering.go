@@ -22,13 +22,16 @@ type seat struct {
 func nextChange(self uint64, seats []seat, wanted []NodeID, offered map[NodeID]uint64) []*pb.ConfChangeSingle {
 	surplus := func(s seat) bool { return s.gone || !slices.Contains(wanted, nodeOf(s.id)) }
 	var voters int
-	var ready, outgoing *seat
+	var ready, replaced, outgoing *seat
 	for i, s := range seats {
 		switch {
 		case s.learner && surplus(s):
 			return changes(pb.ConfChangeRemoveNode, s.id)
 		case s.learner && s.caughtUp:
-			ready = &seats[i]
+			// A node runs one replica at a time, so it never gets a second vote.
+			if old := voterOn(seats, nodeOf(s.id)); old == nil || old.gone {
+				ready, replaced = &seats[i], old
+			}
 		case !s.learner:
 			voters++
 			if s.id != self && surplus(s) && (outgoing == nil || s.uselessness() > outgoing.uselessness()) {
@@ -44,11 +47,20 @@ func nextChange(self uint64, seats []seat, wanted []NodeID, offered map[NodeID]u
 	switch {
 	case outgoing != nil && voters > len(wanted) && canSpare(self, seats, outgoing.id):
 		return changes(pb.ConfChangeRemoveNode, outgoing.id)
+	case replaced != nil:
+		return append(changes(pb.ConfChangeAddNode, ready.id), changes(pb.ConfChangeRemoveNode, replaced.id)...)
 	case ready != nil && outgoing != nil && voters == len(wanted):
 		return append(changes(pb.ConfChangeAddNode, ready.id), changes(pb.ConfChangeRemoveNode, outgoing.id)...)
 	case ready != nil:
 		// If the leader itself is surplus it hands over, and its successor removes it.
 		return changes(pb.ConfChangeAddNode, ready.id)
+	}
+	return nil
+}
+
+func voterOn(seats []seat, node NodeID) *seat {
+	if i := slices.IndexFunc(seats, func(s seat) bool { return !s.learner && nodeOf(s.id) == node }); i >= 0 {
+		return &seats[i]
 	}
 	return nil
 }
