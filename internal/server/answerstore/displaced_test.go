@@ -143,3 +143,17 @@ func TestAFileThatIsAwayForAMomentKeepsItsAnswers(t *testing.T) {
 	c.open(1, disk)
 	c.getAll(1)
 }
+
+func TestNothingIsDeletedWhileTheFolderIsAnother(t *testing.T) {
+	s := newRealShelf(t)
+	handedOver := s.newRecord()
+	must(t, errors.Join(s.write([]record{handedOver}), s.remove(keysOf([]record{handedOver}))))
+	must(t, errors.Join(os.Rename(s.dir, s.dir+".away"), os.Mkdir(s.dir, 0o700)))
+	// The index keeps working, as it does if the other folder has one too.
+	must(t, os.Symlink(filepath.Join(s.dir+".away", indexName), filepath.Join(s.dir, indexName)))
+	s.replace(1, s.newRecord())
+	err := s.reclaim()
+	if _, gone := os.Stat(s.segments.path(1)); gone != nil || err == nil {
+		t.Fatalf("reclaiming gave %v, and the other folder's file %v", err, gone)
+	}
+}

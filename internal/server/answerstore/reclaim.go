@@ -69,6 +69,9 @@ func (s *shelf) delete(segments []uint32) error {
 	if len(segments) == 0 {
 		return nil
 	}
+	if err := s.checkFolder(); err != nil {
+		return err
+	}
 	for _, segment := range segments {
 		s.index.forget(segment)
 	}
@@ -84,6 +87,9 @@ func (s *shelf) delete(segments []uint32) error {
 	for _, segment := range segments {
 		if slices.Contains(displaced, segment) {
 			continue // the file with that name may have other records, which the next start indexes
+		}
+		if err := s.checkFolder(); err != nil { // the flush took time
+			return err
 		}
 		if err := s.segments.fs.Remove(s.segments.path(segment)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err

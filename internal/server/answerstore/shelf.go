@@ -303,14 +303,19 @@ func (s *shelf) append(v *visit, records []record) error {
 	return s.checked(err)
 }
 
-// appendHere writes into no folder but the one that the index describes.
-func (s *shelf) appendHere(data []byte) (location, error) {
+// checkFolder fails unless the folder is the one that the index describes.
+func (s *shelf) checkFolder() error {
 	fs := s.segments.fs
 	_, err := fs.Stat(fs.PathJoin(s.segments.dir, fmt.Sprintf(idNamePattern, s.folder)))
 	if errors.Is(err, os.ErrNotExist) {
-		err = errors.New("the folder of answers was emptied, moved or replaced: put it back, or restart the node")
+		return errors.New("the folder of answers was emptied, moved or replaced: put it back, or restart the node")
 	}
-	if err != nil {
+	return err
+}
+
+// appendHere writes into no other folder.
+func (s *shelf) appendHere(data []byte) (location, error) {
+	if err := s.checkFolder(); err != nil {
 		return location{}, err
 	}
 	return s.segments.append(data)
