@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -80,6 +81,15 @@ func TestAFileThatIsPutBackIsNeitherOverwrittenNorDeleted(t *testing.T) {
 		later := s.store()
 		s.restart()
 		s.want(old, later)
+	})
+	t.Run("over a closed file", func(t *testing.T) {
+		s := newRealShelf(t)
+		first, second, lost := s.newRecord(), s.newRecord(), s.store()
+		s.restart()
+		s.replace(1, slices.Concat(first, second))
+		must(t, errors.Join(s.write([]record{lost}), s.reclaim()))
+		s.restart()
+		s.want(first, second, lost)
 	})
 	t.Run("over the open file", func(t *testing.T) {
 		s := newRealShelf(t)

@@ -72,6 +72,7 @@ func (s *shelf) delete(segments []uint32) error {
 	if err := s.checkFolder(); err != nil {
 		return err
 	}
+	usages := s.index.segmentUsages()
 	for _, segment := range segments {
 		s.index.forget(segment)
 	}
@@ -85,7 +86,8 @@ func (s *shelf) delete(segments []uint32) error {
 	displaced := s.segments.displaced
 	s.writing.Unlock()
 	for _, segment := range segments {
-		if slices.Contains(displaced, segment) {
+		info, err := s.segments.fs.Stat(s.segments.path(segment))
+		if slices.Contains(displaced, segment) || err == nil && info.Size() != int64(usages[segment].indexed) {
 			continue // the file with that name may have other records, which the next start indexes
 		}
 		if err := s.checkFolder(); err != nil { // the flush took time
