@@ -2,7 +2,6 @@ package operations
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"ration/client"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
-	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
 )
 
@@ -111,27 +109,4 @@ func TestNodesThatWentBackToTheirDisksByThemselvesCanBeRemoved(t *testing.T) {
 	})
 	c.Run("cluster", "drain", "2")
 	c.Run("cluster", "remove", "2", "--wait", "2m")
-}
-
-func TestANodeGoesOverToItsMarkFileWhenThatIsMounted(t *testing.T) {
-	c := clustertest.Start(t, clustertest.Options{Configure: func(config *node.Config) { config.MarkFile = "marks/mark" }})
-	c.AwaitHealthy()
-	c.Kill(1)
-	dir := filepath.Join(c.ConfigDir(1), "marks")
-	before, err := os.ReadFile(filepath.Join(dir, "mark"))
-	must(t, err)
-	must(t, os.Rename(dir, dir+".unmounted"))
-	c.Restart(1)
-	c.AwaitHealthy()
-	swap(t, dir, dir+".unmounted")
-	clustertest.Await(t, func() error {
-		if now, err := os.ReadFile(filepath.Join(dir, "mark")); err != nil || bytes.Equal(now, before) {
-			return errors.Join(errors.New("the mark has not moved"), err)
-		}
-		return nil
-	})
-	c.AwaitHealthy()
-	if _, err := os.Stat(filepath.Join(c.Node(1).Dir, "replica", "set-aside")); err == nil {
-		t.Error("the node gave up its data")
-	}
 }

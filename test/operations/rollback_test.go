@@ -11,12 +11,10 @@ import (
 	"time"
 
 	"ration/client"
-	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/schema"
-	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
 )
 
@@ -142,21 +140,12 @@ func TestAMachineThatRanAfterARollbackIsReportedWhenItIsExposed(t *testing.T) {
 // Node 1 heals on its mount point. Its disk then exposes node 2, before it has a vote there.
 func TestALateDiskThatExposesARollbackFreezesNothing(t *testing.T) {
 	for _, lostJobs := range []int{2, 60} { // so that either history is the longer
-		t.Run(fmt.Sprint(lostJobs), func(t *testing.T) { mountAfterARollback(t, lostJobs, false) })
+		t.Run(fmt.Sprint(lostJobs), func(t *testing.T) { mountAfterARollback(t, lostJobs) })
 	}
 }
 
-// The mark file that is mounted is an earlier release's, so it refuses every disk that it does not name.
-func TestANodeGoesBackToItsMountPointWithTheMarkThatItHadThere(t *testing.T) {
-	mountAfterARollback(t, 2, true)
-}
-
-func mountAfterARollback(t *testing.T, lostJobs int, lateMark bool) {
-	cluster := clustertest.Start(t, clustertest.Options{Configure: func(config *node.Config) {
-		if lateMark && filepath.Base(config.DataDir) == "node1" {
-			config.MarkFile = "marks/mark"
-		}
-	}})
+func mountAfterARollback(t *testing.T, lostJobs int) {
+	cluster := clustertest.Start(t, clustertest.Options{})
 	days := loadVisits(t, cluster)
 	cluster.AwaitHealthy()
 	cluster.Kill(3)
@@ -170,20 +159,12 @@ func mountAfterARollback(t *testing.T, lostJobs int, lateMark bool) {
 	restore()
 	cluster.Restart(3)
 	cluster.AwaitServing(3)
-	late := []string{cluster.Node(1).Dir}
-	if lateMark {
-		late = append(late, filepath.Join(cluster.ConfigDir(1), "marks"))
-		must(t, os.Truncate(filepath.Join(late[1], "mark"), raftlog.MarkBytes))
-	}
-	for _, dir := range late {
-		must(t, os.Rename(dir, dir+".unmounted"))
-	}
+	dir := cluster.Node(1).Dir
+	must(t, os.Rename(dir, dir+".unmounted"))
 	cluster.Restart(1)
 	cluster.AwaitHealthy()
 	cluster.Signal(1, syscall.SIGSTOP)
-	for _, dir := range late {
-		swap(t, dir, dir+".unmounted")
-	}
+	swap(t, dir, dir+".unmounted")
 	cluster.Signal(1, syscall.SIGCONT)
 
 	awaitProblem(t, cluster.Through(3), "has put their charges back")

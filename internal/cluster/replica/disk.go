@@ -72,10 +72,6 @@ func (h *Host) lock() (io.Closer, error) {
 }
 
 func (h *Host) openMarkFile() (raftlog.File, error) {
-	if h.config.TakenMarkFile != nil {
-		h.markFileTaken.Store(true)
-		return h.config.TakenMarkFile, nil
-	}
 	fs := h.config.FS
 	folder, err := raftlog.MakeFolder(fs, fs.PathDir(h.config.MarkFile))
 	if err != nil {
@@ -83,19 +79,6 @@ func (h *Host) openMarkFile() (raftlog.File, error) {
 	}
 	file, _, err := folder.Open(fs.PathBase(h.config.MarkFile))
 	return file, err
-}
-
-// TakeMarkFile returns the mark file of a Host that has started. It is the caller's to close, after the Host.
-func (h *Host) TakeMarkFile() raftlog.File {
-	h.markFileTaken.Store(true)
-	return h.markFile
-}
-
-func (h *Host) closeMarkFile() error {
-	if h.markFileTaken.Load() {
-		return nil
-	}
-	return h.markFile.Close()
 }
 
 // setAside leaves the node with no data, and a mark that stops it from founding.

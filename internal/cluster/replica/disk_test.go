@@ -282,25 +282,7 @@ func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 // and each of the others gives its seat to the empty disk.
 func TestDisksThatComeBackWholeAreKept(t *testing.T) {
 	t.Parallel()
-	mountLate(t, "/config", nil)
-}
-
-func TestDisksThatComeBackWholeAreKeptThoughTheirMarksWereLateToo(t *testing.T) {
-	t.Parallel()
-	mountLate(t, "/roster", func(_ *replicatest.Node, config *replica.Config) {
-		config.RosterDir = "/roster"
-		_, err := raftlog.MakeFolder(config.FS, config.RosterDir)
-		must(t, err)
-	})
-}
-
-// mountLate leaves the late nodes only one of their folders.
-func mountLate(t *testing.T, present string, configure func(*replicatest.Node, *replica.Config)) {
-	c := startCounters(t, replicatest.Options{Nodes: 5, Placement: replica.Placement{0: {3, 1, 2}, 1: {4, 5, 1}, 2: {5, 4, 2}}, Configure: configure})
-	carry := func(from, to vfs.FS) {
-		_, err := vfs.Clone(from, to, present, present)
-		must(t, err)
-	}
+	c := startCounters(t, replicatest.Options{Nodes: 5, Placement: replica.Placement{0: {3, 1, 2}, 1: {4, 5, 1}, 2: {5, 4, 2}}})
 	settleOthers := func() {
 		c.settle(1, 4, 5, 1)
 		c.settle(2, 5, 4, 2)
@@ -314,7 +296,8 @@ func mountLate(t *testing.T, present string, configure func(*replicatest.Node, *
 	for _, node := range []replica.NodeID{1, 2} {
 		c.Kill(node)
 		late[node], c.Disks[node] = c.Disks[node], vfs.NewCrashableMem()
-		carry(late[node], c.Disks[node])
+		must(t, c.Disks[node].MkdirAll("/config", 0o700))
+		must(t, vfs.CopyAcrossFS(late[node], replicatest.MarkFile, c.Disks[node], replicatest.MarkFile))
 	}
 	c.Start(1)
 	c.Start(2)
@@ -322,7 +305,7 @@ func mountLate(t *testing.T, present string, configure func(*replicatest.Node, *
 	c.Stop(1)
 	c.Stop(2)
 	for node, disk := range late {
-		carry(c.Disks[node], disk)
+		must(t, vfs.CopyAcrossFS(c.Disks[node], replicatest.MarkFile, disk, replicatest.MarkFile))
 		c.Disks[node] = disk
 		c.Start(node)
 	}

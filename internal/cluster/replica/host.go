@@ -63,10 +63,6 @@ type Config struct {
 	// MarkFile is created and kept up to date by the Host. It must be outside the
 	// node's data folder, so that it shows when that is emptied or restored.
 	MarkFile string
-	// TakenMarkFile, if set, is from an earlier Host's TakeMarkFile. It is used in place of what MarkFile names now, and left open.
-	TakenMarkFile raftlog.File
-	// RosterDir, if MarkFile's disk may be mounted late, is a folder that the node never runs without.
-	RosterDir string
 	// The cluster began with nodes 1 to FirstNodes, and with the placement Founding.
 	// It is founded once all of those are up and blank.
 	FirstNodes int
@@ -107,8 +103,6 @@ type Host struct {
 	mender   atomic.Pointer[mender]  // nil unless their states are being fetched
 	markFile raftlog.File
 	memory   *machineMemory
-
-	markFileTaken atomic.Bool
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
@@ -161,7 +155,7 @@ func (h *Host) Start() error {
 	h.mutex.Unlock()
 	err = h.begin(nil)
 	if err != nil && !MayPass(err) && !errors.Is(err, raftlog.ErrStateLost) {
-		return errors.Join(err, h.closeMarkFile(), lock.Close())
+		return errors.Join(err, h.markFile.Close(), lock.Close())
 	}
 	h.tasks.Go(h.tick)
 	h.tasks.Go(h.tellWatchers)
@@ -328,7 +322,7 @@ func (h *Host) repair(cause error) error {
 // supervise keeps a session going. failure is why the first did not begin, if it didn't.
 func (h *Host) supervise(lock io.Closer, failure error) {
 	defer lock.Close()
-	defer func() { _ = h.closeMarkFile() }() // every write was synced
+	defer h.markFile.Close()
 	defer h.memory.close()
 	if failure != nil && !h.restart(failure) {
 		return

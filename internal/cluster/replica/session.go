@@ -104,7 +104,6 @@ func (s *session) open() (err error) {
 		Self: config.Transport.Self(), Log: s.log, Stores: s.db, Network: config.Transport, Runner: s, Router: s.host.router,
 		Machine: config.Machine, Random: random, Logger: config.Logger, ConfirmWait: config.ConfirmWait,
 		FirstNodes: config.FirstNodes, Founding: config.Founding, MayFound: config.MayFound, Placement: placement, NoProbation: config.NoProbation,
-		Roster:          s.host.enrol(s.log.Mark().Disk),
 		CheckpointBytes: int(min(checkpointBytesPerCore*int64(runtime.GOMAXPROCS(0)), mostCheckpointBytes, config.SegmentBytes)),
 	})
 	return err

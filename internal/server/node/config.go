@@ -122,14 +122,6 @@ func (c Config) Resolved(dir string) Config {
 	return c
 }
 
-// rosterDir is the configuration folder, unless the mark is there too, and so can't be late.
-func (c Config) rosterDir(dir string) string {
-	if filepath.Dir(c.MarkFile) == filepath.Clean(dir) {
-		return ""
-	}
-	return dir
-}
-
 func (c Config) validate(dir string) error {
 	host, _, err := net.SplitHostPort(c.Listen)
 	switch {

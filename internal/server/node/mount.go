@@ -12,7 +12,6 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
-	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/transport"
 )
 
@@ -36,16 +35,12 @@ func (n *node) watchDisk(ctx context.Context, stop context.CancelCauseFunc) {
 		switch {
 		case emptied || hidden && n.mayLeaveDisk(ctx, &tries):
 			n.logger.Warn("data_dir was emptied, moved or mounted over; starting again with what is there now")
-			n.left.noteLeft(n.host.Status(), n.host.TakeMarkFile())
+			n.left.noteLeft(n.host.Status())
 			stop(errStartAgain)
 			return
 		case !hidden && n.needsLeftFolder(ctx):
 			n.logger.Warn("a group has no majority without the folder that this node has left; going back to it until the cluster can spare it")
 			n.left.inUse = true
-			stop(errStartAgain)
-			return
-		case !hidden && !n.left.inUse && n.markWasMounted():
-			n.logger.Warn("mark_file was replaced or mounted over; starting again with what is there now")
 			stop(errStartAgain)
 			return
 		case hidden && !waiting:
@@ -63,21 +58,6 @@ func (n *node) folderState() (hidden, emptied bool) {
 	}
 	present, err := os.Stat(filepath.Join(n.config.DataDir, n.ownerFile()))
 	return errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(claimed, present), false
-}
-
-// markWasMounted reports whether mark_file now names another file, which knows this disk and would so go stale.
-// One that does not know it could refuse it, and waits for its own disk to be mounted.
-func (n *node) markWasMounted() bool {
-	if present, err := os.Stat(n.config.MarkFile); err != nil || os.SameFile(n.claimedMark, present) {
-		return false
-	}
-	file, err := os.Open(n.config.MarkFile)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	disk, _ := n.host.Disk()
-	return raftlog.Knows(file, disk)
 }
 
 // mayLeaveDisk is true for one node at a time: each says that it is leaving before it asks the others.

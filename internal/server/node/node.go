@@ -47,8 +47,7 @@ type node struct {
 	started     time.Time
 	stopping    atomic.Bool
 	leavingDisk atomic.Bool
-	left        *leftFolder // only the start of a run and watchDisk use it
-	claimedMark os.FileInfo
+	left        *leftFolder // only claimDisk and watchDisk use it
 	metrics     *metrics
 	admission   *admission.Controller
 	transport   *transport.Transport
@@ -132,13 +131,12 @@ func run(ctx context.Context, dir string, scanCores int, left *leftFolder) (err 
 		return err
 	}
 	defer n.transport.Close()
-	claim := func() error { return n.claimDisk(identity) }
-	if err := claim(); replica.MayPass(err) {
+	claim := func() error { return n.claimDisk(dir, identity) }
+	if err := claim(); mayPass(err) {
 		return n.standBy(ctx, clients, err, claim)
 	} else if err != nil {
 		return err
 	}
-	n.claimedMark, _ = os.Stat(n.config.MarkFile) // if it is missing, any that comes is another
 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -167,7 +165,7 @@ func run(ctx context.Context, dir string, scanCores int, left *leftFolder) (err 
 
 	first := n.catalog.FirstView()
 	n.host = replica.New(replica.Config{
-		Dir: replicaFolder, MarkFile: n.config.MarkFile, TakenMarkFile: n.left.markFileInUse(), RosterDir: n.config.rosterDir(dir),
+		Dir: replicaFolder, MarkFile: n.config.MarkFile,
 		FirstNodes: len(first.Nodes), Founding: first.Placement,
 		Nodes:     func() []replica.NodeID { return slices.Collect(maps.Keys(n.catalog.View().Peers())) },
 		MayFound:  func() bool { return n.catalog.View().Version == 1 && n.foundingRecord(dir) == "" },

@@ -34,13 +34,16 @@ func (n *node) ownerFile() string {
 //
 // The node then works inside that folder and not by its path, so that it writes nothing
 // to a disk which is mounted there later.
-func (n *node) claimDisk(identity Identity) error {
+func (n *node) claimDisk(dir string, identity Identity) error {
 	own := n.ownerFile()
 	if n.left.inUse {
 		if n.left.enter(own) {
 			return nil
 		}
 		n.left.forget()
+	}
+	if err := n.checkMarkIsThere(dir, identity); err != nil {
+		return err
 	}
 	if err := checkOwner(n.config, own, identity); err != nil {
 		return err

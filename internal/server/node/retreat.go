@@ -9,7 +9,6 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
-	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/transport"
 )
 
@@ -21,38 +20,23 @@ const retreatAfter = 3 * time.Second
 
 // A leftFolder is the hidden folder that the node has last left. It outlasts a run, since no path leads there.
 type leftFolder struct {
-	root     *os.Root     // nil if there is none
-	markFile raftlog.File // that it ran with, which may be hidden too
+	root     *os.Root // nil if there is none
 	replicas []replica.Status
 	inUse    bool // the node has gone back to it
 }
 
 // noteLeft takes the working directory. If that cannot be opened, there is no way back.
-func (f *leftFolder) noteLeft(replicas []replica.Status, markFile raftlog.File) {
-	if f.inUse {
-		f.markFile = nil // it is the same, and must stay open
-	}
+func (f *leftFolder) noteLeft(replicas []replica.Status) {
 	f.forget()
 	f.root, _ = os.OpenRoot(".")
-	f.replicas, f.markFile = replicas, markFile
+	f.replicas = replicas
 }
 
 func (f *leftFolder) forget() {
 	if f.root != nil {
 		_ = f.root.Close() // nothing was written
 	}
-	if f.markFile != nil {
-		_ = f.markFile.Close() // every write was synced
-	}
 	*f = leftFolder{}
-}
-
-// markFileInUse is nil unless the node has gone back.
-func (f *leftFolder) markFileInUse() raftlog.File {
-	if !f.inUse {
-		return nil
-	}
-	return f.markFile
 }
 
 // enter makes the folder the working directory, unless it has lost its owner's name.

@@ -23,6 +23,8 @@ const standByInterval = 2 * time.Second
 // errStartAgain ends a run whose disk has changed, or may now work.
 var errStartAgain = errors.New("the node must start again")
 
+func mayPass(fault error) bool { return replica.MayPass(fault) || errors.Is(fault, errNoMark) }
+
 // standBy is all that a node does while it cannot open its data for a fault of the disk.
 // It tells clients and peers why, until claim no longer meets such a fault.
 func (n *node) standBy(ctx context.Context, clients net.Listener, fault error, claim func() error) error {
@@ -55,7 +57,7 @@ func (n *node) standBy(ctx context.Context, clients net.Listener, fault error, c
 	}
 	defer server.Close()
 	go func() { _ = server.Serve(clients) }() // until Close
-	for ; replica.MayPass(fault); fault = claim() {
+	for ; mayPass(fault); fault = claim() {
 		select {
 		case <-ctx.Done():
 			return nil

@@ -24,8 +24,6 @@ type Config struct {
 	Runner  Runner
 	Router  *Router
 	Machine MachineFactory
-	// Roster has disks that this machine is known to have had, which the mark file may lack.
-	Roster []uint64
 	// The cluster began with nodes 1 to FirstNodes, and with the placement Founding.
 	FirstNodes int
 	Founding   Placement

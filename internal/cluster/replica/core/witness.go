@@ -147,12 +147,8 @@ func (n *Node) answerChallenge(from NodeID, remembered raftlog.Mark, ancestry []
 // superseded reports whether a voter on this node joined a group after all that this
 // disk's replica has applied. A node creates a replica only when it has none, so that
 // voter was on a later disk. A stale peer can only show voters from earlier entries.
-// A later disk that the mark file or the roster knows is no sign that the machine was rolled back.
+// A later disk that the mark file knows is no sign that the machine was rolled back.
 func (n *Node) superseded(sightings []byte) bool {
-	known := slices.DeleteFunc(slices.Clone(n.Roster), func(disk uint64) bool { return disk == n.Log.Mark().Disk })
-	for _, other := range n.Log.OtherDisks() {
-		known = append(known, other.Disk)
-	}
 	for {
 		var seen sighting
 		size, err := binary.Decode(sightings, binary.LittleEndian, &seen)
@@ -160,7 +156,7 @@ func (n *Node) superseded(sightings []byte) bool {
 			return false
 		}
 		sightings = sightings[size:]
-		if slices.ContainsFunc(known, func(disk uint64) bool { return isOnDisk(seen.Replica, disk) }) {
+		if slices.ContainsFunc(n.Log.OtherDisks(), func(other raftlog.Mark) bool { return isOnDisk(seen.Replica, other.Disk) }) {
 			continue
 		}
 		own := n.group(seen.Group).status.Load()

@@ -38,12 +38,6 @@ func MarkOf(folder DiskFolder, markFile io.ReaderAt) (place int, err error) {
 	return place, err
 }
 
-// Knows reports whether a mark file can be read, and has a mark of the disk.
-func Knows(markFile io.ReaderAt, disk uint64) bool {
-	marks, _ := readMarks(markFile)
-	return disk != 0 && slices.ContainsFunc(marks, func(mark Mark) bool { return mark.Disk == disk })
-}
-
 // eachSegment gives visit each file of a log, with the sequence number of its first frame.
 func (f DiskFolder) eachSegment(visit func(name string, data []byte, sequence uint64) error) error {
 	names, err := f.List()

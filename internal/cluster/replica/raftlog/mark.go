@@ -32,7 +32,7 @@ func DecodeMark(data []byte) Mark {
 }
 
 // The mark file begins with the mark of the disk in use. In its format 2, a hash follows each mark,
-// and then come the last marks of the node's other disks, newest first, perhaps forgotten, and zero Marks. A replica lives on
+// and then come the last marks of the node's other disks, newest first, and zero Marks. A replica lives on
 // one disk only, so a disk that comes back with all of its own writes has forgotten nothing, whatever
 // the node did meanwhile. It may only have been mounted late.
 const (
@@ -43,33 +43,18 @@ const (
 // ErrBehindMark is the ErrUntrusted of a log that the mark file refuses.
 var ErrBehindMark = fmt.Errorf("%w: the log does not reach the node's high-water mark", ErrUntrusted)
 
-// forgotten stands in a mark file for the disks whose marks it has lost. No log covers it.
-var forgotten = Mark{Sequence: math.MaxUint64}
-
 // readMarks returns zero Marks for an empty file. A mark that cannot be mended is taken as
-// it is: it is one that the log does not cover, or an older true one. If the file may have lost a disk's mark, forgotten is among them.
+// it is: it is one that the log does not cover, or an older true one.
 func readMarks(file io.ReaderAt) (marks []Mark, err error) {
 	var data [maxMarks * storedMarkBytes]byte
 	if _, err := file.ReadAt(data[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("reading the high-water mark: %w", err)
 	}
-	var unsound bool
 	for encoded := range slices.Chunk(data[:], storedMarkBytes) {
 		mendMark(encoded)
-		mark := DecodeMark(encoded)
-		marks, unsound = append(marks, mark), unsound || mark != Mark{} && !endsInHash(encoded)
-	}
-	if unsound || marks[maxMarks-1] != (Mark{}) {
-		marks = append(marks, forgotten)
+		marks = append(marks, DecodeMark(encoded))
 	}
 	return marks, nil
-}
-
-// isBehind reports whether a mark file refuses the log. One that never met this disk says no
-// more than an empty one: it may have been begun on a mount point, while its own disk was late.
-func (l *Log) isBehind(marks []Mark) bool {
-	mayBeOwn := func(mark Mark) bool { return mark.Disk == l.identity.Disk || mark == forgotten }
-	return marks[0] != Mark{} && slices.ContainsFunc(marks, mayBeOwn) && !slices.ContainsFunc(marks, l.Covers)
 }
 
 // writeMark must follow the log's sync, or a power cut could leave an honest log
@@ -93,7 +78,7 @@ func writeMark(file File, mark Mark, others ...Mark) error {
 // Condemn writes a mark that no log covers, so that the node's present data is
 // never opened again and its next disk is not its original one.
 func Condemn(markFile File) error {
-	return writeMark(markFile, forgotten)
+	return writeMark(markFile, Mark{Sequence: math.MaxUint64})
 }
 
 // Mark is at or after every write that has been reported done.
@@ -113,12 +98,9 @@ func (l *Log) OtherDisks() []Mark { return l.otherDisks }
 // takeOverMarks puts this disk's mark first in the file, and keeps those of the others.
 func (l *Log) takeOverMarks(marks []Mark) error {
 	l.marked.Store(l.sequence)
-	hasForgotten := slices.Contains(marks, forgotten)
 	l.otherDisks = slices.DeleteFunc(marks, func(mark Mark) bool { return mark.Disk == 0 || mark.Disk == l.identity.Disk })
 	others := make([]Mark, maxMarks-1)
-	if kept := copy(others, l.otherDisks); hasForgotten && kept < len(others) {
-		others[kept] = forgotten
-	}
+	copy(others, l.otherDisks)
 	return writeMark(l.config.MarkFile, l.Mark(), others...)
 }
 

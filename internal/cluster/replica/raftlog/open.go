@@ -28,7 +28,7 @@ func (l *Log) open() error {
 	l.marked.Store(l.sequence)
 	if mark := marks[0]; l.identity == nil {
 		l.identity = &Identity{Disk: l.config.Random(), Original: mark == Mark{}}
-	} else if l.isBehind(marks) {
+	} else if mark != (Mark{}) && !slices.ContainsFunc(marks, l.Covers) {
 		return ErrBehindMark
 	}
 	if l.identity.Format == formatGroups && len(l.Groups()) > 0 {
