@@ -273,3 +273,17 @@ func TestEverBetterAnswersDoNotSlowTheSearchForOne(t *testing.T) {
 		t.Errorf("a search makes %d allocations after 2 answers, and %d after 300", few, many)
 	}
 }
+
+func TestAJobWhoseSourceALoadHasJustOutdatedIsSentAgainAndNotQueued(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	paid, job := newJob("paid", 0, 6, 10), newJob("impatient", 0, 6, 10)
+	job.Fingerprint, job.Reuse, job.PatienceMillis = paid.Fingerprint, true, 0
+	c.wantState(c.submit(paid), pb.State_STATE_ANSWERED)
+	c.change(func(version uint64, dataset *pb.DatasetChange) {
+		dataset.Changes = []*pb.DayChange{{Last: 6, Version: version}}
+	})
+	if reply := c.await(c.begin(job)); reply.Status != pb.Status_STATUS_BEHIND { // its entry comes just after the load's
+		t.Fatalf("it got %v, and is %v", reply.Status, pb.Decode[pb.Record](reply.Record).GetState())
+	}
+	c.wantState(c.submit(job), pb.State_STATE_ANSWERED)
+}

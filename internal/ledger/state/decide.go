@@ -37,6 +37,9 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	case s.format >= FormatV3 && decide.Obstacle == nil && pinOf(decide).Version != s.DataVersion(job.Claim):
 		// A load has come between, and only a node can name its content.
 		return Result{Status: pb.Status_STATUS_BEHIND}
+	case s.format >= FormatV3 && arrives && decide.Readable != nil && s.SourceFor(job) == nil:
+		// A load or a policy has come between, and nobody has asked whether it can pay.
+		return Result{Status: pb.Status_STATUS_BEHIND}
 	case arrives && !s.listNewJob(job):
 		return Result{Status: pb.Status_STATUS_CONFLICT}
 	case arrives && s.hasOutlivedToken(job):
