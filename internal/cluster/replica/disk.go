@@ -14,7 +14,7 @@ import (
 )
 
 // Under Config.Dir. Data that cannot be trusted is moved and not deleted, in case
-// it is all that an operator has left. Only the latest is kept.
+// it is all that an operator has left. The latest is at setAsideName, and earlier ones get a number.
 const (
 	lockName     = "lock"
 	currentName  = "current"
@@ -101,11 +101,28 @@ func (h *Host) moveAside(folder string) error {
 	if _, err := fs.Stat(folder); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	if err := fs.RemoveAll(aside); err != nil {
+	if err := vacate(fs, aside); err != nil {
 		return err
 	}
 	if err := fs.Rename(folder, aside); err != nil {
 		return err
 	}
 	return raftlog.DiskFolder{FS: fs, Path: h.config.Dir}.Sync()
+}
+
+// vacate renames what is at a path, if anything, by adding the first unused number.
+func vacate(fs vfs.FS, path string) error {
+	_, err := fs.Stat(path)
+	free := path
+	for number := 1; err == nil; number++ {
+		free = fmt.Sprint(path, ".", number)
+		_, err = fs.Stat(free)
+	}
+	if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if free == path {
+		return nil
+	}
+	return fs.Rename(path, free)
 }

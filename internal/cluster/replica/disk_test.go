@@ -381,3 +381,37 @@ func TestAStateThatNobodyHasCostsNoOtherGroupItsVote(t *testing.T) {
 	c.add(3, 0, 1, 0)
 	c.verify(3)
 }
+
+// A wrong mark refuses the node's data, and then the empty folder that took its place.
+func TestWhatIsSetAsideDisplacesNothing(t *testing.T) {
+	t.Parallel()
+	c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replicatest.Spread(1, 3, 3)})
+	c.add(1, 0, 5, 0)
+	c.settle(0, 1, 2, 3)
+	c.Kill(1)
+	c.Kill(3)
+	var logs []string
+	firstSegment := func(folder string) string {
+		names, err := c.Disks[2].List(folder + "/log")
+		must(t, err)
+		file, err := c.Disks[2].Open(folder + "/log/" + slices.Min(names))
+		must(t, err)
+		data, err := io.ReadAll(file)
+		must(t, errors.Join(err, file.Close()))
+		return string(data)
+	}
+	for range 3 {
+		c.Kill(2)
+		logs = append(logs, firstSegment(replicatest.DataDir+"/current"))
+		marks, err := c.Disks[2].OpenReadWrite(replicatest.MarkFile, vfs.WriteCategoryUnspecified)
+		must(t, err)
+		_, err = marks.WriteAt(append(raftlog.Mark{Disk: 1, Boot: 1, Sequence: 1}.Append(nil), make([]byte, 512)...), 0)
+		must(t, errors.Join(err, marks.Sync(), marks.Close()))
+		c.Start(2)
+	}
+	for i, name := range []string{"set-aside.1", "set-aside.2", "set-aside"} {
+		if firstSegment(replicatest.DataDir+"/"+name) != logs[i] {
+			t.Errorf("%s does not hold log %d", name, i+1)
+		}
+	}
+}
