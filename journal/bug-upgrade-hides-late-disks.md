@@ -17,8 +17,7 @@ the folder before it opens that copy, and counts it as its first.
 **A try that failed.** With that alone, two nodes that were added before the catalog had recorded the upgrade could never be removed without `--lose`: they too were given a first disk.
 Now only nodes that an earlier release added get one.
 
-**What it broke.** The tester of this fix founded a cluster from the folders of an earlier `init`. Its nodes were given first disks that they never had, and could not be removed without `--lose`.
-Those are now dropped if this release makes the first change after the founding (`TestNoDiskIsAwaitedIfAnEarlierReleaseOnlyWroteTheConfiguration`).
+**What it broke.** A cluster that was founded from the folders of an earlier `init` [awaited disks that never were](bug-old-init-awaits-disks-that-never-were.md).
 
 **Cost.** Nodes that 0.2.0 added and never ran count as having left a disk. If as many start together as an answer has copies, their removal needs `--lose answers`.
 
