@@ -100,11 +100,13 @@ func (s *Store) persist(ctx context.Context, dataset *catalog.Dataset, draft Dra
 		if now != nil && now.Overtaken(draft.Days, draft.Base) {
 			return now.CheckBase(draft.Days, draft.Base)
 		}
+		// An attempt asks only the nodes that are up when it begins, so a slow one says nothing of the present.
+		isLast := !deadline.IsZero() && time.Now().After(deadline)
 		err := attempt()
 		if deadline.IsZero() {
 			deadline = time.Now().Add(patience)
 		}
-		if time.Now().After(deadline) || !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrIncomplete) {
+		if isLast || !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrIncomplete) {
 			return err
 		}
 		select {

@@ -67,6 +67,21 @@ func TestASlowFirstAttemptLeavesTimeForAnother(t *testing.T) {
 	}))
 }
 
+func TestASlowAttemptThatBeganInAPartitionIsNotTheLast(t *testing.T) {
+	c, attempts := newCluster(t, 1, 1), 0
+	c.must(c.stores[1].persist(t.Context(), c.dataset(), Draft{}, func() error {
+		attempts++
+		switch attempts {
+		case 1:
+			return ErrUnavailable
+		case 2:
+			time.Sleep(patience)
+			return ErrIncomplete
+		}
+		return nil
+	}))
+}
+
 func TestLoadDoesNotWaitForAStuckDisk(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	c.Transport(2).Serve(transport.Block, func(ctx context.Context, _ transport.NodeID, _ []byte) ([]byte, error) {
