@@ -4,6 +4,6 @@ Found by the tester of answers and loading. With the header `PAT_ENC_CSN_ID,PAT_
 
 **Cause.** Any name with `pat_` or `patient_` in it matched the weak pattern, and the first match won.
 
-**Fix.** The name must end in that word, or in an ID of it. Where several names match equally well, the draft asks. `TestADraftAsksWhereTheHeaderLeavesADoubt` shows it, and so does the tester's script on a cluster.
+**Fix.** Where several names match equally well, the draft asks. `TestADraftAsksWhereTheHeaderLeavesADoubt` shows it, and so does the tester's script on a cluster.
 
-**Cost.** More drafts leave a header to be filled in.
+**Cost.** More drafts leave a header to be filled in. The first form of the fix also narrowed the pattern, and caused [one bug](bug-draft-protects-amount-paid.md) and [another](bug-draft-misses-doubtful-header.md).

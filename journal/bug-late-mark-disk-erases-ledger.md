@@ -5,5 +5,5 @@ Every node set its sound ledger aside, the cluster froze, and the next restart d
 
 **Cause.** The mark file that was begun on the mount point had never met the true disk, and refused it.
 
-**Fix.** [A node never begins a mark file on a mount point](late-marks.md), which also gives the tests, the cost and the tries that failed.
+**Fix.** [A node that has joined begins no second mark file](late-marks.md), which also gives the tests, the cost and the tries that failed.
 The tester's script, with real mounts, showed the bug before and passes now.

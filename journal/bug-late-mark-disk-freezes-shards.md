@@ -5,5 +5,5 @@
 **Cause.** The groups that kept a majority gave the node's seat to the mount point's folder, and only the hidden mark file knew that disk.
 So the true disk took its peers' sighting of a later one for a rollback, as in [an earlier bug](bug-start-before-mount.md).
 
-**Fix.** [A node never begins a mark file on a mount point](late-marks.md), which also gives the tests, the cost and the tries that failed.
+**Fix.** [A node that has joined begins no second mark file](late-marks.md), which also gives the tests, the cost and the tries that failed.
 The tester's script, with real mounts, showed the bug before and passes now.

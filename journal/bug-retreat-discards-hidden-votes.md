@@ -4,5 +4,5 @@
 
 **Cause.** It returned to the folder by a handle, but opened the mark by its path. That was now the mounted disk's file, which had never met the folder.
 
-**Fix.** [A node never begins a mark file on a mount point](late-marks.md), which also gives the tests, the cost and the tries that failed.
+**Fix.** [A node that has joined begins no second mark file](late-marks.md), which also gives the tests, the cost and the tries that failed.
 The tester's script can no longer set its scene, since the node waits.

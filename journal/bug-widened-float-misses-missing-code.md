@@ -6,4 +6,4 @@ Found by the tester of answers and loading. `999.900024414062` did not match `mi
 
 **Fix.** Beyond the column's own places, only seven digits count. `TestACodeForNoValueIsKnownAfterA32BitFloat` shows it, and so does the tester's script on a cluster.
 
-**Cost.** None.
+**Cost.** Its first form [took a round number for a code](bug-round-million-taken-for-missing.md).

@@ -38,6 +38,9 @@ These came after `c466be6`: one request to an ID, the queue for absent days, reu
 | The same, with `varied:8000:2` | 8 | 3,372; 4,315; 3,796 | 4,001; 4,325; 3,697 |
 | `ac88a05`, granted jobs start in turns | 8 | 5,703; 5,993; 5,908 | 5,697; 6,063; 6,219 |
 | `d1dcb05`, a file of answers is checked at each sync | 8 | 5,558; 5,336; 5,969 | 5,666; 5,801; 6,021 |
+| `e4cc2b2`, a job whose source is outdated is sent round again | 8 | 5,520; 5,954; 5,893 | 5,812; 6,440; 6,013 |
+| All from `1e7ba9c` to `11295b1` | 8 | 5,561; 7,032; 6,308 | 5,932; 6,866; 6,547 |
+| The same, with `varied:8000:2` | 8 | 3,634; 4,151; 3,990 | 3,748; 4,265; 3,899 |
 
 The rows are from different machines, so only a row's two sides compare. On eight shards the fixes cost about 5%, and telling the IDs accounts for that. On one shard no cost shows.
 

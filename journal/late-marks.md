@@ -1,4 +1,4 @@
-# A node never begins a mark file on a mount point
+# A node that has joined begins no second mark file
 
 The manual advises keeping `mark_file` on a second disk. A node that started before that disk was mounted began a second mark file on the bare mount point, and each file then missed what the other had seen.
 Two testers showed nine bugs from that: sound ledgers were set aside, old ones passed, and a second ledger was founded.
@@ -18,6 +18,6 @@ this release configured, whose folder is writable and has no `joined.ID`. So the
 **Cost.** If that disk is lost, the operator has to create the file, where the node used to rejoin by itself. The same goes for a first start from a read-only folder, or from one that an earlier release wrote.
 With the default `mark_file` nothing changes. The job's path is not touched.
 
-**Not closed.** A file that an earlier release left under the mount point still passes for the true one. The README lists that.
+**Not closed.** A file that an earlier release or [a new node](bug-new-nodes-hidden-mark-stops-restart.md) left under the mount point still passes for the true one, and [a reinstalled node](bug-reinstalled-node-refuses-late-disk.md) counts as new. The README lists these.
 
 **Tests.** `TestANodeWaitsForTheDiskOfItsMarkFile` and `TestOnlyANewNodeBeginsAMarkFileOnAnotherDisk`.

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -198,6 +199,20 @@ func TestACodeForNoValueIsKnownAfterA32BitFloat(t *testing.T) {
 	for _, code := range []string{"999.9", "999.900024414062"} {
 		_, _, err := readDays(testSchema(t, column+"}}"), write(t, "id,date,bmi\n"+repeated("%d,20261201,"+code)+repeated("1%d,20261201,25")), Options{Days: december})
 		expectError(t, err, "bmi")
+	}
+}
+
+func TestARoundNumberIsNotTakenForTheCodeBelowIt(t *testing.T) {
+	s := testSchema(t, `columns: {cost: {type: integer, min: 0, max: 2000000, nullable: true, missing: ["999999.99"]}}`)
+	read := func(cost string) column.Rows {
+		days, _, err := readDays(s, write(t, "id,date,cost\n1,20261201,"+cost+"\n"), Options{Days: december})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return days[0]
+	}
+	if reflect.DeepEqual(read("1000000"), read("999999.99")) {
+		t.Error("a million is stored as no value")
 	}
 }
 

@@ -45,7 +45,7 @@ func Draft(path, encoding string, headerLine int64) ([]byte, error) {
 
 // Each list goes from the surest sign to the weakest.
 var (
-	unitPatterns = patterns(`^(patient|person|member|bene|subject|desynpuf)(_?(id|key|number))?$`, `(^|_)(patient|person|member|mrn|pat)(_?(id|key|number|num|nbr|no))?$`)
+	unitPatterns = patterns(`^(patient|person|member|bene|subject|desynpuf)(_?(id|key|number))?$`, `(^|_)(patient|person|member|mrn|pat)(_|$)`)
 	dayPatterns  = patterns(`^(visit|encounter|service|admit|admission)_?(start_)?(date|dt|day)$`, `^(start|date|day|clm_from_dt)$`, `(start|from|admit|visit).*(date|dt|time)`, `(date|_dt)$`, `(^|_)(dat(e|um|a)|fecha)|datum$`)
 	// identifying matches what should not be grouped by, or can't be declared.
 	identifying = regexp.MustCompile(`(^|_)(id|ssn|mrn|name|first|last|address|phone|email|description|notes?|stop|end|dt)$|date|time$`)
@@ -127,6 +127,11 @@ const derivedHelp = `
   # stay: {type: integer, min: 0, max: 60, days_between: [START, STOP]}
 # patients: {key: Id}
 `
+
+// anyFits reports whether some heading matches some pattern.
+func anyFits(header []string, patterns []*regexp.Regexp) bool {
+	return slices.ContainsFunc(header, func(heading string) bool { return likeliest([]string{heading}, patterns) != "" })
+}
 
 // likeliest returns the heading that matches the earliest pattern, if just one does.
 func likeliest(header []string, patterns []*regexp.Regexp) string {

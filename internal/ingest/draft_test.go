@@ -31,9 +31,10 @@ func TestADraftLoadsItsFileAndHoldsNoValue(t *testing.T) {
 func TestADraftAsksWhereTheHeaderLeavesADoubt(t *testing.T) {
 	const asks = `source: "PUT ITS HEADER HERE"`
 	for header, want := range map[string]string{
-		"PAT_ENC_CSN_ID,PAT_ID,CONTACT_DATE":       "unit: {column: pat_id,",
-		"Patient Name,patient_age,MRN,visit_date":  "unit: {column: mrn,",
-		"PAT_ENC_CSN_ID,CONTACT_DATE":              "unit: {column: patient_id, " + asks,
+		"PAT_ENC_CSN_ID,PAT_ID,CONTACT_DATE":       "unit: {column: patient_id, " + asks,
+		"Patient Name,patient_age,MRN,visit_date":  "unit: {column: patient_id, " + asks,
+		"patient_uuid,amount_paid_by_patient,date": "unit: {column: patient_id, " + asks,
+		"patient_uuid,copay,date":                  "unit: {column: patient_uuid,",
 		"staff_member_id,pat_id,visit_date":        "unit: {column: patient_id, " + asks,
 		"patient_id,BIRTH_DATE,CONTACT_DATE":       "day: {column: visit_date, " + asks,
 		"patient_id,Date of Birth,Date of Service": "day: {column: visit_date, " + asks,
@@ -41,6 +42,14 @@ func TestADraftAsksWhereTheHeaderLeavesADoubt(t *testing.T) {
 	} {
 		if text := string(draft("visits", strings.Split(header, ","))); !strings.Contains(text, want) {
 			t.Errorf("%s: the draft lacks %s:\n%s", header, want, text)
+		}
+	}
+}
+
+func TestAHeaderIsKnownThoughSeveralOfItsNamesFit(t *testing.T) {
+	for _, header := range []string{"patient_uuid,appointment_date,birth_date", "patient_id,member_id,claim_date,birth_date"} {
+		if _, err := Draft(write(t, header+"\n"), "", 0); err != nil {
+			t.Errorf("%s: %v", header, err)
 		}
 	}
 }

@@ -40,7 +40,7 @@ func findHeader(top []table.Row) ([]string, error) {
 	}
 	for i, row := range slices.Backward(top) {
 		names := row.Fields
-		hasUnit, hasDay := likeliest(names, unitPatterns) != "", likeliest(names, dayPatterns) != ""
+		hasUnit, hasDay := anyFits(names, unitPatterns), anyFits(names, dayPatterns)
 		if !hasUnit && !hasDay || slices.ContainsFunc(names, isValue) {
 			continue
 		}
@@ -48,7 +48,7 @@ func findHeader(top []table.Row) ([]string, error) {
 		if slices.ContainsFunc(top[:i], func(above table.Row) bool {
 			filled := slices.DeleteFunc(slices.Clone(above.Fields), func(text string) bool { return text == "" })
 			isRecord := slices.ContainsFunc(filled, isDate) && 2*len(filled) > len(names)
-			isSurer := hasUnit != hasDay && likeliest(filled, unitPatterns) != "" && likeliest(filled, dayPatterns) != ""
+			isSurer := hasUnit != hasDay && anyFits(filled, unitPatterns) && anyFits(filled, dayPatterns)
 			return len(above.Fields) == len(names) && (isRecord || isSurer)
 		}) {
 			continue

@@ -175,7 +175,10 @@ func (r *numberReader) code(f *field, text []byte, line int64) (uint32, Problem)
 		return f.column.Null(), whyNull(text)
 	}
 	for _, listed := range f.listed {
-		if listed.value == value && sevenDigits(listed.finely) == sevenDigits(readFinely(text, r.mark, f.column)) {
+		if listed.value != value {
+			continue
+		}
+		if finely := readFinely(text, r.mark, f.column); listed.finely == finely || listed.finely == sevenDigits(finely) {
 			return listed.code, 0
 		}
 	}

@@ -109,7 +109,7 @@ func (v *visitCoder) checkIsNoHeader(row int) error {
 	if !isWord(id) || !isWord(date) {
 		return nil
 	}
-	if names := []string{string(id), string(date)}; likeliest(names, unitPatterns) == "" && likeliest(names, dayPatterns) == "" {
+	if names := []string{string(id), string(date)}; !anyFits(names, unitPatterns) && !anyFits(names, dayPatterns) {
 		others, unreadable := false, false
 		for f := 1; f < len(v.layout.fields); f++ {
 			if text := v.batch.Columns[f][row]; !bytes.Equal(text, date) {
