@@ -7,3 +7,6 @@
 **Fix.** That read is repeated once after a 503, which reaches the next node. In a real outage its failure shows one try later.
 
 **Test.** `TestOutages/prices-behind-a-balancer-with-a-node-cut-off`.
+
+**Still open.** The last retester of the clients cut off two neighbours of six, and Run failed for 40 s in one of two runs: both reads can fall on such nodes. More tries would only move the limit, and were not built.
+`TestOutages/known-no-price-behind-a-balancer-with-two-nodes-cut-off` shows it, and is expected to fail.

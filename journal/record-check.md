@@ -39,7 +39,7 @@ had 25,763 IDs and 110 faults. The faults were kills of one or all nodes, pauses
 
 Power cuts that drop unsynced writes were tried on earlier commits, between `30c3a0d` and `0fc00f0`, by the tester of disks and upgrades: seven runs on loop devices, with 37,160 jobs, and none failed.
 
-## The newest check
+## A third check
 
 A third tester recorded seven runs on `ec3ec8e`, with two checkers: 90,094 jobs, 307,115 requests and 163 faults. The faults were kills, pauses, stops, slow and damaged disks, and partitions.
 The load had six datasets, four policies, long requests and 8,416 jobs that waited. Two small changes of that commit, to a header's sign and to a missing file of answers, were undone afterwards.
@@ -55,3 +55,19 @@ The load had six datasets, four policies, long requests and 8,416 jobs that wait
 | Intervals, privacy, forgeries, rollbacks, founding, upgrades, power cuts | Not checked in these runs |
 
 The outside checker, with `-strict`, ran 54 scenarios on `e617eaf`, and 24 failed. They were put down to its own outdated rules, known issues, the manual's limits and nodes that still ran 0.1.0. For four scenarios that rests on reading alone.
+
+The three bugs in that table have since been fixed.
+
+## The last check
+
+A fourth tester wrote a new checker, and recorded 23 runs on `1e7ba9c`: about 132,000 jobs and 360 faults, on 1 to 25 nodes and 1 to 12 shards. It noticed all nine ways in which a record was spoilt on purpose.
+Another ran it on `64cadbc`, with 8,569 jobs, 32,045 requests and 37 faults. The faults were kills, pauses, cuts, slow links, and power cuts that drop unsynced writes, and in the first runs also empty, old, hung and full disks.
+
+| Promise | Verdict |
+|---|---|
+| No cap is passed, and the audit agrees; all or nothing; paid once; a retry is identical and free | Held |
+| A minority grants nothing; final states, exact counts across loads, limits, revocations, lists | Held |
+| Reuse, and patience | Held, but the checker excuses a second payment or an early end near a fault. [One job in 700 expired](bug-load-expires-impatient-reuser.md) in a case beside those runs, which is fixed. |
+| One ID names one request | Broken during a partition, as is [known](bug-id-names-two-requests.md) |
+| A hold ends in 30 seconds, and a job that fits runs in five minutes | Checked only at the end of each run, where they held. The second is broken [on very slow links](bug-slow-links-elect-no-leader.md). |
+| Fair order, clocks, the end of a token, rollbacks, relays under load | Not checked |

@@ -169,6 +169,15 @@ func TestMidnightsThatStayOnTheirDateAreNoRealTimes(t *testing.T) {
 	expectTwin(t, s, path, Options{Midnight: MidnightIsDate}, "id,date\n"+repeated("%d,2026-12-03")+"99,2026-12-02\n")
 }
 
+func TestTheZonesOwnMidnightsMakeNoDateOfARealTime(t *testing.T) {
+	s := testSchema(t, "")
+	dates := repeated("%d,2026-12-02T00:00:00-05:00")
+	path := write(t, "id,date\n"+dates+"98,2026-12-02T15:00:00Z\n99,2026-12-03T00:00:00Z\n")
+	expectTwin(t, s, path, Options{}, "id,date\n"+repeated("%d,2026-12-02")+"98,2026-12-02\n99,2026-12-02\n")
+	_, _, err := readDays(s, path, Options{Days: december, Midnight: MidnightIsDate})
+	expectError(t, err, "among real times")
+}
+
 func TestRealTimesHideNoMidnightsOfASecondDate(t *testing.T) {
 	s := testSchema(t, "columns: {stay: {type: integer, min: 0, max: 9, days_between: [date, left]}}")
 	times := "id,date,left\n" + repeated("%d,2026-12-02,2026-12-06T15:00:00Z") + repeated("1%d,2026-12-02,2026-12-07T15:00:00Z")

@@ -146,7 +146,8 @@ func isFarBelowThousands(column *schema.Column) bool {
 	return column != nil && float64(max(column.Max, -column.Min)) <= most*math.Pow10(column.Places)
 }
 
-func (m *midnights) mostly() bool { return m.moved > 0 && 2*m.atMidnight > m.zoned }
+// mostly counts the midnights that stay only in a column of nothing else. Beside real times they say nothing of those that move.
+func (m *midnights) mostly() bool { return 2*m.moved > m.zoned || m.moved > 0 && !m.mixed() }
 
 func (m *midnights) mixed() bool { return m.moved > 0 && m.atMidnight < m.zoned }
 

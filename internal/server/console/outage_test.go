@@ -376,6 +376,23 @@ func TestOutages(t *testing.T) {
 		f.t.Skip("KNOWN BUG: the first tab's Cancel ended the second tab's job")
 	})
 
+	run("known-no-price-behind-a-balancer-with-two-nodes-cut-off", func(f *form, g *gateway) {
+		var cutOff atomic.Int32 // of the next nodes in turn
+		g.fail(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/quote" {
+				cutOff.Store(2)
+			}
+			if r.URL.Path == "/v1/jobs" && cutOff.Add(-1) >= 0 {
+				noMajority(w, r)
+			} else {
+				g.node.ServeHTTP(w, r)
+			}
+		}, "GET", "POST")
+		f.set("#amount", "50")
+		f.expect("#price", "majority") // once this fails, take the bug out of the README's known issues
+		f.t.Skip("KNOWN BUG: the console gave no price, though the third node in turn would have answered")
+	})
+
 	run("cancels-a-job-that-is-on-its-way", func(f *form, g *gateway) {
 		g.fail(noMajority, "PUT")
 		id := f.sendInVain()
