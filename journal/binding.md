@@ -28,5 +28,5 @@ nodes fails when all of them jump. The shard now adds up the time that its leade
 10 s while jobs wait. A job can outlast its patience by an outage and those 10 s, and can never be cut short.
 
 **One ID cannot always name one request.** If the analyst's index is cut off, and two requests share an ID but no shard, each must still run within
-five minutes. [The proof](one-id-two-sides.md) says where that ends, and [the fixes](bug-id-names-two-requests.md) cover the rest. Each request is then charged and listed,
+five minutes. [The proof](one-id-two-sides.md) says where that ends, and [the fixes](bugs/id-names-two-requests.md) cover the rest. Each request is then charged and listed,
 and reads prefer the one that claimed the ID.

@@ -69,7 +69,7 @@ patient, and most debts are repaid within weeks: memory follows the last few wee
 which is reading the blocks in, as the first jobs would have.
 
 If every copy of a day is lost, so is its record. Refusing all loads for good would be a dead end, and going on would overstep silently. So other loads
-stop until that day is loaded again. It then [counts against all who may have been kept on it](bug-restore-forgets-kept-days.md).
+stop until that day is loaded again. It then [counts against all who may have been kept on it](bugs/restore-forgets-kept-days.md).
 
 ## Speed
 

@@ -42,7 +42,7 @@ No run has shown a block over its cap, a lost or doubled charge, a wrong value o
 
 The first and third are one mistake: a node gave a definite no from a view that it had no reason to trust.
 
-The fix for the fourth only narrowed it. A node whose state is damaged now [keeps its log and its vote](bug-bad-bit-and-lost-disk.md).
+The fix for the fourth only narrowed it. A node whose state is damaged now [keeps its log and its vote](bugs/bad-bit-and-lost-disk.md).
 
 One alarm was mine. Two rounds lost their paused nodes to SIGHUP at the same instant, when the shell that had started the run in the
 background exited: the kernel hangs up an orphaned process group that has a stopped member.

@@ -7,7 +7,7 @@ Two testers showed nine bugs from that: sound ledgers were set aside, old ones p
 
 | Fix | What it missed or broke |
 |---|---|
-| A mark file refuses only a disk that it may have known | [An old disk voted](bug-old-disk-passes-strange-mark.md), which had been refused before. Upgraded files still refused. |
+| A mark file refuses only a disk that it may have known | [An old disk voted](bugs/old-disk-passes-strange-mark.md), which had been refused before. Upgraded files still refused. |
 | The configuration folder lists every disk that the node has had | Read-only folders, and marks behind a link |
 | A node goes back to a hidden folder with the mark file that it had there | Nothing was shown, but it is no longer needed |
 | A node starts again when a mark file that knows its disk is mounted | The same |
@@ -18,6 +18,6 @@ this release configured, whose folder is writable and has no `joined.ID`. So the
 **Cost.** If that disk is lost, the operator has to create the file, where the node used to rejoin by itself. The same goes for a first start from a read-only folder, or from one that an earlier release wrote.
 With the default `mark_file` nothing changes. The job's path is not touched.
 
-**Not closed.** A file that an earlier release or [a new node](bug-new-nodes-hidden-mark-stops-restart.md) left under the mount point still passes for the true one, and [a reinstalled node](bug-reinstalled-node-refuses-late-disk.md) counts as new. The README lists these.
+**Not closed.** A file that an earlier release or [a new node](bugs/new-nodes-hidden-mark-stops-restart.md) left under the mount point still passes for the true one, and [a reinstalled node](bugs/reinstalled-node-refuses-late-disk.md) counts as new. The README lists these.
 
 **Tests.** `TestANodeWaitsForTheDiskOfItsMarkFile` and `TestOnlyANewNodeBeginsAMarkFileOnAnotherDisk`.

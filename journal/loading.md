@@ -33,7 +33,7 @@ count), and Ctrl-C during the upload left the old count.
 | The smallest by value | Order-free, but biases sums downwards. |
 | At random | Unbiased, but a retry on another node stores other bytes, and a second load changes answers. |
 | Smallest hash of (row, its occurrence number) | Exactly uniform among duplicates, but a stored row's number changes once its twin is dropped, so merging twice isn't merging once. |
-| **Smallest hash of (patient, day, codes)** | Chosen at first. Duplicates share a rank, which [doubled a rare value's share](bug-row-limit-favours-rare-values.md), so the rule above has replaced it. |
+| **Smallest hash of (patient, day, codes)** | Chosen at first. Duplicates share a rank, which [doubled a rare value's share](bugs/row-limit-favours-rare-values.md), so the rule above has replaced it. |
 
 At first appending was the same as loading the union at once, so a late row could displace a stored one. Now stored rows win, and
 the rule only picks among the late ones. Then an append only ever adds rows, which is what lets its rows be measured by themselves.

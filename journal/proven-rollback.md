@@ -54,7 +54,7 @@ the confession, so an append that would overwrite entries waits until every othe
 On real processes, with both holders killed straight after the reply, the charge was lost in 3 runs of 3 before, and in none of 12 after.
 
 Still open: the rolled-back node is down, or was exposed earlier by another witness, when the holder of the entry meets the new leader.
-That is now [reported](bug-rollback-loss-unreported.md).
+That is now [reported](bugs/rollback-loss-unreported.md).
 
 ## What the replica does
 

@@ -6,13 +6,13 @@ Counting the limits that the manual states as failures, 34 passed.
 
 | What failed | Verdict |
 |---|---|
-| A cap was spent twice, in the one run that rolls a machine back while its peer is away | Broken, and [known](bug-rollback-spends-cap-twice.md) |
-| One ID named two requests while its index was away | Broken, and [known](bug-id-names-two-requests.md). One such request led to [a new bug](bug-stale-claim-lets-id-pay-twice.md). |
-| A hold outlasted 30 seconds while its home had no majority | Broken, and [known](bug-hold-outlasts-30-seconds.md) |
-| A job that fitted did not run while no copy of a day was in reach | Broken, and [known](bug-job-waits-for-absent-day.md) |
+| A cap was spent twice, in the one run that rolls a machine back while its peer is away | Broken, and [known](bugs/rollback-spends-cap-twice.md) |
+| One ID named two requests while its index was away | Broken, and [known](bugs/id-names-two-requests.md). One such request led to [a new bug](bugs/stale-claim-lets-id-pay-twice.md). |
+| A hold outlasted 30 seconds while its home had no majority | Broken, and [known](bugs/hold-outlasts-30-seconds.md) |
+| A job that fitted did not run while no copy of a day was in reach | Broken, and [known](bugs/job-waits-for-absent-day.md) |
 | A question was paid for again while nodes were down | In the cases that were traced, no copy of its answer could be read. Most were not traced. |
 | An answer was lost when no disk had room for it and the catalog was then rolled back | Broken. No second answer was drawn, and the status named the job. |
-| A request that lost to another under its ID, beside a `DELETE`, got 410 in place of 409 | Broken once, and not charged. [Mended](bug-id-names-two-requests.md) since. |
+| A request that lost to another under its ID, beside a `DELETE`, got 410 in place of 409 | Broken once, and not charged. [Mended](bugs/id-names-two-requests.md) since. |
 | A node that still ran 0.1.0 showed an old policy in mid-upgrade | That release's fault |
 | The audit failed on a file with no answer about the dataset, or a load lacked `--allow-fewer` | The checker's fault: both are now refused on purpose |
 
@@ -30,10 +30,10 @@ had 25,763 IDs and 110 faults. The faults were kills of one or all nodes, pauses
 | No cap is passed, and the audit agrees | Held |
 | All or nothing, and paid once | Held. No hold was left at the end, but the 30 seconds were not checked. |
 | No answer before its charge | Held under kills |
-| A retry is identical and free | Held. A removal could then still [lose answers](bug-remove-takes-twice-late-disks.md), which these runs did not try. |
+| A retry is identical and free | Held. A removal could then still [lose answers](bugs/remove-takes-twice-late-disks.md), which these runs did not try. |
 | A minority grants nothing, and says why | Held |
 | Final states, patience, values across loads, reuse | Held |
-| One ID names one request | Broken for 3 IDs on `3e24123`, all during a partition, as is [known](bug-id-names-two-requests.md) |
+| One ID names one request | Broken for 3 IDs on `3e24123`, all during a partition, as is [known](bugs/id-names-two-requests.md) |
 | A job that fits runs within five minutes | Partly checked: none with 10 seconds of patience or more expired |
 | Fairness, noise, privacy, scale, wrong clocks, relays | Not checked |
 
@@ -48,9 +48,9 @@ The load had six datasets, four policies, long requests and 8,416 jobs that wait
 |---|---|
 | No cap is passed; all or nothing, and paid once; no answer before its charge; a retry is identical and free | Held |
 | A minority grants nothing; final states, offers and quotes; both verifiers on 20 exports | Held |
-| A job that fits runs within five minutes | Broken in a case beside those runs, [behind a slow shard](bug-granted-queue-behind-slow-shard.md) |
-| A waiting job is told why | Broken [in the list of jobs](bug-list-keeps-budget-reason-without-data.md) |
-| An answer is on a majority of its keepers | Broken [if a file is deleted under a node](bug-deleted-answers-file-still-written.md) |
+| A job that fits runs within five minutes | Broken in a case beside those runs, [behind a slow shard](bugs/granted-queue-behind-slow-shard.md) |
+| A waiting job is told why | Broken [in the list of jobs](bugs/list-keeps-budget-reason-without-data.md) |
+| An answer is on a majority of its keepers | Broken [if a file is deleted under a node](bugs/deleted-answers-file-still-written.md) |
 | Reuse | Four jobs paid again during partitions, in earlier runs. That fits the limit on unreadable answers, and was not traced. |
 | Intervals, privacy, forgeries, rollbacks, founding, upgrades, power cuts | Not checked in these runs |
 
@@ -67,7 +67,7 @@ Another ran it on `64cadbc`, with 8,569 jobs, 32,045 requests and 37 faults. The
 |---|---|
 | No cap is passed, and the audit agrees; all or nothing; paid once; a retry is identical and free | Held |
 | A minority grants nothing; final states, exact counts across loads, limits, revocations, lists | Held |
-| Reuse, and patience | Held, but the checker excuses a second payment or an early end near a fault. [One job in 700 expired](bug-load-expires-impatient-reuser.md) in a case beside those runs, which is fixed. |
-| One ID names one request | Broken during a partition, as is [known](bug-id-names-two-requests.md) |
-| A hold ends in 30 seconds, and a job that fits runs in five minutes | Checked only at the end of each run, where they held. The second is broken [on very slow links](bug-slow-links-elect-no-leader.md). |
+| Reuse, and patience | Held, but the checker excuses a second payment or an early end near a fault. [One job in 700 expired](bugs/load-expires-impatient-reuser.md) in a case beside those runs, which is fixed. |
+| One ID names one request | Broken during a partition, as is [known](bugs/id-names-two-requests.md) |
+| A hold ends in 30 seconds, and a job that fits runs in five minutes | Checked only at the end of each run, where they held. The second is broken [on very slow links](bugs/slow-links-elect-no-leader.md). |
 | Fair order, clocks, the end of a token, rollbacks, relays under load | Not checked |

@@ -3,7 +3,7 @@
 ## The problem
 
 A machine that is restored from a snapshot has forgotten entries and votes, and its disks cannot say so. With a peer that missed those entries it is
-a majority, and [sells a cap again](bug-rollback-spends-cap-twice.md). Promise 1 wants it to wait for the peer that knows. Promise 5 wants it to vote.
+a majority, and [sells a cap again](bugs/rollback-spends-cap-twice.md). Promise 1 wants it to wait for the peer that knows. Promise 5 wants it to vote.
 
 ## Decisions
 
@@ -25,7 +25,7 @@ while the one that knows is up. So the replica asks for each voter's term and la
 a candidate or a leader only if at least half of the voters, without itself, are no further on. Every majority that it was in has one of those. It is confirmed once
 that holds for its own log. The voters are the newest that any peer shows, or it would wait for members that left while it was down.
 
-At first any node's answer counted, which [left two holes](bug-restored-machine-does-not-wait.md).
+At first any node's answer counted, which [left two holes](bugs/restored-machine-does-not-wait.md).
 
 **The wait is four minutes,** and starts when a majority has answered, as promise 5's five do. Then the replica votes, and the status calls it unconfirmed.
 
@@ -71,7 +71,7 @@ The proof fails if a machine has a store that no rollback reaches, such as a TPM
 ## What else is left
 
 An absence of between four and five minutes is outside the proof: that minute is the slack for promise 5. So is all that happens once A is heard again, such as
-[a loss that is not reported](bug-rollback-loss-unreported.md).
+[a loss that is not reported](bugs/rollback-loss-unreported.md).
 
 A snapshot that includes the machine's memory brings the mark back too. The node then sees a pause, or a restart, and only a peer that is up can expose it. The same holds for a disk that ran on another machine,
 and is restored on the first to just the state in which it left. This is a choice, and not forced by the proof: every restart, and every broken connection, would have to wait as a boot does.

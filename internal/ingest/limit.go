@@ -15,7 +15,7 @@ import (
 // Each of a patient's rows on a day draws a lot, and the rows_per_day lowest are kept. A lot is
 // a hash of the patient's keyed hash, the day, the row's codes and its number among equal rows.
 // So the choice depends on no other patient and on no order of rows, and each row is as likely
-// to be kept as any other (journal/bug-row-limit-favours-rare-values.md).
+// to be kept as any other (journal/bugs/row-limit-favours-rare-values.md).
 
 // Merged counts what Merge did.
 type Merged struct {

@@ -372,7 +372,7 @@ func TestOutages(t *testing.T) {
 		other.expect("#price", "Cost")
 		other.leaveAJobWaiting()
 		g.mend()
-		f.awaitJobs(client.Cancelled) // once this fails, take the bug out of the README's known issues
+		f.awaitJobs(client.Cancelled) // once this fails, take the bug out of docs/known-issues.md
 		f.t.Skip("KNOWN BUG: the first tab's Cancel ended the second tab's job")
 	})
 
@@ -389,7 +389,7 @@ func TestOutages(t *testing.T) {
 			}
 		}, "GET", "POST")
 		f.set("#amount", "50")
-		f.expect("#price", "majority") // once this fails, take the bug out of the README's known issues
+		f.expect("#price", "majority") // once this fails, take the bug out of docs/known-issues.md
 		f.t.Skip("KNOWN BUG: the console gave no price, though the third node in turn would have answered")
 	})
 

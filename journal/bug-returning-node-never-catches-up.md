@@ -1,9 +1,0 @@
-# A returning node stayed behind on a modest link
-
-**Found by** the tester of the operator's tools. At 20 Mbit/s a schema of 1.2 MB was enough. The node took back its shard's lead, so later loads and revocations failed.
-
-**Cause.** That of [the larger case](bug-catalog-never-catches-up.md).
-
-**Fix.** The same.
-
-**Test.** `TestANodeCatchesUpOnAnEntryThatTakesItsLinkSeconds`.
