@@ -18,8 +18,10 @@ const (
 	Release020 Release = 2
 	// Release030 is version 0.3.0, to which nodes of version 0.2.0 cannot connect either.
 	Release030 Release = 3
+	// Release040 is version 0.4.0, whose nodes run beside those of 0.3.0 during an upgrade.
+	Release040 Release = 4
 	// ThisRelease is the running program's.
-	ThisRelease = Release030
+	ThisRelease = Release040
 )
 
 // Allows reports whether every node has the release or a later one. Once true it stays

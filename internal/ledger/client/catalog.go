@@ -12,6 +12,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
 )
 
 // ErrOtherData means that this node's catalog does not have the loads that a charge pins, though
@@ -42,6 +43,9 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 		return nil
 	}
 	configure := &pb.Configure{CatalogVersion: view.Version}
+	if view.Allows(catalog.Release040) {
+		configure.ReadableFormat = state.FormatV4
+	}
 	if after < view.Forks.Healed {
 		configure.Fork, after = &pb.Fork{After: view.Forks.Common, Through: view.Forks.Healed}, 0
 	}

@@ -87,7 +87,7 @@ func (l *leader) nextEntry() []byte {
 		return nil
 	}
 	l.inFlight, l.proposedAt = l.inFlight+1, l.now
-	next.batch.Format, next.batch.NowMillis, next.batch.ClockMillis = state.NewestFormat, l.now.UnixMilli(), l.clock.Milliseconds()
+	next.batch.Format, next.batch.NowMillis, next.batch.ClockMillis = l.WriteFormat(), l.now.UnixMilli(), l.clock.Milliseconds()
 	next.data = pb.EncodeEntry(&next.batch)
 	return next.data
 }

@@ -43,7 +43,7 @@ func (s *Shard) configure(configure *pb.Configure) {
 		s.revocations[revocation.User] = revocation
 		s.store.Set(numberedKey(prefixRevocation, revocation.User), pb.Encode(revocation))
 	}
-	s.catalogVersion = configure.CatalogVersion
+	s.catalogVersion, s.readableFormat = configure.CatalogVersion, max(s.readableFormat, configure.ReadableFormat)
 }
 
 // forgetCatalog leaves every day its spend.

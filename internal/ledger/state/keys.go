@@ -14,9 +14,11 @@ const (
 	FormatV2 = 2
 	// FormatV3 pins data by its content, reuses only what can be read, and may pack an entry.
 	FormatV3 = 3
+	// FormatV4 has slices, epochs and ceilings.
+	FormatV4 = 4
 
-	// NewestFormat is what a leader writes.
-	NewestFormat = FormatV3
+	// NewestFormat is the last that this release can read. See Shard.WriteFormat.
+	NewestFormat = FormatV4
 )
 
 // The first byte of a key says what it holds. Numbers are big-endian. From format 3

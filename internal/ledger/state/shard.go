@@ -22,6 +22,7 @@ type Shard struct {
 	store         kv.Store
 
 	format         uint32
+	readableFormat uint32 // by every node
 	catalogVersion uint64
 	fork           *pb.Fork                  // nil unless the catalog has lost a history
 	revocations    map[uint32]*pb.Revocation // by user
@@ -94,7 +95,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	requireFormat(header.Format)
 	s.format, s.clockMillis, s.fork = header.Format, header.ClockMillis, header.Fork
 	s.catalogVersion, s.waiting.tickets, s.listings.old = header.CatalogVersion, header.Tickets, header.Listings
-	s.oldUntold = header.OldUntold
+	s.oldUntold, s.readableFormat = header.OldUntold, header.ReadableFormat
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
 		d.steppedMillis, d.settingsVersion, d.loads = stored.SteppedMillis, stored.SettingsVersion, openLoads(store, stored.Id)
@@ -133,7 +134,7 @@ func (s *Shard) DatasetIDs() []uint32 { return slices.Sorted(maps.Keys(s.dataset
 // Checkpoint writes to the store all state that is only in memory.
 func (s *Shard) Checkpoint() {
 	header := &pb.Header{
-		Format: s.format, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis, Fork: s.fork,
+		Format: s.format, ReadableFormat: s.readableFormat, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis, Fork: s.fork,
 		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(),
 		Untold: s.arrivals.untold, ToldBytes: s.arrivals.toldBytes, Arrivals: s.arrivals.unlocked, OldUntold: s.oldUntold,
 	}

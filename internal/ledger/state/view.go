@@ -22,6 +22,10 @@ func (s *Shard) Shards() int { return s.shards }
 // Format returns the format of the last entry.
 func (s *Shard) Format() uint32 { return s.format }
 
+// WriteFormat returns the format of a leader's next entry. A leader may propose what only a
+// later format has once this is that format, which is when every node has been upgraded.
+func (s *Shard) WriteFormat() uint32 { return max(FormatV3, s.readableFormat) }
+
 // CatalogVersion returns how much of the catalog the shard has applied.
 func (s *Shard) CatalogVersion() uint64 { return s.catalogVersion }
 

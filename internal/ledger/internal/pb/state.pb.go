@@ -1654,9 +1654,11 @@ type Header struct {
 	// By shard, how much it has of its page in untold.
 	ToldBytes []uint32 `protobuf:"varint,18,rep,packed,name=told_bytes,json=toldBytes,proto3" json:"told_bytes,omitempty"`
 	// By shard, the first key of a job from before format 3 whose ID it may lack. It is empty if there were none.
-	OldUntold     [][]byte `protobuf:"bytes,19,rep,name=old_untold,json=oldUntold,proto3" json:"old_untold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OldUntold [][]byte `protobuf:"bytes,19,rep,name=old_untold,json=oldUntold,proto3" json:"old_untold,omitempty"`
+	// See Configure.
+	ReadableFormat uint32 `protobuf:"varint,20,opt,name=readable_format,json=readableFormat,proto3" json:"readable_format,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -1771,6 +1773,13 @@ func (x *Header) GetOldUntold() [][]byte {
 		return x.OldUntold
 	}
 	return nil
+}
+
+func (x *Header) GetReadableFormat() uint32 {
+	if x != nil {
+		return x.ReadableFormat
+	}
+	return 0
 }
 
 // YoungJobs are the unfinished jobs that were charged since the checkpoint before the last.
@@ -2787,9 +2796,11 @@ type Configure struct {
 	Datasets       []*DatasetChange       `protobuf:"bytes,2,rep,name=datasets,proto3" json:"datasets,omitempty"`
 	Revocations    []*Revocation          `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// If set, this has every load and revocation, and replaces those that the shard has logged.
-	Fork          *Fork `protobuf:"bytes,4,opt,name=fork,proto3" json:"fork,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fork *Fork `protobuf:"bytes,4,opt,name=fork,proto3" json:"fork,omitempty"`
+	// The newest format that every node can read. It is zero before format 4.
+	ReadableFormat uint32 `protobuf:"varint,5,opt,name=readable_format,json=readableFormat,proto3" json:"readable_format,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
@@ -2848,6 +2859,13 @@ func (x *Configure) GetFork() *Fork {
 		return x.Fork
 	}
 	return nil
+}
+
+func (x *Configure) GetReadableFormat() uint32 {
+	if x != nil {
+		return x.ReadableFormat
+	}
+	return 0
 }
 
 // Fork has the versions that a history which the catalog has lost may have given out too.
@@ -3312,7 +3330,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\x126\n" +
 	"\vpassed_over\x18\x06 \x03(\v2\x15.ration.ledger.SourceR\n" +
 	"passedOver\x12!\n" +
-	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xa2\x03\n" +
+	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xcb\x03\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -3327,7 +3345,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"told_bytes\x18\x12 \x03(\rR\ttoldBytes\x12\x1d\n" +
 	"\n" +
-	"old_untold\x18\x13 \x03(\fR\toldUntold\"=\n" +
+	"old_untold\x18\x13 \x03(\fR\toldUntold\x12'\n" +
+	"\x0freadable_format\x18\x14 \x01(\rR\x0ereadableFormat\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
 	"\x06places\x18\x02 \x03(\x04R\x06places\"\xac\x01\n" +
@@ -3402,12 +3421,13 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\bR\x04held\"Y\n" +
 	"\aResolve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\xd4\x01\n" +
+	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\xfd\x01\n" +
 	"\tConfigure\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x128\n" +
 	"\bdatasets\x18\x02 \x03(\v2\x1c.ration.ledger.DatasetChangeR\bdatasets\x12;\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x19.ration.ledger.RevocationR\vrevocations\x12'\n" +
-	"\x04fork\x18\x04 \x01(\v2\x13.ration.ledger.ForkR\x04fork\"6\n" +
+	"\x04fork\x18\x04 \x01(\v2\x13.ration.ledger.ForkR\x04fork\x12'\n" +
+	"\x0freadable_format\x18\x05 \x01(\rR\x0ereadableFormat\"6\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"V\n" +

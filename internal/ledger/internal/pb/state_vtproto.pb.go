@@ -1341,6 +1341,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadableFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadableFormat))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.OldUntold) > 0 {
 		for iNdEx := len(m.OldUntold) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.OldUntold[iNdEx])
@@ -2539,6 +2546,11 @@ func (m *Configure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadableFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadableFormat))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Fork != nil {
 		size, err := m.Fork.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3461,6 +3473,9 @@ func (m *Header) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ReadableFormat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadableFormat))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3956,6 +3971,9 @@ func (m *Configure) SizeVT() (n int) {
 	if m.Fork != nil {
 		l = m.Fork.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReadableFormat != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadableFormat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7925,6 +7943,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 			m.OldUntold = append(m.OldUntold, make([]byte, postIndex-iNdEx))
 			copy(m.OldUntold[len(m.OldUntold)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadableFormat", wireType)
+			}
+			m.ReadableFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadableFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10469,6 +10506,25 @@ func (m *Configure) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadableFormat", wireType)
+			}
+			m.ReadableFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadableFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14977,6 +15033,25 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OldUntold = append(m.OldUntold, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadableFormat", wireType)
+			}
+			m.ReadableFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadableFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17504,6 +17579,25 @@ func (m *Configure) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadableFormat", wireType)
+			}
+			m.ReadableFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadableFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

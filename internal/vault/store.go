@@ -1,0 +1,38 @@
+// Package vault is a store outside the cluster, which outlives its disks and cannot be rolled
+// back with them. It holds opaque files, and knows nothing of what they mean.
+package vault
+
+import (
+	"context"
+	"errors"
+	"iter"
+)
+
+// A Tag names one content of a file, for a later Swap.
+type Tag string
+
+// Absent is the Tag of a file that does not exist.
+const Absent Tag = ""
+
+var (
+	// ErrNotFound means that the store answered, and has no such file.
+	ErrNotFound = errors.New("the vault has no such file")
+	// ErrChanged means that a file's Tag is not the one that a Swap named. That very Swap may have changed it.
+	ErrChanged = errors.New("the file in the vault has changed")
+)
+
+// Store is safe for concurrent use. Names are paths with slashes.
+//
+// A write that returns nil is durable, and every later read sees it or a later write. A write
+// that returns any error may have happened, or may yet, and never in part.
+type Store interface {
+	// Put writes a file whose name is never given another meaning, so repeating it does no harm.
+	Put(ctx context.Context, name string, data []byte) error
+	// Swap writes a file only if its Tag is still old. Only Absent creates a file.
+	Swap(ctx context.Context, name string, old Tag, data []byte) (Tag, error)
+	Get(ctx context.Context, name string) ([]byte, Tag, error)
+	// List yields the names that start with prefix, in order. An error ends it.
+	List(ctx context.Context, prefix string) iter.Seq2[string, error]
+	// Delete succeeds if there is no such file.
+	Delete(ctx context.Context, name string) error
+}
