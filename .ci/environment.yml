@@ -1,5 +1,6 @@
 channels: [conda-forge]
 dependencies:
+  - minio-server
   - postgresql=18
   - prometheus=2.34
   - python=3.13

@@ -1,0 +1,80 @@
+package vault
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"sync/atomic"
+)
+
+// labelName is the file that makes a store the vault of one cluster. It holds the vault's random
+// ID, encrypted like any other file, so only that cluster can read it. It is written once.
+const labelName = "label"
+
+var (
+	// ErrNone means that the cluster has no vault.
+	ErrNone = errors.New("no vault is attached")
+	// ErrNoLabel means that a store has never been made a vault, or has been emptied.
+	ErrNoLabel = errors.New("the store holds no vault: check its URL, and that nobody has emptied it")
+	// ErrForeign means that a store is not this cluster's vault.
+	ErrForeign = errors.New("another cluster uses this vault: give each cluster a folder or prefix of its own")
+)
+
+// Vault is one cluster's encrypted Store. Its calls fail unless the last Check found the cluster's
+// label, so a wrong or emptied store is an outage, and never looks like a vault with no files.
+type Vault struct {
+	Store
+	plain, files Store // without the check of the label; plain is also without encryption
+	labelled     atomic.Bool
+}
+
+// Open returns the vault of the cluster whose first receipt key is given. It reads and writes nothing.
+func Open(config Config, firstReceiptKey ed25519.PrivateKey) (*Vault, error) {
+	store, err := openStore(config)
+	if err != nil {
+		return nil, err
+	}
+	v := &Vault{plain: store, files: Encrypt(store, firstReceiptKey.Seed())}
+	v.Store = Finder(v.checked)
+	return v, nil
+}
+
+// Claim probes the store, labels it as this cluster's vault unless it is one, and returns its ID.
+// Only a person's order may lead to it, since it makes a new vault wherever it finds none.
+func (v *Vault) Claim(ctx context.Context) (id string, err error) {
+	if folder, ok := v.plain.(*folder); ok {
+		if err := folder.prepare(); err != nil {
+			return "", err
+		}
+	}
+	if err := Probe(ctx, v.files); err != nil {
+		return "", err
+	}
+	if _, err := v.files.Swap(ctx, labelName, Absent, []byte(rand.Text())); err != nil && !errors.Is(err, ErrChanged) {
+		return "", err
+	}
+	return v.Check(ctx)
+}
+
+// Check reads the label, and returns the vault's ID.
+func (v *Vault) Check(ctx context.Context) (id string, err error) {
+	label, _, err := v.files.Get(ctx, labelName)
+	switch {
+	case errors.Is(err, ErrNotFound):
+		err = ErrNoLabel
+	case errors.Is(err, ErrDamaged):
+		err = ErrForeign
+	case err != nil:
+		return "", err // which says nothing of the label
+	}
+	v.labelled.Store(err == nil)
+	return string(label), err
+}
+
+func (v *Vault) checked(ctx context.Context) (_ Store, err error) {
+	if !v.labelled.Load() {
+		_, err = v.Check(ctx)
+	}
+	return v.files, err
+}

@@ -1,0 +1,136 @@
+package vault
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"ration/internal/format"
+	"ration/internal/vault/vaulttest"
+)
+
+func keyOf(cluster byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{cluster}, ed25519.SeedSize))
+}
+
+func expectOutage(t *testing.T, store Store) {
+	t.Helper()
+	_, _, read := store.Get(t.Context(), "a/file")
+	_, swapped := store.Swap(t.Context(), "a/record", Absent, nil)
+	var listed error
+	for _, listed = range store.List(t.Context(), "a/") {
+	}
+	for i, err := range []error{read, swapped, listed, store.Put(t.Context(), "a/file", nil), store.Delete(t.Context(), "a/file")} {
+		if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrChanged) {
+			t.Errorf("call %d gave %v, and not an outage", i, err)
+		}
+	}
+}
+
+func TestAnUnmountedFolderIsAnOutage(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "the vault")
+	vault := must(Open(must(NewConfig("file://"+path)), keyOf(1)))
+	expectOutage(t, vault)
+	must(vault.Claim(t.Context()))
+	expect(t, "unmounting", errors.Join(os.Rename(path, path+".away"), os.Mkdir(path, 0o700)), nil)
+	expectOutage(t, vault)
+	expect(t, "mounting over a folder that is still empty", errors.Join(os.Remove(path), os.Rename(path+".away", path)), nil)
+	expect(t, "writing", vault.Put(t.Context(), "a/file", nil), nil)
+}
+
+func TestAVaultBelongsToOneCluster(t *testing.T) {
+	config := Config{URL: "file://" + t.TempDir()}
+	own, other := must(Open(config, keyOf(1))), must(Open(config, keyOf(2)))
+	if first, second := must(own.Claim(t.Context())), must(own.Claim(t.Context())); first != second || first == "" {
+		t.Errorf("two claims gave the IDs %q and %q", first, second)
+	}
+	_, err := other.Claim(t.Context())
+	expect(t, "another cluster's claim", err, ErrForeign)
+	expectOutage(t, other)
+}
+
+func TestABucketUnderFaults(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
+	url := vaulttest.URL(proxy.Address, "")
+	expectOutage(t, must(openStore(Config{strings.Replace(url, vaulttest.Bucket, "missing", 1), testKeys})))
+	expectOutage(t, must(openStore(Config{url, Keys{AccessKeyID: "wrong", SecretAccessKey: "wrong"}})))
+
+	vault := must(Open(Config{url, testKeys}, keyOf(1)))
+	proxy.Set(vaulttest.Conditions{IgnoreConditions: true})
+	_, err := vault.Claim(ctx)
+	expect(t, "claiming a store that ignores conditions", err, ErrIgnoresConditions)
+	proxy.Set(vaulttest.Conditions{})
+	must(vault.Claim(ctx))
+
+	tag := must(vault.Swap(ctx, "record", Absent, []byte("first")))
+	before := proxy.Requests.Load()
+	proxy.Set(vaulttest.Conditions{LoseEvery: 1})
+	if _, err := vault.Swap(ctx, "record", tag, []byte("second")); err == nil || errors.Is(err, ErrChanged) {
+		t.Errorf("a swap whose reply was lost gave %v", err)
+	}
+	if requests := proxy.Requests.Load() - before; requests != 1 {
+		t.Errorf("the swap took %d requests", requests)
+	}
+	if data, _, err := vault.Get(ctx, "record"); string(data) != "second" {
+		t.Errorf("read %q: %v", data, err)
+	}
+	proxy.Set(vaulttest.Conditions{Cut: true})
+	expectOutage(t, vault)
+
+	proxy.Set(vaulttest.Conditions{})
+	expect(t, "emptying", vault.Delete(ctx, labelName), nil)
+	_, err = vault.Check(ctx)
+	expect(t, "checking an emptied bucket", err, ErrNoLabel)
+	expectOutage(t, vault)
+}
+
+func TestAFileOpensOnlyWholeAndUnderItsOwnName(t *testing.T) {
+	ctx, memory := t.Context(), NewMemory()
+	store := Encrypt(memory, []byte("secret"))
+	expect(t, "writing", store.Put(ctx, "file", []byte("a patient")), nil)
+	file, _, _ := memory.Get(ctx, "file")
+	if bytes.Contains(file, []byte("patient")) {
+		t.Fatal("the content is readable")
+	}
+	read := func(name string, file []byte) error {
+		expect(t, "planting", memory.Put(ctx, name, file), nil)
+		_, _, err := store.Get(ctx, name)
+		return err
+	}
+	expect(t, "a renamed file", read("other", file), ErrDamaged)
+	for i := range file {
+		changed, want := slices.Clone(file), ErrDamaged
+		changed[i]++
+		if i == len(magic) {
+			want = format.ErrNewer
+		}
+		expect(t, "a changed file", read("file", changed), want)
+		expect(t, "a short file", read("file", file[:i]), ErrDamaged)
+	}
+}
+
+func TestURLs(t *testing.T) {
+	t.Setenv("AWS_ENDPOINT_URL_S3", "")
+	t.Setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:9/")
+	t.Setenv("AWS_REGION", "north")
+	for address, want := range map[string]string{
+		"file:///mnt//vault/": "file:///mnt/vault",
+		"s3://bucket/":        "s3://bucket?endpoint=http://127.0.0.1:9&region=north",
+		"s3://bucket/a/b?region=south&endpoint=https://127.0.0.1": "s3://bucket/a/b?endpoint=https://127.0.0.1&region=south",
+
+		"": "", "/mnt/vault": "", "file://mnt/vault": "", "file:vault": "", "file:///": "", "s3:///prefix": "",
+		"s3://key:hush@bucket": "", "s3://bucket?secret=hush": "", "s3://bucket?endpoint=http://key:hush@127.0.0.1": "",
+	} {
+		config, err := NewConfig(address)
+		if config.URL != want || (err == nil) != (want != "") || err != nil && strings.Contains(err.Error(), "hush") {
+			t.Errorf("%q gave %q and %v, want %q", address, config.URL, err, want)
+		}
+	}
+}
