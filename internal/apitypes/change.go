@@ -18,7 +18,7 @@ type Change struct {
 	// Kind is found, add_user, add_token, replace_tokens, revoke_tokens,
 	// create_dataset,
 	// configure, load, append, unlock_early, arrange, raise_release,
-	// settle, report_loss, acknowledge_losses, rotate_key or renew_certificate.
+	// settle, report_loss, acknowledge_losses, rotate_key, renew_certificate, attach_vault or set_allowance.
 	Kind string `json:"kind"`
 
 	User            string          `json:"user,omitempty"`
@@ -32,6 +32,7 @@ type Change struct {
 	Nodes           []ChangedNode   `json:"nodes,omitempty"`
 	Node            uint32          `json:"node,omitempty"`
 	Losses          []string        `json:"losses,omitempty"`
+	Allowance       string          `json:"allowance,omitempty"` // of the vault
 	PublicKey       string          `json:"public_key,omitempty"`
 	Endorsement     []byte          `json:"endorsement,omitempty"`
 }

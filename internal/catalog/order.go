@@ -41,6 +41,8 @@ func subjectOf(entry *catalogpb.Entry) string {
 		return fmt.Sprint("the certificate of node ", change.RenewCertificate.Node)
 	case *catalogpb.Entry_ReportLoss, *catalogpb.Entry_AcknowledgeLosses:
 		return "the reported losses"
+	case *catalogpb.Entry_SetAllowance:
+		return "the vault's allowance"
 	case *catalogpb.Entry_Arrange:
 		if entry.Actor != ClusterActor {
 			return "the nodes"

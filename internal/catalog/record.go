@@ -27,6 +27,9 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 	case *catalogpb.Entry_Found:
 		r.Kind, r.Nodes = "found", nodeRecords(change.Found.Arrange)
 		r.User, r.Roles = change.Found.Admin.Name, Roles(change.Found.Admin.Roles).Names()
+		if vault := change.Found.Vault; vault != nil {
+			r.Allowance = decodeAllowance(vault.Allowance).String()
+		}
 	case *catalogpb.Entry_AddUser:
 		r.Kind, r.User, r.Roles = "add_user", change.AddUser.Name, Roles(change.AddUser.Roles).Names()
 	case *catalogpb.Entry_AddToken:
@@ -66,6 +69,10 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		r.Kind, r.Losses = "report_loss", []string{change.ReportLoss.Loss}
 	case *catalogpb.Entry_AcknowledgeLosses:
 		r.Kind, r.Losses = "acknowledge_losses", change.AcknowledgeLosses.Losses
+	case *catalogpb.Entry_AttachVault:
+		r.Kind, r.Allowance = "attach_vault", decodeAllowance(change.AttachVault.Allowance).String()
+	case *catalogpb.Entry_SetAllowance:
+		r.Kind, r.Allowance = "set_allowance", decodeAllowance(change.SetAllowance).String()
 	case *catalogpb.Entry_RotateKey:
 		r.Kind = apitypes.KindRotateKey
 		c.describeRotation(&r)

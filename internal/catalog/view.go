@@ -44,6 +44,8 @@ type View struct {
 	// LostAnswersAcknowledged is when LostAnswers last was. An older answer's loss is no news.
 	LostAnswersAcknowledged time.Time
 	Forks                   Forks
+	// Vault is nil until one is attached.
+	Vault *Vault
 
 	custody []Custody // of Nodes
 	// A load and a removal each rest on copies that were counted before it was proposed.
@@ -105,6 +107,10 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		next.reportLoss(change.ReportLoss)
 	case *catalogpb.Entry_AcknowledgeLosses:
 		err = next.acknowledgeLosses(change.AcknowledgeLosses)
+	case *catalogpb.Entry_AttachVault:
+		err = next.attachVault(change.AttachVault)
+	case *catalogpb.Entry_SetAllowance:
+		err = next.setAllowance(change.SetAllowance)
 	default:
 		panic("catalog: an entry was applied without asking Release.understands")
 	}
@@ -122,6 +128,11 @@ func (v *View) found(change *catalogpb.Found, release Release) error {
 	v.Release = release
 	if err := v.arrange(change.Arrange, release); err != nil {
 		return err
+	}
+	if change.Vault != nil {
+		if err := v.attachVault(change.Vault); err != nil {
+			return err
+		}
 	}
 	return v.addUser(change.Admin, release)
 }

@@ -11,7 +11,9 @@ import (
 // Config says where a vault is, and how to get in.
 type Config struct {
 	// URL is file:///FOLDER or s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME]. It holds no secret.
-	URL  string `yaml:"url,omitempty"`
+	URL string `yaml:"url,omitempty"`
+	// ID, if set, is the one that the vault's label must have.
+	ID   string `yaml:"-"`
 	Keys `yaml:",inline"`
 }
 

@@ -48,7 +48,7 @@ func TestEveryStoreKeepsTheContract(t *testing.T) {
 			return func() Store { return newFolder(path) }
 		},
 		"s3": func(t *testing.T) func() Store {
-			config := Config{vaulttest.URL(vaulttest.MinIO(t), "some/prefix"), testKeys}
+			config := Config{URL: vaulttest.URL(vaulttest.MinIO(t), "some/prefix"), Keys: testKeys}
 			return func() Store { return must(openStore(config)) }
 		},
 	}

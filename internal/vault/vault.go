@@ -25,7 +25,8 @@ var (
 // label, so a wrong or emptied store is an outage, and never looks like a vault with no files.
 type Vault struct {
 	Store
-	plain, files Store // without the check of the label; plain is also without encryption
+	plain, files Store  // without the check of the label; plain is also without encryption
+	id           string // from Config
 	labelled     atomic.Bool
 }
 
@@ -35,7 +36,7 @@ func Open(config Config, firstReceiptKey ed25519.PrivateKey) (*Vault, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Vault{plain: store, files: Encrypt(store, firstReceiptKey.Seed())}
+	v := &Vault{id: config.ID, plain: store, files: Encrypt(store, firstReceiptKey.Seed())}
 	v.Store = Finder(v.checked)
 	return v, nil
 }
@@ -65,6 +66,8 @@ func (v *Vault) Check(ctx context.Context) (id string, err error) {
 		err = ErrNoLabel
 	case errors.Is(err, ErrDamaged):
 		err = ErrForeign
+	case err == nil && v.id != "" && v.id != string(label):
+		err = errors.New("this is not the vault that the cluster attached: check its URL")
 	case err != nil:
 		return "", err // which says nothing of the label
 	}

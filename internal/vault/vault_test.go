@@ -59,10 +59,10 @@ func TestABucketUnderFaults(t *testing.T) {
 	ctx := t.Context()
 	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
 	url := vaulttest.URL(proxy.Address, "")
-	expectOutage(t, must(openStore(Config{strings.Replace(url, vaulttest.Bucket, "missing", 1), testKeys})))
-	expectOutage(t, must(openStore(Config{url, Keys{AccessKeyID: "wrong", SecretAccessKey: "wrong"}})))
+	expectOutage(t, must(openStore(Config{URL: strings.Replace(url, vaulttest.Bucket, "missing", 1), Keys: testKeys})))
+	expectOutage(t, must(openStore(Config{URL: url, Keys: Keys{AccessKeyID: "wrong", SecretAccessKey: "wrong"}})))
 
-	vault := must(Open(Config{url, testKeys}, keyOf(1)))
+	vault := must(Open(Config{URL: url, Keys: testKeys}, keyOf(1)))
 	proxy.Set(vaulttest.Conditions{IgnoreConditions: true})
 	_, err := vault.Claim(ctx)
 	expect(t, "claiming a store that ignores conditions", err, ErrIgnoresConditions)

@@ -57,6 +57,8 @@ type Entry struct {
 	//	*Entry_Settle
 	//	*Entry_ReportLoss
 	//	*Entry_AcknowledgeLosses
+	//	*Entry_AttachVault
+	//	*Entry_SetAllowance
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -292,6 +294,24 @@ func (x *Entry) GetAcknowledgeLosses() *AcknowledgeLosses {
 	return nil
 }
 
+func (x *Entry) GetAttachVault() *AttachVault {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_AttachVault); ok {
+			return x.AttachVault
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetSetAllowance() *Allowance {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_SetAllowance); ok {
+			return x.SetAllowance
+		}
+	}
+	return nil
+}
+
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -360,6 +380,14 @@ type Entry_AcknowledgeLosses struct {
 	AcknowledgeLosses *AcknowledgeLosses `protobuf:"bytes,22,opt,name=acknowledge_losses,json=acknowledgeLosses,proto3,oneof"`
 }
 
+type Entry_AttachVault struct {
+	AttachVault *AttachVault `protobuf:"bytes,60,opt,name=attach_vault,json=attachVault,proto3,oneof"`
+}
+
+type Entry_SetAllowance struct {
+	SetAllowance *Allowance `protobuf:"bytes,61,opt,name=set_allowance,json=setAllowance,proto3,oneof"`
+}
+
 func (*Entry_Found) isEntry_Change() {}
 
 func (*Entry_AddUser) isEntry_Change() {}
@@ -392,13 +420,19 @@ func (*Entry_ReportLoss) isEntry_Change() {}
 
 func (*Entry_AcknowledgeLosses) isEntry_Change() {}
 
+func (*Entry_AttachVault) isEntry_Change() {}
+
+func (*Entry_SetAllowance) isEntry_Change() {}
+
 // Found is the first entry, and only the first.
 type Found struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        uint32                 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
-	Replicas      uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	Arrange       *Arrange               `protobuf:"bytes,3,opt,name=arrange,proto3" json:"arrange,omitempty"`
-	Admin         *AddUser               `protobuf:"bytes,4,opt,name=admin,proto3" json:"admin,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Shards   uint32                 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
+	Replicas uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Arrange  *Arrange               `protobuf:"bytes,3,opt,name=arrange,proto3" json:"arrange,omitempty"`
+	Admin    *AddUser               `protobuf:"bytes,4,opt,name=admin,proto3" json:"admin,omitempty"`
+	// Set if the cluster has a vault from the start.
+	Vault         *AttachVault `protobuf:"bytes,60,opt,name=vault,proto3" json:"vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +495,128 @@ func (x *Found) GetAdmin() *AddUser {
 	return nil
 }
 
+func (x *Found) GetVault() *AttachVault {
+	if x != nil {
+		return x.Vault
+	}
+	return nil
+}
+
+// AttachVault gives the cluster its vault, for good. It holds no secret.
+type AttachVault struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// From the vault's label.
+	Id            string     `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Allowance     *Allowance `protobuf:"bytes,3,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttachVault) Reset() {
+	*x = AttachVault{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttachVault) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttachVault) ProtoMessage() {}
+
+func (x *AttachVault) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttachVault.ProtoReflect.Descriptor instead.
+func (*AttachVault) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AttachVault) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *AttachVault) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AttachVault) GetAllowance() *Allowance {
+	if x != nil {
+		return x.Allowance
+	}
+	return nil
+}
+
+// See catalog.Allowance.
+type Allowance struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Limited         bool                   `protobuf:"varint,1,opt,name=limited,proto3" json:"limited,omitempty"`
+	PartsPerMillion uint32                 `protobuf:"varint,2,opt,name=parts_per_million,json=partsPerMillion,proto3" json:"parts_per_million,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Allowance) Reset() {
+	*x = Allowance{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allowance) ProtoMessage() {}
+
+func (x *Allowance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
+func (*Allowance) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Allowance) GetLimited() bool {
+	if x != nil {
+		return x.Limited
+	}
+	return false
+}
+
+func (x *Allowance) GetPartsPerMillion() uint32 {
+	if x != nil {
+		return x.PartsPerMillion
+	}
+	return 0
+}
+
 type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 of the token's text.
@@ -473,7 +629,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[2]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +641,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[2]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +654,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Token) GetHash() []byte {
@@ -526,7 +682,7 @@ type AddUser struct {
 
 func (x *AddUser) Reset() {
 	*x = AddUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +694,7 @@ func (x *AddUser) String() string {
 func (*AddUser) ProtoMessage() {}
 
 func (x *AddUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +707,7 @@ func (x *AddUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddUser.ProtoReflect.Descriptor instead.
 func (*AddUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AddUser) GetName() string {
@@ -587,7 +743,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +755,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +768,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddToken) GetUser() string {
@@ -647,7 +803,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +815,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +828,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RevokeTokens) GetUser() string {
@@ -701,7 +857,7 @@ type CreateDataset struct {
 
 func (x *CreateDataset) Reset() {
 	*x = CreateDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +869,7 @@ func (x *CreateDataset) String() string {
 func (*CreateDataset) ProtoMessage() {}
 
 func (x *CreateDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +882,7 @@ func (x *CreateDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDataset.ProtoReflect.Descriptor instead.
 func (*CreateDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateDataset) GetSchemaJson() []byte {
@@ -763,7 +919,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +931,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +944,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Configure) GetDataset() string {
@@ -841,7 +997,7 @@ type CommitLoad struct {
 
 func (x *CommitLoad) Reset() {
 	*x = CommitLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +1009,7 @@ func (x *CommitLoad) String() string {
 func (*CommitLoad) ProtoMessage() {}
 
 func (x *CommitLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1022,7 @@ func (x *CommitLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoad.ProtoReflect.Descriptor instead.
 func (*CommitLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitLoad) GetDataset() string {
@@ -979,7 +1135,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1147,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1160,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -1054,7 +1210,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1222,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1235,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -1134,7 +1290,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1302,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1315,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -1203,7 +1359,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1371,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1384,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -1258,7 +1414,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1426,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1439,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -1317,7 +1473,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1485,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1498,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -1371,7 +1527,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1539,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1552,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -1425,7 +1581,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1593,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1606,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -1478,7 +1634,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1646,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1659,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -1526,7 +1682,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1694,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1707,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -1588,7 +1744,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1756,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1769,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1661,7 +1817,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1829,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1842,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -1706,7 +1862,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1874,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1887,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -1755,7 +1911,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1923,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1936,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -1830,7 +1986,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1998,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2011,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -1897,7 +2053,8 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xda\t\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xde\n" +
+	"\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1926,15 +2083,25 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x06settle\x18\x14 \x01(\v2\x16.ration.catalog.SettleH\x00R\x06settle\x12=\n" +
 	"\vreport_loss\x18\x15 \x01(\v2\x1a.ration.catalog.ReportLossH\x00R\n" +
 	"reportLoss\x12R\n" +
-	"\x12acknowledge_losses\x18\x16 \x01(\v2!.ration.catalog.AcknowledgeLossesH\x00R\x11acknowledgeLossesB\b\n" +
+	"\x12acknowledge_losses\x18\x16 \x01(\v2!.ration.catalog.AcknowledgeLossesH\x00R\x11acknowledgeLosses\x12@\n" +
+	"\fattach_vault\x18< \x01(\v2\x1b.ration.catalog.AttachVaultH\x00R\vattachVault\x12@\n" +
+	"\rset_allowance\x18= \x01(\v2\x19.ration.catalog.AllowanceH\x00R\fsetAllowanceB\b\n" +
 	"\x06changeB\x13\n" +
 	"\x11_actor_revoked_atB\a\n" +
-	"\x05_seen\"\x9d\x01\n" +
+	"\x05_seen\"\xd0\x01\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x121\n" +
 	"\aarrange\x18\x03 \x01(\v2\x17.ration.catalog.ArrangeR\aarrange\x12-\n" +
-	"\x05admin\x18\x04 \x01(\v2\x17.ration.catalog.AddUserR\x05admin\"K\n" +
+	"\x05admin\x18\x04 \x01(\v2\x17.ration.catalog.AddUserR\x05admin\x121\n" +
+	"\x05vault\x18< \x01(\v2\x1b.ration.catalog.AttachVaultR\x05vault\"h\n" +
+	"\vAttachVault\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x127\n" +
+	"\tallowance\x18\x03 \x01(\v2\x19.ration.catalog.AllowanceR\tallowance\"Q\n" +
+	"\tAllowance\x12\x18\n" +
+	"\alimited\x18\x01 \x01(\bR\alimited\x12*\n" +
+	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\"K\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12.\n" +
 	"\x13expires_unix_millis\x18\x02 \x01(\x03R\x11expiresUnixMillis\"`\n" +
@@ -2056,66 +2223,72 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: ration.catalog.Entry
 	(*Found)(nil),             // 1: ration.catalog.Found
-	(*Token)(nil),             // 2: ration.catalog.Token
-	(*AddUser)(nil),           // 3: ration.catalog.AddUser
-	(*AddToken)(nil),          // 4: ration.catalog.AddToken
-	(*RevokeTokens)(nil),      // 5: ration.catalog.RevokeTokens
-	(*CreateDataset)(nil),     // 6: ration.catalog.CreateDataset
-	(*Configure)(nil),         // 7: ration.catalog.Configure
-	(*CommitLoad)(nil),        // 8: ration.catalog.CommitLoad
-	(*UnlockEarly)(nil),       // 9: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 10: ration.catalog.Arrange
-	(*Settle)(nil),            // 11: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 12: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 13: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 14: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 15: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 16: ration.catalog.Barrier
-	(*RotateKey)(nil),         // 17: ration.catalog.RotateKey
-	(*RenewCertificate)(nil),  // 18: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 19: ration.catalog.Node
-	(*Members)(nil),           // 20: ration.catalog.Members
-	(*Batch)(nil),             // 21: ration.catalog.Batch
-	(*Outcome)(nil),           // 22: ration.catalog.Outcome
-	(*Exchange)(nil),          // 23: ration.catalog.Exchange
-	nil,                       // 24: ration.catalog.Settle.DisksEntry
+	(*AttachVault)(nil),       // 2: ration.catalog.AttachVault
+	(*Allowance)(nil),         // 3: ration.catalog.Allowance
+	(*Token)(nil),             // 4: ration.catalog.Token
+	(*AddUser)(nil),           // 5: ration.catalog.AddUser
+	(*AddToken)(nil),          // 6: ration.catalog.AddToken
+	(*RevokeTokens)(nil),      // 7: ration.catalog.RevokeTokens
+	(*CreateDataset)(nil),     // 8: ration.catalog.CreateDataset
+	(*Configure)(nil),         // 9: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 10: ration.catalog.CommitLoad
+	(*UnlockEarly)(nil),       // 11: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 12: ration.catalog.Arrange
+	(*Settle)(nil),            // 13: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 14: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 15: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 16: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 17: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 18: ration.catalog.Barrier
+	(*RotateKey)(nil),         // 19: ration.catalog.RotateKey
+	(*RenewCertificate)(nil),  // 20: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 21: ration.catalog.Node
+	(*Members)(nil),           // 22: ration.catalog.Members
+	(*Batch)(nil),             // 23: ration.catalog.Batch
+	(*Outcome)(nil),           // 24: ration.catalog.Outcome
+	(*Exchange)(nil),          // 25: ration.catalog.Exchange
+	nil,                       // 26: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	1,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
-	3,  // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
-	4,  // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
-	5,  // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
-	6,  // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
-	7,  // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
-	8,  // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	9,  // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	10, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	15, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	16, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	17, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	18, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	11, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	12, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	14, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	10, // 16: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	3,  // 17: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	2,  // 18: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	2,  // 19: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	22, // 20: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	19, // 21: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	20, // 22: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	24, // 23: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	13, // 24: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	0,  // 25: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
+	6,  // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
+	7,  // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
+	8,  // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
+	9,  // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
+	10, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
+	11, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	12, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	17, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	18, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	19, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	20, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	13, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	14, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	16, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	2,  // 16: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
+	3,  // 17: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
+	12, // 18: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	5,  // 19: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	2,  // 20: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	3,  // 21: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	4,  // 22: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	4,  // 23: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	24, // 24: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	21, // 25: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	22, // 26: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	26, // 27: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	15, // 28: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	0,  // 29: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -2140,16 +2313,18 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_Settle)(nil),
 		(*Entry_ReportLoss)(nil),
 		(*Entry_AcknowledgeLosses)(nil),
+		(*Entry_AttachVault)(nil),
+		(*Entry_SetAllowance)(nil),
 	}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,117 @@
+package catalog
+
+import (
+	"context"
+	"math"
+	"strconv"
+
+	"ration/internal/catalog/catalogpb"
+)
+
+// Vault describes the store outside the cluster. A cluster has at most one, for good.
+type Vault struct {
+	URL string // it holds no secret
+	ID  string // from the vault's label
+	// Attached is the version that attached it, and AllowanceVersion the one that last set Allowance.
+	Attached, AllowanceVersion uint64
+	Allowance                  Allowance
+}
+
+// Allowance says how much of a day's cap may be spent while the vault is out of reach, which is
+// also what a restore writes off. The zero value is the default: all that is unlocked.
+type Allowance struct {
+	// Limited allows only PartsPerMillion of the cap, which may be none, above what is spent.
+	Limited         bool
+	PartsPerMillion uint32
+}
+
+var errAllowance = refuse(CodeInvalid, `an allowance is "default", "none", or a fraction of a day's cap from 0 to 1, such as 0.05`)
+
+// ParseAllowance reads "default", "none" or a fraction, to the nearest millionth. No text is the default.
+func ParseAllowance(text string) (Allowance, error) {
+	switch text {
+	case "", "default":
+		return Allowance{}, nil
+	case "none":
+		return Allowance{Limited: true}, nil
+	}
+	if fraction, err := strconv.ParseFloat(text, 64); err == nil && fraction >= 0 && fraction <= 1 {
+		return Allowance{true, uint32(math.Round(fraction * wholeCap))}, nil
+	}
+	return Allowance{}, errAllowance
+}
+
+func (a Allowance) String() string {
+	switch {
+	case !a.Limited:
+		return "default"
+	case a.PartsPerMillion == 0:
+		return "none"
+	}
+	return strconv.FormatFloat(float64(a.PartsPerMillion)/wholeCap, 'f', -1, 64)
+}
+
+func (a Allowance) encode() *catalogpb.Allowance {
+	return &catalogpb.Allowance{Limited: a.Limited, PartsPerMillion: a.PartsPerMillion}
+}
+
+func decodeAllowance(a *catalogpb.Allowance) Allowance {
+	return Allowance{a.GetLimited(), a.GetPartsPerMillion()}
+}
+
+// Attachment returns the change that attaches a vault, for Catalog.AttachVault or a founding entry.
+func Attachment(url, id string, allowance Allowance) *catalogpb.AttachVault {
+	return &catalogpb.AttachVault{Url: url, Id: id, Allowance: allowance.encode()}
+}
+
+// CheckAttach returns the reason why no vault can be attached, or nil.
+func (v *View) CheckAttach() error {
+	switch {
+	case v.Vault != nil:
+		return refuse(CodeVaultExists, "the cluster already has the vault %s, and keeps it for good", v.Vault.URL)
+	case !v.Allows(Release040):
+		return refuse(CodeUpgrading, `a vault needs release 0.4.0 on every node: finish the upgrade, which "ration status" shows`)
+	}
+	return nil
+}
+
+// AttachVault records a vault that the caller has probed and labelled.
+func (c *Catalog) AttachVault(ctx context.Context, actor string, change *catalogpb.AttachVault) error {
+	if err := c.View().CheckAttach(); err != nil {
+		return err // a replica of release 0.3.0 would stop at the proposal
+	}
+	return c.order(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_AttachVault{AttachVault: change}})
+}
+
+// ErrNoVault refuses what needs a vault.
+var ErrNoVault = refuse(CodeNoVault, `the cluster has no vault: an operator can attach one with "ration vault attach"`)
+
+// SetAllowance replaces the vault's allowance, and returns the version that did.
+func (c *Catalog) SetAllowance(ctx context.Context, actor string, allowance Allowance) (version uint64, err error) {
+	view := c.View()
+	if view.Vault == nil {
+		return 0, ErrNoVault
+	}
+	return c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_SetAllowance{SetAllowance: allowance.encode()}})
+}
+
+func (v *View) attachVault(change *catalogpb.AttachVault) error {
+	if err := v.CheckAttach(); err != nil {
+		return err
+	}
+	v.Vault = &Vault{URL: change.Url, ID: change.Id, Attached: v.Version}
+	return v.setAllowance(change.Allowance)
+}
+
+func (v *View) setAllowance(change *catalogpb.Allowance) error {
+	switch {
+	case v.Vault == nil:
+		return ErrNoVault
+	case change.GetPartsPerMillion() > wholeCap:
+		return errAllowance
+	}
+	altered := *v.Vault
+	altered.Allowance, altered.AllowanceVersion = decodeAllowance(change), v.Version
+	v.Vault = &altered
+	return nil
+}
