@@ -15,7 +15,7 @@ const mostNotes = 32
 
 // account is one analyst's record on a run.
 type account struct {
-	used     amounts  // held + spent; a run's accounts add up to its own used and excess
+	used     amounts  // held + spent; without slices, a run's accounts add up to its own used and excess
 	asked    amounts  // granted or not, as far as steps have told; at most the cap
 	proposed *amounts // see Propose; nil is none
 	changed  bool
@@ -41,6 +41,8 @@ type notes struct {
 	// The analyst has taken no more of any one day than the sum of these: the largest amount
 	// in the accounts that the book was given, and the costs of all claims since, and of those proposed.
 	restored, claimed, proposed privacy.Rho
+	// ranges counts those of the analyst's sliced claims: see mostOwnRanges.
+	ranges uint32
 }
 
 func (b *Book) notesOf(analyst Analyst) *notes {

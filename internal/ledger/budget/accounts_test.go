@@ -18,7 +18,7 @@ func TestAccountsAgreeWithAPlainTally(t *testing.T) {
 	var proposals []Claim
 	for range 20_000 {
 		first := day.Day(random.IntN(loaded))
-		claim := Claim{Analyst(random.IntN(len(used))), days(first, min(loaded-1, first+day.Day(random.IntN(3)*20))), 1 + privacy.Rho(random.IntN(9))}
+		claim := unsliced(Analyst(random.IntN(len(used))), days(first, min(loaded-1, first+day.Day(random.IntN(3)*20))), 1+privacy.Rho(random.IntN(9)))
 		switch action := random.IntN(200); {
 		case action == 0:
 			b.Checkpoint(func(key, value []byte) { store[string(key)] = value })
@@ -46,7 +46,7 @@ func TestAccountsAgreeWithAPlainTally(t *testing.T) {
 					room -= proposal.Cost
 				}
 			}
-			if !b.Fits(Claim{0, days(first, first), room}) || b.Fits(Claim{0, days(first, first), room + 1}) {
+			if !b.Fits(unsliced(0, days(first, first), room)) || b.Fits(unsliced(0, days(first, first), room+1)) {
 				t.Fatalf("the limit should leave %d on day %d", room, first)
 			}
 		case action < 70:

@@ -3,6 +3,7 @@ package budget
 import (
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/slicing"
 )
 
 const (
@@ -53,7 +54,7 @@ func (b *Book) MaxAdvance() privacy.Rho { return b.cap / advanceParts }
 // would take from the analyst in a claim on those days. It takes no less in a
 // claim on fewer.
 func (b *Book) Available(analyst Analyst, days day.Range) (available []privacy.Rho) {
-	terms, accounts := b.termsFor(Claim{analyst, days, b.cap}), b.accountsOf(analyst)
+	terms, accounts := b.termsFor(Claim{Analyst: analyst, Days: days, Cost: b.cap}), b.accountsOf(analyst)
 	for r, i := range b.loadedDays(days) {
 		available = append(available, max(0, terms.room(r, i, accounts.on(r))))
 	}
@@ -73,11 +74,13 @@ type terms struct {
 	// appetite is what the analyst would take of every block over its life if
 	// all their jobs were like this one: cost × days × jobs a day.
 	appetite privacy.Rho
+	// saved is what the claim's slice saves each block, and savedOwn what it saves the analyst's account.
+	saved, savedOwn slicing.Profile
 }
 
 func (b *Book) termsFor(claim Claim) terms {
 	t := terms{Book: b, cost: claim.Cost, advances: b.settings.PolicyName() == PolicyFair, weight: b.settings.Weight(claim.Analyst)}
-	t.limit = b.limitOf(claim.Analyst)
+	t.limit, t.saved, t.savedOwn = b.limitOf(claim.Analyst), b.saving(tallyUsed, claim), b.saving(tally(claim.Analyst), claim)
 	if t.advances {
 		t.share = min(b.Share(claim.Analyst), b.MaxAdvance())
 		t.reach = int64(claim.Days.Len()) * int64(b.rates[claim.Analyst]+b.baseRate+1)
@@ -99,7 +102,7 @@ func (b *Book) termsFor(claim Claim) terms {
 // A lower level, a higher rate or more spend never gives more room, which is
 // what lets a pass rule jobs out before it has read their analysts' accounts.
 func (t *terms) room(r *run, i int, own *account) privacy.Rho {
-	used, mine := r.used[i]+r.proposed[i], own.taken(i)
+	used, mine := r.less(t.saved, i, r.used[i]+r.proposed[i]), r.less(t.savedOwn, i, own.taken(i))
 	room := r.unlocked[i] - used
 	if t.advances {
 		modest := t.share

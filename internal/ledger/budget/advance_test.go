@@ -12,17 +12,17 @@ import (
 func TestFirstQueryOnFreshDataRuns(t *testing.T) {
 	for _, analysts := range []uint32{0, 1, 10, 10_000} {
 		b := openBook(privacy.One, &Settings{Analysts: analysts})
-		if b.Fits(Claim{1, days(0, 99), privacy.One / 2}) {
+		if b.Fits(unsliced(1, days(0, 99), privacy.One/2)) {
 			t.Errorf("%d analysts: half of the cap was open at once", analysts)
 		}
-		if verdict := b.Grant(Claim{1, days(0, 99), privacy.One / 10}); verdict != nil {
+		if verdict := b.Grant(unsliced(1, days(0, 99), privacy.One/10)); verdict != nil {
 			t.Errorf("%d analysts: %v", analysts, verdict)
 		}
 	}
 }
 
 func TestAWaitingJobDoesNotCountAgainstItself(t *testing.T) {
-	b, claim := openBook(1000, &Settings{Analysts: 20}), Claim{1, days(0, 9), 120}
+	b, claim := openBook(1000, &Settings{Analysts: 20}), unsliced(1, days(0, 9), 120)
 	b.Unlock(&Step{Number: 1, Unlocked: make([]int64, 10), Levels: slices.Repeat([]int64{1}, 10), Outlook: &Outlook{BaseRate: 1000}, Asks: []*Ask{{Analyst: 1, Last: 9, Cost: 120}}})
 	if b.Fits(claim) {
 		t.Fatal("it fits a share of 50")
@@ -34,7 +34,7 @@ func TestAWaitingJobDoesNotCountAgainstItself(t *testing.T) {
 }
 
 func TestReleaseUndoesAnAdvance(t *testing.T) {
-	b, claim := openBook(1000, nil), Claim{1, days(5, 5), 30}
+	b, claim := openBook(1000, nil), unsliced(1, days(5, 5), 30)
 	before := b.Blocks(claim.Days)[0]
 	b.Hold(claim)
 	if block := b.Blocks(claim.Days)[0]; block.Unlocked != 30 || block.Advanced != 30 {
@@ -56,16 +56,16 @@ func TestWhatALevelAllows(t *testing.T) {
 		Asks:    []*Ask{{Analyst: 1, First: 50, Last: 99, Cost: 5000}, {Analyst: 2, First: 50, Last: 99, Cost: 5000}},
 	})
 	largest := func(claim Claim) privacy.Rho { return privacy.Rho(b.Check(claim).GetFree()) }
-	if got := largest(Claim{1, days(0, 9), 100_000}); got != 16_000 {
+	if got := largest(unsliced(1, days(0, 9), 100_000)); got != 16_000 {
 		t.Errorf("having asked nothing, an analyst can have %d, want the level", got)
 	}
-	if got := largest(Claim{1, days(60, 69), 100_000}); got != 2000 {
+	if got := largest(unsliced(1, days(60, 69), 100_000)); got != 2000 {
 		t.Errorf("with a large appetite, an analyst can have %d, want an eighth of the level", got)
 	}
-	b.Grant(Claim{1, days(60, 69), 2000})
-	b.Grant(Claim{2, days(60, 69), 4000})
+	b.Grant(unsliced(1, days(60, 69), 2000))
+	b.Grant(unsliced(2, days(60, 69), 4000))
 	for analyst, want := range map[Analyst]privacy.Rho{1: 160, 2: 320} {
-		if got := largest(Claim{analyst, days(60, 69), 100_000}); got != want || !b.Fits(Claim{analyst, days(60, 69), want}) {
+		if got := largest(unsliced(analyst, days(60, 69), 100_000)); got != want || !b.Fits(unsliced(analyst, days(60, 69), want)) {
 			t.Errorf("past the floor, analyst %d can have %d, want %d", analyst, got, want)
 		}
 	}
@@ -74,9 +74,9 @@ func TestWhatALevelAllows(t *testing.T) {
 func TestOpenLevelLeavesRoomForModestClaims(t *testing.T) {
 	b := openBook(1000, &Settings{Analysts: 100})
 	b.Unlock(&Step{Number: 1, Unlocked: []int64{0}, Levels: []int64{int64(OpenLevel)}})
-	for b.Grant(Claim{1, days(0, 0), 1}) == nil {
+	for b.Grant(unsliced(1, days(0, 0), 1)) == nil {
 	}
-	if spent := b.Blocks(days(0, 0))[0].Spent; spent != 250 || !b.Fits(Claim{2, days(0, 0), 10}) {
+	if spent := b.Blocks(days(0, 0))[0].Spent; spent != 250 || !b.Fits(unsliced(2, days(0, 0), 10)) {
 		t.Errorf("one analyst drew %d of 1000 within a step", spent)
 	}
 }
@@ -100,7 +100,7 @@ func TestAvailableIsTheLargestCostThatFits(t *testing.T) {
 			}
 			// Rounding an appetite down can let a little more through.
 			claim.Cost = slices.Min(available)
-			if over := (Claim{claim.Analyst, claim.Days, claim.Cost + RateDays}); b.Fits(over) || claim.Cost > 0 && !b.Fits(claim) {
+			if over := (unsliced(claim.Analyst, claim.Days, claim.Cost+RateDays)); b.Fits(over) || claim.Cost > 0 && !b.Fits(claim) {
 				t.Fatalf("%+v is not the largest that fits", claim)
 			}
 			claim.Cost /= 20

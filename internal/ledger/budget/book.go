@@ -27,6 +27,7 @@ type Claim struct {
 	Analyst Analyst
 	Days    day.Range
 	Cost    privacy.Rho
+	Sliced  Sliced
 }
 
 // amounts has one amount for each day of a run.
@@ -78,6 +79,8 @@ type Book struct {
 
 	notes        map[Analyst]*notes
 	changedNotes []Analyst
+
+	counters
 }
 
 // NewBook returns an empty book for one of a cluster's shards. Shard 0 of 1
@@ -85,7 +88,7 @@ type Book struct {
 func NewBook(cap privacy.Rho, shard, shards int) *Book {
 	return &Book{
 		cap: cap, shard: shard, shards: shards, newest: math.MinInt32, freshLevel: cap / firstLevelParts,
-		rates: map[Analyst]uint64{}, notes: map[Analyst]*notes{}, changed: true,
+		rates: map[Analyst]uint64{}, notes: map[Analyst]*notes{}, counters: newCounters(), changed: true,
 	}
 }
 

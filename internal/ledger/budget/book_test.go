@@ -14,6 +14,10 @@ import (
 
 func days(first, last day.Day) day.Range { return day.Range{First: first, Last: last} }
 
+func unsliced(analyst Analyst, days day.Range, cost privacy.Rho) Claim {
+	return Claim{Analyst: analyst, Days: days, Cost: cost}
+}
+
 // openBook returns a book of all shards with days 0 to 99 loaded.
 func openBook(limit privacy.Rho, settings *Settings) *Book {
 	b := NewBook(limit, 0, 1)
@@ -24,7 +28,7 @@ func openBook(limit privacy.Rho, settings *Settings) *Book {
 
 func TestReloadKeepsSpend(t *testing.T) {
 	b := openBook(privacy.One, &Settings{Immediate: true})
-	b.Charge(Claim{1, days(5, 6), 7})
+	b.Charge(unsliced(1, days(5, 6), 7))
 	b.Open(days(6, 6), 9, 99)
 	if block := b.Blocks(days(6, 6))[0]; block.Spent != 7 || block.Version != 9 || b.Version(days(0, 5)) != 1 || b.Version(days(0, 99)) != 9 {
 		t.Errorf("after a reload: %+v", block)
@@ -57,7 +61,7 @@ func TestShardsAgreeWithOneBook(t *testing.T) {
 		var holds []Claim
 		spent := map[day.Day]privacy.Rho{}
 		for turn := range uint64(600) {
-			claim := Claim{Analyst(random.IntN(5)), someDays(), privacy.Rho(amount())}
+			claim := unsliced(Analyst(random.IntN(5)), someDays(), privacy.Rho(amount()))
 			switch action := random.IntN(20); {
 			case action == 0 || turn < 8:
 				each(func(b *Book) { b.Open(claim.Days, turn+1, claim.Days.Last) })

@@ -634,7 +634,11 @@ type Snapshot struct {
 	Analysts []*AnalystState        `protobuf:"bytes,7,rep,name=analysts,proto3" json:"analysts,omitempty"`
 	Outlook  *Outlook               `protobuf:"bytes,8,opt,name=outlook,proto3" json:"outlook,omitempty"`
 	// Only in a checkpoint.
-	Notes         *Notes `protobuf:"bytes,9,opt,name=notes,proto3" json:"notes,omitempty"`
+	Notes       *Notes          `protobuf:"bytes,9,opt,name=notes,proto3" json:"notes,omitempty"`
+	Counters    []*CounterState `protobuf:"bytes,40,rep,name=counters,proto3" json:"counters,omitempty"`
+	SlicedHolds []*SlicedHold   `protobuf:"bytes,41,rep,name=sliced_holds,json=slicedHolds,proto3" json:"sliced_holds,omitempty"`
+	// Only in a checkpoint.
+	KeptFolds     []*KeptFold `protobuf:"bytes,42,rep,name=kept_folds,json=keptFolds,proto3" json:"kept_folds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,19 +736,274 @@ func (x *Snapshot) GetNotes() *Notes {
 	return nil
 }
 
+func (x *Snapshot) GetCounters() []*CounterState {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+func (x *Snapshot) GetSlicedHolds() []*SlicedHold {
+	if x != nil {
+		return x.SlicedHolds
+	}
+	return nil
+}
+
+func (x *Snapshot) GetKeptFolds() []*KeptFold {
+	if x != nil {
+		return x.KeptFolds
+	}
+	return nil
+}
+
+// CounterState is one part of a column's counters. See counterKey and slicing.Counters.
+type CounterState struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Fold   uint64                 `protobuf:"varint,1,opt,name=fold,proto3" json:"fold,omitempty"`
+	Tally  int64                  `protobuf:"zigzag64,2,opt,name=tally,proto3" json:"tally,omitempty"`
+	Column uint32                 `protobuf:"varint,3,opt,name=column,proto3" json:"column,omitempty"`
+	Span   uint64                 `protobuf:"varint,4,opt,name=span,proto3" json:"span,omitempty"`
+	// For each step, its day and its amount, less those of the step before.
+	Changes       []int64 `protobuf:"zigzag64,5,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CounterState) Reset() {
+	*x = CounterState{}
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CounterState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CounterState) ProtoMessage() {}
+
+func (x *CounterState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CounterState.ProtoReflect.Descriptor instead.
+func (*CounterState) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CounterState) GetFold() uint64 {
+	if x != nil {
+		return x.Fold
+	}
+	return 0
+}
+
+func (x *CounterState) GetTally() int64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
+}
+
+func (x *CounterState) GetColumn() uint32 {
+	if x != nil {
+		return x.Column
+	}
+	return 0
+}
+
+func (x *CounterState) GetSpan() uint64 {
+	if x != nil {
+		return x.Span
+	}
+	return 0
+}
+
+func (x *CounterState) GetChanges() []int64 {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// SlicedHold is an open hold whose claim has a slice. See Sliced.
+type SlicedHold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Analyst       uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
+	First         int32                  `protobuf:"zigzag32,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          int32                  `protobuf:"zigzag32,3,opt,name=last,proto3" json:"last,omitempty"`
+	Cost          int64                  `protobuf:"varint,4,opt,name=cost,proto3" json:"cost,omitempty"`
+	Slice         []byte                 `protobuf:"bytes,5,opt,name=slice,proto3" json:"slice,omitempty"`
+	SlicedCost    int64                  `protobuf:"varint,6,opt,name=sliced_cost,json=slicedCost,proto3" json:"sliced_cost,omitempty"`
+	Version       uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlicedHold) Reset() {
+	*x = SlicedHold{}
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlicedHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlicedHold) ProtoMessage() {}
+
+func (x *SlicedHold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlicedHold.ProtoReflect.Descriptor instead.
+func (*SlicedHold) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SlicedHold) GetAnalyst() uint32 {
+	if x != nil {
+		return x.Analyst
+	}
+	return 0
+}
+
+func (x *SlicedHold) GetFirst() int32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SlicedHold) GetLast() int32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *SlicedHold) GetCost() int64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *SlicedHold) GetSlice() []byte {
+	if x != nil {
+		return x.Slice
+	}
+	return nil
+}
+
+func (x *SlicedHold) GetSlicedCost() int64 {
+	if x != nil {
+		return x.SlicedCost
+	}
+	return 0
+}
+
+func (x *SlicedHold) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// KeptFold is a fold that came while a SlicedHold of its days was open.
+type KeptFold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	First         int32                  `protobuf:"zigzag32,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          int32                  `protobuf:"zigzag32,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptFold) Reset() {
+	*x = KeptFold{}
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptFold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptFold) ProtoMessage() {}
+
+func (x *KeptFold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptFold.ProtoReflect.Descriptor instead.
+func (*KeptFold) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KeptFold) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *KeptFold) GetFirst() int32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *KeptFold) GetLast() int32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Notes are what has still to be added to one analyst's accounts.
 type Notes struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Analyst uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
 	// For each, its first day, its number of days and the amount on each.
-	Notes         []int64 `protobuf:"zigzag64,2,rep,packed,name=notes,proto3" json:"notes,omitempty"`
+	Notes []int64 `protobuf:"zigzag64,2,rep,packed,name=notes,proto3" json:"notes,omitempty"`
+	// See mostOwnRanges.
+	Ranges        uint32 `protobuf:"varint,40,opt,name=ranges,proto3" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +1015,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +1028,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Notes) GetAnalyst() uint32 {
@@ -784,6 +1043,13 @@ func (x *Notes) GetNotes() []int64 {
 		return x.Notes
 	}
 	return nil
+}
+
+func (x *Notes) GetRanges() uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return 0
 }
 
 // RunState holds the blocks of one run. Each list has one entry for each day.
@@ -806,7 +1072,7 @@ type RunState struct {
 
 func (x *RunState) Reset() {
 	*x = RunState{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +1084,7 @@ func (x *RunState) String() string {
 func (*RunState) ProtoMessage() {}
 
 func (x *RunState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +1097,7 @@ func (x *RunState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunState.ProtoReflect.Descriptor instead.
 func (*RunState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunState) GetRun() int32 {
@@ -912,7 +1178,7 @@ type AnalystState struct {
 
 func (x *AnalystState) Reset() {
 	*x = AnalystState{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1190,7 @@ func (x *AnalystState) String() string {
 func (*AnalystState) ProtoMessage() {}
 
 func (x *AnalystState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1203,7 @@ func (x *AnalystState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalystState.ProtoReflect.Descriptor instead.
 func (*AnalystState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AnalystState) GetRun() int32 {
@@ -1022,7 +1288,7 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"freshLevel\x12\x1a\n" +
 	"\banalysts\x18\x02 \x03(\rR\banalysts\x12\x14\n" +
 	"\x05rates\x18\x03 \x03(\x04R\x05rates\x12\x1b\n" +
-	"\tbase_rate\x18\x04 \x01(\x04R\bbaseRate\"\xdd\x02\n" +
+	"\tbase_rate\x18\x04 \x01(\x04R\bbaseRate\"\x8c\x04\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\x03R\x03cap\x123\n" +
 	"\bsettings\x18\x02 \x01(\v2\x17.ration.budget.SettingsR\bsettings\x12\x16\n" +
@@ -1032,10 +1298,35 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x04runs\x18\x06 \x03(\v2\x17.ration.budget.RunStateR\x04runs\x127\n" +
 	"\banalysts\x18\a \x03(\v2\x1b.ration.budget.AnalystStateR\banalysts\x120\n" +
 	"\aoutlook\x18\b \x01(\v2\x16.ration.budget.OutlookR\aoutlook\x12*\n" +
-	"\x05notes\x18\t \x01(\v2\x14.ration.budget.NotesR\x05notes\"7\n" +
+	"\x05notes\x18\t \x01(\v2\x14.ration.budget.NotesR\x05notes\x127\n" +
+	"\bcounters\x18( \x03(\v2\x1b.ration.budget.CounterStateR\bcounters\x12<\n" +
+	"\fsliced_holds\x18) \x03(\v2\x19.ration.budget.SlicedHoldR\vslicedHolds\x126\n" +
+	"\n" +
+	"kept_folds\x18* \x03(\v2\x17.ration.budget.KeptFoldR\tkeptFolds\"~\n" +
+	"\fCounterState\x12\x12\n" +
+	"\x04fold\x18\x01 \x01(\x04R\x04fold\x12\x14\n" +
+	"\x05tally\x18\x02 \x01(\x12R\x05tally\x12\x16\n" +
+	"\x06column\x18\x03 \x01(\rR\x06column\x12\x12\n" +
+	"\x04span\x18\x04 \x01(\x04R\x04span\x12\x18\n" +
+	"\achanges\x18\x05 \x03(\x12R\achanges\"\xb5\x01\n" +
+	"\n" +
+	"SlicedHold\x12\x18\n" +
+	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x11R\x04last\x12\x12\n" +
+	"\x04cost\x18\x04 \x01(\x03R\x04cost\x12\x14\n" +
+	"\x05slice\x18\x05 \x01(\fR\x05slice\x12\x1f\n" +
+	"\vsliced_cost\x18\x06 \x01(\x03R\n" +
+	"slicedCost\x12\x18\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\"N\n" +
+	"\bKeptFold\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x11R\x04last\"O\n" +
 	"\x05Notes\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
-	"\x05notes\x18\x02 \x03(\x12R\x05notes\"\xd6\x01\n" +
+	"\x05notes\x18\x02 \x03(\x12R\x05notes\x12\x16\n" +
+	"\x06ranges\x18( \x01(\rR\x06ranges\"\xd6\x01\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
@@ -1076,7 +1367,7 @@ func file_internal_ledger_budget_budget_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_budget_budget_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_ledger_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_ledger_budget_budget_proto_goTypes = []any{
 	(Reuse)(0),           // 0: ration.budget.Reuse
 	(Obstacle)(0),        // 1: ration.budget.Obstacle
@@ -1086,29 +1377,35 @@ var file_internal_ledger_budget_budget_proto_goTypes = []any{
 	(*Ask)(nil),          // 5: ration.budget.Ask
 	(*Outlook)(nil),      // 6: ration.budget.Outlook
 	(*Snapshot)(nil),     // 7: ration.budget.Snapshot
-	(*Notes)(nil),        // 8: ration.budget.Notes
-	(*RunState)(nil),     // 9: ration.budget.RunState
-	(*AnalystState)(nil), // 10: ration.budget.AnalystState
-	nil,                  // 11: ration.budget.Settings.WeightsEntry
-	nil,                  // 12: ration.budget.Settings.LimitsEntry
+	(*CounterState)(nil), // 8: ration.budget.CounterState
+	(*SlicedHold)(nil),   // 9: ration.budget.SlicedHold
+	(*KeptFold)(nil),     // 10: ration.budget.KeptFold
+	(*Notes)(nil),        // 11: ration.budget.Notes
+	(*RunState)(nil),     // 12: ration.budget.RunState
+	(*AnalystState)(nil), // 13: ration.budget.AnalystState
+	nil,                  // 14: ration.budget.Settings.WeightsEntry
+	nil,                  // 15: ration.budget.Settings.LimitsEntry
 }
 var file_internal_ledger_budget_budget_proto_depIdxs = []int32{
-	11, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
-	12, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
+	14, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
+	15, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
 	0,  // 2: ration.budget.Settings.reuse:type_name -> ration.budget.Reuse
 	1,  // 3: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
 	6,  // 4: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
 	5,  // 5: ration.budget.Step.asks:type_name -> ration.budget.Ask
 	2,  // 6: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
-	9,  // 7: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
-	10, // 8: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
+	12, // 7: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
+	13, // 8: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
 	6,  // 9: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
-	8,  // 10: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 10: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
+	8,  // 11: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
+	9,  // 12: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
+	10, // 13: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_budget_budget_proto_init() }
@@ -1123,7 +1420,7 @@ func file_internal_ledger_budget_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_budget_budget_proto_rawDesc), len(file_internal_ledger_budget_budget_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/slicing"
 )
 
 // This file is all that decides spend. It knows the cap and the analyst's limit
@@ -18,10 +19,30 @@ func (b *Book) Bar(claim Claim) *Verdict {
 	if b.allows(claim) {
 		return nil
 	}
-	limit := b.limitOf(claim.Analyst)
+	limit, saved, savedOwn := b.limitOf(claim.Analyst), b.saving(tallyUsed, claim), b.saving(tally(claim.Analyst), claim)
 	return b.explain(claim, func(r *run, i int, own *account) (privacy.Rho, estimate) {
-		return min(b.cap-r.used[i], limit-own.used[i]), estimate{}
+		return min(b.cap-r.less(saved, i, r.used[i]), limit-r.less(savedOwn, i, own.used[i])), estimate{}
 	})
+}
+
+// less takes what a claim's slice saves on one of the run's days from an amount that is in its way.
+func (r *run) less(saved slicing.Profile, i int, amount privacy.Rho) privacy.Rho {
+	if saved == nil {
+		return amount
+	}
+	return amount - saved.At(r.day(i))
+}
+
+// mostInTheWay is the largest of less over some days.
+func (r *run) mostInTheWay(saved slicing.Profile, days day.Range, used *amounts) (most privacy.Rho) {
+	from, to := offsets(r.number, days)
+	if saved == nil {
+		return slices.Max(used[from:to])
+	}
+	for i := from; i < to; i++ {
+		most = max(most, r.less(saved, i, used[i]))
+	}
+	return most
 }
 
 func (b *Book) allows(claim Claim) bool {
@@ -29,9 +50,9 @@ func (b *Book) allows(claim Claim) bool {
 	if !loaded {
 		return false
 	}
+	saved := b.saving(tallyUsed, claim)
 	for _, r := range runs {
-		from, to := offsets(r.number, claim.Days)
-		if claim.Cost > b.cap-slices.Max(r.used[from:to]) {
+		if claim.Cost > b.cap-r.mostInTheWay(saved, claim.Days, &r.used) {
 			return false
 		}
 	}
@@ -39,10 +60,9 @@ func (b *Book) allows(claim Claim) bool {
 	if limit >= b.cap {
 		return true // an account is a part of what its block has in use
 	}
-	accounts := b.accountsOf(claim.Analyst)
+	accounts, saved := b.accountsOf(claim.Analyst), b.saving(tally(claim.Analyst), claim)
 	for _, r := range runs {
-		from, to := offsets(r.number, claim.Days)
-		if claim.Cost > limit-slices.Max(accounts.on(r).used[from:to]) {
+		if claim.Cost > limit-r.mostInTheWay(saved, claim.Days, &accounts.on(r).used) {
 			return false
 		}
 	}
@@ -60,7 +80,7 @@ func (b *Book) limitOf(analyst Analyst) privacy.Rho {
 // cost could fit no block, or one of this shard's days is not loaded.
 func (b *Book) runsOf(claim Claim) (runs []*run, possible bool) {
 	runs = b.overlapping(claim.Days)
-	if claim.Cost <= 0 || claim.Cost > b.cap || len(runs) != b.ownedRuns(claim.Days) {
+	if claim.Cost <= 0 || claim.Cost > b.cap || !claim.wellFormed() || len(runs) != b.ownedRuns(claim.Days) {
 		return nil, false
 	}
 	for _, r := range runs {
@@ -97,16 +117,17 @@ func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (priv
 		return missing
 	}
 	verdict, limit, accounts := &Verdict{}, b.limitOf(claim.Analyst), b.accountsOf(claim.Analyst)
+	saved, savedOwn, heldOwn := b.saving(tallySpent, claim), b.saving(tally(claim.Analyst), claim), b.heldBy(claim.Analyst)
 	for _, r := range b.overlapping(claim.Days) {
 		own := accounts.on(r)
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
-			unspent := b.cap - (r.used[i] - r.held[i])
+			unspent, mine := b.cap-r.less(saved, i, r.used[i]-r.held[i]), r.less(savedOwn, i, own.used[i])
 			free, start := room(r, i, own)
 			switch {
-			case claim.Cost <= 0 || claim.Cost > unspent:
+			case claim.Cost <= 0 || !claim.wellFormed() || claim.Cost > unspent:
 				verdict.add(Obstacle_OBSTACLE_NEVER_FITS, r.day(i), unspent, estimate{})
-			case claim.Cost > limit-max(0, own.used[i]-r.held[i]): // any hold may be theirs, and be released
-				verdict.add(Obstacle_OBSTACLE_OVER_LIMIT, r.day(i), max(0, limit-own.used[i]), estimate{})
+			case claim.Cost > limit-max(0, mine-r.held[i]-heldOwn): // any hold may be theirs, and be released
+				verdict.add(Obstacle_OBSTACLE_OVER_LIMIT, r.day(i), max(0, limit-mine), estimate{})
 			case claim.Cost > free:
 				verdict.add(Obstacle_OBSTACLE_SHORT, r.day(i), max(0, free), start)
 			}
@@ -144,7 +165,7 @@ func (b *Book) missing(days day.Range) *Verdict {
 func (b *Book) Hold(claim Claim) *Verdict {
 	verdict := b.Bar(claim)
 	if verdict == nil {
-		b.move(claim, claim.Cost, claim.Cost)
+		b.move(claim, movement{used: 1})
 	}
 	return verdict
 }
@@ -153,31 +174,47 @@ func (b *Book) Hold(claim Claim) *Verdict {
 func (b *Book) Charge(claim Claim) *Verdict {
 	verdict := b.Bar(claim)
 	if verdict == nil {
-		b.move(claim, claim.Cost, 0)
+		b.move(claim, movement{used: 1, spent: 1})
 	}
 	return verdict
 }
 
 // Settle turns a held claim into spend. Each Hold ends in one Settle or Refund.
-func (b *Book) Settle(claim Claim) { b.move(claim, 0, -claim.Cost) }
+func (b *Book) Settle(claim Claim) { b.move(claim, movement{spent: 1}) }
 
 // Refund gives a held claim back.
-func (b *Book) Refund(claim Claim) { b.move(claim, -claim.Cost, -claim.Cost) }
+func (b *Book) Refund(claim Claim) { b.move(claim, movement{used: -1}) }
 
-// move adds to what the claim's blocks have in use, and to the part that is held.
-func (b *Book) move(claim Claim, used, held privacy.Rho) {
+// A movement says how many times a claim is added to what is in use, and to the part of that which is spent.
+type movement struct{ used, spent privacy.Rho }
+
+func (b *Book) move(claim Claim, how movement) {
+	base := claim.Cost - claim.Sliced.Cost
+	b.add(claim.Days, how.used*base, (how.used-how.spent)*base)
+	if how.used*base != 0 {
+		b.note(claim.Analyst, note{days: claim.Days, used: how.used * base})
+	}
+	if claim.Sliced.Slice != "" {
+		b.moveSliced(claim, how)
+	}
 	for _, r := range b.overlapping(claim.Days) {
-		r.changed = true
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
-			r.used[i] += used
-			r.held[i] += held
 			if !r.sound(i, b.cap) {
 				panic(r.unsound(i, b.cap)) // going on would overspend or refund spend, which is worse than stopping
 			}
 		}
 	}
-	if used != 0 {
-		b.note(claim.Analyst, note{days: claim.Days, used: used})
+}
+
+// add adds to what some blocks have in use, and to the part that is held.
+func (b *Book) add(days day.Range, used, held privacy.Rho) {
+	for _, r := range b.overlapping(days) {
+		from, to := offsets(r.number, days)
+		r.used.add(from, to, used)
+		if held != 0 {
+			r.held.add(from, to, held)
+		}
+		r.changed = true
 	}
 }
 

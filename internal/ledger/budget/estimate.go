@@ -19,7 +19,7 @@ func (e estimate) after(other estimate) bool {
 // estimate says when unlocking, at its present pace, makes room for the claim on a block that is short.
 // It knows nothing of other waiting jobs.
 func (t *terms) estimate(r *run, i int, own *account) estimate {
-	spent := r.used[i] - r.held[i]
+	spent := r.less(t.saved, i, r.used[i]-r.held[i])
 	lacking := spent + t.cost - r.unlocked[i]
 	if lacking <= 0 {
 		return estimate{}

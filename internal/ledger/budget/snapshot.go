@@ -19,12 +19,19 @@ const (
 	keyRunV1     = 2 // then the run
 	keyAccountV1 = 3 // then the run and the analyst
 	keyNotesV1   = 4 // then the analyst; from the ledger's format 3 on
+	// From the ledger's format 4 on:
+	keyCountersV1    = 5 // then a counterKey and a span, as varints
+	keySlicedHoldsV1 = 6
 )
 
 // Checkpoint calls put for each record that changed since the last call. The
-// callee may keep both slices. No value is empty.
+// callee may keep both slices. A nil value deletes its record, and no other is empty.
 func (b *Book) Checkpoint(put func(key, value []byte)) {
 	write := func(key []byte, record *Snapshot) {
+		if record == nil {
+			put(key, nil)
+			return
+		}
 		value, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
 		if err != nil {
 			panic(fmt.Sprintf("budget: encoding a checkpoint: %v", err))
@@ -49,8 +56,8 @@ func (b *Book) Checkpoint(put func(key, value []byte)) {
 		r.changed, r.changedAccounts = false, r.changedAccounts[:0]
 	}
 	for _, analyst := range b.changedNotes {
-		own, state := b.notes[analyst], &Notes{Analyst: uint32(analyst)}
-		state.Notes = make([]int64, 0, 3*len(own.list))
+		own := b.notes[analyst]
+		state := &Notes{Analyst: uint32(analyst), Notes: make([]int64, 0, 3*len(own.list)), Ranges: own.ranges}
 		for _, n := range own.list {
 			state.Notes = append(state.Notes, int64(n.days.First), int64(n.days.Len()), int64(n.used))
 		}
@@ -58,12 +65,13 @@ func (b *Book) Checkpoint(put func(key, value []byte)) {
 		own.changed = false
 	}
 	b.changedNotes = b.changedNotes[:0]
+	b.checkpointCounters(write)
 }
 
 // Restore reads back one record that Checkpoint wrote. Any order will do. After
 // an error, such as a block that is over its cap, the book must not be used.
 func (b *Book) Restore(key, value []byte) error {
-	if len(key) == 0 || key[0] < keyHeaderV1 || key[0] > keyNotesV1 {
+	if len(key) == 0 || key[0] < keyHeaderV1 || key[0] > keySlicedHoldsV1 {
 		return fmt.Errorf("budget record %x is of an unknown format", key)
 	}
 	var record Snapshot
@@ -77,8 +85,10 @@ func (b *Book) Restore(key, value []byte) error {
 		b.absorbHeader(&record)
 	}
 	b.absorbRuns(&record)
+	b.absorbCounters(&record)
 	if state := record.Notes; state != nil {
 		own := b.notesOf(Analyst(state.Analyst))
+		own.ranges = state.Ranges
 		for n := range slices.Chunk(state.Notes, 3) {
 			own.list = append(own.list, note{days: day.Range{First: day.Day(n[0]), Last: day.Day(n[0] + n[1] - 1)}, used: privacy.Rho(n[2])})
 			own.claimed = min(b.cap, own.claimed+max(0, privacy.Rho(n[2])))
@@ -136,6 +146,7 @@ func Assemble(snapshots ...*Snapshot) *Book {
 		}
 		b.newest = max(b.newest, day.Day(snapshot.Newest))
 		b.absorbRuns(snapshot)
+		b.absorbCounters(snapshot)
 	}
 	return b
 }

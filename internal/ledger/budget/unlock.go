@@ -75,7 +75,7 @@ func (b *Book) UnlockPart(days day.Range, parts int64) {
 
 // Claim returns what was asked.
 func (a *Ask) Claim() Claim {
-	return Claim{Analyst(a.Analyst), day.Range{First: day.Day(a.First), Last: day.Day(a.Last)}, privacy.Rho(a.Cost)}
+	return Claim{Analyst: Analyst(a.Analyst), Days: day.Range{First: day.Day(a.First), Last: day.Day(a.Last)}, Cost: privacy.Rho(a.Cost)}
 }
 
 // recordAsk adds a claim to what its analyst has asked. One that is too large

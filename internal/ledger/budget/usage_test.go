@@ -14,9 +14,9 @@ func TestReadsOfManyAnalystsSeeUnpostedNotesAndLeaveNothingToCheckpoint(t *testi
 			t.Fatal(verdict)
 		}
 	}
-	charge(Claim{1, days(10, 39), 5})
+	charge(unsliced(1, days(10, 39), 5))
 	b.Spend(1, all) // which posts it
-	charge(Claim{1, days(30, 69), 7})
+	charge(unsliced(1, days(30, 69), 7))
 	b.Checkpoint(func(_, _ []byte) {})
 
 	largest, total, spentDays := b.Usage(1, days(20, 59))

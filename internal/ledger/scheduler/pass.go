@@ -67,7 +67,7 @@ func Pass(book *budget.Book, waiting []Job) iter.Seq[int] {
 // if it came last. A job that needs unlocked budget does not, beside one that may draw in advance.
 func InAnyOrder(book *budget.Book, waiting []Job, order []int) []int {
 	failsLast := func(index int) bool {
-		claim := waiting[index].Claim
+		claim := waiting[index].Whole() // so that judging it adds just what was withdrawn
 		book.Withdraw(claim)
 		defer book.Propose(claim)
 		return !book.Fits(claim)

@@ -140,7 +140,13 @@ func (s *Shard) Checkpoint() {
 	}
 	for _, id := range s.DatasetIDs() {
 		d := s.datasets[id]
-		d.book.Checkpoint(func(key, value []byte) { s.store.Set(append(numberedKey(prefixBook, id), key...), value) })
+		d.book.Checkpoint(func(key, value []byte) {
+			if key = append(numberedKey(prefixBook, id), key...); value == nil {
+				s.store.Delete(key)
+			} else {
+				s.store.Set(key, value)
+			}
+		})
 		d.charges.checkpoint()
 		header.Datasets = append(header.Datasets, &pb.DatasetHeader{
 			Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(),
