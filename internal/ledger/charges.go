@@ -9,6 +9,7 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/slicing"
 )
 
 // ChargesPerPage is how many charges a full page of the charge log has.
@@ -24,6 +25,7 @@ type Charge struct {
 	Cost           privacy.Rho
 	Home           uint32
 	Term, Sequence uint64
+	Sliced         slicing.Part
 	// Only the home's entry has these.
 	Seal []byte
 	ID   string
@@ -31,18 +33,46 @@ type Charge struct {
 	Mark []byte
 }
 
-const chargeFixedBytes = 48
+const (
+	chargeFixedBytes = 48
+	slicedFixedBytes = 18
+	// slicedFlag is added to the encoded Home of a charge that has a slice.
+	slicedFlag = 1 << 31
+)
 
 // Append encodes the charge: its numbers big-endian in the order of its fields,
-// then Seal and ID, each after a byte of length. The chain hashes these bytes.
+// then Seal and ID, each after a byte of length. A sliced charge goes on with its part's cost and
+// version, and its slice after two bytes of length. The chain hashes these bytes.
 func (c Charge) Append(data []byte) []byte {
 	order := binary.BigEndian
+	if c.Sliced.Slice != "" {
+		c.Home |= slicedFlag
+	}
 	data = order.AppendUint32(order.AppendUint64(data, uint64(c.Millis)), c.Analyst)
 	data = order.AppendUint32(order.AppendUint32(data, uint32(c.Days.First)), uint32(c.Days.Last))
 	data = order.AppendUint32(order.AppendUint64(data, uint64(c.Cost)), c.Home)
 	data = order.AppendUint64(order.AppendUint64(data, c.Term), c.Sequence)
 	data = append(append(data, byte(len(c.Seal))), c.Seal...)
-	return append(append(data, byte(len(c.ID))), c.ID...)
+	data = append(append(data, byte(len(c.ID))), c.ID...)
+	if c.Sliced.Slice == "" {
+		return data
+	}
+	data = order.AppendUint64(order.AppendUint64(data, uint64(c.Sliced.Cost)), c.Sliced.Version)
+	return append(order.AppendUint16(data, uint16(len(c.Sliced.Slice))), c.Sliced.Slice...)
+}
+
+var errCutShort = errors.New("a page of the charge log is cut short")
+
+// cutSliced reads the end of a sliced charge, and returns the rest of its page.
+func (c *Charge) cutSliced(page []byte) (rest []byte, err error) {
+	order := binary.BigEndian
+	if len(page) < slicedFixedBytes || len(page) < slicedFixedBytes+int(order.Uint16(page[16:])) {
+		return nil, errCutShort
+	}
+	end := slicedFixedBytes + int(order.Uint16(page[16:]))
+	c.Home &^= slicedFlag
+	c.Sliced = slicing.Part{Cost: privacy.Rho(order.Uint64(page)), Version: order.Uint64(page[8:]), Slice: slicing.Slice(page[slicedFixedBytes:end])}
+	return page[end:], nil
 }
 
 // DecodeCharges reads one page of a charge log.
@@ -52,7 +82,7 @@ func DecodeCharges(page []byte) (charges []Charge, err error) {
 		end := chargeFixedBytes
 		for i := range texts {
 			if end >= len(page) || end+int(page[end]) >= len(page) {
-				return nil, errors.New("a page of the charge log is cut short")
+				return nil, errCutShort
 			}
 			texts[i] = page[end+1:][:page[end]]
 			end += 1 + len(texts[i])
@@ -64,6 +94,11 @@ func DecodeCharges(page []byte) (charges []Charge, err error) {
 			Seal: texts[0], ID: string(texts[1]),
 		})
 		page = page[end:]
+		if last := &charges[len(charges)-1]; last.Home&slicedFlag != 0 {
+			if page, err = last.cutSliced(page); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return charges, nil
 }
@@ -124,9 +159,9 @@ func AnswerMark(nonce, answerSHA256 []byte) [MarkBytes]byte {
 }
 
 // Identity is the same for one charge in two histories, which may have logged it at
-// different times. Two charges of one job differ in their seals.
+// different times, and with or without its slice. Two charges of one job differ in their seals.
 func (c Charge) Identity() string {
-	c.Millis = 0
+	c.Millis, c.Sliced = 0, slicing.Part{}
 	return string(c.Append(nil))
 }
 

@@ -9,6 +9,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+
+	"ration/internal/privacy"
 )
 
 const (
@@ -26,6 +28,17 @@ type Range struct{ First, Last uint32 }
 // no slice. Its bytes are varints: the column's number, and then for each range the values that
 // were skipped before it, and its length less 1.
 type Slice string
+
+// A Part is the part of a job's cost that is charged on a slice. The rest is charged on the day's
+// base, which counts for every row. The zero value charges nothing on a slice.
+type Part struct {
+	Slice Slice
+	// Cost is less than the job's, so a day whose spend has reached its cap takes no more jobs.
+	Cost privacy.Rho
+	// Version is a version of the catalog, which the ledger sets. The Part is for the rows that
+	// its days had then, and so shares no counter with one from the other side of a fold.
+	Version uint64
+}
 
 // New returns the slice of a column, counted from 1, that has the values of some ranges. Past
 // MaxRanges it also has the values in the smallest gaps between them. There must be a range.

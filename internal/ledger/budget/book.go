@@ -17,6 +17,7 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/slicing"
 )
 
 // Analyst is a user's ID.
@@ -27,7 +28,7 @@ type Claim struct {
 	Analyst Analyst
 	Days    day.Range
 	Cost    privacy.Rho
-	Sliced  Sliced
+	Sliced  slicing.Part
 }
 
 // amounts has one amount for each day of a run.

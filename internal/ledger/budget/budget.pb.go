@@ -835,7 +835,7 @@ func (x *CounterState) GetChanges() []int64 {
 	return nil
 }
 
-// SlicedHold is an open hold whose claim has a slice. See Sliced.
+// SlicedHold is an open hold whose claim has a slice. See slicing.Part.
 type SlicedHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Analyst       uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`

@@ -22,15 +22,6 @@ import (
 // their account is folded on every day, which can only overstate what they spend later.
 const mostOwnRanges = 2048
 
-// Sliced is the part of a claim's cost that is charged on a slice. The rest is charged on the base.
-type Sliced struct {
-	Slice slicing.Slice
-	// Cost is less than the claim's, so a day whose spend has reached its cap takes no more claims.
-	Cost privacy.Rho
-	// Version tells which folds came after a hold: those that are given a higher one.
-	Version uint64
-}
-
 // wellFormed reports whether a claim has no slice, or a proper part of its cost on one.
 func (c Claim) wellFormed() bool {
 	return c.Sliced.Slice == "" && c.Sliced.Cost == 0 || c.Sliced.Slice != "" && 0 < c.Sliced.Cost && c.Sliced.Cost < c.Cost
@@ -38,7 +29,7 @@ func (c Claim) wellFormed() bool {
 
 // Whole returns the claim with all of its cost on the base.
 func (c Claim) Whole() Claim {
-	c.Sliced = Sliced{}
+	c.Sliced = slicing.Part{}
 	return c
 }
 

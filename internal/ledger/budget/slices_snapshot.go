@@ -105,7 +105,7 @@ func (c *counters) absorbCounters(s *Snapshot) {
 	for _, hold := range s.SlicedHolds {
 		c.slicedHolds = append(c.slicedHolds, Claim{
 			Analyst: Analyst(hold.Analyst), Days: day.Range{First: day.Day(hold.First), Last: day.Day(hold.Last)}, Cost: privacy.Rho(hold.Cost),
-			Sliced: Sliced{slicing.Slice(hold.Slice), privacy.Rho(hold.SlicedCost), hold.Version},
+			Sliced: slicing.Part{Slice: slicing.Slice(hold.Slice), Cost: privacy.Rho(hold.SlicedCost), Version: hold.Version},
 		})
 	}
 	for _, f := range s.KeptFolds {

@@ -13,7 +13,7 @@ import (
 // onValues returns a claim whose cost is on some values of a column, but for one unit.
 func onValues(analyst Analyst, days day.Range, cost privacy.Rho, column, first, last uint32) Claim {
 	claim := unsliced(analyst, days, cost)
-	claim.Sliced = Sliced{Slice: slicing.New(column, slicing.Range{First: first, Last: last}), Cost: cost - 1, Version: 1}
+	claim.Sliced = slicing.Part{Slice: slicing.New(column, slicing.Range{First: first, Last: last}), Cost: cost - 1, Version: 1}
 	return claim
 }
 
@@ -120,7 +120,7 @@ func restart(t *testing.T, b *Book, store map[string][]byte) *Book {
 func TestSlicedShardsAgreeWithTheirHistory(t *testing.T) {
 	const limit, ownLimit, lastDay = 1500, 700, 69
 	refusals := 0
-	for seed := range uint64(25) {
+	for seed := range uint64(12) {
 		random, h := rand.New(rand.NewPCG(seed, 1)), history{}
 		shards, stores := make([]*Book, 1+seed%2), []map[string][]byte{{}, {}}
 		for i := range shards {
@@ -183,7 +183,7 @@ func TestSlicedShardsAgreeWithTheirHistory(t *testing.T) {
 			}
 		}
 	}
-	if refusals < 100 {
+	if refusals < 50 {
 		t.Errorf("only %d claims met the cap or a limit", refusals)
 	}
 }

@@ -92,7 +92,9 @@ func dayChanges(dataset *catalog.Dataset, after uint64) (changes []*pb.DayChange
 		if load.Version <= after {
 			continue
 		}
-		changes = append(changes, &pb.DayChange{First: int32(load.Days.First), Last: int32(load.Days.Last), Version: load.Version})
+		changes = append(changes, &pb.DayChange{
+			First: int32(load.Days.First), Last: int32(load.Days.Last), Version: load.Version, Appends: load.Appends,
+		})
 	}
 	for _, unlock := range dataset.EarlyUnlocks {
 		if unlock.Version > after && unlock.PartsPerMillion > 0 {

@@ -141,7 +141,8 @@ func (l *leader) takeHolds(a *attempt) {
 		return l.isDown(shard)
 	})
 	a.settingsVersion = l.Dataset(claim.Dataset).SettingsVersion()
-	a.reserve = &pb.Reserve{Claim: claim, CatalogVersion: max(a.dataVersion, a.settingsVersion)}
+	claim = l.ToHold(claim)
+	a.reserve = &pb.Reserve{Claim: claim, CatalogVersion: max(a.dataVersion, a.settingsVersion, claim.Version)}
 	// A new job that one shard will turn down must not hold on the others, or a stream of them would never let go.
 	a.vetting = a.submitter != nil && !a.vetted && l.recently(l.refusedAt[claim.Analyst], vettingTime)
 	if a.obstacle == nil && !a.probe && !a.vetting {
@@ -245,7 +246,7 @@ func (l *leader) pinFor(a *attempt) *pb.Pin {
 func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {
 	decide := &pb.Decide{
 		Attempt: a.reserve.GetAttempt(), Obstacle: a.obstacle, SettingsVersion: a.settingsVersion,
-		Pin: pin, Readable: a.readable, Unreadable: a.unreadable,
+		Pin: pin, Readable: a.readable, Unreadable: a.unreadable, HeldVersion: a.reserve.GetClaim().GetVersion(),
 	}
 	if a.obstacle == nil && !a.counted && !a.holdsAt(l.index) {
 		l.count(a)

@@ -11,6 +11,7 @@ import (
 	"ration/internal/ledger"
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/slicing"
 )
 
 // configure follows the catalog. From this entry on, every charge is under the
@@ -18,7 +19,7 @@ import (
 func (s *Shard) configure(configure *pb.Configure) {
 	if configure.Fork != nil {
 		s.fork = configure.Fork
-		s.forgetCatalog()
+		s.forgetCatalog(configure.Fork)
 	}
 	for _, change := range configure.Datasets {
 		d := s.datasets[change.Id]
@@ -33,6 +34,9 @@ func (s *Shard) configure(configure *pb.Configure) {
 				continue
 			}
 			d.book.Open(ledger.Days(days.First, days.Last), days.Version, day.Day(change.Newest))
+			if !days.Appends && configure.Fork == nil {
+				d.book.Fold(ledger.Days(days.First, days.Last), days.Version)
+			}
 			if s.format != FormatV1 {
 				d.loads = append(d.loads, loadOf(days))
 				s.store.Set(numberedKey(prefixLoad, change.Id, days.Version), pb.Encode(days))
@@ -46,9 +50,10 @@ func (s *Shard) configure(configure *pb.Configure) {
 	s.catalogVersion, s.readableFormat = configure.CatalogVersion, max(s.readableFormat, configure.ReadableFormat)
 }
 
-// forgetCatalog leaves every day its spend.
-func (s *Shard) forgetCatalog() {
+// forgetCatalog leaves every day its spend, and folds it, since the other history may have other rows.
+func (s *Shard) forgetCatalog(fork *pb.Fork) {
 	for _, id := range s.DatasetIDs() {
+		s.datasets[id].book.Fold(slicing.AllDays, fork.Through)
 		for _, load := range s.datasets[id].loads {
 			s.store.Delete(numberedKey(prefixLoad, id, load.version))
 		}
@@ -64,9 +69,12 @@ func (s *Shard) forgetCatalog() {
 type load struct {
 	first, last int32
 	version     uint64
+	appends     bool
 }
 
-func loadOf(change *pb.DayChange) load { return load{change.First, change.Last, change.Version} }
+func loadOf(change *pb.DayChange) load {
+	return load{change.First, change.Last, change.Version, change.Appends}
+}
 
 func openLoads(store kv.Store, dataset uint32) (loads []load) {
 	for _, value := range store.Range(numberedKey(prefixLoad, dataset), numberedKey(prefixLoad, dataset+1)) {
@@ -93,6 +101,31 @@ func (s *Shard) DataVersion(claim *pb.Claim) uint64 {
 		}
 	}
 	return 0
+}
+
+// ToHold returns a job's claim as its other shards are to hold it. A sliced one names the rows that
+// this home would pin now. The shards refuse it, and so does the home's own entry, if a fold comes between.
+func (s *Shard) ToHold(claim *pb.Claim) *pb.Claim {
+	if len(claim.Slice) == 0 {
+		return claim
+	}
+	return claim.At(max(s.DataVersion(claim), s.fork.GetThrough()))
+}
+
+// isOutdated reports whether a claim has a slice, and one of its days may have been folded since its version.
+func (s *Shard) isOutdated(claim *pb.Claim) bool {
+	if len(claim.Slice) == 0 {
+		return false
+	}
+	for _, load := range slices.Backward(s.datasets[claim.Dataset].loads) {
+		if load.version <= claim.Version {
+			break
+		}
+		if !load.appends && load.first <= claim.Last && claim.First <= load.last {
+			return true
+		}
+	}
+	return claim.Version > s.catalogVersion || claim.Version < s.fork.GetThrough()
 }
 
 // IsRevoked reports whether a token is revoked that was accepted when its user's

@@ -37,6 +37,9 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	case s.format >= FormatV3 && decide.Obstacle == nil && pinOf(decide).Version != s.DataVersion(job.Claim):
 		// A load has come between, and only a node can name its content.
 		return Result{Status: pb.Status_STATUS_BEHIND}
+	case decide.Attempt != nil && s.isOutdated(job.Claim.At(decide.HeldVersion)):
+		// The other shards held it for rows that a load has since replaced.
+		return Result{Status: pb.Status_STATUS_BEHIND}
 	case s.format >= FormatV3 && arrives && decide.Readable != nil && s.SourceFor(job) == nil:
 		// A load or a policy has come between, and nobody has asked whether it can pay.
 		return Result{Status: pb.Status_STATUS_BEHIND}
@@ -78,10 +81,10 @@ func (s *Shard) charge(claim *pb.Claim, attempt *pb.Attempt, take func(*budget.B
 		return &pb.Obstacle{} // the other shards may have let their holds go
 	}
 	book := s.datasets[claim.Dataset].book
-	if s.holds[id] != nil {
+	if hold := s.holds[id]; hold != nil {
 		delete(s.holds, id)
-		book.Settle(claim.Budget())
-	} else if verdict := take(book, claim.Budget()); verdict != nil {
+		book.Settle(hold.Claim.Budget())
+	} else if verdict := take(book, claim.At(s.catalogVersion).Budget()); verdict != nil {
 		return &pb.Obstacle{Verdict: verdict}
 	}
 	if crosses {
@@ -109,7 +112,7 @@ func (s *Shard) pin(pending *pb.Record, decide *pb.Decide) *UnfinishedJob {
 		terms := ledger.Terms(job.Noise, job.Plan, sha256.Sum256(job.Request))
 		seal = ledger.SealTerms(s.catalogVersion, version, decide.Nonce, terms[:])
 	}
-	d.charges.append(s.chargeOf(job.Claim, decide.Attempt, job.Id, seal))
+	d.charges.append(s.chargeOf(job.Claim.At(s.catalogVersion), decide.Attempt, job.Id, seal))
 	s.offerForReuse(job, history, decide.Unreadable)
 	s.leaveQueue(pending, pb.State_STATE_ANSWERED)
 	return s.unfinished.add(&pb.Record{

@@ -16,11 +16,15 @@ func (s *Shard) hold(hold *pb.Hold, take func(*budget.Book, budget.Claim) *budge
 	if outcome := s.outcomes.get(id); outcome != pb.Outcome_OUTCOME_UNKNOWN || s.holds[id] != nil {
 		return Result{Outcome: outcome}
 	}
-	if verdict := take(s.datasets[hold.Claim.Dataset].book, hold.Claim.Budget()); verdict != nil {
+	if s.isOutdated(hold.Claim) {
+		return Result{Outcome: s.fence(id)}
+	}
+	claim := hold.Claim.At(s.catalogVersion)
+	if verdict := take(s.datasets[claim.Dataset].book, claim.Budget()); verdict != nil {
 		s.outcomes.set(id, pb.Outcome_OUTCOME_ABORTED)
 		return Result{Outcome: pb.Outcome_OUTCOME_ABORTED, Verdict: verdict}
 	}
-	s.holds[id] = &pb.Hold{Attempt: hold.Attempt, Claim: hold.Claim, SinceMillis: s.nowMillis}
+	s.holds[id] = &pb.Hold{Attempt: hold.Attempt, Claim: claim, SinceMillis: s.nowMillis}
 	return Result{}
 }
 

@@ -141,12 +141,18 @@ func (State) EnumDescriptor() ([]byte, []int) {
 
 // Claim asks for a cost, in units of 1e-12 rho, on each day of a range.
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dataset       uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	Analyst       uint32                 `protobuf:"varint,2,opt,name=analyst,proto3" json:"analyst,omitempty"`
-	First         int32                  `protobuf:"zigzag32,3,opt,name=first,proto3" json:"first,omitempty"`
-	Last          int32                  `protobuf:"zigzag32,4,opt,name=last,proto3" json:"last,omitempty"`
-	Cost          int64                  `protobuf:"varint,5,opt,name=cost,proto3" json:"cost,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Analyst uint32                 `protobuf:"varint,2,opt,name=analyst,proto3" json:"analyst,omitempty"`
+	First   int32                  `protobuf:"zigzag32,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last    int32                  `protobuf:"zigzag32,4,opt,name=last,proto3" json:"last,omitempty"`
+	Cost    int64                  `protobuf:"varint,5,opt,name=cost,proto3" json:"cost,omitempty"`
+	// From format 4 on: a slicing.Slice, and the part of the cost that is charged on it.
+	Slice      []byte `protobuf:"bytes,6,opt,name=slice,proto3" json:"slice,omitempty"`
+	SlicedCost int64  `protobuf:"varint,7,opt,name=sliced_cost,json=slicedCost,proto3" json:"sliced_cost,omitempty"`
+	// Only when a sliced claim is to be held, or is: a version of the catalog at which its days had
+	// the rows that it pays for, apart from appends.
+	Version       uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +218,27 @@ func (x *Claim) GetLast() int32 {
 func (x *Claim) GetCost() int64 {
 	if x != nil {
 		return x.Cost
+	}
+	return 0
+}
+
+func (x *Claim) GetSlice() []byte {
+	if x != nil {
+		return x.Slice
+	}
+	return nil
+}
+
+func (x *Claim) GetSlicedCost() int64 {
+	if x != nil {
+		return x.SlicedCost
+	}
+	return 0
+}
+
+func (x *Claim) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -2289,7 +2316,9 @@ type Decide struct {
 	// The job whose stored answer a node has just read, so that this one may reuse it.
 	Readable *JobKey `protobuf:"bytes,9,opt,name=readable,proto3" json:"readable,omitempty"`
 	// The stored answer that this job would have reused cannot be read.
-	Unreadable    bool `protobuf:"varint,10,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Unreadable bool `protobuf:"varint,10,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// The version that the claim of the attempt's holds named, if it has a slice.
+	HeldVersion   uint64 `protobuf:"varint,40,opt,name=held_version,json=heldVersion,proto3" json:"held_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2392,6 +2421,13 @@ func (x *Decide) GetUnreadable() bool {
 		return x.Unreadable
 	}
 	return false
+}
+
+func (x *Decide) GetHeldVersion() uint64 {
+	if x != nil {
+		return x.HeldVersion
+	}
+	return 0
 }
 
 // Stored says that a charge's answer is durable in the answer store.
@@ -3077,8 +3113,10 @@ type DayChange struct {
 	Last            int32                  `protobuf:"zigzag32,2,opt,name=last,proto3" json:"last,omitempty"`
 	Version         uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	PartsPerMillion uint32                 `protobuf:"varint,4,opt,name=parts_per_million,json=partsPerMillion,proto3" json:"parts_per_million,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The load left every stored row as it was. Any other load folds its days.
+	Appends       bool `protobuf:"varint,40,opt,name=appends,proto3" json:"appends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DayChange) Reset() {
@@ -3137,6 +3175,13 @@ func (x *DayChange) GetPartsPerMillion() uint32 {
 		return x.PartsPerMillion
 	}
 	return 0
+}
+
+func (x *DayChange) GetAppends() bool {
+	if x != nil {
+		return x.Appends
+	}
+	return false
 }
 
 type Unlock struct {
@@ -3203,13 +3248,17 @@ var File_internal_ledger_internal_pb_state_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
-	"'internal/ledger/internal/pb/state.proto\x12\rration.ledger\x1a#internal/ledger/budget/budget.proto\"y\n" +
+	"'internal/ledger/internal/pb/state.proto\x12\rration.ledger\x1a#internal/ledger/budget/budget.proto\"\xca\x01\n" +
 	"\x05Claim\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x11R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x11R\x04last\x12\x12\n" +
-	"\x04cost\x18\x05 \x01(\x03R\x04cost\"M\n" +
+	"\x04cost\x18\x05 \x01(\x03R\x04cost\x12\x14\n" +
+	"\x05slice\x18\x06 \x01(\fR\x05slice\x12\x1f\n" +
+	"\vsliced_cost\x18\a \x01(\x03R\n" +
+	"slicedCost\x12\x18\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\"M\n" +
 	"\aAttempt\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -3379,7 +3428,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\tforwarded\x18\f \x01(\v2\x16.ration.ledger.ForwardH\x00R\tforwarded\x12\x16\n" +
 	"\x05learn\x18\r \x01(\fH\x00R\x05learn\x12)\n" +
 	"\x04told\x18\x0e \x01(\v2\x13.ration.ledger.ToldH\x00R\x04toldB\x06\n" +
-	"\x04kind\"\x99\x03\n" +
+	"\x04kind\"\xbc\x03\n" +
 	"\x06Decide\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x124\n" +
 	"\tcandidate\x18\x02 \x01(\v2\x16.ration.ledger.ReleaseR\tcandidate\x120\n" +
@@ -3393,7 +3442,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\n" +
 	" \x01(\bR\n" +
-	"unreadable\"\xb4\x01\n" +
+	"unreadable\x12!\n" +
+	"\fheld_version\x18( \x01(\x04R\vheldVersion\"\xb4\x01\n" +
 	"\x06Stored\x12'\n" +
 	"\x03job\x18\x01 \x01(\v2\x15.ration.ledger.JobKeyR\x03job\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12#\n" +
@@ -3442,12 +3492,13 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bsettings\x18\x03 \x01(\fR\bsettings\x12\x16\n" +
 	"\x06newest\x18\x04 \x01(\x11R\x06newest\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.ration.ledger.DayChangeR\achanges\x12)\n" +
-	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\"{\n" +
+	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\"\x95\x01\n" +
 	"\tDayChange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x11R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x11R\x04last\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12*\n" +
-	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\"r\n" +
+	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\x12\x18\n" +
+	"\aappends\x18( \x01(\bR\aappends\"r\n" +
 	"\x06Unlock\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12'\n" +
 	"\x04step\x18\x02 \x01(\v2\x13.ration.budget.StepR\x04step\x12%\n" +

@@ -8,6 +8,7 @@ import (
 	"ration/internal/ledger"
 	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
+	"ration/internal/slicing"
 )
 
 // Key names a job. IDs belong to the analyst.
@@ -75,6 +76,7 @@ func NewClaim(dataset uint32, claim budget.Claim) *Claim {
 	return &Claim{
 		Dataset: dataset, Analyst: uint32(claim.Analyst), Cost: int64(claim.Cost),
 		First: int32(claim.Days.First), Last: int32(claim.Days.Last),
+		Slice: []byte(claim.Sliced.Slice), SlicedCost: int64(claim.Sliced.Cost), Version: claim.Sliced.Version,
 	}
 }
 
@@ -83,14 +85,27 @@ func (c *Claim) Days() day.Range { return ledger.Days(c.First, c.Last) }
 
 // Budget returns the claim as a budget.Book takes it.
 func (c *Claim) Budget() budget.Claim {
-	return budget.Claim{Analyst: budget.Analyst(c.Analyst), Days: c.Days(), Cost: privacy.Rho(c.Cost)}
+	return budget.Claim{
+		Analyst: budget.Analyst(c.Analyst), Days: c.Days(), Cost: privacy.Rho(c.Cost),
+		Sliced: slicing.Part{Slice: slicing.Slice(c.Slice), Cost: privacy.Rho(c.SlicedCost), Version: c.Version},
+	}
+}
+
+// At returns a sliced claim with a Version, and any other as it is.
+func (c *Claim) At(version uint64) *Claim {
+	if len(c.Slice) == 0 {
+		return c
+	}
+	claim := c.Budget()
+	claim.Sliced.Version = version
+	return NewClaim(c.Dataset, claim)
 }
 
 // Charge returns what the hold would add to its shard's charge log.
 func (h *Hold) Charge() ledger.Charge {
 	return ledger.Charge{
 		Millis: h.SinceMillis, Analyst: h.Claim.Analyst, Days: h.Claim.Days(), Cost: privacy.Rho(h.Claim.Cost),
-		Home: h.Attempt.Home, Term: h.Attempt.Term, Sequence: h.Attempt.Sequence,
+		Home: h.Attempt.Home, Term: h.Attempt.Term, Sequence: h.Attempt.Sequence, Sliced: h.Claim.Budget().Sliced,
 	}
 }
 
