@@ -118,10 +118,11 @@ func (s *Shard) recoverCharge(dataset uint32, charge ledger.Charge, record *pb.R
 	claim := &pb.Claim{
 		Dataset: dataset, Analyst: charge.Analyst, Cost: int64(charge.Cost),
 		First: int32(charge.Days.First), Last: int32(charge.Days.Last),
+		Slice: []byte(charge.Sliced.Slice), SlicedCost: int64(charge.Sliced.Cost),
 	}
 	attempt, atHome := pb.AttemptOf(charge).ID(), int(charge.Home) == s.index
 	if hold := s.holds[attempt]; hold != nil && !atHome {
-		if !proto.Equal(hold.Claim, claim) {
+		if !proto.Equal(hold.Claim.At(0), claim) {
 			return false // the other history has used the attempt's name, and must end it first
 		}
 		s.resolve(attempt, true) // only the outcome was lost
@@ -131,6 +132,7 @@ func (s *Shard) recoverCharge(dataset uint32, charge ledger.Charge, record *pb.R
 	if !d.book.ForceCharge(claim.Budget()) {
 		return false
 	}
+	charge.Sliced.Version = 0 // it was charged on the base
 	d.charges.append(charge)
 	if atHome {
 		s.oweCharge(dataset, charge)
