@@ -1,16 +1,22 @@
 // Package shipping copies a Raft group's log to the vault, and reads it back for a restore.
 // It treats entries, state and ceilings as opaque bytes.
+//
+// Each group has three kinds of file in the vault:
+//
+//   - One record, which changes only by compare-and-swap. It names the group's epoch and the head,
+//     which is the last entry that was shipped. It also holds the newest entries themselves, so
+//     shipping an entry takes one round trip.
+//   - Chunks, to which older entries are moved in the background.
+//   - A snapshot of the group's state, which replaces all older chunks.
+//
+// journal/shipping.md argues why a restore never gives budget back.
 package shipping
-
-// An Epoch names one life of a Raft group. Each restore starts another, with a random name.
-type Epoch uint64
-
-// FirstEpoch is that of a group which has never been restored.
-const FirstEpoch Epoch = 0
 
 // Gated is a state machine whose leader holds its replies until the vault has the entries that
 // they rest on. Its methods are called serially with those of the replica's machine.
 type Gated interface {
+	// Attached is true from the applied entry on that tells the machine of a vault. Shipping starts there.
+	Attached() bool
 	// Ceilings returns the ceilings of a record whose head is the last applied entry, given
 	// those of the record that it is to replace. It is called only while leading.
 	Ceilings(replaced []byte) []byte
@@ -20,6 +26,13 @@ type Gated interface {
 	// Outage tells a leader that the vault has been silent for a second.
 	Outage()
 	// Restore turns a machine that has replayed a record's log into the first state of a new
-	// epoch. A checkpoint follows, and the same input always gives the same state.
+	// epoch. The same input always gives the same state. With no ceilings, the cap is the ceiling.
 	Restore(epoch Epoch, ceilings []byte)
+}
+
+// Machine is a Gated with the methods by which any replica's machine follows its log.
+type Machine interface {
+	Gated
+	Apply(term, index uint64, data []byte)
+	Checkpoint()
 }

@@ -17,6 +17,9 @@ import (
 // if so many of them are no further that the rest could not have made a majority with it. Once its
 // own log and term pass that test, it is confirmed. Any minority may have been restored together.
 //
+// The vault is as good a witness as those voters: outside an outage, it has every entry that a
+// client was told of. So the replica also backs any log that reaches the vault's head.
+//
 // A group with a majority must serve within five minutes, so the test is dropped after a wait
 // (journal/rollback-or-reboot.md).
 
@@ -138,6 +141,18 @@ func (r *replica) vouchedFor(limit reach) bool {
 	return len(voters) > 0 && suffice(voters) && suffice(outgoing)
 }
 
+// mayBack reports whether the peers or the vault show that a log which goes as far as limit has all that matters.
+func (r *replica) mayBack(limit reach) bool {
+	if r.vouchedFor(limit) {
+		return true
+	}
+	if r.node.VaultHead == nil {
+		return false
+	}
+	index, term, known := r.node.VaultHead(r.group.id)
+	return known && reach{term, term, index}.within(limit)
+}
+
 func (r *replica) abstaining() bool {
 	return r.confirmation != nil && !r.confirmation.gaveUp && !r.confirmation.saving
 }
@@ -145,7 +160,7 @@ func (r *replica) abstaining() bool {
 func (r *replica) mayStand() bool {
 	own := r.reach()
 	own.Term = math.MaxUint64 // it would stand in a new one
-	return !r.abstaining() || r.vouchedFor(own)
+	return !r.abstaining() || r.mayBack(own)
 }
 
 // abstainsFrom picks out the candidates and leaders that the replica may not back.
@@ -155,15 +170,15 @@ func (r *replica) abstainsFrom(m *pb.Message) bool {
 	}
 	switch m.GetType() {
 	case pb.MsgPreVote:
-		return !r.vouchedFor(reach{math.MaxUint64, m.GetLogTerm(), m.GetIndex()})
+		return !r.mayBack(reach{math.MaxUint64, m.GetLogTerm(), m.GetIndex()})
 	case pb.MsgVote:
-		return !r.vouchedFor(reach{m.GetTerm(), m.GetLogTerm(), m.GetIndex()})
+		return !r.mayBack(reach{m.GetTerm(), m.GetLogTerm(), m.GetIndex()})
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap, pb.MsgTimeoutNow:
 		r.confirmation.led = true
 		if _, heard := r.confirmation.reached[nodeOf(m.GetFrom())]; !heard {
 			r.askReach(nodeOf(m.GetFrom())) // it knows the members
 		}
-		return !r.vouchedFor(reach{m.GetTerm(), m.GetTerm(), math.MaxUint64})
+		return !r.mayBack(reach{m.GetTerm(), m.GetTerm(), math.MaxUint64})
 	default:
 		return false
 	}

@@ -110,7 +110,7 @@ func (n *Node) sameLineage(from NodeID, m message) bool {
 			n.send(from, message{verb: verbAskCharter})
 		}
 	case m.lineage < own:
-		n.halt(fmt.Errorf("%w (node %d)", ErrSecondFounding, from))
+		n.halt(fmt.Errorf("%w (node %d)", reasonToYield(m.lineage), from))
 		return false
 	default:
 		n.hello(from)

@@ -81,6 +81,7 @@ func (g *group) takeRequests() []request {
 func (g *group) run(now time.Time) {
 	g.now = now
 	g.foundIfDue()
+	g.deleteIfEnded()
 	g.mutex.Lock()
 	events := g.events
 	g.events = g.spareEvents[:0]

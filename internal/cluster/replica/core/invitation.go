@@ -15,7 +15,7 @@ import (
 func (g *group) answerInvitation(from NodeID) {
 	offer := func() { g.node.send(from, g.replica.introduction(verbOffer)) }
 	switch {
-	case g.recreating:
+	case g.recreating || g.hasEnded():
 	case g.replica != nil:
 		offer()
 	default:

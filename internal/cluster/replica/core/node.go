@@ -37,6 +37,9 @@ type Config struct {
 	CheckpointBytes int
 	// ConfirmWait is how long an unconfirmed replica keeps a group that has a majority from serving.
 	ConfirmWait time.Duration
+	// VaultHead, if set, returns the last entry of a group that the vault had at some moment since the
+	// node started. It does not block, and known is false until the vault has answered.
+	VaultHead func(group GroupID) (index, term uint64, known bool)
 	// NoProbation lets a node that was slow lead again at once. Tests of other things set it.
 	NoProbation bool
 }

@@ -1,0 +1,99 @@
+package core
+
+import (
+	"errors"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"ration/internal/cluster/replica/raftlog"
+	"ration/internal/shipping"
+)
+
+// Each epoch of a group is a Raft group of its own, with its own GroupID. So replicas from before a restore
+// never exchange a message with those from after it, however many of them come back.
+//
+// One node founds the new Raft group, as its only voter, and then invites the other wanted nodes as any
+// leader does. A node whose placement names a later epoch deletes its replica of the earlier one.
+
+// A GroupID has the group's number in its low baseBits, and the top of its epoch in the rest.
+// The first epoch is 0, so there the ID is the number.
+const baseBits = 10
+
+// Base returns the group's ID in its first epoch.
+func (id GroupID) Base() GroupID { return id % (1 << baseBits) }
+
+// In returns the group's ID in an epoch. A later epoch has a greater one.
+func (id GroupID) In(epoch shipping.Epoch) GroupID {
+	return GroupID(epoch>>(32+baseBits))<<baseBits | id.Base()
+}
+
+// ErrReplaced stops the replicas for good. The cluster's new machines have the same node IDs as the old ones.
+var ErrReplaced = errors.New("the whole cluster was restored from its vault without this node's data: " +
+	"keep this machine off, or empty its data_dir if no other machine has taken its place")
+
+// A cluster that has lost every disk needs a new lineage. Of two lineages that meet, the lower goes on.
+// So where a founding's lineage has the time, a restore's has a small number, which falls with each restore.
+func restoredLineage(epoch shipping.Epoch) uint64 {
+	return uint64(shipping.MaxRestores+1-epoch.Restores())<<lineageRandomBits | uint64(epoch)%(1<<lineageRandomBits)
+}
+
+// reasonToYield says why a node stops when it meets a lower lineage.
+func reasonToYield(lineage uint64) error {
+	if lineage>>lineageRandomBits <= shipping.MaxRestores {
+		return ErrReplaced
+	}
+	return ErrSecondFounding
+}
+
+// Recharter gives a node that knows of no founding the lineage of a restore. Its peers learn
+// that as they do any charter. It names no disks, so it founds no group.
+func (n *Node) Recharter(epoch shipping.Epoch) {
+	n.founding.mutex.Lock()
+	defer n.founding.mutex.Unlock()
+	if n.Log.Lineage() == 0 {
+		n.adopt(&raftlog.Charter{Lineage: restoredLineage(epoch)})
+	}
+}
+
+// FirstCheckpoint returns the checkpoint for a store that Found is to be given.
+func (n *Node) FirstCheckpoint(index, term uint64) *pb.SnapshotMetadata {
+	return &pb.SnapshotMetadata{Index: &index, Term: &term, ConfState: &pb.ConfState{Voters: []uint64{n.drawReplicaID()}}}
+}
+
+// Found starts the Raft group of a new epoch, on a store that is durable at a FirstCheckpoint, and then
+// calls done. The node must have a lineage. In the whole cluster, it may be called only once for an ID.
+func (n *Node) Found(group GroupID, store uint64, at *pb.SnapshotMetadata, done func()) {
+	g := n.group(group)
+	g.post(event{action: func() {
+		g.recreate(&raftlog.Origin{
+			Replica: at.GetConfState().Voters[0], Created: n.Log.Mark().Sequence, Store: store, Index: at.GetIndex(), Term: at.GetTerm(),
+		}, nil, done)
+	}})
+}
+
+// hasEnded reports whether the placement names a later epoch of the group.
+func (g *group) hasEnded() bool {
+	placement := *g.node.placement.Load()
+	if placement[g.id] != nil {
+		return false
+	}
+	for id := range placement {
+		if id.Base() == g.id.Base() && id > g.id {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *group) deleteIfEnded() {
+	if g.replica == nil || !g.hasEnded() {
+		return
+	}
+	g.node.Logger.Warn("deleting a replica from before its group was restored", "group", g.id.Base())
+	store := g.replica.origin.Store
+	g.recreate(&raftlog.Origin{}, nil, func() {
+		if store != 0 {
+			g.node.Stores.Drop(store)
+		}
+	})
+}

@@ -1,0 +1,116 @@
+package shipping
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/kv"
+)
+
+// A restore has three steps. An operator's command calls Order, which fences the old group.
+// One node wins Claim. That node calls Replay, and founds a new Raft group on the result.
+
+// ErrNoLog means that the vault has nothing of a group to restore.
+var ErrNoLog = errors.New("the vault has no record of it")
+
+// Order starts a new epoch, over the very record that was read. The restore becomes the log's next
+// entry, and carries that record's ceilings. It fails if the record has changed since.
+func Order(files Files, r Reading, random func() uint64) (Reading, error) {
+	if r.GetHead() == nil {
+		return Reading{}, ErrNoLog
+	}
+	epoch, err := Epoch(r.Epoch).Next(random())
+	if err != nil {
+		return Reading{}, err
+	}
+	restore := &Entry{Index: r.Head.Index + 1, Term: r.Head.Term, Data: r.Ceilings, Epoch: uint64(epoch)}
+	next := proto.CloneOf(r.Record)
+	next.Epoch, next.Stage, next.Refusal = uint64(epoch), Stage_STAGE_ORDERED, ""
+	next.Tail, next.Head = append(next.Tail, restore), r.Head.then(restore)
+	return r.replace(files, next, random())
+}
+
+// Claim gives its caller the sole right to found the Raft group of an ordered epoch, once.
+func Claim(files Files, r Reading, nonce uint64) (Reading, error) {
+	return r.answerOrder(files, Stage_STAGE_CLAIMED, "", nonce)
+}
+
+// Refuse tells the operator why an ordered epoch gets no Raft group.
+func Refuse(files Files, r Reading, reason string, nonce uint64) error {
+	_, err := r.answerOrder(files, Stage_STAGE_REFUSED, reason, nonce)
+	return err
+}
+
+func (r Reading) answerOrder(files Files, stage Stage, refusal string, nonce uint64) (Reading, error) {
+	if r.GetStage() != Stage_STAGE_ORDERED {
+		return Reading{}, errors.New("no restore is ordered")
+	}
+	next := proto.CloneOf(r.Record)
+	next.Stage, next.Refusal = stage, refusal
+	return r.replace(files, next, nonce)
+}
+
+// Replay fills an empty store with a record's snapshot, opens a machine on it, and applies the rest of
+// the log. It leaves the store ready for a replica whose last entry is the record's head.
+// It calls flush between files, so that a store need not keep all its writes in memory.
+func Replay[M Machine](files Files, r Reading, store kv.Store, open func(kv.Store) M, flush func()) (machine M, err error) {
+	if r.GetHead() == nil {
+		return machine, ErrNoLog
+	}
+	chunks, err := chunksOf(files, r)
+	if err != nil {
+		return machine, err
+	}
+	for number := range r.Snapshot.Parts {
+		part := new(Part)
+		if err := fetch(files, r.Group.partName(r.Snapshot, number), part); err != nil {
+			return machine, err
+		}
+		for i, key := range part.Keys {
+			store.Set(key, part.Values[i])
+		}
+		flush()
+	}
+	machine = open(store)
+	at := r.Snapshot.At
+	for _, name := range chunks {
+		chunk := new(Chunk)
+		if err := fetch(files, name, chunk); err != nil {
+			return machine, err
+		}
+		at = applyAfter(machine, at, chunk.Entries)
+		flush()
+	}
+	if at = applyAfter(machine, at, r.Tail); !at.is(r.Head) {
+		return machine, fmt.Errorf("the log under %s in the vault does not lead to its record's head", r.Group.folder())
+	}
+	machine.Checkpoint()
+	store.Set(progressKey, encode(&Progress{Epoch: r.Epoch, Applied: at, Noted: &Note{Serial: r.Serial, Head: at}}))
+	return machine, nil
+}
+
+// applyAfter applies those of the entries that follow a position, and returns where they end.
+func applyAfter(machine Machine, at *Position, entries []*Entry) *Position {
+	for _, entry := range entries {
+		switch {
+		case entry.Index <= at.Index:
+			continue
+		case entry.Epoch != 0:
+			machine.Restore(Epoch(entry.Epoch), entry.Data)
+		default:
+			machine.Apply(entry.Term, entry.Index, entry.Data)
+		}
+		at = at.then(entry)
+	}
+	return at
+}
+
+// Restart is a restore without a vault. With no record there are no ceilings, so the machine writes
+// off all that it knows of. Like Replay, it leaves the store ready for the epoch's first replica.
+func Restart(machine Machine, store kv.Store, epoch Epoch) {
+	machine.Restore(epoch, nil)
+	machine.Checkpoint()
+	store.Set(progressKey, encode(&Progress{Epoch: uint64(epoch)}))
+}

@@ -1,0 +1,337 @@
+package shipping
+
+import (
+	"bytes"
+	"cmp"
+	"sync"
+	"time"
+
+	"ration/internal/kv"
+)
+
+const (
+	// OutageAfter is how long a leader waits for the vault before it tells its machine of an outage.
+	OutageAfter = time.Second
+	// retryPause follows a failed call.
+	retryPause = 250 * time.Millisecond
+	// An idle leader reads its record every idleInterval, to learn of an outage or a restore.
+	idleInterval = 2 * time.Second
+	// noteInterval is the least time between two notes.
+	noteInterval = 500 * time.Millisecond
+)
+
+// Env is the world as a Shipper sees it. No method blocks.
+type Env interface {
+	// HasVault reports whether the node knows of a vault.
+	HasVault() bool
+	// Do runs work and then done, now or later, on any goroutine.
+	Do(work func(Files), done func())
+	// Wake asks for a Turn. It may be called from done.
+	Wake()
+	Random() uint64
+	// Report tells operators how shipping goes.
+	Report(Status)
+}
+
+// Sizes are in bytes. Tests make them small, so that short runs use every kind of file.
+type Sizes struct {
+	Tail   int // of entries in the record, before they are moved to a chunk
+	File   int // of a chunk, a record or a snapshot's part; its last item may pass this
+	Log    int // of chunks, at least, before a snapshot replaces them
+	Memory int // of unshipped entries that a replica keeps
+}
+
+var defaultSizes = Sizes{Tail: 96 << 10, File: 4 << 20, Log: 32 << 20, Memory: 32 << 20}
+
+// Config is what a Shipper needs.
+type Config struct {
+	Group   Group
+	Machine Machine
+	Store   kv.Store      // the machine's
+	Export  func() Export // of Store
+	Env     Env
+	Sizes   Sizes // zero for the defaults
+}
+
+// Status is what one replica knows of its group's shipping.
+type Status struct {
+	Group Group
+	// Serial is that of the latest record that the replica has heard of.
+	Serial uint64
+
+	// The rest is set only by a leader.
+	Leading    bool
+	LagEntries uint64        // by how many Raft entries the vault's head is behind
+	Waiting    time.Duration // for the vault, without any progress
+	Outage     bool
+	Fenced     bool   // the vault has a history that this group lacks, so the group decides nothing
+	Fault      string // why the group is fenced, or the last call failed
+}
+
+// A Shipper stands between one replica and its machine. While the replica leads, it ships every
+// applied entry, and tells the machine. Its methods are called serially.
+type Shipper struct {
+	Config
+	history *history
+	leader  *leader // nil unless the replica leads
+}
+
+// New opens a Shipper on what its last checkpoint left in the store.
+func New(config Config) *Shipper {
+	config.Sizes = cmp.Or(config.Sizes, defaultSizes)
+	s := &Shipper{Config: config, history: openHistory(config.Store, config.Sizes.Memory)}
+	s.Follow()
+	return s
+}
+
+// Apply takes a committed entry, and passes it to the machine unless it is a note.
+func (s *Shipper) Apply(term, index uint64, data []byte) {
+	if IsNote(data) {
+		if s.history.note(decode(data[1:], new(Note))); s.leader == nil {
+			s.reportAsFollower()
+		}
+		return
+	}
+	s.Machine.Apply(term, index, data)
+	if s.history.Applied == nil && !s.Machine.Attached() {
+		return
+	}
+	added := s.history.add(&Entry{Index: index, Term: term, Data: data})
+	if s.leader != nil {
+		s.leader.extendDraft(added)
+	}
+}
+
+// Checkpoint writes to the store what the machine and the Shipper have only in memory.
+func (s *Shipper) Checkpoint() {
+	s.Machine.Checkpoint()
+	s.history.checkpoint()
+}
+
+// Lead starts a term as leader.
+func (s *Shipper) Lead() { s.leader = &leader{Shipper: s, unchecked: s.Env.HasVault()} }
+
+// Follow ends it. Calls that are under way may still land.
+func (s *Shipper) Follow() {
+	s.leader = nil
+	s.reportAsFollower()
+}
+
+func (s *Shipper) reportAsFollower() {
+	s.Env.Report(Status{Group: s.Group, Serial: s.history.Noted.GetSerial()})
+}
+
+// Fenced reports whether the leader has found that the vault belongs to another history.
+// Its machine must then be given no message.
+func (s *Shipper) Fenced() bool { return s.leader != nil && s.leader.fenced }
+
+// Paused reports whether the machine must be given no turn. That is also so while a machine that knows
+// of no vault waits for a first look at the node's: its disks may be a backup from before that was attached.
+func (s *Shipper) Paused() bool {
+	return s.Fenced() || s.leader != nil && s.leader.unchecked && s.history.Applied == nil
+}
+
+// Turn lets a leader act. It may return a note, which must be proposed before anything of the machine's.
+func (s *Shipper) Turn(now time.Time) (proposal []byte) {
+	if s.leader == nil || s.history.Applied == nil && !s.Env.HasVault() {
+		return nil
+	}
+	return s.leader.turn(now)
+}
+
+// leader is a Shipper's state for one term. Losing it costs only time.
+type leader struct {
+	*Shipper
+	now time.Time
+
+	mutex    sync.Mutex
+	finished []func() // what follows the calls that have returned
+
+	// known is the record as this leader last read or wrote it, and may replace. It is nil if the record must be read.
+	known     *Reading
+	justRead  bool // the machine has not been asked for its ceilings since
+	calling   bool // the record is being read or swapped
+	calledAt  time.Time
+	unchecked bool // the first reading has neither ended nor taken too long
+	fenced    bool
+	fault     string
+
+	shipped      *Note     // the last record that the machine was told of
+	waitingSince time.Time // zero unless the vault owes an answer
+	outage       bool
+	notedSerial  uint64
+	notedAt      time.Time
+
+	uploads
+}
+
+// call runs work off the replica's loop, and then is called at a later turn of this term.
+func (l *leader) call(work func(Files) error, then func(error)) {
+	var err error
+	l.Env.Do(func(files Files) { err = work(files) }, func() {
+		l.mutex.Lock()
+		l.finished = append(l.finished, func() { then(err) })
+		l.mutex.Unlock()
+		l.Env.Wake()
+	})
+}
+
+// passed reports whether a duration has passed since a moment, or the clock has gone back by as much.
+func (l *leader) passed(duration time.Duration, since time.Time) bool {
+	return l.now.Sub(since).Abs() >= duration
+}
+
+func (l *leader) turn(now time.Time) []byte {
+	l.now = now
+	l.mutex.Lock()
+	finished := l.finished
+	l.finished = nil
+	l.mutex.Unlock()
+	for _, then := range finished {
+		then()
+	}
+	if l.known != nil && l.history.Applied != nil {
+		l.upload()
+	}
+	if !l.calling {
+		l.callRecord()
+	}
+	l.watchForOutage()
+	l.Env.Report(l.status())
+	return l.nextNote()
+}
+
+// behind reports whether some applied entry is not known to be shipped.
+func (l *leader) behind() bool {
+	return l.history.Applied != nil && !l.history.Applied.is(l.shipped.GetHead())
+}
+
+// callRecord starts to read or to swap the record, if either is due.
+func (l *leader) callRecord() {
+	switch {
+	case l.known == nil && !l.fenced:
+		if l.passed(retryPause, l.calledAt) {
+			l.read()
+		}
+	case l.known != nil && l.draft.isReady(l.Sizes) && l.swapIfChanged():
+	case l.passed(idleInterval, l.calledAt):
+		l.read()
+	}
+}
+
+func (l *leader) read() {
+	var found Reading
+	l.calling, l.calledAt = true, l.now
+	l.call(func(files Files) (err error) {
+		found, err = Read(files, l.Group)
+		return err
+	}, func(err error) {
+		if l.calling, l.known = false, nil; err != nil {
+			l.fault = err.Error()
+			return
+		}
+		l.unchecked = false
+		if l.fenced, l.fault = l.judge(found.Record); l.fault != "" {
+			return
+		}
+		l.known, l.justRead = &found, true
+		l.adoptFiles(found.Record)
+		// A vault that can be read and not written is still in an outage.
+		if found.GetHead() != nil && (!found.Head.is(l.shipped.GetHead()) || !l.behind()) {
+			l.tellShipped(found.Record)
+		}
+	})
+}
+
+// judge says why this leader may not replace a record, if it may not. A record that proves another
+// history fences the group. A vault that has merely lost records counts as silent.
+func (l *leader) judge(record *Record) (fenced bool, fault string) {
+	noted := max(l.history.Noted.GetSerial(), l.shipped.GetSerial())
+	switch {
+	case record == nil && noted == 0, record.GetStage() == Stage_STAGE_WANTED && record.Epoch == l.history.Epoch:
+		return false, ""
+	case record == nil:
+		return false, "its record is missing from the vault"
+	case record.Epoch > l.history.Epoch:
+		return true, "a restore has replaced it"
+	case record.Serial < noted:
+		return false, "the vault has gone back to an older record"
+	case record.Epoch != l.history.Epoch || !l.history.contains(record.Head):
+		return true, "the vault has entries that its disks lack, as they do after a rollback"
+	}
+	return false, ""
+}
+
+// swapIfChanged starts a swap, unless the new record would say nothing new.
+func (l *leader) swapIfChanged() bool {
+	old := *l.known
+	changed := !l.history.Applied.is(old.GetHead()) || l.draft.snapshot.Id != old.GetSnapshot().GetId()
+	if !changed && !l.justRead {
+		return false
+	}
+	l.justRead = false
+	ceilings := l.Machine.Ceilings(old.GetCeilings())
+	if !changed && old.Stage == Stage_STAGE_RUNNING && bytes.Equal(ceilings, old.Ceilings) {
+		return false
+	}
+	next := &Record{
+		Epoch: l.history.Epoch, Serial: max(old.GetSerial(), l.history.Noted.GetSerial(), l.shipped.GetSerial()) + 1,
+		Head: l.history.Applied, Ceilings: ceilings, UnixMillis: l.now.UnixMilli(),
+		Snapshot: l.draft.snapshot, ChunkBytes: l.draft.chunkBytes, Sealed: l.draft.tail.start, Tail: entriesOf(l.draft.tail.links),
+	}
+	var landed Reading
+	nonce := l.Env.Random()
+	l.calling, l.calledAt = true, l.now
+	l.call(func(files Files) (err error) {
+		landed, err = old.replace(files, next, nonce)
+		return err
+	}, func(err error) {
+		if l.calling = false; err != nil {
+			l.known, l.fault = nil, err.Error()
+			return
+		}
+		l.known, l.fault = &landed, ""
+		l.tellShipped(landed.Record)
+	})
+	return true
+}
+
+func (l *leader) tellShipped(record *Record) {
+	l.shipped, l.outage, l.waitingSince = &Note{Serial: record.Serial, Head: record.Head}, false, time.Time{}
+	l.Machine.Shipped(record.Head.Index, record.Ceilings)
+}
+
+func (l *leader) watchForOutage() {
+	switch {
+	case l.fenced || l.known != nil && !l.calling && !l.behind():
+		l.waitingSince = time.Time{}
+	case l.waitingSince.IsZero():
+		l.waitingSince = l.now
+	case !l.outage && l.passed(OutageAfter, l.waitingSince):
+		if l.unchecked = false; l.history.Applied != nil {
+			l.outage = true
+			l.Machine.Outage()
+		}
+	}
+}
+
+func (l *leader) nextNote() []byte {
+	if l.shipped.GetSerial() <= max(l.notedSerial, l.history.Noted.GetSerial()) || !l.passed(noteInterval, l.notedAt) {
+		return nil
+	}
+	l.notedSerial, l.notedAt = l.shipped.Serial, l.now
+	l.Env.Wake() // the note takes the machine's turn
+	return append([]byte{ownPrefix}, encode(l.shipped)...)
+}
+
+func (l *leader) status() Status {
+	last := cmp.Or(l.shipped, l.history.Noted)
+	status := Status{
+		Group: l.Group, Serial: last.GetSerial(), Leading: true, Outage: l.outage, Fenced: l.fenced, Fault: cmp.Or(l.fault, l.uploadFault),
+		LagEntries: l.history.Applied.GetIndex() - last.GetHead().GetIndex(),
+	}
+	if !l.waitingSince.IsZero() {
+		status.Waiting = l.now.Sub(l.waitingSince).Abs()
+	}
+	return status
+}
