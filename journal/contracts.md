@@ -63,3 +63,51 @@ Names in a vault start with `groups/`, `blocks/` or `answers/`, and each has one
 
 A vault's place and the secret that its key is derived from are in a node's configuration, and not only in its data, since a restore starts from empty disks. Whether a vault is
 attached, and the allowance, are in the catalog, and reach each shard through its own log.
+
+## A schema of several tables
+
+- `schema.Schema` stays what loading, a scan and a plan are given: **one table**, with the dataset's cap and unit, and its own day, `rows_per_day` and columns. A new `schema.Dataset` has the name, the cap, the
+  unit, the tables in order, and the public lookups. A stored schema reads as a dataset with one table of the same name.
+- A table's number counts from 1 in the order of declaration, and a column carries [its number](#a-claim-with-a-slice). Neither is ever used again.
+- An update may only add: values at the end of a list, nullable columns, tables and lookups. Each update is a **revision**, named by its catalog version, and a revision is a prefix of every later one.
+- A job is planned under the revision at its submission, which its request stores, and is finished under that. So a new code changes no waiting job's groups, price or bytes. A row whose code that revision lacks passes no test
+  of that column, and is in no group of it.
+- A fold names a table, and clears only that table's columns. One claim still has at most one slice, so a job whose measures count rows of two tables is charged on the base.
+
+## Segments and their manifest
+
+| Term | Meaning |
+|---|---|
+| Bucket | A range of patients' 64-bit keyed hashes. A dataset's buckets cover all hashes, and are the same for all of its tables. A bucket grows by being cut in two. |
+| Period | A range of whole runs of 28 days, or one part of a run while it still takes loads |
+| Parcel | One load's rows for one bucket, as they were sent: before the limits on a patient, and marked with their source |
+| Segment | The kept rows of one table, bucket and period, as of one place in the catalog's order of loads |
+| Manifest | The list of a dataset's buckets, segments and unmerged parcels |
+
+1. **Files.** Parcels, segments and manifests are immutable, and are named by the SHA-256 of their bytes. The store and the vault treat them as opaque. A name comes from rows, so it is secret, and never reaches an analyst, an auditor or a log line.
+2. **A segment's layout,** format 6, after block format 5. A footer has the table's number, the bucket, the period, the last load that it includes, where each day's rows start, and the place and checksum of each
+   section. A section is one column's planes, the dense numbers of the rows' patients, the patients' hashes, or the rows' sources. Sections start on pages, so a scan reads and checks only its own. A column that has no section is all NULL, and a column's
+   planes above those stored are all 0. Other orders of the same rows are further sections, which any holder can rebuild.
+3. **Order.** The catalog gives each load a version, and refuses none for another's sake. A bucket's rows as of a version are a pure function of the parcels up to that version, in order, so every copy keeps the same rows and writes the same bytes.
+   Any randomness that this needs, such as padding, comes from a secret seed in the load's entry.
+4. **Kept days** are one more section of each bucket's newest state, shared by its tables, so applying a load reads no history.
+5. **A pin** stays a version and a hash of the history up to it, so the ledger's records do not change. A holder answers a pin from the segments at or before that version, and the parcels after them. It deletes a replaced file only when the
+   ledger's oldest pin has passed it.
+6. **The catalog** has the root of the manifest as of some version, and the loads since. A merge moves that root on, changes no row, and so folds nothing and changes no day's version. A day's version and history are kept by day, so nothing on a job's path walks loads.
+7. **What is public:** each load's table, source, days and kind, and the buckets. The number of buckets follows from the number of nodes and from noisy sizes only.
+8. **A scan** goes to one holder of each bucket, which has all rows of its patients. Its partial result is integers that add up across buckets, distinct counts too, so results merge in any order and no row leaves a node.
+
+## Typed results
+
+The job service takes a user and a request, and knows no HTTP. It returns an outcome with a state, a reason and, once answered, the answer. Its errors have a code and a class (bad request, not found, conflict, forbidden,
+overloaded, unavailable), which each door turns into its own status or SQLSTATE.
+
+An answer's stored bytes stay canonical JSON, since receipts hash them and retries must repeat them. So types are not stored with it. They come from the plan, free of charge and before any job:
+
+| A result's column has | Values |
+|---|---|
+| A name | As PostgreSQL would give it |
+| A type | `boolean`, `integer`, `numeric`, `float`, `text`, `date` or `timestamp` |
+| Whether it is noisy | A noisy number has an interval in each row. |
+
+A number in an answer is plain decimal text, so a door passes it on without going through a float. Describing a statement needs no cost and no range of days.

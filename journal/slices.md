@@ -1,0 +1,57 @@
+# Slices
+
+## The problem
+
+Every job was charged to every row of its days. Under (10, 10⁻⁷) and 24 days a year, one cap answered 8.9% of 1,500 reporting jobs a day, though most of those jobs ask about one facility,
+region or diagnosis, and tell nothing of any other row. Charging only the values that a job reads is the idea of Cohere (Küchler and others, 2024).
+
+## The argument
+
+[The privacy argument](../docs/privacy.md#one-job) shows that a patient with *j* kept days in a job's range loses at most *j* times its price *p*. Slices need the same for rows. Let *m* be
+`rows_per_day`, and call a row *matching* if its value is in the job's slice.
+
+**A patient with *k* matching rows loses at most *k*·*p*/*m* to the job's noise.** The scan applies the slice as a filter, so no other row adds to anything. One row moves a measure by at most Δ/*m*.
+
+- Sort the matching rows into classes by their group under the date's key. A class has *c* ≤ *n*·*m* rows, and shares no cell with another.
+- Under Gaussian noise it loses at most (*c*·Δ/(*m*σ))²/2 ≤ (*c*/*m*)·*n*·(Δ/σ)²/2, which is *c*·*p*/*m*.
+- Under Laplace noise it loses at most *f*(*c*·Δ/(*mb*)) ≤ (*c*/(*nm*))·*f*(*n*·Δ/*b*), since *f*(ε)/ε rises. That is *c*·*p*/*m* again.
+- One row can move a distinct count by a whole patient. So a sliced distinct count is priced as if a day touched *m* cells, even if it has fewer groups.
+
+**A day's rows lose at most the day's spend.** A row has one value of each column. So the prices of all jobs that it matches come to at most the base plus, for each column, that value's counter. It loses 1/*m* of
+that, and a day has at most *m* rows. Time depends on rows that do not match, so its price is always on the base.
+
+**Loads.** Think of a patient's day as *m* places. An append fills empty places and changes no full one, so a place has one value of each column for as long as there are only appends. Any other load may
+give a place a new value, which then matches other jobs. So such a load *folds* its days: jobs before and after it share no counter, and the spend is the sum over those *generations*.
+Whether a load folds follows from its command, never from its rows.
+
+The sum of a patient's losses is at most the sum of their days' spend on every path of adaptive choices, so the individual Rényi filter (Feldman and Zrnic 2021) applies as before.
+
+## Holds that race with folds
+
+A job's home pins the rows, and other shards count the claim. They hear of a load at different times.
+
+| Race | What would go wrong | Rule |
+|---|---|---|
+| A shard has folded, and the home has not | The job reads old rows, and shares the new rows' counters. | A hold names the version that the home would pin. A shard refuses it if one of the job's days was folded since. |
+| A shard holds, and then the home folds | The job reads new rows, and shares the old rows' counters. | The home's entry names the same version, and charges nothing if there was a fold since. The job goes round again. |
+| A shard holds, folds, and then hears the outcome | A refund would lower the wrong counters, or none. | The fold keeps a copy of its days' counters until the last such hold has ended. |
+
+The design kept an old generation until nothing could pin it. No shard can know that. Since an old generation takes no new claim here, only its open holds need it.
+
+## Options for the counters
+
+| Option | Why not |
+|---|---|
+| A counter for each value and day | 2.2 GB for one column of 74,000 codes over ten years. A refund searches all of it. |
+| For each run of 28 days, ranges of values with 28 amounts each | One ten-year job on a new code adds 260 pieces of 224 bytes. A wide range then adds to every piece under it. |
+| Ranges of values, each with steps over days | A point is cheap, but a wide range adds two steps to every piece: 2 MB a job once 74,000 codes are apart. |
+| Merge neighbouring ranges once there are too many | A day's spend would depend on the order of holds and refunds, so no verifier could work it out from receipts. |
+| **A binary tree over values, with only the nodes that charges name, and steps over days in each** | Chosen. A range touches a few nodes at its ends, and the root always has each day's largest counter. |
+
+Only the last was built; the others' figures are calculated. After 30,000 charges of one to three years on Zipf-distributed codes, asking how much a slice saves takes 8 µs, and adding to it
+127 µs, on a busy machine (`go test ./internal/slicing -bench Codes`). The first version built each node's steps in three new lists, and allocated 460 KB a charge after 100,000; it is now 33 KB after 30,000.
+
+A book has three sets of counters: in use, spent, and each analyst's. I first hoped to do without the second. But a hold can raise no counter and later become spend that does, so "held" cannot be worked out from the
+holds' costs, and spend must never seem to fall.
+
+An analyst's own counters only serve their limit and their share. They are folded after claims with 2,048 ranges, which bounds their memory and can only overstate what the analyst spends later.
