@@ -39,14 +39,17 @@ func TestAJobIsNotChargedAcrossAFoldOfItsHold(t *testing.T) {
 	c.submit(slicedJob("a", 1))
 	c.run(time.Second)
 	job := slicedJob("b", 2)
-	c.begin(job)
+	call := c.begin(job)
 	c.members[1].turn()
 	for c.block(20).Held == 0 {
 		c.members[0].turn()
 	}
 	c.reload(20, 20)
-	c.run(10 * time.Second)
-	record := c.lookup(job)
+	if reply := c.await(call); reply.Status != pb.Status_STATUS_BEHIND {
+		t.Fatalf("the job's node is not told to send it again: %v", reply)
+	}
+	record := c.submit(job)
+	c.run(5 * time.Second)
 	if c.wantState(record, pb.State_STATE_ANSWERED); record.Release.DataVersion != 2 {
 		t.Errorf("it pins version %d", record.Release.DataVersion)
 	}
