@@ -64,6 +64,7 @@ type Catalog struct {
 	propose     func(proposal []byte)
 	unannounced chan struct{} // holds a value while announceUsers has work
 	proposing   sync.Map      // from a chan decision to the ID of the proposal that it awaits
+	barred      sync.Map      // its keys are the tokenHash of each token whose revocation waits for the vault
 
 	view        atomic.Pointer[View]
 	confirmedAt atomic.Pointer[time.Time] // when view was last known to be the newest; zero if never

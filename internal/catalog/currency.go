@@ -33,6 +33,9 @@ func (c *Catalog) Authenticate(token string) (*User, error) {
 	if err := c.Current(); err != nil {
 		return nil, err
 	}
+	if c.isBarred(token) {
+		return nil, ErrRevokedToken
+	}
 	user, err := c.View().Authenticate(token, now)
 	if err != ErrUnknownToken || !apitypes.IsTokenText(token) {
 		return user, err

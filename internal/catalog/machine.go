@@ -40,6 +40,7 @@ type machine struct {
 	turnedAt  time.Time
 	// probe is the ID of a barrier that must commit before the replica vouches for the node's copy.
 	probe string
+	gate
 }
 
 // Machine returns the state machine of a replica of Group.
@@ -49,10 +50,9 @@ func (c *Catalog) Machine(store kv.Store) replica.Machine {
 	for _, encoded := range entries {
 		entry := decodeEntry(encoded)
 		m.mustUnderstand(entry)
-		m.view = m.view.replay(entry)
-		m.changed.note(entry)
+		m.advance(entry, m.view.replay(entry))
 	}
-	m.differs = c.accept(entries)
+	m.differs = c.accept(entries[:m.publishable()])
 	return m
 }
 
@@ -79,16 +79,25 @@ func entryKey(version uint64) []byte {
 
 func outcomeKey(id []byte) []byte { return append([]byte{outcomePrefix}, id...) }
 
-func (m *machine) Apply(_, _ uint64, data []byte) {
+func (m *machine) Apply(_, index uint64, data []byte) {
 	for _, entry := range decode(data, new(catalogpb.Batch)).Proposals {
 		outcome := m.outcome(entry)
 		if string(entry.Id) == m.probe {
 			m.probe = ""
 		}
-		if proposer, waiting := m.proposers[string(entry.Id)]; waiting {
-			delete(m.proposers, string(entry.Id))
-			m.catalog.config.Network.Send(proposer, transport.Catalog, outcome)
+		if _, awaited := m.proposers[string(entry.Id)]; awaited && m.mustBeShipped(entry) {
+			m.held = append(m.held, heldOutcome{index, entry.Id, outcome})
+		} else {
+			m.tell(entry.Id, outcome)
 		}
+	}
+}
+
+// tell sends a proposal's outcome to its proposer, if this replica leads and one is waiting.
+func (m *machine) tell(id, outcome []byte) {
+	if proposer, waiting := m.proposers[string(id)]; waiting {
+		delete(m.proposers, string(id))
+		m.catalog.config.Network.Send(proposer, transport.Catalog, outcome)
 	}
 }
 
@@ -123,19 +132,31 @@ func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
 		return &catalogpb.Outcome{Id: entry.Id, Code: err.(*Error).Code, Message: err.Error()}
 	}
 	m.mustUnderstand(entry) // a release that was refused is no reason to stop
-	m.view, entry.Version = next, next.Version
-	m.changed.note(entry)
+	entry.Version = next.Version
+	m.advance(entry, next)
 	encoded := encode(entry)
 	m.store.Set(entryKey(entry.Version), encoded)
-	m.differs = m.differs || m.catalog.accept([][]byte{encoded})
+	if entry.Version <= m.publishable() {
+		m.differs = m.differs || m.catalog.accept([][]byte{encoded})
+	}
 	return &catalogpb.Outcome{Id: entry.Id, Version: entry.Version}
+}
+
+// advance moves on to the view that an entry has led to.
+func (m *machine) advance(entry *catalogpb.Entry, next *View) {
+	revoked := m.view.tokensRevokedBy(entry)
+	m.view = next
+	m.changed.note(entry)
+	if next.Version > m.publishable() {
+		m.catalog.bar(revoked)
+	}
 }
 
 func (m *machine) Checkpoint() {}
 
 func (m *machine) Lead(uint64) { m.proposers = map[string]transport.NodeID{} }
 
-func (m *machine) Follow() { m.queue, m.proposers, m.turnedAt = nil, nil, time.Time{} }
+func (m *machine) Follow() { m.queue, m.proposers, m.turnedAt, m.gate = nil, nil, time.Time{}, gate{} }
 
 func (m *machine) Receive(from transport.NodeID, payload []byte) {
 	entry := new(catalogpb.Entry)
@@ -154,6 +175,7 @@ func (m *machine) Turn(now time.Time) []byte {
 		return nil
 	}
 	m.vouch(now)
+	m.turnAwayInOutage()
 	m.queue = append(m.lostChanges(), m.queue...)
 	if len(m.queue) == 0 {
 		return nil

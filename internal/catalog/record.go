@@ -63,6 +63,8 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		}
 	case *catalogpb.Entry_RaiseRelease:
 		r.Kind = "raise_release"
+	case *catalogpb.Entry_Restore:
+		r.Kind, r.Losses = "restore", []string{describeRestore(change.Restore)}
 	case *catalogpb.Entry_Settle:
 		r.Kind = "settle"
 	case *catalogpb.Entry_ReportLoss:

@@ -154,6 +154,7 @@ func (c *Catalog) fetch(peer transport.NodeID) time.Duration {
 			break
 		}
 		c.accept(reply.Entries)
+		c.barHashes(reply.BarredTokens)
 		if now := c.View().Version; now > version && now < reply.Version {
 			continue
 		}
@@ -205,7 +206,7 @@ func (c *Catalog) serve(ctx context.Context, from transport.NodeID, payload []by
 		}
 		return nil, nil
 	}
-	reply := new(catalogpb.Exchange)
+	reply := &catalogpb.Exchange{BarredTokens: c.barredHashes()}
 	if at := *c.confirmedAt.Load(); !at.IsZero() && !c.forked.Load() { // read first: the version only grows
 		reply.AgeMillis = new(time.Since(at).Milliseconds())
 	}

@@ -15,6 +15,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ledger/budget"
 	"ration/internal/schema"
+	"ration/internal/shipping"
 )
 
 // View is the catalog as of one version. Neither it nor anything that it
@@ -55,6 +56,7 @@ type View struct {
 	userIndex *sync.Map // from a name or a tokenHash to an indexEntry
 	datasets  []*Dataset
 	rotations []rotation
+	epochs    map[replica.GroupID]shipping.Epoch // of the groups that were restored
 	renewals  map[transport.NodeID][]*catalogpb.RenewCertificate
 }
 
@@ -111,6 +113,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.attachVault(change.AttachVault)
 	case *catalogpb.Entry_SetAllowance:
 		err = next.setAllowance(change.SetAllowance)
+	case *catalogpb.Entry_Restore:
+		err = next.restore(change.Restore)
 	default:
 		panic("catalog: an entry was applied without asking Release.understands")
 	}

@@ -57,6 +57,7 @@ type Entry struct {
 	//	*Entry_Settle
 	//	*Entry_ReportLoss
 	//	*Entry_AcknowledgeLosses
+	//	*Entry_Restore
 	//	*Entry_AttachVault
 	//	*Entry_SetAllowance
 	Change        isEntry_Change `protobuf_oneof:"change"`
@@ -294,6 +295,15 @@ func (x *Entry) GetAcknowledgeLosses() *AcknowledgeLosses {
 	return nil
 }
 
+func (x *Entry) GetRestore() *Restore {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetAttachVault() *AttachVault {
 	if x != nil {
 		if x, ok := x.Change.(*Entry_AttachVault); ok {
@@ -380,6 +390,10 @@ type Entry_AcknowledgeLosses struct {
 	AcknowledgeLosses *AcknowledgeLosses `protobuf:"bytes,22,opt,name=acknowledge_losses,json=acknowledgeLosses,proto3,oneof"`
 }
 
+type Entry_Restore struct {
+	Restore *Restore `protobuf:"bytes,55,opt,name=restore,proto3,oneof"`
+}
+
 type Entry_AttachVault struct {
 	AttachVault *AttachVault `protobuf:"bytes,60,opt,name=attach_vault,json=attachVault,proto3,oneof"`
 }
@@ -419,6 +433,8 @@ func (*Entry_Settle) isEntry_Change() {}
 func (*Entry_ReportLoss) isEntry_Change() {}
 
 func (*Entry_AcknowledgeLosses) isEntry_Change() {}
+
+func (*Entry_Restore) isEntry_Change() {}
 
 func (*Entry_AttachVault) isEntry_Change() {}
 
@@ -1573,8 +1589,10 @@ func (x *RaiseRelease) GetBaseVersion() uint64 {
 type Barrier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An entry that the proposer has. The barrier is refused if the group lacks it.
-	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Id      []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The outcome waits until the vault has the barrier, which shows that no restore has replaced the group.
+	Shipped       bool `protobuf:"varint,55,opt,name=shipped,proto3" json:"shipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1623,6 +1641,75 @@ func (x *Barrier) GetId() []byte {
 	return nil
 }
 
+func (x *Barrier) GetShipped() bool {
+	if x != nil {
+		return x.Shipped
+	}
+	return false
+}
+
+// Restore records that a group has begun a new epoch.
+type Restore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Epoch uint64                 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The group was restarted without a vault, so its days that are loaded by now are spent.
+	Forfeits      bool `protobuf:"varint,3,opt,name=forfeits,proto3" json:"forfeits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Restore) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Restore) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Restore) GetForfeits() bool {
+	if x != nil {
+		return x.Forfeits
+	}
+	return false
+}
+
 // RotateKey retires the key that signs receipts and exports.
 type RotateKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1634,7 +1721,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1733,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1746,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -1682,7 +1769,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1781,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1794,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -1744,7 +1831,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1843,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1856,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1817,7 +1904,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1916,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1929,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -1862,7 +1949,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1961,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1974,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -1911,7 +1998,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2010,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2023,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -1980,13 +2067,15 @@ type Exchange struct {
 	// the one before those that are sent, or else the last that both may have.
 	AnchorVersion uint64 `protobuf:"varint,4,opt,name=anchor_version,json=anchorVersion,proto3" json:"anchor_version,omitempty"`
 	AnchorId      []byte `protobuf:"bytes,5,opt,name=anchor_id,json=anchorId,proto3" json:"anchor_id,omitempty"`
+	// The hashes of tokens whose revocation is decided, and waits for the vault.
+	BarredTokens  [][]byte `protobuf:"bytes,55,rep,name=barred_tokens,json=barredTokens,proto3" json:"barred_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2087,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2100,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -2049,12 +2138,18 @@ func (x *Exchange) GetAnchorId() []byte {
 	return nil
 }
 
+func (x *Exchange) GetBarredTokens() [][]byte {
+	if x != nil {
+		return x.BarredTokens
+	}
+	return nil
+}
+
 var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xde\n" +
-	"\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x93\v\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -2083,7 +2178,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x06settle\x18\x14 \x01(\v2\x16.ration.catalog.SettleH\x00R\x06settle\x12=\n" +
 	"\vreport_loss\x18\x15 \x01(\v2\x1a.ration.catalog.ReportLossH\x00R\n" +
 	"reportLoss\x12R\n" +
-	"\x12acknowledge_losses\x18\x16 \x01(\v2!.ration.catalog.AcknowledgeLossesH\x00R\x11acknowledgeLosses\x12@\n" +
+	"\x12acknowledge_losses\x18\x16 \x01(\v2!.ration.catalog.AcknowledgeLossesH\x00R\x11acknowledgeLosses\x123\n" +
+	"\arestore\x187 \x01(\v2\x17.ration.catalog.RestoreH\x00R\arestore\x12@\n" +
 	"\fattach_vault\x18< \x01(\v2\x1b.ration.catalog.AttachVaultH\x00R\vattachVault\x12@\n" +
 	"\rset_allowance\x18= \x01(\v2\x19.ration.catalog.AllowanceH\x00R\fsetAllowanceB\b\n" +
 	"\x06changeB\x13\n" +
@@ -2177,10 +2273,15 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"unixMillis\"K\n" +
 	"\fRaiseRelease\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\rR\arelease\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"3\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"M\n" +
 	"\aBarrier\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"\x1f\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
+	"\ashipped\x187 \x01(\bR\ashipped\"Q\n" +
+	"\aRestore\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x1a\n" +
+	"\bforfeits\x18\x03 \x01(\bR\bforfeits\"\x1f\n" +
 	"\tRotateKey\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\fR\x04seed\"f\n" +
 	"\x10RenewCertificate\x12\x12\n" +
@@ -2201,14 +2302,15 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xb5\x01\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xda\x01\n" +
 	"\bExchange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\"\n" +
 	"\n" +
 	"age_millis\x18\x03 \x01(\x03H\x00R\tageMillis\x88\x01\x01\x12%\n" +
 	"\x0eanchor_version\x18\x04 \x01(\x04R\ranchorVersion\x12\x1b\n" +
-	"\tanchor_id\x18\x05 \x01(\fR\banchorIdB\r\n" +
+	"\tanchor_id\x18\x05 \x01(\fR\banchorId\x12#\n" +
+	"\rbarred_tokens\x187 \x03(\fR\fbarredTokensB\r\n" +
 	"\v_age_millisB#Z!ration/internal/catalog/catalogpbb\x06proto3"
 
 var (
@@ -2223,7 +2325,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: ration.catalog.Entry
 	(*Found)(nil),             // 1: ration.catalog.Found
@@ -2244,14 +2346,15 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*AcknowledgeLosses)(nil), // 16: ration.catalog.AcknowledgeLosses
 	(*RaiseRelease)(nil),      // 17: ration.catalog.RaiseRelease
 	(*Barrier)(nil),           // 18: ration.catalog.Barrier
-	(*RotateKey)(nil),         // 19: ration.catalog.RotateKey
-	(*RenewCertificate)(nil),  // 20: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 21: ration.catalog.Node
-	(*Members)(nil),           // 22: ration.catalog.Members
-	(*Batch)(nil),             // 23: ration.catalog.Batch
-	(*Outcome)(nil),           // 24: ration.catalog.Outcome
-	(*Exchange)(nil),          // 25: ration.catalog.Exchange
-	nil,                       // 26: ration.catalog.Settle.DisksEntry
+	(*Restore)(nil),           // 19: ration.catalog.Restore
+	(*RotateKey)(nil),         // 20: ration.catalog.RotateKey
+	(*RenewCertificate)(nil),  // 21: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 22: ration.catalog.Node
+	(*Members)(nil),           // 23: ration.catalog.Members
+	(*Batch)(nil),             // 24: ration.catalog.Batch
+	(*Outcome)(nil),           // 25: ration.catalog.Outcome
+	(*Exchange)(nil),          // 26: ration.catalog.Exchange
+	nil,                       // 27: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	1,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -2265,30 +2368,31 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	12, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
 	17, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
 	18, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	19, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	20, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	20, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	21, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
 	13, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
 	14, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
 	16, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	2,  // 16: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
-	3,  // 17: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
-	12, // 18: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	5,  // 19: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	2,  // 20: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	3,  // 21: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	4,  // 22: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	4,  // 23: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	24, // 24: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	21, // 25: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	22, // 26: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	26, // 27: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	15, // 28: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	0,  // 29: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	19, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	2,  // 17: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
+	3,  // 18: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
+	12, // 19: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	5,  // 20: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	2,  // 21: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	3,  // 22: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	4,  // 23: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	4,  // 24: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	25, // 25: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	22, // 26: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	23, // 27: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	27, // 28: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	15, // 29: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	0,  // 30: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -2313,18 +2417,19 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_Settle)(nil),
 		(*Entry_ReportLoss)(nil),
 		(*Entry_AcknowledgeLosses)(nil),
+		(*Entry_Restore)(nil),
 		(*Entry_AttachVault)(nil),
 		(*Entry_SetAllowance)(nil),
 	}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

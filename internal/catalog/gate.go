@@ -1,0 +1,135 @@
+package catalog
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"ration/internal/catalog/catalogpb"
+)
+
+// With a vault, a change reaches the nodes' copies only once it is shipped. So every copy, and all that a
+// shard has logged from one, is a prefix of what a restore brings back. A restore therefore never forks the catalog.
+//
+// A revocation cannot wait for the vault. So until it is shipped its tokens are barred: the nodes
+// pass their hashes to each other, outside the catalog's history, and refuse them.
+
+// gate is what a leader keeps from the proposers for now.
+type gate struct {
+	held     []heldOutcome // in the log's order
+	compared uint64        // the last shipped version that the node's copy has been given
+	outage   bool
+}
+
+type heldOutcome struct {
+	index       uint64 // of the Raft entry that decided it
+	id, outcome []byte
+}
+
+// publishable returns the last of the replica's versions that the node's copy may be given without word
+// from the vault. The change that attaches the vault is among them, since it tells the node where that is.
+func (m *machine) publishable() uint64 {
+	if !m.Attached() {
+		return m.view.Version
+	}
+	return min(m.view.Version, max(m.view.Vault.Attached, m.catalog.View().Version))
+}
+
+// mustBeShipped is false for a barrier that finds nothing unshipped, so reads go on during an outage.
+func (m *machine) mustBeShipped(proposal *catalogpb.Entry) bool {
+	barrier := proposal.GetBarrier()
+	return m.Attached() && (barrier == nil || barrier.Shipped || m.publishable() < m.view.Version)
+}
+
+func (m *machine) Attached() bool { return m.view.Vault != nil }
+
+// Ceilings names the last version that a record lets the nodes have.
+func (m *machine) Ceilings([]byte) []byte { return binary.BigEndian.AppendUint64(nil, m.view.Version) }
+
+func (m *machine) Shipped(index uint64, ceilings []byte) {
+	m.outage = false
+	if shipped := binary.BigEndian.Uint64(ceilings); shipped > m.compared {
+		// The first of these is one that the copy has, which shows whether the two share a history.
+		var entries [][]byte
+		for version := max(2, min(shipped, m.catalog.View().Version)); version <= shipped; version++ {
+			entries = append(entries, m.store.Get(entryKey(version)))
+		}
+		m.differs, m.compared = m.differs || m.catalog.accept(entries), shipped
+	}
+	for ; len(m.held) > 0 && m.held[0].index <= index; m.held = m.held[1:] {
+		m.tell(m.held[0].id, m.held[0].outcome)
+	}
+}
+
+func (m *machine) Outage() { m.outage = true }
+
+// turnAwayInOutage tells the proposers why they get no outcome. Only revocations and barriers are still decided.
+func (m *machine) turnAwayInOutage() {
+	if !m.outage {
+		return
+	}
+	turnAway := func(id []byte) {
+		m.tell(id, encode(&catalogpb.Outcome{Id: id, Code: CodeUnavailable, Message: "the vault is out of reach, so the change is not confirmed, " +
+			`and may or may not be made once it is back: see "ration status". A revoked token is refused meanwhile`}))
+	}
+	for _, held := range m.held {
+		turnAway(held.id)
+	}
+	m.held = nil
+	m.queue = slices.DeleteFunc(m.queue, func(proposal *catalogpb.Entry) bool {
+		mustWait := proposal.GetBarrier() == nil && m.view.tokensRevokedBy(proposal) == nil
+		if mustWait {
+			turnAway(proposal.Id)
+		}
+		return mustWait
+	})
+}
+
+// ConfirmShipped is Confirm, and also shows that the vault has the version which it returns, under this catalog's epoch.
+func (c *Catalog) ConfirmShipped(ctx context.Context) (version uint64, err error) {
+	return c.submit(ctx, &catalogpb.Entry{Change: &catalogpb.Entry_Barrier{Barrier: &catalogpb.Barrier{Shipped: true}}}, decideTimeout)
+}
+
+// tokensRevokedBy returns the tokens that a change would revoke.
+func (v *View) tokensRevokedBy(entry *catalogpb.Entry) []Token {
+	name := entry.GetRevokeTokens().GetUser()
+	if entry.GetAddToken().GetReplace() {
+		name = entry.GetAddToken().User
+	}
+	if name == "" || v.UserNamed(name) == nil {
+		return nil
+	}
+	return v.UserNamed(name).Tokens
+}
+
+func (c *Catalog) bar(tokens []Token) {
+	for _, token := range tokens {
+		c.barred.Store(token.hash, nil)
+	}
+}
+
+func (c *Catalog) barHashes(hashes [][]byte) {
+	for _, hash := range hashes {
+		c.barred.Store(decodeToken(&catalogpb.Token{Hash: hash}).hash, nil)
+	}
+}
+
+func (c *Catalog) isBarred(token string) bool {
+	_, barred := c.barred.Load(tokenHash(sha256.Sum256([]byte(token))))
+	return barred
+}
+
+// barredHashes lists the barred tokens, and forgets those whose revocation has reached the copy.
+func (c *Catalog) barredHashes() (hashes [][]byte) {
+	view := c.View()
+	for key := range c.barred.Range {
+		hash := key.(tokenHash)
+		if user := view.indexed(hash); user != nil && !slices.ContainsFunc(user.Tokens, func(t Token) bool { return t.hash == hash }) {
+			c.barred.Delete(key)
+		} else {
+			hashes = append(hashes, hash[:])
+		}
+	}
+	return hashes
+}

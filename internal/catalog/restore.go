@@ -1,0 +1,91 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"maps"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/replica"
+	"ration/internal/kv"
+	"ration/internal/shipping"
+)
+
+// EpochOf returns the epoch that a group is in.
+func (v *View) EpochOf(group replica.GroupID) shipping.Epoch { return v.epochs[group] }
+
+// Epoch returns the epoch that a shard is in.
+func (v *View) Epoch(shard int) shipping.Epoch { return v.EpochOf(ShardGroup(shard)) }
+
+func (v *View) restore(change *catalogpb.Restore) error {
+	group, epoch := replica.GroupID(change.Group), shipping.Epoch(change.Epoch)
+	if epoch.Restores() <= v.EpochOf(group).Restores() {
+		return refuse(CodeConflict, "%s has been restored meanwhile", GroupName(group))
+	}
+	epochs := map[replica.GroupID]shipping.Epoch{}
+	maps.Copy(epochs, v.epochs)
+	epochs[group], v.epochs = epoch, epochs
+	return nil
+}
+
+// restoreEntry has the same ID wherever it is made, so it applies once.
+func restoreEntry(group replica.GroupID, epoch shipping.Epoch, forfeits bool) *catalogpb.Entry {
+	change := &catalogpb.Restore{Group: uint32(group), Epoch: uint64(epoch), Forfeits: forfeits}
+	return &catalogpb.Entry{Id: fmt.Appendf(nil, "restore %d %x", group, epoch), Change: &catalogpb.Entry_Restore{Restore: change}}
+}
+
+func describeRestore(change *catalogpb.Restore) string {
+	switch group := replica.GroupID(change.Group); {
+	case group == Group:
+		return "any changes that the catalog had not confirmed"
+	case change.Forfeits:
+		return "the jobs of " + GroupName(group) + ", and all unspent budget of its loaded days"
+	default:
+		return "the budget that " + GroupName(group) + " could have spent without the vault"
+	}
+}
+
+// RecordRestore tells every node of a shard's new epoch, and returns the version that did. It can be repeated.
+// Forfeits says that the shard is restarted without a vault.
+func (c *Catalog) RecordRestore(ctx context.Context, actor string, shard int, epoch shipping.Epoch, forfeits bool) (uint64, error) {
+	return c.commit(ctx, actor, restoreEntry(ShardGroup(shard), epoch, forfeits))
+}
+
+// Restore makes the catalog's own restore its next change.
+func (m *machine) Restore(epoch shipping.Epoch, _ []byte) {
+	entry := restoreEntry(Group, epoch, false)
+	// Every replay must give the same entry, so it has no clock to read. It takes the time of the change before it.
+	entry.Actor, entry.Release, entry.UnixMillis = ClusterActor, uint32(Release040), m.catalog.config.Founding.UnixMillis
+	if last := m.store.Get(entryKey(m.view.Version)); last != nil {
+		entry.UnixMillis = decodeEntry(last).UnixMillis
+	}
+	m.decide(entry)
+}
+
+// A Replayer is a replica of the catalog that belongs to no node. It follows a log from the vault.
+type Replayer struct{ *machine }
+
+// NewReplayer opens one on a store. It panics with a replica.Failure at an entry from a later release.
+func NewReplayer(founding *catalogpb.Entry, store kv.Store) Replayer {
+	closed := &Catalog{config: Config{Founding: founding, Release: ThisRelease, Stop: func(error) {}}, entries: [][]byte{encode(founding)}}
+	closed.view.Store(closed.FirstView())
+	closed.ctx, closed.stop = context.WithCancel(context.Background())
+	closed.stop() // a closed copy accepts no entry
+	return Replayer{closed.Machine(store).(*machine)}
+}
+
+// View returns the catalog as far as it has been replayed.
+func (r Replayer) View() *View { return r.view }
+
+// Learn continues the node's copy with a history from the vault. It stops short of the restores at
+// that history's end, which take effect only once a node has founded the group that they name.
+func (c *Catalog) Learn(from Replayer) {
+	entries := storedEntries(from.store)
+	for len(entries) > 0 {
+		if last := decodeEntry(entries[len(entries)-1]).GetRestore(); last == nil || replica.GroupID(last.Group) != Group {
+			break
+		}
+		entries = entries[:len(entries)-1]
+	}
+	c.accept(entries)
+}
