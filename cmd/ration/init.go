@@ -24,6 +24,7 @@ type plannedNode struct {
 func newInitCommand() *cobra.Command {
 	var dir string
 	var shape deploy.Shape
+	var vault vaultFlags
 	command := &cobra.Command{
 		Use:   "init --dir DIR HOST[:PORT][@ZONE]...",
 		Short: "Write the configuration of a new cluster on separate machines",
@@ -38,6 +39,9 @@ Each shard's replicas are spread over the zones.`,
 				if sites[i], err = deploy.ParseSite(text); err != nil {
 					return err
 				}
+			}
+			if err := vault.read(&shape); err != nil {
+				return err
 			}
 			folder, err := deploy.Init(dir, sites, shape)
 			if err != nil {
@@ -64,6 +68,9 @@ Each shard's replicas are spread over the zones.`,
 				fmt.Fprint(w, "Copy each folder to its machine, and run \"ration node --config FOLDER\" there:\n\n")
 				printTable(w, []string{"MACHINE", "FOLDER"}, rows)
 				printLayout(w, founded.Replicas, founded.Survives(nil), founded.Warnings())
+				if founded.Vault != nil {
+					printVault(w, founded.Vault.URL, founded.Vault.Allowance.String())
+				}
 				fmt.Fprintf(w, "\nThe cluster serves once all of them have started. Then:\n\n  export RATION_URL=%s\n  export RATION_CA=%s\n  export RATION_TOKEN=%s\n  ration status\n",
 					strings.Join(urls[:min(3, len(urls))], ","), shellWord(authority), folder.AdminToken())
 				fmt.Fprintf(w, "\nKeep %s safe and away from the nodes: it is needed to add one, and it can sign receipts.\n", dir)
@@ -73,6 +80,7 @@ Each shard's replicas are spread over the zones.`,
 	}
 	command.Flags().StringVar(&dir, "dir", "", "the `folder` to write")
 	addShapeFlags(command, &shape)
+	vault.add(command)
 	command.MarkFlagRequired("dir")
 	return command
 }

@@ -16,6 +16,7 @@ func init() { register(groupStart, newUpCommand) }
 
 func newUpCommand() *cobra.Command {
 	var options deploy.Options
+	var vault vaultFlags
 	command := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Start or restart a cluster on this machine",
@@ -27,6 +28,10 @@ N nodes serve clients on the N ports from --port up, and each other on the next 
 With an existing DIR, the cluster comes back as it was.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := vault.read(&options.Shape); err != nil {
+				return err
+			}
+			options.Prepare = func(cluster *deploy.Cluster) error { return vault.apply(command, cluster, options) }
 			cluster, err := startLocal(command, options)
 			if err != nil {
 				return err
@@ -47,6 +52,7 @@ With an existing DIR, the cluster comes back as it was.`,
 	command.Flags().IntVar(&options.Nodes, "nodes", 0, "how many nodes (default 3)")
 	command.Flags().IntVar(&options.Port, "port", 0, fmt.Sprintf("the first node's port (default %d)", deploy.DefaultPort))
 	addShapeFlags(command, &options.Shape)
+	vault.add(command)
 	command.MarkFlagRequired("dir")
 	return command
 }

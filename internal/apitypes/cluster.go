@@ -14,6 +14,7 @@ type Status struct {
 	Nodes    []NodeStatus  `json:"nodes" doc:"Every node that has not been removed."`
 	Catalog  GroupStatus   `json:"catalog"`
 	Shards   []GroupStatus `json:"shards" doc:"The ledger's shards, from shard 0."`
+	Vault    *VaultStatus  `json:"vault,omitempty" doc:"Absent if the cluster has none."`
 	InDoubt  []Hold        `json:"holds_in_doubt" doc:"Holds whose home shard has no majority."`
 }
 

@@ -24,6 +24,7 @@ import (
 	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/transport"
 	"ration/internal/server/node"
+	"ration/internal/vault"
 )
 
 // A cluster's folder holds these, and a configuration folder for each node
@@ -49,6 +50,9 @@ const (
 // Shape is what a cluster is founded with. Zeros stand for the defaults.
 type Shape struct {
 	Shards, Replicas int
+	// Vault has no URL if there is none. These two are stored with the nodes, since they can change.
+	Vault     vault.Config      `json:"-"`
+	Allowance catalog.Allowance `json:"-"`
 }
 
 // Folder is a cluster's folder. Whoever can read it can add nodes and sign receipts.
@@ -104,6 +108,9 @@ func create(dir string, sites []Site, shape Shape, local bool) (*Folder, error) 
 	}
 	if err := claimFolder(dir); err != nil {
 		return nil, err
+	}
+	if err := f.foundVault(); err != nil {
+		return nil, errors.Join(err, os.Remove(filepath.Join(dir, "config"))) // so that the command can be repeated
 	}
 	for i, site := range sites {
 		if err := f.writeNode(f.ConfigDir(founders[i].ID), founders[i].ID, site, nil); err != nil {
@@ -268,6 +275,9 @@ func (f *Folder) writeNode(dir string, id transport.NodeID, site Site, peers map
 	}
 	identity := node.Identity{Format: node.IdentityFormat, Credentials: credentials, ReceiptKey: f.secrets.ReceiptKey, Founding: f.secrets.Founding}
 	if err := writeJSON(filepath.Join(dir, node.IdentityFile), identity); err != nil {
+		return err
+	}
+	if err := f.writeVault(dir); err != nil {
 		return err
 	}
 	config := node.DefaultConfig()

@@ -28,6 +28,8 @@ type Options struct {
 	Port  int
 	Shape
 	Binary string // the ration executable
+	// Prepare, if set, runs once the cluster serves, and before ManifestFile says so.
+	Prepare func(*Cluster) error
 }
 
 // localSites gives clients the ports from port up, and peers those that follow.
@@ -45,6 +47,9 @@ func OpenLocal(options Options) (*Folder, error) {
 		return create(options.Dir, localSites(cmp.Or(options.Nodes, defaultNodes), cmp.Or(options.Port, DefaultPort)), options.Shape, true)
 	}
 	if err != nil {
+		return nil, err
+	}
+	if err := f.confirmVault(options.Vault); err != nil {
 		return nil, err
 	}
 	ids, configs, err := f.configs()

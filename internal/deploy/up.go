@@ -87,6 +87,11 @@ func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if err := c.await(ctx); err != nil {
 		return nil, err
 	}
+	if options.Prepare != nil {
+		if err := options.Prepare(c); err != nil {
+			return nil, err
+		}
+	}
 	return c, writeJSON(filepath.Join(folder.Dir, ManifestFile), c.Manifest)
 }
 

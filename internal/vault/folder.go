@@ -232,6 +232,7 @@ func (f *folder) Delete(ctx context.Context, name string) error {
 		if err := root.Remove(name); err != nil {
 			return nil, ignoreMissing(err)
 		}
+		_ = root.Remove(swapDrafts(name)) // most files have no such folder, and one that is in use must stay
 		return nil, errors.Join(f.syncParent(name), deleteDrafts(root, draftsFolder, func(draft fs.DirEntry) bool {
 			info, err := draft.Info()
 			return err == nil && time.Since(info.ModTime()) > draftLifetime

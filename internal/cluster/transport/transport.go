@@ -38,7 +38,8 @@ const (
 	Block
 	Status
 	Answer
-	Job // a client's, which a busy node passes on
+	Job   // a client's, which a busy node passes on
+	Vault // one that is about to be attached
 )
 
 // MaxPayloadBytes bounds a call's request and its reply.

@@ -19,6 +19,9 @@ type Cluster interface {
 	AddNode(ctx context.Context, actor string, node apitypes.NewNode) (apitypes.NodeState, error)
 	SetNodeState(ctx context.Context, actor string, id uint32, change apitypes.NodeChange) (apitypes.NodeState, error)
 	AcknowledgeRollbacks(ctx context.Context, actor string) (apitypes.Acknowledged, error)
+	AttachVault(ctx context.Context, actor, url string, allowance catalog.Allowance) error
+	// CheckVaultKnown fails if the node must run no jobs, because its catalog lacks its vault.
+	CheckVaultKnown() error
 	ServeMetrics(w http.ResponseWriter, r *http.Request)
 }
 

@@ -96,6 +96,9 @@ func (s *Server) authorize(c *call, r route) (token string, err error) {
 		return token, apitypes.Errorf(http.StatusForbidden, "wrong_role", "this needs the role %s, and %s has only %s",
 			strings.Join(r.roles.Names(), " or "), c.user.Name, strings.Join(c.user.Roles.Names(), " and "))
 	}
+	if r.roles == catalog.Analyst {
+		return token, s.Cluster.CheckVaultKnown()
+	}
 	return token, nil
 }
 

@@ -59,6 +59,9 @@ var access = map[string]string{
 	"POST /v1/receipt-keys":          "operator",
 	"PUT /v1/nodes/{id}/certificate": "operator",
 
+	"PUT /v1/vault":   "operator",
+	"PATCH /v1/vault": "steward",
+
 	"GET /v1/holds":        "steward auditor operator",
 	"GET /v1/openapi.json": everyone,
 

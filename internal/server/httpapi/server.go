@@ -84,6 +84,7 @@ func New(config Config) *Server {
 	s.addAuditRoutes()
 	s.addClusterRoutes()
 	s.addKeyRoutes()
+	s.addVaultRoutes()
 	s.addOpenAPIRoute()
 	if s.Console != nil {
 		console := s.guard(route{roles: public}, func(c *call) error {

@@ -58,6 +58,7 @@ type node struct {
 	accounts    *account.Service
 	jobs        *pipeline.Service
 	host        *replica.Host
+	vault       *vaultLink
 
 	urls                 sync.Map      // by node ID, as each last said
 	lostAnswer           atomic.Int64  // the Millis of one, if the catalog has yet to be told
@@ -110,6 +111,7 @@ func run(ctx context.Context, dir string, scanCores int, left *leftFolder) (err 
 	n.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", self)
 	slog.SetDefault(n.logger) // for libraries that use package log
 	n.metrics = newMetrics(n)
+	n.vault = newVaultLink(dir, identity)
 	size, err := sizeOf(n.config, scanCores)
 	if err != nil {
 		return err
@@ -155,6 +157,7 @@ func run(ctx context.Context, dir string, scanCores int, left *leftFolder) (err 
 		return err
 	}
 	defer func() { err = cmp.Or(err, n.catalog.Close()) }()
+	n.vault.catalog.Store(n.catalog)
 	n.setPeers(n.catalog.View())
 	n.catalog.CatchUp(ctx)
 	if outdated, ok := errors.AsType[catalog.OutdatedError](context.Cause(ctx)); ok {
@@ -212,6 +215,7 @@ func run(ctx context.Context, dir string, scanCores int, left *leftFolder) (err 
 	}
 	defer n.host.Close()
 	n.transport.Serve(transport.Status, n.serveReport)
+	n.transport.Serve(transport.Vault, n.serveVaultOffer)
 	n.transport.OnChange(n.forgetURL)
 
 	var loops sync.WaitGroup
@@ -221,6 +225,7 @@ func run(ctx context.Context, dir string, scanCores int, left *leftFolder) (err 
 	loops.Go(func() { n.replaceSilentNodes(ctx) })
 	loops.Go(func() { n.watchForFrozenGroups(ctx) })
 	loops.Go(func() { n.reportLosses(ctx) })
+	loops.Go(func() { n.watchVault(ctx) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
 	loops.Go(func() { n.listDisk(ctx) })

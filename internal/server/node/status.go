@@ -44,6 +44,7 @@ type report struct {
 	OutOfTouch bool
 	Answers    answersReport
 	LostDays   []blockstore.LostDays
+	Vault      vaultReport
 }
 
 func (r report) isReady() bool { return r.Node.Up && r.Node.NotReady == "" }
@@ -67,6 +68,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 	r.Answers, r.LostDays = n.reportAnswers(), blocks.Lost
 	r.Node.AnswersMissing, r.LeavingDisk = r.Answers.Missing, n.leavingDisk.Load()
 	r.OutOfTouch = !n.catalog.IsRecent()
+	r.Vault = n.reportVault()
 	if _, err := n.Readiness(); err != nil {
 		r.Node.NotReady = err.Error()
 	}
@@ -193,6 +195,7 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		}
 	}
 	status.Catalog, status.Shards = groups[0], groups[1:]
+	status.Vault = summarizeVault(view, reports, &found)
 	return status, found
 }
 

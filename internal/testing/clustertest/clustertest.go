@@ -139,6 +139,9 @@ type Options struct {
 	CopyOf fs.FS
 	// TLS makes the cluster as "ration init" does, so clients must trust Cluster.Authority.
 	TLS bool
+	// Vault, if set, is the URL of a new cluster's vault: "file://" and a folder, or from vaulttest.URL.
+	Vault     string
+	Allowance string // as --allowance takes it
 }
 
 // Cluster is a local cluster. Its methods name nodes by ID, from 1, and must be
@@ -173,6 +176,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		Dir: c.Dir, Nodes: options.Nodes, Port: FreePort(t, max(3, options.Nodes)+spareNodes),
 		Shape: deploy.Shape{Shards: options.Shards, Replicas: options.Replicas},
 	}
+	addVault(t, options, &local.Shape)
 	if options.TLS {
 		c.initSecure(local)
 	} else {

@@ -1,0 +1,23 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"ration/internal/apitypes"
+)
+
+// Vault describes the store outside the cluster from which it can be restored.
+type Vault = apitypes.Vault
+
+// AttachVault gives the cluster its vault, for good. The allowance is "default", "none", or the
+// fraction of a day's cap that may be spent while the vault is out of reach, such as "0.05".
+func (c *Client) AttachVault(ctx context.Context, url, allowance string) (Vault, error) {
+	body := apitypes.NewVault{URL: url, VaultAllowance: apitypes.VaultAllowance{Allowance: allowance}}
+	return call[Vault](ctx, c, request{method: http.MethodPut, path: "/v1/vault", body: body})
+}
+
+// SetAllowance replaces the allowance that AttachVault gave.
+func (c *Client) SetAllowance(ctx context.Context, allowance string) (Vault, error) {
+	return order[Vault](ctx, c, request{method: http.MethodPatch, path: "/v1/vault", body: apitypes.VaultAllowance{Allowance: allowance}})
+}

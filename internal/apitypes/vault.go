@@ -1,0 +1,28 @@
+package apitypes
+
+// NewVault is an order to attach a vault.
+type NewVault struct {
+	URL string `json:"url" doc:"file:///FOLDER, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME. A bucket's keys are in each node's configuration or environment."`
+	VaultAllowance
+}
+
+// VaultAllowance says how much of a day's cap may be spent while the vault is out of reach.
+type VaultAllowance struct {
+	Allowance string `json:"allowance" doc:"default, none, or a fraction of a day's cap such as 0.05. A restore writes off as much."`
+}
+
+// Vault describes a cluster's vault.
+type Vault struct {
+	URL string `json:"url"`
+	VaultAllowance
+}
+
+// VaultStatus says how far behind the cluster its vault is.
+type VaultStatus struct {
+	Vault
+	OutOfReach    []uint32 `json:"out_of_reach" doc:"The nodes that cannot reach the vault."`
+	OutageSeconds float64  `json:"outage_seconds" doc:"The longest time for which one of them has not."`
+}
+
+// CodeVaultUnavailable is the code of a request that needs the vault while that is out of reach.
+const CodeVaultUnavailable = "vault_unavailable"

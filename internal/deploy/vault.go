@@ -1,0 +1,85 @@
+package deploy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/server/node"
+	"ration/internal/vault"
+)
+
+const claimTimeout = 30 * time.Second
+
+// foundVault makes the vault of a new cluster, if its Shape has one, and names it in the founding entry.
+func (f *Folder) foundVault() error {
+	shape := f.secrets.Shape
+	if shape.Vault.URL == "" {
+		return nil
+	}
+	store, err := vault.Open(shape.Vault, f.secrets.ReceiptKey)
+	if err := errors.Join(err, f.checkVaultPlace(shape.Vault)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
+	defer cancel()
+	id, err := store.Claim(ctx)
+	if err != nil {
+		return fmt.Errorf("cannot use the vault %s: %w", shape.Vault.URL, err)
+	}
+	founding := new(catalogpb.Entry)
+	if err := proto.Unmarshal(f.secrets.Founding, founding); err != nil {
+		return err
+	}
+	founding.GetFound().Vault = catalog.Attachment(shape.Vault.URL, id, shape.Allowance)
+	f.secrets.Founding, err = proto.Marshal(founding)
+	return err
+}
+
+func (f *Folder) checkVaultPlace(config vault.Config) error {
+	return node.CheckVaultPlace(config, filepath.Join(f.Dir, "data"), filepath.Join(f.Dir, "config"), node.DataFolder)
+}
+
+// confirmVault checks the vault that is given for an existing cluster, and stores its present keys.
+func (f *Folder) confirmVault(given vault.Config) error {
+	switch stored, err := f.Vault(); {
+	case err != nil || given.URL == "":
+		return err
+	case stored.URL == "": // it is attached once the cluster runs
+		return f.checkVaultPlace(given)
+	case stored.URL != given.URL:
+		return fmt.Errorf("the cluster in %s has the vault %s: leave --vault out, or if that vault has moved, correct each node's %s", f.Dir, stored.URL, node.VaultFile)
+	}
+	return f.UpdateVault(given)
+}
+
+// writeVault gives a new node's configuration folder the vault that the others have.
+func (f *Folder) writeVault(dir string) error {
+	stored, err := f.Vault()
+	return errors.Join(err, node.UpdateVaultConfig(dir, cmp.Or(stored, f.secrets.Shape.Vault)))
+}
+
+// UpdateVault is node.UpdateVaultConfig for every node's configuration in the folder.
+func (f *Folder) UpdateVault(changes vault.Config) error {
+	ids, err := f.nodes()
+	for _, id := range ids {
+		err = errors.Join(err, node.UpdateVaultConfig(f.ConfigDir(id), changes))
+	}
+	return err
+}
+
+// Vault returns what the nodes' configuration says of the vault, which is nothing if there is none.
+func (f *Folder) Vault() (vault.Config, error) {
+	ids, err := f.nodes()
+	if len(ids) == 0 {
+		return vault.Config{}, err
+	}
+	return node.ReadVaultConfig(f.ConfigDir(ids[0]))
+}

@@ -1,0 +1,42 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+)
+
+func (s *Server) addVaultRoutes() {
+	handleJSON(s, route{
+		name: "attachVault", method: http.MethodPut, path: "/v1/vault", roles: catalog.Operator,
+		summary: "Attach a vault, for good",
+	}, func(c *call, vault apitypes.NewVault) (apitypes.Vault, error) {
+		allowance, err := catalog.ParseAllowance(vault.Allowance)
+		if err == nil {
+			err = s.Cluster.AttachVault(c.context(), c.user.Name, vault.URL, allowance)
+		}
+		return s.describeVault(), err
+	})
+
+	handleChange(s, route{
+		name: "setAllowance", method: http.MethodPatch, path: "/v1/vault", roles: catalog.Steward,
+		summary: "Set how much of a day's cap may be spent while the vault is out of reach",
+	}, func(c *call, change apitypes.VaultAllowance) (apitypes.Vault, error) {
+		if change.Allowance == "" {
+			return apitypes.Vault{}, badRequest("bad_field", "give the allowance")
+		}
+		allowance, err := catalog.ParseAllowance(change.Allowance)
+		if err == nil {
+			_, err = s.Catalog.SetAllowance(c.context(), c.user.Name, allowance)
+		}
+		return s.describeVault(), err
+	})
+}
+
+func (s *Server) describeVault() (described apitypes.Vault) {
+	if vault := s.Catalog.View().Vault; vault != nil {
+		described.URL, described.Allowance = vault.URL, vault.Allowance.String()
+	}
+	return described
+}

@@ -1,0 +1,121 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/vault"
+)
+
+// vaultOffer asks a node whether it finds a vault with this ID at this URL.
+type vaultOffer struct{ URL, ID string }
+
+// AttachVault probes and labels a store, and records it as the cluster's vault if every node that
+// is up finds it there. It changes nothing if that vault is attached already.
+func (n *node) AttachVault(ctx context.Context, actor, url string, allowance catalog.Allowance) error {
+	config, err := vault.NewConfig(url)
+	if err != nil {
+		return apitypes.Errorf(http.StatusBadRequest, "bad_vault", "%v", err)
+	}
+	err = n.attachVault(ctx, actor, config.URL, allowance)
+	if attached := n.vault.attached(); attached != nil && attached.URL == config.URL {
+		return nil
+	}
+	return err
+}
+
+func (n *node) attachVault(ctx context.Context, actor, url string, allowance catalog.Allowance) error {
+	if err := n.catalog.View().CheckAttach(); err != nil {
+		return err
+	}
+	id, err := n.claimVault(ctx, url)
+	if err == nil {
+		err = n.offerVault(ctx, vaultOffer{url, id})
+	}
+	if err != nil {
+		return apitypes.Errorf(http.StatusBadRequest, "bad_vault", "the vault was not attached: %v", err)
+	}
+	return n.catalog.AttachVault(ctx, actor, catalog.Attachment(url, id, allowance))
+}
+
+// CheckVaultPlace refuses a folder that would be lost or rolled back with a node's own.
+func CheckVaultPlace(config vault.Config, nodeFolders ...string) error {
+	for _, folder := range nodeFolders {
+		if config.Folder() != "" && within(folder, config.Folder()) {
+			return fmt.Errorf("a vault in %s would be lost or rolled back with the nodes: choose a folder on other storage", folder)
+		}
+	}
+	return nil
+}
+
+// openOffered opens a vault that is not attached yet, with this node's keys.
+func (n *node) openOffered(offer vaultOffer) (*vault.Vault, error) {
+	config, err := ReadVaultConfig(n.vault.dir)
+	config.URL, config.ID = offer.URL, offer.ID
+	if err := errors.Join(err, CheckVaultPlace(config, n.config.DataDir, n.vault.dir)); err != nil {
+		return nil, err
+	}
+	return vault.Open(config, n.vault.key)
+}
+
+func (n *node) claimVault(ctx context.Context, url string) (id string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
+	defer cancel()
+	store, err := n.openOffered(vaultOffer{URL: url})
+	if err != nil {
+		return "", err
+	}
+	if id, err = store.Claim(ctx); err != nil {
+		return "", err
+	}
+	for _, err := range store.List(ctx, "groups/") {
+		if err == nil {
+			err = errors.New("it holds a later ledger of this cluster than the nodes do: restore from it instead")
+		}
+		return "", err
+	}
+	return id, nil
+}
+
+// offerVault finds out, for example, a folder that is on this node's own disk, or a node that lacks the keys.
+func (n *node) offerVault(ctx context.Context, offer vaultOffer) error {
+	request, err := json.Marshal(offer)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for id := range n.catalog.View().Peers() {
+		calls.Go(func() error {
+			if _, err := n.transport.Call(ctx, id, transport.Vault, request); err != nil && !errors.Is(err, transport.ErrUnreachable) {
+				return fmt.Errorf("every node must reach it, and node %d does not: %w", id, err)
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+func (n *node) serveVaultOffer(ctx context.Context, _ transport.NodeID, request []byte) ([]byte, error) {
+	var offer vaultOffer
+	if err := json.Unmarshal(request, &offer); err != nil {
+		return nil, err
+	}
+	store, err := n.openOffered(offer)
+	if err == nil {
+		_, err = store.Check(ctx)
+	}
+	if err == nil {
+		err = vault.Probe(ctx, store)
+	}
+	return nil, err
+}

@@ -1,0 +1,208 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/durable"
+	"ration/internal/vault"
+)
+
+// VaultFile, in a node's configuration folder, holds a vault.Config. It is there, and not only in
+// the catalog, because a restore starts from empty disks. It is secret if it has a bucket's keys.
+const VaultFile = "vault.yaml"
+
+const (
+	vaultCheckTimeout = 3 * time.Second
+	// A node checks the vault every second, or less often in a cluster of over 20 nodes.
+	vaultCheckSpacing = 50 * time.Millisecond
+)
+
+// ReadVaultConfig reads a configuration folder's VaultFile, which need not exist.
+func ReadVaultConfig(dir string) (config vault.Config, err error) {
+	path := filepath.Join(dir, VaultFile)
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return config, err
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&config); err != nil && err != io.EOF { // its text might quote a key
+		return vault.Config{}, fmt.Errorf("%s must be YAML with only url, access_key_id, secret_access_key and session_token", path)
+	}
+	return config, nil
+}
+
+// UpdateVaultConfig sets the URL and the keys in a VaultFile, each only if changes has it.
+func UpdateVaultConfig(dir string, changes vault.Config) error {
+	old, err := ReadVaultConfig(dir)
+	config := vault.Config{URL: cmp.Or(changes.URL, old.URL), Keys: cmp.Or(changes.Keys, old.Keys)}
+	if err != nil || config == old {
+		return err
+	}
+	text, err := yaml.Marshal(config)
+	if err != nil {
+		return err
+	}
+	return errors.Join(durable.WriteFile(filepath.Join(dir, VaultFile), text), durable.SyncFolder(dir))
+}
+
+// OpenVault opens the vault that a node's configuration folder names, or returns vault.ErrNone.
+func OpenVault(dir string) (*vault.Vault, error) {
+	identity, err := readIdentity(dir)
+	if err != nil {
+		return nil, err
+	}
+	opened := newVaultLink(dir, identity).current()
+	return opened.vault, opened.err
+}
+
+// vaultLink is a node's one vault.Store. Its calls fail with vault.ErrNone until the VaultFile or
+// the catalog names a vault. The file's URL comes first, as a mount or an endpoint may have moved.
+type vaultLink struct {
+	vault.Store
+	dir     string
+	key     ed25519.PrivateKey
+	catalog atomic.Pointer[catalog.Catalog] // nil until it is open
+
+	reopening sync.Mutex
+	opened    atomic.Pointer[openedVault]
+	outage    atomic.Pointer[vaultOutage] // nil if the last check passed
+}
+
+type openedVault struct {
+	config vault.Config
+	vault  *vault.Vault
+	err    error
+}
+
+type vaultOutage struct {
+	since time.Time
+	cause error
+}
+
+// newVaultLink reads the VaultFile, and nothing of the vault.
+func newVaultLink(dir string, identity Identity) *vaultLink {
+	l := &vaultLink{dir: dir, key: identity.ReceiptKey}
+	l.Store = vault.Finder(func(context.Context) (vault.Store, error) {
+		opened := l.current()
+		return opened.vault, opened.err
+	})
+	l.reopen()
+	return l
+}
+
+// Named reports whether the configuration or the catalog names a vault.
+func (l *vaultLink) Named() bool { return l.current().err != vault.ErrNone }
+
+func (l *vaultLink) attached() *catalog.Vault {
+	if c := l.catalog.Load(); c != nil {
+		return c.View().Vault
+	}
+	return nil
+}
+
+func (l *vaultLink) current() *openedVault {
+	if opened := l.opened.Load(); opened.config.ID != "" || l.attached() == nil {
+		return opened
+	}
+	return l.reopen()
+}
+
+// reopen takes up a change to the VaultFile, such as new keys, or to the catalog.
+func (l *vaultLink) reopen() *openedVault {
+	l.reopening.Lock()
+	defer l.reopening.Unlock()
+	opened := new(openedVault)
+	opened.config, opened.err = ReadVaultConfig(l.dir)
+	if attached := l.attached(); attached != nil {
+		opened.config.URL, opened.config.ID = cmp.Or(opened.config.URL, attached.URL), attached.ID
+	}
+	switch old := l.opened.Load(); {
+	case opened.err != nil:
+	case opened.config.URL == "":
+		opened.err = vault.ErrNone
+	case old != nil && old.err == nil && old.config == opened.config:
+		return old
+	default:
+		opened.vault, opened.err = vault.Open(opened.config, l.key)
+	}
+	l.opened.Store(opened)
+	return opened
+}
+
+// watchVault keeps the VaultFile and the link up to date, and notes when the vault is out of reach.
+func (n *node) watchVault(ctx context.Context) {
+	remember := sync.OnceFunc(func() {
+		config, err := ReadVaultConfig(n.vault.dir)
+		if err == nil && config.URL == "" {
+			err = UpdateVaultConfig(n.vault.dir, vault.Config{URL: n.vault.attached().URL})
+		}
+		if err != nil {
+			n.logger.Warn("cannot note the vault in the configuration, where a restore looks for it", "error", err)
+		}
+	})
+	n.catalog.Watch(func(view *catalog.View) {
+		if view.Vault != nil {
+			remember()
+		}
+	})
+	for {
+		n.checkVault(ctx)
+		select {
+		case <-time.After(max(time.Second, time.Duration(len(n.catalog.View().Nodes))*vaultCheckSpacing)):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *node) checkVault(ctx context.Context) {
+	began, opened := time.Now(), n.vault.reopen()
+	err := opened.err
+	if err == nil {
+		checking, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
+		defer cancel()
+		_, err = opened.vault.Check(checking)
+	}
+	switch outage := n.vault.outage.Load(); {
+	case ctx.Err() != nil:
+	case err == nil || err == vault.ErrNone:
+		if n.vault.outage.Swap(nil) != nil {
+			n.logger.Info("the vault is in reach again")
+		}
+	case outage == nil:
+		n.logger.Warn("the vault is out of reach", "error", err)
+		n.vault.outage.Store(&vaultOutage{began, err})
+	default:
+		n.vault.outage.Store(&vaultOutage{outage.since, err})
+	}
+}
+
+var errVaultNotInCatalog = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeVaultUnavailable,
+	"this node's data is from before its cluster had a vault, so it runs no jobs: if that lasts, an operator must restore from the vault")
+
+// CheckVaultKnown fails if the configuration names a vault and the catalog does not. The node's
+// data may then be an old backup, whose ledger would spend again without asking the vault.
+func (n *node) CheckVaultKnown() error {
+	if n.vault.Named() && n.vault.attached() == nil {
+		return errVaultNotInCatalog
+	}
+	return nil
+}
