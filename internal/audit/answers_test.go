@@ -113,7 +113,7 @@ func TestHonestPricesAreAccepted(t *testing.T) {
 		}
 		for _, amount := range []json.Number{"0.000001", "0.00003", "0.007", "0.5", "3", "777.123456789012", "123456.123456789012"} {
 			for kind, ask := range []privacy.Ask{{Rho: amount}, {Epsilon: amount}, {Error: amount}} {
-				cost, _, err := privacy.Calibrate(limit, ask, b.measures, 0)
+				cost, _, err := privacy.Calibrate(limit, ask, b.measures, privacy.TimePrice{})
 				if err == nil && total+cost <= b.dayCap() {
 					total += b.answer(fmt.Sprint(kind, "-", amount), loaded, ask).Cost
 				}
@@ -131,7 +131,7 @@ func TestAPatientsJobMustPayForTheDaysThatMerge(t *testing.T) {
 			b := newBooks(t, epsilonCap(t))
 			b.protectPatients()
 			release := b.release(loaded, ask)
-			_, noises, err := privacy.Calibrate(b.limit, ask, b.measures, 0)
+			_, noises, err := privacy.Calibrate(b.limit, ask, b.measures, privacy.TimePrice{})
 			must(t, err)
 			noises[1].Days = claimedDays
 			release.Noise = receipt.AppendNoise(nil, noises)

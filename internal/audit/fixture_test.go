@@ -133,7 +133,7 @@ const requestText = `{"rho":0.000001,"sql":"SELECT 1 < 2"}`
 const answerText = `"columns":["sex","n"],"rows":[["F<\u000a😀",3],["M",-0.000001]],"intervals":[[null,[1,5.25]],[null,[null,1000000000000000000000]]],"partial":[1],"unit":"patient-day"`
 
 func (b *books) release(days day.Range, ask privacy.Ask) receipt.Release {
-	cost, noises, err := privacy.Calibrate(b.limit, ask, b.measures, 0)
+	cost, noises, err := privacy.Calibrate(b.limit, ask, b.measures, privacy.TimePrice{})
 	must(b.t, err)
 	return receipt.Release{
 		AnswerSHA256: sha256.Sum256([]byte("{" + answerText + "}")), Cost: cost, DataVersion: loadVersion,

@@ -33,7 +33,7 @@ type Scan struct {
 	Keys     []Key
 	Measures []Measure
 	Share    Share
-	// Jitter is the standard deviation that whoever runs the scan must add to its time.
+	// Jitter sizes the random delay that each core which runs the scan must add: see privacy.Delay.
 	Jitter time.Duration
 	// Weigh sets these. A node reserves ProgramBytes before it compiles.
 	ProgramBytes int64

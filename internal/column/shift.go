@@ -1,6 +1,7 @@
 package column
 
 import (
+	"math"
 	"math/bits"
 	"time"
 
@@ -54,6 +55,30 @@ func (s *Scan) Shift(table *schema.Schema) time.Duration {
 	rows := table.Unit.RowsPerDay
 	chunk := time.Duration(min(1, planes))*chunkShift + time.Duration(planes)*planeShift + time.Duration(r.spans/spansPerNanosecond)
 	return time.Duration(rows)*row + time.Duration(ceilingDivide(rows, chunkRows))*chunk
+}
+
+// A scan for distinct patients has several stages, and each has a delay of its own. The losses of the stages add up as the
+// squares of their shifts, while the job pays for the square of their sum. Of patientShift, one coldShift falls in a pass over the
+// blocks and two in the counting, which leaves 3² − 1² − 2² = 4 times coldShift² for these:
+//
+//	counting the rows beforehand      ((rowShift + warmShift) · LightStage)²   2.25
+//	encoding an entry, and decoding   2 · (warmShift · LightStage)²            0.5
+//	the noisy number of rows          PaddingRowTime²                          1
+const (
+	// LightStage divides the jitter of a stage that a row moves by only a few nanoseconds.
+	LightStage = 16
+	// PaddingRowTime turns a delay into a number of rows, to be added to the count that sizes the passes.
+	PaddingRowTime = coldShift
+)
+
+// PassJitter returns the jitter for each pass over the blocks, if each of so many sets of patients is divided into shares.
+// Every pass reads and tests a patient's rows, though the job pays for that once, so more passes need more jitter.
+func (s *Scan) PassJitter(table *schema.Schema, sets, shares uint32) time.Duration {
+	rows := time.Duration(table.Unit.RowsPerDay)
+	reading, storing := float64(s.Shift(table)-time.Duration(sets)*rows*patientShift), float64(rows*coldShift)
+	squares := float64(sets) * (float64(shares-1)*reading*reading + (reading+storing)*(reading+storing))
+	paid := reading + float64(sets)*storing
+	return time.Duration(math.Ceil(float64(s.Jitter) * max(1, math.Sqrt(squares)/paid)))
 }
 
 // isWide reports whether a measure may go straight to its cells, which are not kept warm.

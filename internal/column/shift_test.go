@@ -34,3 +34,24 @@ func TestThePriceOfTimeCoversEveryGate(t *testing.T) {
 		}
 	}
 }
+
+func TestAllPassesTogetherTellNoMoreThanWasPaidFor(t *testing.T) {
+	table := &schema.Schema{Unit: schema.Unit{RowsPerDay: 1}, Columns: []schema.Column{{Type: schema.Integer, Max: 1_000_000}}}
+	scan := &Scan{Where: AtMost(5, Term{0, 1}), Jitter: 16 * time.Millisecond}
+	told := func(times uint32, shift, jitter time.Duration) float64 {
+		return float64(times) * float64(shift) * float64(shift) / float64(jitter) / float64(jitter)
+	}
+	reading := scan.Shift(table)
+	for sets := uint32(1); sets <= 4; sets++ {
+		scan.Measures = append(scan.Measures, Measure{Kind: Distinct})
+		for _, shares := range []uint32{1, 3, 70, 1000} {
+			pass := scan.PassJitter(table, sets, shares)
+			all := told(1, rowShift+warmShift, scan.Jitter/LightStage) + told(1, PaddingRowTime, scan.Jitter) +
+				told(sets*(shares-1), reading, pass) + told(sets, reading+coldShift, pass) +
+				told(2*sets, warmShift, pass/LightStage) + told(sets, patientShift-coldShift, scan.Jitter)
+			if paid := told(1, scan.Shift(table), scan.Jitter); all > paid {
+				t.Errorf("%d sets in %d shares tell %.2f times what was paid for", sets, shares, all/paid)
+			}
+		}
+	}
+}

@@ -70,9 +70,9 @@ func (a Ask) amount() (float64, error) {
 }
 
 // Calibrate returns the charge per block for ask, which is at least 1, and the
-// noise that it buys for each measure. Price(limit, noises) and TimePart(forTime, cost)
+// noise that it buys for each measure. Price(limit, noises) and forTime.Part(cost)
 // together are never above the charge. Whether the charge fits the cap is for the ledger to say.
-func Calibrate(limit Cap, ask Ask, measures []Sensitivity, forTime Rho) (cost Rho, noises []Noise, err error) {
+func Calibrate(limit Cap, ask Ask, measures []Sensitivity, forTime TimePrice) (cost Rho, noises []Noise, err error) {
 	amount, err := ask.amount()
 	if err != nil {
 		return 0, nil, err
@@ -82,19 +82,19 @@ func Calibrate(limit Cap, ask Ask, measures []Sensitivity, forTime Rho) (cost Rh
 		if cost, err = ParseRho(string(ask.Rho)); err != nil {
 			return 0, nil, err
 		}
-		if cost <= forTime {
-			return 0, nil, TooLittle{"rho", roundedAbove((forTime + 1).Float64())}
+		if cost <= forTime.least {
+			return 0, nil, TooLittle{"rho", roundedAbove((forTime.least + 1).Float64())}
 		}
-		noises = share(Gaussian, (cost - TimePart(forTime, cost)).Float64(), measures)
+		noises = share(Gaussian, (cost - forTime.Part(cost)).Float64(), measures)
 	case ask.Epsilon != "":
 		cost = epsilonCost(limit, ask.Epsilon, amount, measures)
-		if cost <= forTime {
-			return 0, nil, TooLittle{"epsilon", roundedAbove(epsilonFor(limit, forTime+1, maxEpsilon, measures))}
+		if cost <= forTime.least {
+			return 0, nil, TooLittle{"epsilon", roundedAbove(epsilonFor(limit, forTime.least+1, maxEpsilon, measures))}
 		}
-		noises = share(Laplace, epsilonFor(limit, cost-TimePart(forTime, cost), amount, measures), measures)
+		noises = share(Laplace, epsilonFor(limit, cost-forTime.Part(cost), amount, measures), measures)
 	default:
 		cost, noises = cheapest(limit, ask.Error, amount, measures)
-		cost = WithTime(forTime, cost)
+		cost = forTime.added(cost)
 	}
 	if cost > MaxRho {
 		return 0, nil, fmt.Errorf("this would cost more than rho = %v, the largest cap there is: accept more noise", MaxRho)

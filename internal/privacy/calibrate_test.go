@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 )
@@ -12,7 +13,7 @@ import (
 var count = []Sensitivity{{L1: 1, L2: 1}}
 
 func mustCalibrate(t testing.TB, limit Cap, ask Ask, measures []Sensitivity) (Rho, []Noise) {
-	cost, noises, err := Calibrate(limit, ask, measures, 0)
+	cost, noises, err := Calibrate(limit, ask, measures, TimePrice{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -47,7 +48,7 @@ func TestNothingIsFree(t *testing.T) {
 		asks = append(asks, Ask{Rho: text}, Ask{Epsilon: text}, Ask{Error: text})
 	}
 	for _, ask := range asks {
-		if cost, _, err := Calibrate(Cap{Rho: One}, ask, count, 0); err == nil {
+		if cost, _, err := Calibrate(Cap{Rho: One}, ask, count, TimePrice{}); err == nil {
 			t.Errorf("%+v costs %v, want an error", ask, cost)
 		}
 	}
@@ -78,7 +79,7 @@ func TestPriceIsAtMostTheChargeAndCloseToIt(t *testing.T) {
 				measures[i].Days = rapid.IntRange(1, 1100).Draw(t, "days")
 			}
 		}
-		forTime := Rho(rapid.Int64Range(0, 1e9).Draw(t, "time"))
+		forTime := Exposure{Shift: time.Duration(rapid.IntRange(10, 3000).Draw(t, "shift"))}.Price(limit, limit.Rho, rapid.Float64Range(1e-5, 1).Draw(t, "breadth"))
 		cost, noises, err := Calibrate(limit, ask, measures, forTime)
 		if err != nil {
 			t.Skip(err)
@@ -88,7 +89,7 @@ func TestPriceIsAtMostTheChargeAndCloseToIt(t *testing.T) {
 		if err := json.Unmarshal(text, &received); err != nil {
 			t.Fatal(err)
 		}
-		if price := Price(limit, received) + TimePart(forTime, cost); price > cost || price < cost-cost/1e11-2 || price <= forTime {
+		if price := Price(limit, received) + forTime.Part(cost); price > cost || price < cost-cost/1e11-2 || price <= forTime.least {
 			t.Fatalf("charged %v, priced %v", cost, price)
 		}
 	})
@@ -119,7 +120,7 @@ func BenchmarkCalibrate(b *testing.B) {
 	for name, ask := range map[string]Ask{"rho": {Rho: "0.0001"}, "epsilon": {Epsilon: "0.1"}, "error": {Error: "5000"}} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				_, _, _ = Calibrate(limit, ask, mean, 1000)
+				_, _, _ = Calibrate(limit, ask, mean, Exposure{Shift: 15}.BriefPrice())
 			}
 		})
 	}

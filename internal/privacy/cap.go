@@ -12,7 +12,7 @@ import (
 type Cap struct {
 	Rho Rho `json:"rho"`
 	// Order is the Rényi order α at which spend is metered. It is 0 under a cap
-	// given as ρ, where spend bounds the divergence at every order (zCDP).
+	// given as ρ, where spend bounds the divergence of answers at every order (zCDP).
 	Order float64 `json:"order,omitempty"`
 	// Epsilon and Delta are what the steward asked for, or 0 under a ρ cap.
 	Epsilon float64 `json:"epsilon,omitempty"`

@@ -3,53 +3,90 @@ package privacy
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"strconv"
 	"time"
 )
 
-// A scan's time is one more count, and its noise is jitter that the node adds by working on for a
-// random while. Less jitter wastes less of the processor and costs more budget, so a job takes as
-// little as TimeShare of its charge pays for, within these limits. See journal/scan-time.md.
+// A scan's time is one more count, and its noise is a Delay. A longer jitter costs less
+// budget and wastes more of the processor. journal/price-of-time.md weighs these limits.
 const (
-	// MostJitter sets the least that a job can cost. A mean with conditions, over three years of a
-	// patient's days, needs this much to run at ρ = 0.001.
-	MostJitter = 64 * time.Microsecond
+	// A job spends one part in timeParts of the budget that it takes on its time.
+	timeParts = 100
+	// A price of one part in negligibleParts of a day's cap is not worth a longer jitter:
+	// half a million such jobs take 1% of the cap.
+	negligibleParts = 50_000_000
+
 	// leastJitter is too short to be worth shortening.
 	leastJitter = 2 * time.Microsecond
-	TimeShare   = 1.0 / timeParts
-	timeParts   = 100
+	// briefJitter wastes so little that a job may buy it under any cap.
+	briefJitter = 64 * time.Microsecond
+	// longJitter is the most that a job may buy to lower its price.
+	longJitter = 25 * time.Millisecond
+	// mostJitter is the most that a job is given where the proof needs more than it would buy.
+	mostJitter = time.Second
+
+	// largestRealCap is about ε = 180. A larger cap protects nobody and serves
+	// for trials, so its jobs are not slowed down for the sake of slices or of δ.
+	largestRealCap = 100 * One
 )
 
-// TimePrice returns the least part of a charge that pays for a scan's time, if one
-// patient-day can move that by shift. It is what a Gaussian measure costs with MostJitter
-// as its noise. That measure has one cell, so days is its Sensitivity.Days: all that a
-// patient can have in the job's range.
-func TimePrice(shift time.Duration, days int) Rho {
-	ratio := float64(shift) / float64(MostJitter)
-	return roundUp(float64(max(1, days)) * ratio * ratio / 2)
+// Exposure says how far a patient can move the time of a scan.
+type Exposure struct {
+	Shift time.Duration // by the rows of one day
+	// Days is as in Sensitivity. The time is a single cell, so it is all the days that a patient can have in the job's range.
+	Days int
 }
 
-// TimePart returns the part of a cost that pays for time, given the least.
-func TimePart(least, cost Rho) Rho {
-	const most = Rho(MostJitter/leastJitter) * Rho(MostJitter/leastJitter)
-	return max(least, min(cost/timeParts, most*min(least, MaxRho/most)))
+// costAt returns what the time costs each day under a jitter.
+func (e Exposure) costAt(jitter time.Duration) Rho {
+	ratio := float64(e.Shift) / float64(jitter)
+	return roundUp(float64(max(1, e.Days)) * ratio * ratio / 2)
 }
 
-// WithTime returns a cost that leaves at least forNoise beside its TimePart.
-func WithTime(least, forNoise Rho) Rho {
-	return forNoise + TimePart(least, forNoise+forNoise/(timeParts-1)+1)
+// TimePrice divides a job's charge between its noise and its time. Under the zero value, time is free.
+type TimePrice struct {
+	exposure Exposure
+	// Time gets one of so many parts of the charge, but no less than least and no more than most.
+	parts, least, most Rho
+	shortest           time.Duration // the jitter that most pays for
 }
 
-// Jitter returns the standard deviation that a cost's TimePart pays for.
-func Jitter(least, cost Rho) time.Duration {
-	return time.Duration(math.Ceil(float64(MostJitter) * math.Sqrt(float64(least)/float64(TimePart(least, cost)))))
+// BriefPrice returns a price that never pays for a jitter above 64 µs. Release 0.3.0 had no other.
+func (e Exposure) BriefPrice() TimePrice {
+	return TimePrice{exposure: e, parts: timeParts, least: e.costAt(briefJitter), most: e.costAt(leastJitter), shortest: leastJitter}
 }
 
-// Blur draws a time by which to lengthen some work. One draw in 4,000 is negative, and is cut to 0.
-func Blur(jitter time.Duration) time.Duration {
-	const meanJitters = 3.5
-	return time.Duration(float64(jitter) * max(0, meanJitters+rand.NormFloat64()))
+// Price returns the price of time under a cap. Its Part is never above BriefPrice's.
+//
+// breadth is the fraction of a column's values on which the job's noise is charged, or 1 if it is charged on all
+// rows. Jobs about single facilities out of 200 can spend the cap 200 times over, and all their time is charged on all
+// rows. So each may spend only 1/200 as much on its time.
+func (e Exposure) Price(limit Cap, dayCap Rho, breadth float64) TimePrice {
+	price := e.BriefPrice()
+	if limit.Rho <= largestRealCap {
+		price.parts = Rho(math.Ceil(timeParts / breadth))
+		price.shortest = max(leastJitter, limit.provenJitter(time.Duration(max(1, e.Days))*e.Shift))
+		price.most = e.costAt(price.shortest)
+	}
+	price.least = min(price.least, price.most, max(dayCap/negligibleParts, e.costAt(longJitter)))
+	return price
+}
+
+// TooSlow reports whether even the shortest jitter is too long for a new job.
+func (p TimePrice) TooSlow() bool { return p.shortest > mostJitter }
+
+// Part returns the part of a cost that pays for time.
+func (p TimePrice) Part(cost Rho) Rho { return max(p.least, min(cost/max(1, p.parts), p.most)) }
+
+// added returns a cost that leaves at least forNoise beside its Part.
+func (p TimePrice) added(forNoise Rho) Rho {
+	return forNoise + p.Part(forNoise+forNoise/max(1, p.parts-1)+1)
+}
+
+// Jitter returns the jitter that a cost's Part pays for.
+func (p TimePrice) Jitter(cost Rho) time.Duration {
+	shifts := math.Sqrt(float64(max(1, p.exposure.Days)) / (2 * p.Part(cost).Float64()))
+	return max(p.shortest, time.Duration(math.Ceil(shifts*float64(p.exposure.Shift))))
 }
 
 // TooLittle refuses an offer that would leave nothing for the noise.

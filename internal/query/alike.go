@@ -24,6 +24,9 @@ const (
 	forGroups   = "g"
 )
 
+// cheaperTime goes before the division if time costs less than it did under release 0.3.0.
+const cheaperTime = "t"
+
 func (p *planner) fingerprint(mechanism privacy.Mechanism, division string) [32]byte {
 	question := append(make([]byte, 0, 80), p.digest[:]...)
 	question = binary.BigEndian.AppendUint32(question, uint32(p.Days.First))
@@ -36,34 +39,57 @@ func (p *planner) fingerprint(mechanism privacy.Mechanism, division string) [32]
 }
 
 // nameQuestion sets the Fingerprint and the Alikes of a plan that has been priced.
-func (p *planner) nameQuestion(ask privacy.Ask, measures []privacy.Sensitivity) {
-	own, division := p.Noises[0].Mechanism, equalCosts
+//
+// Where time cost more under release 0.3.0, the same rho or epsilon bought more noise, and a request that
+// is repeated must still get that answer free. But it must not get an equally noisy one that a smaller
+// offer has bought since. So answers at the lower price have fingerprints of their own.
+func (p *planner) nameQuestion(ask privacy.Ask, measures []privacy.Sensitivity, forTime privacy.TimePrice) {
+	earlierPrice := p.timePrice030()
+	if forTime == earlierPrice {
+		p.Fingerprint, p.Alikes = p.names("", ask, measures, p.Noises)
+		return
+	}
+	p.Fingerprint, p.Alikes = p.names(cheaperTime, ask, measures, p.Noises)
+	_, noises, err := privacy.Calibrate(p.table.Cap, ask, measures, earlierPrice)
+	if err != nil { // that release refused this offer, but may have answered a larger one
+		noises = p.Noises
+	}
+	fingerprint, alikes := p.names("", ask, measures, noises)
+	p.Alikes = append(p.Alikes, Alike{Fingerprint: fingerprint, Wants: noises})
+	for _, alike := range alikes {
+		p.Alikes = append(p.Alikes, Alike{Fingerprint: alike.Fingerprint, Wants: alike.Wants})
+	}
+}
+
+// names returns the fingerprint and the alikes of the question with these noises. Each fingerprint covers the mark.
+func (p *planner) names(mark string, ask privacy.Ask, measures []privacy.Sensitivity, noises []privacy.Noise) (_ [32]byte, alikes []Alike) {
+	own, division := noises[0].Mechanism, equalCosts
 	switch {
 	case ask.MinGroupSize > 0:
 		division = string(binary.BigEndian.AppendUint64([]byte(forGroups), uint64(ask.MinGroupSize)))
 	case ask.Error != "" && len(measures) > 1:
 		division = equalErrors
 	}
-	p.Fingerprint = p.fingerprint(own, division)
 
 	for _, mechanism := range []privacy.Mechanism{privacy.Gaussian, privacy.Laplace} {
 		limits := make([]float64, len(measures))
-		for i, noise := range p.Noises {
+		for i, noise := range noises {
 			limits[i] = p.asAccurate(mechanism, noise, ask)
 		}
 		if mechanism != own || division != equalCosts {
-			alike := Alike{Fingerprint: p.fingerprint(mechanism, equalCosts), Wants: privacy.SharedWithin(mechanism, measures, limits)}
+			alike := Alike{Fingerprint: p.fingerprint(mechanism, mark+equalCosts), Wants: privacy.SharedWithin(mechanism, measures, limits)}
 			if mechanism == own && ask.MinGroupSize > 0 { // no other job can guess the size
 				alike.Gives = privacy.SharedBeyond(mechanism, measures, limits)
 			}
-			p.Alikes = append(p.Alikes, alike)
+			alikes = append(alikes, alike)
 		}
 		if len(measures) > 1 && (mechanism != own || division != equalErrors) {
 			if wants := privacy.EqualWithin(mechanism, measures, limits); wants != nil {
-				p.Alikes = append(p.Alikes, Alike{Fingerprint: p.fingerprint(mechanism, equalErrors), Wants: wants})
+				alikes = append(alikes, Alike{Fingerprint: p.fingerprint(mechanism, mark+equalErrors), Wants: wants})
 			}
 		}
 	}
+	return p.fingerprint(own, mark+division), alikes
 }
 
 // asAccurate returns the largest scale of a mechanism that would widen no interval if it took a

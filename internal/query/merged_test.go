@@ -131,9 +131,10 @@ func asDeclared(unit schema.Unit) schema.Unit { return unit }
 func TestAllOfAPatientsDaysPayForTheOneClock(t *testing.T) {
 	const sql = "SELECT COUNT(*) FROM visits GROUP BY visit_date"
 	table := clinicFor(clinic.Cap, 365, 1)
-	oneDay, patient := must(prepare(sql, clinic, clinicDays, hugeRho)).LeastTimeCost, must(prepare(sql, table, clinicDays, hugeRho)).LeastTimeCost
-	if days := privacy.Rho(clinicDays.Len()); patient <= days*(oneDay-1) || patient > days*oneDay {
-		t.Errorf("time costs %v for a patient with %d days, and %v for one day", patient, days, oneDay)
+	plan := must(prepare(sql, table, clinicDays, hugeRho))
+	ratio := float64(plan.Scan.Shift(table)) / float64(plan.Scan.Jitter)
+	if days := plan.TimeCost.Float64() / (ratio * ratio / 2); math.Round(days) != float64(clinicDays.Len()) {
+		t.Errorf("time costs %.1f times what one day tells, for a patient with %d days", days, clinicDays.Len())
 	}
 }
 

@@ -65,12 +65,13 @@ type Plan struct {
 	// Days are the days that pay: those asked for, narrowed by WHERE. Never empty.
 	Days day.Range
 	Cost privacy.Rho // per day
-	// TimeCost is the part of Cost that pays for the scan's time. At no cost is it below LeastTimeCost.
-	TimeCost, LeastTimeCost privacy.Rho
-	Noises                  []privacy.Noise
-	Scan                    *column.Scan
-	Cells                   int // in the result of Scan
-	Work                    Work
+	// TimeCost is the part of Cost that pays for the scan's time, which every row of the days can move.
+	// The rest pays for Noises.
+	TimeCost privacy.Rho
+	Noises   []privacy.Noise
+	Scan     *column.Scan
+	Cells    int // in the result of Scan
+	Work     Work
 	// Fingerprint is the same for plans whose answers differ only by the scale
 	// of their noise, so that a dearer one can stand in for a cheaper one.
 	Fingerprint [32]byte
@@ -151,7 +152,19 @@ func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *pla
 }
 
 // Prepare plans and prices a statement over the days asked for.
-func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (plan *Plan, err error) {
+func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (*Plan, error) {
+	return prepareAt((*planner).timePrice, statement, table, asked, ask)
+}
+
+// PrepareBeside030 is Prepare for a cluster that still has nodes of release 0.3.0. Such a node
+// gives 64 µs of jitter to any job that it finishes, so the job must pay for no more than that.
+func PrepareBeside030(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (*Plan, error) {
+	return prepareAt((*planner).timePrice030, statement, table, asked, ask)
+}
+
+func prepareAt(
+	timePrice func(*planner) privacy.TimePrice, statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask,
+) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
 	// JSON libraries put this character in place of bytes that are not UTF-8.
 	if at := strings.IndexRune(statement.tree.SQL, utf8.RuneError); at >= 0 {
@@ -159,7 +172,7 @@ func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask pr
 	}
 	p := newPlanner(statement, table, asked)
 	p.plan()
-	p.price(ask)
+	p.price(ask, timePrice(p))
 	return p.Plan, nil
 }
 
@@ -171,6 +184,8 @@ type Charge struct {
 	// Waited is set for a job that was priced under an earlier sampler, and charged by a release with
 	// this one. No answer of the earlier one can have been sent, so the job need not keep its faults.
 	Waited bool
+	// Cost is the whole charge on each day. It decides the jitter, and no release paid less for time out of the same cost.
+	Cost privacy.Rho
 }
 
 const earlierRulesNote = "This job was priced before an upgrade, and is answered by the earlier release's rules, which were wrong for some queries like it. See the changelog of 0.3.0."
@@ -220,7 +235,10 @@ func prepareUnder(sampler uint32, statement *Statement, table *schema.Schema, ch
 	if charge.Sampler < 1 || charge.Sampler > Sampler || charge.Days != p.Days || !slices.EqualFunc(charge.Noises, p.statistics, covers) {
 		return nil, errOtherNoise
 	}
-	p.Noises, p.Scan.Jitter = charge.Noises, privacy.MostJitter
+	if charge.Sampler == 1 { // such a job paid nothing for time, and gets the jitter of the cheapest
+		charge.Cost = 0
+	}
+	p.Noises, p.Scan.Jitter = charge.Noises, p.timePrice().Jitter(charge.Cost)
 	return p.Plan, nil
 }
 
@@ -250,25 +268,6 @@ func (p *planner) plan() {
 func (p *planner) revise() bool {
 	p.revised = true
 	return p.sampler > 1
-}
-
-func (p *planner) price(ask privacy.Ask) {
-	sensitivities := make([]privacy.Sensitivity, len(p.statistics))
-	for i := range p.statistics {
-		sensitivities[i] = p.statistics[i].sensitivity
-	}
-	p.aimAtError(ask, sensitivities)
-	var err error
-	p.LeastTimeCost = privacy.TimePrice(p.Scan.Shift(p.table), mergedDays(p.table.Unit, p.Days, nil))
-	p.Cost, p.Noises, err = privacy.Calibrate(p.table.Cap, ask, sensitivities, p.LeastTimeCost)
-	if errors.As(err, new(privacy.TooLittle)) {
-		syntax.Refuse(syntax.CostTooLow, syntax.Nowhere, "%v", err)
-	}
-	if err != nil {
-		syntax.Refuse(syntax.BadCost, syntax.Nowhere, "%v", err)
-	}
-	p.TimeCost, p.Scan.Jitter = privacy.TimePart(p.LeastTimeCost, p.Cost), privacy.Jitter(p.LeastTimeCost, p.Cost)
-	p.nameQuestion(ask, sensitivities)
 }
 
 // ColumnError is the accuracy of a noisy column.

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"ration/internal/column"
-	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
 )
@@ -193,24 +192,4 @@ func FuzzQuery(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestEveryJobPaysForItsTime(t *testing.T) {
-	visits := synth.Schema()
-	count := must(prepare("SELECT COUNT(*) FROM visits WHERE age >= 65 AND visit_type = 'emergency'", visits, clinicDays, privacy.Ask{Error: "100"}))
-	if count.TimeCost == 0 || count.TimeCost > count.Cost/40 {
-		t.Errorf("a count within 100 costs %v, and %v of that is for time", count.Cost, count.TimeCost)
-	}
-	for _, rho := range []json.Number{"1e-4", "0.001", "0.01", "0.1", "100"} {
-		plan := must(prepare("SELECT COUNT(*) FROM visits WHERE age >= 65", visits, clinicDays, privacy.Ask{Rho: rho}))
-		ratio := float64(plan.Scan.Shift(visits)) / float64(plan.Scan.Jitter)
-		if told := float64(max(1, mergedDays(visits.Unit, clinicDays, nil))) * ratio * ratio / 2; told > plan.TimeCost.Float64() {
-			t.Errorf("at rho = %s, a jitter of %v tells %g, and %v was paid for time", rho, plan.Scan.Jitter, told, plan.TimeCost)
-		}
-	}
-	const products = "SELECT SUM(cost*age), SUM(wait_minutes*age) FROM visits GROUP BY GREATEST(FLOOR(cost/81.92), 540)"
-	_, err := prepare(products, visits, clinicDays, privacy.Ask{Rho: "1e-12"})
-	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != syntax.CostTooLow {
-		t.Errorf("a nearly free job: got %v", err)
-	}
 }

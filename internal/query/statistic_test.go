@@ -101,7 +101,7 @@ func planOfSampler(sampler uint32, sql string) *Plan {
 	p := newPlanner(must(Parse(sql)), clinic, clinicDays)
 	p.sampler = sampler
 	p.plan()
-	p.price(hugeRho)
+	p.price(hugeRho, p.timePrice030())
 	return p.Plan
 }
 

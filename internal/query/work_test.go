@@ -75,7 +75,7 @@ func TestAChargedJobIsPlannedPastTheLimitsOnWork(t *testing.T) {
 	short := threeYears
 	short.First = short.Last
 	noises := must(prepare(distinctCounts(100), synth.Schema(), short, hugeRho)).Noises
-	if _, err := PrepareCharged(must(Parse(distinctCounts(100))), synth.Schema(), Charge{Sampler, threeYears, noises, false}); err != nil {
+	if _, err := PrepareCharged(must(Parse(distinctCounts(100))), synth.Schema(), Charge{Sampler, threeYears, noises, false, 0}); err != nil {
 		t.Error(err)
 	}
 }

@@ -58,7 +58,7 @@ func Load(header workload.Header, jobs iter.Seq2[workload.Job, error]) (*Workloa
 			continue
 		}
 		seen[analyst][job.ID] = struct{}{}
-		cost, _, err := privacy.Calibrate(limit, privacy.Ask{Rho: job.Rho, Epsilon: job.Epsilon}, nil, 0)
+		cost, _, err := privacy.Calibrate(limit, privacy.Ask{Rho: job.Rho, Epsilon: job.Epsilon}, nil, privacy.TimePrice{})
 		if err != nil {
 			return nil, fmt.Errorf("job %s: %w", job.ID, err)
 		}

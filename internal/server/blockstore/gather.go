@@ -151,7 +151,7 @@ func (g *gather) scanRemote(ctx context.Context, node transport.NodeID, keys []k
 		return scanned{}, errTooLarge
 	}
 	result := scanned{skipped: decodeKeys(reply.Skipped)}
-	ended := g.store.admission.Cores.Compute(ctx, codingTime(g.checked.cost, request.PatientBytes), func() {
+	ended := g.store.code(ctx, g.checked, request.PatientBytes, func() {
 		result.partial, err = g.checked.DecodePartial(reply.Partial)
 	})
 	return result, errors.Join(ended, err)

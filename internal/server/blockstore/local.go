@@ -11,12 +11,12 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/schema"
-	"ration/internal/server/admission"
 )
 
 const (
-	// typicalBlock estimates a block's time until a scan has measured its own.
-	typicalBlock = 20 * time.Microsecond
+	// A block is expected to take typicalBlock, or for a heavy scan what column.Cost gives for typicalRows.
+	// That estimate is several times too high, so these are fewer rows than a day of a real dataset has.
+	typicalBlock, typicalRows = 10 * time.Microsecond, 10_000
 	// cellTime is what merging, encoding or decoding takes for one cell.
 	cellTime = 5 * time.Nanosecond
 	// helpersBytes bounds the results that a scan's borrowed cores work on.
@@ -75,7 +75,7 @@ func (s *Store) scanHeld(ctx context.Context, dataset *catalog.Dataset, scan che
 	local := localScan{store: s, dataset: dataset}
 	local.copies, local.skipped = s.shelf.find(keys)
 	pass := spread[*column.Partial]{
-		cores: s.admission.Cores, pieces: len(local.copies), typical: typicalBlock, mostTotals: 1,
+		cores: s.admission.Cores, pieces: len(local.copies), typical: max(typicalBlock, scan.cost.Time(typicalRows)), mostTotals: 1,
 		newTotal: scan.NewPartial, rest: (*column.Partial).Settle, do: local.do,
 	}
 	if len(local.copies) > 0 {
@@ -130,16 +130,4 @@ func (l *localScan) skip(keys ...key) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.skipped = append(l.skipped, keys...)
-}
-
-// spin keeps a core busy for a time, not counting its waits in proceed. A sleep
-// would not do, since another request would see the core fall idle.
-func spin(left time.Duration, proceed func() bool) {
-	for left > 0 && proceed() {
-		began := time.Now()
-		for time.Since(began) < min(left, admission.Slice/8) {
-			continue
-		}
-		left -= time.Since(began)
-	}
 }

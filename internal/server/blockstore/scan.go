@@ -11,6 +11,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/column"
+	"ration/internal/privacy"
 	"ration/internal/server/admission"
 	"ration/internal/server/blockstore/blockstorepb"
 )
@@ -89,15 +90,24 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 		return nil, err
 	}
 	var reply []byte
-	ended := s.admission.Cores.Compute(ctx, codingTime(checked.cost, request.PatientBytes), func() {
+	ended := s.code(ctx, checked, request.PatientBytes, func() {
 		reply, err = encodeScanReply(result)
 	})
 	return reply, errors.Join(ended, err)
 }
 
-// codingTime estimates the work of encoding or decoding a partial result.
-func codingTime(cost column.Cost, patientBytes int64) time.Duration {
-	return time.Duration(int64(cost.Cells)+patientBytes/entryBytes) * cellTime
+// code runs work that encodes or decodes a partial result. Only sets of patients
+// grow with the rows. The work cannot pause, so neither does the delay that hides them.
+func (s *Store) code(ctx context.Context, scan checkedScan, patientBytes int64, work func()) error {
+	if patientBytes == 0 {
+		return s.overCells(ctx, scan.cost, work)
+	}
+	jitter := scan.jitter / column.LightStage
+	estimate := time.Duration(int64(scan.cost.Cells)+patientBytes/entryBytes)*cellTime + privacy.MeanDelay(jitter)
+	return s.admission.Cores.Compute(ctx, estimate, func() {
+		work()
+		spin(privacy.Delay(jitter))
+	})
 }
 
 func encodeScanReply(result scanned) ([]byte, error) {

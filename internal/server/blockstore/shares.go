@@ -10,6 +10,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/column"
+	"ration/internal/privacy"
 	"ration/internal/server/admission"
 )
 
@@ -39,15 +40,17 @@ func patientSets(scan *column.Scan) (count uint32) {
 // scanInShares bounds the memory of a scan for distinct patients, by running it
 // once for each such measure and share of the patients.
 func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, sets uint32) (*column.Partial, error) {
-	rows, err := s.scanOnce(ctx, dataset, &column.Scan{Days: scan.Days, Measures: []column.Measure{{Kind: column.Count}}, Jitter: scan.Jitter}, 0)
+	sizing := &column.Scan{Days: scan.Days, Measures: []column.Measure{{Kind: column.Count}}, Jitter: scan.Jitter / column.LightStage}
+	rows, err := s.scanOnce(ctx, dataset, sizing, 0)
 	if err != nil {
 		return nil, err
 	}
 	// With a fixed size, one row could decide between two numbers of passes.
 	entries := min(s.limits.entriesPerShare, uint64(s.admission.Patients.LargestTake()/entryBytes))
 	entries -= rand.Uint64N(entries / 4)
-	count, cost := rows.Cells(0)[0].Low, scan.Cost(dataset.Schema)
+	count := rows.Cells(0)[0].Low + uint64(privacy.Delay(scan.Jitter)/column.PaddingRowTime)
 	shares := 1 + uint32(count/entries)
+	cost, passJitter := scan.Cost(dataset.Schema), scan.PassJitter(dataset.Schema, sets, shares)
 	// Nor may one row decide whether a pass waits for memory, or show in a gauge of it.
 	patientBytes := int64(count) * entryBytes / int64(shares)
 	patientBytes += rand.Int64N(blurBytes+patientBytes/8) + rand.Int64N(blurBytes+patientBytes/8)
@@ -59,7 +62,8 @@ func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan
 		passes.Go(func() error {
 			part := *scan
 			part.Share = column.Share{Index: pass % shares, Last: shares - 1, Set: 1 + pass/shares}
-			partial, err := s.scanShare(ctx, dataset, &part, patientBytes)
+			part.Jitter = passJitter
+			partial, err := s.scanShare(ctx, dataset, &part, patientBytes, scan.Jitter)
 			if err != nil {
 				return err
 			}
@@ -79,7 +83,7 @@ func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan
 }
 
 func (s *Store) scanShare(
-	ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, patientBytes int64,
+	ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, patientBytes int64, countingJitter time.Duration,
 ) (*column.Partial, error) {
 	// A job that has begun goes on for as long as its context lasts.
 	memory, err := s.admission.Patients.Take(admission.For(ctx, admission.UserOf(ctx)), patientBytes)
@@ -97,7 +101,7 @@ func (s *Store) scanShare(
 		return nil, err
 	}
 	counting := spread[*column.PatientCounter]{
-		cores: s.admission.Cores, pieces: column.PatientParts, mostTotals: mostCounters, newTotal: newCounter, jitter: scan.Jitter,
+		cores: s.admission.Cores, pieces: column.PatientParts, mostTotals: mostCounters, newTotal: newCounter, jitter: countingJitter,
 		rest:    func(*column.PatientCounter) {},
 		typical: time.Duration(patientBytes/entryBytes) * entryTime / column.PatientParts,
 		do:      func(counter *column.PatientCounter, part int, _ func() bool) { counter.Count(part) },

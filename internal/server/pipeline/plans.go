@@ -20,6 +20,8 @@ type planKey struct {
 	sql  string
 	days day.Range
 	ask  privacy.Ask
+	// upgraded is set once no node of release 0.3.0 is left.
+	upgraded bool
 }
 
 type keptPlan struct {

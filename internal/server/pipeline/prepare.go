@@ -79,7 +79,7 @@ func (s *Service) prepare(ctx context.Context, request apitypes.JobRequest) (pre
 
 // plan returns a request's plan under a view of the catalog, with its dataset.
 func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes.JobRequest) (*query.Plan, *catalog.Dataset, error) {
-	key := planKey{request.SQL, request.Days(), askOf(request)}
+	key := planKey{request.SQL, request.Days(), askOf(request), view.Allows(catalog.Release040)}
 	if kept := s.plans.find(key); kept != nil {
 		if dataset := view.Dataset(kept.table.Name); dataset != nil && dataset.Schema == kept.table && sharesPlans(dataset) {
 			return kept.plan, dataset, nil
@@ -96,7 +96,11 @@ func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes
 			return notInCatalog{version: view.Version, refusal: apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset,
 				"There is no dataset %q. List them with: ration dataset list", statement.Dataset())}
 		}
-		plan, err = query.Prepare(statement, dataset.Schema, key.days, key.ask)
+		prepare := query.PrepareBeside030
+		if key.upgraded {
+			prepare = query.Prepare
+		}
+		plan, err = prepare(statement, dataset.Schema, key.days, key.ask)
 		return err
 	})
 	if err != nil {
@@ -183,7 +187,7 @@ func planCharged(release *client.Release, dataset *catalog.Dataset, sharer query
 	if err := errors.Join(json.Unmarshal(job.Text, &request), json.Unmarshal(job.Noise, &noises)); err != nil {
 		return nil, err
 	}
-	charge := query.Charge{Sampler: job.Sampler, Days: job.Claim.Days, Noises: noises}
+	charge := query.Charge{Sampler: job.Sampler, Days: job.Claim.Days, Noises: noises, Cost: job.Claim.Cost}
 	charge.Waited = job.Sampler == 1 && release.Data.History != 0 // no charge of the releases with that sampler has one
 	statement, err := query.ParseSharing(request.SQL, sharer)
 	if err != nil {

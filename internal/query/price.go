@@ -1,0 +1,45 @@
+package query
+
+import (
+	"errors"
+
+	"ration/internal/privacy"
+	"ration/internal/query/syntax"
+)
+
+// exposure returns how far a patient can move the time of the plan's scan.
+func (p *planner) exposure() privacy.Exposure {
+	return privacy.Exposure{Shift: p.Scan.Shift(p.table), Days: mergedDays(p.table.Unit, p.Days, nil)}
+}
+
+// timePrice returns the rule that gives the part of a charge that pays for the scan's time.
+func (p *planner) timePrice() privacy.TimePrice {
+	const breadth = 1 // the job's noise is charged on every row
+	return p.exposure().Price(p.table.Cap, p.table.DayCap(), breadth)
+}
+
+// timePrice030 returns the rule of release 0.3.0.
+func (p *planner) timePrice030() privacy.TimePrice { return p.exposure().BriefPrice() }
+
+// price sets the plan's cost, and the noise and the jitter that the cost pays for.
+func (p *planner) price(ask privacy.Ask, forTime privacy.TimePrice) {
+	if forTime.TooSlow() {
+		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "one patient could move this query's running time so far that hiding it would take too long: "+
+			"ask for fewer days or fewer aggregates; each COUNT(DISTINCT ...) weighs most")
+	}
+	sensitivities := make([]privacy.Sensitivity, len(p.statistics))
+	for i := range p.statistics {
+		sensitivities[i] = p.statistics[i].sensitivity
+	}
+	p.aimAtError(ask, sensitivities)
+	var err error
+	p.Cost, p.Noises, err = privacy.Calibrate(p.table.Cap, ask, sensitivities, forTime)
+	if errors.As(err, new(privacy.TooLittle)) {
+		syntax.Refuse(syntax.CostTooLow, syntax.Nowhere, "%v", err)
+	}
+	if err != nil {
+		syntax.Refuse(syntax.BadCost, syntax.Nowhere, "%v", err)
+	}
+	p.TimeCost, p.Scan.Jitter = forTime.Part(p.Cost), forTime.Jitter(p.Cost)
+	p.nameQuestion(ask, sensitivities, forTime)
+}
