@@ -17,49 +17,64 @@ import (
 
 // gate is what a leader keeps from the proposers for now.
 type gate struct {
-	held     []heldOutcome // in the log's order
-	compared uint64        // the last shipped version that the node's copy has been given
-	outage   bool
+	held         []heldOutcome // in the log's order
+	shippedIndex uint64
+	publishing   uint64 // the last version that it has proposed to publish
+	outage       bool
 }
 
 type heldOutcome struct {
-	index       uint64 // of the Raft entry that decided it
-	id, outcome []byte
+	index, version uint64 // the Raft entry that decided it, and the catalog's version then
+	id, outcome    []byte
 }
 
-// publishable returns the last of the replica's versions that the node's copy may be given without word
-// from the vault. The change that attaches the vault is among them, since it tells the node where that is.
+// publishable returns the last of the replica's versions that has taken effect. The change that attaches
+// the vault does so unshipped, since it tells the nodes where the vault is.
 func (m *machine) publishable() uint64 {
 	if !m.Attached() {
 		return m.view.Version
 	}
-	return min(m.view.Version, max(m.view.Vault.Attached, m.catalog.View().Version))
+	return min(m.view.Version, max(m.view.Vault.Attached, m.published))
 }
 
-// mustBeShipped is false for a barrier that finds nothing unshipped, so reads go on during an outage.
+// publish gives the node's copy the versions up to one that is shipped. That goes through the log before
+// any proposer is told. So even in an outage a new leader knows what was confirmed, and can pass barriers.
+func (m *machine) publish(shipped uint64) {
+	var entries [][]byte
+	for version := m.publishable() + 1; version <= shipped; version++ {
+		entries = append(entries, m.store.Get(entryKey(version)))
+	}
+	if len(entries) > 0 {
+		m.store.Set([]byte{publishedKey}, binary.AppendUvarint(nil, shipped))
+		m.published, m.differs = shipped, m.differs || m.catalog.accept(entries)
+		m.release()
+	}
+}
+
+// mustBeShipped is false for a plain barrier, so reads and revocations go on during an outage.
 func (m *machine) mustBeShipped(proposal *catalogpb.Entry) bool {
 	barrier := proposal.GetBarrier()
-	return m.Attached() && (barrier == nil || barrier.Shipped || m.publishable() < m.view.Version)
+	return m.Attached() && (barrier == nil || barrier.Shipped)
+}
+
+func (m *machine) release() {
+	for ; len(m.held) > 0 && m.held[0].index <= m.shippedIndex && m.held[0].version <= m.publishable(); m.held = m.held[1:] {
+		m.tell(m.held[0].id, m.held[0].outcome)
+	}
 }
 
 func (m *machine) Attached() bool { return m.view.Vault != nil }
 
 // Ceilings names the last version that a record lets the nodes have.
-func (m *machine) Ceilings([]byte) []byte { return binary.BigEndian.AppendUint64(nil, m.view.Version) }
+func (m *machine) Ceilings([]byte) []byte { return binary.AppendUvarint(nil, m.view.Version) }
 
 func (m *machine) Shipped(index uint64, ceilings []byte) {
-	m.outage = false
-	if shipped := binary.BigEndian.Uint64(ceilings); shipped > m.compared {
-		// The first of these is one that the copy has, which shows whether the two share a history.
-		var entries [][]byte
-		for version := max(2, min(shipped, m.catalog.View().Version)); version <= shipped; version++ {
-			entries = append(entries, m.store.Get(entryKey(version)))
-		}
-		m.differs, m.compared = m.differs || m.catalog.accept(entries), shipped
+	m.shippedIndex, m.outage = index, false
+	if shipped, _ := binary.Uvarint(ceilings); shipped > max(m.publishable(), m.publishing) {
+		barrier := &catalogpb.Entry_Barrier{Barrier: &catalogpb.Barrier{Publishes: shipped}}
+		m.queue, m.publishing = append(m.queue, &catalogpb.Entry{Id: []byte("publish"), Change: barrier}), shipped
 	}
-	for ; len(m.held) > 0 && m.held[0].index <= index; m.held = m.held[1:] {
-		m.tell(m.held[0].id, m.held[0].outcome)
-	}
+	m.release()
 }
 
 func (m *machine) Outage() { m.outage = true }

@@ -21,15 +21,17 @@ const Group replica.GroupID = 0
 const (
 	entryPrefix   = 'e' // version → Entry
 	outcomePrefix = 'o' // proposal ID → Outcome
+	publishedKey  = 'p' // the last version that is known to be in the vault
 )
 
 // machine is one replica of the catalog's group. It folds a View of its own,
 // since the node's copy may have run ahead by hearing from peers.
 type machine struct {
-	catalog *Catalog
-	store   kv.Store
-	view    *View
-	changed subjects
+	catalog   *Catalog
+	store     kv.Store
+	view      *View
+	changed   subjects
+	published uint64 // as at publishedKey
 	// differs is true if the node's copy is of another history. Either may be the lost one,
 	// until this replica leads.
 	differs bool
@@ -46,6 +48,7 @@ type machine struct {
 // Machine returns the state machine of a replica of Group.
 func (c *Catalog) Machine(store kv.Store) replica.Machine {
 	m := &machine{catalog: c, store: store, view: new(View), changed: subjects{}}
+	m.published, _ = binary.Uvarint(store.Get([]byte{publishedKey}))
 	entries := append([][]byte{encode(c.config.Founding)}, storedEntries(store)...)
 	for _, encoded := range entries {
 		entry := decodeEntry(encoded)
@@ -86,7 +89,7 @@ func (m *machine) Apply(_, index uint64, data []byte) {
 			m.probe = ""
 		}
 		if _, awaited := m.proposers[string(entry.Id)]; awaited && m.mustBeShipped(entry) {
-			m.held = append(m.held, heldOutcome{index, entry.Id, outcome})
+			m.held = append(m.held, heldOutcome{index, m.view.Version, entry.Id, outcome})
 		} else {
 			m.tell(entry.Id, outcome)
 		}
@@ -105,6 +108,7 @@ func (m *machine) tell(id, outcome []byte) {
 // succeed after its proposer was told that it had failed.
 func (m *machine) outcome(entry *catalogpb.Entry) []byte {
 	if entry.GetBarrier() != nil {
+		m.publish(entry.GetBarrier().Publishes)
 		return encode(m.passBarrier(entry))
 	}
 	outcome := m.store.Get(outcomeKey(entry.Id))

@@ -24,7 +24,7 @@ func (v *View) restore(change *catalogpb.Restore) error {
 	}
 	epochs := map[replica.GroupID]shipping.Epoch{}
 	maps.Copy(epochs, v.epochs)
-	epochs[group], v.epochs = epoch, epochs
+	epochs[group], v.epochs, v.Restored = epoch, epochs, v.Version
 	return nil
 }
 
@@ -79,7 +79,8 @@ func (r Replayer) View() *View { return r.view }
 
 // Learn continues the node's copy with a history from the vault. It stops short of the restores at
 // that history's end, which take effect only once a node has founded the group that they name.
-func (c *Catalog) Learn(from Replayer) {
+// It returns the version that it stopped at.
+func (c *Catalog) Learn(from Replayer) (version uint64) {
 	entries := storedEntries(from.store)
 	for len(entries) > 0 {
 		if last := decodeEntry(entries[len(entries)-1]).GetRestore(); last == nil || replica.GroupID(last.Group) != Group {
@@ -88,4 +89,5 @@ func (c *Catalog) Learn(from Replayer) {
 		entries = entries[:len(entries)-1]
 	}
 	c.accept(entries)
+	return uint64(1 + len(entries))
 }

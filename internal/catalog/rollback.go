@@ -42,7 +42,7 @@ func (m *machine) passBarrier(proposal *catalogpb.Entry) *catalogpb.Outcome {
 			return &catalogpb.Outcome{Id: proposal.Id, Code: CodeStale, Message: "the catalog has lost a change"}
 		}
 	}
-	return &catalogpb.Outcome{Id: proposal.Id, Version: m.view.Version}
+	return &catalogpb.Outcome{Id: proposal.Id, Version: m.publishable()}
 }
 
 // submitBarrier returns nil once the group has shown that it has the copy's newest entry, and View has caught up.

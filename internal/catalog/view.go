@@ -36,6 +36,8 @@ type View struct {
 	Placement map[replica.GroupID][]transport.NodeID
 	// Arranged is the version at which Nodes or Placement last changed.
 	Arranged uint64
+	// Restored is the version at which a group last began a new epoch.
+	Restored uint64
 	// Release is the oldest among the nodes.
 	Release Release
 	// RemovedNodeHasKey is true from a node's removal until the receipt key is rotated.

@@ -1592,7 +1592,9 @@ type Barrier struct {
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Id      []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The outcome waits until the vault has the barrier, which shows that no restore has replaced the group.
-	Shipped       bool `protobuf:"varint,55,opt,name=shipped,proto3" json:"shipped,omitempty"`
+	Shipped bool `protobuf:"varint,55,opt,name=shipped,proto3" json:"shipped,omitempty"`
+	// Set by the leader: the vault has this version, so it may reach the nodes' copies.
+	Publishes     uint64 `protobuf:"varint,56,opt,name=publishes,proto3" json:"publishes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1646,6 +1648,13 @@ func (x *Barrier) GetShipped() bool {
 		return x.Shipped
 	}
 	return false
+}
+
+func (x *Barrier) GetPublishes() uint64 {
+	if x != nil {
+		return x.Publishes
+	}
+	return 0
 }
 
 // Restore records that a group has begun a new epoch.
@@ -2273,11 +2282,12 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"unixMillis\"K\n" +
 	"\fRaiseRelease\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\rR\arelease\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"M\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"k\n" +
 	"\aBarrier\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
-	"\ashipped\x187 \x01(\bR\ashipped\"Q\n" +
+	"\ashipped\x187 \x01(\bR\ashipped\x12\x1c\n" +
+	"\tpublishes\x188 \x01(\x04R\tpublishes\"Q\n" +
 	"\aRestore\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x1a\n" +
