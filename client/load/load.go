@@ -62,7 +62,12 @@ type Options struct {
 	Quotes      Quotes
 	Multiline   bool     // quoted fields may hold line breaks
 	Midnight    Midnight // needed if most of a column's timestamps are at midnight in another zone
-	// ExactIDs vouches that IDs which differ are different people's, and that none was rounded.
+	// IDForm declares the form of the dataset's IDs for this load and all later ones, as unit.id_form does
+	// in a schema. If the dataset has a form already, IDForm must list that too, as in <number>|T<digits:6>.
+	IDForm string
+	// TrustIDs vouches that IDs which look rounded, or reordered, are as their source has them.
+	TrustIDs bool
+	// ExactIDs vouches for that too, and that IDs which differ in any way are different people's.
 	ExactIDs bool
 
 	// PatientsDateFormat is to the patient file what DateFormat is to the other.
@@ -200,6 +205,7 @@ func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
 		Days: day.Range{First: o.From, Last: o.To}, PatientFile: o.PatientFile, DateFormat: o.DateFormat, PatientsDateFormat: o.PatientsDateFormat,
 		DecimalMark: o.DecimalMark, PatientsDecimalMark: o.PatientsDecimalMark, Encoding: o.Encoding, PatientsEncoding: o.PatientsEncoding,
 		INT96: o.INT96, Quotes: o.Quotes, Multiline: o.Multiline, Midnight: o.Midnight, IDForm: form, ExactIDs: o.ExactIDs,
+		NewIDForm: o.IDForm, TrustIDs: o.TrustIDs,
 		AllowBadValues: o.AllowBadValues, KeepRepeats: o.Repeats == KeepRepeats,
 	}
 	if o.Progress != nil {
@@ -341,7 +347,7 @@ func (l *loader) checkIDs(ticket apitypes.LoadTicket) (commit apitypes.CommitReq
 		return commit, err
 	}
 	form, err := l.rows.IDForm(stored)
-	if err == nil && len(form.Shapes) > len(stored.Shapes) {
+	if err == nil && form.Form != stored.Form {
 		commit.IDForm, err = json.Marshal(form)
 	}
 	return commit, err

@@ -66,7 +66,9 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 		"`name` of the patient file's encoding, if it differs")
 	flags.StringVar((*string)(&options.INT96), "int96", "",
 		"`utc` or local, for Parquet's INT96 timestamps if the file doesn't say")
-	flags.BoolVar(&options.ExactIDs, "exact-ids", false, "vouch that IDs which differ in any way are different people, and that none is rounded")
+	flags.StringVar(&options.IDForm, "id-form", "", "declare the `form` of the dataset's patient IDs from now on, such as 'MRN<digits:8>'")
+	flags.BoolVar(&options.TrustIDs, "trust-ids", false, "vouch that IDs which look rounded or reordered are as their source has them")
+	flags.BoolVar(&options.ExactIDs, "exact-ids", false, "vouch that IDs which differ in any way are different people; implies --trust-ids")
 	_ = command.MarkFlagRequired("from")
 	_ = command.MarkFlagRequired("to")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {

@@ -1,11 +1,8 @@
 package ingest
 
 import (
-	"bytes"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"unicode/utf8"
@@ -26,7 +23,9 @@ type coder struct {
 	layout      *layout
 	typed       numberReader // for Parquet's numbers, which no decimal mark concerns
 	ids         idSpeller
-	shapes      sightings
+	sightings   sightings     // only while the dataset has no form of IDs
+	outline     []byte        // a buffer
+	damagedRun  damage        // of the latest rows, since one had a sound ID
 	*habits                   // the last of runs
 	runs        []*habits     // of each run of lines that it has read
 	headers     []int64       // the lines that repeat the header
@@ -43,20 +42,17 @@ type coder struct {
 	batch    *table.Batch
 	selected []int32    // the batch's rows that are still wanted
 	hashes   []uint64   // of the selected rows' patients
-	suspects []int      // positions in hashes, for checkStayApart
 	vectors  [][]uint32 // for each field, the selected rows' values
 	flaws    []flaw     // of the selected rows of a patient file
 }
 
 func newCoder(plan *plan, layout *layout) *coder {
 	c := &coder{
-		plan:   plan,
-		layout: layout,
-		typed:  numberReader{mark: '.'},
-		ids: idSpeller{
-			rules: plan.schema.Unit.IDRules, exact: plan.exactIDs, vouched: plan.options.ExactIDs, reencoded: layout.encoding != nil,
-		},
-		shapes:         newSightings(),
+		plan:           plan,
+		layout:         layout,
+		typed:          numberReader{mark: '.'},
+		ids:            plan.speller(layout),
+		sightings:      sightings{},
 		habits:         newHabits(layout),
 		midnightsOn:    map[day.Day]*midnights{},
 		otherMidnights: map[fieldOn]*midnights{},
@@ -99,73 +95,29 @@ func (c *coder) start(batch *table.Batch) error {
 			return fmt.Errorf("%s: %w", c.layout.file.Where(batch.Lines[0]), err)
 		}
 	}
-	if err := c.checkFixedBytes(); err != nil || c.plan.options.ExactIDs {
-		return err
-	}
-	return checkRounding(batch, c.layout)
+	return nil
 }
-
-// checkFixedBytes refuses text in a column of IDs that is spelled in hexadecimal, since the same
-// IDs from any other kind of file would be other patients.
-func (c *coder) checkFixedBytes() error {
-	const convincingBytes = 8 // random ones are letters and digits one time in 50,000
-	key, text := len(c.layout.fields), 0
-	if c.batch.Kinds[key] != table.FixedBytes || c.ids.rules != schema.OneFormIDRules {
-		return nil
-	}
-	for _, id := range c.batch.Columns[key] {
-		raw, _ := hex.AppendDecode(nil, id)
-		raw = bytes.TrimRight(raw, " \x00")
-		if !plainID.Match(raw) {
-			return nil
-		}
-		text += len(raw)
-	}
-	if text < convincingBytes {
-		return nil
-	}
-	return fmt.Errorf("%s: %s holds text as bytes of a fixed length; export it as a column of strings", c.layout.file.Where(c.batch.Lines[0]), c.layout.key)
-}
-
-var plainID = regexp.MustCompile(`^[\w./-]*$`)
 
 // hashPatients fills in hashes, and drops the rows that name no patient.
 func (c *coder) hashPatients() error {
 	key := len(c.layout.fields)
 	ids, kind, kept := c.batch.Columns[key], c.batch.Kinds[key], c.selected[:0]
-	c.hashes, c.suspects = c.hashes[:0], c.suspects[:0]
-	mayJoin := !c.ids.exact
+	c.hashes = c.hashes[:0]
 	for _, row := range c.selected {
 		written, line := ids[row], c.batch.Lines[row]
 		if isBlank(written) {
 			c.ofRows().note(NoPatient, line, nil)
 			continue
 		}
-		if kind == table.Bytes && string(written) == table.NotText {
-			return fmt.Errorf("%s: %s is binary and not text; export it as hexadecimal", c.layout.file.Where(line), c.layout.key)
-		}
-		id, shape, err := c.ids.spell(written, kind)
+		id, err := c.identify(written, kind, line)
 		if err != nil {
-			return fmt.Errorf("%s: %s is %q, %w", c.layout.file.Where(line), c.layout.key, written, c.explain(err))
-		}
-		foldsMixedCase := mayJoin && shape.Letters == lowerCase|upperCase && c.ids.rules == schema.OneFormIDRules
-		if foldsMixedCase && len(c.plan.options.IDForm.Shapes) == 0 && hasBothCasesAfterADigit(written) {
-			return fmt.Errorf("%s: %s is %q, which looks like base 62, and the first load settles for good whether case tells patients "+
-				"apart; give --exact-ids if it does, or write the IDs in one case if it doesn't", c.layout.file.Where(line), c.layout.key, written)
-		}
-		cutsHexadecimal := c.ids.rules == schema.OneFormIDRules && shape.Letters != 0 && shape.Inner == 0 && shape.Marks == 0 && !shape.NotHex
-		if mayJoin && (c.ids.vouched || (foldsMixedCase || cutsHexadecimal) && shape.Tail.Width < uuidDigits) {
-			c.suspects = append(c.suspects, len(kept))
+			return fmt.Errorf("%s: %s is %.80q, %w", c.layout.file.Where(line), c.layout.key, written, c.explain(err))
 		}
 		kept, c.hashes = append(kept, row), append(c.hashes, c.plan.hash(id))
-		c.shapes.note(shape, written, line, c.layout)
-		if kind < table.ExactNumber && !c.ids.vouched {
-			c.exponents.note(written, id, line, c.layout.key)
-		}
 	}
 	c.selected = kept
 	c.coded += int64(len(kept))
-	return c.checkStayApart()
+	return c.noteDamage(ids, kind)
 }
 
 // These complete a sentence that starts with a value.

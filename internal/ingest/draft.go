@@ -13,7 +13,7 @@ import (
 	"ration/internal/ingest/table"
 )
 
-// Draft writes a schema file to start from. It sees only the file's header:
+// Draft writes a schema file to start from. It uses only the file's header and the form of its IDs:
 // a schema is public, and a bound or a code list taken from the rows would
 // tell every analyst about some patient. With a headerLine of 0 it looks for the header.
 func Draft(path, encoding string, headerLine int64) ([]byte, error) {
@@ -40,7 +40,7 @@ func Draft(path, encoding string, headerLine int64) ([]byte, error) {
 		return nil, fmt.Errorf("%s: the header is not UTF-8; name its encoding, as in --encoding windows-1252", path)
 	}
 	base, _, _ := strings.Cut(filepath.Base(path), ".")
-	return draft(sqlName(base), file.Header), nil
+	return draft(sqlName(base), file.Header, proposeIDForm(path, likeliest(file.Header, unitPatterns), named)), nil
 }
 
 // Each list goes from the surest sign to the weakest.
@@ -71,9 +71,9 @@ var usual = []struct {
 	{regexp.MustCompile(`^(is|has)_|_flag$|^readmitted$`), "type: boolean"},
 }
 
-func draft(name string, header []string) []byte {
+func draft(name string, header []string, idForm string) []byte {
 	unit, date := likeliest(header, unitPatterns), likeliest(header, dayPatterns)
-	text := fmt.Appendf(nil, `# Drafted from the file's header alone. Check every line.
+	text := fmt.Appendf(nil, `# Drafted from the file's header and the form of its IDs. Check every line.
 # A schema is public: take bounds and code lists from what is plausible or
 # published, never from the rows. Remove nullable only where no value can be
 # missing: without it, GROUP BY leaves such rows out.
@@ -84,7 +84,7 @@ unlock: paced
 unit: {column: %s, rows_per_day: 1, days_per_year: 24}
 day: {column: %s, zone: UTC}
 columns:
-`, name, role(unit, "patient_id"), role(date, "visit_date"))
+`, name, role(unit, "patient_id")+idForm, role(date, "visit_date"))
 	var undecided, leftOut []string
 	seen := map[string]string{sqlName(unit): table.Signs(unit), sqlName(date): table.Signs(date)} // the signs of each name's heading
 columns:

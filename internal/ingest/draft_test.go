@@ -40,7 +40,7 @@ func TestADraftAsksWhereTheHeaderLeavesADoubt(t *testing.T) {
 		"patient_id,Date of Birth,Date of Service": "day: {column: visit_date, " + asks,
 		"patient_id,birth_date,service_date":       "day: {column: service_date,",
 	} {
-		if text := string(draft("visits", strings.Split(header, ","))); !strings.Contains(text, want) {
+		if text := string(draft("visits", strings.Split(header, ","), "")); !strings.Contains(text, want) {
 			t.Errorf("%s: the draft lacks %s:\n%s", header, want, text)
 		}
 	}

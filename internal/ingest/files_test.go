@@ -148,6 +148,7 @@ func TestAFolderIsOneTable(t *testing.T) {
 func TestAnEncodingIsNamedAndAccentsMatch(t *testing.T) {
 	s := testSchema(t, "columns: {town: {type: category, values: [Z\u00fcrich, Gene\u0300ve]}, "+
 		"cost: {type: integer, min: 0, max: 9}}")
+	s.Unit.IDForm = "<letters>|<number>"
 	const clean = "id,date,town,cost\njos\u00e9,2026-12-01,Z\u00fcrich,5\nx,2026-12-01,Gene\u0300ve,5\n"
 	const excel = "id,date,town,cost\njos\xe9,2026-12-01,Z\xfcrich,5\nx,2026-12-01,Gen\xe8ve,5 \x80\n"
 	expectTwin(t, s, write(t, strings.ReplaceAll(clean, "\u00fc", "u\u0308")), Options{}, clean)

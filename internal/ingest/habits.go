@@ -19,7 +19,7 @@ type habits struct {
 
 	numbers   []numberReader // for each field
 	midnights []midnights    // for each field
-	exponents exponents
+	damage    damage         // of the IDs
 }
 
 // midnights counts a date column's timestamps that have an offset. Programs without a type for
@@ -52,7 +52,7 @@ func newHabits(l *layout) *habits {
 }
 
 func (h *habits) merge(other *habits) {
-	h.exponents.merge(other.exponents)
+	h.damage.merge(other.damage)
 	for field := range other.midnights {
 		h.numbers[field].merge(&other.numbers[field])
 		h.midnights[field].merge(&other.midnights[field])
@@ -114,8 +114,8 @@ func (h *habits) check(p *plan, l *layout) error {
 			return err
 		}
 	}
-	if open := h.exponents.settle(); open.line != 0 {
-		return fmt.Errorf("%s: %s is %q, %w", l.file.Where(open.line), open.header, open.text, errDoubtful)
+	if err := h.damage.check(l); err != nil {
+		return err
 	}
 	for field, counted := range h.midnights {
 		if err := counted.check(p, l, "that column"); err != nil {

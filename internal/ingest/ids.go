@@ -2,256 +2,165 @@ package ingest
 
 import (
 	"bytes"
-	"math"
-	"slices"
-	"strconv"
-	"strings"
+	"errors"
+	"fmt"
+	"unicode"
 	"unicode/utf8"
 
-	"ration/internal/ingest/table"
 	"ration/internal/schema"
 )
 
-// A patient is stored as the hash of one spelling of their ID, so a dataset's rules for that
-// spelling can never change. Under schema.OneFormIDRules:
-//
-//   - a whole number is its digits, however a program wrote it: 17.0 and 1.7e+01 are 17;
-//   - letters are in lower case;
-//   - a UUID has no hyphens, and no braces around the ID;
-//   - spaces in a row are one, and there is none beside punctuation;
-//   - a word with one run of digits, such as 017 or p017 in h1-p017, has no leading zeros
-//     there, unless it follows a point. Nor has a hash of 32 digits or more.
-//
-// Only the first holds if the dataset's IDs are exact. Any other difference makes another
-// patient, so IDForm stops a load whose IDs differ in a way that may be mere spelling.
-
-// An idSpeller gives IDs the spelling that is hashed. Each goroutine has its own.
+// An idSpeller gives an ID the spelling whose hash is stored. Stored hashes can't be respelled, so
+// nothing in this file may change what it returns. Each goroutine has its own.
 type idSpeller struct {
 	rules     schema.IDRules
-	exact     bool // IDForm.Exact
-	vouched   bool // Options.ExactIDs
+	folds     bool // case and padding make no difference: the rules are the newest, and the IDs are not exact
+	vouched   bool // Options.ExactIDs or TrustIDs
 	reencoded bool // the file is read through a named encoding
-
-	buffer, tidied []byte
+	buffer    []byte
 }
 
-// A charset is the set of the kinds of byte in an ID, digits aside.
-type charset uint8
-
-const (
-	hexLetters charset = 1 << iota
-	otherLetters
-	hyphens
-	numberMarks  // those that a number may be written with, such as a point
-	unusualBytes // NUL, and those beyond ASCII
-	otherMarks
-
-	letters = hexLetters | otherLetters
-)
-
-var charsets = func() (sets [256]charset) {
-	for b := range sets {
-		switch lower := b | caseBit; {
-		case b >= '0' && b <= '9':
-		case b == 0 || b >= utf8.RuneSelf:
-			sets[b] = unusualBytes
-		case lower >= 'a' && lower <= 'f':
-			sets[b] = hexLetters
-		case lower >= 'a' && lower <= 'z':
-			sets[b] = otherLetters
-		case b == '-':
-			sets[b] = hyphens
-		case strings.ContainsRune(".,+' ", rune(b)):
-			sets[b] = numberMarks
-		default:
-			sets[b] = otherMarks
-		}
-	}
-	return sets
-}()
-
-func charsetOf(id []byte) (set charset) {
-	for _, b := range id {
-		set |= charsets[b]
-	}
-	return set
+func (p *plan) speller(of *layout) idSpeller {
+	rules, vouched := p.schema.Unit.IDRules, p.options.ExactIDs || p.options.TrustIDs
+	return idSpeller{rules: rules, folds: rules == schema.OneFormIDRules && !p.ids.Exact, vouched: vouched, reencoded: of.encoding != nil}
 }
 
-const (
-	caseBit    = 0x20 // set in lower-case ASCII letters, and in digits and hyphens
-	uuidBytes  = 36
-	uuidDigits = 32
+const uuidBytes, uuidDigits = 36, 32
+
+// These complete a sentence that starts with the ID.
+var (
+	errRounded = errors.New("an ID that a spreadsheet or a floating-point number may have rounded, " +
+		"so patients can't be told apart; export the column as text or as 64-bit integers, from the original source")
+	errDoubtful    = fmt.Errorf("%w. Give --trust-ids only if the source has these very digits", errRounded)
+	errOldEncoding = errors.New("and this dataset, being from release 0.1, stores that as another patient in each " +
+		"encoding; give --trust-ids if its earlier loads were UTF-8")
 )
 
-// uuidShape stands for every UUID, so that none of its digits need be looked at.
-var uuidShape = idShape{Letters: lowerCase, Inner: lowerCase, Tail: idPart{Width: uuidDigits, Hash: true}}
-
-// spell returns the spelling of an ID that is hashed, which is valid until the next call, and
-// its shape. An error completes a sentence that starts with the ID.
-func (s *idSpeller) spell(id []byte, kind table.Kind) ([]byte, idShape, error) {
-	if kind > table.ExactNumber && !holdsExactly(kind, id) {
-		return nil, idShape{}, errRounded
-	}
-	if s.reencoded && bytes.ContainsRune(id, utf8.RuneError) {
-		return nil, idShape{}, errGarbled
-	}
-	if s.rules < schema.OneFormIDRules {
-		spelled, err := s.spellAsBefore(id)
-		shape := shapeOf(spelled)
-		if s.rules == schema.WideIDRules && isHexadecimal(spelled, charsetOf(spelled)) {
-			shape.Marks &^= traitUUIDHyphens // these rules add them
-			if shape.Letters != 0 {
-				shape.Letters = eitherCase
-			}
-		}
-		return spelled, shape, err
-	}
-	if charsetOf(id)&^letters != 0 {
-		var err error
-		if id, err = s.undoExport(id); err != nil {
-			return nil, idShape{}, err
-		}
-		if !s.exact {
-			id = s.tidy(id)
-		}
-	}
-	if !s.exact && len(id) == uuidDigits && charsetOf(id)&^hexLetters == 0 {
-		return cutZeros(s.lower(id)), uuidShape, nil
-	}
-	shape := shapeOf(id)
-	if s.exact {
-		return id, shape, nil
-	}
+// spell returns the spelling that is hashed, which is valid until the next call. All rules store 17.0 as 17.
+func (s *idSpeller) spell(id []byte) ([]byte, error) {
+	set, narrow := charsetOf(id), s.rules == schema.NarrowIDRules
 	switch {
-	case shape.Letters&upperCase == 0:
-	case shape.beyondASCII:
-		id = bytes.ToLower(id)
-	default:
-		s.buffer = append(s.buffer[:0], id...)
-		for i, b := range id {
-			if b-'A' <= 'Z'-'A' {
-				s.buffer[i] |= caseBit
-			}
-		}
-		id = s.buffer
-	}
-	if shape.Letters == upperCase {
-		shape.Letters = lowerCase
-	}
-	if shape.Inner == upperCase {
-		shape.Inner = lowerCase
-	}
-	if shape.Head.Padding|shape.Tail.Padding != 0 {
-		id = s.cutPadding(id)
-		left := shapeOf(id)
-		shape.Head.Padding, shape.Tail.Padding = left.Head.Padding, left.Tail.Padding
-	}
-	return id, shape, nil
-}
-
-// tidy takes out needless spaces, and a UUID's hyphens and braces.
-func (s *idSpeller) tidy(id []byte) []byte {
-	if bytes.IndexByte(id, ' ') >= 0 {
-		s.tidied = s.tidied[:0]
-		for word := range bytes.FieldsFuncSeq(id, func(r rune) bool { return r == ' ' }) {
-			if n := len(s.tidied); n > 0 && (traits[s.tidied[n-1]]|traits[word[0]])&traitMarks == 0 {
-				s.tidied = append(s.tidied, ' ')
-			}
-			s.tidied = append(s.tidied, word...)
-		}
-		id = s.tidied
-	}
-	if len(id) < uuidBytes {
-		return id
-	}
-	s.tidied = slices.Grow(s.tidied[:0], len(id))
-	id = joinUUID(s.tidied, id)
-	if len(id) == uuidDigits+len("{}") && id[0] == '{' && id[len(id)-1] == '}' {
-		return id[1 : len(id)-1]
-	}
-	return id
-}
-
-// joinUUID returns an ID without the hyphens of the first UUID in it. It may use the buffer, and the ID may be in that.
-func joinUUID(buffer, id []byte) []byte {
-	for at := 0; at+uuidBytes <= len(id); at++ {
-		u := id[at : at+uuidBytes]
-		if u[8] == '-' && u[13] == '-' && u[18] == '-' && u[23] == '-' && charsetOf(u)&^hexLetters == hyphens {
-			for _, piece := range [...][]byte{id[:at+8], u[9:13], u[14:18], u[19:23], id[at+24:]} {
-				buffer = append(buffer, piece...)
-			}
-			return buffer
-		}
-	}
-	return id
-}
-
-// undoExport undoes what programs do to an ID on its way into a file.
-func (s *idSpeller) undoExport(id []byte) ([]byte, error) {
-	set := charsetOf(id)
-	if set&unusualBytes != 0 {
-		if !utf8.Valid(id) {
-			return nil, errNotUTF8
-		}
+	case set&unusualBytes == 0:
+	case s.reencoded && bytes.ContainsRune(id, utf8.RuneError):
+		return nil, errGarbled
+	case narrow && s.reencoded && !s.vouched:
+		return nil, errOldEncoding
+	case !narrow && !utf8.Valid(id) && (!s.vouched || s.rules == schema.OneFormIDRules):
+		return nil, errNotUTF8
+	case s.rules == schema.OneFormIDRules || !narrow && len(plainText(id)) > 0:
 		id = plainText(id)
 		set = charsetOf(id)
 	}
-	if set&numberMarks == 0 {
-		return id, nil
-	}
-	if set&^(numberMarks|hyphens) == hexLetters {
-		if number, found := readScientific(id); found {
-			return number.id(s.vouched)
+	if set&numberMarks != 0 && set&^(numberMarks|hyphens) == hexLetters {
+		switch number, found := readScientific(id); {
+		case !found || narrow && !number.usual && s.vouched:
+		case number.rounded:
+			return nil, errRounded
+		case (number.doubtful || narrow && !number.usual) && !s.vouched:
+			return nil, errDoubtful
+		default:
+			return number.full, nil
 		}
 	}
-	return cutZeroFraction(id), nil
+	if cut := cutZeroFraction(id); len(cut) < len(id) {
+		id, set = cut, 0
+	}
+	switch {
+	case s.folds:
+		return s.fold(id, set), nil
+	case s.rules == schema.OneFormIDRules:
+		return id, nil
+	}
+	return s.spellAsBefore(id, set, !narrow), nil
 }
 
-// cutPadding turns 0017 into 17, and h01-p0017 into h1-p17. It leaves a short word with several
-// runs of digits alone, or the hexadecimal 0a01b and 00a1b would be one, and so it does after a point,
-// where 17.01 is not 17.1. The ID may be in the buffer.
-func (s *idSpeller) cutPadding(id []byte) []byte {
-	isDigit := func(at int) bool { return at >= 0 && at < len(id) && id[at]-'0' <= 9 }
+// fold gives one spelling to IDs that differ in case, spare spaces, padding, or a UUID's hyphens and braces.
+func (s *idSpeller) fold(id []byte, set charset) []byte {
 	s.buffer = s.buffer[:0]
+	for word := range bytes.SplitSeq(id, []byte(" ")) {
+		if n := len(s.buffer); n > 0 && len(word) > 0 && !isMark(s.buffer[n-1]) && !isMark(word[0]) {
+			s.buffer = append(s.buffer, ' ')
+		}
+		s.buffer = append(s.buffer, word...)
+	}
+	id = s.buffer
+	for at := 0; at+uuidBytes <= len(id); at++ {
+		if u := id[at:]; startsWithUUID(u) {
+			if isBraced(id) && at == 1 {
+				at, u = 0, u[:uuidBytes]
+			}
+			id = id[:at]
+			for _, piece := range [...][]byte{u[:8], u[9:13], u[14:18], u[19:23], u[24:]} {
+				id = append(id, piece...)
+			}
+			break
+		}
+	}
+	if set&unusualBytes != 0 && bytes.ContainsFunc(id, unicode.IsUpper) {
+		id = bytes.ToLower(id)
+	}
+	for i, b := range id {
+		id[i] = lowerASCII(b)
+	}
+	return cutPadding(id)
+}
+
+// cutPadding turns 0017 into 17, and h01-p0017 into h1-p17, in place. It leaves a short word with several runs of
+// digits alone, or the hexadecimal 0a01b and 00a1b would be one, and so it does after a point, where 17.01 is not 17.1.
+func cutPadding(id []byte) []byte {
+	isDigit := func(at int) bool { return at >= 0 && at < len(id) && id[at]-'0' <= 9 }
+	cut := id[:0]
 	for len(id) > 0 {
-		afterPoint := bytes.HasSuffix(s.buffer, []byte("."))
 		var end, runs, start int
 		for marked := false; end < len(id) && !marked; end++ {
-			marked = traits[id[end]]&traitMarks != 0
-			if isDigit(end) && !isDigit(end-1) {
+			if marked = isMark(id[end]); runs < 2 && isDigit(end) && !isDigit(end-1) {
 				runs, start = runs+1, end
 			}
 		}
 		rest := start
-		for runs == 1 && !afterPoint && id[rest] == '0' && isDigit(rest+1) {
+		for runs == 1 && id[rest] == '0' && isDigit(rest+1) && !bytes.HasSuffix(cut, []byte(".")) {
 			rest++
 		}
 		if end >= uuidDigits && charsetOf(id[:uuidDigits])&^hexLetters == 0 {
-			start, rest = 0, uuidDigits-len(cutZeros(id[:uuidDigits]))
+			start, rest = 0, uuidDigits-max(1, len(bytes.TrimLeft(id[:uuidDigits], "0")))
 		}
-		s.buffer, id = append(append(s.buffer, id[:start]...), id[rest:end]...), id[end:]
+		cut, id = append(append(cut, id[:start]...), id[rest:end]...), id[end:]
 	}
-	return s.buffer
+	return cut
 }
 
-// cutZeros leaves at least one digit.
-func cutZeros(hash []byte) []byte {
-	return hash[len(hash)-max(len(bytes.TrimLeft(hash, "0")), 1):]
-}
-
-// holdsExactly reports whether a floating-point type has room for the whole numbers around an ID.
-func holdsExactly(kind table.Kind, id []byte) bool {
-	firstShared := [...]float64{table.Float16: 1 << 11, table.Float32: 1 << 24, table.Float64: 1 << 53}
-	number, err := strconv.ParseFloat(string(id), 64)
-	return err == nil && math.Abs(number) < firstShared[kind]
-}
-
-// cutZeroFraction turns 17.0 into 17. Data frames write whole numbers in that
-// way once a column has a gap.
-func cutZeroFraction(text []byte) []byte {
-	whole, fraction, _ := bytes.Cut(text, []byte("."))
-	if len(whole) > 0 && allDigits(bytes.TrimPrefix(whole, []byte("-"))) && len(bytes.TrimRight(fraction, "0")) == 0 {
-		return whole
+// spellAsBefore is for datasets of releases 0.1 and 0.2. Both store a UUID in lower case. The wide
+// rules of 0.2 also join the spellings of long hexadecimal, and of numbers such as 17,0 and 1,234,567.
+func (s *idSpeller) spellAsBefore(id []byte, set charset, wide bool) []byte {
+	const leastHexDigits = 8
+	if wide && isBraced(id) {
+		id = id[1 : len(id)-1]
 	}
-	return text
+	s.buffer = s.buffer[:0]
+	for _, b := range id {
+		s.buffer = append(s.buffer, b|caseBit)
+	}
+	lower := s.buffer
+	switch digits := id[len(id)-len(bytes.TrimPrefix(lower, []byte("0x"))):]; {
+	case len(id) == uuidBytes && id[8] == '-' && id[23] == '-':
+		return lower
+	case !wide:
+	case len(id) == uuidDigits && set == hexLetters:
+		return bytes.Join([][]byte{lower[:8], lower[8:12], lower[12:16], lower[16:20], lower[20:]}, []byte("-"))
+	case set&letters != 0 && charsetOf(digits)&^(hexLetters|hyphens) == 0 && len(digits) >= leastHexDigits:
+		return lower
+	case set&(numberMarks|unusualBytes) != 0:
+		return plainSpelling(id)
+	}
+	return id
+}
+
+func isMark(b byte) bool { return b < utf8.RuneSelf && charsets[b]&^letters != 0 }
+
+func isBraced(id []byte) bool {
+	return len(id) == uuidBytes+len("{}") && id[0] == '{' && id[len(id)-1] == '}'
+}
+
+func startsWithUUID(u []byte) bool {
+	return len(u) >= uuidBytes && u[8] == '-' && u[13] == '-' && u[18] == '-' && u[23] == '-' && charsetOf(u[:uuidBytes])&^hexLetters == hyphens
 }

@@ -56,10 +56,10 @@ func hashesOf(t *testing.T, rules schema.IDRules, options Options, ids ...string
 
 func TestPatientsOfTheFirstReleaseKeepTheirHashes(t *testing.T) {
 	for id, want := range storedByFirstRelease {
-		hashes, err := hashesOf(t, schema.NarrowIDRules, Options{}, id)
+		hashes, err := hashesOf(t, schema.NarrowIDRules, Options{NewIDForm: "<any>"}, id)
 		if id == "1e+05" || id == "1.5E7" {
 			// The same patient may be stored in full, so the steward is asked.
-			expectError(t, err, "from release 0.1")
+			expectError(t, err, "--trust-ids")
 			hashes, err = hashesOf(t, schema.NarrowIDRules, Options{ExactIDs: true}, id)
 		}
 		if err != nil || hashes[0] != want {
@@ -96,6 +96,9 @@ func TestPatientsOfTheSecondReleaseKeepTheirSpellings(t *testing.T) {
 	}
 }
 
+// foldingAnyID loads into a dataset of release 0.3 whose IDs have no one form.
+var foldingAnyID = Options{IDForm: storedForm(`{"shapes":[{"letters":1}]}`), NewIDForm: "<any>"}
+
 func TestSpellingsOfOneIDAreOnePatient(t *testing.T) {
 	for _, spellings := range [][]string{
 		{"17", "17.0", "0000017", "1.7e+01", "１７", "\ufeff17"},
@@ -113,7 +116,7 @@ func TestSpellingsOfOneIDAreOnePatient(t *testing.T) {
 		{"00013d2efd8e45d1", "00013D2EFD8E45D1"},
 		{"3EDAC2E3-D223-6FAE-D515-DAF96EF6BC76", "3edac2e3d2236faed515daf96ef6bc76", "{3edac2e3-d223-6fae-d515-daf96ef6bc76}"},
 	} {
-		hashes, err := hashesOf(t, schema.OneFormIDRules, Options{}, spellings...)
+		hashes, err := hashesOf(t, schema.OneFormIDRules, foldingAnyID, spellings...)
 		if err != nil || len(slices.Compact(hashes)) != 1 {
 			t.Errorf("%q: got %x, %v", spellings, hashes, err)
 		}
@@ -126,97 +129,11 @@ func TestDifferentIDsStayDifferent(t *testing.T) {
 		{"1-11", "11-1", "1-01"}, {"0a1", "a01", "101", "1e5"}, {"P1", "q1", "é1", "e1"},
 		{"1-0017", "12-0017"}, {"east-3edac2e3-d223-6fae-0515-daf96ef6bc76", "north-3edac2e3-d223-6fae-0515-daf96ef6bc76"}, {"0a01b", "00a1b"},
 	} {
-		hashes, err := hashesOf(t, schema.OneFormIDRules, Options{}, ids...)
+		hashes, err := hashesOf(t, schema.OneFormIDRules, foldingAnyID, ids...)
 		if slices.Sort(hashes); err != nil || len(slices.Compact(hashes)) != len(ids) {
 			t.Errorf("%q: got %x, %v", ids, hashes, err)
 		}
 	}
-}
-
-// formOf returns the form that a dataset has after loading IDs.
-func formOf(t *testing.T, rules schema.IDRules, options Options, ids ...string) (IDForm, error) {
-	s := testSchema(t, "")
-	s.Unit.IDRules, options.Days = rules, december
-	days, err := Read(t.Context(), s, testKey, write(t, "id|date\n"+strings.Join(ids, "|2026-12-01\n")+"|2026-12-01\n"), options)
-	if err != nil {
-		return IDForm{}, err
-	}
-	defer days.Close()
-	return days.IDForm(options.IDForm)
-}
-
-func TestIDsOfTwoFormsStopALoadOrTheNext(t *testing.T) {
-	const uuid = "3edac2e3-d223-6fae-d515-daf96ef6bc76"
-	for rules, pairs := range map[schema.IDRules][][2]string{
-		schema.OneFormIDRules: {
-			{"17", "+17"}, {"17", "'17"}, {"17", `="17"`}, {"17", "MRN17"}, {"1234", "1,234"}, {"123456789", "123-45-6789"},
-			{"AB 12", "AB\u00a012"}, {"pq7", "pQ7"}, {uuid, "Patient/" + uuid}, {uuid, "urn:uuid:" + uuid},
-			{"00000017", "MRN00017"}, {"00000017", "E0000017"}, {"H1P017", "H1P17"}, {"17", "17A"},
-			{"17", "患者17"}, {"a1e000000001234", "a1e1234"}, {"4ebb02c4", "0x4ebb02c4"}, {uuid, "Pat" + uuid},
-			{"123-45-6789", "12345-6789"}, {"0a4ebb2c", "a4ebb2c"}, {"PT-91b7584a", "pt-91b7584a"},
-			{"H1-623-83-2096", "H1-623832096"}, {"MRN-623-832096", "MRN-623832096"}, {"NHS 623 832 096", "NHS 623832096"},
-			{"H1-MRN-240-891", "H1-MRN-240891"}, {"AB 240 891 C", "AB 240891 C"}, {"NYU-MRN-240891", "NYU-MRN240891"},
-			{"MRN-A240-891", "MRN-A240891"}, {"NYU-MRN-17", "NYUMRN-17"}, {"MRN-000-091-644", "MRN-91644"}, {"H1-00091644-1", "H1-916441"},
-			{"NYU-MRN-00091644", "NYU-MRN91644"}, {"H1–916–441", "H1–916441"},
-			{"H1P017-3", "H1P17-3"}, {"0769654f9f0003a1", "769654f9f0003a1"},
-		},
-		schema.WideIDRules: {
-			{"p17", "P17"}, {"é1", "É1"}, {"17", "0000017"}, {"0017-3", "17-3"}, {"A0001234", "A1234"},
-			{"E00000001234", "E1234"}, {"AB  17", "AB 17"}, {"east-" + uuid, "east-" + strings.ReplaceAll(uuid, "-", "")},
-			{"07" + strings.Repeat("a1", 31), "7" + strings.Repeat("a1", 31)}, {"Pat/91b7584a", "Pat/91B7584A"},
-		},
-		schema.NarrowIDRules: {{"00013d2efd8e45d1", "00013D2EFD8E45D1"}, {"M\u00fcller", "Mu\u0308ller"}},
-	} {
-		for _, pair := range pairs {
-			_, err := formOf(t, rules, Options{}, pair[:]...)
-			expectError(t, err, "on line 3 have different forms")
-			form, _ := formOf(t, rules, Options{}, pair[0])
-			_, err = formOf(t, rules, Options{IDForm: form}, pair[1])
-			expectError(t, err, "another form than those of earlier loads")
-
-			hashes, err := hashesOf(t, rules, Options{ExactIDs: true}, pair[:]...)
-			if err != nil || hashes[0] == hashes[1] {
-				t.Errorf("%q, vouched for: got %v, %v", pair, hashes, err)
-			}
-			form, _ = formOf(t, rules, Options{ExactIDs: true}, pair[:]...)
-			if later, err := hashesOf(t, rules, Options{IDForm: form}, pair[:]...); err != nil || !slices.Equal(later, hashes) {
-				t.Errorf("%q, vouched for earlier: got %v, %v", pair, later, err)
-			}
-		}
-	}
-}
-
-func TestALetterAfterANumberTakesNoDigitsPlace(t *testing.T) {
-	counter := []string{"7", "17", "170", "1700"}
-	form, _ := formOf(t, schema.OneFormIDRules, Options{}, counter...)
-	_, err := formOf(t, schema.OneFormIDRules, Options{IDForm: form}, "7V", "17V", "170V")
-	expectError(t, err, "another form than those of earlier loads")
-	_, err = formOf(t, schema.OneFormIDRules, Options{}, append(counter, "17A")...)
-	expectError(t, err, "have different forms")
-}
-
-func TestShortHashesThatArePaddedWiderStopTheLoad(t *testing.T) {
-	form, _ := formOf(t, schema.OneFormIDRules, Options{}, "0a4ebb2c", "51423286")
-	_, err := formOf(t, schema.OneFormIDRules, Options{IDForm: form}, "000a4ebb2c", "0051423286")
-	expectError(t, err, "another form than those of earlier loads")
-}
-
-func TestOnlyTheFirstLoadCanMakeCaseMatter(t *testing.T) {
-	ids := []string{"a1b2c3d4", "A1B2C3D4", "a1B2c3D4"}
-	hashes, err := hashesOf(t, schema.OneFormIDRules, Options{ExactIDs: true}, ids...)
-	if slices.Sort(hashes); err != nil || len(slices.Compact(hashes)) != len(ids) {
-		t.Errorf("got %x, %v", hashes, err)
-	}
-	form, _ := formOf(t, schema.OneFormIDRules, Options{}, ids[0])
-	for _, rules := range []schema.IDRules{schema.OneFormIDRules, schema.WideIDRules} {
-		_, err = hashesOf(t, rules, Options{ExactIDs: true, IDForm: form}, ids...)
-		expectError(t, err, "have settled that they are one patient")
-		if _, err := hashesOf(t, rules, Options{ExactIDs: true, IDForm: form}, "ABC000017", "west17", "x7Kq"); err != nil {
-			t.Errorf("IDs that stay apart: %v", err)
-		}
-	}
-	_, err = hashesOf(t, schema.OneFormIDRules, Options{ExactIDs: true, IDForm: form}, "17", "17.0", "017")
-	expectError(t, err, "the IDs on line 2 and line 4 differ")
 }
 
 func TestBinaryIDs(t *testing.T) {
@@ -227,10 +144,14 @@ func TestBinaryIDs(t *testing.T) {
 	}
 	path, s := writeParquet(t, []row{{"2026-12-01", [2]byte{' ', 0xab}, []byte("p1")}, {"2026-12-01", [2]byte{0xab, ' '}, []byte{9}}}), testSchema(t, "")
 	s.Unit.Source = "fixed"
+	if _, _, err := readDays(s, path, Options{Days: december}); err != nil {
+		t.Error(err)
+	}
+	s.Unit.IDForm = "<hex:4>"
 	expectTwin(t, s, path, Options{}, "fixed,date\n20AB,2026-12-01\nab20,2026-12-01\n")
-	s.Unit.Source = "loose"
+	s.Unit.Source, s.Unit.IDForm = "loose", ""
 	_, _, err := readDays(s, path, Options{Days: december})
-	expectError(t, err, "line 2: loose is binary")
+	expectError(t, err, "is binary and not text")
 	_, err = hashesOf(t, schema.OneFormIDRules, Options{Encoding: "windows-1252", ExactIDs: true}, "a\x81")
 	expectError(t, err, "not in the encoding that was named")
 }
@@ -260,7 +181,7 @@ func TestRoundedIDsStopTheLoad(t *testing.T) {
 			ids = append(ids, spell(88e16+random.Int64N(1e16)))
 		}
 		_, err := hashesOf(t, schema.OneFormIDRules, Options{}, ids...)
-		if refused := err != nil && strings.Contains(err.Error(), "has rounded"); refused != (name != "") {
+		if refused := err != nil && strings.Contains(err.Error(), "may have rounded"); refused != (name != "") {
 			t.Errorf("written by %q: got %v", name, err)
 		}
 	}
@@ -285,16 +206,16 @@ func TestRoundedIDsAreToldFromSoundOnes(t *testing.T) {
 		"beside letters":     {func(i int) string { return checked(i, func(id int) string { return strconv.Itoa(id / 1000 * 1000) }) }, true},
 		"sound with letters": {func(i int) string { return checked(i, strconv.Itoa) }, false},
 		"in ones":            {func(i int) string { return strconv.Itoa(20260000 + i) }, false},
-		"in tens":            {func(i int) string { return strconv.Itoa(202600000 + i*10) }, false},
-		"in hundreds":        {func(i int) string { return strconv.Itoa(410052300 + i*100) }, false},
-		"in thousands":       {func(i int) string { return strconv.Itoa(4100523000 + i*1000) }, false},
+		"in tens":            {func(i int) string { return strconv.Itoa(202600000 + i*10) }, true},
+		"in hundreds":        {func(i int) string { return strconv.Itoa(410052300 + i*100) }, true},
+		"in thousands":       {func(i int) string { return strconv.Itoa(4100523000 + i*1000) }, true},
 	} {
 		var file strings.Builder
 		for i := range 300 {
 			fmt.Fprintf(&file, "%s,2026-12-01\n", c.id(i))
 		}
-		_, _, err := readDays(testSchema(t, ""), write(t, "id,date\n"+file.String()), Options{Days: december})
-		if (err != nil) != c.rounded || c.rounded && !strings.Contains(err.Error(), "has rounded") {
+		_, _, err := readDays(testSchema(t, ""), write(t, "id,date\n"+file.String()), Options{Days: december, NewIDForm: "<number>|<number>X"})
+		if (err != nil) != c.rounded || c.rounded && !strings.Contains(err.Error(), "may have rounded") {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -320,27 +241,6 @@ func TestFloatsTooLargeForEveryIDStopTheLoad(t *testing.T) {
 	}
 }
 
-func TestIDsOfMixedCaseAreOnePatientUnlessAFileHasBoth(t *testing.T) {
-	one, _ := hashesOf(t, schema.OneFormIDRules, Options{}, "McCoy17")
-	if other, err := hashesOf(t, schema.OneFormIDRules, Options{}, "Mccoy17"); err != nil || !slices.Equal(one, other) {
-		t.Errorf("got %x and %x, %v", one, other, err)
-	}
-	_, err := hashesOf(t, schema.OneFormIDRules, Options{}, "aB1", "Ab1")
-	expectError(t, err, "give --exact-ids if they are two people")
-	_, err = hashesOf(t, schema.OneFormIDRules, Options{}, "usr_auQz", "usr_AUQz")
-	expectError(t, err, "give --exact-ids if they are two people")
-}
-
-func TestTextInBytesOfAFixedLengthStopsTheLoad(t *testing.T) {
-	type row struct {
-		Date string  `parquet:"date"`
-		ID   [8]byte `parquet:"id"`
-	}
-	path := writeParquet(t, []row{{"2026-12-01", [8]byte([]byte("00000017"))}, {"2026-12-01", [8]byte{'1', '8'}}})
-	_, _, err := readDays(testSchema(t, ""), path, Options{Days: december})
-	expectError(t, err, "id holds text as bytes of a fixed length")
-}
-
 func TestAnOldDatasetStillTakesItsBinaryIDs(t *testing.T) {
 	type row struct {
 		Date string   `parquet:"date"`
@@ -355,76 +255,5 @@ func TestAnOldDatasetStillTakesItsBinaryIDs(t *testing.T) {
 	s.Unit.IDRules = schema.WideIDRules
 	if _, report, err := readDays(s, writeParquet(t, rows), Options{Days: december, ExactIDs: true}); err != nil || report.Kept != 5000 {
 		t.Errorf("kept %d, %v", report.Kept, err)
-	}
-}
-
-func TestFoldingAsksBeforeItMayMergePeople(t *testing.T) {
-	for want, ids := range map[string][]string{
-		"have different forms": {"17.01", "17.1"}, "looks like base 62": {"003Dn0000x17aB"}, "would be stored as one patient": {"a01", "a1"},
-	} {
-		_, err := hashesOf(t, schema.OneFormIDRules, Options{}, ids...)
-		expectError(t, err, want)
-		if hashes, err := hashesOf(t, schema.OneFormIDRules, Options{ExactIDs: true}, ids...); err != nil || len(slices.Compact(hashes)) != len(ids) {
-			t.Errorf("%q, vouched for: got %x, %v", ids, hashes, err)
-		}
-	}
-	if _, err := hashesOf(t, schema.OneFormIDRules, Options{}, "H1-Smith", "Pat-6A8F"); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAWordIsNoSpellingOfANumber(t *testing.T) {
-	form, _ := formOf(t, schema.OneFormIDRules, Options{}, "17")
-	if _, err := formOf(t, schema.OneFormIDRules, Options{IDForm: form}, "late"); err != nil {
-		t.Error(err)
-	}
-	partlyMasked := "id,date\n" + repeated("%d,2026-12-01") + repeated("%d,2026-12-02") + strings.Repeat("withheld,2026-12-01\n", 8)
-	_, _, err := readDays(testSchema(t, ""), write(t, partlyMasked), Options{Days: december})
-	expectError(t, err, "the IDs may be masked")
-}
-
-func TestAllowingBadValuesJoinsNoIDs(t *testing.T) {
-	_, err := hashesOf(t, schema.OneFormIDRules, Options{AllowBadValues: true}, "003Dn0000x17aB")
-	expectError(t, err, "looks like base 62")
-	form, _ := formOf(t, schema.OneFormIDRules, Options{}, "17")
-	_, err = hashesOf(t, schema.OneFormIDRules, Options{AllowBadValues: true, ExactIDs: true, IDForm: form}, "17", "017")
-	expectError(t, err, "differ in case or zeros")
-}
-
-func TestTheIDsOfOneSystemHaveOneForm(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	hash := func() string { return fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64()) }
-	for _, next := range []func(i int) string{
-		func(i int) string { return fmt.Sprintf("%c%d", 'A'+i%26, 1000000+i) },
-		func(i int) string { return fmt.Sprintf("110105%011d%c", i, "0123456789X"[i%11]) },
-		func(i int) string { return fmt.Sprintf("%d-%c", 9999000+i, "0123456789K"[i%11]) },
-		func(i int) string { return fmt.Sprintf("%d.%02d", 1+i/12, 1+i%12) },
-		func(int) string { return fmt.Sprintf("%x", random.Uint64()) },
-		func(i int) string { return fmt.Sprintf("%s-%08x", []string{"east", "north"}[i%2], random.Uint32()) },
-		func(int) string { return fmt.Sprintf("%x", random.Uint32()) },
-		func(i int) string { return fmt.Sprintf("%08x", i) },
-		func(i int) string { return fmt.Sprintf([]string{"1296%05d-K", "957%05d-3"}[i%2], i) },
-		func(i int) string { return fmt.Sprintf("%s%06d", []string{"N", "STM"}[i%2], i) },
-		func(i int) string { return fmt.Sprintf("%d-%06d-%d", i%20, i, i%9) },
-		func(int) string { return strings.TrimLeft(hash(), "0") },
-		func(int) string { return fmt.Sprintf("PT-%08x", random.Uint32()) },
-		func(i int) string { return fmt.Sprintf("%s%d", hash(), 1+i%12) },
-		func(i int) string { return fmt.Sprintf("%02d%s", 1+i%120, hash()) },
-		func(int) string { return "0x" + strings.TrimLeft(hash(), "0") },
-		func(int) string { return fmt.Sprintf("%06s", strconv.FormatInt(random.Int64N(36*36*36*36*36*36), 36)) },
-	} {
-		ids := make([]string, 50000)
-		for i := range ids {
-			ids[i] = next(i)
-		}
-		for _, rules := range []schema.IDRules{schema.NarrowIDRules, schema.WideIDRules, schema.OneFormIDRules} {
-			form, err := formOf(t, rules, Options{}, ids[:1000]...)
-			if err == nil {
-				_, err = formOf(t, rules, Options{IDForm: form}, ids...)
-			}
-			if err != nil {
-				t.Errorf("rules %d: %v", rules, err)
-			}
-		}
 	}
 }

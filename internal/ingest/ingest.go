@@ -5,7 +5,6 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -30,7 +29,11 @@ type Options struct {
 	Midnight    Midnight // needed if most of a column's timestamps are at midnight in another zone
 
 	IDForm IDForm // the dataset's
-	// ExactIDs vouches that IDs which differ are different people's, and that none was rounded.
+	// NewIDForm declares the form of the dataset's IDs, or adds to it.
+	NewIDForm string
+	// TrustIDs vouches that IDs which look rounded, or reordered, are as their source has them.
+	TrustIDs bool
+	// ExactIDs vouches for that too, and that IDs which differ in any way are different people's.
 	ExactIDs bool
 	// AllowBadValues stores undeclared values as NULL, and lets a load lose any number of values and rows.
 	AllowBadValues bool
@@ -63,7 +66,8 @@ type Days struct {
 	// beyondDays holds the sorted patients whom days_per_year keeps out of each day. It is nil until History.Limit.
 	beyondDays  map[day.Day][]uint64
 	doubted     map[day.Day][]uint64 // column.Rows.Doubted, of the days whose record was lost
-	shapes      sightings
+	sightings   sightings
+	hasIDs      bool  // some row that was read names a patient
 	ifReplacing error // see CheckReplacing
 
 	mutex   sync.Mutex
@@ -83,7 +87,7 @@ func Read(ctx context.Context, s *schema.Schema, hashKey []byte, path string, op
 	if err != nil {
 		return nil, err
 	}
-	days := &Days{plan: plan, shapes: newSightings(), rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day]losses{}}
+	days := &Days{plan: plan, sightings: sightings{}, rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day]losses{}}
 	var patients *patientTable
 	if options.PatientFile != "" {
 		if patients, err = readPatients(ctx, plan, days); err != nil {
@@ -157,20 +161,6 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 	return d.checkSomeRowIsAlone()
 }
 
-var errIDRulesChanged = errors.New("another load has meanwhile settled how this dataset's IDs are spelled; load again")
-
-// IDForm returns the form that the dataset's IDs have once these rows are in it.
-func (d *Days) IDForm(stored IDForm) (IDForm, error) {
-	if len(d.shapes.first) == 0 {
-		return stored, nil
-	}
-	if len(stored.Shapes) > 0 && stored.Exact != d.plan.exactIDs {
-		return stored, errIDRulesChanged
-	}
-	stored.Exact = d.plan.exactIDs
-	return d.shapes.extend(stored, d.plan.options.ExactIDs)
-}
-
 // Bytes returns the most that a day's rows take when encoded.
 func (d *Days) Bytes(of day.Day) int { return d.spill.codedBytes(of) }
 
@@ -191,7 +181,7 @@ func (d *Days) rows(of day.Day, limitsRows bool) (column.Rows, error) {
 		return column.Rows{}, err
 	}
 	kept, dropped, _ := choose(rows, 0, d.rowsPerDay, of, false)
-	crowded := countCrowded(rows.Patients, dropped, d.hasWordsAmongNumbers())
+	crowded := countCrowded(rows.Patients, dropped)
 	if !limitsRows {
 		kept, dropped, _ = choose(rows, 0, len(rows.Patients), of, false)
 	}

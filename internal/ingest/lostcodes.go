@@ -84,6 +84,6 @@ func roundingSlack(text []byte) (slack float64, isNumber bool) {
 	case strings.Trim(string(digits[spreadsheetDigits:]), "0") == "":
 		return math.Pow10(len(digits) - spreadsheetDigits), true
 	default:
-		return 0, floatEvidence(digits, 64) >= 0
+		return 0, holdsExactly(table.Float64, digits) || mayBeRoundedFloat(digits, table.Float64)
 	}
 }

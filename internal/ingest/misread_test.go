@@ -65,7 +65,7 @@ func TestIDsThatPrintfRoundedStopTheLoad(t *testing.T) {
 		_, _, err := readDays(s, path, Options{Days: december})
 		expectError(t, err, `id is "1.01e+11", an ID that a spreadsheet or a floating-point number may have rounded`)
 	}
-	expectTwin(t, s, write(t, rounded), Options{ExactIDs: true}, "id,date\n101000000000,2026-12-01\n17,2026-12-01\n")
+	expectTwin(t, s, write(t, rounded), Options{TrustIDs: true}, "id,date\n101000000000,2026-12-01\n17,2026-12-01\n101000000001,2026-11-01\n")
 	expectTwin(t, s, write(t, byR), Options{}, "id,date\n101000000000,2026-12-01\n101000000001,2026-12-01\n")
 	expectTwin(t, s, write(t, "id,date\n1e+06,2026-12-01\n999999,2026-12-01\n"), Options{}, "id,date\n1000000,2026-12-01\n999999,2026-12-01\n")
 }

@@ -203,3 +203,34 @@ func round(digits []byte, count int) (value int64) {
 	}
 	return value
 }
+
+// cutZeroFraction turns 17.0 into 17. Data frames write whole numbers in that
+// way once a column has a gap.
+func cutZeroFraction(text []byte) []byte {
+	whole, fraction, _ := bytes.Cut(text, []byte("."))
+	if len(whole) > 0 && allDigits(bytes.TrimPrefix(whole, []byte("-"))) && len(bytes.TrimRight(fraction, "0")) == 0 {
+		return whole
+	}
+	return text
+}
+
+// plainSpelling writes 17.0, 17,0 and 1,234,567 as bare digits, and leaves any other ID as it is.
+func plainSpelling(id []byte) []byte {
+	if cut := cutZeroFraction(id); len(cut) < len(id) {
+		return cut
+	}
+	whole := id
+	for _, fraction := range [...]string{",0", ",00", ".0", ".00"} {
+		if before, found := bytes.CutSuffix(id, []byte(fraction)); found {
+			whole = before
+		}
+	}
+	// A lone point, as in 12.345, may just as well join a site to a number.
+	lonePoint := bytes.Count(id, []byte(".")) == 1 && !bytes.Contains(id, []byte(","))
+	if len(whole) > 0 && whole[0]-'0' <= 9 && !lonePoint {
+		if digits, ok := appendWhole(nil, whole); ok {
+			return digits
+		}
+	}
+	return id
+}

@@ -15,14 +15,14 @@ columns:
 func TestJoinAndDerive(t *testing.T) {
 	s := testSchema(t, joinedColumns)
 	visits := write(t, `id,date,left
-a,2026-12-01,2026-12-04
-a,2026-12-02,2026-12-03T02:00:00Z
-b,2026-12-03,2026-12-01
-c,2026-12-04,
-d,2026-12-05,20261205
-e,2026-12-06,2026-12-07
+1,2026-12-01,2026-12-04
+1,2026-12-02,2026-12-03T02:00:00Z
+2,2026-12-03,2026-12-01
+3,2026-12-04,
+4,2026-12-05,20261205
+5,2026-12-06,2026-12-07
 `)
-	patients := write(t, "PERSON;Gender;Born\na;F;1966-12-02\nb;M;19230501\nc;U;1990\nd;M;\na;F;1966-12-02\n")
+	patients := write(t, "PERSON;Gender;Born\n1;F;1966-12-02\n2;M;19230501\n3;U;1990\n4;M;\n1;F;1966-12-02\n")
 	days, report, err := readDays(s, visits, Options{Days: december, PatientFile: patients, AllowBadValues: true})
 	if got, want := spell(s, days), "1:F,59,3 2:F,60,0 3:M,90,0 4:,36, 5:M,,0 6:,,1"; err != nil || got != want {
 		t.Errorf("got %s, %v; want %s", got, err, want)
@@ -36,7 +36,7 @@ func TestPatientFilesThatAreRefused(t *testing.T) {
 	s, visits := testSchema(t, joinedColumns), write(t, "id,date,left\n")
 	for want, path := range map[string]string{
 		"name it with --patients":                                 "",
-		"line 2 and line 3 give one patient two values of gender": write(t, "person,gender,born\na,F,\na,M,\n"),
+		"line 2 and line 3 give one patient two values of gender": write(t, "person,gender,born\n1,F,\n1,M,\n"),
 		"has no patients":                                         write(t, "person,gender,born\n"),
 	} {
 		if _, _, err := readDays(s, visits, Options{Days: december, PatientFile: path}); err == nil || !strings.Contains(err.Error(), want) {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/dchest/siphash"
@@ -21,10 +22,11 @@ import (
 
 // A plan says where each of the schema's columns comes from.
 type plan struct {
-	schema   *schema.Schema
-	options  Options
-	hashKey  [2]uint64
-	exactIDs bool // IDForm.Exact, as of this load
+	schema  *schema.Schema
+	options Options
+	hashKey [2]uint64
+	ids     IDForm // as of this load; its Form is empty if the load has to settle it
+	forms   []form // ids.Form, parsed
 
 	visits   layout // its first field is the day
 	patients layout
@@ -42,7 +44,6 @@ type layout struct {
 	encoding    encoding.Encoding // nil for UTF-8
 	decimalMark byte
 	file        *table.File // once it is open
-	joined      joinedIDs
 }
 
 // A field is one of a file's columns, read as codes or as dates.
@@ -92,9 +93,11 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 		},
 		inputs: make([][]input, len(s.Columns)),
 	}
-	// The first load that has an ID decides.
-	p.exactIDs = options.IDForm.Exact || options.ExactIDs && len(options.IDForm.Shapes) == 0 && s.Unit.IDRules == schema.OneFormIDRules
 	var err error
+	if p.ids, err = p.declareIDs(options.IDForm); err != nil {
+		return nil, err
+	}
+	p.forms = parseForms(p.ids.Form)
 	if p.visits.encoding, err = findEncoding(options.Encoding); err != nil {
 		return nil, err
 	}
@@ -187,8 +190,8 @@ func findEncoding(name string) (encoding.Encoding, error) {
 // open opens a layout's file, whose batches hold the fields in order, and then the key.
 func (p *plan) open(l *layout, path string) (err error) {
 	options := table.Options{
-		Encoding: l.encoding, INT96: p.options.INT96, Quotes: p.options.Quotes, Multiline: p.options.Multiline, IsRecord: l.isRecord, Key: l.key,
-		StandIns: l.standIns,
+		Encoding: l.encoding, INT96: p.options.INT96, Quotes: p.options.Quotes, Multiline: p.options.Multiline, Key: l.key,
+		StandIns: l.standIns, IsRecord: func(values [][]byte) bool { return p.isRecord(l, values) },
 	}
 	if !l.ofPatients && !p.options.AllowBadValues {
 		options.IsDate = l.fields[0].canRead
@@ -234,10 +237,11 @@ func (l *layout) where(line int64) string {
 	return l.file.Where(line)
 }
 
-// isRecord tells a row of data from a title that is as wide: it has a readable value, and an ID
-// with a digit in it or else no empty field.
-func (l *layout) isRecord(values [][]byte) bool {
-	if !bytes.ContainsAny(values[len(l.fields)], "0123456789") && slices.ContainsFunc(values, isBlank) {
+// isRecord tells a row of data from a title that is as wide. A row has a readable value, and an ID
+// with a digit in it or else no empty field. Several words are an ID only if they have the dataset's form.
+func (p *plan) isRecord(l *layout, values [][]byte) bool {
+	id, speller := values[len(l.fields)], p.speller(l)
+	if !bytes.ContainsAny(id, "0123456789") && slices.ContainsFunc(values, isBlank) || words.Match(id) && !speller.fits(p.forms, id, id) {
 		return false
 	}
 	for i := range l.fields {
@@ -247,6 +251,8 @@ func (l *layout) isRecord(values [][]byte) bool {
 	}
 	return false
 }
+
+var words = regexp.MustCompile(`\p{Ll}{2}.* | .*\p{Ll}{2}|\pL{5}.* `)
 
 // isSurelyRecord reports whether values have an ID, and nothing that can't be read.
 func (l *layout) isSurelyRecord(values [][]byte) bool {

@@ -148,9 +148,10 @@ func (d *Days) gather(coders []*coder) error {
 	d.report.Findings = append(d.report.Findings, found...)
 	var rows, coded int64
 	for _, coder := range coders {
-		d.shapes.merge(&coder.shapes)
+		d.sightings.merge(coder.sightings)
 		rows, coded = rows+coder.rows, coded+coder.coded
 	}
+	d.hasIDs = d.hasIDs || coded > 0
 	if err := checkHabits(coders); err != nil {
 		return err
 	}

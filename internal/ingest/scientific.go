@@ -1,8 +1,6 @@
 package ingest
 
 import (
-	"bytes"
-	"errors"
 	"regexp"
 	"strconv"
 	"strings"
@@ -18,7 +16,8 @@ type scientific struct {
 }
 
 // printf's %g and spreadsheets round to roundedDigits.
-const roundedDigits = 6
+// A spreadsheet never keeps more than spreadsheetDigits.
+const roundedDigits, spreadsheetDigits = 6, 15
 
 var scientificPattern = regexp.MustCompile(`^(-?)([1-9])(?:([.,])(\d+))?([eE])(\+?)(\d{1,3})$`)
 
@@ -42,56 +41,4 @@ func readScientific(text []byte) (number scientific, found bool) {
 	number.rounded = length > exactDigits || number.doubtful && bySpreadsheet
 	number.usual = mark == "." && plus != ""
 	return number, true
-}
-
-// These complete a sentence that starts with the ID.
-var (
-	errRounded = errors.New("an ID that a spreadsheet or a floating-point number may have rounded, " +
-		"so patients can't be told apart; export the column as text or as 64-bit integers, from the original source")
-	errDoubtful = errors.New(errRounded.Error() + ". Give --exact-ids only if every digit that it leaves out is a zero")
-)
-
-// id returns the number as an ID.
-func (n scientific) id(vouched bool) ([]byte, error) {
-	switch {
-	case n.rounded:
-		return nil, errRounded
-	case n.doubtful && !vouched:
-		return nil, errDoubtful
-	}
-	return n.full, nil
-}
-
-// exponents tells R's 1.01e+11, which is exact, from that of %g, which is rounded. R writes only
-// round numbers so, and their neighbours in full. %g writes every long number so.
-type exponents struct {
-	shortened       doubt // the first ID that has more than roundedDigits, and was written with fewer
-	shortenedDigits int   // the most that such an ID has
-	fullDigits      int   // the most that were written out
-}
-
-// note takes an ID as it was written, and as it is hashed.
-func (e *exponents) note(written, id []byte, line int64, header string) {
-	if len(id) > len(written) && len(id) > roundedDigits {
-		if _, found := readScientific(written); found {
-			e.shortened.note(line, header, written)
-			e.shortenedDigits = max(e.shortenedDigits, len(id))
-		}
-	} else if len(id) > e.fullDigits && allDigits(bytes.TrimPrefix(cutZeroFraction(written), []byte("-"))) {
-		e.fullDigits = len(id)
-	}
-}
-
-func (e *exponents) merge(other exponents) {
-	e.shortened.merge(other.shortened)
-	e.shortenedDigits, e.fullDigits = max(e.shortenedDigits, other.shortenedDigits), max(e.fullDigits, other.fullDigits)
-}
-
-// settle returns an ID that may have been rounded, if there is one.
-func (e *exponents) settle() doubt {
-	// The neighbour of 1e+06 is 999999, which %g writes in full too.
-	if e.fullDigits > roundedDigits || e.fullDigits+1 >= e.shortenedDigits {
-		return doubt{}
-	}
-	return e.shortened
 }

@@ -3,7 +3,6 @@ package ingest
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 )
 
@@ -78,25 +77,18 @@ func (f Finding) firstExample() string {
 }
 
 // countCrowded returns how many of a day's dropped rows, which are in order of patient, belong to IDs
-// that are hardly one person's: they lose over 50 rows, or most of the day's, or a few if some IDs are suspect.
-func countCrowded(patients []uint64, dropped []int32, suspect bool) (crowded int64) {
+// that are hardly one person's: they lose over 50 rows, or most of the day's.
+func countCrowded(patients []uint64, dropped []int32) (crowded int64) {
 	const mostOfOnePerson = 50
 	for start, end := 0, 0; start < len(dropped); start = end {
 		for end < len(dropped) && patients[dropped[end]] == patients[dropped[start]] {
 			end++
 		}
-		if lost := end - start; lost > mostOfOnePerson || lost >= fewRows && (suspect || 2*lost > len(patients)) {
+		if lost := end - start; lost > mostOfOnePerson || lost >= fewRows && 2*lost > len(patients) {
 			crowded += int64(lost)
 		}
 	}
 	return crowded
-}
-
-// hasWordsAmongNumbers reports whether some of the file's IDs are like "withheld", where the dataset's are like 17.
-func (d *Days) hasWordsAmongNumbers() bool {
-	own, isNumber := slices.Collect(maps.Keys(d.shapes.first)), func(s idShape) bool { return s.Letters == 0 }
-	return slices.ContainsFunc(own, func(s idShape) bool { return s.Word }) &&
-		(slices.ContainsFunc(own, isNumber) || slices.ContainsFunc(d.plan.options.IDForm.Shapes, isNumber))
 }
 
 // CheckCrowding refuses a file that loses most of its rows to a few IDs, as when they are masked.
@@ -108,7 +100,7 @@ func (d *Days) CheckCrowding() error {
 	for _, losses := range d.limited {
 		crowded += losses.crowded
 	}
-	isMasked := 2*crowded > d.report.Kept || d.hasWordsAmongNumbers() && isMuch(crowded, d.report.Kept)
+	isMasked := 2*crowded > d.report.Kept
 	if !isMasked || d.plan.options.AllowBadValues {
 		return nil
 	}

@@ -88,7 +88,7 @@ func parse(text []byte, readFile func(string) ([]byte, error)) (*Schema, error) 
 }
 
 func (p *parser) unit(node *yaml.Node) Unit {
-	fields := p.fields(node, "unit", "column rows_per_day", "days_per_year burst protect source")
+	fields := p.fields(node, "unit", "column rows_per_day", "days_per_year burst protect source id_form")
 	unit := Unit{
 		Column:      p.name(fields["column"]),
 		RowsPerDay:  p.integer(fields["rows_per_day"]),
@@ -96,6 +96,7 @@ func (p *parser) unit(node *yaml.Node) Unit {
 		DaysPerYear: p.integer(fields["days_per_year"]),
 		Burst:       p.integer(fields["burst"]),
 		Protect:     p.text(fields["protect"]),
+		IDForm:      p.text(fields["id_form"]),
 		IDRules:     OneFormIDRules,
 	}
 	if fields["days_per_year"] != nil && !unit.ProtectsPatient() {

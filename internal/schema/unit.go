@@ -3,6 +3,7 @@ package schema
 import (
 	"errors"
 	"fmt"
+	"regexp"
 )
 
 // Unit names the patient's column, and bounds the rows that loading keeps of one patient.
@@ -24,6 +25,9 @@ type Unit struct {
 	// IDRules says which spellings of an ID are stored as one patient. A schema file
 	// always gives the newest rules, and a dataset keeps those that it was created with.
 	IDRules IDRules `json:"id_rules,omitempty"`
+	// IDForm is the form that every patient ID must have, such as MRN<digits:8>. If it is
+	// empty, the first load settles the form.
+	IDForm string `json:"id_form,omitempty"`
 }
 
 // ProtectDay is the one value of Unit.Protect.
@@ -87,7 +91,19 @@ func (u Unit) validate() error {
 	case u.ProtectsPatient() && (u.Burst < 1 || u.Burst > u.DaysPerYear):
 		return fmt.Errorf("unit.burst is %d; give the most days in a row to keep of one patient, from 1 to days_per_year", u.Burst)
 	}
-	return nil
+	return CheckIDForm(u.IDForm)
 }
 
 var errDaysPerYear = fmt.Errorf("unit.days_per_year is the most days to keep of one patient in a year; give 1 to %d", YearDays)
+
+var idFormSyntax = regexp.MustCompile(
+	`^(?:(?:[^<>|]|<(?:number|uuid|UUID|letters|LETTERS|any)>|<(?:digits|hex|HEX|letters|LETTERS|alnum|ALNUM|base62):[1-9]\d{0,2}>)\|?)*$`)
+
+// CheckIDForm checks the syntax of a form of IDs, or of several with | between them.
+func CheckIDForm(form string) error {
+	if !idFormSyntax.MatchString(form) {
+		return fmt.Errorf("the form of IDs is %q; write fixed text and <number>, <uuid>, <digits:N>, <hex:N>, <letters:N>, <alnum:N> or "+
+			"<base62:N>, where N is the length, as in MRN<digits:8>", form)
+	}
+	return nil
+}

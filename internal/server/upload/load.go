@@ -281,11 +281,12 @@ func (s *Service) decide(ctx context.Context, actor string, dataset *catalog.Dat
 // since under another one a later load would give the same patients other hashes.
 func withIDForm(dataset *catalog.Dataset, draft blockstore.Draft, text []byte) (catalog.LoadBase, error) {
 	var stored, form ingest.IDForm
-	refusal := apitypes.Errorf(http.StatusBadRequest, apitypes.CodeBadIDForm, "id_form may only add to the one in the load's ticket; leave it out to change nothing")
+	refusal := apitypes.Errorf(http.StatusBadRequest, apitypes.CodeBadIDForm,
+		"a load may only add to the dataset's form of IDs: use the ration command of this cluster's version")
 	if len(text) > 0 && json.Unmarshal(text, &form) != nil {
 		return draft.Base, refusal
 	}
-	if len(form.Shapes) == 0 {
+	if !form.IsSettled() {
 		return draft.Base, nil
 	}
 	draft.Base.IDForm, draft.Base.Alone = text, true
@@ -293,11 +294,7 @@ func withIDForm(dataset *catalog.Dataset, draft blockstore.Draft, text []byte) (
 		return draft.Base, err
 	}
 	_ = json.Unmarshal(dataset.IDForm, &stored) // it has passed this check, or is empty
-	isKept := len(stored.Shapes) == 0 || form.Exact == stored.Exact
-	for _, shape := range stored.Shapes {
-		isKept = isKept && slices.Contains(form.Shapes, shape)
-	}
-	if !isKept {
+	if !form.Keeps(stored, dataset.Schema.Unit) {
 		return draft.Base, refusal
 	}
 	return draft.Base, nil

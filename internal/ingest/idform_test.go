@@ -1,0 +1,203 @@
+package ingest
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"ration/internal/schema"
+)
+
+const someUUID = "3edac2e3-d223-6fae-d515-daf96ef6bc76"
+
+func storedForm(text string) (form IDForm) {
+	if err := json.Unmarshal([]byte(text), &form); err != nil {
+		panic(err)
+	}
+	return form
+}
+
+func fileOfIDs(t *testing.T, ids ...string) string {
+	return write(t, "id|date\n"+strings.Join(ids, "|2026-12-01\n")+"|2026-12-01\n")
+}
+
+// formOf returns the form that a dataset has after loading IDs.
+func formOf(t *testing.T, rules schema.IDRules, options Options, ids ...string) (IDForm, error) {
+	s := testSchema(t, "")
+	s.Unit.IDRules, options.Days = rules, december
+	days, err := Read(t.Context(), s, testKey, fileOfIDs(t, ids...), options)
+	if err != nil {
+		return IDForm{}, err
+	}
+	defer days.Close()
+	return days.IDForm(options.IDForm)
+}
+
+func TestASecondSpellingIsTheSamePatientOrStopsTheLoad(t *testing.T) {
+	for _, spellings := range [][]string{
+		{"17", "017", "17.0", "17,0", "+17", "'17", `="17"`, "MRN17", "17A", "患者17", "Patient/17", "withheld"},
+		{"0000017", "17", "00017", "E000017"},
+		{"P0017", "p0017", "P17", "17", "Q0017", "P-0017"},
+		{"768-83-5601", "768-835-601", "768835601", "76-883-5601", "768 83 5601"},
+		{"1A2B00017", "1A2B17"}, {"1A2B17", "1A2B00017"}, {"H1P7", "H1P007", "H01P7"},
+		{"Patient/17", "Patient/17/_history/2", "17"},
+		{someUUID, strings.ToUpper(someUUID), "{" + someUUID + "}", strings.ReplaceAll(someUUID, "-", ""), "urn:uuid:" + someUUID},
+		{"07" + strings.Repeat("a1", 31), "7" + strings.Repeat("a1", 31), "07" + strings.Repeat("A1", 31)},
+	} {
+		for rules := range schema.OneFormIDRules + 1 {
+			form, err := formOf(t, rules, Options{}, spellings[0])
+			if err != nil {
+				t.Fatalf("rules %d: %v", rules, err)
+			}
+			for _, other := range spellings[1:] {
+				for _, options := range []Options{{}, {IDForm: form}, {IDForm: form, AllowBadValues: true, TrustIDs: true}} {
+					if hashes, err := hashesOf(t, rules, options, spellings[0], other); err == nil && hashes[0] != hashes[1] {
+						t.Errorf("rules %d, form %q: %q and %q are two patients", rules, options.IDForm.Form, spellings[0], other)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestTheFirstLoadSettlesAPlainForm(t *testing.T) {
+	for want, ids := range map[string][]string{
+		"<number>": {"7", "0017", "-5", "18.0", "19,0", "1e+05"}, "<uuid>": {someUUID, strings.Repeat("A1", 16)},
+		"P<number>": {"P0017", "P123"}, "x<number>-<number>": {"x1-0", "x1-25"}, "<hex:64>": {strings.Repeat("a1", 32)},
+		"<digits:3>-<digits:2>-<digits:4>": {"768-83-5601", "001-02-0003"}, "Patient/<uuid>": {"Patient/" + someUUID},
+	} {
+		form, err := formOf(t, schema.OneFormIDRules, Options{}, ids...)
+		if _, again := formOf(t, schema.OneFormIDRules, Options{IDForm: form}, ids...); err != nil || again != nil || form.Form != want {
+			t.Errorf("%q: got %s, %v, and then %v", ids, form.Form, err, again)
+		}
+	}
+	for _, ids := range [][]string{{"xxxx"}, {"XXX-XX-1234"}, {"***1234"}, {"17.5"}, {"4ebb02c4", "91b7584a"}, {"P17", "Q17"}, {"17", someUUID}, {"aB7", "cD7"}, {"1-23", "12-3"}} {
+		_, err := formOf(t, schema.OneFormIDRules, Options{}, ids...)
+		expectError(t, err, "id_form")
+	}
+}
+
+func TestADeclaredFormKeepsItsIDsApartAndTakesNoOthers(t *testing.T) {
+	for form, c := range map[string]struct{ people, others string }{
+		"<hex:3>":              {"a01 0a1 001 1e5", "a1 0xa01 g01"},
+		"<base62:3>":           {"aB7 Ab7 ab7 017", "17 aB-"},
+		"<alnum:4>":            {"ab17 ZZ17", "aB17 ab017"},
+		"<letters>-<number>":   {"EAST-17 west-17", "EAST17 17"},
+		"<number>|T<digits:3>": {"17 T017", "T17 U017"},
+		"Patient/<number>/_history/<number>|<number>": {"17", "Patient/17/_history/1"},
+	} {
+		people := strings.Fields(c.people)
+		hashes, err := hashesOf(t, schema.OneFormIDRules, Options{NewIDForm: form}, people...)
+		if slices.Sort(hashes); err != nil || len(slices.Compact(hashes)) != len(people) {
+			t.Errorf("%s: got %x, %v", form, hashes, err)
+		}
+		for other := range strings.FieldsSeq(c.others) {
+			if _, err := hashesOf(t, schema.OneFormIDRules, Options{NewIDForm: form}, other); err == nil {
+				t.Errorf("%s took %s", form, other)
+			}
+		}
+	}
+}
+
+func TestAFormCanOnlyGrow(t *testing.T) {
+	stored, _ := formOf(t, schema.OneFormIDRules, Options{}, "17")
+	for want, options := range map[string]Options{
+		"would be stored twice": {NewIDForm: "P<number>"}, "needs a new dataset": {NewIDForm: "<number>|<base62:3>"},
+		"write fixed text": {NewIDForm: "<number>|<hex>"}, "whatever --exact-ids says": {ExactIDs: true},
+	} {
+		options.IDForm = stored
+		_, err := formOf(t, schema.OneFormIDRules, options, "017")
+		expectError(t, err, want)
+	}
+	if form, err := formOf(t, schema.OneFormIDRules, Options{IDForm: stored, NewIDForm: "<number>|P<number>"}, "P17"); err != nil || !strings.Contains(form.Form, "|") {
+		t.Errorf("got %s, %v", form.Form, err)
+	}
+}
+
+// The shapes are those that release 0.3.0 stored for these IDs.
+func TestADatasetOfTheThirdReleaseDeclaresAnyFormButThePlainOnes(t *testing.T) {
+	for id, shape := range map[string]string{"17": `{"tail":{"width":2,"last":2}}`, someUUID: `{"letters":1,"inner":1,"tail":{"width":32,"hash":true}}`} {
+		options := Options{IDForm: storedForm(`{"shapes":[` + shape + `]}`)}
+		if _, err := formOf(t, schema.OneFormIDRules, options, id); err != nil {
+			t.Error(err)
+		}
+		_, err := formOf(t, schema.OneFormIDRules, options, "P17")
+		expectError(t, err, "could be stored as two")
+	}
+	options := Options{IDForm: storedForm(`{"shapes":[{"letters":1,"tail":{"width":3,"last":2},"not_hex":true}]}`)}
+	_, err := formOf(t, schema.OneFormIDRules, options, "17")
+	expectError(t, err, "give --id-form once")
+	options.NewIDForm = "P<number>"
+	if _, err := formOf(t, schema.OneFormIDRules, options, "P17"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOneRoundedIDStopsTheLoadAndSoDoesARunAmongSoundOnes(t *testing.T) {
+	for least, round := range map[int64]func(int64) string{
+		1e12: func(id int64) string { return fmt.Sprint(id / 1e7 * 1e7) },
+		1e15: func(id int64) string { return fmt.Sprint(id / 10 * 10) },
+		1e8:  func(id int64) string { return fmt.Sprintf("%.0f", float32(id)) },
+		1e9:  func(id int64) string { return strconv.FormatFloat(float64(id), 'f', -1, 32) + ",0" },
+		1e17: func(id int64) string { return fmt.Sprintf("%.1f", float64(id)) },
+	} {
+		random := rand.New(rand.NewPCG(1, 2))
+		var sound, rounded []string
+		for range 200 {
+			id := least + random.Int64N(9*least)
+			sound, rounded = append(sound, fmt.Sprint(id)), append(rounded, round(id))
+		}
+		for _, ids := range [][]string{rounded[:1], {"1234567", rounded[0], "17"}, slices.Concat(sound, rounded, sound)} {
+			_, err := formOf(t, schema.OneFormIDRules, Options{}, ids...)
+			expectError(t, err, "may have rounded")
+			if _, err := formOf(t, schema.OneFormIDRules, Options{TrustIDs: true}, ids...); err != nil {
+				t.Error(err)
+			}
+		}
+		if _, err := formOf(t, schema.OneFormIDRules, Options{}, sound...); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestBytesAreNoOtherPatientsThanTheirText(t *testing.T) {
+	_, err := formOf(t, schema.OneFormIDRules, Options{}, "e3c2da3e-23d2-ae4f-9515-daf96ef6bc76")
+	expectError(t, err, ".NET's order")
+	if _, err := formOf(t, schema.OneFormIDRules, Options{}, "3edac2e3-d223-4fae-9515-daf96ef6bc76"); err != nil {
+		t.Error(err)
+	}
+	type row struct {
+		Date string  `parquet:"date"`
+		ID   [8]byte `parquet:"id"`
+	}
+	numbers, _ := formOf(t, schema.OneFormIDRules, Options{}, "17")
+	_, _, err = readDays(testSchema(t, ""), writeParquet(t, []row{{"2026-12-01", [8]byte([]byte("00000017"))}}), Options{Days: december, IDForm: numbers})
+	expectError(t, err, "could be stored as two")
+}
+
+func TestADraftProposesTheFormOfItsIDs(t *testing.T) {
+	for want, ids := range map[string][]string{
+		"": {"P17", "P204"}, "<hex:8>": {"51423286", "4EBB02C4"}, "<letters>-<digits:3>": {"EAST-017", "NORTH-204"}, "<base62:4>": {"a1B2", "Zz9x"},
+	} {
+		path := write(t, "patient_id,visit_date\n"+strings.Join(ids, ",2026-12-01\n")+",2026-12-01\n")
+		text, _ := Draft(path, "", 0)
+		s, err := schema.Parse(text)
+		if err == nil {
+			_, _, err = readDays(s, path, Options{Days: december})
+		}
+		if err != nil || s.Unit.IDForm != want {
+			t.Errorf("%v:\n%s", err, text)
+		}
+	}
+}
+
+func TestATitleWithNumbersIsNoRow(t *testing.T) {
+	const rows = "id,date,x\n2,2026-12-02,5\n"
+	for _, title := range []string{"Visits in November 2026,Rows:,3\n", "REPORT 7,2026-12-02,\n"} {
+		expectTwin(t, testSchema(t, smallNumber), write(t, title+rows), Options{}, rows)
+	}
+}

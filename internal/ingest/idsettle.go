@@ -1,0 +1,211 @@
+package ingest
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"ration/internal/ingest/table"
+	"ration/internal/schema"
+)
+
+// An IDForm is what the catalog keeps about a dataset's IDs. It may come from the rows, so only stewards see it.
+type IDForm struct {
+	Form  string `json:"form,omitempty"`  // or several, with | between them; it only grows
+	Exact bool   `json:"exact,omitempty"` // case and leading zeros tell patients apart; it never changes
+	// Shapes is release 0.3's description of the IDs. A node of that release stores no IDForm without one.
+	Shapes []json.RawMessage `json:"shapes,omitempty"`
+}
+
+// IsSettled reports whether a load has stored IDs.
+func (f IDForm) IsSettled() bool { return len(f.Shapes) > 0 }
+
+// shapesOf knows how release 0.3 described plain numbers and UUIDs, which so need no declaring.
+var shapesOf = map[string]*regexp.Regexp{
+	"<number>": regexp.MustCompile(`^{"tail":{"width":\d+,"last":\d+}}$`),
+	"<uuid>":   regexp.MustCompile(`^{("marks":32,)?"letters":\d,"inner":1,"tail":{"width":32,[^}]*}}$`),
+}
+
+// declared returns the dataset's form, or "" if it has none yet.
+func (f IDForm) declared(unit schema.Unit) string {
+	for form, shape := range shapesOf {
+		if f.Form == "" && f.IsSettled() && !slices.ContainsFunc(f.Shapes, func(s json.RawMessage) bool { return !shape.Match(s) }) {
+			return form
+		}
+	}
+	return cmp.Or(f.Form, unit.IDForm)
+}
+
+// Keeps reports whether f takes every ID that an earlier IDForm took, and hashes it alike.
+func (f IDForm) Keeps(earlier IDForm, unit schema.Unit) bool {
+	forms := strings.Split(f.declared(schema.Unit{}), "|")
+	isLost := func(form string) bool { return form != "" && !slices.Contains(forms, form) }
+	return (f.Exact == earlier.Exact || !earlier.IsSettled()) && !slices.ContainsFunc(strings.Split(earlier.declared(unit), "|"), isLost)
+}
+
+// declareIDs applies the schema and the options to a stored IDForm.
+func (p *plan) declareIDs(stored IDForm) (IDForm, error) {
+	unit, next := p.schema.Unit, stored
+	if next.Form = cmp.Or(p.options.NewIDForm, stored.declared(unit)); next.Form == "" && p.options.ExactIDs {
+		next.Form = "<any>"
+	}
+	needsCase := strings.Contains(next.Form, "<base62")
+	if !stored.IsSettled() {
+		next.Exact = unit.IDRules == schema.OneFormIDRules && (needsCase || strings.Contains(next.Form, "<any>"))
+		next.Shapes = []json.RawMessage{[]byte("{}")}
+	}
+	switch {
+	case !next.Keeps(stored, unit):
+		return next, fmt.Errorf("the dataset's IDs have the form %s, and under another its patients would be stored twice; export IDs in that form. "+
+			"Only if other people have IDs of a second form, list both, with | between them", stored.declared(unit))
+	case needsCase && !next.Exact && unit.IDRules == schema.OneFormIDRules:
+		return next, errors.New("the dataset's first load settled that case tells no patients apart, so <base62> needs a new dataset")
+	}
+	return next, schema.CheckIDForm(next.Form)
+}
+
+// identify returns the spelling of an ID that is hashed. An error completes a sentence that starts with the ID.
+func (c *coder) identify(written []byte, kind table.Kind, line int64) ([]byte, error) {
+	forms, isBytes := c.plan.forms, kind == table.FixedBytes
+	if c.ids.rules == schema.OneFormIDRules && bytes.IndexByte(written, ',') > 0 && !c.ids.fits(forms, written, written) {
+		written = zeroFraction.ReplaceAll(written, nil) // 17,0 is 17
+	}
+	id, err := c.ids.spell(written)
+	switch {
+	case kind == table.Bytes && string(written) == table.NotText:
+		return nil, errors.New("which stands for a value that is binary and not text; export it as hexadecimal")
+	case kind > table.ExactNumber && !holdsExactly(kind, written):
+		return nil, errRounded
+	case err != nil:
+		return nil, err
+	case bytes.Contains(written, []byte("/_history/")):
+		return nil, errors.New("which names one version of a patient, so each edit would make a new patient; export it without /_history and what follows")
+	case forms == nil:
+		return id, c.sight(written, id, isBytes, line)
+	case c.plan.options.ExactIDs && c.ids.folds && !c.ids.fits(forms, written, cutZeroFraction(written)) && c.ids.fits(forms, id, id):
+		return nil, errors.New("and in this dataset padding tells no patients apart, whatever --exact-ids says; leave that flag out")
+	case !c.ids.fits(forms, written, id) || isBytes && c.plan.ids.Form == "<number>" && c.ids.rules == schema.OneFormIDRules:
+		return nil, errOtherForm(c.plan.ids.Form)
+	}
+	return id, nil
+}
+
+var zeroFraction = regexp.MustCompile(`,00?$`)
+
+func errOtherForm(form string) error {
+	return fmt.Errorf("but the dataset's IDs have the form %s (its id_form), so one person could be stored as two; "+
+		"export every ID in that form, and leave the field empty where the patient is unknown", form)
+}
+
+// A sighting is the first ID of some outline in a load that has to settle the form.
+type sighting struct {
+	written, spelled []byte
+	line             int64
+	in               *layout
+}
+
+// sightings are listed by outline. An ID's outline is its own strictest form, with a 0 before
+// the width of a padded number: that of P017 is P<digits:03>.
+type sightings map[string]sighting
+
+const declareForm = `declare the form of the IDs, with id_form in the schema's unit or with --id-form; "ration dataset draft" proposes one`
+
+func (c *coder) sight(written, spelled []byte, isBytes bool, line int64) error {
+	const mostOutlines = 1000
+	id, outline := plainText(written), c.outline[:0]
+	if !c.ids.folds || !isBytes && len(id) < uuidDigits && isNumber(spelled) {
+		id = spelled
+	}
+	if isNumber(id) {
+		id = bytes.TrimPrefix(id, []byte("-"))
+	} else if isBraced(id) && c.ids.folds {
+		id = id[1 : len(id)-1]
+	}
+	for width := 0; len(id) > 0; id = id[width:] {
+		switch width = span(id, hexLetters); {
+		case startsWithUUID(id) && (formPart{class: "uuid"}).hasItsCase(id[:uuidBytes], c.ids.folds):
+			width, outline = uuidBytes, append(outline, "<uuid>"...)
+		case width == uuidDigits && c.ids.folds:
+			outline = append(outline, "<uuid>"...)
+		case (width >= uuidDigits || isBytes && width > 0 && c.ids.folds) && (formPart{class: "hex"}).hasItsCase(id[:width], c.ids.folds):
+			outline = append(strconv.AppendInt(append(outline, "<hex:"...), int64(width), 10), '>')
+		case id[0]-'0' <= 9:
+			if width, outline = span(id, 0), append(outline, "<digits:"...); id[0] == '0' {
+				outline = append(outline, '0')
+			}
+			outline = append(strconv.AppendInt(outline, int64(width), 10), '>')
+		default:
+			width, outline = 1, append(outline, id[0])
+		}
+	}
+	if c.outline = outline; c.sightings[string(outline)].line == 0 {
+		c.sightings[string(outline)] = sighting{bytes.Clone(written), bytes.Clone(spelled), line, c.layout}
+		if len(c.sightings) > mostOutlines || !plainOutline.Match(outline) || bytes.Contains(bytes.ToLower(outline), []byte("xxx")) {
+			return errors.New("which is no plain number or UUID; correct the export if the IDs may be masked, or else " + declareForm)
+		}
+	}
+	return nil
+}
+
+var plainOutline = regexp.MustCompile(`^([\pL _/:-]*<(uuid|hex:\d+|digits:\d+)>)+\pL*$`)
+
+func (s sightings) merge(other sightings) {
+	for outline, seen := range other {
+		if mine, found := s[outline]; !found || seen.in == mine.in && seen.line < mine.line {
+			s[outline] = seen
+		}
+	}
+}
+
+// defaultForm returns the form of a dataset that declares none. It is the first outline, in which a number may have any length
+// if it is the only one, has one digit, or is the first that is seen with several lengths. A moved hyphen changes two.
+func defaultForm(outlines []string, folds bool) (text string) {
+	forms, varied := parseForms(strings.Join(outlines, "|")), false
+	for i, part := range forms[0] {
+		differs := slices.ContainsFunc(forms, func(other form) bool { return i < len(other) && other[i].width != part.width })
+		isPadded := slices.ContainsFunc(forms, func(other form) bool { return i < len(other) && strings.Contains(other[i].text, ":0") })
+		if part.class == "digits" && (differs && !varied || part.width == 1 && !differs || strings.Count(outlines[0], "<") == 1 && (folds || !isPadded)) {
+			part.text = "<number>"
+		}
+		text, varied = text+strings.Replace(part.text, ":0", ":", 1), varied || differs
+	}
+	return text
+}
+
+// IDForm returns what the catalog is to keep once these rows are loaded. Another load may have
+// changed the stored IDForm since they were read.
+func (d *Days) IDForm(stored IDForm) (IDForm, error) {
+	next, err := d.plan.declareIDs(stored)
+	switch {
+	case err != nil || !d.hasIDs:
+		return stored, err
+	case next.Exact != d.plan.ids.Exact || d.plan.forms != nil && !next.Keeps(d.plan.ids, d.plan.schema.Unit):
+		return stored, errors.New("another load has meanwhile settled the form of this dataset's IDs; load again")
+	}
+	speller := d.plan.speller(&d.plan.visits)
+	outlines := slices.SortedFunc(maps.Keys(d.sightings), func(a, b string) int {
+		return cmp.Or(cmp.Compare(d.sightings[a].line, d.sightings[b].line), cmp.Compare(a, b))
+	})
+	misfit := errOtherForm(next.Form)
+	if next.Form == "" {
+		next.Form = defaultForm(outlines, speller.folds)
+		misfit = fmt.Errorf("but the first has the form %s, so one person could be stored as two; write all IDs alike, or %s", next.Form, declareForm)
+		if stored.IsSettled() {
+			return stored, fmt.Errorf("this dataset is from before release 0.4, so give --id-form once, with the form that its earlier loads' IDs had; "+
+				"this file's first ID has the form '%s'", next.Form)
+		}
+	}
+	for _, outline := range outlines {
+		if seen := d.sightings[outline]; !speller.fits(parseForms(next.Form), seen.written, seen.spelled) {
+			return stored, fmt.Errorf("%s: the ID is %.80q, %w", seen.in.where(seen.line), seen.written, misfit)
+		}
+	}
+	return next, nil
+}
