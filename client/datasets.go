@@ -29,7 +29,10 @@ func ReadSchema(path string) (*Schema, error) { return schema.ReadFile(path) }
 
 // CreateDataset creates an empty dataset.
 func (c *Client) CreateDataset(ctx context.Context, schema *Schema) (Dataset, error) {
-	return order[Dataset](ctx, c, request{method: http.MethodPost, path: "/v1/datasets", body: schema})
+	if err := schema.CheckSize(); err != nil {
+		return Dataset{}, err
+	}
+	return order[Dataset](ctx, c, request{method: http.MethodPost, path: "/v1/datasets", body: schema.Pack()})
 }
 
 // Datasets lists every dataset.

@@ -98,7 +98,8 @@ const (
 	NoQuotes        = table.NoQuotes
 )
 
-// Midnight says what a timestamp such as 2026-12-01T00:00:00Z means.
+// Midnight says what a timestamp such as 2026-12-01T00:00:00Z means. Besides the constants,
+// it may name a zone, such as Europe/Berlin, whose midnights stand for dates.
 type Midnight = ingest.Midnight
 
 // The meanings.

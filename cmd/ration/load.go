@@ -51,7 +51,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.BoolVar(&options.AllowBadValues, "allow-bad-values", false, "store undeclared values as NULL, and go on however many are bad")
 	flags.BoolVar(&options.Multiline, "multiline", false, "let quoted fields hold line breaks")
 	flags.StringVar((*string)(&options.Quotes), "quotes", "", "`backslash` for a file that writes \\\" in a field, or none for one that quotes nothing")
-	flags.StringVar((*string)(&options.Midnight), "midnight", "", "`date` or instant, for timestamps such as 2026-12-01T00:00:00Z")
+	flags.StringVar((*string)(&options.Midnight), "midnight", "", "`date`, instant, or the zone whose midnights stand for dates, for timestamps such as 2026-12-01T00:00:00Z")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "read the file and report on it, but load nothing")
 	flags.StringVar(&options.Resume, "resume", "", "`ID` that this command printed when its outcome was unknown; loads the file only if that try didn't")
 	flags.StringVar(&options.PatientFile, "patients", "", "patient `file` to join, if the schema has patients")

@@ -195,7 +195,7 @@ func (c *Catalog) keepNumbers(ctx context.Context, other *View) error {
 			if view.Dataset(declared.Name) != nil {
 				declared.Name = standInName(dataset.ID, declared.Name)
 			}
-			encoded, err := json.Marshal(&declared)
+			encoded, err := json.Marshal(declared.Pack())
 			if err != nil {
 				return err
 			}

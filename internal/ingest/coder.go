@@ -32,8 +32,7 @@ type coder struct {
 	rows, coded int64         // all that it saw, and those whose fields it read
 	recent      []recentCodes // for each field
 
-	midnightsOn    map[day.Day]*midnights // of the day's column, by the date as written; those after the day after the last are one
-	otherMidnights map[fieldOn]*midnights // of the other dates
+	midnightsOn map[fieldOn]*midnights
 
 	// findings has an entry for each field, then each of the schema's columns
 	// (used by the derived ones), and last for whole rows.
@@ -48,16 +47,15 @@ type coder struct {
 
 func newCoder(plan *plan, layout *layout) *coder {
 	c := &coder{
-		plan:           plan,
-		layout:         layout,
-		typed:          numberReader{mark: '.'},
-		ids:            plan.speller(layout),
-		sightings:      sightings{},
-		habits:         newHabits(layout),
-		midnightsOn:    map[day.Day]*midnights{},
-		otherMidnights: map[fieldOn]*midnights{},
-		recent:         make([]recentCodes, len(layout.fields)),
-		vectors:        make([][]uint32, len(layout.fields)),
+		plan:        plan,
+		layout:      layout,
+		typed:       numberReader{mark: '.'},
+		ids:         plan.speller(layout),
+		sightings:   sightings{},
+		habits:      newHabits(layout),
+		midnightsOn: map[fieldOn]*midnights{},
+		recent:      make([]recentCodes, len(layout.fields)),
+		vectors:     make([][]uint32, len(layout.fields)),
 	}
 	for _, field := range layout.fields {
 		c.findings = append(c.findings, findings{column: field.header})
@@ -200,40 +198,26 @@ func (c *coder) date(position int, text []byte, line int64) (uint32, Problem, er
 	if err != nil {
 		reading, err = f.readDate(plainText(text))
 	}
+	if errors.Is(err, dates.ErrUnreadable) && f.yearAlone {
+		if year, _ := strconv.Atoi(string(cutZeroFraction(text))); year >= 1000 && year <= 9999 {
+			reading, err = dates.Reading{Day: day.Date(year, 1, 1)}, nil
+		}
+	}
 	switch err {
 	case nil:
-		if !reading.Zoned {
+		switch {
+		case slices.Contains(f.missingDates, reading.Day) || reading.Zoned && slices.Contains(f.missingDates, reading.Written):
+			return noDate, 0, nil
+		case (position > 0 || c.layout.ofPatients) && isPlaceholder(reading.Day):
+			return noDate, Unreadable, nil
+		case !reading.Zoned:
 			return uint32(reading.Day), 0, nil
-		}
-		if c.plan.schema.Day.IsMachinesZone() {
+		case c.plan.schema.Day.IsMachinesZone():
 			return 0, 0, fmt.Errorf("%s is %q, and this dataset's zone, %s, is another on each machine; export local times without an offset",
 				f.header, text, c.plan.schema.Day.Zone)
 		}
-		moves := reading.Midnight && reading.Written != reading.Day
-		if days := c.plan.options.Days; position > 0 || c.layout.ofPatients {
-			c.midnights[position].note(reading.Midnight, moves, line, f.header, text)
-			on := fieldOn{position, reading.Written}
-			if c.otherMidnights[on] == nil {
-				c.otherMidnights[on] = &midnights{}
-			}
-			c.otherMidnights[on].note(reading.Midnight, moves, line, f.header, text)
-		} else if written := min(reading.Written, days.Last+2); written >= days.First {
-			if c.midnightsOn[written] == nil {
-				c.midnightsOn[written] = &midnights{}
-			}
-			c.midnightsOn[written].note(reading.Midnight, moves, line, f.header, text)
-			if written <= days.Last+1 { // the next midnight may move to the last day
-				c.midnights[position].note(reading.Midnight, moves, line, f.header, text)
-			}
-		}
-		if moves && c.plan.options.Midnight == MidnightIsDate {
-			return uint32(reading.Written), 0, nil
-		}
-		return uint32(reading.Day), 0, nil
+		return uint32(c.dayOfInstant(position, reading, text, line)), 0, nil
 	case dates.ErrUnreadable:
-		if year, err := strconv.Atoi(string(cutZeroFraction(text))); f.yearAlone && err == nil && year >= 1000 && year <= 9999 {
-			return uint32(day.Date(year, 1, 1)), 0, nil
-		}
 		return noDate, whyNull(text), nil
 	case dates.ErrAmbiguous, dates.ErrSwapped:
 		return 0, 0, fmt.Errorf("%s is %q, and %w; give %s MM/DD/YYYY or DD/MM/YYYY, or put that format in the schema",

@@ -119,18 +119,18 @@ func TestParquetsMidnightsAreInTheColumnsZone(t *testing.T) {
 func TestRealTimesOfOtherDaysHideNoMidnights(t *testing.T) {
 	s := testSchema(t, "")
 	for _, other := range []string{"2026-11", "2026-12"} {
-		times := repeated("%d,"+other+"-20T15:00:00Z") + repeated("%d,"+other+"-21T15:00:00Z")
+		times := repeated("%d,"+other+"-20T15:10:00Z") + repeated("%d,"+other+"-21T15:10:00Z")
 		path := write(t, "id,date\n"+repeated("%d,2026-12-01T00:00:00Z")+times)
 		_, _, err := readDays(s, path, Options{Days: december})
 		expectError(t, err, "give --midnight date")
 		expectTwin(t, s, path, Options{Midnight: MidnightIsDate}, "id,date\n"+repeated("%d,2026-12-01")+times)
 	}
-	evening := "id,date\n" + repeated("%d,2026-12-04T15:00:00Z") + "1,2026-12-05T00:00:00Z\n"
+	evening := "id,date\n" + repeated("%d,2026-12-04T15:10:00Z") + "1,2026-12-05T00:00:00Z\n"
 	expectTwin(t, s, write(t, evening), Options{}, "id,date\n"+repeated("%d,2026-12-04")+"1,2026-12-04\n")
 }
 
 func TestSoundMidnightsAreNotJudgedByAnotherFileOrAPartOfADate(t *testing.T) {
-	s, times := testSchema(t, ""), repeated("%d,2026-12-04T15:00:00Z")+repeated("1%d,2026-12-04T16:00:00Z")
+	s, times := testSchema(t, ""), repeated("%d,2026-12-04T15:10:00Z")+repeated("1%d,2026-12-04T16:10:00Z")
 	evening, days := write(t, "id,date\n"+times+repeated("2%d,2026-12-05T00:00:00Z")), day.Range{First: december.First, Last: december.First + 3}
 	if _, _, err := readDays(s, evening, Options{Days: days}); err != nil {
 		t.Errorf("a last slot at midnight UTC: %v", err)
@@ -144,7 +144,7 @@ func TestSoundMidnightsAreNotJudgedByAnotherFileOrAPartOfADate(t *testing.T) {
 func TestAFileThatChangesBetweenDatesAndTimesMovesNoVisit(t *testing.T) {
 	s, days := testSchema(t, ""), day.Range{First: december.First, Last: december.First + 3}
 	dates := func(date string) string { return repeated("%d,2026-12-" + date + "T00:00:00Z") }
-	times := repeated("%d,2026-12-04T15:00:00Z") + repeated("1%d,2026-12-04T16:00:00Z")
+	times := repeated("%d,2026-12-04T15:10:00Z") + repeated("1%d,2026-12-04T16:10:00Z")
 	_, _, err := readDays(s, write(t, "id,date\n"+times+dates("05")+dates("06")), Options{Days: days})
 	expectError(t, err, "give --midnight date")
 	mixed := "id,date\n" + dates("01") + dates("02") + dates("03") + times + "99,2026-12-04T00:00:00Z\n"
@@ -172,7 +172,7 @@ func TestMidnightsThatStayOnTheirDateAreNoRealTimes(t *testing.T) {
 func TestTheZonesOwnMidnightsMakeNoDateOfARealTime(t *testing.T) {
 	s := testSchema(t, "")
 	dates := repeated("%d,2026-12-02T00:00:00-05:00")
-	path := write(t, "id,date\n"+dates+"98,2026-12-02T15:00:00Z\n99,2026-12-03T00:00:00Z\n")
+	path := write(t, "id,date\n"+dates+"98,2026-12-02T15:10:00Z\n99,2026-12-03T00:00:00Z\n")
 	expectTwin(t, s, path, Options{}, "id,date\n"+repeated("%d,2026-12-02")+"98,2026-12-02\n99,2026-12-02\n")
 	_, _, err := readDays(s, path, Options{Days: december, Midnight: MidnightIsDate})
 	expectError(t, err, "among real times")
@@ -180,7 +180,7 @@ func TestTheZonesOwnMidnightsMakeNoDateOfARealTime(t *testing.T) {
 
 func TestRealTimesHideNoMidnightsOfASecondDate(t *testing.T) {
 	s := testSchema(t, "columns: {stay: {type: integer, min: 0, max: 9, days_between: [date, left]}}")
-	times := "id,date,left\n" + repeated("%d,2026-12-02,2026-12-06T15:00:00Z") + repeated("1%d,2026-12-02,2026-12-07T15:00:00Z")
+	times := "id,date,left\n" + repeated("%d,2026-12-02,2026-12-06T15:10:00Z") + repeated("1%d,2026-12-02,2026-12-07T15:10:00Z")
 	path := write(t, times+repeated("%d,2026-12-01,2026-12-05T00:00:00Z"))
 	_, _, err := readDays(s, path, Options{Days: december})
 	expectError(t, err, `line 22: left is "2026-12-05T00:00:00Z", and most of that date is at midnight`)

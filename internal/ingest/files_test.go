@@ -71,7 +71,7 @@ func TestParquetFromOtherWriters(t *testing.T) {
 		clean += fmt.Sprintf("%d,2026-12-0%d,%s\n", i*2654435761%(1<<32)-1<<31, 1+i%3, x)
 	}
 	for _, name := range []string{"duckdb-v2", "fastparquet-int96", "arrow-int96-zoned", "arrow-lz4-float16"} {
-		expectTwin(t, testSchema(t, smallNumber), "testdata/"+name+".parquet", Options{}, clean)
+		expectTwin(t, testSchema(t, smallNumber), "testdata/"+name+".parquet", Options{Midnight: MidnightIsInstant}, clean)
 	}
 }
 
@@ -148,7 +148,7 @@ func TestAFolderIsOneTable(t *testing.T) {
 func TestAnEncodingIsNamedAndAccentsMatch(t *testing.T) {
 	s := testSchema(t, "columns: {town: {type: category, values: [Z\u00fcrich, Gene\u0300ve]}, "+
 		"cost: {type: integer, min: 0, max: 9}}")
-	s.Unit.IDForm = "<letters>|<number>"
+	s.Unit.IDForm = "<any>"
 	const clean = "id,date,town,cost\njos\u00e9,2026-12-01,Z\u00fcrich,5\nx,2026-12-01,Gene\u0300ve,5\n"
 	const excel = "id,date,town,cost\njos\xe9,2026-12-01,Z\xfcrich,5\nx,2026-12-01,Gen\xe8ve,5 \x80\n"
 	expectTwin(t, s, write(t, strings.ReplaceAll(clean, "\u00fc", "u\u0308")), Options{}, clean)

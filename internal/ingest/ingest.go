@@ -49,7 +49,8 @@ type Options struct {
 	Progress func(readBytes, sizeBytes int64)
 }
 
-// Midnight says what a timestamp such as 2026-12-01T00:00:00Z means.
+// Midnight says what a timestamp such as 2026-12-01T00:00:00Z means. Besides the constants,
+// it may name a zone, such as Europe/Berlin, whose midnights stand for dates.
 type Midnight string
 
 // The meanings.

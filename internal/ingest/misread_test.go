@@ -120,7 +120,7 @@ func TestAZoneMustMeanTheSameOnEveryMachine(t *testing.T) {
 
 func TestMidnightsAreDatesOnlyInAColumnOfThem(t *testing.T) {
 	s := testSchema(t, "columns: {age: {type: integer, min: 0, max: 99, years_between: [born, date]}}")
-	text := "id,date,born\n" + repeated("%d,2026-12-01T15:00:00Z,1980-06-15T00:00:00Z")
+	text := "id,date,born\n" + repeated("%d,2026-12-01T15:10:00Z,1980-06-15T00:00:00Z")
 	options := Options{Days: december, Midnight: MidnightIsDate}
 	if _, _, err := readDays(s, write(t, text), options); err != nil {
 		t.Error(err)
@@ -198,11 +198,11 @@ func TestAnExportAndItsCorrectedCopyStopALoadOfOneRowADay(t *testing.T) {
 	expectError(t, err, "in another part too")
 }
 
-func TestNoSchemaSettingIsAdvisedForDates(t *testing.T) {
+func TestOnlyMissingIsAdvisedForDates(t *testing.T) {
 	s := testSchema(t, "columns: {age: {type: integer, min: 0, max: 110, years_between: [born, date]}}")
 	for _, born := range []string{"1900-01-01", "unknown"} {
 		_, _, err := readDays(s, write(t, "id,date,born\n"+repeated("%d,2026-12-01,"+born)), Options{Days: december})
-		if expectError(t, err, " the file, or give"); strings.Contains(err.Error(), "schema") {
+		if expectError(t, err, "that date in missing"); strings.Contains(err.Error(), "map or other") {
 			t.Error(err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/dchest/siphash"
 	"golang.org/x/text/encoding"
@@ -15,9 +16,11 @@ import (
 	"golang.org/x/text/encoding/ianaindex"
 	"golang.org/x/text/encoding/unicode"
 
+	"ration/internal/day"
 	"ration/internal/ingest/table"
 	"ration/internal/schema"
 	"ration/internal/schema/dates"
+	"ration/internal/schema/zones"
 )
 
 // A plan says where each of the schema's columns comes from.
@@ -27,6 +30,8 @@ type plan struct {
 	hashKey [2]uint64
 	ids     IDForm // as of this load; its Form is empty if the load has to settle it
 	forms   []form // ids.Form, parsed
+
+	midnightZone *time.Location // if Options.Midnight names one
 
 	visits   layout // its first field is the day
 	patients layout
@@ -55,9 +60,10 @@ type field struct {
 	vocabulary
 	nullable bool // of the column, or of the one that is derived from the date
 
-	dates     *dates.Parser
-	ownDates  *dates.Parser // in the column's format, where a flag gives another
-	yearAlone bool          // a bare year stands for its 1 January
+	dates        *dates.Parser
+	ownDates     *dates.Parser // in the column's format, where a flag gives another
+	missingDates []day.Day     // those that the schema lists for none
+	yearAlone    bool          // a bare year stands for its 1 January
 }
 
 // An input names a field.
@@ -76,8 +82,6 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 		return nil, fmt.Errorf("--int96 is utc or local, not %q", options.INT96)
 	case options.Quotes != "" && options.Quotes != table.BackslashQuotes && options.Quotes != table.NoQuotes:
 		return nil, fmt.Errorf("--quotes is backslash or none, not %q", options.Quotes)
-	case options.Midnight != "" && options.Midnight != MidnightIsDate && options.Midnight != MidnightIsInstant:
-		return nil, fmt.Errorf("--midnight is date or instant, not %q", options.Midnight)
 	case s.PatientKey != "" && options.PatientFile == "":
 		return nil, fmt.Errorf("%s takes columns from a patient file; name it with --patients", s.Name)
 	case s.PatientKey == "" && options.PatientFile != "":
@@ -96,6 +100,11 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 	var err error
 	if p.ids, err = p.declareIDs(options.IDForm); err != nil {
 		return nil, err
+	}
+	if given := options.Midnight; given != "" && given != MidnightIsDate && given != MidnightIsInstant {
+		if p.midnightZone, err = zones.Load(string(given)); err != nil {
+			return nil, fmt.Errorf("--midnight is date, instant or a zone such as Europe/Berlin, not %q", given)
+		}
 	}
 	p.forms = parseForms(p.ids.Form)
 	if p.visits.encoding, err = findEncoding(options.Encoding); err != nil {
@@ -127,7 +136,7 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 			case !column.Derived():
 				from = p.add(source, field{column: column, vocabulary: newVocabulary(column, ignoreCase), nullable: column.Nullable})
 			case !isDay(source):
-				date := field{nullable: column.Nullable, yearAlone: position == 0 && len(column.YearsBetween) > 0}
+				date := field{nullable: column.Nullable, yearAlone: position == 0 && len(column.YearsBetween) > 0, missingDates: column.MissingDates()}
 				if date.dates, date.ownDates, err = p.dateParsers(column, source); err != nil {
 					return nil, err
 				}

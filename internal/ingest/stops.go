@@ -23,7 +23,7 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 	nulls := map[int]int64{}
 	for _, finding := range findings {
 		what, advice, among := "", "", selected
-		// Dates, and the columns that are derived from them, have no settings for other values.
+		// Dates, and the columns that are derived from them, have no map or other.
 		orSchema := func(settings string) string {
 			if finding.subject >= len(l.fields) || l.fields[finding.subject].column == nil {
 				return ""
@@ -39,6 +39,9 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 			what, advice = "a patient who is not in the patient file", "check that file and its key"
 		case Unreadable:
 			what, advice = "an unreadable "+finding.Column, "correct the file"+orSchema("missing, map or other")
+			if l.fields[finding.subject].column == nil {
+				what, advice = what+", or a date that looks like a code for no value", advice+", use a new dataset whose schema lists that date in missing"
+			}
 		case MissingCode:
 			what = "a " + finding.Column + " that is out of bounds and looks like a code for no value"
 			advice = "leave such fields empty in the file" + orSchema("missing")

@@ -144,7 +144,7 @@ func TestTrialsCountWhatOtherLimitsWouldDrop(t *testing.T) {
 
 func TestOneFileOfMidnightsInAFolderStopsTheLoad(t *testing.T) {
 	folder := writeFolder(t, map[string]string{
-		"a.csv": "id,date\n" + repeated("%d,2026-12-04T15:00:00Z"), "b.csv": "id,date\n1,2026-12-02T00:00:00Z\n",
+		"a.csv": "id,date\n" + repeated("%d,2026-12-04T15:10:00Z"), "b.csv": "id,date\n1,2026-12-02T00:00:00Z\n",
 	})
 	_, _, err := readDays(testSchema(t, ""), folder, Options{Days: december})
 	expectError(t, err, "line 2 of b.csv: date is")

@@ -75,8 +75,8 @@ func (v *visitCoder) selectDays() (err error) {
 	v.selected, v.dayOfRow = v.selected[:0], v.dayOfRow[:0]
 	var date uint32
 	for row, text := range texts {
-		// Timestamps with an offset are all counted, for checkMidnights.
-		if row == 0 || date == noDate || v.midnights[0].zoned > 0 || !bytes.Equal(text, texts[row-1]) {
+		// Timestamps with an offset are all counted, for checkDaysOfMidnights.
+		if row == 0 || date == noDate || v.midnights[0].all > 0 || !bytes.Equal(text, texts[row-1]) {
 			var problem Problem
 			date, problem, err = v.date(0, text, v.batch.Lines[row])
 			if problem == Unreadable {
@@ -170,10 +170,13 @@ func (v *visitCoder) vector(from input) []uint32 {
 	return v.vectors[from.field]
 }
 
-// isPlaceholder reports whether a date is one that databases write for none, such as 1900-01-01 or 9999-12-31.
+// isPlaceholder reports whether a date is one that programs write for none: the start of their calendar,
+// such as 1900-01-01, 1899-12-30 or 1753-01-01, or a far end such as 2099-12-31 or 9999-12-31.
 func isPlaceholder(date day.Day) bool {
-	return date <= day.Date(1900, 1, 1) || date >= day.Date(9999, 1, 1)
+	return date < earliestRealDate || date >= latestRealDate || date > startOf1900-4 && date <= startOf1900
 }
+
+var earliestRealDate, startOf1900, latestRealDate = day.Date(1860, 1, 1), day.Date(1900, 1, 1), day.Date(2099, 1, 1)
 
 // derive computes the column at a position in the schema from its two dates.
 func (v *visitCoder) derive(position int, from, to []uint32) {
@@ -189,7 +192,7 @@ func (v *visitCoder) derive(position int, from, to []uint32) {
 		}
 		code, problem := clamp(column, value)
 		if problem != 0 {
-			if value < 0 && column.Min >= 0 || isPlaceholder(day.Day(from[i])) || isPlaceholder(day.Day(to[i])) {
+			if value < 0 && column.Min >= 0 {
 				problem = MissingCode
 			}
 			v.findings[len(v.layout.fields)+position].note(problem, v.lines[i], strconv.AppendInt(nil, value, 10))

@@ -29,6 +29,8 @@ type Column struct {
 	Places int   `json:"places,omitempty"`
 
 	Values []string `json:"values,omitempty"`
+	// ValuesOf names an earlier column that has the same values. Only a Packed schema has it.
+	ValuesOf string `json:"values_of,omitempty"`
 
 	// Nullable gives the column a NULL group in GROUP BY.
 	Nullable bool `json:"nullable,omitempty"`

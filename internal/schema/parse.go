@@ -56,15 +56,12 @@ type parser struct {
 }
 
 func parse(text []byte, readFile func(string) ([]byte, error)) (*Schema, error) {
-	var document yaml.Node
-	if err := yaml.Unmarshal(text, &document); err != nil {
+	document, err := readDocument(text)
+	if err != nil {
 		return nil, err
 	}
-	if len(document.Content) == 0 {
-		return nil, errors.New("the schema is empty; `ration dataset draft FILE` writes one to start from")
-	}
 	p := &parser{readFile: readFile}
-	top := p.fields(document.Content[0], "the schema", "name cap unit day", "unlock patients columns")
+	top := p.fields(document, "the schema", "name cap unit day", "unlock patients columns")
 	day := p.fields(top["day"], "day", "column", "zone format source")
 	schema := &Schema{
 		Name:       p.name(top["name"]),
@@ -79,10 +76,10 @@ func parse(text []byte, readFile func(string) ([]byte, error)) (*Schema, error) 
 		schema.Columns = append(schema.Columns, p.column(pair[0], pair[1]))
 	}
 	if p.err != nil {
-		return nil, p.err
+		return nil, explainTypography(text, p.err)
 	}
 	if err := schema.Validate(); err != nil {
-		return nil, err
+		return nil, explainTypography(text, err)
 	}
 	return schema, nil
 }
@@ -140,7 +137,14 @@ func (p *parser) column(name, node *yaml.Node) Column {
 		if column.Map == nil {
 			column.Map = map[string]string{}
 		}
-		column.Map[p.text(pair[0])] = p.valueOrNull(pair[1])
+		text := p.text(pair[0])
+		if _, taken := column.Map[text]; taken || slices.Contains(column.Missing, text) {
+			p.fail(pair[0], "%s gives %q twice in map and missing; remove one", what, text)
+		}
+		if isLeftEmpty(pair[1]) {
+			p.fail(pair[0], `%s maps %q to nothing; write TEXT: VALUE or TEXT: null, with a space after the colon, and quote a text that has a comma`, what, text)
+		}
+		column.Map[text] = p.valueOrNull(pair[1])
 	}
 	if other := fields["other"]; other != nil {
 		column.Other = new(p.valueOrNull(other))
@@ -199,7 +203,7 @@ func (p *parser) resolve(node *yaml.Node, kind yaml.Kind, wanted string) *yaml.N
 	if node.Alias != nil {
 		node = node.Alias
 	}
-	if node.Kind == yaml.ScalarNode && node.Tag == "!!null" && node.Value == "" {
+	if isLeftEmpty(node) {
 		return nil
 	}
 	if node.Kind != kind {
@@ -231,6 +235,9 @@ func (p *parser) fields(node *yaml.Node, what, required, optional string) map[st
 		}
 		if fields[key.Value] != nil {
 			p.fail(key, "%s gives %s twice; remove one", what, key.Value)
+		}
+		if isLeftEmpty(pair[1]) && key.Value != "columns" {
+			p.fail(key, "%s gives %s no value; write one, or remove the setting", what, key.Value)
 		}
 		fields[key.Value] = pair[1]
 	}

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"strings"
 	"time"
-	_ "time/tzdata" // a zone must mean the same on a machine without zone files
 	"unicode/utf8"
 
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/schema/dates"
+	"ration/internal/schema/zones"
 )
 
 // Limits on a schema.
@@ -69,8 +69,7 @@ func (s *Schema) Validate() error {
 
 // ValidateNew is Validate for a dataset that is about to be created.
 func (s *Schema) ValidateNew() error {
-	// Every name in the IANA database starts with a capital. A machine's folder of zones has others too.
-	if zone := s.Day.Zone; zone == "" || zone[0] < 'A' || zone[0] > 'Z' {
+	if _, err := zones.Load(s.Day.Zone); err != nil {
 		return s.Day.errZone()
 	}
 	if s.Unit.ProtectsPatient() && s.Unit.Burst == s.Unit.DaysPerYear {
@@ -81,6 +80,9 @@ func (s *Schema) ValidateNew() error {
 		return errors.New(`the unit must say what the cap protects. With "days_per_year: 24", the cap is for a whole year of a ` +
 			`patient's history, and at most that many of their days in a year are kept. With "protect: day", it is only for a ` +
 			`patient's rows of one day: answers cost far less, but somebody who comes often is hardly protected`)
+	}
+	if err := s.CheckSize(); err != nil {
+		return err
 	}
 	return s.Validate()
 }
@@ -151,7 +153,10 @@ func (d Day) location() (*time.Location, error) {
 	if d.IsMachinesZone() {
 		return time.Local, nil // not every machine has the link
 	}
-	return time.LoadLocation(d.Zone)
+	if zone, err := zones.Load(d.Zone); err == nil {
+		return zone, nil
+	}
+	return time.LoadLocation(d.Zone) // releases up to 0.2 took any name that the machine had, such as posix/Japan
 }
 
 // Today returns the present day in d's zone, which is valid.
@@ -216,8 +221,10 @@ func (c *Column) validateMapping() error {
 		return errors.New("only a category has ignore_case")
 	case len(c.Missing)+len(c.Map) == 0 && c.Other == nil:
 		return nil
-	case c.Derived():
-		return errors.New("a column derived from two dates has no missing, map or other")
+	case c.Derived() && (len(c.Map) > 0 || c.Other != nil):
+		return errors.New("a column derived from two dates has no map or other")
+	case c.Derived() && len(c.MissingDates()) < len(c.Missing):
+		return errors.New("in a column derived from two dates, missing lists dates such as 1900-01-01")
 	case len(c.Missing)+len(c.Map) > MaxValues:
 		return fmt.Errorf("missing and map list more than %d texts", MaxValues)
 	}
@@ -246,6 +253,23 @@ func (c *Column) Sources() []string {
 		return []string{c.Source}
 	}
 	return []string{c.Name}
+}
+
+// MissingDates returns the dates that stand for no date in a derived column.
+func (c *Column) MissingDates() (missing []day.Day) {
+	for _, text := range c.Missing {
+		if date, err := time.Parse(time.DateOnly, text); err == nil {
+			missing = append(missing, day.Of(date))
+		}
+	}
+	return missing
+}
+
+// NeedsRelease040 reports whether s has something that a node of release 0.3 would drop or refuse.
+func (s *Schema) NeedsRelease040() bool {
+	return s.Unit.IDForm != "" || slices.ContainsFunc(s.Pack().Columns, func(c Column) bool {
+		return c.ValuesOf != "" || c.Derived() && len(c.Missing) > 0
+	})
 }
 
 // Derived reports whether c is computed from two dates.

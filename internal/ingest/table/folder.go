@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sort"
 	"strings"
@@ -81,8 +83,7 @@ func (f *File) listFolder() error {
 		if err != nil {
 			return err
 		}
-		// Spark writes an empty CSV part for a task without rows. Parquet always has a footer.
-		if info.Size() > 0 || strings.HasSuffix(base, ".parquet") {
+		if !isEmptyPart(filepath.Join(f.path, name), info.Size()) {
 			f.members = append(f.members, member{name: name})
 			f.size += info.Size()
 		}
@@ -92,6 +93,29 @@ func (f *File) listFolder() error {
 		return errors.New("the folder has no files")
 	}
 	return err
+}
+
+var plainTextName = regexp.MustCompile(`(?i)^(|\.([ctp]sv|txt|tab|dat))$`)
+
+// isEmptyPart reports whether a file is whole and holds no text, as Spark's part for a task without rows does.
+// Only plain text can be whole at zero bytes: every other format has a header.
+func isEmptyPart(path string, size int64) bool {
+	const mostBytes = 4 << 10 // that nothing takes when compressed
+	if size == 0 || size > mostBytes {
+		return size == 0 && plainTextName.MatchString(filepath.Ext(path))
+	}
+	packed, err := os.ReadFile(path)
+	if err != nil {
+		return false
+	}
+	probe := part{closeUnpacker: func() {}}
+	text, err := probe.unpack(bytes.NewReader(packed), packed[:min(len(packed), magicBytes)])
+	if err != nil {
+		return false
+	}
+	defer probe.closeUnpacker()
+	length, ended, _ := fill(text, make([]byte, 1))
+	return length == 0 && ended
 }
 
 // checkTransaction reads the notes that Databricks leaves beside its parts. Its own reader

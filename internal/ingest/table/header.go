@@ -31,7 +31,7 @@ type header struct {
 func (p *part) findHeader(head []byte) (header, error) {
 	rows, wanted := firstRows(head, p.options.Quotes), p.options.Wanted
 	if len(rows) == 0 {
-		return header{}, errors.New("the file is empty; it needs at least a header")
+		return header{}, errors.New("the file is empty; it needs at least a header, so copy or export it again")
 	}
 	if len(wanted) == 0 {
 		p.top = topRows(rows)

@@ -110,7 +110,7 @@ func (p *part) unpack(raw io.Reader, magic []byte) (io.Reader, error) {
 		}
 		p.closeUnpacker = unpacked.Close
 		return unpacked, nil
-	case bytes.HasPrefix(magic, []byte("BZh")) && bytes.HasSuffix(magic, []byte("1AY&SY")):
+	case bytes.HasPrefix(magic, []byte("BZh")) && (bytes.HasSuffix(magic, []byte("1AY&SY")) || bytes.HasSuffix(magic, []byte("\x17rE8P\x90"))):
 		return bzip2.NewReader(raw), nil
 	}
 	return raw, nil

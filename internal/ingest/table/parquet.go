@@ -82,7 +82,7 @@ func newSource(file *parquet.File, column *parquet.Column, clock Clock) (source,
 		}
 	}
 	isDuration, zone := arrowType(file, column.Name())
-	if isDuration {
+	if isDuration || isNotedAsDuration(file, column.Name()) {
 		return source{}, fmt.Errorf("column %s holds durations, whose unit a schema can't give; "+
 			"export it as a number of minutes, hours or days", column.Name())
 	}

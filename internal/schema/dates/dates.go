@@ -55,6 +55,7 @@ type Reading struct {
 	// Programs that have no type for dates store one in that way, and mean Written.
 	Zoned, Midnight bool
 	Written         day.Day
+	UnixSeconds     int64 // if Zoned
 }
 
 // Parse returns the day of text in the parser's zone.
@@ -84,8 +85,8 @@ func (p *Parser) Read(text []byte) (Reading, error) {
 		case err != nil:
 			return Reading{}, err
 		case clock.zoned:
-			local := p.Instant(int64(date)*secondsPerDay + int64(clock.seconds-clock.offsetSeconds))
-			return Reading{Day: local, Zoned: true, Midnight: clock.seconds == 0, Written: date}, nil
+			instant := int64(date)*secondsPerDay + int64(clock.seconds-clock.offsetSeconds)
+			return Reading{Day: p.Instant(instant), Zoned: true, Midnight: clock.seconds == 0, Written: date, UnixSeconds: instant}, nil
 		}
 		return Reading{Day: date + day.Day(clock.seconds/secondsPerDay)}, nil
 	}

@@ -41,9 +41,15 @@ func (s *Server) addDatasetRoutes() {
 	}, s.listHolds)
 }
 
-func (s *Server) createDataset(c *call, declared schema.Schema) (apitypes.Dataset, error) {
+func (s *Server) createDataset(c *call, packed schema.Packed) (apitypes.Dataset, error) {
+	declared := packed.Unpack()
 	if err := declared.ValidateNew(); err != nil {
 		return apitypes.Dataset{}, badRequest("bad_schema", "%v", err)
+	}
+	if declared.NeedsRelease040() && !s.Catalog.View().Allows(catalog.Release040) {
+		return apitypes.Dataset{}, &catalog.Error{
+			Code: catalog.CodeUpgrading, Message: `this schema needs release 0.4.0 on every node: finish the upgrade, which "ration status" shows`,
+		}
 	}
 	settings := budget.DefaultSettings()
 	settings.Immediate = declared.Unlock == schema.Immediate

@@ -78,6 +78,9 @@ func newClusterWith(t *testing.T, unit string) *cluster {
 		t.Cleanup(server.Close)
 		c.stores, c.urls = append(c.stores, store), append(c.urls, server.URL)
 	}
+	if !strings.Contains(unit, "id_form") {
+		unit += ", id_form: <any>"
+	}
 	visits, err := schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, ` + unit + `}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 99, nullable: true}}}`))
 	c.check(err)
 	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", visits, budget.DefaultSettings())
@@ -173,10 +176,10 @@ func TestALateRowThatEqualsAStoredOneIsNotGuessedAt(t *testing.T) {
 }
 
 func TestTheFirstLoadFixesTheFormOfIDs(t *testing.T) {
-	c := newCluster(t)
+	c := newClusterWith(t, `protect: day, id_form: ""`)
 	_, err := c.load(t.Context(), 1, false, "17,2020-12-01,1")
 	c.check(err)
-	if _, err := c.load(t.Context(), 1, true, "Patient/17,2020-12-01,2"); err == nil || !strings.Contains(err.Error(), "another form") {
+	if _, err := c.load(t.Context(), 1, true, "Patient/17,2020-12-01,2"); err == nil || !strings.Contains(err.Error(), "have the form <number>") {
 		t.Errorf("got %v", err)
 	}
 	c.expect("[[1]]")
