@@ -183,7 +183,7 @@ func TestRealTimesHideNoMidnightsOfASecondDate(t *testing.T) {
 	times := "id,date,left\n" + repeated("%d,2026-12-02,2026-12-06T15:10:00Z") + repeated("1%d,2026-12-02,2026-12-07T15:10:00Z")
 	path := write(t, times+repeated("%d,2026-12-01,2026-12-05T00:00:00Z"))
 	_, _, err := readDays(s, path, Options{Days: december})
-	expectError(t, err, `line 22: left is "2026-12-05T00:00:00Z", and most of that date is at midnight`)
+	expectError(t, err, `line 22: left is "2026-12-05T00:00:00Z", one of many times at midnight`)
 	expectTwin(t, s, path, Options{Midnight: MidnightIsInstant}, times+repeated("%d,2026-12-01,2026-12-04"))
 	expectTwin(t, s, write(t, times+"1,2026-12-01,2026-12-05T00:00:00Z\n"), Options{}, times+"1,2026-12-01,2026-12-04\n")
 }
