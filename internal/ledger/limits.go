@@ -30,6 +30,7 @@ type Load struct {
 	Deciding   int // jobs between their arrival or grant and their entry
 	Held       int // open holds
 	Unfinished int // charged jobs whose answers are not stored
+	Unvaulted  int // finished jobs whose answers the vault may lack
 	InDoubt    int // open holds whose home does not answer
 	Granted    int // waiting jobs that a pass has found room for, and that have yet to start
 	// OldestHold is the age of the oldest open hold that is not in doubt.

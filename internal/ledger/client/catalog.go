@@ -42,7 +42,7 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	if view.Version <= after {
 		return nil
 	}
-	configure := &pb.Configure{CatalogVersion: view.Version}
+	configure := &pb.Configure{CatalogVersion: view.Version, HasVault: view.Vault != nil}
 	if view.Allows(catalog.Release040) {
 		configure.ReadableFormat = state.FormatV4
 	}

@@ -154,7 +154,7 @@ func (c *Client) tellHome(release *Release, notice *pb.Request) {
 func (c *Client) reportStored(release *Release, stored StoredAnswer) {
 	c.tellHome(release, &pb.Request{Kind: &pb.Request_Stored{Stored: pb.Encode(&pb.Stored{
 		Job: release.Request.key(), Nonce: release.Nonce[:storedNonceBytes],
-		AnswerSha256: stored.SHA256[:], AnswerStripe: uint32(stored.Stripe), AnswerBytes: uint32(stored.Bytes),
+		AnswerSha256: stored.SHA256[:], AnswerStripe: uint32(stored.Stripe), AnswerBytes: uint32(stored.Bytes), InVault: stored.InVault,
 	})}})
 }
 

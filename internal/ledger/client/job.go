@@ -139,6 +139,8 @@ type StoredAnswer struct {
 	SHA256 [sha256.Size]byte
 	Stripe uint16
 	Bytes  int
+	// InVault is set only by a Work, if the vault has the answer too.
+	InVault bool
 }
 
 func (r *Request) message(user *catalog.User) *pb.Job {
@@ -197,7 +199,9 @@ func (r *Release) Elsewhere() bool {
 }
 
 func storedIn(release *pb.Release) *StoredAnswer {
-	return &StoredAnswer{release.ChargedMillis, [sha256.Size]byte(release.AnswerSha256), uint16(release.AnswerStripe), int(release.AnswerBytes)}
+	return &StoredAnswer{
+		Millis: release.ChargedMillis, SHA256: [sha256.Size]byte(release.AnswerSha256), Stripe: uint16(release.AnswerStripe), Bytes: int(release.AnswerBytes),
+	}
 }
 
 func obstacleOf(obstacle *pb.Obstacle) Obstacle {

@@ -159,6 +159,7 @@ func (c *Client) Load() (sum ledger.Load) {
 			sum.Deciding += load.Deciding
 			sum.Held += load.Held
 			sum.Unfinished += load.Unfinished
+			sum.Unvaulted += load.Unvaulted
 			sum.InDoubt += load.InDoubt
 			sum.Granted += load.Granted
 			sum.OldestHold, sum.Unscheduled = max(sum.OldestHold, load.OldestHold), max(sum.Unscheduled, load.Unscheduled)

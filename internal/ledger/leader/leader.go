@@ -169,6 +169,8 @@ func (l *leader) handle(from caller, request *pb.Request) {
 		l.noteUnable(from, request.Unable.Key())
 	case *pb.Request_Abandon:
 		l.abandon(from, request.Abandon.Key())
+	case *pb.Request_Vaulted:
+		l.noteVaulted(from, request.Vaulted)
 	case *pb.Request_Find:
 		l.findJob(from, request.Find.Key())
 	case *pb.Request_Page:

@@ -10,7 +10,7 @@ import (
 func (l *leader) load() ledger.Load {
 	load := ledger.Load{
 		Waiting: l.Waiting(), Deciding: len(l.attempts), Held: l.Held(), Unfinished: l.UnfinishedCount(),
-		InDoubt: len(l.inDoubt), Granted: l.granted.count,
+		InDoubt: len(l.inDoubt), Granted: l.granted.count, Unvaulted: l.UnvaultedCount(),
 	}
 	for _, c := range l.chased {
 		if !c.inDoubt {

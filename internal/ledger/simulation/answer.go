@@ -79,7 +79,7 @@ func (p *process) workOn(release *client.Release) client.Work {
 		publish(client.Answer{JSON: answer, SHA256: hash})
 		t.sleep(t.diskDelay())
 		t.model.answerStore[string(hash[:])] = true
-		end(client.StoredAnswer{Millis: release.ChargedMillis, SHA256: hash, Bytes: len(answer)}, nil)
+		end(client.StoredAnswer{Millis: release.ChargedMillis, SHA256: hash, Bytes: len(answer), InVault: true}, nil)
 	}
 }
 

@@ -21,6 +21,9 @@ func (s *Shard) configure(configure *pb.Configure) {
 		s.fork = configure.Fork
 		s.forgetCatalog(configure.Fork)
 	}
+	if configure.HasVault && s.unvaulted == nil {
+		s.setUnvaulted(&pb.Unvaulted{First: 1, End: 1})
+	}
 	for _, change := range configure.Datasets {
 		d := s.datasets[change.Id]
 		if d == nil {

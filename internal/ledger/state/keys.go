@@ -43,6 +43,7 @@ const (
 	prefixRevocation = 'v' // user → Revocation
 	prefixUnlisted   = 'u' // index shard, from format 3 on a mark and the time, analyst, ID → Listing
 	prefixArrivals   = 'n' // page → Listings, of this home's jobs
+	prefixUnvaulted  = 'z' // → Unvaulted, once there is a vault; 0, number → Record
 	prefixForward    = 'f' // shard, term, sequence → Forward
 )
 

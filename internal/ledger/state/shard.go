@@ -32,6 +32,7 @@ type Shard struct {
 	waiting        waitingJobs
 	records        *records
 	unfinished     unfinishedJobs
+	unvaulted      *pb.Unvaulted // nil while there is no vault
 	listings       listings
 	arrivals       arrivals
 	oldUntold      [][]byte               // as in the Header
@@ -89,6 +90,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	header := pb.Decode[pb.Header](store.Get([]byte{prefixHeader}))
 	s.listings, s.unfinished = newListings(s.records), openUnfinishedJobs(s.records)
 	s.arrivals = openArrivals(store, index, shards, header)
+	s.unvaulted = pb.Decode[pb.Unvaulted](store.Get([]byte{prefixUnvaulted}))
 	if header == nil {
 		return s
 	}
@@ -224,6 +226,8 @@ func (s *Shard) applyCommand(command *pb.Command) (r Result) {
 		r = s.recoverCharges(command.Recover)
 	case *pb.Command_Forwarded:
 		s.markForwarded(command.Forwarded)
+	case *pb.Command_Vaulted:
+		s.markVaulted(command.Vaulted)
 	case *pb.Command_Unlock:
 		s.unlock(command.Unlock)
 	default:

@@ -114,6 +114,9 @@ func (s *Shard) markStored(stored *pb.Stored) {
 	}
 	release.AnswerSha256, release.AnswerBytes, release.AnswerStripe = stored.AnswerSha256, stored.AnswerBytes, stored.AnswerStripe
 	s.markAnswer(&record, job.Place)
+	if !stored.InVault {
+		s.keepUnvaulted(&record)
+	}
 	s.endUnfinished(job, &record)
 }
 
@@ -160,6 +163,9 @@ func (u *unfinishedJobs) checkpoint() {
 // does not count: it may rest for good, and would keep other days' old rows alive.
 func (s *Shard) OldestPin(dataset uint32, days day.Range) uint64 {
 	oldest := s.catalogVersion
+	if s.UnvaultedCount() > 0 {
+		oldest = min(oldest, s.unvaulted.CatalogVersion)
+	}
 	for _, job := range s.unfinished.byKey {
 		overlaps := job.Claim.Dataset == dataset && days.Intersect(job.Claim.Days()).Len() > 0
 		if overlaps && job.catalogVersion < oldest && s.PinsReplacedData(job) {

@@ -347,6 +347,7 @@ type Request struct {
 	//	*Request_Working
 	//	*Request_Unable
 	//	*Request_Abandon
+	//	*Request_Vaulted
 	//	*Request_Check
 	//	*Request_Find
 	//	*Request_Page
@@ -506,6 +507,15 @@ func (x *Request) GetAbandon() *JobKey {
 		}
 	}
 	return nil
+}
+
+func (x *Request) GetVaulted() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Vaulted); ok {
+			return x.Vaulted
+		}
+	}
+	return 0
 }
 
 func (x *Request) GetCheck() *Release {
@@ -693,6 +703,11 @@ type Request_Abandon struct {
 	Abandon *JobKey `protobuf:"bytes,24,opt,name=abandon,proto3,oneof"`
 }
 
+type Request_Vaulted struct {
+	// As in Command. The reply has the next unvaulted jobs.
+	Vaulted uint64 `protobuf:"varint,60,opt,name=vaulted,proto3,oneof"`
+}
+
 type Request_Check struct {
 	// From a home to a node: can it read this stored answer?
 	Check *Release `protobuf:"bytes,25,opt,name=check,proto3,oneof"`
@@ -779,6 +794,8 @@ func (*Request_Working) isRequest_Kind() {}
 func (*Request_Unable) isRequest_Kind() {}
 
 func (*Request_Abandon) isRequest_Kind() {}
+
+func (*Request_Vaulted) isRequest_Kind() {}
 
 func (*Request_Check) isRequest_Kind() {}
 
@@ -1656,6 +1673,8 @@ type Reply struct {
 	Record []byte `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	// The encoded Record that a reused one refers to.
 	Source []byte `protobuf:"bytes,17,opt,name=source,proto3" json:"source,omitempty"`
+	// Encoded Records, each with both its seed and its answer's key. They end before next.
+	Unvaulted [][]byte `protobuf:"bytes,60,rep,name=unvaulted,proto3" json:"unvaulted,omitempty"`
 	// A waiting job's latest obstacle.
 	Obstacle *Obstacle  `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	Listings []*Listing `protobuf:"bytes,5,rep,name=listings,proto3" json:"listings,omitempty"`
@@ -1742,6 +1761,13 @@ func (x *Reply) GetRecord() []byte {
 func (x *Reply) GetSource() []byte {
 	if x != nil {
 		return x.Source
+	}
+	return nil
+}
+
+func (x *Reply) GetUnvaulted() [][]byte {
+	if x != nil {
+		return x.Unvaulted
 	}
 	return nil
 }
@@ -1897,7 +1923,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xac\t\n" +
+	"\x06_shard\"\xc8\t\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x18\n" +
@@ -1910,7 +1936,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x06stored\x18\x14 \x01(\fH\x00R\x06stored\x121\n" +
 	"\aworking\x18\x15 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\aworking\x12/\n" +
 	"\x06unable\x18\x17 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x06unable\x121\n" +
-	"\aabandon\x18\x18 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\aabandon\x12.\n" +
+	"\aabandon\x18\x18 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\aabandon\x12\x1a\n" +
+	"\avaulted\x18< \x01(\x04H\x00R\avaulted\x12.\n" +
 	"\x05check\x18\x19 \x01(\v2\x16.ration.ledger.ReleaseH\x00R\x05check\x12+\n" +
 	"\x04find\x18\a \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x04find\x12)\n" +
 	"\x04page\x18\b \x01(\v2\x13.ration.ledger.PageH\x00R\x04page\x12\x16\n" +
@@ -1990,12 +2017,13 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06doomed\x18\x03 \x03(\x04R\x06doomed\x12\x14\n" +
-	"\x05blind\x18\x04 \x03(\rR\x05blind\"\x81\a\n" +
+	"\x05blind\x18\x04 \x03(\rR\x05blind\"\x9f\a\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
 	"\x06record\x18\x03 \x01(\fR\x06record\x12\x16\n" +
-	"\x06source\x18\x11 \x01(\fR\x06source\x123\n" +
+	"\x06source\x18\x11 \x01(\fR\x06source\x12\x1c\n" +
+	"\tunvaulted\x18< \x03(\fR\tunvaulted\x123\n" +
 	"\bobstacle\x18\x04 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\x122\n" +
 	"\blistings\x18\x05 \x03(\v2\x16.ration.ledger.ListingR\blistings\x12\x12\n" +
 	"\x04next\x18\x06 \x01(\x04R\x04next\x120\n" +
@@ -2155,6 +2183,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 		(*Request_Working)(nil),
 		(*Request_Unable)(nil),
 		(*Request_Abandon)(nil),
+		(*Request_Vaulted)(nil),
 		(*Request_Check)(nil),
 		(*Request_Find)(nil),
 		(*Request_Page)(nil),

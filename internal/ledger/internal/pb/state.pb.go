@@ -2039,6 +2039,7 @@ type Command struct {
 	//	*Command_Forwarded
 	//	*Command_Learn
 	//	*Command_Told
+	//	*Command_Vaulted
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2207,6 +2208,15 @@ func (x *Command) GetTold() *Told {
 	return nil
 }
 
+func (x *Command) GetVaulted() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Vaulted); ok {
+			return x.Vaulted
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -2268,6 +2278,11 @@ type Command_Told struct {
 	Told *Told `protobuf:"bytes,14,opt,name=told,proto3,oneof"`
 }
 
+type Command_Vaulted struct {
+	// The vault has the answers of the unvaulted jobs before this number.
+	Vaulted uint64 `protobuf:"varint,60,opt,name=vaulted,proto3,oneof"`
+}
+
 func (*Command_Decide) isCommand_Kind() {}
 
 func (*Command_End) isCommand_Kind() {}
@@ -2295,6 +2310,8 @@ func (*Command_Forwarded) isCommand_Kind() {}
 func (*Command_Learn) isCommand_Kind() {}
 
 func (*Command_Told) isCommand_Kind() {}
+
+func (*Command_Vaulted) isCommand_Kind() {}
 
 // Decide reuses a release for a job, or charges it, or queues or refuses it.
 type Decide struct {
@@ -2439,6 +2456,7 @@ type Stored struct {
 	AnswerSha256  []byte `protobuf:"bytes,3,opt,name=answer_sha256,json=answerSha256,proto3" json:"answer_sha256,omitempty"`
 	AnswerBytes   uint32 `protobuf:"varint,4,opt,name=answer_bytes,json=answerBytes,proto3" json:"answer_bytes,omitempty"`
 	AnswerStripe  uint32 `protobuf:"varint,5,opt,name=answer_stripe,json=answerStripe,proto3" json:"answer_stripe,omitempty"`
+	InVault       bool   `protobuf:"varint,60,opt,name=in_vault,json=inVault,proto3" json:"in_vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2508,6 +2526,76 @@ func (x *Stored) GetAnswerStripe() uint32 {
 	return 0
 }
 
+func (x *Stored) GetInVault() bool {
+	if x != nil {
+		return x.InVault
+	}
+	return false
+}
+
+// Unvaulted describes the queue of finished jobs whose answers the vault may lack.
+type Unvaulted struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The jobs have the numbers from first to before end.
+	First uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	End   uint64 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	// None was charged under an earlier version of the catalog.
+	CatalogVersion uint64 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Unvaulted) Reset() {
+	*x = Unvaulted{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unvaulted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unvaulted) ProtoMessage() {}
+
+func (x *Unvaulted) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unvaulted.ProtoReflect.Descriptor instead.
+func (*Unvaulted) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Unvaulted) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Unvaulted) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Unvaulted) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
 // End cancels or expires a job that still waits, or abandons one that is unfinished.
 // From format 3 on, a cancellation also binds an ID that has no job yet.
 type End struct {
@@ -2522,7 +2610,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2622,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2635,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *End) GetAnalyst() uint32 {
@@ -2593,7 +2681,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2693,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2706,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Recover) GetDataset() uint32 {
@@ -2661,7 +2749,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2761,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2774,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Forward) GetShard() uint32 {
@@ -2724,7 +2812,7 @@ type LostCharge struct {
 
 func (x *LostCharge) Reset() {
 	*x = LostCharge{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +2824,7 @@ func (x *LostCharge) String() string {
 func (*LostCharge) ProtoMessage() {}
 
 func (x *LostCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +2837,7 @@ func (x *LostCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostCharge.ProtoReflect.Descriptor instead.
 func (*LostCharge) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LostCharge) GetCharge() []byte {
@@ -2783,7 +2871,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2883,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2896,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Resolve) GetAttempt() *Attempt {
@@ -2835,13 +2923,14 @@ type Configure struct {
 	Fork *Fork `protobuf:"bytes,4,opt,name=fork,proto3" json:"fork,omitempty"`
 	// The newest format that every node can read. It is zero before format 4.
 	ReadableFormat uint32 `protobuf:"varint,5,opt,name=readable_format,json=readableFormat,proto3" json:"readable_format,omitempty"`
+	HasVault       bool   `protobuf:"varint,60,opt,name=has_vault,json=hasVault,proto3" json:"has_vault,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2942,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2955,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Configure) GetCatalogVersion() uint64 {
@@ -2904,6 +2993,13 @@ func (x *Configure) GetReadableFormat() uint32 {
 	return 0
 }
 
+func (x *Configure) GetHasVault() bool {
+	if x != nil {
+		return x.HasVault
+	}
+	return false
+}
+
 // Fork has the versions that a history which the catalog has lost may have given out too.
 type Fork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2915,7 +3011,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3023,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3036,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -2970,7 +3066,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3078,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3091,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Revocation) GetUser() uint32 {
@@ -3036,7 +3132,7 @@ type DatasetChange struct {
 
 func (x *DatasetChange) Reset() {
 	*x = DatasetChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3144,7 @@ func (x *DatasetChange) String() string {
 func (*DatasetChange) ProtoMessage() {}
 
 func (x *DatasetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3157,7 @@ func (x *DatasetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetChange.ProtoReflect.Descriptor instead.
 func (*DatasetChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DatasetChange) GetId() uint32 {
@@ -3121,7 +3217,7 @@ type DayChange struct {
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3229,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3242,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -3195,7 +3291,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3303,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3316,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -3411,7 +3507,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"now_millis\x18\x02 \x01(\x03R\tnowMillis\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12!\n" +
 	"\fclock_millis\x18\x04 \x01(\x03R\vclockMillis\x12\x16\n" +
-	"\x06packed\x18\x05 \x01(\fR\x06packed\"\xa4\x05\n" +
+	"\x06packed\x18\x05 \x01(\fR\x06packed\"\xc0\x05\n" +
 	"\aCommand\x12/\n" +
 	"\x06decide\x18\x01 \x01(\v2\x15.ration.ledger.DecideH\x00R\x06decide\x12&\n" +
 	"\x03end\x18\x02 \x01(\v2\x12.ration.ledger.EndH\x00R\x03end\x12)\n" +
@@ -3427,7 +3523,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\arecover\x18\v \x01(\v2\x16.ration.ledger.RecoverH\x00R\arecover\x126\n" +
 	"\tforwarded\x18\f \x01(\v2\x16.ration.ledger.ForwardH\x00R\tforwarded\x12\x16\n" +
 	"\x05learn\x18\r \x01(\fH\x00R\x05learn\x12)\n" +
-	"\x04told\x18\x0e \x01(\v2\x13.ration.ledger.ToldH\x00R\x04toldB\x06\n" +
+	"\x04told\x18\x0e \x01(\v2\x13.ration.ledger.ToldH\x00R\x04told\x12\x1a\n" +
+	"\avaulted\x18< \x01(\x04H\x00R\avaultedB\x06\n" +
 	"\x04kind\"\xbc\x03\n" +
 	"\x06Decide\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x124\n" +
@@ -3443,13 +3540,18 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"unreadable\x18\n" +
 	" \x01(\bR\n" +
 	"unreadable\x12!\n" +
-	"\fheld_version\x18( \x01(\x04R\vheldVersion\"\xb4\x01\n" +
+	"\fheld_version\x18( \x01(\x04R\vheldVersion\"\xcf\x01\n" +
 	"\x06Stored\x12'\n" +
 	"\x03job\x18\x01 \x01(\v2\x15.ration.ledger.JobKeyR\x03job\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12#\n" +
 	"\ranswer_sha256\x18\x03 \x01(\fR\fanswerSha256\x12!\n" +
 	"\fanswer_bytes\x18\x04 \x01(\rR\vanswerBytes\x12#\n" +
-	"\ranswer_stripe\x18\x05 \x01(\rR\fanswerStripe\"\x90\x01\n" +
+	"\ranswer_stripe\x18\x05 \x01(\rR\fanswerStripe\x12\x19\n" +
+	"\bin_vault\x18< \x01(\bR\ainVault\"\\\n" +
+	"\tUnvaulted\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\x12'\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\x90\x01\n" +
 	"\x03End\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12*\n" +
@@ -3471,13 +3573,14 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\bR\x04held\"Y\n" +
 	"\aResolve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\xfd\x01\n" +
+	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\x9a\x02\n" +
 	"\tConfigure\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x128\n" +
 	"\bdatasets\x18\x02 \x03(\v2\x1c.ration.ledger.DatasetChangeR\bdatasets\x12;\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x19.ration.ledger.RevocationR\vrevocations\x12'\n" +
 	"\x04fork\x18\x04 \x01(\v2\x13.ration.ledger.ForkR\x04fork\x12'\n" +
-	"\x0freadable_format\x18\x05 \x01(\rR\x0ereadableFormat\"6\n" +
+	"\x0freadable_format\x18\x05 \x01(\rR\x0ereadableFormat\x12\x1b\n" +
+	"\thas_vault\x18< \x01(\bR\bhasVault\"6\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"V\n" +
@@ -3529,7 +3632,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),          // 0: ration.ledger.Indexing
 	(State)(0),             // 1: ration.ledger.State
@@ -3558,25 +3661,26 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Command)(nil),        // 24: ration.ledger.Command
 	(*Decide)(nil),         // 25: ration.ledger.Decide
 	(*Stored)(nil),         // 26: ration.ledger.Stored
-	(*End)(nil),            // 27: ration.ledger.End
-	(*Recover)(nil),        // 28: ration.ledger.Recover
-	(*Forward)(nil),        // 29: ration.ledger.Forward
-	(*LostCharge)(nil),     // 30: ration.ledger.LostCharge
-	(*Resolve)(nil),        // 31: ration.ledger.Resolve
-	(*Configure)(nil),      // 32: ration.ledger.Configure
-	(*Fork)(nil),           // 33: ration.ledger.Fork
-	(*Revocation)(nil),     // 34: ration.ledger.Revocation
-	(*DatasetChange)(nil),  // 35: ration.ledger.DatasetChange
-	(*DayChange)(nil),      // 36: ration.ledger.DayChange
-	(*Unlock)(nil),         // 37: ration.ledger.Unlock
-	(*budget.Verdict)(nil), // 38: ration.budget.Verdict
-	(*budget.Step)(nil),    // 39: ration.budget.Step
+	(*Unvaulted)(nil),      // 27: ration.ledger.Unvaulted
+	(*End)(nil),            // 28: ration.ledger.End
+	(*Recover)(nil),        // 29: ration.ledger.Recover
+	(*Forward)(nil),        // 30: ration.ledger.Forward
+	(*LostCharge)(nil),     // 31: ration.ledger.LostCharge
+	(*Resolve)(nil),        // 32: ration.ledger.Resolve
+	(*Configure)(nil),      // 33: ration.ledger.Configure
+	(*Fork)(nil),           // 34: ration.ledger.Fork
+	(*Revocation)(nil),     // 35: ration.ledger.Revocation
+	(*DatasetChange)(nil),  // 36: ration.ledger.DatasetChange
+	(*DayChange)(nil),      // 37: ration.ledger.DayChange
+	(*Unlock)(nil),         // 38: ration.ledger.Unlock
+	(*budget.Verdict)(nil), // 39: ration.budget.Verdict
+	(*budget.Step)(nil),    // 40: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
 	6,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
-	38, // 3: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	39, // 3: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
 	5,  // 4: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 5: ration.ledger.Record.state:type_name -> ration.ledger.State
 	8,  // 6: ration.ledger.Record.release:type_name -> ration.ledger.Release
@@ -3594,20 +3698,20 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	19, // 18: ration.ledger.Source.passed_over:type_name -> ration.ledger.Source
 	22, // 19: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
 	14, // 20: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	33, // 21: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	34, // 21: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
 	12, // 22: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
 	25, // 23: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	27, // 24: ration.ledger.Command.end:type_name -> ration.ledger.End
+	28, // 24: ration.ledger.Command.end:type_name -> ration.ledger.End
 	14, // 25: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	31, // 26: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	32, // 26: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
 	3,  // 27: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
 	15, // 28: ration.ledger.Command.list:type_name -> ration.ledger.Listing
 	15, // 29: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	32, // 30: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	37, // 31: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	33, // 30: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	38, // 31: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
 	26, // 32: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	28, // 33: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	29, // 34: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	29, // 33: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	30, // 34: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
 	18, // 35: ration.ledger.Command.told:type_name -> ration.ledger.Told
 	5,  // 36: ration.ledger.Decide.job:type_name -> ration.ledger.Job
 	8,  // 37: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
@@ -3618,16 +3722,16 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	4,  // 42: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
 	1,  // 43: ration.ledger.End.state:type_name -> ration.ledger.State
 	9,  // 44: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	30, // 45: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	31, // 45: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
 	3,  // 46: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	28, // 47: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	29, // 47: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
 	10, // 48: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
 	3,  // 49: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	35, // 50: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	34, // 51: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	33, // 52: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	36, // 53: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	39, // 54: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	36, // 50: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	35, // 51: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	34, // 52: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	37, // 53: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	40, // 54: ration.ledger.Unlock.step:type_name -> ration.budget.Step
 	55, // [55:55] is the sub-list for method output_type
 	55, // [55:55] is the sub-list for method input_type
 	55, // [55:55] is the sub-list for extension type_name
@@ -3655,6 +3759,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 		(*Command_Forwarded)(nil),
 		(*Command_Learn)(nil),
 		(*Command_Told)(nil),
+		(*Command_Vaulted)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3662,7 +3767,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"ration/internal/catalog"
+	"ration/internal/ledger/internal/pb"
+)
+
+// AwaitVault waits until every shard has logged a vault and its present allowance.
+func (c *Client) AwaitVault(ctx context.Context, vault *catalog.Vault) error {
+	return c.awaitLiving(ctx, "The vault's allowance", vault.AllowanceVersion)
+}
+
+// DrainUnvaulted passes to save, page by page, the releases whose answers were stored without the vault, from the
+// shards that this node leads. Each has both Seed and Stored. Once save returns nil, their homes forget those seeds.
+func (c *Client) DrainUnvaulted(ctx context.Context, save func([]*Release) error) (err error) {
+	for shard := range c.shards {
+		if load := c.shards[shard].load.Load(); load != nil && load.Unvaulted > 0 {
+			err = errors.Join(err, c.drainUnvaulted(ctx, shard, load.Unvaulted, save))
+		}
+	}
+	return err
+}
+
+// drainUnvaulted stops after some number of jobs, so that a queue which keeps growing leaves other shards a turn.
+func (c *Client) drainUnvaulted(ctx context.Context, shard, jobs int, save func([]*Release) error) error {
+	for saved := uint64(0); ; {
+		reply, err := c.wait(ctx, c.begin(shard, required, &pb.Request{Kind: &pb.Request_Vaulted{Vaulted: saved}}), 0)
+		if err != nil || len(reply.Unvaulted) == 0 || jobs <= 0 {
+			return err
+		}
+		releases := make([]*Release, len(reply.Unvaulted))
+		for i, encoded := range reply.Unvaulted {
+			record := pb.Decode[pb.Record](encoded)
+			releases[i] = releaseOf(record)
+			releases[i].Stored = storedIn(record.Release)
+		}
+		if err := save(releases); err != nil {
+			return err
+		}
+		saved, jobs = reply.Next, jobs-len(releases)
+	}
+}
