@@ -129,11 +129,15 @@ func TestADatasetOfTheThirdReleaseDeclaresAnyFormButThePlainOnes(t *testing.T) {
 		expectError(t, err, "could be stored as two")
 	}
 	options := Options{IDForm: storedForm(`{"shapes":[{"letters":1,"tail":{"width":3,"last":2},"not_hex":true}]}`)}
-	_, err := formOf(t, schema.OneFormIDRules, options, "17")
-	expectError(t, err, "give --id-form once")
-	options.NewIDForm = "P<number>"
-	if _, err := formOf(t, schema.OneFormIDRules, options, "P17"); err != nil {
-		t.Error(err)
+	for _, id := range []string{"17", "MRN17", "P-17"} {
+		_, err := formOf(t, schema.OneFormIDRules, options, id)
+		expectError(t, err, "give --id-form once")
+	}
+	for given, want := range map[string]string{"": "P<number>", "<letters><number>": "<letters><number>"} {
+		options.NewIDForm = given
+		if form, err := formOf(t, schema.OneFormIDRules, options, "P17"); err != nil || form.Form != want {
+			t.Errorf("got %s, %v", form.Form, err)
+		}
 	}
 }
 

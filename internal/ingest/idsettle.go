@@ -27,16 +27,28 @@ type IDForm struct {
 // IsSettled reports whether a load has stored IDs.
 func (f IDForm) IsSettled() bool { return len(f.Shapes) > 0 }
 
-// shapesOf knows how release 0.3 described plain numbers and UUIDs, which so need no declaring.
-var shapesOf = map[string]*regexp.Regexp{
-	"<number>": regexp.MustCompile(`^{"tail":{"width":\d+,"last":\d+}}$`),
-	"<uuid>":   regexp.MustCompile(`^{("marks":32,)?"letters":\d,"inner":1,"tail":{"width":32,[^}]*}}$`),
+// These are release 0.3's shapes of a number after any letters, and of a UUID.
+var (
+	numberShape = regexp.MustCompile(`^{(?:"letters":1,)?"tail":{"width":(\d+),"last":(\d+)}(?:,"not_hex":true)?}$`)
+	uuidShape   = regexp.MustCompile(`^{("marks":32,)?"letters":\d,"inner":1,"tail":{"width":32,[^}]*}}$`)
+)
+
+// hasShapesOf reports whether release 0.3's description shows that the stored IDs have a form, which so needs no declaring.
+func (f IDForm) hasShapesOf(form string) bool {
+	prefix, isNumbered := strings.CutSuffix(form, "<number>")
+	return f.IsSettled() && !slices.ContainsFunc(f.Shapes, func(shape json.RawMessage) bool {
+		if found := numberShape.FindSubmatch(shape); found != nil && isNumbered && charsetOf([]byte(prefix))&^letters == 0 {
+			digits, _ := strconv.Atoi(string(found[2]))
+			return string(found[1]) != strconv.Itoa(len(prefix)+digits)
+		}
+		return form != "<uuid>" || !uuidShape.Match(shape)
+	})
 }
 
 // declared returns the dataset's form, or "" if it has none yet.
 func (f IDForm) declared(unit schema.Unit) string {
-	for form, shape := range shapesOf {
-		if f.Form == "" && f.IsSettled() && !slices.ContainsFunc(f.Shapes, func(s json.RawMessage) bool { return !shape.Match(s) }) {
+	for _, form := range []string{"<number>", "<uuid>"} {
+		if f.Form == "" && f.hasShapesOf(form) {
 			return form
 		}
 	}
@@ -104,81 +116,6 @@ func errOtherForm(form string) error {
 		"export every ID in that form, and leave the field empty where the patient is unknown", form)
 }
 
-// A sighting is the first ID of some outline in a load that has to settle the form.
-type sighting struct {
-	written, spelled []byte
-	line             int64
-	in               *layout
-}
-
-// sightings are listed by outline. An ID's outline is its own strictest form, with a 0 before
-// the width of a padded number: that of P017 is P<digits:03>.
-type sightings map[string]sighting
-
-const declareForm = `declare the form of the IDs, with id_form in the schema's unit or with --id-form; "ration dataset draft" proposes one`
-
-func (c *coder) sight(written, spelled []byte, isBytes bool, line int64) error {
-	const mostOutlines = 1000
-	id, outline := plainText(written), c.outline[:0]
-	if !c.ids.folds || !isBytes && len(id) < uuidDigits && isNumber(spelled) {
-		id = spelled
-	}
-	if isNumber(id) {
-		id = bytes.TrimPrefix(id, []byte("-"))
-	} else if isBraced(id) && c.ids.folds {
-		id = id[1 : len(id)-1]
-	}
-	for width := 0; len(id) > 0; id = id[width:] {
-		switch width = span(id, hexLetters); {
-		case startsWithUUID(id) && (formPart{class: "uuid"}).hasItsCase(id[:uuidBytes], c.ids.folds):
-			width, outline = uuidBytes, append(outline, "<uuid>"...)
-		case width == uuidDigits && c.ids.folds:
-			outline = append(outline, "<uuid>"...)
-		case (width >= uuidDigits || isBytes && width > 0 && c.ids.folds) && (formPart{class: "hex"}).hasItsCase(id[:width], c.ids.folds):
-			outline = append(strconv.AppendInt(append(outline, "<hex:"...), int64(width), 10), '>')
-		case id[0]-'0' <= 9:
-			if width, outline = span(id, 0), append(outline, "<digits:"...); id[0] == '0' {
-				outline = append(outline, '0')
-			}
-			outline = append(strconv.AppendInt(outline, int64(width), 10), '>')
-		default:
-			width, outline = 1, append(outline, id[0])
-		}
-	}
-	if c.outline = outline; c.sightings[string(outline)].line == 0 {
-		c.sightings[string(outline)] = sighting{bytes.Clone(written), bytes.Clone(spelled), line, c.layout}
-		if len(c.sightings) > mostOutlines || !plainOutline.Match(outline) || bytes.Contains(bytes.ToLower(outline), []byte("xxx")) {
-			return errors.New("which is no plain number or UUID; correct the export if the IDs may be masked, or else " + declareForm)
-		}
-	}
-	return nil
-}
-
-var plainOutline = regexp.MustCompile(`^([\pL _/:-]*<(uuid|hex:\d+|digits:\d+)>)+\pL*$`)
-
-func (s sightings) merge(other sightings) {
-	for outline, seen := range other {
-		if mine, found := s[outline]; !found || seen.in == mine.in && seen.line < mine.line {
-			s[outline] = seen
-		}
-	}
-}
-
-// defaultForm returns the form of a dataset that declares none. It is the first outline, in which a number may have any length
-// if it is the only one, has one digit, or is the first that is seen with several lengths. A moved hyphen changes two.
-func defaultForm(outlines []string, folds bool) (text string) {
-	forms, varied := parseForms(strings.Join(outlines, "|")), false
-	for i, part := range forms[0] {
-		differs := slices.ContainsFunc(forms, func(other form) bool { return i < len(other) && other[i].width != part.width })
-		isPadded := slices.ContainsFunc(forms, func(other form) bool { return i < len(other) && strings.Contains(other[i].text, ":0") })
-		if part.class == "digits" && (differs && !varied || part.width == 1 && !differs || strings.Count(outlines[0], "<") == 1 && (folds || !isPadded)) {
-			part.text = "<number>"
-		}
-		text, varied = text+strings.Replace(part.text, ":0", ":", 1), varied || differs
-	}
-	return text
-}
-
 // IDForm returns what the catalog is to keep once these rows are loaded. Another load may have
 // changed the stored IDForm since they were read.
 func (d *Days) IDForm(stored IDForm) (IDForm, error) {
@@ -197,7 +134,7 @@ func (d *Days) IDForm(stored IDForm) (IDForm, error) {
 	if next.Form == "" {
 		next.Form = defaultForm(outlines, speller.folds)
 		misfit = fmt.Errorf("but the first has the form %s, so one person could be stored as two; write all IDs alike, or %s", next.Form, declareForm)
-		if stored.IsSettled() {
+		if stored.IsSettled() && !stored.hasShapesOf(next.Form) {
 			return stored, fmt.Errorf("this dataset is from before release 0.4, so give --id-form once, with the form that its earlier loads' IDs had; "+
 				"this file's first ID has the form '%s'", next.Form)
 		}

@@ -1,4 +1,4 @@
-# Visits that end at midnight UTC can stop a load (open)
+# Visits that end at midnight UTC can stop a load
 
 Found by the last retester of loading. Five of 105 real times ended at 19:00 in New York, and were all that the file had of the next date in UTC.
 
@@ -6,4 +6,4 @@ Found by the last retester of loading. Five of 105 real times ended at 19:00 in 
 
 **Not fixed,** and no fix was tried. That fix stays, since it ended a silent misreading, and this is a refusal whose message names the flag that loads the file rightly.
 
-**Test.** `test/known/cases/closing-time-refused-as-midnights.py`, which is expected to fail.
+**Since then.** [Fixed in 0.4.0](../midnights.md).

@@ -4,7 +4,7 @@
 
 **Cause.** An ID's form has the kinds and the number of its marks. Their places are not compared.
 
-**Open.** `test/known/cases/moved-hyphen-splits-patient.py` is expected to fail.
+**Since then.** [Fixed in 0.4.0](../one-form-of-id.md).
 
 **Tried.** A stop at IDs of one length whose last marks are in different places. It refuses `1-11` beside `11-1`, and so a site's number with an unpadded patient's number, which 0.2.0 loaded rightly.
 Nothing in the IDs tells the two cases apart. It also misses an earlier mark that moves.

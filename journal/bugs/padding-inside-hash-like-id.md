@@ -4,7 +4,7 @@
 
 **Cause.** A hexadecimal hash has such zeros by chance, and hashes that are written without leading zeros have several widths. So the form passes over both.
 
-**Open.** `test/known/cases/padding-inside-hash-like-id.py` is expected to fail.
+**Since then.** [Fixed in 0.4.0](../one-form-of-id.md).
 
 A load sees only the IDs. `1A2B017` and `1A2B17` are one patient if a number was padded, and two if they are hashes, which 0.2.0 loaded rightly. A rule can split them, join them or stop, and each is wrong
 for one of those sources. All three rules below were built and run, and none was kept.

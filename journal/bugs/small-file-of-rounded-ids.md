@@ -1,4 +1,4 @@
-# A file of a few rounded IDs loads (open)
+# A file of a few rounded IDs loads
 
 Found by the tester of answers and loading. Six late rows, whose 16-digit IDs a spreadsheet had cut to 15 digits and a zero, became six new patients.
 
@@ -6,4 +6,4 @@ Found by the tester of answers and loading. Six late rows, whose 16-digit IDs a 
 
 **Tried.** Asking for 3 bits stopped the tester's file. It would also refuse one sound ID in ten if that is alone in its file, and it failed `TestFloatsTooLargeForEveryIDStopTheLoad`, so it was not kept. A few IDs do not show whether they were rounded.
 
-**Test.** `test/known/cases/small-file-of-rounded-ids.py`, which is expected to fail.
+**Since then.** [Fixed in 0.4.0](../one-form-of-id.md).

@@ -1,4 +1,4 @@
-# A title with a year and a total is called a row of data (open)
+# A title with a year and a total is called a row of data
 
 Found by the tester of answers and loading. `Visits in November 2026,,Rows:,30` above the header stops the load, and no flag helps. 0.2.0 loaded it. Nothing is stored wrongly.
 
@@ -7,4 +7,4 @@ Found by the tester of answers and loading. `Visits in November 2026,,Rows:,30` 
 **Tried.** Asking for a readable day loaded two of the tester's three titles. But it dropped a real row with the day `Nov 1st` as a title, with exit 0 and no word, so it was not kept.
 The third title, with a date under the day's header, cannot be told from a record.
 
-**Test.** `test/known/cases/title-with-number-called-data.py`, which is expected to fail.
+**Since then.** [Fixed in 0.4.0](../one-form-of-id.md).
