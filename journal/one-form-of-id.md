@@ -27,7 +27,7 @@ A form says nothing of changes that stay inside it. With two numbers of free len
 The form is kept in the catalog's `IDForm`, which nodes of 0.3.0 store unread if it has a shape. So a stored dataset declares its form with a flag, and its schema stays fixed.
 
 The spellings were rewritten shorter. On 3 million random IDs, built from 46 awkward pieces under rules 0, 1 and 2, every ID that 0.3.0 spelled got the same text. The first run found one
-difference, a lone NUL under rules 1. `17,0` is now cut to `17` unless the form takes it as written.
+difference, a lone NUL under rules 1. `17,0` is now cut to `17` unless the form takes it as written, or 0.3.0 may have stored it so.
 
 The same form tells a title from a row: several words above the header are an ID only if they match it.
 
@@ -44,7 +44,7 @@ settles an older dataset's form.
 | | Files in `internal/ingest` | Lines |
 |---|---|---|
 | 0.3.0 | `idform` 314, `ids` 257, `oldids` 130, `scientific` 97, `rounding` 94, `joined` 83 | 975 |
-| Now | `ids` 166, `idsettle` 148, `iddamage` 120, `idform` 109, `iddefault` 89, `scientific` 44 | 676 |
+| Now | `ids` 166, `idsettle` 153, `iddamage` 120, `idform` 109, `iddefault` 89, `scientific` 44 | 681 |
 
 The aim was half, and this misses it. Another 75 lines, which categories use too, moved to `number.go` and `typography.go`, and `draftids.go` adds 75 for the proposal.
 The three frozen spellings take 210 lines, and no form can see rounding. Comparing shapes, which took `idform` and `joined`, is gone.

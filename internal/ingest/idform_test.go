@@ -205,3 +205,13 @@ func TestATitleWithNumbersIsNoRow(t *testing.T) {
 		expectTwin(t, testSchema(t, smallNumber), write(t, title+rows), Options{}, rows)
 	}
 }
+
+func TestADatasetThatStoredDecimalCommasKeepsThem(t *testing.T) {
+	options := Options{IDForm: storedForm(`{"shapes":[{"marks":262144,"breaks":1}]}`), NewIDForm: "<number>,0"}
+	if hashes, err := hashesOf(t, schema.OneFormIDRules, options, "17,0"); err != nil || hashes[0] != storedByFirstRelease["17,0"] {
+		t.Errorf("got %x, %v", hashes, err)
+	}
+	options.NewIDForm = "<number>"
+	_, err := hashesOf(t, schema.OneFormIDRules, options, "17,0")
+	expectError(t, err, "could be stored as two")
+}

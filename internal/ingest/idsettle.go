@@ -45,6 +45,11 @@ func (f IDForm) hasShapesOf(form string) bool {
 	})
 }
 
+// hadMarks reports whether release 0.3 stored IDs with punctuation, among which 17,0 was hashed as written.
+func (f IDForm) hadMarks() bool {
+	return slices.ContainsFunc(f.Shapes, func(shape json.RawMessage) bool { return bytes.Contains(shape, []byte(`"marks"`)) })
+}
+
 // declared returns the dataset's form, or "" if it has none yet.
 func (f IDForm) declared(unit schema.Unit) string {
 	for _, form := range []string{"<number>", "<uuid>"} {
@@ -86,7 +91,7 @@ func (p *plan) declareIDs(stored IDForm) (IDForm, error) {
 // identify returns the spelling of an ID that is hashed. An error completes a sentence that starts with the ID.
 func (c *coder) identify(written []byte, kind table.Kind, line int64) ([]byte, error) {
 	forms, isBytes := c.plan.forms, kind == table.FixedBytes
-	if c.ids.rules == schema.OneFormIDRules && bytes.IndexByte(written, ',') > 0 && !c.ids.fits(forms, written, written) {
+	if c.ids.rules == schema.OneFormIDRules && bytes.IndexByte(written, ',') > 0 && !c.ids.fits(forms, written, written) && !c.plan.ids.hadMarks() {
 		written = zeroFraction.ReplaceAll(written, nil) // 17,0 is 17
 	}
 	id, err := c.ids.spell(written)
