@@ -9,6 +9,7 @@ const maxSnapshotAge = 24 * time.Hour
 // A draft is the log that the leader's next record will name.
 type draft struct {
 	snapshot   *Snapshot // nil while the first is being uploaded
+	from       uint64    // the index of the snapshot, even then
 	chunkBytes uint64
 	tail       run // it starts where the chunks end, and ends at the last applied entry
 }
@@ -46,18 +47,19 @@ func (l *leader) start(c *chore, work func(Files) error, succeeded func()) {
 }
 
 // adoptFiles continues the log of a record that the leader may replace, unless its own draft is as good.
+// A draft that starts before the record's snapshot is not, since its files may have been trimmed.
 func (l *leader) adoptFiles(record *Record) {
 	if record.GetStage() == Stage_STAGE_WANTED && l.shipped != nil {
 		l.draft, l.shipped = nil, nil // the draft's files were lost with the record
 	}
-	if record.GetHead() == nil || l.draft != nil && (l.draft.snapshot == nil || l.draft.snapshot.At.Index >= record.Snapshot.At.Index) {
+	if record.GetHead() == nil || l.draft != nil && l.draft.from >= record.Snapshot.At.Index {
 		return
 	}
 	unshipped, known := l.history.after(record.Head)
 	if l.draft = nil; !known {
 		return
 	}
-	l.draft = &draft{snapshot: record.Snapshot, chunkBytes: record.ChunkBytes, tail: run{start: record.Sealed}}
+	l.draft = &draft{snapshot: record.Snapshot, from: record.Snapshot.At.Index, chunkBytes: record.ChunkBytes, tail: run{start: record.Sealed}}
 	at := record.Sealed
 	for _, entry := range record.Tail {
 		at = at.then(entry)
@@ -97,13 +99,13 @@ func (l *leader) needsSnapshot() bool {
 
 func (l *leader) snapshot() {
 	if l.draft == nil {
-		l.draft = &draft{tail: run{start: l.history.Applied}}
+		l.draft = &draft{from: l.history.Applied.Index, tail: run{start: l.history.Applied}}
 	}
 	l.Machine.Checkpoint()
 	d, replacedBytes, state := l.draft, l.draft.chunkBytes, l.Export()
 	snapshot := &Snapshot{At: l.history.Applied, Id: l.Env.Random(), UnixMillis: l.now.UnixMilli()}
 	l.start(&l.snapshotting, func(files Files) error { return writeSnapshot(files, l.Group, snapshot, state, l.Sizes.File) }, func() {
-		d.snapshot, d.chunkBytes = snapshot, d.chunkBytes-replacedBytes
+		d.snapshot, d.from, d.chunkBytes = snapshot, snapshot.At.Index, d.chunkBytes-replacedBytes
 		d.tail.dropThrough(snapshot.At.Index)
 	})
 }
