@@ -33,7 +33,7 @@ type FormatChecks struct {
 // folder, or else the first error from the checks. It changes nothing.
 func CheckFormat(fs vfs.FS, dir string, checks FormatChecks) error {
 	log := raftlog.DiskFolder{FS: fs, Path: fs.PathJoin(dir, currentName, logName)}
-	err := raftlog.CheckFormat(log, func(group uint32, data []byte) error { return checks.Entry(GroupID(group), data) })
+	err := raftlog.CheckFormat(log, func(group uint32, data []byte) error { return checks.Entry(GroupID(group).Base(), data) })
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ import (
 	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/transport"
 	"ration/internal/kv"
+	"ration/internal/shipping"
 )
 
 type (
@@ -81,6 +82,12 @@ type Config struct {
 	// Report is called in the same way, and only with Salvage, when this node has exposed another's disk
 	// as rolled back after it had taken part in its groups.
 	Report func(ctx context.Context, node NodeID, disk uint64) error
+
+	// Epoch, if set, returns a group's present epoch. SetPlacement must follow each change.
+	Epoch func(GroupID) shipping.Epoch
+	// Vault, if set, is where the logs of Gated machines are shipped, once HasVault is true. Its calls end with ctx.
+	Vault    func(ctx context.Context) shipping.Files
+	HasVault func() bool
 
 	Transport *transport.Transport
 	Machine   MachineFactory
@@ -165,7 +172,7 @@ func (h *Host) Start() error {
 
 // Send passes a message to the group's machine on its leader. It never blocks,
 // and the message may be lost. The payload must not be changed afterwards.
-func (h *Host) Send(group GroupID, payload []byte) { h.router.Send(group, payload) }
+func (h *Host) Send(group GroupID, payload []byte) { h.router.Send(h.present(group), payload) }
 
 // OnLeader adds a function to call when a group's leader has been found anew,
 // which is when messages to the group should be sent again.
@@ -176,14 +183,15 @@ func (h *Host) OnLeader(watcher func(GroupID)) {
 }
 
 // Leader returns the node believed to lead the group, or 0 while it is sought.
-func (h *Host) Leader(group GroupID) NodeID { return h.router.Leader(group) }
+func (h *Host) Leader(group GroupID) NodeID { return h.router.Leader(h.present(group)) }
 
 // Reachable is false while the group's leader has been sought for over a second.
-func (h *Host) Reachable(group GroupID) bool { return h.router.Reachable(group) }
+func (h *Host) Reachable(group GroupID) bool { return h.router.Reachable(h.present(group)) }
 
 // SetPlacement says where the groups should be, and keeps the map. Each leader
 // steers its own group's members to it, and hands over to the preferred node.
 func (h *Host) SetPlacement(placement Placement) {
+	placement = h.presentPlacement(placement)
 	h.router.SetPlacement(placement)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -196,7 +204,7 @@ func (h *Host) SetPlacement(placement Placement) {
 // Status describes this node's replicas, in the order of their groups.
 func (h *Host) Status() []Status {
 	if s := h.session.Load(); s != nil {
-		return s.node.Status()
+		return h.ofPresentEpochs(s.node.Status())
 	}
 	return nil
 }
@@ -333,7 +341,7 @@ func (h *Host) supervise(lock io.Closer, failure error) {
 
 // restart returns true once there is a session again, or false at Close.
 func (h *Host) restart(cause error) bool {
-	if errors.Is(cause, core.ErrSecondFounding) {
+	if errors.Is(cause, core.ErrSecondFounding) || errors.Is(cause, ErrReplaced) {
 		h.config.Logger.Error("the replicas are stopped", "error", cause)
 		<-h.ctx.Done()
 	}
@@ -463,7 +471,7 @@ func (h *Host) tellWatchers() {
 		h.mutex.Unlock()
 		for _, group := range groups {
 			for _, watcher := range watchers {
-				watcher(group)
+				watcher(group.Base())
 			}
 		}
 	}

@@ -15,7 +15,7 @@ const salvageInterval = time.Second
 func (h *Host) Rollbacks() (groups []GroupID) {
 	if s := h.session.Load(); s != nil {
 		for _, kept := range s.node.Kept() {
-			groups = append(groups, GroupID(kept.Group))
+			groups = append(groups, GroupID(kept.Group).Base())
 		}
 	}
 	return groups
@@ -79,9 +79,12 @@ func (s *session) reportExposures() {
 func (s *session) salvage(kept *raftlog.KeptState, store core.Store) {
 	defer core.CatchFailure(s.Fail)
 	config := s.host.config
-	if err := config.Salvage(s.ctx, GroupID(kept.Group), store); err != nil {
-		config.Logger.Debug("a kept state is not salvaged yet", "group", kept.Group, "error", err)
-		return
+	// A restore has already written off whatever an earlier epoch may have lost.
+	if group := GroupID(kept.Group); group >= s.host.present(group) {
+		if err := config.Salvage(s.ctx, group.Base(), store); err != nil {
+			config.Logger.Debug("a kept state is not salvaged yet", "group", kept.Group, "error", err)
+			return
+		}
 	}
 	config.Logger.Info("salvaged the entries that a group had lost", "group", kept.Group)
 	discarded := make(chan struct{}, 1)

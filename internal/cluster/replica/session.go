@@ -46,6 +46,9 @@ type session struct {
 	syncDue, trimDue chan struct{}
 	largeSnapshots   chan struct{} // a semaphore
 	arrivals         arrivals
+
+	shippers   sync.Map // from a Raft group to its replica's *shippingEnv
+	vaultHeads sync.Map // from a Raft group to its *shipping.Position, which is nil until it has been read
 }
 
 // random is never 0, which means "none" in every ID.
@@ -102,7 +105,7 @@ func (s *session) open() (err error) {
 	s.host.mutex.Unlock()
 	s.node, err = core.NewNode(core.Config{
 		Self: config.Transport.Self(), Log: s.log, Stores: s.db, Network: config.Transport, Runner: s, Router: s.host.router,
-		Machine: config.Machine, Random: random, Logger: config.Logger, ConfirmWait: config.ConfirmWait,
+		Machine: s.newMachine, VaultHead: s.vaultHead, Random: random, Logger: config.Logger, ConfirmWait: config.ConfirmWait,
 		FirstNodes: config.FirstNodes, Founding: config.Founding, MayFound: config.MayFound, Placement: placement, NoProbation: config.NoProbation,
 		CheckpointBytes: int(min(checkpointBytesPerCore*int64(runtime.GOMAXPROCS(0)), mostCheckpointBytes, config.SegmentBytes)),
 	})

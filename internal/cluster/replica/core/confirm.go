@@ -142,10 +142,14 @@ func (r *replica) vouchedFor(limit reach) bool {
 }
 
 // mayBack reports whether the peers or the vault show that a log which goes as far as limit has all that matters.
-func (r *replica) mayBack(limit reach) bool {
-	if r.vouchedFor(limit) {
-		return true
-	}
+func (r *replica) mayBack(limit reach) bool { return r.vouchedFor(limit) || r.vaultIsWithin(limit) }
+
+// waitsForPeers is false once the vault has answered.
+func (r *replica) waitsForPeers() bool {
+	return r.abstaining() && !r.vaultIsWithin(reach{math.MaxUint64, math.MaxUint64, math.MaxUint64})
+}
+
+func (r *replica) vaultIsWithin(limit reach) bool {
 	if r.node.VaultHead == nil {
 		return false
 	}

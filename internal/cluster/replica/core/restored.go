@@ -71,14 +71,15 @@ func (n *Node) Found(group GroupID, store uint64, at *pb.SnapshotMetadata, done 
 	}})
 }
 
-// hasEnded reports whether the placement names a later epoch of the group.
-func (g *group) hasEnded() bool {
-	placement := *g.node.placement.Load()
-	if placement[g.id] != nil {
+func (g *group) hasEnded() bool { return g.id.hasEnded(*g.node.placement.Load()) }
+
+// hasEnded reports whether a placement names a later epoch of the group.
+func (id GroupID) hasEnded(placement Placement) bool {
+	if placement[id] != nil {
 		return false
 	}
-	for id := range placement {
-		if id.Base() == g.id.Base() && id > g.id {
+	for placed := range placement {
+		if placed.Base() == id.Base() && placed > id {
 			return true
 		}
 	}

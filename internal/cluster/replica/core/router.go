@@ -131,6 +131,7 @@ func (r *Router) Receive(from NodeID, payload []byte) {
 func (r *Router) Tick() {
 	r.mutex.Lock()
 	defer r.unlock()
+	maps.DeleteFunc(r.routes, func(group GroupID, _ *route) bool { return group.hasEnded(r.placement) })
 	for _, route := range r.routesTo(func(leader NodeID) bool { return leader != 0 && leader != r.self && !r.network.Up(leader) }) {
 		if route.unconfirmedTicks++; route.unconfirmedTicks >= unreachableTicks {
 			r.search(route)
