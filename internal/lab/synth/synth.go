@@ -141,7 +141,14 @@ const patientNumbers = 10_000_000_000
 // three patients, who come every few days; the last hold hundreds.
 func (g *Generator) slotStart(slot, slots int) uint64 {
 	x := float64(slot) / float64(slots)
-	return uint64(3*slot) + uint64(float64(g.spec.Rows/6)*x*math.Sqrt(x))
+	return uint64(3*slot) + uint64(float64(g.population())*x*math.Sqrt(x))
+}
+
+// population is about how many patients the exchange serves: one for every six visits of three years.
+// A shorter spec is an excerpt of such an exchange, so its patients come no more often.
+func (g *Generator) population() int {
+	const threeYears = 1100
+	return min(g.spec.Rows*max(threeYears, g.spec.Days)/g.spec.Days/6, patientNumbers-3*MaxRows)
 }
 
 // mix is the finalizer of SplitMix64.
