@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"net/url"
 
 	"ration/internal/apitypes"
 )
@@ -18,6 +19,12 @@ type (
 	LoadTicket = apitypes.LoadTicket
 	// Upload counts what became of appended rows.
 	Upload = apitypes.Upload
+	// UploadReply also says which rows those were.
+	UploadReply = apitypes.UploadReply
+	// Losses says what the limits and the bounds took from a load's file.
+	Losses = apitypes.Losses
+	// LossCheck says whether that is too much.
+	LossCheck = apitypes.LossCheck
 	// KeptRequest asks who was ever kept on some days.
 	KeptRequest = apitypes.KeptRequest
 	// Kept lists those patients.
@@ -40,15 +47,30 @@ func (c *Client) KeptPatients(ctx context.Context, dataset, loadID string, days 
 }
 
 // UploadDays sends the coded rows of consecutive days, from first on.
-func (c *Client) UploadDays(ctx context.Context, dataset, loadID string, first Day, body []byte) (Upload, error) {
-	return call[Upload](ctx, c, request{
+func (c *Client) UploadDays(ctx context.Context, dataset, loadID string, first Day, body []byte) (UploadReply, error) {
+	return c.putDays(ctx, dataset, loadID, first, body, nil)
+}
+
+// CompareDays says what UploadDays would do, and stores nothing.
+func (c *Client) CompareDays(ctx context.Context, dataset, loadID string, first Day, body []byte) (UploadReply, error) {
+	return c.putDays(ctx, dataset, loadID, first, body, url.Values{"dry_run": {"true"}})
+}
+
+func (c *Client) putDays(ctx context.Context, dataset, loadID string, first Day, body []byte, query url.Values) (UploadReply, error) {
+	return call[UploadReply](ctx, c, request{
 		method:    http.MethodPut,
 		path:      loadsPath(dataset) + "/" + loadID + "/days/" + first.String(),
+		query:     query,
 		body:      body,
 		isLong:    true,
 		timeout:   longSilence,
 		isForeign: isUnknownLoad,
 	})
+}
+
+// CheckLosses says whether CommitLoad would be refused for a load's losses.
+func (c *Client) CheckLosses(ctx context.Context, dataset, loadID string, losses Losses) (LossCheck, error) {
+	return call[LossCheck](ctx, c, request{method: http.MethodPost, path: loadsPath(dataset) + "/" + loadID + "/losses", body: losses})
 }
 
 // CommitLoad makes all of a load's days change at once.

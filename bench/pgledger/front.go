@@ -49,6 +49,7 @@ func newFront(w *writer, balances *pgx.Conn) http.Handler {
 		fmt.Fprint(reply, budget)
 	})
 	mux.HandleFunc("GET /v1/datasets/visits", func(reply http.ResponseWriter, _ *http.Request) { fmt.Fprint(reply, dataset) })
+	mux.HandleFunc("GET /v1/users", func(reply http.ResponseWriter, _ *http.Request) { fmt.Fprint(reply, `{"users": []}`) })
 	mux.HandleFunc("POST /v1/users", func(reply http.ResponseWriter, _ *http.Request) { fmt.Fprint(reply, `{"token": "unchecked"}`) })
 	return mux
 }

@@ -12,6 +12,7 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
+	"ration/internal/ingest"
 )
 
 // UnknownOutcome means that a load's commit was sent, and the cluster has not said yes or no to it.
@@ -39,6 +40,26 @@ func (l *loader) commit(ctx context.Context, id string, request apitypes.CommitR
 		return committed, l.failed(context.WithoutCancel(ctx), err)
 	}
 	return committed, &UnknownOutcome{ID: l.mark(id) + id, Cause: err}
+}
+
+// resume commits the earlier try that Options.Resume names. If the catalog has not decided that try yet, it needs
+// the file's losses, so they are counted again first. A refusal means that the try is not loaded and never will be.
+func (l *loader) resume(ctx context.Context, ticket apitypes.LoadTicket, commit apitypes.CommitRequest) (*Report, error) {
+	ticket.ID = l.resumes
+	err := l.limitDays(ctx, ticket)
+	if err == nil {
+		_, err = l.uploadAll(ctx, ticket, true)
+	}
+	switch {
+	case err == nil:
+		commit.Losses = l.losses(ticket)
+	case !isRefusal(err) && !apitypes.HasCode(err, apitypes.CodeLoadPublished): // after those, the commit only fetches the outcome
+		return nil, l.failed(ctx, err)
+	}
+	report := l.report(ticket)
+	report.Report, report.Resumed = ingest.Report{Findings: []Finding{}}, true
+	report.LoadCommit, err = l.commit(ctx, l.resumes, commit)
+	return report, err
 }
 
 // isRefusal reports whether a commit's error is the catalog's no. Any other may come from a

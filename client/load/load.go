@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -29,6 +28,7 @@ import (
 type (
 	Finding  = ingest.Finding
 	Trial    = ingest.Trial
+	Group    = ingest.Group
 	Appended = apitypes.Upload
 )
 
@@ -43,13 +43,19 @@ type Options struct {
 	// declared column that takes more than the day from this file. Unless it is set, a file with both such rows and new ones is refused.
 	// KeepRepeats also lets a folder have the same rows in several of its files.
 	Repeats Repeats
-	// AllowFewer lets the file replace a day's rows with under half as many.
+	// AllowFewer lets the file remove stored rows that it lacks. Without it, a load that doesn't append may only
+	// add rows, and correct the values of days that the same steward loaded from one file.
 	AllowFewer bool
+	// MaxLossPercent, from 2 to 100, becomes the dataset's public bound on the share of a year's rows that
+	// the limits drop or the bounds clamp. With 0 the bound stays as it is. A load beyond it fails with *ExcessLoss.
+	MaxLossPercent int
+	// AllowEmptyDays lets the load create a run of over 300 days on which the file has no rows.
+	AllowEmptyDays bool
 	// Restore is needed, under days_per_year, to replace days that have lost every copy.
 	Restore Restore
 	// AllowBadValues stores undeclared values as NULL, and lets a load lose any number of values and rows.
 	AllowBadValues bool
-	// DryRun reads the file and reports on it, and uploads nothing.
+	// DryRun reports what the load would store, or why it would stop, and changes nothing.
 	DryRun bool
 	// Resume is the ID of an UnknownOutcome of this same load. The file is loaded only if that one wasn't.
 	Resume string
@@ -144,6 +150,11 @@ type Report struct {
 	LoadedDays int        `json:"days_loaded_before"`
 	ingest.Report
 	Appended *Appended `json:"appended,omitempty"`
+	// Changed and Removed count the stored rows that gave way to another row of their patient and day, and to none.
+	Changed int `json:"changed"`
+	Removed int `json:"removed"`
+	// Groups are those of the file that lose the largest share of their rows.
+	Groups []Group `json:"groups,omitempty"`
 	// Resumed says that the load of Options.Resume went through, so that this one added nothing and counts no rows.
 	Resumed bool `json:"resumed,omitempty"`
 	apitypes.LoadCommit
@@ -164,6 +175,7 @@ const (
 // File loads days of a dataset from a CSV or Parquet file, or a folder of them.
 // All of the days change at once, or none does. Loading a file again adds nothing, unless
 // it is appended with KeepRepeats. After an *UnknownOutcome, use Options.Resume.
+// A dry run that fails with *ExcessLoss returns its report too.
 func File(ctx context.Context, cluster *client.Client, dataset, path string, options Options) (*Report, error) {
 	if options.Progress == nil {
 		options.Progress = func(Stage, int64, int64) {}
@@ -194,10 +206,10 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 		report, err = l.publish(ctx)
 		return err
 	})
-	if err != nil {
+	if err != nil && !options.DryRun {
 		return nil, err
 	}
-	return report, nil
+	return report, err
 }
 
 func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
@@ -281,12 +293,12 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 		return nil, l.failed(ctx, err)
 	}
 	if l.resumes != "" {
-		report := l.report(ticket)
-		report.Report, report.Resumed = ingest.Report{Findings: []Finding{}}, true
-		report.LoadCommit, err = l.commit(ctx, l.resumes, commit)
-		if !isRefusal(err) {
+		if report, err := l.resume(ctx, ticket, commit); !isRefusal(err) {
 			return report, err
 		}
+	}
+	if err := l.checkEmptyDays(ticket); err != nil {
+		return nil, l.failed(ctx, err)
 	}
 	if err := l.rows.CheckReplacing(); err != nil && !l.options.Append && ticket.LoadedDays > 0 {
 		return nil, l.failed(ctx, err)
@@ -298,7 +310,7 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 	if err := l.limitDays(ctx, ticket); err != nil {
 		return nil, l.failed(ctx, err)
 	}
-	counts, err := l.uploadAll(ctx, ticket)
+	counts, err := l.uploadAll(ctx, ticket, l.options.DryRun)
 	if err == nil {
 		err = l.rows.CheckCrowding()
 	}
@@ -310,22 +322,37 @@ func (l *loader) publish(ctx context.Context) (*Report, error) {
 			"in patient, day and every declared column of this file; give --repeats skip if it overlaps an earlier file, "+
 			"or --repeats keep if they are further visits", counts.Added, counts.Repeats))
 	}
+	return l.conclude(ctx, ticket, commit, counts)
+}
+
+// conclude reports on the uploaded days and, unless this is a dry run, commits them.
+func (l *loader) conclude(ctx context.Context, ticket apitypes.LoadTicket, commit apitypes.CommitRequest, counts apitypes.Upload) (_ *Report, err error) {
 	report := l.report(ticket)
-	if l.options.DryRun {
-		return report, nil
-	}
+	report.Changed, report.Removed = counts.Changed, counts.Removed
 	if l.options.Append {
 		report.Appended = &counts
 	}
+	if report.Groups, err = l.worstGroups(ctx); err != nil {
+		return nil, l.failed(ctx, err)
+	}
+	if l.options.DryRun {
+		if err := l.checkLosses(ctx, ticket); err != nil {
+			return report, fmt.Errorf("the load would stop: %w", err)
+		}
+		return report, nil
+	}
+	commit.Losses = l.losses(ticket)
 	report.LoadCommit, err = l.commit(ctx, ticket.ID, commit)
+	if apitypes.HasCode(err, apitypes.CodeTooMuchLoss) { // the catalog's refusal has no numbers
+		if excess := l.checkLosses(ctx, ticket); excess != nil {
+			err = l.failed(ctx, excess)
+		}
+	}
 	return report, err
 }
 
 // countRivals returns how many loads have overtaken this one.
 func (l *loader) countRivals(ticket apitypes.LoadTicket) int {
-	if ticket.Loads == 0 && ticket.LoadedDays > 0 {
-		return 0 // a node of release 0.2 doesn't count them
-	}
 	l.loadsBefore = cmp.Or(l.loadsBefore, &ticket.Loads)
 	return ticket.Loads - *l.loadsBefore
 }
@@ -356,7 +383,8 @@ func (l *loader) checkIDs(ticket apitypes.LoadTicket) (commit apitypes.CommitReq
 
 func parallelRequests() int { return min(max(runtime.GOMAXPROCS(0), 4), 16) }
 
-func (l *loader) uploadAll(ctx context.Context, ticket apitypes.LoadTicket) (counts apitypes.Upload, err error) {
+// uploadAll sends every day. With onlyCompare the cluster stores nothing.
+func (l *loader) uploadAll(ctx context.Context, ticket apitypes.LoadTicket, onlyCompare bool) (counts apitypes.Upload, err error) {
 	var mutex sync.Mutex
 	var doneDays int64
 	flyingBytes := flyingBytesEach * parallelRequests()
@@ -386,7 +414,7 @@ func (l *loader) uploadAll(ctx context.Context, ticket apitypes.LoadTicket) (cou
 		uploads.Go(func() error {
 			defer memory.Release(weight)
 			began := time.Now()
-			reply, err := l.upload(running, ticket, days, size)
+			reply, err := l.upload(running, ticket, days, size, onlyCompare)
 			mutex.Lock()
 			defer mutex.Unlock()
 			room <- struct{}{}
@@ -406,8 +434,9 @@ func (l *loader) uploadAll(ctx context.Context, ticket apitypes.LoadTicket) (cou
 	return counts, ctx.Err()
 }
 
-func (l *loader) upload(ctx context.Context, ticket apitypes.LoadTicket, days day.Range, size int) (apitypes.Upload, error) {
+func (l *loader) upload(ctx context.Context, ticket apitypes.LoadTicket, days day.Range, size int, onlyCompare bool) (apitypes.Upload, error) {
 	body := make([]byte, 0, size+days.Len()*64)
+	var ifAllNew apitypes.Upload
 	for of := days.First; of <= days.Last; of++ {
 		rows, err := l.rowsOf(of, ticket)
 		if err == nil {
@@ -416,17 +445,26 @@ func (l *loader) upload(ctx context.Context, ticket apitypes.LoadTicket, days da
 		if err != nil {
 			return apitypes.Upload{}, err
 		}
+		ifAllNew.Added += len(rows.Patients)
 	}
-	if l.options.DryRun {
-		return apitypes.Upload{}, nil
+	send := l.cluster.UploadDays
+	if onlyCompare {
+		if !anyLoaded(ticket, days) {
+			return ifAllNew, nil
+		}
+		send = l.cluster.CompareDays
 	}
-	return l.cluster.UploadDays(ctx, l.dataset, ticket.ID, days.First, body)
+	reply, err := send(ctx, l.dataset, ticket.ID, days.First, body)
+	for _, merged := range reply.Merged {
+		l.rows.NoteMerge(merged.Day, merged.Repeated, merged.Dropped)
+	}
+	return reply.Upload, err
 }
 
 // rowsOf leaves rows_per_day to the node where that must first take out the rows that repeat stored ones.
 func (l *loader) rowsOf(of day.Day, ticket apitypes.LoadTicket) (column.Rows, error) {
 	mayRepeat := l.options.Append && l.options.Repeats == SkipRepeats && ticket.Schema.Unit.RowsPerDay > 1
-	if mayRepeat && !l.options.DryRun && slices.ContainsFunc(ticket.Loaded, func(span apitypes.Span) bool { return span.From <= of && of <= span.To }) {
+	if mayRepeat && anyLoaded(ticket, day.Range{First: of, Last: of}) {
 		return l.rows.RowsToMerge(of)
 	}
 	return l.rows.Rows(of)

@@ -79,8 +79,9 @@ func describeCap(declared *schema.Schema) string {
 	return fmt.Sprintf("%s for a year of a patient's history, so ρ = %s on each day", text, declared.DayCap())
 }
 
-// describeWorstLoss says what a whole patient can lose once every day is spent.
-func describeWorstLoss(declared *schema.Schema) string {
+// describeWorstLoss says what a whole patient can lose once every day is spent. The longest period that it
+// names is three years, or all of the loaded days if they span more.
+func describeWorstLoss(declared *schema.Schema, loaded []client.Span) string {
 	unit := declared.Unit
 	epsilon := func(days int) string {
 		bound, _ := declared.Cap.Guarantee(declared.DayCap(), unit.Exposure(days))
@@ -91,8 +92,16 @@ func describeWorstLoss(declared *schema.Schema) string {
 		return fmt.Sprintf("ε = %s for a patient seen on 1 day, %s on 3 days and %s on 150, at δ = %g: a frequent patient is not protected",
 			epsilon(1), epsilon(3), epsilon(150), delta)
 	}
-	return fmt.Sprintf("ε = %s for a patient seen on 1 day, %s for any patient over 1 year and %s over 3 years, at δ = %g",
-		epsilon(1), epsilon(unit.DaysPerYear), epsilon(unit.MostDays(3*schema.YearDays)), delta)
+	years, days := 3, 3*schema.YearDays
+	if len(loaded) > 0 {
+		first, last := loaded[0].From, loaded[len(loaded)-1].To
+		for !first.Time().AddDate(years, 0, 0).After(last.Time()) {
+			years++
+		}
+		days = max(years*schema.YearDays, int(last-first)+1) // the span may have leap days
+	}
+	return fmt.Sprintf("ε = %s for a patient seen on 1 day, %s for any patient over 1 year and %s over %d years, at δ = %g",
+		epsilon(1), epsilon(unit.DaysPerYear), epsilon(unit.MostDays(days)), years, delta)
 }
 
 // purchase is how many counts of one kind an equal share of a day's cap pays for.
@@ -140,7 +149,7 @@ func countPrice(declared *schema.Schema, days, halfWidth int) privacy.Rho {
 }
 
 func printMeaning(w io.Writer, declared *schema.Schema, buys []purchase) {
-	printTable(w, []string{"Cap", describeCap(declared)}, [][]string{{"Protects", declared.Unit.String()}, {"At most", describeWorstLoss(declared)}})
+	printTable(w, []string{"Cap", describeCap(declared)}, [][]string{{"Protects", declared.Unit.String()}, {"At most", describeWorstLoss(declared, nil)}})
 	fmt.Fprintln(w, "\nWith an equal share, each analyst can ask for about so many counts that include any one day, ever:")
 	heading, perRow := []string{"ANALYSTS"}, len(exampleDays)*len(exampleErrors)
 	var rows [][]string

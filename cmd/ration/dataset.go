@@ -55,7 +55,7 @@ func newDatasetShow() *cobra.Command {
 				{"Loaded", describeLoaded(dataset.Loaded)},
 				{"Cap", describeCap(declared)},
 				{"Protects", declared.Unit.String()},
-				{"At most", describeWorstLoss(declared)},
+				{"At most", describeWorstLoss(declared, dataset.Loaded)},
 			})
 			fmt.Fprintln(w)
 			rows := [][]string{{declared.Day.Column, "date", "the day, in " + declared.Day.Zone}}
@@ -64,6 +64,9 @@ func newDatasetShow() *cobra.Command {
 				rows = append(rows, []string{column.Name, string(column.Type), describeDomain(column)})
 			}
 			printTable(w, []string{"COLUMN", "TYPE", "VALUES"}, rows)
+			if len(dataset.Loaded) > 0 {
+				fmt.Fprintf(w, "\n%s\n", dataset.MaxLoss.Note())
+			}
 		})
 	})
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -11,17 +12,24 @@ import (
 func init() { datasetCommands = append(datasetCommands, newDraftCommand) }
 
 func newDraftCommand() *cobra.Command {
-	var encoding string
-	var headerLine int64
+	var options ingest.DraftOptions
 	command := &cobra.Command{
 		Use:   "draft FILE",
-		Short: "Draft a schema from a file's header",
-		Long: `Print a schema to start from, for a CSV or Parquet file or a folder. Only the
-header goes into it, because a schema is public. It needs no cluster.`,
+		Short: "Draft a schema for a file",
+		Long: `Print a schema to start from, for a CSV or Parquet file or a folder. It needs no
+cluster.
+
+The columns come from the header. The limits on a patient and the bounds of
+numbers are the smallest round ones that keep nearly all of the rows, so give
+it a year of data if you can. A schema is public, and no value or code in the
+rows is copied into it.`,
 		Example: "  ration dataset draft encounters.csv > encounters.yaml",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			text, err := ingest.Draft(args[0], encoding, headerLine)
+			options.Unfitted = func(why error) {
+				fmt.Fprintln(command.ErrOrStderr(), "Note: the limits and bounds are not fitted to the rows:", printable(why.Error()))
+			}
+			text, err := ingest.Draft(command.Context(), args[0], options)
 			if err != nil {
 				return err
 			}
@@ -29,7 +37,9 @@ header goes into it, because a schema is public. It needs no cluster.`,
 			return printResult(command, result, func(w io.Writer) { _, _ = w.Write(text) })
 		},
 	}
-	command.Flags().StringVar(&encoding, "encoding", "", "`name` of the encoding of CSV, such as windows-1252")
-	command.Flags().Int64Var(&headerLine, "header-line", 0, "`number` of the line that names the columns, if that is unclear")
+	command.Flags().StringVar(&options.Encoding, "encoding", "", "`name` of the encoding of CSV, such as windows-1252")
+	command.Flags().Int64Var(&options.HeaderLine, "header-line", 0, "`number` of the line that names the columns, if that is unclear")
+	command.Flags().StringVar(&options.DateFormat, "date-format", "", "`format` of the dates, such as MM/DD/YYYY, if they need one")
+	command.Flags().BoolVar(&options.Multiline, "multiline", false, "let quoted fields hold line breaks")
 	return command
 }

@@ -14,6 +14,7 @@ import (
 
 	"ration/client"
 	"ration/client/load"
+	"ration/internal/trim"
 )
 
 func init() { register(groupSteward, newLoadCommand) }
@@ -21,7 +22,7 @@ func init() { register(groupSteward, newLoadCommand) }
 func newLoadCommand() *cobra.Command {
 	var options load.Options
 	var from, to dayFlag
-	var decimalMark, patientsDecimalMark string
+	var decimalMark, patientsDecimalMark, maxLoss string
 	command := &cobra.Command{
 		Use:   "load DATASET FILE --from DATE --to DATE",
 		Short: "Load days from a CSV or Parquet file, or a folder of them",
@@ -30,8 +31,9 @@ order. CSV may be compressed with gzip, zstd or bzip2.
 
 Every day from --from to --to exists afterwards, with rows or without, and the
 file's other days are skipped. The file replaces what those days held, unless
-you give --append. Their spent budget stays spent. All of the days change at
-once, or none does.
+you give --append. If that would remove stored rows, the load stops and asks
+for --allow-fewer. Spent budget stays spent. All of the days change at once, or
+none does.
 
 A load that would misread the file or lose much of it stops, and names the flag
 or the setting that it needs. Otherwise a number out of bounds is clamped and an
@@ -46,13 +48,15 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.Var(&to, "to", "last day to load")
 	flags.BoolVar(&options.Append, "append", false, "add the rows to those that the days already have")
 	flags.StringVar((*string)(&options.Repeats), "repeats", "", "`skip` or keep appended rows that equal stored ones in every declared column of this file")
-	flags.BoolVar(&options.AllowFewer, "allow-fewer", false, "let the file replace a day's rows with under half as many")
+	flags.BoolVar(&options.AllowFewer, "allow-fewer", false, "let the file remove stored rows that it lacks, whoever loaded them")
+	flags.StringVar(&maxLoss, "max-loss", "", "`percent` of a year's rows that may be dropped or clamped from now on; answers quote it (at first 2%)")
+	flags.BoolVar(&options.AllowEmptyDays, "allow-empty-days", false, "let the load create over 300 days in a row that have no rows")
 	flags.StringVar((*string)(&options.Restore), "restore", "", "`all` or some: which of the rows that lost days were ever given are in the file")
 	flags.BoolVar(&options.AllowBadValues, "allow-bad-values", false, "store undeclared values as NULL, and go on however many are bad")
 	flags.BoolVar(&options.Multiline, "multiline", false, "let quoted fields hold line breaks")
 	flags.StringVar((*string)(&options.Quotes), "quotes", "", "`backslash` for a file that writes \\\" in a field, or none for one that quotes nothing")
 	flags.StringVar((*string)(&options.Midnight), "midnight", "", "`date`, instant, or the zone whose midnights stand for dates, for timestamps such as 2026-12-01T00:00:00Z")
-	flags.BoolVar(&options.DryRun, "dry-run", false, "read the file and report on it, but load nothing")
+	flags.BoolVar(&options.DryRun, "dry-run", false, "report what the load would store, or why it would stop, and change nothing")
 	flags.StringVar(&options.Resume, "resume", "", "`ID` that this command printed when its outcome was unknown; loads the file only if that try didn't")
 	flags.StringVar(&options.PatientFile, "patients", "", "patient `file` to join, if the schema has patients")
 	flags.StringVar(&options.DateFormat, "date-format", "", "`format` of the dates, such as MM/DD/YYYY, in place of the schema's")
@@ -85,15 +89,21 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 		if options.Restore != "" && options.Restore != load.RestoreAll && options.Restore != load.RestoreSome {
 			return errors.New("--restore is all or some")
 		}
+		if maxLoss != "" {
+			options.MaxLossPercent, _ = strconv.Atoi(strings.TrimSuffix(maxLoss, "%"))
+			if !trim.Bound(options.MaxLossPercent).IsValid() {
+				return fmt.Errorf("--max-loss is a whole percentage from 2%% to 100%%, not %q", maxLoss)
+			}
+		}
 		options.From, options.To = from.day, to.day
 		progress := stagedProgress{command: command}
 		options.Progress = progress.show
 		report, err := load.File(command.Context(), cluster, args[0], args[1], options)
 		progress.clear()
-		if err != nil {
+		if report == nil {
 			return err
 		}
-		return printResult(command, report, func(w io.Writer) { printLoadReport(w, report, options.DryRun) })
+		return cmp.Or(printResult(command, report, func(w io.Writer) { printLoadReport(w, report, options.DryRun) }), err)
 	})
 }
 
@@ -130,25 +140,45 @@ func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
 	fmt.Fprintf(w, "%s %s into %s, %s to %s (%s).\n", verb, counted(report.Kept, "row"), report.Dataset,
 		report.From, report.To, counted(int64(report.To-report.From)+1, "day"))
 	if report.Kept != report.Rows {
-		fmt.Fprintf(w, "The file has %s: %d on other days, and %d dropped.\n", counted(report.Rows, "row"), report.OtherDays, report.Dropped)
+		repeated := ""
+		if report.Repeated > 0 {
+			repeated = fmt.Sprintf(" %d equal to stored rows,", report.Repeated)
+		}
+		fmt.Fprintf(w, "The file has %s:%s %d on other days, and %d dropped.\n", counted(report.Rows, "row"), repeated, report.OtherDays, report.Dropped)
 	}
 	if report.EmptyDays > 0 {
 		fmt.Fprintf(w, "The file has no rows on %d of these days.\n", report.EmptyDays)
 	}
 	switch appended := report.Appended; {
 	case appended != nil:
-		fmt.Fprintf(w, "New rows among them: %d.\n", appended.Added)
 		if appended.Repeats > 0 {
 			fmt.Fprintf(w, "Skipped as equal to stored rows: %d. If they are further visits, load them with --repeats keep.\n", appended.Repeats)
 		}
 		if appended.OverLimit > 0 {
 			fmt.Fprintf(w, "With the stored rows, %s went beyond rows_per_day: dropped.\n", counted(int64(appended.OverLimit), "row"))
 		}
-	case report.LoadedDays > 0 && !dryRun:
-		fmt.Fprintf(w, "This replaces the earlier rows of %s; spend is unchanged.\n", counted(int64(report.LoadedDays), "day"))
+	case report.LoadedDays > 0:
+		fmt.Fprintf(w, "This replaces the earlier rows of %s: %d changed, and %d removed. Spend is unchanged.\n",
+			counted(int64(report.LoadedDays), "day"), report.Changed, report.Removed)
 	}
 	printFindings(w, report)
+	printGroups(w, report.Groups)
 	printTrials(w, report)
+}
+
+func printGroups(w io.Writer, groups []load.Group) {
+	if len(groups) == 0 {
+		return
+	}
+	var rows [][]string
+	for _, group := range groups {
+		rows = append(rows, []string{
+			group.Column, printable(group.Value), fmt.Sprint(group.Rows), fmt.Sprint(group.Dropped), fmt.Sprint(group.Clamped),
+			fmt.Sprintf("%.1f%%", group.Percent()),
+		})
+	}
+	fmt.Fprintln(w, "\nThese groups of the file lose most.")
+	printTable(w, []string{"COLUMN", "VALUE", "ROWS", "DROPPED", "CLAMPED", "SHARE"}, rows)
 }
 
 func printFindings(w io.Writer, report *load.Report) {

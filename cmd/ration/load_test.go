@@ -20,7 +20,7 @@ func TestLoadReportNamesLinesAndKeepsValuesText(t *testing.T) {
 	const want = `Loaded 7 rows into visits, 2026-12-01 to 2026-12-07 (7 days).
 The file has 10 rows: 2 on other days, and 1 dropped.
 The file has no rows on 3 of these days.
-This replaces the earlier rows of 1 day; spend is unchanged.
+This replaces the earlier rows of 1 day: 0 changed, and 0 removed. Spend is unchanged.
 
 COLUMN        ROWS  PROBLEM                               LINES
 patients.sex  1     not a declared value: stored as NULL  4 ("\x1b[31mU")

@@ -4,6 +4,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/schema"
+	"ration/internal/trim"
 )
 
 // Dataset is what every user may know of a dataset. None of it comes from the
@@ -12,6 +13,8 @@ type Dataset struct {
 	Name   string         `json:"name"`
 	Schema *schema.Schema `json:"schema"`
 	Loaded []Span         `json:"loaded" doc:"The loaded days, oldest first, with a span for each unbroken run."`
+
+	MaxLoss trim.Bound `json:"max_loss,omitempty" doc:"The percentage of a year's rows that loading may have dropped or clamped. Absent if some loaded day was not measured."`
 }
 
 // Span is a range of days, both ends included.

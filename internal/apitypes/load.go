@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/schema"
+	"ration/internal/trim"
 )
 
 // Limits on a load.
@@ -31,6 +32,8 @@ const (
 	CodeDayLost     = "day_lost"
 	CodeBadIDForm   = "bad_id_form"
 	CodeFutureDay   = "future_day"
+	CodeBadLosses   = "bad_losses"
+	CodeTooMuchLoss = "too_much_loss"
 )
 
 // LoadRefusals has the codes with which the catalog refuses a commit, and their statuses. Such a
@@ -38,6 +41,7 @@ const (
 var LoadRefusals = map[string]int{
 	CodeLoadConflict: http.StatusConflict, CodeLoadIncomplete: http.StatusConflict, CodeDayLost: http.StatusConflict,
 	CodeTooManyDays: http.StatusBadRequest, CodeFutureDay: http.StatusBadRequest, CodeBadIDForm: http.StatusBadRequest,
+	CodeBadLosses: http.StatusBadRequest, CodeTooMuchLoss: http.StatusConflict,
 }
 
 // LoadRequest begins a load.
@@ -46,7 +50,7 @@ type LoadRequest struct {
 	To          *day.Day       `json:"to" doc:"Last day, included."`
 	Append      bool           `json:"append,omitempty" doc:"Keep the rows that the days already have, in place of replacing them."`
 	KeepRepeats bool           `json:"keep_repeats,omitempty" doc:"Append a row even if it equals a stored one in every column."`
-	AllowFewer  bool           `json:"allow_fewer,omitempty" doc:"Let the load leave a loaded day with under half of its rows."`
+	AllowFewer  bool           `json:"allow_fewer,omitempty" doc:"Let the load remove or change any stored rows of its days."`
 	IDRules     schema.IDRules `json:"id_rules,omitempty" doc:"The newest rules for spelling patients' IDs that the loader knows."`
 	Resumes     string         `json:"resumes,omitempty" doc:"The ID of a load of the same rows. Only one of the two, and of all that resume it, is published, and a commit of any then reports that one."`
 	Overdue     bool           `json:"overdue,omitempty" doc:"Other loads keep finishing first. The dataset's tickets say wait for the next 5 seconds."`
@@ -62,18 +66,37 @@ type LoadTicket struct {
 	Loads      int             `json:"loads" doc:"How many of the dataset's loads would have collided with this one: those of its days, or all under days_per_year."`
 	LoadedDays int             `json:"loaded_days" doc:"How many of the days are already loaded."`
 	Wait       bool            `json:"wait,omitempty" doc:"Some load is overdue, and a commit of this one may make it start again. Ask again later."`
+
+	CountsLosses bool `json:"counts_losses,omitempty" doc:"The commit takes tallies. False until every node has release 0.4."`
 }
 
-// Upload counts what became of uploaded rows. All is zero unless they are appended.
+// Upload counts what became of appended rows, or of the stored rows that an upload replaces.
 type Upload struct {
 	Added     int `json:"added" doc:"Rows that the days did not have, and now do."`
 	OverLimit int `json:"over_limit" doc:"New rows dropped because, with the stored ones, they passed rows_per_day."`
 	Repeats   int `json:"repeats" doc:"Rows left out because they equal a stored one in every column, though rows_per_day had room."`
+
+	Changed int `json:"changed,omitempty" doc:"Stored rows that give way to another row of the same patient and day."`
+	Removed int `json:"removed,omitempty" doc:"Stored rows that give way to nothing."`
+}
+
+// UploadReply answers an upload.
+type UploadReply struct {
+	Upload
+	Merged []MergedDay `json:"merged,omitempty" doc:"One for each loaded day that rows were appended to."`
+}
+
+// MergedDay says which of a day's appended rows are not stored.
+type MergedDay struct {
+	Day      day.Day `json:"day"`
+	Repeated int     `json:"repeated" doc:"How many equal stored rows."`
+	Dropped  []byte  `json:"dropped,omitempty" doc:"A bit for each uploaded row, lowest first, which is set if the row passed rows_per_day."`
 }
 
 // Add includes another upload's counts.
 func (u *Upload) Add(other Upload) {
 	u.Added, u.OverLimit, u.Repeats = u.Added+other.Added, u.OverLimit+other.OverLimit, u.Repeats+other.Repeats
+	u.Changed, u.Removed = u.Changed+other.Changed, u.Removed+other.Removed
 }
 
 // LoadActivity says what one node is doing for a load.
@@ -98,6 +121,18 @@ type Kept struct {
 // CommitRequest publishes a load.
 type CommitRequest struct {
 	IDForm json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this load changes it."`
+	Losses
+}
+
+// Losses says what the limits and the bounds took from a load's file.
+type Losses struct {
+	Tallies []trim.Tally `json:"tallies,omitempty" doc:"One for each of the load's days. Without them, answers about those days promise no bound."`
+	MaxLoss trim.Bound   `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
+}
+
+// LossCheck says whether a load loses too much.
+type LossCheck struct {
+	Excess *trim.Excess `json:"excess,omitempty" doc:"The worst loss beyond the bound, if there is one."`
 }
 
 // LoadCommit describes a published load.

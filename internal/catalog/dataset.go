@@ -42,6 +42,9 @@ type Load struct {
 	// History is a hash of this load's random ID and digests, and of every earlier one's. A catalog that
 	// was rolled back gives a version out again, and never a history.
 	History uint64
+	Steward string // who committed it
+
+	trimmed *trimmed // nil before the dataset's first load that counted its losses
 }
 
 // EarlyUnlock is a steward's order to unlock part of each block's cap.

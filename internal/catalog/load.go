@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 )
@@ -29,6 +30,8 @@ type LoadBase struct {
 	// Counted, if not 0, is the catalog's version when the load's copies were counted.
 	// A node that was removed since may have had them.
 	Counted uint64
+	// Losses are what the limits and the bounds took from the file, given the rows of the base.
+	Losses apitypes.Losses
 }
 
 // Overtaken reports whether another load has changed the base of a load of some days.
@@ -75,6 +78,7 @@ func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Lo
 	return c.decideLoad(ctx, actor, dataset, load, &catalogpb.CommitLoad{
 		Appends: load.Appends, Resumes: load.Resumes, Digests: []byte(load.Digests),
 		Begun: base.Begun, History: base.History, Alone: base.Alone, IdForm: base.IDForm, Counted: base.Counted,
+		Tallies: encodeTallies(base.Losses.Tallies), MaxLoss: uint32(base.Losses.MaxLoss),
 	})
 }
 
@@ -90,15 +94,15 @@ func (c *Catalog) decideLoad(ctx context.Context, actor, dataset string, load Lo
 	return c.commit(ctx, actor, &catalogpb.Entry{Id: id, Change: &catalogpb.Entry_CommitLoad{CommitLoad: change}})
 }
 
-func (v *View) commitLoad(change *catalogpb.CommitLoad) error {
+func (v *View) commitLoad(change *catalogpb.CommitLoad, steward string) error {
 	if change.Counted != 0 && v.lastRemoval > change.Counted {
 		return refuse(CodeConflict, "a node was removed just as this load ended, so it changed nothing: run it again")
 	}
 	v.lastLoad = v.Version
-	return v.alterDataset(change.Dataset, func(d *Dataset) error { return d.commitLoad(v.Version, change) })
+	return v.alterDataset(change.Dataset, func(d *Dataset) error { return d.commitLoad(v.Version, change, steward) })
 }
 
-func (d *Dataset) commitLoad(version uint64, change *catalogpb.CommitLoad) error {
+func (d *Dataset) commitLoad(version uint64, change *catalogpb.CommitLoad, steward string) error {
 	days := day.Range{First: day.Day(change.FirstDay), Last: day.Day(change.LastDay)}
 	switch current, _ := d.Version(days); {
 	case change.Refusal != nil:
@@ -114,7 +118,15 @@ func (d *Dataset) commitLoad(version uint64, change *catalogpb.CommitLoad) error
 	if len(change.IdForm) > 0 {
 		d.IDForm = change.IdForm
 	}
-	d.add(Load{Version: version, ID: change.LoadId, Days: days, Appends: appends(change), Resumes: change.Resumes, Digests: string(change.Digests)})
+	load := Load{
+		Version: version, ID: change.LoadId, Days: days, Appends: appends(change), Resumes: change.Resumes, Digests: string(change.Digests), Steward: steward,
+	}
+	after, excess := d.trimmedAfter(load, decodeLosses(change))
+	if excess != nil {
+		return refuse(apitypes.CodeTooMuchLoss, "the limits or the bounds of %s would take more from a year than max_loss allows", d.Schema.Name)
+	}
+	load.trimmed = after
+	d.add(load)
 	return nil
 }
 

@@ -94,7 +94,7 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_Configure:
 		err = next.alterDataset(change.Configure.Dataset, func(d *Dataset) error { return d.configure(next.Version, change.Configure) })
 	case *catalogpb.Entry_CommitLoad:
-		err = next.commitLoad(change.CommitLoad)
+		err = next.commitLoad(change.CommitLoad, entry.Actor)
 	case *catalogpb.Entry_UnlockEarly:
 		err = next.alterDataset(change.UnlockEarly.Dataset, func(d *Dataset) error { return d.unlockEarly(next.Version, change.UnlockEarly) })
 	case *catalogpb.Entry_Arrange:

@@ -43,6 +43,8 @@ type coder struct {
 	hashes   []uint64   // of the selected rows' patients
 	vectors  [][]uint32 // for each field, the selected rows' values
 	flaws    []flaw     // of the selected rows of a patient file
+
+	clamped []clampedValue // of the selected rows
 }
 
 func newCoder(plan *plan, layout *layout) *coder {
@@ -182,6 +184,7 @@ func (c *coder) codeFields(first int) error {
 			}
 			if problem != 0 {
 				c.findings[f].note(problem, c.batch.Lines[row], texts[row])
+				c.noteClampedText(i, field, problem, texts[row], numbers.mark)
 				if c.layout.ofPatients {
 					c.flaws = append(c.flaws, flaw{i, f, problem})
 				}

@@ -2,7 +2,10 @@ package ingest
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -10,17 +13,51 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/text/encoding"
+
 	"ration/internal/ingest/table"
+	"ration/internal/schema"
 )
 
-// Draft writes a schema file to start from. It uses only the file's header and the form of its IDs:
-// a schema is public, and a bound or a code list taken from the rows would
-// tell every analyst about some patient. With a headerLine of 0 it looks for the header.
-func Draft(path, encoding string, headerLine int64) ([]byte, error) {
-	named, err := findEncoding(encoding)
+// DraftOptions say how to read the file that a schema is drafted from.
+type DraftOptions struct {
+	Encoding   string
+	HeaderLine int64 // with 0, Draft looks for the header
+	DateFormat string
+	Multiline  bool
+	// Unfitted, if set, is told why the rows could not be read. The draft then has the usual limits and bounds.
+	Unfitted func(why error)
+}
+
+// Draft writes a schema file to start from. A schema is public, so the rows only choose among
+// round limits and bounds (see fit.go), and the form of IDs. All else comes from the header.
+func Draft(ctx context.Context, path string, options DraftOptions) ([]byte, error) {
+	named, err := findEncoding(options.Encoding)
 	if err != nil {
 		return nil, err
 	}
+	header, err := readHeader(path, named, options.HeaderLine)
+	if err != nil {
+		return nil, err
+	}
+	base, _, _ := strings.Cut(filepath.Base(path), ".")
+	d := newDraft(sqlName(base), header)
+	d.dateFormat, d.idForm = options.DateFormat, proposeIDForm(path, d.unit, named)
+	reading := table.Options{Encoding: named, Multiline: options.Multiline, Key: d.unit, Wanted: append([]string{d.unit, d.date}, d.numbers...)}
+	if info, _ := os.Stat(path); info == nil || !info.IsDir() && !info.Mode().IsRegular() {
+		err = errors.New("a pipe can't be read twice")
+	} else if d.unit == "" || d.date == "" {
+		err = errors.New("no one column is clearly the patient or the day")
+	} else {
+		d.rows, err = readSample(ctx, path, reading, options.DateFormat)
+	}
+	if err != nil && options.Unfitted != nil {
+		options.Unfitted(err)
+	}
+	return d.text(), ctx.Err()
+}
+
+func readHeader(path string, named encoding.Encoding, headerLine int64) ([]string, error) {
 	file, err := table.Open(path, table.Options{Encoding: named})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -39,8 +76,7 @@ func Draft(path, encoding string, headerLine int64) ([]byte, error) {
 	if !utf8.ValidString(strings.Join(file.Header, " ")) {
 		return nil, fmt.Errorf("%s: the header is not UTF-8; name its encoding, as in --encoding windows-1252", path)
 	}
-	base, _, _ := strings.Cut(filepath.Base(path), ".")
-	return draft(sqlName(base), file.Header, proposeIDForm(path, likeliest(file.Header, unitPatterns), named)), nil
+	return file.Header, nil
 }
 
 // Each list goes from the surest sign to the weakest.
@@ -58,36 +94,46 @@ func patterns(texts ...string) (compiled []*regexp.Regexp) {
 	return compiled
 }
 
-// usual holds the declarations that a name alone suggests.
-var usual = []struct {
+// A guess is the declaration that a column's name suggests.
+type guess struct {
 	name        *regexp.Regexp
 	declaration string
-}{
-	{regexp.MustCompile(`^age(_years)?$`), "type: integer, min: 0, max: 110"},
-	{regexp.MustCompile(`^(sex|gender)$`), "type: category, values: [F, M, X]"},
-	{regexp.MustCompile(`^(length_of_stay|los)$`), "type: integer, min: 0, max: 60"},
-	{regexp.MustCompile(`_minutes$`), "type: integer, min: 0, max: 600"},
-	{regexp.MustCompile(`(^|_)(cost|charges?|amount|amt|paid)$`), "type: decimal, min: 0, max: 50000, places: 2"},
-	{regexp.MustCompile(`^(is|has)_|_flag$|^readmitted$`), "type: boolean"},
+	usualMax    int // 0 unless it is a number
 }
 
-func draft(name string, header []string, idForm string) []byte {
+var guesses = []guess{
+	{regexp.MustCompile(`^age(_years)?$`), "type: integer", 110},
+	{regexp.MustCompile(`^(sex|gender)$`), "type: category, values: [F, M, X]", 0},
+	{regexp.MustCompile(`^(length_of_stay|los)$`), "type: integer", 60},
+	{regexp.MustCompile(`_minutes$`), "type: integer", 600},
+	{regexp.MustCompile(`(^|_)(cost|charges?|amount|amt|paid)$`), money, 50000},
+	{regexp.MustCompile(`^(is|has)_|_flag$|^readmitted$`), "type: boolean", 0},
+}
+
+const money = "type: decimal"
+
+// A draft is a schema file in the making.
+type draft struct {
+	name       string
+	unit, date string // their headings, or empty if those are unclear
+	dateFormat string
+	idForm     string // the setting that the IDs need, if any
+	columns    []draftColumn
+	numbers    []string // the headings of the columns that are numbers
+	undecided  []string // lines of comment
+	leftOut    []string // names
+	rows       sample   // nil if they could not be read
+}
+
+type draftColumn struct {
+	name, heading string
+	guess         guess
+}
+
+func newDraft(name string, header []string) *draft {
 	unit, date := likeliest(header, unitPatterns), likeliest(header, dayPatterns)
-	text := fmt.Appendf(nil, `# Drafted from the file's header and the form of its IDs. Check every line.
-# A schema is public: take bounds and code lists from what is plausible or
-# published, never from the rows. Remove nullable only where no value can be
-# missing: without it, GROUP BY leaves such rows out.
-name: %s
-cap: {epsilon: 10, delta: 1.0e-7}
-unlock: paced
-# "ration load --dry-run" shows how many rows other limits would drop.
-unit: {column: %s, rows_per_day: 1, days_per_year: 24}
-day: {column: %s, zone: UTC}
-columns:
-`, name, role(unit, "patient_id")+idForm, role(date, "visit_date"))
-	var undecided, leftOut []string
+	d := &draft{name: name, unit: unit, date: date}
 	seen := map[string]string{sqlName(unit): table.Signs(unit), sqlName(date): table.Signs(date)} // the signs of each name's heading
-columns:
 	for _, heading := range header {
 		name := sqlName(heading)
 		signs, taken := seen[name]
@@ -99,25 +145,74 @@ columns:
 			continue
 		}
 		seen[name] = table.Signs(heading)
-		for _, guess := range usual {
-			if guess.name.MatchString(name) {
-				text = fmt.Appendf(text, "  %s: {%s, nullable: true%s}\n", name, guess.declaration, source(name, heading))
-				continue columns
+		switch at := slices.IndexFunc(guesses, func(g guess) bool { return g.name.MatchString(name) }); {
+		case at >= 0:
+			d.columns = append(d.columns, draftColumn{name, heading, guesses[at]})
+			if guesses[at].usualMax > 0 {
+				d.numbers = append(d.numbers, heading)
 			}
-		}
-		if identifying.MatchString(name) && !strings.HasSuffix(name, "concept_id") {
-			leftOut = append(leftOut, name)
-		} else {
-			undecided = append(undecided, fmt.Sprintf("  # %s: {type: category, values_file: %[1]s.txt, nullable: true%s}\n", name, source(name, heading)))
+		case identifying.MatchString(name) && !strings.HasSuffix(name, "concept_id"):
+			d.leftOut = append(d.leftOut, name)
+		default:
+			d.undecided = append(d.undecided, fmt.Sprintf("  # %s: {type: category, values_file: %[1]s.txt, nullable: true%s}\n", name, source(name, heading)))
 		}
 	}
-	if len(undecided) > 0 {
-		text = fmt.Appendf(text, "\n  # To use one of these, uncomment it and declare its values, or its type and bounds.\n%s", strings.Join(undecided, ""))
+	return d
+}
+
+func (d *draft) text() []byte {
+	origin := "The limits and bounds are round numbers that keep nearly all of the file."
+	if d.rows == nil {
+		origin = "The rows were not read, so the limits and bounds are only the usual ones."
 	}
-	if len(leftOut) > 0 {
-		text = fmt.Appendf(text, "\n  # Left out as identifiers, dates or free text: %s\n", strings.Join(leftOut, ", "))
+	limits, burst, format := d.rows.fitLimits(), "", ""
+	if limits.Burst != schema.DefaultBurst(limits.DaysPerYear) {
+		burst = fmt.Sprint(", burst: ", limits.Burst)
+	}
+	if d.dateFormat != "" {
+		format = ", format: " + strconv.Quote(d.dateFormat)
+	}
+	text := fmt.Appendf(nil, `# A draft: check every line.
+# %s
+# A schema is public: keep bounds round, and take code lists from what is
+# published, never from the rows. Remove nullable only where no value can be
+# missing: without it, GROUP BY leaves such rows out.
+name: %s
+cap: {epsilon: 10, delta: 1.0e-7}
+unlock: paced
+# "ration load --dry-run" shows how many rows other limits would drop.
+unit: {column: %s, rows_per_day: %d, days_per_year: %d%s}
+day: {column: %s, zone: UTC%s}
+columns:
+`, origin, d.name, role(d.unit, "patient_id")+d.idForm, limits.RowsPerDay, limits.DaysPerYear, burst, role(d.date, "visit_date"), format)
+	for _, c := range d.columns {
+		text = fmt.Appendf(text, "  %s: {%s%s, nullable: true%s}\n", c.name, c.guess.declaration, d.bounds(c), source(c.name, c.heading))
+	}
+	if len(d.undecided) > 0 {
+		text = fmt.Appendf(text, "\n  # To use one of these, uncomment it and declare its values, or its type and bounds.\n%s", strings.Join(d.undecided, ""))
+	}
+	if len(d.leftOut) > 0 {
+		text = fmt.Appendf(text, "\n  # Left out as identifiers, dates or free text: %s\n", strings.Join(d.leftOut, ", "))
 	}
 	return append(text, derivedHelp...)
+}
+
+// bounds returns the settings that a column needs if it is a number.
+func (d *draft) bounds(c draftColumn) string {
+	number := slices.Index(d.numbers, c.heading)
+	if number < 0 {
+		return ""
+	}
+	least, most := -d.rows.fitBound(number, 0, -1), d.rows.fitBound(number, c.guess.usualMax, +1)
+	text := fmt.Sprintf(", min: %d, max: %d", least, most)
+	const widestInCents = 40_000_000 // a column has at most 4 billion values
+	switch {
+	case c.guess.declaration != money:
+		return text
+	case most-least < widestInCents:
+		return text + ", places: 2"
+	}
+	return text + ", places: 0"
 }
 
 const derivedHelp = `

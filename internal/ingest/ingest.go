@@ -13,6 +13,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ingest/table"
 	"ration/internal/schema"
+	"ration/internal/trim"
 )
 
 // Options say how to read a file.
@@ -68,7 +69,8 @@ type Days struct {
 	beyondDays  map[day.Day][]uint64
 	doubted     map[day.Day][]uint64 // column.Rows.Doubted, of the days whose record was lost
 	sightings   sightings
-	hasIDs      bool  // some row that was read names a patient
+	hasIDs      bool // some row that was read names a patient
+	clamps      clampsByDay
 	ifReplacing error // see CheckReplacing
 
 	mutex   sync.Mutex
@@ -80,6 +82,11 @@ type Days struct {
 type losses struct {
 	over    [2]Finding // for each of the two limits
 	crowded int64      // see countCrowded
+
+	limitsRows     bool       // rows_per_day was applied here, and not left to Merge
+	ifAllStored    trim.Tally // see newTally
+	repeated       int64      // rows that Merge found to be stored already
+	droppedByMerge RowSet     // among the rows that were sent
 }
 
 // Read codes a file against a schema. The caller closes the result.
@@ -147,6 +154,7 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 	if err := d.checkJoined(workers); err != nil {
 		return err
 	}
+	d.clamps = gatherClamps(workers)
 	for _, rows := range d.spill.rows {
 		if rows == 0 {
 			d.report.EmptyDays++
@@ -181,6 +189,18 @@ func (d *Days) rows(of day.Day, limitsRows bool) (column.Rows, error) {
 	if err != nil {
 		return column.Rows{}, err
 	}
+	kept, lost := d.withinLimits(rows, lines, of, limitsRows)
+	lost.ifAllStored = d.newTally(rows, of)
+	d.mutex.Lock()
+	d.limited[of] = lost
+	d.mutex.Unlock()
+	rows = pick(rows, kept)
+	rows.Doubted = d.doubted[of]
+	return rows, nil
+}
+
+// withinLimits returns the positions of the rows of a day that are to be sent, and describes the others.
+func (d *Days) withinLimits(rows column.Rows, lines []int64, of day.Day, limitsRows bool) ([]int32, losses) {
 	kept, dropped, _ := choose(rows, 0, d.rowsPerDay, of, false)
 	crowded := countCrowded(rows.Patients, dropped)
 	if !limitsRows {
@@ -201,16 +221,10 @@ func (d *Days) rows(of day.Day, limitsRows bool) (column.Rows, error) {
 		}
 		return isBeyond
 	})
-	d.mutex.Lock()
-	d.limited[of] = losses{[2]Finding{overRows, overDays}, crowded}
-	d.mutex.Unlock()
-	rows = pick(rows, kept)
-	rows.Doubted = d.doubted[of]
-	return rows, nil
+	return kept, losses{over: [2]Finding{overRows, overDays}, crowded: crowded, limitsRows: limitsRows}
 }
 
-// Report says what became of the file's rows. It is complete once Rows has
-// been called for every day.
+// Report says what became of the file's rows. It is complete when Tallies is.
 func (d *Days) Report() Report {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -227,7 +241,11 @@ func (d *Days) Report() Report {
 			report.Kept -= over.Count
 		}
 	}
-	report.Dropped = report.Rows - report.OtherDays - report.Kept
+	for _, losses := range d.limited {
+		report.Repeated += losses.repeated
+		report.Kept -= losses.repeated + int64(losses.droppedByMerge.Len())
+	}
+	report.Dropped = report.Rows - report.OtherDays - report.Repeated - report.Kept
 	return report
 }
 

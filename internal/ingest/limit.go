@@ -21,6 +21,8 @@ import (
 type Merged struct {
 	Added   int // late rows that were new
 	Dropped int // late rows beyond the limit
+	// DroppedRows is a RowSet that says which of the late rows those are.
+	DroppedRows string
 	// Repeats were left out for equalling a stored row, though the limit had room
 	// for them. Nothing stored can tell whether they are further visits.
 	Repeats int
@@ -31,22 +33,32 @@ type Merged struct {
 // is that row again, so merging the same rows twice changes nothing. Columns that the patient file
 // decides don't count, since that may have changed between the two loads.
 func Merge(s *schema.Schema, stored, late column.Rows, of day.Day, keepRepeats bool) (column.Rows, Merged) {
-	all := column.Rows{Patients: slices.Concat(stored.Patients, late.Patients), Codes: make([][]uint32, len(late.Codes))}
-	visits := column.Rows{Patients: all.Patients}
-	for c := range all.Codes {
-		all.Codes[c] = slices.Concat(stored.Codes[c], late.Codes[c])
-		if !isOfPatientAndDay(s, &s.Columns[c]) {
-			visits.Codes = append(visits.Codes, all.Codes[c])
-		}
-	}
+	all, visits := joinRows(s, stored, late)
 	kept, beyond, repeats := choose(visits, len(stored.Patients), s.Unit.RowsPerDay, of, !keepRepeats)
-	counts := Merged{Dropped: len(beyond), Repeats: repeats}
+	var dropped RowSet
+	for _, row := range beyond {
+		dropped.add(int(row) - len(stored.Patients))
+	}
+	counts := Merged{Dropped: len(beyond), DroppedRows: string(dropped), Repeats: repeats}
 	for _, row := range kept {
 		if int(row) >= len(stored.Patients) {
 			counts.Added++
 		}
 	}
 	return pick(all, kept), counts
+}
+
+// joinRows returns the stored rows followed by the late ones: with all columns, and with those that decide whether two rows are equal.
+func joinRows(s *schema.Schema, stored, late column.Rows) (all, visits column.Rows) {
+	all = column.Rows{Patients: slices.Concat(stored.Patients, late.Patients), Codes: make([][]uint32, len(late.Codes))}
+	visits = column.Rows{Patients: all.Patients}
+	for c := range all.Codes {
+		all.Codes[c] = slices.Concat(stored.Codes[c], late.Codes[c])
+		if !isOfPatientAndDay(s, &s.Columns[c]) {
+			visits.Codes = append(visits.Codes, all.Codes[c])
+		}
+	}
+	return all, visits
 }
 
 // isOfPatientAndDay reports whether a column has nothing from a visit but its day.

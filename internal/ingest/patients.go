@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"ration/internal/ingest/table"
 )
@@ -19,6 +20,9 @@ type patientTable struct {
 	slots     []uint32
 	slotWords int
 	unknown   []uint32 // the values of a patient who isn't in the file
+
+	mutex   sync.Mutex                // guards clamped while the file is read
+	clamped map[uint64][]clampedValue // by patient
 }
 
 const slotHeadWords = 3
@@ -50,7 +54,7 @@ func readPatients(ctx context.Context, plan *plan, days *Days) (*patientTable, e
 	defer file.Close()
 	fields := len(plan.patients.fields)
 	noFlaws := make([]uint32, (fields+flawsInAWord-1)/flawsInAWord)
-	t := &patientTable{slotWords: slotHeadWords + fields + len(noFlaws)}
+	t := &patientTable{slotWords: slotHeadWords + fields + len(noFlaws), clamped: map[uint64][]clampedValue{}}
 	var coders []*coder
 	var gathered []*[]uint32 // each goroutine's patients, as slots
 	err := file.Scan(ctx, func() func(*table.Batch) error {
@@ -79,6 +83,7 @@ func readPatients(ctx context.Context, plan *plan, days *Days) (*patientTable, e
 				flaws[found.field/flawsInAWord] |= uint32(max(0, slices.Index(weighed[:], found.problem))) << (found.field % flawsInAWord * flawBits)
 			}
 			c.flaws = c.flaws[:0]
+			t.keepClamps(c)
 			return nil
 		}
 	})

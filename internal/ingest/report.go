@@ -11,8 +11,9 @@ import (
 // A Report says what became of a file's rows. It holds values from them, so it
 // is for the steward alone.
 type Report struct {
-	Rows      int64     `json:"rows"` // in the file: the sum of the next three
-	Kept      int64     `json:"kept"`
+	Rows      int64     `json:"rows"`     // in the file: the sum of the next four
+	Kept      int64     `json:"kept"`     // stored by this load
+	Repeated  int64     `json:"repeated"` // appended, and stored already
 	OtherDays int64     `json:"other_days"`
 	Dropped   int64     `json:"dropped"`
 	EmptyDays int       `json:"empty_days"` // of those being loaded

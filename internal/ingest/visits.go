@@ -20,6 +20,7 @@ type visitCoder struct {
 	writer   *spillWriter
 
 	otherDays      int64
+	clamps         clampsByDay
 	joinedFindings []findings // for each field of the patient file, by visit
 
 	dayOfRow []uint32   // for each row of the batch
@@ -33,6 +34,7 @@ func newVisitCoder(plan *plan, patients *patientTable, writer *spillWriter) *vis
 		coder:          newCoder(plan, &plan.visits),
 		patients:       patients,
 		writer:         writer,
+		clamps:         clampsByDay{},
 		joinedFindings: make([]findings, len(plan.patients.fields)),
 		joined:         make([][]uint32, len(plan.patients.fields)),
 		columns:        make([][]uint32, len(plan.schema.Columns)),
@@ -66,6 +68,7 @@ func (v *visitCoder) code(batch *table.Batch) error {
 			v.derive(i, v.vector(inputs[0]), v.vector(inputs[1]))
 		}
 	}
+	v.keepClamps()
 	return v.writer.add(v.vectors[0], v.lines, v.hashes, v.columns)
 }
 
@@ -196,6 +199,7 @@ func (v *visitCoder) derive(position int, from, to []uint32) {
 				problem = MissingCode
 			}
 			v.findings[len(v.layout.fields)+position].note(problem, v.lines[i], strconv.AppendInt(nil, value, 10))
+			v.noteClamped(i, column, problem, value)
 		}
 		codes = append(codes, code)
 	}

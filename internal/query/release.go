@@ -21,9 +21,9 @@ const Sampler = 2
 // indexes of the rows that cover part of a period, if any), unit and any notes.
 //
 // scanned names the data that the result came from. The same plan, result, seed and
-// name give the same bytes.
-func (p *Plan) Release(exact *column.Partial, seed privacy.Seed, scanned []byte) []byte {
-	return p.release(exact, seed, scanned, p.Notes)
+// name give the same bytes. dataNotes follow the plan's notes, and must be public facts of that data.
+func (p *Plan) Release(exact *column.Partial, seed privacy.Seed, scanned []byte, dataNotes ...string) []byte {
+	return p.release(exact, seed, scanned, slices.Concat(p.Notes, dataNotes))
 }
 
 func (p *Plan) release(exact *column.Partial, seed privacy.Seed, scanned []byte, notes []string) []byte {

@@ -1,21 +1,30 @@
 package jobs
 
 import (
+	"bytes"
 	"encoding/json"
 	"path/filepath"
 	"testing"
 
+	"ration/internal/day"
 	"ration/internal/lab/bench"
+	"ration/internal/lab/synth"
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
 
 func TestBenchAcceptsRightAnswersAndCatchesWrongOnes(t *testing.T) {
-	cluster, _ := start(t, 2, 60, schema.Immediate)
+	t.Parallel()
+	// With two days a year the limit drops rows, and with so little noise a check that counted them would fail.
+	visits, err := schema.Parse(bytes.Replace(synth.SchemaFile(2), []byte("{epsilon: 10, delta: 1.0e-7}"), []byte("{rho: 1000000}"), 1))
+	clustertest.Must(t, err)
+	visits.Unlock = schema.Immediate
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 2})
+	cluster.LoadVisits(visits, synth.Spec{From: day.Date(2024, 1, 1), Days: 60, Rows: 1000, Seed: 1})
 	trace := filepath.Join(t.TempDir(), "trace.jsonl")
-	cluster.Run("trace", "retries", "--blocks", "60", "--analysts", "5", "--rate", "100", "--seconds", "1", "--rho", "0.01", "--out", trace)
+	cluster.Run("trace", "retries", "--blocks", "60", "--analysts", "5", "--rate", "100", "--seconds", "1", "--rho", "100", "--out", trace)
 	var report struct{ Checks bench.Checks }
-	clustertest.Must(t, json.Unmarshal([]byte(cluster.Run("bench", trace, "--rows", "6000", "--json")), &report))
+	clustertest.Must(t, json.Unmarshal([]byte(cluster.Run("bench", trace, "--rows", "1000", "--json")), &report))
 	if checks := report.Checks; checks.Answers == 0 || checks.Retries == 0 || checks.Cells == 0 || checks.Blocks == 0 {
 		t.Errorf("too little was checked: %+v", checks)
 	}

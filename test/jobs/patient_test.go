@@ -41,7 +41,7 @@ func loadFrequentPatients(t *testing.T, cluster *clustertest.Cluster, name, prot
 	clustertest.Must(t, os.WriteFile(filepath.Join(folder, "visits.csv"), visits.Bytes(), 0o600))
 	cluster.Run("dataset", "create", filepath.Join(folder, "schema.yaml"))
 	// In a dataset's first weeks most patients earn a little less, and these are to have every day that they can.
-	cluster.Run("load", name, filepath.Join(folder, "visits.csv"), "--from", (year.First - 30).String(), "--to", year.Last.String())
+	cluster.Run("load", name, filepath.Join(folder, "visits.csv"), "--from", (year.First - 30).String(), "--to", year.Last.String(), "--max-loss", "90%")
 }
 
 // rightGuesses pays for one table, and returns the share of wards in which the best guess of presence is right.

@@ -71,7 +71,7 @@ func (r *replay) check(ctx context.Context, before client.Budget) (Checks, error
 	}
 	c := &checker{replay: r, charged: make([]privacy.Rho, r.days.Len()+1), unsure: make([]privacy.Rho, r.days.Len()+1)}
 	if r.Rows > 0 {
-		if c.truth, err = newTruth(r.dataset, r.Rows, r.Seed); err != nil {
+		if c.truth, err = newTruth(ctx, r.cluster, r.dataset, r.Rows, r.Seed); err != nil {
 			return Checks{}, err
 		}
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -30,18 +31,31 @@ type truth struct {
 	blocks []*column.Block
 }
 
-func newTruth(dataset client.Dataset, rows int, seed uint64) (*truth, error) {
+func newTruth(ctx context.Context, cluster *client.Client, dataset client.Dataset, rows int, seed uint64) (*truth, error) {
 	days := dataset.Loaded[len(dataset.Loaded)-1].Days()
 	generator, err := synth.New(synth.Spec{From: days.First, Days: days.Len(), Rows: rows, Seed: seed})
 	if err != nil {
 		return nil, err
+	}
+	rowsOf := func(of day.Day) (column.Rows, error) { return generator.Day(of), nil }
+	if dataset.Schema.Unit.ProtectsPatient() {
+		kept, err := keptRows(ctx, cluster, dataset, generator)
+		if err != nil {
+			return nil, fmt.Errorf("work out which rows days_per_year kept: %w", err)
+		}
+		defer kept.Close()
+		rowsOf = kept.Rows
 	}
 	t := &truth{schema: synth.Schema(), days: days, blocks: make([]*column.Block, days.Len())}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range t.blocks {
 		group.Go(func() error {
-			data, err := column.Build(t.schema, generator.Day(days.First+day.Day(i)))
+			rows, err := rowsOf(days.First + day.Day(i))
+			if err != nil {
+				return err
+			}
+			data, err := column.Build(t.schema, rows)
 			if err == nil {
 				t.blocks[i], err = column.Open(t.schema, data)
 			}

@@ -77,7 +77,7 @@ func TestVisitsLookLikeAHealthExchange(t *testing.T) {
 		mostVisits = max(mostVisits, visits)
 	}
 	for what, holds := range map[string]bool{
-		"patients come back":           len(byPatient) < 100_000 && len(byPatient) > 40_000,
+		"patients come back":           len(byPatient) < 200_000 && len(byPatient) > 120_000,
 		"a few come very often":        mostVisits > 40,
 		"Mondays are busy":             2*byWeekday[time.Monday] > 3*byWeekday[time.Sunday],
 		"winter is busy":               10*byMonth[time.January] > 11*byMonth[time.July],

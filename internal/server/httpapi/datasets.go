@@ -92,7 +92,8 @@ func (s *Server) getDataset(c *call, _ none) (apitypes.Dataset, error) {
 }
 
 func describeDataset(dataset *catalog.Dataset) apitypes.Dataset {
-	return apitypes.Dataset{Name: dataset.Schema.Name, Schema: dataset.Schema, Loaded: dataset.Loaded()}
+	bound, _ := dataset.LossBound(allDays)
+	return apitypes.Dataset{Name: dataset.Schema.Name, Schema: dataset.Schema, Loaded: dataset.Loaded(), MaxLoss: bound}
 }
 
 func (s *Server) getBudget(c *call, _ none) (balances apitypes.Budget, err error) {

@@ -89,7 +89,8 @@ func (s *Server) addLoadRoutes() {
 	s.handle(route{
 		name: "uploadDays", method: http.MethodPut, path: "/v1/datasets/{name}/loads/{id}/days/{first}", roles: catalog.Steward,
 		summary: "Upload the coded rows of consecutive days, as the ration command and the Go client do.",
-		request: mediaType("application/octet-stream"), response: apitypes.Upload{}, wait: bulkWait, timeout: uploadTimeout,
+		request: mediaType("application/octet-stream"), response: apitypes.UploadReply{}, wait: bulkWait, timeout: uploadTimeout,
+		query: []parameter{{"dry_run", "If true, compare the rows with the stored ones, and store nothing.", false}},
 	}, func(c *call) error {
 		defer steps.begin(c)()
 		dataset, err := s.dataset(c)
@@ -100,8 +101,10 @@ func (s *Server) addLoadRoutes() {
 		if err != nil {
 			return badRequest("bad_date", "the path must end in a date like 2026-12-01")
 		}
-		id, body := c.request.PathValue("id"), &steadyBody{call: c}
-		counts, err := loads.Upload(c.context(), dataset, id, first, body, c.request.ContentLength)
+		counts, err := loads.Upload(c.context(), dataset, upload.Part{
+			LoadID: c.request.PathValue("id"), Steward: c.user.Name, First: first,
+			Body: &steadyBody{call: c}, SizeBytes: c.request.ContentLength, DryRun: c.request.URL.Query().Get("dry_run") == "true",
+		})
 		if err != nil {
 			return err
 		}
@@ -109,8 +112,19 @@ func (s *Server) addLoadRoutes() {
 	})
 
 	handleJSON(s, route{
+		name: "checkLosses", method: http.MethodPost, path: "/v1/datasets/{name}/loads/{id}/losses", roles: catalog.Steward,
+		summary: "Say whether a commit with these losses would be refused for them. Nothing changes.", wait: bulkWait,
+	}, func(c *call, losses apitypes.Losses) (apitypes.LossCheck, error) {
+		dataset, err := s.dataset(c)
+		if err != nil {
+			return apitypes.LossCheck{}, err
+		}
+		return loads.CheckLosses(c.context(), dataset, c.request.PathValue("id"), losses)
+	})
+
+	handleJSON(s, route{
 		name: "commitLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads/{id}/commit", roles: catalog.Steward, bodyIsOptional: true,
-		summary: "Publish all of a load's days at once, unless a patient would pass days_per_year. Safe to repeat.", wait: bulkWait, timeout: uploadTimeout,
+		summary: "Publish all of a load's days at once, unless a patient would pass days_per_year or a year would lose too much. Safe to repeat.", wait: bulkWait, timeout: uploadTimeout,
 	}, func(c *call, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
 		defer steps.begin(c)()
 		dataset, err := s.dataset(c)

@@ -70,6 +70,7 @@ var access = map[string]string{
 	"POST /v1/datasets/{name}/loads/{id}/commit":      "steward",
 	"GET /v1/datasets/{name}/loads/{id}":              "steward",
 	"POST /v1/datasets/{name}/loads/{id}/kept":        "steward",
+	"POST /v1/datasets/{name}/loads/{id}/losses":      "steward",
 }
 
 // anyone, in access, marks an endpoint that needs no token.

@@ -10,6 +10,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
@@ -116,9 +117,18 @@ func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (a
 		return answer, err
 	}
 	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(release.Data.Version))
+	notes := lossNotes(dataset, plan.Days)
 	var failure error
-	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() { answer, failure = evaluate(plan, exact, *release.Seed, scanned) })
+	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() { answer, failure = evaluate(plan, exact, *release.Seed, scanned, notes) })
 	return answer, errors.Join(err, failure)
+}
+
+// lossNotes says how much loading may have taken from some days. The data that a charge pins fixes the text.
+func lossNotes(dataset *catalog.Dataset, days day.Range) []string {
+	if bound, isCounted := dataset.LossBound(days); isCounted {
+		return []string{bound.Note()}
+	}
+	return nil
 }
 
 // pinnedData returns the dataset as a charge pinned it.
@@ -147,8 +157,8 @@ func outliveBug(err *error) {
 	}
 }
 
-func evaluate(plan *query.Plan, exact *column.Partial, seed privacy.Seed, scanned []byte) (_ client.Answer, err error) {
+func evaluate(plan *query.Plan, exact *column.Partial, seed privacy.Seed, scanned []byte, notes []string) (_ client.Answer, err error) {
 	defer outliveBug(&err)
-	json := plan.Release(exact, seed, scanned)
+	json := plan.Release(exact, seed, scanned, notes...)
 	return client.Answer{JSON: json, SHA256: sha256.Sum256(json)}, nil
 }

@@ -20,9 +20,11 @@ const mergeCopies, patientBytes, codeBytes = 4, 8, 4
 // combine returns what a day holds once the uploaded rows are added to its stored ones, or replace them.
 // Once it knows the size of the stored day, it gives back the memory that it won't need.
 func (s *Service) combine(
-	ctx context.Context, dataset *catalog.Dataset, t ticket, of day.Day, rows column.Rows, counts *apitypes.Upload, memory *admission.Hold,
+	ctx context.Context, dataset *catalog.Dataset, t ticket, steward string,
+	of day.Day, rows column.Rows, counts *apitypes.UploadReply, memory *admission.Hold,
 ) (column.Rows, error) {
-	if _, missing := dataset.Version(day.Range{First: of, Last: of}); missing != nil {
+	spans, _, missing := dataset.Resolve(day.Range{First: of, Last: of})
+	if missing != nil {
 		memory.Release()
 		// A day can't be taken back, and analysts could spend its budget before its visits exist.
 		if today := dataset.Schema.Day.Today(); of > today && len(rows.Patients) == 0 {
@@ -49,22 +51,39 @@ func (s *Service) combine(
 		return rows, nil // a day that is lost is restored by replacing it
 	default:
 		return rows, apitypes.Errorf(http.StatusServiceUnavailable, "storage_unavailable", "no node that can be reached has %s, so this load might "+
-			`replace its rows with far fewer; check the nodes with "ration status", or give --allow-fewer`, of)
+			`remove its rows; check the nodes with "ration status", or give --allow-fewer`, of)
 	}
 	memory.Shrink(mergeCopies * int64(stored.Len()) * int64(patientBytes+codeBytes*len(rows.Codes)))
-	switch {
-	case t.Appends:
+	if t.Appends {
+		sent := len(rows.Patients)
 		var merged ingest.Merged
 		rows, merged = ingest.Merge(dataset.Schema, stored.Rows(), rows, of, t.KeepRepeats)
 		counts.Add(apitypes.Upload{Added: merged.Added, OverLimit: merged.Dropped, Repeats: merged.Repeats})
-	case 2*len(rows.Patients) < stored.Len() && !t.AllowFewer:
-		return rows, apitypes.Errorf(http.StatusConflict, "fewer_rows", "%s has %d rows, and this load would replace them with %d; "+
-			"give --append to add to them, check that the file is whole and the dates are right, or give --allow-fewer to replace them",
-			of, stored.Len(), len(rows.Patients))
+		counts.Merged = append(counts.Merged, apitypes.MergedDay{Day: of, Repeated: sent - merged.Added - merged.Dropped, Dropped: []byte(merged.DroppedRows)})
+	} else {
+		replaced := ingest.Replace(dataset.Schema, stored.Rows(), rows, of)
+		if err := checkReplaced(replaced, spans[0].Load, steward, of); err != nil && !t.AllowFewer {
+			return rows, err
+		}
+		counts.Add(apitypes.Upload{Changed: replaced.Changed, Removed: replaced.Removed})
 	}
 	if keepsRecord {
 		kept, doubted := column.SplitRecord(stored.EverKept(nil))
 		rows.Former, rows.Doubted = formerPatients(kept, rows), append(column.ListedPatients(doubted), rows.Doubted...)
 	}
 	return rows, nil
+}
+
+// checkReplaced refuses a load that would take away stored rows. The one exception is a correction: a steward
+// may change the values in rows that are known to be their own, because their own file was all that the day held.
+func checkReplaced(replaced ingest.Replaced, stored catalog.Load, steward string, of day.Day) error {
+	gone := replaced.Removed
+	if isOwn := !stored.Appends && stored.Steward == steward; !isOwn {
+		gone += replaced.Changed
+	}
+	if gone == 0 {
+		return nil
+	}
+	return apitypes.Errorf(http.StatusConflict, "fewer_rows", "the file lacks %d of the rows that earlier loads stored on %s, and would remove them; "+
+		"give --append to keep them, or --allow-fewer if the file has all that these days should hold, from every sender", gone, of)
 }

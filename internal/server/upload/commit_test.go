@@ -69,7 +69,7 @@ func (l oneRowLoad) body() []byte {
 }
 
 func (l oneRowLoad) upload(store upload.Store) error {
-	_, err := l.service(store, admissiontest.New(2)).Upload(l.Context(), l.dataset(), l.id, first, bytes.NewReader(l.body()), int64(len(l.body())))
+	_, err := l.service(store, admissiontest.New(2)).Upload(l.Context(), l.dataset(), upload.Part{LoadID: l.id, First: first, Body: bytes.NewReader(l.body()), SizeBytes: int64(len(l.body()))})
 	return err
 }
 
@@ -107,7 +107,7 @@ func TestALateCommitUndoesNoLoad(t *testing.T) {
 	c := newCluster(t)
 	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1")
 	c.check(err)
-	l := c.begin(apitypes.LoadRequest{})
+	l := c.begin(apitypes.LoadRequest{AllowFewer: true})
 	c.check(l.upload(c.stores[0]))
 	late := l.commit(faultyStore{Store: c.stores[0], confirm: func() error {
 		_, err := c.load(t.Context(), 1, true, "b,2020-12-01,2")
@@ -249,7 +249,7 @@ func TestAnUploadShowsInNoMetric(t *testing.T) {
 		}
 		return 0, io.EOF
 	}), bytes.NewReader(l.body()))
-	_, err := c.service(c.stores[0], controller).Upload(t.Context(), c.dataset(), l.id, first, watched, int64(len(l.body())))
+	_, err := c.service(c.stores[0], controller).Upload(t.Context(), c.dataset(), upload.Part{LoadID: l.id, First: first, Body: watched, SizeBytes: int64(len(l.body()))})
 	c.check(err)
 }
 

@@ -32,7 +32,7 @@ func TestAnOverlappingExportIsLimitedOnlyOnceItsRepeatsAreOut(t *testing.T) {
 	}
 	report, err := c.load(t.Context(), 2, true, rows...)
 	c.check(err)
-	if got := *report.Appended; got.Repeats != 1 || got.Added != 3 || got.OverLimit != 2 || report.Dropped != 2 {
+	if got := *report.Appended; got.Repeats != 1 || got.Added != 3 || got.OverLimit != 2 || report.Dropped != 4 {
 		t.Errorf("got %+v and %+v", report, got)
 	}
 }

@@ -111,6 +111,7 @@ func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request a
 	reply := apitypes.LoadTicket{
 		ID: t.String(), Schema: dataset.Schema,
 		HashKey: dataset.HashKey, IDForm: dataset.IDForm, Loaded: dataset.Loaded(), Wait: s.store.IsTurnAsked(dataset),
+		CountsLosses: view.Allows(catalog.Release040),
 	}
 	for _, span := range spans {
 		reply.LoadedDays += span.Days.Len()
@@ -123,10 +124,20 @@ func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request a
 	return reply, nil
 }
 
-// Upload stores the blocks of consecutive days from first on. The body is what
-// ingest.AppendDay wrote, and is sizeBytes long.
-func (s *Service) Upload(ctx context.Context, dataset *catalog.Dataset, id string, first day.Day, body io.Reader, sizeBytes int64) (counts apitypes.Upload, err error) {
-	t, err := parseTicket(id, dataset.ID)
+// A Part is some consecutive days of a load.
+type Part struct {
+	LoadID    string
+	Steward   string // who sends it
+	First     day.Day
+	Body      io.Reader // what ingest.AppendDay wrote
+	SizeBytes int64
+	DryRun    bool // compare the rows with the stored ones, and store nothing
+}
+
+// Upload stores the blocks of a part's days.
+func (s *Service) Upload(ctx context.Context, dataset *catalog.Dataset, part Part) (counts apitypes.UploadReply, err error) {
+	first, sizeBytes := part.First, part.SizeBytes
+	t, err := parseTicket(part.LoadID, dataset.ID)
 	if err != nil {
 		return counts, err
 	}
@@ -140,7 +151,7 @@ func (s *Service) Upload(ctx context.Context, dataset *catalog.Dataset, id strin
 	defer memory.Release()
 	// Announcing a large body allocates little.
 	received := bytes.NewBuffer(make([]byte, 0, min(sizeBytes, firstReadBytes)+bytes.MinRead))
-	if _, err := io.CopyN(received, body, sizeBytes); err != nil {
+	if _, err := io.CopyN(received, part.Body, sizeBytes); err != nil {
 		return counts, apitypes.Errorf(http.StatusServiceUnavailable, "upload_cut_short", "the upload was cut short; send it again")
 	}
 	if dataset, err = s.base(ctx, t); err != nil {
@@ -156,8 +167,12 @@ func (s *Service) Upload(ctx context.Context, dataset *catalog.Dataset, id strin
 		if rows, data, err = ingest.CutDay(data); err != nil {
 			return counts, badRows(of, err)
 		}
-		if blocks[of], err = s.build(ctx, dataset, t, of, rows, &counts); err != nil {
+		if blocks[of], err = s.build(ctx, dataset, t, part.Steward, of, rows, &counts); err != nil {
 			return counts, err
+		}
+		if part.DryRun {
+			delete(blocks, of)
+			continue
 		}
 		if heldBytes += len(blocks[of]); heldBytes >= putBytes || len(data) == 0 {
 			if err := s.store.Put(ctx, dataset, t.draft(dataset), blocks); err != nil {
@@ -169,15 +184,23 @@ func (s *Service) Upload(ctx context.Context, dataset *catalog.Dataset, id strin
 	return counts, nil
 }
 
-// base returns the dataset that a load builds on. Every node merges an append
-// with the same blocks, so a repeated upload stores the same bytes.
-func (s *Service) base(ctx context.Context, t ticket) (*catalog.Dataset, error) {
+// current returns the dataset once this node's catalog is as new as the load's ticket.
+func (s *Service) current(ctx context.Context, t ticket) (*catalog.Dataset, error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
 	defer cancel()
 	if s.catalog.Await(ctx, t.Begun) != nil {
 		return nil, apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeStale, "this node's catalog is older than the load: retry, or use another node")
 	}
-	dataset := s.catalog.View().DatasetByID(t.Dataset)
+	return s.catalog.View().DatasetByID(t.Dataset), nil
+}
+
+// base returns the dataset that a load builds on. Every node merges an append
+// with the same blocks, so a repeated upload stores the same bytes.
+func (s *Service) base(ctx context.Context, t ticket) (*catalog.Dataset, error) {
+	dataset, err := s.current(ctx, t)
+	if err != nil {
+		return nil, err
+	}
 	if published(dataset, t) != 0 {
 		return nil, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadPublished, "this load is already published; begin another")
 	}
@@ -198,7 +221,9 @@ func published(dataset *catalog.Dataset, t ticket) uint64 {
 	return 0
 }
 
-func (s *Service) build(ctx context.Context, dataset *catalog.Dataset, t ticket, of day.Day, rows column.Rows, counts *apitypes.Upload) ([]byte, error) {
+func (s *Service) build(
+	ctx context.Context, dataset *catalog.Dataset, t ticket, steward string, of day.Day, rows column.Rows, counts *apitypes.UploadReply,
+) ([]byte, error) {
 	if len(rows.Codes) != len(dataset.Schema.Columns) {
 		return nil, badRows(of, errors.New("they don't have the schema's columns"))
 	}
@@ -208,7 +233,7 @@ func (s *Service) build(ctx context.Context, dataset *catalog.Dataset, t ticket,
 		return nil, err
 	}
 	defer memory.Release()
-	rows, err = s.combine(ctx, dataset, t, of, rows, counts, memory)
+	rows, err = s.combine(ctx, dataset, t, steward, of, rows, counts, memory)
 	if err != nil {
 		return nil, err
 	}
@@ -257,6 +282,9 @@ func (s *Service) decide(ctx context.Context, actor string, dataset *catalog.Dat
 	base, err := s.base(ctx, t)
 	if err == nil {
 		draft.Base, err = withIDForm(base, draft, request.IDForm)
+	}
+	if err == nil {
+		draft.Base.Losses, err = request.Losses, s.validateLosses(base, t, request.Losses)
 	}
 	if err == nil {
 		load.Digests, err = s.store.Confirm(ctx, base, draft)

@@ -302,7 +302,7 @@ func TestANodeTrustsNoUpload(t *testing.T) {
 	upload := func(of day.Day, patients []uint64, codes ...uint32) error {
 		body, err := ingest.AppendDay(nil, column.Rows{Patients: patients, Codes: [][]uint32{codes}})
 		c.check(err)
-		_, err = service.Upload(t.Context(), c.dataset(), ticket.ID, of, bytes.NewReader(body), int64(len(body)))
+		_, err = service.Upload(t.Context(), c.dataset(), upload.Part{LoadID: ticket.ID, First: of, Body: bytes.NewReader(body), SizeBytes: int64(len(body))})
 		return err
 	}
 	commit := func(id string) error {

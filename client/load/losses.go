@@ -1,0 +1,93 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"ration/internal/apitypes"
+	"ration/internal/trim"
+)
+
+// ExcessLoss means that a load stopped because the schema's limits or bounds would take too much from some year.
+// It holds counts from the rows.
+type ExcessLoss struct {
+	trim.Excess
+	ColumnName string  // of a sum that lost too much
+	Groups     []Group // of this file, that lose most
+}
+
+func (e *ExcessLoss) Error() string {
+	var text strings.Builder
+	switch e.Kind {
+	case trim.DroppedRows:
+		fmt.Fprintf(&text, "rows_per_day and days_per_year would have dropped %.0f of the %d rows", e.Lost, e.Rows)
+	case trim.ClampedRows:
+		fmt.Fprintf(&text, "the columns' min and max would have clamped %.0f of the %d rows", e.Lost, e.Rows)
+	case trim.ClampedSum:
+		fmt.Fprintf(&text, "the min and max of %s would have clamped too much of its sum over the %d rows", e.ColumnName, e.Rows)
+	}
+	fmt.Fprintf(&text, " of %s to %s, counting earlier loads. That is %.1f%%, and answers promise at most %d%%.\n", e.From, e.To, e.Percent(), e.Bound)
+	if len(e.Groups) > 0 {
+		text.WriteString("These groups of the file lose most:\n")
+	}
+	for _, group := range e.Groups {
+		fmt.Fprintf(&text, "  %s = %q: %d of %d rows (%.1f%%)\n", group.Column, group.Value, group.Dropped+group.Clamped, group.Rows, group.Percent())
+	}
+	if e.Kind == trim.DroppedRows {
+		text.WriteString("Check that no two people share an ID, as they do where two senders each number their own patients.\n")
+	}
+	fmt.Fprintf(&text, `To keep the data, use a new dataset with wider limits, which "ration dataset draft" proposes. `+
+		"To accept the loss, give --max-loss %d%%, which answers will then quote", e.enough())
+	return text.String()
+}
+
+// enough returns a bound that allows the loss. The bound will be public, so it is coarse.
+func (e *ExcessLoss) enough() trim.Bound {
+	for _, bound := range []trim.Bound{5, 10, 20, 30, 50, 75, 90} {
+		if e.Percent() <= float64(bound) {
+			return bound
+		}
+	}
+	return trim.Everything
+}
+
+// losses returns what a commit says of the rows that were trimmed. Every day must have been uploaded.
+func (l *loader) losses(ticket apitypes.LoadTicket) apitypes.Losses {
+	if !ticket.CountsLosses {
+		return apitypes.Losses{}
+	}
+	return apitypes.Losses{Tallies: l.rows.Tallies(), MaxLoss: trim.Bound(l.options.MaxLossPercent)}
+}
+
+// checkLosses asks the cluster whether the load loses too much, and returns an *ExcessLoss if it does.
+func (l *loader) checkLosses(ctx context.Context, ticket apitypes.LoadTicket) error {
+	if !ticket.CountsLosses {
+		return nil
+	}
+	check, err := l.cluster.CheckLosses(ctx, l.dataset, ticket.ID, l.losses(ticket))
+	if err != nil || check.Excess == nil {
+		return err
+	}
+	excess := &ExcessLoss{Excess: *check.Excess}
+	if excess.Kind == trim.ClampedSum {
+		excess.ColumnName = ticket.Schema.Columns[ticket.Schema.NumericColumns()[excess.Column]].Name
+	}
+	if excess.Groups, err = l.rows.WorstGroups(ctx); err != nil {
+		return err
+	}
+	return excess
+}
+
+// worstGroups spares a second pass over a file that loses next to nothing.
+func (l *loader) worstGroups(ctx context.Context) (groups []Group, err error) {
+	var lost, rows int64
+	for _, tally := range l.rows.Tallies() {
+		lost, rows = lost+tally.Dropped+tally.Clamped, rows+tally.Stored+tally.Dropped
+	}
+	const quickRows = 1 << 20 // the pass over these takes a small part of a second
+	if lost > 0 && (l.options.DryRun || rows <= quickRows || 100*lost > rows) {
+		groups, err = l.rows.WorstGroups(ctx)
+	}
+	return groups, err
+}

@@ -1,0 +1,132 @@
+package ingest
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+// A draft starts from the usual limits and bounds, and widens them until they keep nearly all of a file.
+// A schema is public, so what a draft takes from the rows is coarse in two ways: each setting
+// moves along a short ladder of round numbers, and never moves for the sake of a few patients.
+
+const (
+	// draftLoss is the share of the rows, or of a sum, that each setting may lose. It leaves room under the bound that stops a load.
+	draftLoss = 0.005
+	// fewPatients is the fewest patients for whom a setting is widened.
+	fewPatients = 5
+)
+
+// A strain is what one setting would take from a sample.
+type strain struct {
+	lost, all float64
+	patients  int // who lose anything
+}
+
+func (s *strain) addPatient(lost, all float64) {
+	s.lost, s.all = s.lost+lost, s.all+all
+	if lost > 0 {
+		s.patients++
+	}
+}
+
+func (s *strain) isBearable() bool { return s.patients < fewPatients || s.lost <= draftLoss*s.all }
+
+// climb returns the first rung of a ladder that is enough, or else the last.
+func climb(ladder []int, isEnough func(rung int) bool) int {
+	if at := slices.IndexFunc(ladder, isEnough); at >= 0 {
+		return ladder[at]
+	}
+	return ladder[len(ladder)-1]
+}
+
+// fitLimits returns the limits on a patient that keep a sample's rows.
+func (s sample) fitLimits() (unit schema.Unit) {
+	histories := make([][]patientDay, 0, len(s))
+	for _, patient := range s {
+		histories = append(histories, patient.history())
+	}
+	isBearable := func(kept func(days []patientDay) int) bool {
+		var total strain
+		for _, days := range histories {
+			all := rowsWithin(days, cmp.Or(unit.RowsPerDay, math.MaxInt))
+			total.addPatient(float64(all-kept(days)), float64(all))
+		}
+		return total.isBearable()
+	}
+	unit.RowsPerDay = climb([]int{1, 2, 4, 8, 16, 32, 64, 128, 256, 512, schema.MaxRowsPerDay}, func(rows int) bool {
+		return isBearable(func(days []patientDay) int { return rowsWithin(days, rows) })
+	})
+	begins := s.firstDay()
+	keepsDays := func(daysPerYear, burst int) bool {
+		// Each patient is given the longest delay that their hash could draw.
+		limit := newBucket(schema.Unit{DaysPerYear: daysPerYear, Burst: burst}).staggered(math.MaxUint64, begins)
+		return isBearable(func(days []patientDay) int {
+			limit.admit(days)
+			return rowsWithin(slices.DeleteFunc(slices.Clone(days), func(one patientDay) bool { return !one.passes }), unit.RowsPerDay)
+		})
+	}
+	// Stays in hospital need a long burst, and regular treatment needs many days.
+	for _, unit.DaysPerYear = range []int{24, 52, 104, 183} {
+		for _, unit.Burst = range []int{schema.DefaultBurst(unit.DaysPerYear), 14, 30, 60} {
+			if 3*unit.Burst <= unit.DaysPerYear && keepsDays(unit.DaysPerYear, unit.Burst) {
+				return unit
+			}
+		}
+	}
+	unit.DaysPerYear, unit.Burst = schema.YearDays, 1
+	return unit
+}
+
+func rowsWithin(days []patientDay, rowsPerDay int) (rows int) {
+	for _, one := range days {
+		rows += min(int(one.rows), rowsPerDay)
+	}
+	return rows
+}
+
+func (s sample) firstDay() day.Day {
+	first := day.Date(9999, 12, 31)
+	for _, patient := range s {
+		first = min(first, slices.Min(patient.days))
+	}
+	return first
+}
+
+// history returns the patient's days in order, each with its number of rows.
+func (p *sampledPatient) history() (days []patientDay) {
+	for _, of := range slices.Sorted(slices.Values(p.days)) {
+		if len(days) == 0 || days[len(days)-1].day != of {
+			days = append(days, patientDay{day: of})
+		}
+		days[len(days)-1].rows++
+	}
+	return days
+}
+
+// fitBound returns how far from zero one bound of a column of numbers must be, given the usual distance.
+// The sign is +1 for the max, and -1 for the min.
+func (s sample) fitBound(column, usual int, sign float64) int {
+	ladder := []int{usual}
+	for power := 1; power <= 1e9; power *= 10 {
+		ladder = append(ladder, power, 2*power, 5*power)
+	}
+	ladder = slices.DeleteFunc(ladder, func(rung int) bool { return rung < usual || rung > 2e9 })
+	return climb(ladder, func(bound int) bool {
+		var rows, sum strain
+		for _, patient := range s {
+			var clamped, cut, all float64
+			for _, value := range patient.values[column] {
+				if all += math.Abs(value); sign*value > float64(bound) {
+					clamped, cut = clamped+1, cut+sign*value-float64(bound)
+				}
+			}
+			rows.addPatient(clamped, float64(len(patient.days)))
+			sum.addPatient(cut, all)
+		}
+		return rows.isBearable() && sum.isBearable()
+	})
+}

@@ -1,0 +1,54 @@
+package ingest
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+func TestADraftKeepsOrdinaryData(t *testing.T) {
+	start := day.Date(2025, 1, 1)
+	for want, visitsOf := range map[string]func(patient int, add func(day, cost int)){
+		"rows_per_day: 16, days_per_year: 52, burst: 14}": func(patient int, add func(day, cost int)) { // panels on each day of a stay
+			for row := range 12 * (1 + patient%10) {
+				add(patient+row/12, 10)
+			}
+		},
+		"rows_per_day: 1, days_per_year: 183}": func(_ int, add func(day, cost int)) { // dialysis
+			for visit := range 156 {
+				add(visit/3*7+visit%3*2, 10)
+			}
+		},
+		"min: -500, max: 500000,": func(patient int, add func(day, cost int)) { // a few large bills, and refunds
+			for month := range 12 {
+				add(30*month, 900)
+			}
+			if patient <= 5 {
+				add(15, 312_345)
+			} else if patient < 50 {
+				add(15, -345)
+			}
+		},
+		"rows_per_day: 1, days_per_year: 24}\nday: {column: date, zone: UTC}\ncolumns:\n  cost: {type: decimal, min: 0, max: 50000,": func(patient int, add func(day, cost int)) {
+			add(0, 999_999)                                  // a code for no value
+			for row := 0; patient == 1 && row < 900; row++ { // one patient moves nothing
+				add(row/9, 7_654_321)
+			}
+		},
+	} {
+		file := []byte("patient_id,date,cost\n")
+		for patient := 1; patient <= 200; patient++ {
+			visitsOf(patient, func(of, cost int) { file = fmt.Appendf(file, "%d,%s,%d\n", patient, start+day.Day(of), cost) })
+		}
+		text, err := Draft(t.Context(), write(t, string(file)), DraftOptions{Unfitted: func(why error) { t.Error(why) }})
+		if err == nil {
+			_, err = schema.Parse(text)
+		}
+		if err != nil || !strings.Contains(string(text), want) {
+			t.Errorf("got %v, want %s in:\n%s", err, want, text)
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/dchest/siphash"
+
+	"ration/internal/day"
+	"ration/internal/ingest/table"
+	"ration/internal/schema"
+	"ration/internal/schema/dates"
+)
+
+// A sample has all of the rows of some of a file's patients, by a hash of their ID.
+type sample map[uint64]*sampledPatient
+
+type sampledPatient struct {
+	days   []day.Day   // of each row
+	values [][]float64 // for each column of numbers, those that could be read
+}
+
+// mostSampledRows bounds a draft's memory, to some hundreds of megabytes.
+const mostSampledRows = 1 << 20
+
+// A sampler keeps the patients whose hashes are lowest, and halves their number whenever they have too many rows.
+type sampler struct {
+	dates *dates.Parser
+
+	mutex       sync.Mutex
+	patients    sample
+	rows        int
+	highestHash uint64
+}
+
+// readSample reads a file's patients, days and numbers, which options.Wanted names in that order.
+func readSample(ctx context.Context, path string, options table.Options, dateFormat string) (sample, error) {
+	parser, err := dates.NewParser(dateFormat, time.UTC)
+	if err != nil {
+		return nil, err
+	}
+	file, err := table.Open(path, options)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	s := &sampler{dates: parser, patients: sample{}, highestHash: math.MaxUint64}
+	err = file.Scan(ctx, func() func(*table.Batch) error { return s.add })
+	if err == nil && s.rows == 0 {
+		err = errors.New("no row has both a patient and a readable date")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.patients, nil
+}
+
+func (s *sampler) add(batch *table.Batch) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	numbers := batch.Columns[2:]
+	for row, id := range batch.Columns[0] {
+		hash := siphash.Hash(0, 0, id)
+		if hash > s.highestHash || isBlank(id) {
+			continue
+		}
+		of, err := s.dates.Parse(batch.Columns[1][row])
+		if errors.Is(err, dates.ErrUnreadable) {
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("a date can't be read, as %w (see --date-format)", err)
+		}
+		patient := s.patients[hash]
+		if patient == nil {
+			patient = &sampledPatient{values: make([][]float64, len(numbers))}
+			s.patients[hash] = patient
+		}
+		patient.days = append(patient.days, of)
+		s.rows++
+		for c, texts := range numbers {
+			if value, ok := sampleNumber(texts[row]); ok {
+				patient.values[c] = append(patient.values[c], value)
+			}
+		}
+	}
+	for s.rows > mostSampledRows {
+		s.halve()
+	}
+	return nil
+}
+
+func (s *sampler) halve() {
+	s.highestHash /= 2
+	maps.DeleteFunc(s.patients, func(hash uint64, patient *sampledPatient) bool {
+		if hash > s.highestHash {
+			s.rows -= len(patient.days)
+		}
+		return hash > s.highestHash
+	})
+}
+
+var inHundredths = &field{column: &schema.Column{Places: 2}}
+
+// sampleNumber passes over -1, -9, 999 and the like. They may stand for no value, and bounds that took them in would hide that from a load.
+func sampleNumber(text []byte) (value float64, ok bool) {
+	hundredths, ok := new(numberReader).read(text, inHundredths, 1)
+	value = float64(hundredths) / 100
+	return value, ok && value != -1 && value != -9 && !isNines(readFinely(text, 0, inHundredths.column), inHundredths.column)
+}

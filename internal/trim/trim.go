@@ -1,0 +1,85 @@
+// Package trim bounds what loading takes away from a steward's rows.
+//
+// The limits on a patient drop rows, and a column's bounds clamp values. Both make answers wrong in a way
+// that no interval shows. So each load counts what it trimmed on each day, and is refused if some year
+// would lose more than a public bound. Answers quote the bound and never the counts, which are secret.
+//
+// The package knows nothing of how rows are stored. journal/bound-on-losses.md has the reasons.
+package trim
+
+import (
+	"errors"
+	"slices"
+)
+
+// A Tally says what became of one file's rows of one day.
+type Tally struct {
+	Stored   int64     `json:"stored,omitempty" doc:"Rows that the load stores."`
+	Repeated int64     `json:"repeated,omitempty" doc:"Appended rows that were already stored."`
+	Dropped  int64     `json:"dropped,omitempty" doc:"Rows beyond rows_per_day or days_per_year."`
+	Clamped  int64     `json:"clamped,omitempty" doc:"Rows with a value that was out of bounds."`
+	Sums     []float32 `json:"sums,omitempty" doc:"For each column of numbers, the sum of the stored values, without their signs."`
+	Cuts     []float32 `json:"cuts,omitempty" doc:"For each column of numbers, how far clamping moved its values in all."`
+	RowsHash uint64    `json:"rows_hash,omitempty" doc:"Tells these rows if they are sent again. With 0 they always count as new."`
+}
+
+// Validate refuses a tally that no file could have, given the number of columns that hold numbers.
+func (t Tally) Validate(columns int) error {
+	const mostRows = 1 << 40 // a year of such days overflows nothing
+	isNegative := func(sum float32) bool { return sum < 0 }
+	if min(t.Stored, t.Repeated, t.Dropped, t.Clamped) < 0 || max(t.Stored, t.Repeated, t.Dropped, t.Clamped) > mostRows ||
+		max(len(t.Sums), len(t.Cuts)) > columns || slices.ContainsFunc(t.Sums, isNegative) || slices.ContainsFunc(t.Cuts, isNegative) {
+		return errors.New("a tally has a number out of range, or more sums than the schema has columns of numbers")
+	}
+	return nil
+}
+
+// A Total adds up the tallies of the loads whose rows one day holds. The zero Total is that of a day with no rows.
+type Total struct {
+	stored, dropped, clamped int64
+	sums, cuts               []float32
+	counted                  *countedRows
+
+	// Unmeasured says that one of the loads gave no tally, so that no bound is known for the day.
+	Unmeasured bool
+}
+
+// countedRows lists the RowsHash of each tally in a Total. Later totals of the day share the list's tail.
+type countedRows struct {
+	hash    uint64
+	earlier *countedRows
+}
+
+// Add returns the total after one more load.
+//
+// Dropped rows are stored nowhere, so a file that brings them again would count them twice. Two kinds of
+// file are known to do that: one whose rows of the day are exactly an earlier file's, and one that repeats
+// every stored row, as a feed with overlapping nights does. In any other overlap the total errs high.
+func (t Total) Add(file Tally) Total {
+	isResent := file.Repeated > 0 && file.Repeated == t.stored
+	for rows := t.counted; rows != nil && file.RowsHash != 0; rows = rows.earlier {
+		isResent = isResent || rows.hash == file.RowsHash
+	}
+	if isResent {
+		t.dropped, t.clamped = max(t.dropped, file.Dropped), max(t.clamped, file.Clamped)
+		t.cuts = pairwise(t.cuts, file.Cuts, func(a, b float32) float32 { return max(a, b) })
+	} else {
+		t.dropped, t.clamped = t.dropped+file.Dropped, t.clamped+file.Clamped
+		t.cuts = pairwise(t.cuts, file.Cuts, plus)
+	}
+	t.stored, t.sums = t.stored+file.Stored, pairwise(t.sums, file.Sums, plus)
+	t.counted = &countedRows{file.RowsHash, t.counted}
+	return t
+}
+
+func plus(a, b float32) float32 { return a + b }
+
+// pairwise combines two lists into a new one. The shorter list counts as padded with zeros.
+func pairwise(a, b []float32, combine func(a, b float32) float32) []float32 {
+	both := make([]float32, max(len(a), len(b)))
+	copy(both, a)
+	for i, value := range b {
+		both[i] = combine(both[i], value)
+	}
+	return both
+}
