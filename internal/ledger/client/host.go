@@ -41,6 +41,8 @@ func (h *host) SendNode(node transport.NodeID, bundle []byte) {
 	h.network.Send(node, transport.JobReply, bundle)
 }
 
+func (h *host) KnowsLeader(shard int) bool { return h.replicas.Leader(catalog.ShardGroup(shard)) != 0 }
+
 func (h *host) Up(node transport.NodeID) bool { return h.network.Up(node) }
 func (h *host) Reachable(shard int) bool      { return h.replicas.Reachable(catalog.ShardGroup(shard)) }
 func (h *host) View() *catalog.View           { return h.catalog.View() }

@@ -92,3 +92,5 @@ func (h host) Reachable(shard int) bool {
 	_, cut := h.ledger.cut.Load(shard)
 	return !cut
 }
+
+func (h host) KnowsLeader(shard int) bool { return h.Reachable(shard) }

@@ -30,10 +30,19 @@ func (l *Leader) hubFor(beat time.Duration) uint32 {
 	return uint32(relays[len(relays)-1-l.windows/windowsPerHub%min(hubs, len(relays))])
 }
 
+// hasWorkingHub reports whether a pace, which may be nil, names a hub that passes messages on.
+func (n *Node) hasWorkingHub(pace *Pace) bool {
+	if pace.GetHub() == 0 {
+		return false
+	}
+	found, _ := n.judge(pace.Shard, transport.NodeID(pace.Hub))
+	return found == working
+}
+
 // sendThroughHub reports false if there is none for messages to this shard.
 func (n *Node) sendThroughHub(shard int, payload []byte) bool {
 	pace := n.paceOf(int(n.busiest.Load()))
-	if pace.GetHub() == 0 || n.Busy(shard) || !n.config.Network.Up(transport.NodeID(pace.Hub)) {
+	if n.Busy(shard) || !n.hasWorkingHub(pace) {
 		return false
 	}
 	n.forHub.add(&Message{Payload: payload, FromNode: uint32(n.config.Self), ToShard: new(uint32(shard))}, pace.beat())
@@ -43,7 +52,7 @@ func (n *Node) sendThroughHub(shard int, payload []byte) bool {
 // flushToHub sends straight to each shard if the hub has gone meanwhile.
 func (n *Node) flushToHub(messages []*Message) {
 	pace := n.paceOf(int(n.busiest.Load()))
-	if pace.GetHub() != 0 {
+	if n.hasWorkingHub(pace) {
 		n.config.Network.SendNode(transport.NodeID(pace.Hub), pb.Encode(&Bundle{Messages: messages, HubBeatMillis: pace.BeatMillis}))
 		return
 	}

@@ -16,8 +16,14 @@ type mesh struct {
 	payloads chan string
 }
 
-func (mesh) Up(transport.NodeID) bool                        { return true }
-func (m mesh) SendNode(node transport.NodeID, bundle []byte) { m.nodes[node].Receive(bundle) }
+func (mesh) Up(transport.NodeID) bool { return true }
+func (mesh) KnowsLeader(int) bool     { return true }
+
+func (m mesh) SendNode(node transport.NodeID, bundle []byte) {
+	if receiver := m.nodes[node]; receiver != nil {
+		receiver.Receive(bundle)
+	}
+}
 
 func (m mesh) SendShard(shard int, bundle []byte) {
 	m.bundles <- struct{}{}
@@ -27,8 +33,8 @@ func (m mesh) SendShard(shard int, bundle []byte) {
 }
 
 func TestAHubTurnsAllPairsIntoAFewBundlesAndLosesNothing(t *testing.T) {
-	const shards, hub = 20, 30
-	for _, named := range []uint32{0, hub} {
+	const shards, hub, idleHub = 20, 30, 31 // the last seems up, and drops everything
+	for _, named := range []uint32{0, hub, idleHub} {
 		synctest.Test(t, func(t *testing.T) {
 			m := mesh{map[transport.NodeID]*Node{}, make(chan struct{}, shards*shards), make(chan string, shards*shards)}
 			for node := range transport.NodeID(hub) {
@@ -44,7 +50,7 @@ func TestAHubTurnsAllPairsIntoAFewBundlesAndLosesNothing(t *testing.T) {
 				}
 			}
 			time.Sleep(time.Second)
-			if sent := len(wanted); len(m.payloads) != sent || (len(m.bundles) <= 2*shards) != (named != 0) {
+			if sent := len(wanted); len(m.payloads) != sent || (len(m.bundles) <= 2*shards) != (named == hub) {
 				t.Fatalf("with hub %d, %d of %d messages came in %d bundles", named, len(m.payloads), sent, len(m.bundles))
 			}
 			for len(m.payloads) > 0 {

@@ -11,8 +11,8 @@
 // takes longer beats, so that its own messages stay as few as they were. A longer beat
 // also lets each node put more of its jobs in one message.
 //
-// Relays keep no state that matters: any message may be lost, and a sender whose
-// retries go unanswered writes directly.
+// Relays keep no state that matters: any message may be lost. A sender tests the
+// relays that it uses (see probe.go), and writes directly if its retries go unanswered.
 //
 // The package has no clock, goroutine or randomness of its own, so a simulation can run it.
 package relay
@@ -66,6 +66,8 @@ type Network interface {
 	// SendNode delivers to Node.Receive on the node.
 	SendNode(node transport.NodeID, bundle []byte)
 	Up(node transport.NodeID) bool
+	// KnowsLeader reports whether SendShard has a node to deliver to. If not, one is sought.
+	KnowsLeader(shard int) bool
 }
 
 // Clock is a node's time, which never jumps.
@@ -130,7 +132,8 @@ type shardRelays struct {
 	// on their way to the leader.
 	own, gathered gatherer
 	// asHub has other leaders' messages on their way to this shard's.
-	asHub gatherer
+	asHub  gatherer
+	probes probes
 
 	mutex sync.Mutex
 	// senders have written through this relay since the leader last changed.
@@ -156,6 +159,7 @@ func NewNode(config Config) *Node {
 		s := &n.shards[shard]
 		s.nodes.Store(&shardNodes{})
 		s.heard.Store(&heardPace{})
+		s.probes.byRelay = map[transport.NodeID]probeRecord{}
 		s.senders = map[transport.NodeID]bool{}
 		s.own = gatherer{clock: config.Clock, send: func(messages []*Message) { n.sendOwn(shard, messages) }}
 		s.asHub = gatherer{clock: config.Clock, send: func(messages []*Message) { config.Network.SendShard(shard, pack(&Bundle{Messages: messages})) }}
@@ -195,18 +199,6 @@ func (n *Node) Arrange(nodes []transport.NodeID, replicas func(shard int) []tran
 		}
 		n.shards[shard].nodes.Store(&shardNodes{relays[:min(len(relays), most)], spared})
 	}
-}
-
-// relayFor returns the relay in use that a number falls to, or a further one if that is
-// down, or 0 if none is up.
-func (n *Node) relayFor(pace *Pace, number int) transport.NodeID {
-	relays := n.shards[pace.Shard].nodes.Load().relays
-	for i := range relays {
-		if relay := relays[(number%int(pace.Relays)+i)%len(relays)]; n.config.Network.Up(relay) {
-			return relay
-		}
-	}
-	return 0
 }
 
 // paceOf returns nil unless a shard's leader has lately said that it is busy.
@@ -295,6 +287,9 @@ func (n *Node) Receive(data []byte) {
 		switch to := transport.NodeID(message.ToNode); {
 		case to == n.config.Self && message.ResignedShard != nil:
 			n.config.Client.Resend(int(*message.ResignedShard))
+		case to == n.config.Self && message.Probe != nil:
+			n.noteReturned(message.Probe)
+		case message.Probe != nil && !n.config.Network.KnowsLeader(int(message.Probe.Shard)): // its sender is to use another relay
 		case to == n.config.Self:
 			n.config.Client.Deliver(message.Payload)
 		case message.ToShard == nil:

@@ -23,6 +23,8 @@ type world struct {
 	replies  map[string]transport.NodeID
 	resends  map[transport.NodeID]int
 	leader   *Leader
+
+	leaderless map[transport.NodeID]bool // they reach every node, and cannot find the leader
 }
 
 // bubbleClock follows the virtual time of synctest.
@@ -38,7 +40,12 @@ type end struct {
 
 func (e end) Up(transport.NodeID) bool { return true }
 
+func (e end) KnowsLeader(int) bool { return !e.leaderless[e.self] }
+
 func (e end) SendShard(_ int, bundle []byte) {
+	if e.leaderless[e.self] {
+		return
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.inbox, e.messages = append(e.inbox, bundle), e.messages+1
@@ -199,4 +206,36 @@ func TestARelayTellsItsSendersOfANewLeader(t *testing.T) {
 			t.Errorf("%d nodes were told to resend", len(w.resends))
 		}
 	})
+}
+
+func TestARelayThatSeemsUpIsUsedOnlyWhileItPassesMessagesOn(t *testing.T) {
+	const idle = 1
+	for name, setFault := range map[string]func(*world, bool){
+		"it drops everything": func(w *world, on bool) { w.silent[idle] = on },
+		"it finds no leader":  func(w *world, on bool) { w.leaderless = map[transport.NodeID]bool{idle: on} },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld()
+			w.run("rising", 500, 10)
+			w.run("", 50, 0)
+			setFault(w, true)
+			w.run("noticing", 1000, 10)
+			w.messages = 0
+			w.run("busy", 1000, 10)
+			w.run("", 50, 0)
+			for i := range 10_000 {
+				if sender(i) != idle && w.replies[fmt.Sprint("busy", i)] != sender(i) {
+					t.Fatalf("%s: node %d got no reply to request %d", name, sender(i), i)
+				}
+			}
+			if w.messages > 2000 {
+				t.Errorf("%s: 10,000 requests took the leader %d messages", name, w.messages)
+			}
+			setFault(w, false)
+			w.run("mended", 1000, 10)
+			if relay := w.nodes[20].relayFor(w.leader.pace, 0); relay != idle {
+				t.Errorf("%s: relay %d is still used in its place once it works", name, relay)
+			}
+		})
+	}
 }

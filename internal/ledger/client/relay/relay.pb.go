@@ -208,6 +208,8 @@ type Message struct {
 	// In place of a payload: this shard has a new leader, or soon will, and the
 	// requests under way will get no reply.
 	ResignedShard *uint32 `protobuf:"varint,6,opt,name=resigned_shard,json=resignedShard,proto3,oneof" json:"resigned_shard,omitempty"`
+	// In place of a payload: to_node sent this to itself, to test a relay.
+	Probe         *Probe `protobuf:"bytes,85,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,74 @@ func (x *Message) GetResignedShard() uint32 {
 	return 0
 }
 
+func (x *Message) GetProbe() *Probe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+type Probe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Relay uint32                 `protobuf:"varint,2,opt,name=relay,proto3" json:"relay,omitempty"`
+	// By the sender's clock.
+	SentNanos     int64 `protobuf:"varint,3,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_internal_ledger_client_relay_relay_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_client_relay_relay_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_client_relay_relay_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Probe) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Probe) GetRelay() uint32 {
+	if x != nil {
+		return x.Relay
+	}
+	return 0
+}
+
+func (x *Probe) GetSentNanos() int64 {
+	if x != nil {
+		return x.SentNanos
+	}
+	return 0
+}
+
 var File_internal_ledger_client_relay_relay_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_client_relay_relay_proto_rawDesc = "" +
@@ -298,15 +368,21 @@ const file_internal_ledger_client_relay_relay_proto_rawDesc = "" +
 	"\x06relays\x18\x03 \x01(\rR\x06relays\x12\x1f\n" +
 	"\vbeat_millis\x18\x04 \x01(\rR\n" +
 	"beatMillis\x12\x10\n" +
-	"\x03hub\x18\x05 \x01(\rR\x03hub\"\xc5\x01\n" +
+	"\x03hub\x18\x05 \x01(\rR\x03hub\"\xf0\x01\n" +
 	"\aMessage\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1b\n" +
 	"\tfrom_node\x18\x02 \x01(\rR\bfromNode\x12\x1e\n" +
 	"\bto_shard\x18\x03 \x01(\rH\x00R\atoShard\x88\x01\x01\x12\x17\n" +
 	"\ato_node\x18\x04 \x01(\rR\x06toNode\x12*\n" +
-	"\x0eresigned_shard\x18\x06 \x01(\rH\x01R\rresignedShard\x88\x01\x01B\v\n" +
+	"\x0eresigned_shard\x18\x06 \x01(\rH\x01R\rresignedShard\x88\x01\x01\x12)\n" +
+	"\x05probe\x18U \x01(\v2\x13.ration.relay.ProbeR\x05probeB\v\n" +
 	"\t_to_shardB\x11\n" +
-	"\x0f_resigned_shardB%Z#ration/internal/ledger/client/relayb\x06proto3"
+	"\x0f_resigned_shard\"R\n" +
+	"\x05Probe\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05relay\x18\x02 \x01(\rR\x05relay\x12\x1d\n" +
+	"\n" +
+	"sent_nanos\x18\x03 \x01(\x03R\tsentNanosB%Z#ration/internal/ledger/client/relayb\x06proto3"
 
 var (
 	file_internal_ledger_client_relay_relay_proto_rawDescOnce sync.Once
@@ -320,20 +396,22 @@ func file_internal_ledger_client_relay_relay_proto_rawDescGZIP() []byte {
 	return file_internal_ledger_client_relay_relay_proto_rawDescData
 }
 
-var file_internal_ledger_client_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_ledger_client_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_ledger_client_relay_relay_proto_goTypes = []any{
 	(*Bundle)(nil),  // 0: ration.relay.Bundle
 	(*Pace)(nil),    // 1: ration.relay.Pace
 	(*Message)(nil), // 2: ration.relay.Message
+	(*Probe)(nil),   // 3: ration.relay.Probe
 }
 var file_internal_ledger_client_relay_relay_proto_depIdxs = []int32{
 	2, // 0: ration.relay.Bundle.messages:type_name -> ration.relay.Message
 	1, // 1: ration.relay.Bundle.pace:type_name -> ration.relay.Pace
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: ration.relay.Message.probe:type_name -> ration.relay.Probe
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_client_relay_relay_proto_init() }
@@ -348,7 +426,7 @@ func file_internal_ledger_client_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_client_relay_relay_proto_rawDesc), len(file_internal_ledger_client_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
