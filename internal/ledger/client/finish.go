@@ -38,6 +38,8 @@ type Worker interface {
 	CanRead(answer StoredAnswer) (bool, error)
 	// CanScan reports, without blocking, whether each of some days has a copy that this node or another can reach.
 	CanScan(dataset *catalog.Dataset, days day.Range) bool
+	// Advanced reports, without blocking, whether any scan on this node has made progress since the last call.
+	Advanced() bool
 	// Hurry says that another node waits for an answer that this one is to store. It must not block.
 	Hurry()
 	// Alarm says that two nodes have computed different answers for one job.
@@ -47,6 +49,11 @@ type Worker interface {
 // storedMemory is the least time that a node remembers an answer that it has stored. Its
 // home may not have heard yet, and would have it scan again.
 const storedMemory = 4 * time.Second
+
+// longestStall is how long a node keeps a job while none of its scans makes progress. The job's own
+// progress would be the wrong test, and so would its age: an analyst can make a job long, or keep it
+// waiting behind others, and could then have it scanned twice for one charge.
+const longestStall = 30 * time.Second
 
 // storedNonceBytes tell a charge from another of the same job, which only a rollback can make.
 const storedNonceBytes = 8
@@ -60,6 +67,7 @@ type finishing struct {
 	// stored has the answers since storedSince, and then those of the period before.
 	stored      [2]map[nonce]StoredAnswer
 	storedSince time.Duration
+	advancedAt  time.Duration // when the Worker last reported progress
 }
 
 // nonce names a charge.
@@ -72,6 +80,10 @@ type Computation struct {
 
 	ended  Signal
 	answer Answer // set before ended is raised, unless the work failed
+
+	// Guarded by the mutex of finishing.
+	startedAt time.Duration
+	givenUp   bool // its home was last told to find another node
 }
 
 // Serve names the node's Worker. Until then it finishes no job that it did not submit.
@@ -97,7 +109,7 @@ func (c *Client) Finish(release *Release, work Work) (_ *Computation, started bo
 			return &Computation{Stored: new(stored)}, false
 		}
 	}
-	computation := &Computation{ended: c.host.NewSignal()}
+	computation := &Computation{ended: c.host.NewSignal(), startedAt: c.host.Elapsed()}
 	c.computations[name] = computation
 	c.host.Go(func() { c.run(computation, release, work) })
 	return computation, true
@@ -124,7 +136,7 @@ func (c *Client) endWork(computation *Computation, release *Release, stored Stor
 	case errors.Is(err, ErrHopeless):
 		c.tellHome(release, &pb.Request{Kind: &pb.Request_Abandon{Abandon: release.Request.key()}})
 	case err != nil:
-		c.tellHome(release, &pb.Request{Kind: &pb.Request_Unable{Unable: release.Request.key()}})
+		c.reportUnable(release)
 	default:
 		c.reportStored(release, stored)
 	}
@@ -150,6 +162,11 @@ func (c *Client) tellHome(release *Release, notice *pb.Request) {
 	c.notify(c.Home(release.Request.Claim.Days), notice)
 }
 
+// reportUnable has a charge's home lease it to another node.
+func (c *Client) reportUnable(release *Release) {
+	c.tellHome(release, &pb.Request{Kind: &pb.Request_Unable{Unable: release.Request.key()}})
+}
+
 // reportStored lets a charge's home drop its seed.
 func (c *Client) reportStored(release *Release, stored StoredAnswer) {
 	c.tellHome(release, &pb.Request{Kind: &pb.Request_Stored{Stored: pb.Encode(&pb.Stored{
@@ -168,9 +185,33 @@ func (c *Client) finishOverdue(record *pb.Record) {
 	switch computation, started := c.Finish(release, worker.WorkOn(release)); {
 	case computation.Stored != nil:
 		c.reportStored(release, *computation.Stored)
-	case !started:
+	case started:
+	case c.giveUpIfStalled(computation, worker.Advanced()):
+		c.reportUnable(release)
+	default:
 		c.tellHome(release, &pb.Request{Kind: &pb.Request_Working{Working: release.Request.key()}})
 	}
+}
+
+// giveUpIfStalled reports whether no scan has advanced for longestStall of a computation's life.
+func (c *Client) giveUpIfStalled(computation *Computation, advanced bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.host.Elapsed()
+	if advanced {
+		c.advancedAt = now
+	}
+	computation.givenUp = now-max(c.advancedAt, computation.startedAt) >= longestStall
+	return computation.givenUp
+}
+
+// HasGivenUp reports whether this node has left a job that it is working on to another.
+// The work must then not begin its scan.
+func (c *Client) HasGivenUp(release *Release) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	computation := c.computations[nonce(release.Nonce)]
+	return computation != nil && computation.givenUp
 }
 
 // check tells a home whether this node can read a stored answer.

@@ -21,6 +21,7 @@ import (
 
 const (
 	// leaseLife is how long a node has to store an answer, or to say that it is still working.
+	// It says so only while its scans make progress, and otherwise gives the job back.
 	leaseLife = 2 * time.Second
 	// After each failure a job waits twice as long for its next node, up to 2^maxDoublings leases.
 	maxDoublings = 4

@@ -58,6 +58,8 @@ func (w worker) CanRead(answer client.StoredAnswer) (bool, error) {
 	return !isUnreadable(answer.SHA256[:]), nil
 }
 
+func (worker) Advanced() bool { return true }
+
 func (worker) CanScan(*catalog.Dataset, day.Range) bool { return true }
 
 func (worker) Hurry() {}

@@ -2,12 +2,10 @@ package blockstore
 
 import (
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,7 +28,6 @@ type blockCopy struct {
 	damaged atomic.Bool
 	checked atomic.Pointer[check] // nil until the file was read or written
 	image   atomic.Pointer[image] // nil unless the copy is kept in memory
-	loading sync.Mutex            // held while image is being filled
 
 	digest atomic.Pointer[string] // nil until the file was read or written
 	vetted atomic.Bool            // the catalog names that digest
@@ -54,7 +51,11 @@ func (c *blockCopy) path() string { return filepath.Join(c.shelf.dir, c.key.file
 func onHeap(size int) ([]byte, error) { return make([]byte, size), nil }
 
 // read reads and checks the file, and notes the outcome.
-func (c *blockCopy) read(allocate func(size int) ([]byte, error)) (data []byte, err error) {
+func (c *blockCopy) read(allocate func(size int) ([]byte, error)) ([]byte, error) {
+	return c.readWithProgress(allocate, func() {})
+}
+
+func (c *blockCopy) readWithProgress(allocate func(size int) ([]byte, error), step func()) (data []byte, err error) {
 	defer func() { c.note(err) }()
 	file, err := os.Open(c.path())
 	if err != nil {
@@ -71,7 +72,7 @@ func (c *blockCopy) read(allocate func(size int) ([]byte, error)) (data []byte, 
 	if data, err = allocate(int(info.Size())); err != nil {
 		return nil, err
 	}
-	if _, err := io.ReadFull(file, data); err != nil {
+	if err := readInSteps(file, data, step); err != nil {
 		return nil, err
 	}
 	if _, err := unseal(c.key, data); err != nil {
@@ -151,22 +152,28 @@ func (c *blockCopy) file() ([]byte, error) {
 
 // open returns the block. It keeps it in memory if there is room.
 func (c *blockCopy) open(dataset *catalog.Dataset, memory *memory) (*image, error) {
+	if !c.shelf.advanced.Load() { // a write each time would make the cores contend
+		c.shelf.advanced.Store(true)
+	}
 	if kept := c.kept(); kept != nil {
 		return kept, nil
 	}
-	c.loading.Lock()
-	defer c.loading.Unlock()
+	return c.shelf.reader.read(c, func(step func()) (*image, error) { return c.load(dataset, memory, step) })
+}
+
+// load is the part of open that may hang with the disk. One runs at a time for a copy.
+func (c *blockCopy) load(dataset *catalog.Dataset, memory *memory, step func()) (*image, error) {
 	if kept := c.kept(); kept != nil {
 		return kept, nil
 	}
 	var err error
 	opened, keep := new(image), false
-	opened.file, err = c.read(func(size int) ([]byte, error) {
+	opened.file, err = c.readWithProgress(func(size int) ([]byte, error) {
 		if keep = memory.hasRoom(size); keep {
 			return allocate(memory, opened, size)
 		}
 		return onHeap(size)
-	})
+	}, step)
 	if err != nil {
 		return nil, err
 	}

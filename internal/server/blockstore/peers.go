@@ -105,3 +105,15 @@ func (p *peers) end(node transport.NodeID, waited time.Duration) {
 func (p *peers) failed(node transport.NodeID) {
 	p.change(node, func(l *peerLoad) { l.wait, p.hedges = max(l.wait, failureWait), p.hedges+1 })
 }
+
+// anyFlying reports whether a call is under way.
+func (p *peers) anyFlying() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, load := range p.loads {
+		if load.flying > 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -28,6 +28,9 @@ type shelf struct {
 	nudge  func() // asks for a round of maintenance
 	view   func() *catalog.View
 	disk   vfs.FS // tells the free space
+	reader reader
+	// advanced is set whenever a block is opened: see Store.Advanced.
+	advanced atomic.Bool
 	// arrivingBytes counts the drafts' blocks that are being written.
 	arrivingBytes atomic.Int64
 	// changing is read-locked by writers of files and locked by their remover,
@@ -60,6 +63,7 @@ func openShelf(dir string, logger *slog.Logger, nudge func(), view func() *catal
 		copies: index{}, leases: map[uint64]time.Time{}, drafts: map[uint64]Draft{}, writing: map[key]bool{},
 	}
 	s.written.L = &s.mutex
+	s.reader.reads = map[*blockCopy]*blockRead{}
 	for _, file := range files {
 		if k, ok := parseFileName(file.Name()); ok {
 			s.copies.put(&blockCopy{key: k, shelf: s})

@@ -71,6 +71,7 @@ type limits struct {
 	scrubAge time.Duration // before a file is read again
 	lease    time.Duration // for which a load that shows no sign of life may still commit
 	stuck    time.Duration // before the first call for a block is taken to be stuck
+	stalled  time.Duration // before a read that makes no progress is given up
 	learning time.Duration // for which a node that starts waits to hear what is out of reach
 
 	entriesPerShare uint64
@@ -78,7 +79,7 @@ type limits struct {
 
 var standardLimits = limits{
 	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second, learning: time.Second,
-	entriesPerShare: entriesPerShare,
+	stalled: 4 * time.Second, entriesPerShare: entriesPerShare,
 }
 
 // Store is one node's part of the block store. It is safe for concurrent use.
@@ -133,6 +134,7 @@ func open(config Config, limits limits) (*Store, error) {
 	if s.shelf, err = openShelf(config.Dir, config.Logger, s.nudge, s.catalog.View); err != nil {
 		return nil, fmt.Errorf("opening the block store: %w", err)
 	}
+	s.shelf.reader.patience = limits.stalled
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.steering.Store(s.catalog.View())
 	s.report.Store(new(Status))

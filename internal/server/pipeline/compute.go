@@ -112,6 +112,9 @@ func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (a
 	if err != nil {
 		return answer, err
 	}
+	if s.Ledger.HasGivenUp(release) {
+		return answer, client.ErrFinishing
+	}
 	exact, err := s.Blocks.Scan(t.ctx, dataset, plan.Scan)
 	if err != nil {
 		return answer, err

@@ -31,6 +31,8 @@ type Blocks interface {
 	Reachable(dataset *catalog.Dataset, days day.Range) bool
 	// ReachableByAny is also true if only other nodes can use the copies.
 	ReachableByAny(dataset *catalog.Dataset, days day.Range) bool
+	// Advanced reports whether any scan has made progress since the last call.
+	Advanced() bool
 	// Lost is true once every node has said that it has no copy of some day.
 	Lost(dataset *catalog.Dataset, days day.Range) bool
 }

@@ -108,6 +108,8 @@ func (*fixture) ScanBytes(column.Cost) int64                  { return 1 << 10 }
 func (f *fixture) Reachable(*catalog.Dataset, day.Range) bool { return f.reachable.Load() > 0 }
 func (f *fixture) Lost(*catalog.Dataset, day.Range) bool      { return f.lost.Load() > 0 }
 
+func (*fixture) Advanced() bool { return true }
+
 func (f *fixture) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool {
 	return f.Reachable(dataset, days) || f.othersReach.Load()
 }

@@ -35,6 +35,8 @@ func (w worker) CanRead(answer client.StoredAnswer) (bool, error) {
 	return err == nil, ctx.Err()
 }
 
+func (w worker) Advanced() bool { return w.Blocks.Advanced() }
+
 func (w worker) Hurry() { w.Answers.Hurry() }
 
 func (w worker) Alarm(analyst uint32, id string) {

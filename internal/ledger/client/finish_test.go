@@ -1,0 +1,77 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/ledger"
+	"ration/internal/ledger/client/relay"
+	"ration/internal/ledger/internal/pb"
+)
+
+// homeHost is a Host whose only shard collects the requests that it is sent.
+type homeHost struct {
+	relay.Network
+	*Runtime
+	requests chan *pb.Request
+}
+
+func (homeHost) Reachable(int) bool  { return true }
+func (homeHost) View() *catalog.View { return &catalog.View{Shards: 1} }
+
+func (h homeHost) SendShard(_ int, bundle []byte) {
+	for _, request := range pb.Decode[pb.Message](pb.Decode[relay.Bundle](bundle).Messages[0].Payload).Requests {
+		h.requests <- request
+	}
+}
+
+// endlessWorker finishes nothing.
+type endlessWorker struct {
+	Worker
+	advancing bool
+	begun     chan struct{}
+}
+
+func (w *endlessWorker) Advanced() bool { return w.advancing }
+
+func (w *endlessWorker) WorkOn(*Release) Work {
+	return func(func(Answer), func(StoredAnswer, error)) { w.begun <- struct{}{} }
+}
+
+func TestANodeKeepsAJobOnlyWhileItsScansAdvance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		home := homeHost{Runtime: NewRuntime(), requests: make(chan *pb.Request, 1)}
+		defer home.Stop()
+		c, worker := New(1, home, relay.Thresholds{}), &endlessWorker{advancing: true, begun: make(chan struct{}, 1000)}
+		c.Serve(worker)
+		record := &pb.Record{
+			Job:     &pb.Job{Id: "job", Claim: &pb.Claim{Analyst: 1}},
+			Release: &pb.Release{Nonce: make([]byte, ledger.NonceBytes)},
+		}
+		c.finishOverdue(record)
+		keepsAfter := func(wait time.Duration) bool {
+			time.Sleep(wait)
+			c.finishOverdue(record)
+			told := <-home.requests
+			if givenUp := c.HasGivenUp(releaseOf(record)); givenUp != (told.GetUnable() != nil) {
+				t.Fatalf("the home is told %v, and the work is told to stop: %v", told, givenUp)
+			}
+			return told.GetWorking() != nil
+		}
+		for minute := range 60 {
+			if !keepsAfter(time.Minute) {
+				t.Fatalf("a long scan is given up after %d minutes", minute+1)
+			}
+		}
+		worker.advancing = false
+		if !keepsAfter(longestStall/2) || keepsAfter(longestStall/2) {
+			t.Fatal("the job is not given up just when the scans have stalled for long enough")
+		}
+		worker.advancing = true
+		if !keepsAfter(time.Second) || len(worker.begun) != 1 {
+			t.Errorf("the node does not take the job back, or began it %d times", len(worker.begun))
+		}
+	})
+}

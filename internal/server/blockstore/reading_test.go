@@ -1,0 +1,91 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ration/internal/cluster/transport"
+)
+
+// hangDisk puts a named pipe in the place of each of a node's files, so that opening one blocks.
+func (c *cluster) hangDisk(node transport.NodeID) (mend func()) {
+	copies := c.stores[node].shelf.list()
+	for _, held := range copies {
+		c.must(errors.Join(os.Rename(held.path(), held.path()+".aside"), syscall.Mkfifo(held.path(), 0o600)))
+	}
+	return sync.OnceFunc(func() {
+		for _, held := range copies {
+			pipe, err := os.OpenFile(held.path(), os.O_RDWR, 0)
+			c.must(errors.Join(err, os.Rename(held.path()+".aside", held.path()), pipe.Close()))
+		}
+	})
+}
+
+func TestScansThroughEveryNodeGetPastADiskThatHangs(t *testing.T) {
+	c := newCluster(t, 4, 3, func(c *cluster) { c.memoryBytes = 1 })
+	c.load(1, allDays)
+	c.settle(0)
+	for _, store := range c.stores {
+		store.stopLoops()
+	}
+	hung := c.stores[2]
+	hung.shelf.reader.patience = 50 * time.Millisecond
+	mend := c.hangDisk(2)
+	defer mend()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for node := range c.stores {
+		result := make(chan error, 1)
+		go func() { result <- c.scan(node, c.dataset(), allDays) }()
+		select {
+		case err := <-result:
+			c.must(err)
+		case <-ctx.Done():
+			t.Fatalf("a scan through node %d hangs", node)
+		}
+	}
+	if !hung.DiskHangs() || !hung.Advanced() || hung.Advanced() {
+		t.Error("the node does not report its disk, or its scans' progress and then their end")
+	}
+	mend()
+	c.eventually("the disk counts as working again", func() bool { return !hung.DiskHangs() })
+}
+
+func TestAReadIsAwaitedOnlyWhileItMakesProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &reader{patience: time.Second, reads: map[*blockCopy]*blockRead{}}
+		long := func(step func()) (*image, error) {
+			for range 100 {
+				time.Sleep(r.patience / 2)
+				step()
+			}
+			return new(image), nil
+		}
+		endless := func(func()) (*image, error) {
+			<-t.Context().Done()
+			return nil, errDamaged
+		}
+		badFile := new(blockCopy)
+		if _, err := r.read(badFile, endless); !errors.Is(err, errDiskHangs) {
+			t.Fatalf("a read that never ends gave %v", err)
+		}
+		began := time.Now()
+		if _, err := r.read(new(blockCopy), long); !errors.Is(err, errDiskHangs) || time.Since(began) > 0 {
+			t.Fatalf("the next scan got %v after %v", err, time.Since(began))
+		}
+		time.Sleep(time.Hour)
+		began = time.Now()
+		if _, err := r.read(badFile, endless); !errors.Is(err, errDiskHangs) || time.Since(began) > 0 {
+			t.Fatalf("the same file gave %v after %v", err, time.Since(began))
+		}
+		if _, err := r.read(new(blockCopy), long); err != nil {
+			t.Fatalf("with only one file that hangs, a long read of another gave %v", err)
+		}
+	})
+}
