@@ -69,6 +69,7 @@ func (h *Host) openSession() (*session, error) {
 		return nil, errors.Join(err, s.closeFiles())
 	}
 	s.tasks.Go(s.syncLog)
+	s.tasks.Go(func() { timeWakings(s.ctx, s.node.NoteWaking) })
 	s.tasks.Go(s.trimLog)
 	s.tasks.Go(s.scrub)
 	if h.config.Salvage != nil {
@@ -180,7 +181,12 @@ func (s *session) scrub() {
 
 func (s *session) syncLog() {
 	for s.await(s.syncDue) {
-		if rotated, err := s.log.Sync(); err != nil {
+		began, mark := time.Now(), s.log.Mark()
+		rotated, err := s.log.Sync()
+		if s.log.Mark() != mark { // or else there may have been nothing to write
+			s.node.NoteSync(time.Since(began))
+		}
+		if err != nil {
 			s.Fail(err)
 		} else if rotated {
 			nudge(s.trimDue)

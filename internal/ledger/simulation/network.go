@@ -15,6 +15,7 @@ import (
 type network struct {
 	links   [][]link // by sender and receiver, from 0
 	weather weather
+	latency time.Duration // added to every message
 }
 
 type link struct {
@@ -46,7 +47,7 @@ func (p *process) carry(to core.NodeID, arrive func(receiver *process)) {
 		return
 	}
 	for again := true; again; again = p.chance(p.weather.repeat) {
-		delay := p.between(200*time.Microsecond, 2*time.Millisecond)
+		delay := p.latency + p.between(200*time.Microsecond, 2*time.Millisecond)
 		switch {
 		case p.chance(p.weather.longDelay):
 			delay += p.between(0, 20*time.Second)

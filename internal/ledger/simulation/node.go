@@ -37,7 +37,7 @@ type node struct {
 	fuse                                    int // writes and sends until it crashes; 0 is never
 	keptDown, pauses, failingDisk, slowDisk int
 	catalogCuts                             int
-	clockOffset                             time.Duration
+	clockOffset, syncDelay                  time.Duration
 }
 
 // A process is what replica.Host is in production: it gives a core.Node its time,
@@ -250,8 +250,10 @@ func (p *process) syncSoon() {
 		return
 	}
 	p.syncDue = true
-	p.later(p.diskDelay(), func() {
+	took := p.diskDelay() + p.syncDelay
+	p.later(took, func() {
 		p.syncDue = false
+		p.replicas.NoteSync(took)
 		rotated, err := p.log.Sync()
 		p.failure = err
 		if rotated {

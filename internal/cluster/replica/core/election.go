@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -17,7 +18,7 @@ const (
 	electionTicks  = 20 // without the leader, before the first follower stands
 	staggerTicks   = 2  // between one follower and the next
 	retryTicks     = 4  // at least, doubled by each of the first elections that fail
-	maxDoublings   = 3
+	maxDoublings   = 5
 	askMemberTicks = 100 // without the leader, before an unwanted replica asks why
 	holdBackTicks  = 20  // from its start, for which an unwanted replica asks and does not stand
 	stallTicks     = 40  // without a finished write, before a leader hands over
@@ -29,6 +30,7 @@ type election struct {
 	silentTicks int    // since the leader was heard
 	countdown   int    // to the next campaign
 	campaigns   int    // that reached a vote since a leader was heard
+	votingTicks int    // since it last became a candidate
 	votersClock uint64 // the latest that was shown since the last campaign began
 }
 
@@ -73,6 +75,7 @@ func (r *replica) nodeDown(node NodeID) {
 
 func (r *replica) tickElection() {
 	r.silentTicks++
+	r.votingTicks++
 	if r.silentTicks == leaseTicks {
 		r.forgetLeader()
 		if r.lastLeader != 0 {
@@ -115,9 +118,29 @@ func (r *replica) retryDelay() int {
 	return least + int(r.node.Random()%uint64(least))
 }
 
+// noteCandidacy follows a message that has made the replica a candidate. A hand-over has only one
+// try, so it waits as long as the slowest link may need. If it fails, the other voters stand.
+func (r *replica) noteCandidacy(cause *pb.Message) {
+	r.votingTicks = 0
+	if cause.GetType() == pb.MsgTimeoutNow {
+		r.countdown = retryTicks << maxDoublings
+	}
+}
+
+// tickRaft advances a leader's clock. Raft deposes a leader that has heard from no majority in
+// electionTicks, but the first answers take a round trip, as the votes did. So a new leader's
+// clock stands still for as long as the votes took, and meanwhile it only sends heartbeats.
+func (r *replica) tickRaft() {
+	if ticks := r.leadership.ticks; ticks >= r.votingTicks {
+		r.raft.Tick()
+	} else if ticks%heartbeatTicks == 0 {
+		r.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}) // Raft takes it only from a local sender
+	}
+}
+
 // rank counts the voters that should stand before this replica.
 func (r *replica) rank() int {
-	if r.node.slowness.strained.Load() {
+	if r.node.slowness.speed().strained {
 		return len(r.members.Voters)
 	}
 	rank := 0
@@ -144,17 +167,21 @@ type fitness uint64
 const (
 	unfit    fitness = iota
 	strained         // it could lead, but its node is slow or has lately been
-	well
+	well             // and each number above it stands for a millisecond of its node's delay
 )
 
+// delay is zero unless the follower is well.
+func (f fitness) delay() time.Duration { return time.Duration(max(f, well)-well) * time.Millisecond }
+
 func (r *replica) fitness() fitness {
+	own := r.node.slowness.speed()
 	switch {
 	case !r.fitToLead():
 		return unfit
-	case r.node.slowness.strained.Load():
+	case own.strained:
 		return strained
 	}
-	return well
+	return well + fitness(own.worst.Milliseconds())
 }
 
 // fitToLead reports whether this replica could win an election and serve at once.

@@ -21,12 +21,13 @@ const (
 
 // leadership is what a leader knows beside Raft, for one term.
 type leadership struct {
-	followers   map[uint64]*follower
-	offered     map[NodeID]uint64
-	ticks       int
-	changeTicks int    // until a change of members counts as lost; 0 if none is under way
-	lastCommit  uint64 // at the previous tick
-	handingOver bool
+	followers        map[uint64]*follower
+	offered          map[NodeID]uint64
+	ticks            int
+	changeTicks      int    // until a change of members counts as lost; 0 if none is under way
+	lastCommit       uint64 // at the previous tick
+	ticksSinceCommit int
+	handingOver      bool
 	// proposedBytes are since the last of every hotTicks, when isHot was judged.
 	proposedBytes int
 	isHot         bool
@@ -111,12 +112,8 @@ func (r *replica) tickLeadership() {
 		r.handOver(successor(r.id, r.seats(), wanted, true))
 		return
 	}
-	if r.node.Slow() {
-		if to := successor(r.id, unstrained(r.seats()), wanted, true); to != 0 {
-			r.node.Logger.Warn("handing a group over, because this node is slow", "group", r.group.id, "to", nodeOf(to))
-			r.handOver(to)
-			return
-		}
+	if r.handOverIfSlow(wanted) {
+		return
 	}
 	if l.changeTicks > 0 {
 		l.changeTicks--
@@ -147,13 +144,9 @@ func (r *replica) tickLeadership() {
 		if l.isHot {
 			return // a hand-over would make thousands of jobs wait
 		}
-		seats = unstrained(seats)
+		seats = keepingUp(seats, r.node.slowness.speed().worst)
 	}
 	r.handOver(successor(r.id, seats, wanted, false))
-}
-
-func unstrained(seats []seat) []seat {
-	return slices.DeleteFunc(seats, func(s seat) bool { return s.fitness == strained })
 }
 
 func (r *replica) assessFollowers() {
@@ -182,6 +175,9 @@ func (r *replica) assessFollowers() {
 			wantedEntry = needs
 		}
 	})
+	if l.ticksSinceCommit++; r.commit != l.lastCommit {
+		l.ticksSinceCommit = 0
+	}
 	l.lastCommit = r.commit
 	r.log.Want(wantedEntry)
 }

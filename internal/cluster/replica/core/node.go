@@ -135,7 +135,7 @@ func (n *Node) ReceiveSnapshot(from NodeID, payload []byte, store uint64) {
 
 // Tick must be called at the start, and then every TickInterval.
 func (n *Node) Tick(now time.Time) {
-	n.slowness.tick(now, n.Log.Awaited())
+	n.slowness.tick(now, n.Log.Awaited() != 0)
 	n.tickWitnesses()
 	n.tickFounding(now)
 	n.tickGroups()

@@ -99,6 +99,7 @@ func (r *replica) step(m *pb.Message) {
 	before := r.raft.BasicStatus().GetTerm()
 	_ = r.raft.Step(m)
 	if status := r.raft.BasicStatus(); status.RaftState == raft.StateCandidate && status.GetTerm() > before {
+		r.noteCandidacy(m)
 		r.standInLaterTerm(status.GetTerm())
 	}
 }
@@ -157,7 +158,7 @@ func (r *replica) tick() {
 		r.tickElection()
 		return
 	}
-	r.raft.Tick()
+	r.tickRaft()
 	r.handleReady()
 	if r.leadership != nil {
 		r.tickLeadership()

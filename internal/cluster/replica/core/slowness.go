@@ -1,64 +1,160 @@
 package core
 
 import (
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
-// A leader that runs for a moment in every second keeps its followers' timers from
-// expiring, and still serves nobody well. So each node measures the time that it
-// loses, to pauses of its process and to syncs of its log. A leader that loses more
-// than it keeps hands over, but only to a follower that does not: under a load that
-// slows every node alike, nothing moves. How long a group's own work takes is never
-// counted, since any leader would have that work.
+// A leader with a tenth of a processor, or with a slow disk, still sends its heartbeats, and yet
+// holds up every job. So each node times two pieces of work that are the same on every member of
+// a group: waking up when it is due, and syncing its log. The sum of the two mean times is the
+// node's delay. Followers report theirs with each answer to a heartbeat, and a leader hands over
+// when it is much slower than most of them.
+//
+// A load that slows all nodes alike therefore moves nothing. Nor does the group's own work
+// count, since any leader would have that work.
 const (
-	// lateTick is the gap between ticks from which the process counts as paused.
-	lateTick = 2 * TickInterval
-	// mostLostAtOnce keeps one long pause, or a jump of the clock, from counting as a habit.
-	mostLostAtOnce = 700 * time.Millisecond
-	// A node's debt is its lost time less its kept time, within 0 and mostDebt.
-	strainedDebt = 400 * time.Millisecond
-	slowDebt     = 1200 * time.Millisecond
-	mostDebt     = 2 * time.Second
+	// A delay is measured for each delayPeriod. The best of a leader's last delayPeriods is compared
+	// with the worst of a follower's, so one bad or good moment decides nothing.
+	delayPeriod, delayPeriods = time.Second, 3
+	// A node is much slower than another if its delay is over slowerFactor times the other's plus slowerMargin.
+	slowerFactor, slowerMargin = 2, 8 * time.Millisecond
+	// slowDelay makes a node count as slow without any comparison.
+	slowDelay = 100 * time.Millisecond
 	// probationTicks pass after a node was last slow, before it is handed a group.
 	probationTicks = 600
+	// A group is idle once it has committed nothing for idleTicks. Its followers may then have
+	// no syncs to time, so they are not compared with its leader.
+	idleTicks = 40
 )
 
-type slowness struct {
-	slow     atomic.Bool // it should hand over
-	strained atomic.Bool // it should not be handed anything
+// toleratedBeside returns the longest delay that is not much slower than another.
+func toleratedBeside(other time.Duration) time.Duration { return slowerFactor*other + slowerMargin }
 
-	mutex     sync.Mutex
-	lastTick  time.Time
-	awaited   uint64 // the sync that the log awaited at the last tick, or 0
-	debt      time.Duration
-	probation int  // ticks left
-	forgiving bool // see Config.NoProbation
+type meanTime struct {
+	sum   time.Duration
+	count int
 }
 
-// tick takes the time, and the number of the sync that writes are waiting for, or 0.
-func (s *slowness) tick(now time.Time, awaited uint64) {
+func (m *meanTime) add(sample time.Duration) { m.sum, m.count = m.sum+sample, m.count+1 }
+func (m *meanTime) mean() time.Duration      { return m.sum / time.Duration(max(1, m.count)) }
+
+// slowness measures a node's delay. It is safe for concurrent use.
+type slowness struct {
+	forgiving bool // see Config.NoProbation
+
+	mutex          sync.Mutex
+	periodStart    time.Time
+	wakings, syncs meanTime                    // in this period
+	delays         [delayPeriods]time.Duration // of the last periods, newest first
+	// tolerated is the delay that the node exceeded when it last had to hand over.
+	// It is zero once the node has been within that again.
+	tolerated time.Duration
+	probation int // ticks left
+}
+
+// speed is what a node has measured of itself.
+type speed struct {
+	best, worst time.Duration // of its recent delays
+	slow        bool
+	strained    bool // it is slow or on probation, and should be handed no group
+}
+
+// NoteWaking records how late the node's process woke from a sleep, for other reasons than its own work.
+func (n *Node) NoteWaking(late time.Duration) { n.slowness.note(&n.slowness.wakings, late) }
+
+// NoteSync records how long one sync of the log took.
+func (n *Node) NoteSync(took time.Duration) { n.slowness.note(&n.slowness.syncs, took) }
+
+// Slow reports whether pauses or its disk make the node much slower than it should be.
+func (n *Node) Slow() bool { return n.slowness.speed().slow }
+
+func (s *slowness) note(kind *meanTime, sample time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	gap := min(max(now.Sub(s.lastTick), 0), mostLostAtOnce)
-	switch {
-	case s.lastTick.IsZero():
-	case gap > lateTick:
-		s.debt += gap - TickInterval
-	case awaited != 0 && awaited == s.awaited:
-		s.debt += gap
-	default:
-		s.debt -= gap
-	}
-	s.lastTick, s.awaited, s.debt = now, awaited, min(max(s.debt, 0), mostDebt)
-	s.probation = max(s.probation-1, 0)
-	if s.debt >= slowDebt && !s.forgiving {
-		s.probation = probationTicks
-	}
-	s.slow.Store(s.debt >= slowDebt)
-	s.strained.Store(s.debt >= strainedDebt || s.probation > 0)
+	kind.add(sample)
 }
 
-// Slow reports whether the node has lately lost more than half of its time.
-func (n *Node) Slow() bool { return n.slowness.slow.Load() }
+// tick takes the time, and whether any write is waiting for a sync.
+func (s *slowness) tick(now time.Time, writing bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.probation = max(s.probation-1, 0)
+	// A period lasts until it has a sync to count, or a very slow disk would look idle.
+	if now.Sub(s.periodStart).Abs() < delayPeriod || writing && s.syncs.count == 0 {
+		return
+	}
+	copy(s.delays[1:], s.delays[:])
+	s.delays[0] = s.wakings.mean() + s.syncs.mean()
+	s.periodStart, s.wakings, s.syncs = now, meanTime{}, meanTime{}
+	if s.delays[0] <= s.tolerated {
+		s.tolerated = 0
+	}
+	s.renewProbation()
+}
+
+func (s *slowness) speed() speed {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return speed{
+		// This period's syncs may be the first after a rest.
+		best: slices.Min(s.delays[:]), worst: max(slices.Max(s.delays[:]), s.syncs.mean()),
+		slow: s.isSlow(), strained: s.isSlow() || s.probation > 0,
+	}
+}
+
+// noteOutpaced makes the node count as slow for as long as its delay stays above tolerated.
+func (s *slowness) noteOutpaced(tolerated time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tolerated = tolerated
+	s.renewProbation()
+}
+
+// isSlow and renewProbation need the mutex.
+func (s *slowness) isSlow() bool { return s.tolerated > 0 || slices.Min(s.delays[:]) > slowDelay }
+
+func (s *slowness) renewProbation() {
+	if s.isSlow() && !s.forgiving {
+		s.probation = probationTicks
+	}
+}
+
+// quickerSuccessor returns the voter to which a leader with this delay should hand over, or 0.
+// There is one only if the leader is much slower than most of the followers that could lead.
+func quickerSuccessor(self uint64, delay time.Duration, seats []seat, wanted []NodeID) uint64 {
+	able := slices.DeleteFunc(seats, func(s seat) bool { return s.id == self || s.learner || !s.caughtUp || s.fitness == unfit })
+	quicker := slices.DeleteFunc(slices.Clone(able), func(s seat) bool { return s.fitness == strained || delay <= toleratedBeside(s.fitness.delay()) })
+	if 2*len(quicker) <= len(unstrained(able)) {
+		return 0
+	}
+	return successor(self, quicker, wanted, true)
+}
+
+// keepingUp leaves out the members that are strained, or much slower than a leader with this delay.
+func keepingUp(seats []seat, delay time.Duration) []seat {
+	return slices.DeleteFunc(unstrained(seats), func(s seat) bool { return s.fitness.delay() > toleratedBeside(delay) })
+}
+
+func unstrained(seats []seat) []seat {
+	return slices.DeleteFunc(seats, func(s seat) bool { return s.fitness == strained })
+}
+
+// handOverIfSlow reports whether this leader has begun to hand over to a quicker member.
+func (r *replica) handOverIfSlow(wanted []NodeID) bool {
+	own := r.node.slowness.speed()
+	if own.best <= slowerMargin || r.leadership.ticksSinceCommit >= idleTicks && !own.slow {
+		return false
+	}
+	to := quickerSuccessor(r.id, own.best, r.seats(), wanted)
+	if to == 0 {
+		return false
+	}
+	theirs := r.leadership.follower(to).fitness.delay()
+	r.node.Logger.Warn("handing a group over, because this node is slow",
+		"group", r.group.id, "to", nodeOf(to), "delay", own.best.String(), "successors_delay", theirs.String())
+	r.node.slowness.noteOutpaced(toleratedBeside(theirs))
+	r.handOver(to)
+	return true
+}

@@ -5,59 +5,59 @@ import (
 	"time"
 )
 
-func TestSlowness(t *testing.T) {
-	const ms = time.Millisecond
+const ms = time.Millisecond
+
+// live gives a node some seconds in which each waking and each sync take these times.
+func (s *slowness) live(seconds int, waking, sync time.Duration) {
+	start := s.periodStart
+	for passed := TickInterval; passed <= time.Duration(seconds)*time.Second; passed += TickInterval {
+		s.note(&s.wakings, waking)
+		if sync > 0 && passed%max(sync, TickInterval) == 0 {
+			s.note(&s.syncs, sync)
+		}
+		s.tick(start.Add(passed), sync > 0)
+	}
+}
+
+func TestALeaderHandsOverOnlyIfItIsMuchSlowerThanMostFollowers(t *testing.T) {
 	for name, c := range map[string]struct {
-		gaps      []time.Duration // between ticks, repeated
-		syncTicks int             // that each sync takes; 0 if no write ever waits
-		slow      bool
+		waking, sync time.Duration
+		followers    []fitness
+		handsOver    bool
 	}{
-		"idle":                           {[]time.Duration{50 * ms}, 0, false},
-		"always writing, to a fast disk": {[]time.Duration{50 * ms}, 1, false},
-		"late by the scheduler":          {[]time.Duration{90 * ms, 10 * ms, 150 * ms, 50 * ms, 50 * ms}, 1, false},
-		"stopped 0.6 s in every 0.65":    {[]time.Duration{610 * ms, 40 * ms}, 0, true},
-		"stopped 0.9 s in every 1":       {[]time.Duration{910 * ms, 40 * ms, 50 * ms}, 0, true},
-		"stopped 0.2 s in every 0.22":    {[]time.Duration{220 * ms}, 0, true},
-		"syncs of 0.15 s":                {[]time.Duration{50 * ms}, 3, true},
-		"syncs of 1 s":                   {[]time.Duration{50 * ms}, 20, true},
+		"all are quick":                    {ms, 2 * ms, []fitness{well, well}, false},
+		"it stops for 45 ms in every 50":   {20 * ms, 0, []fitness{well + 2, well + 3}, true},
+		"its syncs take 30 ms":             {0, 30 * ms, []fitness{well + 5, well + 5}, true},
+		"its syncs take 1.5 s":             {0, 1500 * ms, []fitness{well, well}, true},
+		"every disk is slow":               {0, 80 * ms, []fitness{well + 50, well + 60}, false},
+		"every processor is overloaded":    {40 * ms, ms, []fitness{well + 25, well + 30}, false},
+		"one of four followers is quicker": {0, 30 * ms, []fitness{well, well + 30, well + 30, well + 30}, false},
+		"a follower is slow too":           {0, 30 * ms, []fitness{strained, well}, true},
+		"both followers are on probation":  {0, 30 * ms, []fitness{strained, strained}, false},
 	} {
 		var s slowness
-		var wasSlow bool
-		start := time.Unix(1, 0)
-		for i, now := 0, start; now.Sub(start) < 4*time.Second; i++ {
-			var awaited uint64
-			if c.syncTicks > 0 {
-				awaited = uint64(1 + i/c.syncTicks)
-			}
-			s.tick(now, awaited)
-			wasSlow = wasSlow || s.slow.Load()
-			now = now.Add(c.gaps[i%len(c.gaps)])
+		s.live(6, c.waking, c.sync)
+		seats := []seat{{id: 1}}
+		for i, fit := range c.followers {
+			seats = append(seats, seat{id: uint64(2 + i), follower: follower{caughtUp: true, fitTicks: 1, fitness: fit}})
 		}
-		if wasSlow != c.slow {
-			t.Errorf("%s: slow within 4 s is %v", name, wasSlow)
+		if to := quickerSuccessor(1, s.speed().best, seats, nil); (to != 0) != c.handsOver {
+			t.Errorf("%s: the successor is %d", name, to)
 		}
 	}
 }
 
 func TestOnePauseIsForgivenAndAHabitIsNot(t *testing.T) {
-	for pauses, want := range map[int]bool{1: false, 3: true} {
+	for seconds, want := range map[int]bool{1: false, delayPeriods: true} {
 		var s slowness
-		now := time.Unix(1, 0)
-		pass := func(ticks int, gap time.Duration) {
-			for range ticks {
-				now = now.Add(gap)
-				s.tick(now, 0)
-			}
+		if s.live(seconds, time.Hour, 0); s.speed().slow != want {
+			t.Errorf("after %d pauses: %+v", seconds, s.speed())
 		}
-		pass(1, TickInterval)
-		pass(pauses, time.Hour)
-		pass(probationTicks/2, TickInterval)
-		if s.slow.Load() || s.strained.Load() != want {
-			t.Errorf("after %d pauses: slow %v, strained %v", pauses, s.slow.Load(), s.strained.Load())
+		if s.live(15, 0, 0); s.speed().slow || s.speed().strained != want {
+			t.Errorf("15 seconds after %d pauses: %+v", seconds, s.speed())
 		}
-		pass(probationTicks, TickInterval)
-		if s.strained.Load() {
-			t.Errorf("after %d pauses the probation never ends", pauses)
+		if s.live(30, 0, 0); s.speed().strained {
+			t.Errorf("after %d pauses the probation never ends", seconds)
 		}
 	}
 }

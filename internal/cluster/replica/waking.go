@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// longestNap bounds the sleeps by which a node finds its pauses. Their lengths are random,
+// since a processor quota has a fixed period, with which a ticker could stay in step.
+const longestNap = 100 * time.Millisecond
+
+// timeWakings sleeps again and again until ctx ends, and gives note the pause that each sleep met.
+func timeWakings(ctx context.Context, note func(late time.Duration)) {
+	for {
+		began, usedBefore, nap := time.Now(), processorTime(), 1+rand.N(longestNap)
+		select {
+		case <-time.After(nap):
+		case <-ctx.Done():
+			return
+		}
+		elapsed, cores := time.Since(began), min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+		note(pauseIn(nap, elapsed, (processorTime()-usedBefore)/time.Duration(cores)))
+	}
+}
+
+// pauseIn returns how late a sleep ended, less the part that the process's own work explains.
+// A process that kept all its cores busy is late through load, which would follow a leader anywhere.
+func pauseIn(nap, elapsed, usedPerCore time.Duration) time.Duration {
+	if elapsed <= nap || elapsed <= usedPerCore {
+		return 0
+	}
+	return time.Duration(float64(elapsed-nap) * float64(elapsed-usedPerCore) / float64(elapsed))
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

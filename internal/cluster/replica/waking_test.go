@@ -1,0 +1,15 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLatenessThroughOwnWorkIsNoPause(t *testing.T) {
+	const ms = time.Millisecond
+	for used, want := range map[time.Duration]time.Duration{0: 50 * ms, 10 * ms: 45 * ms, 100 * ms: 0} {
+		if got := pauseIn(50*ms, 100*ms, used); got != want {
+			t.Errorf("waking 50 ms late after %v of work on each core counts as %v, want %v", used, got, want)
+		}
+	}
+}
