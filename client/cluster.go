@@ -45,6 +45,12 @@ func (c *Client) changeNode(ctx context.Context, id uint32, change apitypes.Node
 	return order[NodeState](ctx, c, request{method: http.MethodPatch, path: fmt.Sprint("/v1/nodes/", id), body: change})
 }
 
+// RaiseReplicas gives each shard, block and answer more copies, for good. The status is healthy again once they are made.
+func (c *Client) RaiseReplicas(ctx context.Context, replicas int) error {
+	_, err := order[apitypes.Replicas](ctx, c, request{method: http.MethodPut, path: "/v1/replicas", body: apitypes.Replicas{Replicas: replicas}})
+	return err
+}
+
 // Acknowledged lists the reports that AcknowledgeRollbacks has ended.
 type Acknowledged = apitypes.Acknowledged
 

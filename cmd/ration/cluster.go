@@ -19,7 +19,7 @@ import (
 func init() {
 	register(groupOperator, func() *cobra.Command {
 		return parent("cluster", "Add, drain, replace and remove nodes, raise the replicas, and renew keys",
-			newAddNodeCommand(), newDrainCommand(), newResumeCommand(), newRemoveNodeCommand(),
+			newAddNodeCommand(), newDrainCommand(), newResumeCommand(), newRemoveNodeCommand(), newReplicasCommand(),
 			newRotateKeyCommand(), newRenewCommand(), newAcknowledgeCommand())
 	})
 }

@@ -31,6 +31,7 @@ type Change struct {
 	PartsPerMillion uint32          `json:"parts_per_million,omitempty"`
 	Nodes           []ChangedNode   `json:"nodes,omitempty"`
 	Node            uint32          `json:"node,omitempty"`
+	Replicas        int             `json:"replicas,omitempty"` // if they were raised
 	Losses          []string        `json:"losses,omitempty"`
 	Allowance       string          `json:"allowance,omitempty"` // of the vault
 	PublicKey       string          `json:"public_key,omitempty"`

@@ -97,3 +97,8 @@ type Acknowledged struct {
 	Shards []int    `json:"shards" doc:"The shard of each report of recovered charges."`
 	Losses []string `json:"losses" doc:"What was reported as lost for good."`
 }
+
+// Replicas is the number of copies that a cluster keeps of each shard, block and answer.
+type Replicas struct {
+	Replicas int `json:"replicas" doc:"At least the present number, and at most 9 or the number of active nodes that are ready."`
+}

@@ -95,6 +95,7 @@ func (v *View) arrange(change *catalogpb.Arrange, release Release) error {
 			v.Placement[group] = append(v.Placement[group], transport.NodeID(id))
 		}
 	}
+	v.Replicas = max(v.Replicas, int(change.Replicas))
 	v.followArrangement(change, release)
 	return nil
 }

@@ -57,7 +57,7 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		r.Kind, r.Dataset, r.From, r.To = "unlock_early", unlock.Dataset, new(day.Day(unlock.FirstDay)), new(day.Day(unlock.LastDay))
 		r.PartsPerMillion = unlock.PartsPerMillion
 	case *catalogpb.Entry_Arrange:
-		r.Kind, r.Nodes = "arrange", nodeRecords(change.Arrange)
+		r.Kind, r.Nodes, r.Replicas = "arrange", nodeRecords(change.Arrange), int(change.Arrange.Replicas)
 		if change.Arrange.LosesAnswers {
 			r.Losses = []string{"any answers that only the removed node had"}
 		}

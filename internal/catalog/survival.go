@@ -66,7 +66,7 @@ func (v *View) Warnings() []string {
 	warnings, active := []string{}, v.NodesIn(Active)
 	if len(active) >= twoFailures && v.Replicas < twoFailures {
 		warnings = append(warnings, fmt.Sprintf(
-			`two lost disks could end a shard, although there are %d nodes: the cluster was founded with %d replicas`, len(active), v.Replicas))
+			`two lost disks could end a shard, although there are %d nodes: run "ration cluster replicas %d"`, len(active), twoFailures))
 	}
 	// A cluster that was given no zones makes no claim to survive one.
 	if !slices.ContainsFunc(active, func(node Node) bool { return node.Zone != "" }) {

@@ -23,7 +23,7 @@ func TestALayoutSaysWhatItSurvives(t *testing.T) {
 		{"abcde", "xxyyz", 5, apitypes.Survives{Nodes: 2, Machines: 2, Zone: true}, ""},
 		{"aabcd", "     ", 5, apitypes.Survives{Nodes: 2, Machines: 1}, ""},
 		{"abcde", "xxxyz", 5, apitypes.Survives{Nodes: 2, Machines: 2}, `losing zone "x" would leave the catalog and every shard without`},
-		{"abcdefghi", "xxxyyyzzz", 3, apitypes.Survives{Nodes: 1, Machines: 1, Zone: true}, "founded with 3 replicas"},
+		{"abcdefghi", "xxxyyyzzz", 3, apitypes.Survives{Nodes: 1, Machines: 1, Zone: true}, "ration cluster replicas 5"},
 	} {
 		var nodes []catalog.Node
 		for i, host := range c.hosts {

@@ -1330,7 +1330,9 @@ type Arrange struct {
 	// A node that this change removes may have the only copies of some answers.
 	LosesAnswers bool `protobuf:"varint,4,opt,name=loses_answers,json=losesAnswers,proto3" json:"loses_answers,omitempty"`
 	// If not 0, the version whose loads were found to need no node that this change removes.
-	Examined      uint64 `protobuf:"varint,5,opt,name=examined,proto3" json:"examined,omitempty"`
+	Examined uint64 `protobuf:"varint,5,opt,name=examined,proto3" json:"examined,omitempty"`
+	// The new, higher number of replicas. 0 leaves it as it is.
+	Replicas      uint32 `protobuf:"varint,69,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1396,6 +1398,13 @@ func (x *Arrange) GetLosesAnswers() bool {
 func (x *Arrange) GetExamined() uint64 {
 	if x != nil {
 		return x.Examined
+	}
+	return 0
+}
+
+func (x *Arrange) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
 	}
 	return 0
 }
@@ -2373,13 +2382,14 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tfirst_day\x18\x02 \x01(\x11R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x03 \x01(\x11R\alastDay\x12*\n" +
-	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\"\xd0\x01\n" +
+	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\"\xec\x01\n" +
 	"\aArrange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12*\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x14.ration.catalog.NodeR\x05nodes\x125\n" +
 	"\tplacement\x18\x03 \x03(\v2\x17.ration.catalog.MembersR\tplacement\x12#\n" +
 	"\rloses_answers\x18\x04 \x01(\bR\flosesAnswers\x12\x1a\n" +
-	"\bexamined\x18\x05 \x01(\x04R\bexamined\"\xe7\x01\n" +
+	"\bexamined\x18\x05 \x01(\x04R\bexamined\x12\x1a\n" +
+	"\breplicas\x18E \x01(\rR\breplicas\"\xe7\x01\n" +
 	"\x06Settle\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x127\n" +
 	"\x05disks\x18\x02 \x03(\v2!.ration.catalog.Settle.DisksEntryR\x05disks\x12!\n" +

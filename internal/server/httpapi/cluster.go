@@ -18,6 +18,7 @@ type Cluster interface {
 	Status(ctx context.Context) apitypes.Status
 	AddNode(ctx context.Context, actor string, node apitypes.NewNode) (apitypes.NodeState, error)
 	SetNodeState(ctx context.Context, actor string, id uint32, change apitypes.NodeChange) (apitypes.NodeState, error)
+	RaiseReplicas(ctx context.Context, actor string, replicas int) error
 	AcknowledgeRollbacks(ctx context.Context, actor string) (apitypes.Acknowledged, error)
 	AttachVault(ctx context.Context, actor, url string, allowance catalog.Allowance) error
 	// CheckVaultKnown fails if the node must run no jobs, because its catalog lacks its vault.
@@ -57,6 +58,13 @@ func (s *Server) addClusterRoutes() {
 			return apitypes.NodeState{}, badRequest("bad_node_id", `a node's ID is a number, as "ration status" shows it`)
 		}
 		return s.Cluster.SetNodeState(c.context(), c.user.Name, uint32(id), change)
+	})
+
+	handleChange(s, route{
+		name: "raiseReplicas", method: http.MethodPut, path: "/v1/replicas", roles: catalog.Operator,
+		summary: "Raise the number of replicas",
+	}, func(c *call, wanted apitypes.Replicas) (apitypes.Replicas, error) {
+		return wanted, s.Cluster.RaiseReplicas(c.context(), c.user.Name, wanted.Replicas)
 	})
 
 	handleChange(s, route{

@@ -27,6 +27,8 @@ func (idleCluster) SetNodeState(_ context.Context, _ string, id uint32, change a
 	return apitypes.NodeState{ID: id, State: change.State}, nil
 }
 
+func (idleCluster) RaiseReplicas(context.Context, string, int) error { return nil }
+
 func (idleCluster) AcknowledgeRollbacks(context.Context, string) (apitypes.Acknowledged, error) {
 	return apitypes.Acknowledged{}, nil
 }

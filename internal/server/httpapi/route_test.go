@@ -51,6 +51,7 @@ var access = map[string]string{
 	"GET /readyz":                anyone,
 	"GET /v1/status":             "operator",
 	"POST /v1/nodes":             "operator",
+	"PUT /v1/replicas":           "operator",
 	"PATCH /v1/nodes/{id}":       "operator",
 	"DELETE /v1/rollbacks":       "steward",
 	"GET /metrics":               "operator",

@@ -27,6 +27,11 @@ func (c *Cluster) Add(replaces int) (node int, err error) {
 	return node, nil
 }
 
+// RaiseReplicas starts the move to more replicas, as an operator would.
+func (c *Cluster) RaiseReplicas(replicas int) error {
+	return c.operate("cluster", "replicas", strconv.Itoa(replicas))
+}
+
 // Remove removes a node that is draining, and waits for it to stop by itself if it runs.
 func (c *Cluster) Remove(node int) error {
 	running := c.processes[node]
