@@ -114,3 +114,13 @@ func Restart(machine Machine, store kv.Store, epoch Epoch) {
 	machine.Checkpoint()
 	store.Set(progressKey, encode(&Progress{Epoch: uint64(epoch)}))
 }
+
+// AskForRecord lets the leader of a group's epoch ship its state afresh, if the vault has lost the group's
+// record. Only an operator may order that, since nothing then shows whether the group was rolled back.
+func AskForRecord(files Files, group Group, epoch Epoch, nonce uint64) error {
+	found, err := Read(files, group)
+	if err == nil && found.Record == nil {
+		_, err = found.replace(files, &Record{Epoch: uint64(epoch), Stage: Stage_STAGE_WANTED}, nonce)
+	}
+	return err
+}

@@ -419,3 +419,14 @@ func TestAMissingFileFailsAReplay(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptiedVaultIsFilledAgainWhenAsked(t *testing.T) {
+	old := startShipping(t)
+	m := old.restore().settle()
+	clear(m.files.content)
+	m.must(AskForRecord(m.files, 1, EpochOf(m.store), 1))
+	old.settle()
+	if restored, record := m.settle().replay(); Epoch(record.Epoch) != EpochOf(m.store) || restored.Get(diaryKey(1)) == nil {
+		t.Errorf("the vault has epoch %x, and %d keys", record.Epoch, len(restored))
+	}
+}
