@@ -73,7 +73,11 @@ For a cluster of "ration up", leave the host out.`,
 			if isRepeat {
 				done = "Node %d was added before, and its folder is unchanged. Unless it is running, start it"
 			}
-			fmt.Fprintf(w, done+" on %s with its folder:\n\n  ration node --config %s\n", id, site.Host, shellWord(folder.ConfigDir(id)))
+			fmt.Fprintf(w, done+" on %s with its folder:\n\n", id, site.Host)
+			if !site.IsThisMachine() {
+				fmt.Fprintf(w, "  ration disk new --config %s\n", shellWord(folder.ConfigDir(id)))
+			}
+			fmt.Fprintf(w, "  ration node --config %s\n", shellWord(folder.ConfigDir(id)))
 			if replaces != 0 {
 				fmt.Fprintf(w, "\nNode %d is draining. Finish with:\n\n  ration cluster remove %[1]d\n", replaces)
 			}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -65,8 +66,13 @@ Each shard's replicas are spread over the zones.`,
 				"survives": founded.Survives(nil), "warnings": founded.Warnings(),
 			}
 			return printResult(command, result, func(w io.Writer) {
-				fmt.Fprint(w, "Copy each folder to its machine, and run \"ration node --config FOLDER\" there:\n\n")
+				fmt.Fprint(w, "Copy each folder to its machine:\n\n")
 				printTable(w, []string{"MACHINE", "FOLDER"}, rows)
+				fmt.Fprint(w, "\nMount that machine's disk, and run:\n\n")
+				if slices.ContainsFunc(sites, func(site deploy.Site) bool { return !site.IsThisMachine() }) {
+					fmt.Fprint(w, "  ration disk new --found --config FOLDER    # only this once\n")
+				}
+				fmt.Fprint(w, "  ration node --config FOLDER\n")
 				printLayout(w, founded.Replicas, founded.Survives(nil), founded.Warnings())
 				if founded.Vault != nil {
 					printVault(w, founded.Vault.URL, founded.Vault.Allowance.String())

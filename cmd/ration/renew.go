@@ -90,9 +90,6 @@ func renewAll(
 	if before.Cluster != folder.ClusterID() {
 		return nil, fmt.Errorf("%s is the folder of another cluster than the one at RATION_URL", folder.Dir)
 	}
-	if err := folder.MarkFounded(); err != nil { // release 0.1.0 added nodes, and marked nothing
-		return nil, err
-	}
 	results := make([]renewedNode, len(before.Nodes))
 	fingerprints := map[uint32]string{}
 	for i, node := range before.Nodes {

@@ -122,6 +122,9 @@ func (c *Catalog) Age() time.Duration { return time.Since(*c.confirmedAt.Load())
 // IsRecent reports whether View was known to be the newest a moment ago.
 func (c *Catalog) IsRecent() bool { return c.Age() <= recentAge }
 
+// AdviceOnFounding is for the operator of a node that knows of no founded cluster.
+const AdviceOnFounding = `A new cluster needs all of its first nodes, and "ration disk new --found" on each. If every disk is lost, see docs/lost-disk.md`
+
 // Current returns why the node must not answer from its copy, or nil.
 func (c *Catalog) Current() error {
 	if c.forked.Load() {
@@ -129,6 +132,9 @@ func (c *Catalog) Current() error {
 	}
 	if c.file.isHung() {
 		return refuse(CodeStale, "this node's disk has not finished a write in %s, so its catalog cannot follow: use another node", hungAfter)
+	}
+	if c.confirmedAt.Load().IsZero() && c.View().Version == 1 {
+		return refuse(CodeStale, "this node is still catching up on the catalog, and has yet to reach a peer that has it: retry, or use another node. "+AdviceOnFounding)
 	}
 	if c.confirmedAt.Load().IsZero() {
 		return refuse(CodeStale, "this node is still catching up on the catalog: retry, or use another node")

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -114,6 +113,9 @@ func create(dir string, sites []Site, shape Shape, local bool) (*Folder, error) 
 	}
 	for i, site := range sites {
 		if err := f.writeNode(f.ConfigDir(founders[i].ID), founders[i].ID, site, nil); err != nil {
+			return nil, err
+		}
+		if err := f.leaveOrder(founders[i].ID, site, node.Order{Found: true}); err != nil {
 			return nil, err
 		}
 	}
@@ -249,22 +251,27 @@ func (f *Folder) AddNode(id transport.NodeID, site Site, peers map[transport.Nod
 	if err := f.writeNode(draft, id, site, peers); err != nil {
 		return err
 	}
+	if !f.HasNode(id) {
+		if err := f.leaveOrder(id, site, node.Order{}); err != nil {
+			return err
+		}
+	}
 	if err := os.Rename(draft, f.ConfigDir(id)); err != nil && !f.HasNode(id) {
 		return err
 	}
-	return errors.Join(parent.Sync(), f.MarkFounded())
+	return parent.Sync()
 }
 
-// MarkFounded keeps the nodes that are installed from this folder from founding the cluster again.
-// Once nodes are added, the ledger may move to some that the first ones, if reinstalled, would not know of.
-func (f *Folder) MarkFounded() error {
-	ids, err := f.nodes()
-	for _, id := range ids {
-		folder := raftlog.DiskFolder{FS: vfs.Default, Path: f.ConfigDir(id)}
-		err = errors.Join(err, os.WriteFile(filepath.Join(folder.Path, node.FoundedFile), nil, 0o600), folder.Sync())
+// leaveOrder gives a node on this machine the order for its first start, which the node deletes.
+// A node on another machine gets its order there, from "ration disk new".
+func (f *Folder) leaveOrder(id transport.NodeID, site Site, order node.Order) error {
+	if !site.IsThisMachine() {
+		return nil
 	}
-	return err
+	return writeJSON(filepath.Join(f.Dir, orderFile(id)), order)
 }
+
+func orderFile(id transport.NodeID) string { return filepath.Join("orders", nodeName(id)+".json") }
 
 // writeNode writes a node's configuration to a folder. A node that is not one of the first
 // needs the addresses of some peers.
@@ -285,11 +292,15 @@ func (f *Folder) writeNode(dir string, id transport.NodeID, site Site, peers map
 	config.Listen, config.PeerListen = site.address(site.Port), site.PeerAddress()
 	if f.Local() {
 		config.DataDir = filepath.Join("..", "..", "data", nodeName(id))
+		config.Disks, config.OrderFile = node.TemporaryDisks, filepath.Join("..", "..", orderFile(id))
 		return WriteConfig(dir, config)
 	}
 
-	// A machine's name need not resolve to one of its own interfaces.
-	if !net.ParseIP(site.Host).IsLoopback() {
+	if site.IsThisMachine() {
+		if config.OrderFile, err = filepath.Abs(filepath.Join(f.Dir, orderFile(id))); err != nil {
+			return err
+		}
+	} else { // a machine's name need not resolve to one of its own interfaces
 		config.Listen, config.PeerListen = fmt.Sprint(":", site.Port), fmt.Sprint(":", site.PeerPort)
 	}
 	config.DataDir = filepath.Join(node.DataFolder, nodeName(id))

@@ -50,13 +50,18 @@ func TestInitKeepsSecretsWhoseConfigurationsWereMovedAway(t *testing.T) {
 	}
 }
 
-func TestALocalClusterThatGrewUnmarkedIsMarkedWhenItStarts(t *testing.T) {
-	options := Options{Dir: t.TempDir(), Nodes: 1}
-	folder, err := OpenLocal(options)
+func TestOnlyANodeOnThisMachineIsLeftAnOrderAndOnlyOnce(t *testing.T) {
+	folder, err := Init(t.TempDir(), []Site{{Host: "a.example.org", Port: 7400, PeerPort: 7401}}, Shape{})
 	must(t, err)
-	must(t, folder.writeNode(folder.ConfigDir(2), 2, Site{Host: loopback, Port: 7402, PeerPort: 7403}, nil))
-	_, err = OpenLocal(Options{Dir: options.Dir})
+	config, err := node.ReadConfig(folder.ConfigDir(1))
 	must(t, err)
-	_, err = os.Stat(filepath.Join(folder.ConfigDir(1), node.FoundedFile))
-	must(t, err)
+	if config.OrderFile != "" || config.Disks == node.TemporaryDisks {
+		t.Errorf("another machine's node has the settings %+v", config)
+	}
+	must(t, folder.AddNode(2, oneSite[0], nil))
+	must(t, os.Remove(filepath.Join(folder.Dir, orderFile(2)))) // as its first start does
+	must(t, folder.AddNode(2, oneSite[0], nil))
+	if orders, _ := filepath.Glob(filepath.Join(folder.Dir, "orders", "*")); len(orders) > 0 {
+		t.Errorf("there are the orders %q", orders)
+	}
 }

@@ -62,14 +62,17 @@ func OpenLocal(options Options) (*Folder, error) {
 		return nil, fmt.Errorf("the cluster in %s was founded with --shards %d and --replicas %d: leave them out, or choose another folder", f.Dir, shape.Shards, shape.Replicas)
 	case cmp.Or(options.Nodes, len(ids)) != len(ids):
 		return nil, fmt.Errorf(`the cluster in %s has %d nodes: leave --nodes out, and use "ration cluster" to add or drain one`, f.Dir, len(ids))
-	case options.Port != 0 && options.Port != portOf(configs[0].Listen):
-		if err := f.move(ids, configs, localSites(len(ids), options.Port)); err != nil {
-			return nil, err
+	}
+	for i := range configs {
+		if configs[i].Disks == "" { // as releases before 0.4.0 left it
+			configs[i].Disks = node.TemporaryDisks
+			if err := WriteConfig(f.ConfigDir(ids[i]), configs[i]); err != nil {
+				return nil, err
+			}
 		}
 	}
-	first, err := f.Founded()
-	if err == nil && first.Node(ids[len(ids)-1]) == nil { // release 0.1.0 added nodes, and marked nothing
-		err = f.MarkFounded()
+	if options.Port != 0 && options.Port != portOf(configs[0].Listen) {
+		err = f.move(ids, configs, localSites(len(ids), options.Port))
 	}
 	return f, err
 }

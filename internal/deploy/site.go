@@ -47,3 +47,6 @@ func (s Site) Validate() error {
 	}
 	return nil
 }
+
+// IsThisMachine reports whether the host is a loopback address.
+func (s Site) IsThisMachine() bool { return net.ParseIP(s.Host).IsLoopback() }

@@ -247,15 +247,6 @@ func TestRenewingTrustsTheSystemsAuthorities(t *testing.T) {
 	}
 }
 
-func TestRenewingKeepsAFolderFromFoundingAgain(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.Start(t, clustertest.Options{TLS: true, Nodes: 1})
-	dir := operatorsCopy(t, cluster)
-	cluster.Run("cluster", "renew", "--dir", dir)
-	_, err := os.Stat(filepath.Join(dir, "config", "node1", node.FoundedFile))
-	must(t, err)
-}
-
 func TestARenewalThatDoesNotFitLeavesTheLastInForce(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{TLS: true, Nodes: 2})

@@ -3,7 +3,7 @@ package operations
 import (
 	"fmt"
 	"os"
-	"path/filepath"
+	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -120,28 +120,46 @@ func TestFirstNodesFoundNothingOnceOthersWereAdded(t *testing.T) {
 	}
 }
 
-func TestANodeThatKeepsOnlyItsConfigurationFoundsNothing(t *testing.T) {
-	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
-	joined := filepath.Join(cluster.ConfigDir(1), node.JoinedPrefix+cluster.AwaitHealthy().Cluster)
-	clustertest.Await(t, func() error {
-		_, err := os.Stat(joined)
-		return err
-	})
+func TestReinstallingEveryNodeFoundsNothingWithoutAnOrder(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 2, Configure: lastingDisks})
+	spendOnce(t, cluster)
+	order := func(id int, flags ...string) *exec.Cmd {
+		return cluster.Command(append([]string{"disk", "new", "--config", cluster.ConfigDir(id)}, flags...)...)
+	}
 	cluster.Kill(1)
-	cluster.Reinstall(1)
-	must(t, os.WriteFile(joined, nil, 0o600))
-	cluster.Restart(1)
-	awaitOpened(t, cluster.Node(1).Dir)
+	must(t, os.RemoveAll(cluster.Node(1).Dir))
+	if said, err := order(1, "--found").CombinedOutput(); err == nil || !strings.Contains(string(said), "A second founding") {
+		t.Fatalf("a node that has joined took an order to found: %s", said)
+	}
+
+	reinstallTogether(cluster, 1, 2)
+	for id := 1; id <= 2; id++ {
+		awaitWaiting(t, cluster, id, "its data_dir is empty")
+		must(t, order(id).Run())
+	}
+	awaitWaiting(t, cluster, 1, "--found")
+	must(t, order(1, "--found").Run())
+	awaitWaiting(t, cluster, 2, "--found")
+	wantOneFounding(t, cluster)
+	must(t, order(2, "--found").Run())
+	cluster.AwaitHealthy()
+}
+
+func TestTemporaryDisksAreNoOrderToFound(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
+	reinstallTogether(cluster, 1)
+	awaitWaiting(t, cluster, 1, "--found")
+	wantOneFounding(t, cluster)
+}
+
+func wantOneFounding(t *testing.T, cluster *clustertest.Cluster) {
+	t.Helper()
 	time.Sleep(time.Second) // twenty times what a founding takes
 	if foundings := strings.Count(cluster.Log(1), "founding the cluster"); foundings != 1 {
 		t.Errorf("the cluster was founded %d times", foundings)
 	}
-
-	cluster.Kill(1)
-	cluster.Reinstall(1)
-	must(t, os.WriteFile(filepath.Join(cluster.ConfigDir(1), node.JoinedPrefix+"another"), nil, 0o600))
-	cluster.Restart(1)
-	cluster.AwaitHealthy() // since what an earlier cluster left bars nothing
 }
 
 func TestAShardThatLosesAllItsMachinesStaysFrozen(t *testing.T) {

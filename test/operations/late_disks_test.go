@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
-	"syscall"
 	"testing"
 
 	"ration/client"
@@ -83,30 +81,4 @@ func TestANodeIsNotRemovedWithoutADiskThatTookAnswersForAMoment(t *testing.T) {
 	c.swapDisks()
 	c.Restart(4)
 	c.wantRemovalRefused()
-}
-
-func TestNodesThatWentBackToTheirDisksByThemselvesCanBeRemoved(t *testing.T) {
-	c := startLateAnswers(t)
-	for id := 1; id <= 3; id++ {
-		c.Kill(id)
-		must(t, os.Rename(c.Node(id).Dir, c.Node(id).Dir+".unmounted"))
-		c.Restart(id)
-		c.AwaitHealthy()
-	}
-	c.storeAnAnswer()
-	for id := 1; id <= 3; id++ {
-		c.Signal(id, syscall.SIGSTOP) // its disk comes at one stroke
-		swap(t, c.Node(id).Dir, c.Node(id).Dir+".unmounted")
-		c.Signal(id, syscall.SIGCONT)
-	}
-	clustertest.Await(t, func() error { // without a status, which would settle the cluster
-		for id := 1; id <= 3; id++ {
-			if strings.Count(c.Log(id), `"msg":"started"`) < 3 {
-				return fmt.Errorf("node %d has not started again", id)
-			}
-		}
-		return nil
-	})
-	c.Run("cluster", "drain", "2")
-	c.Run("cluster", "remove", "2", "--wait", "2m")
 }

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"syscall"
 	"testing"
 	"time"
 
@@ -137,7 +136,7 @@ func TestAMachineThatRanAfterARollbackIsReportedWhenItIsExposed(t *testing.T) {
 	acknowledgeUntilHealthy(t, cluster)
 }
 
-// Node 1 heals on its mount point. Its disk then exposes node 2, before it has a vote there.
+// Node 1 starts before its disk, while the others serve. That disk then exposes node 2.
 func TestALateDiskThatExposesARollbackFreezesNothing(t *testing.T) {
 	for _, lostJobs := range []int{2, 60} { // so that either history is the longer
 		t.Run(fmt.Sprint(lostJobs), func(t *testing.T) { mountAfterARollback(t, lostJobs) })
@@ -145,7 +144,7 @@ func TestALateDiskThatExposesARollbackFreezesNothing(t *testing.T) {
 }
 
 func mountAfterARollback(t *testing.T, lostJobs int) {
-	cluster := clustertest.Start(t, clustertest.Options{})
+	cluster := clustertest.Start(t, clustertest.Options{Configure: lastingDisks})
 	days := loadVisits(t, cluster)
 	cluster.AwaitHealthy()
 	cluster.Kill(3)
@@ -159,13 +158,10 @@ func mountAfterARollback(t *testing.T, lostJobs int) {
 	restore()
 	cluster.Restart(3)
 	cluster.AwaitServing(3)
-	dir := cluster.Node(1).Dir
-	must(t, os.Rename(dir, dir+".unmounted"))
+	mount := unmount(t, cluster.Node(1).Dir)
 	cluster.Restart(1)
-	cluster.AwaitHealthy()
-	cluster.Signal(1, syscall.SIGSTOP)
-	swap(t, dir, dir+".unmounted")
-	cluster.Signal(1, syscall.SIGCONT)
+	awaitProblem(t, cluster.Through(3), "its data_dir is empty")
+	mount()
 
 	awaitProblem(t, cluster.Through(3), "has put their charges back")
 	acknowledgeUntilHealthy(t, cluster)

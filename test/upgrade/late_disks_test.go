@@ -79,10 +79,3 @@ func TestNoDiskIsAwaitedAfterAPlainUpgrade(t *testing.T) {
 		})
 	}
 }
-
-func TestNoDiskIsAwaitedIfAnEarlierReleaseOnlyWroteTheConfiguration(t *testing.T) {
-	c, _ := startRelease(t, "0.2.0", "data/*", "config/*/mark*")
-	c.AwaitHealthy()
-	replace(c, 1, 4)
-	c.Run("cluster", "remove", "1", "--wait", "2m")
-}

@@ -14,6 +14,7 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
+	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
 )
 
@@ -38,7 +39,9 @@ func checkArchive(t *testing.T, path string) {
 	var old record
 	clustertest.Must(t, json.Unmarshal(text, &old))
 
-	cluster := clustertest.Start(t, clustertest.Options{CopyOf: archive})
+	cluster := clustertest.Start(t, clustertest.Options{CopyOf: archive, Configure: func(config *node.Config) {
+		config.Disks = node.LastingDisks // so that no folder is taken for a new one
+	}})
 	cluster.AwaitHealthy()
 	// The other two nodes could hide one that fails to read its disk.
 	if aside, _ := filepath.Glob(filepath.Join(cluster.Dir, "data/*/replica/set-aside")); len(aside) > 0 {

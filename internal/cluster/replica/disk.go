@@ -32,25 +32,38 @@ type FormatChecks struct {
 // CheckFormat returns format.ErrNewer if a later release has written the replicas in a
 // folder, or else the first error from the checks. It changes nothing.
 func CheckFormat(fs vfs.FS, dir string, checks FormatChecks) error {
-	log := raftlog.DiskFolder{FS: fs, Path: fs.PathJoin(dir, currentName, logName)}
-	err := raftlog.CheckFormat(log, func(group uint32, data []byte) error { return checks.Entry(GroupID(group).Base(), data) })
+	err := raftlog.CheckFormat(logFolder(fs, dir), func(group uint32, data []byte) error { return checks.Entry(GroupID(group).Base(), data) })
 	if err != nil {
 		return err
 	}
 	return store.CheckFormat(fs, fs.PathJoin(dir, currentName, stateName), checks.State)
 }
 
-// MarkOf is raftlog.MarkOf for the replicas in a folder.
-func MarkOf(fs vfs.FS, dir, markFile string) (place int, err error) {
+// IsMarked reports whether a mark file exists, and knows the disk of any replicas in a folder. It changes nothing.
+func IsMarked(fs vfs.FS, dir, markFile string) (bool, error) {
 	marks, err := fs.Open(markFile)
 	if errors.Is(err, os.ErrNotExist) {
-		return -1, nil
+		return false, nil
 	}
 	if err != nil {
-		return -1, err
+		return false, err
 	}
 	defer marks.Close()
-	return raftlog.MarkOf(raftlog.DiskFolder{FS: fs, Path: fs.PathJoin(dir, currentName, logName)}, marks)
+	missing, err := raftlog.MissingMark(logFolder(fs, dir), marks)
+	return missing == raftlog.Mark{}, err
+}
+
+// BeginMark makes IsMarked true. Only the machine's memory and the peers can then show that the replicas are an old copy.
+func BeginMark(fs vfs.FS, dir, markFile string) error {
+	marks, err := fs.OpenReadWrite(markFile, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(raftlog.BeginMark(logFolder(fs, dir), marks), marks.Close())
+}
+
+func logFolder(fs vfs.FS, dir string) raftlog.DiskFolder {
+	return raftlog.DiskFolder{FS: fs, Path: fs.PathJoin(dir, currentName, logName)}
 }
 
 // MayPass reports whether an error is that of a full or failing disk, which is tried again.

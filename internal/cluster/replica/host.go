@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -70,7 +69,7 @@ type Config struct {
 	Founding   Placement
 	// Nodes returns a new list of the nodes that may have replicas.
 	Nodes func() []NodeID
-	// MayFound is false if the rest of the node knows that the cluster was founded.
+	// MayFound is true while the node has an operator's order to found the cluster.
 	MayFound func() bool
 	// NoProbation is that of core.Config.
 	NoProbation bool
@@ -115,14 +114,12 @@ type Host struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	mutex     sync.Mutex
-	placement Placement // nil until it is set
-	stopped   error     // why there is no session
-	// wasStateless is Stateless as of Start, or the end of the last session.
-	wasStateless bool
-	watchers     []func(GroupID)
-	newLeaders   []GroupID // that the watchers have not been told of
-	leaderDue    chan struct{}
+	mutex      sync.Mutex
+	placement  Placement // nil until it is set
+	stopped    error     // why there is no session
+	watchers   []func(GroupID)
+	newLeaders []GroupID // that the watchers have not been told of
+	leaderDue  chan struct{}
 }
 
 // New starts nothing, so the machines can be given the Host before they are built.
@@ -156,10 +153,6 @@ func (h *Host) Start() error {
 	network.Serve(transport.Snapshot, h.receiveChunk)
 	network.OnChange(h.nodeChanged)
 	network.OnQuiet(h.nodeQuiet)
-	_, err = h.config.FS.Stat(h.config.FS.PathJoin(h.config.Dir, currentName))
-	h.mutex.Lock()
-	h.wasStateless = errors.Is(err, os.ErrNotExist)
-	h.mutex.Unlock()
 	err = h.begin(nil)
 	if err != nil && !MayPass(err) && !errors.Is(err, raftlog.ErrStateLost) {
 		return errors.Join(err, h.markFile.Close(), lock.Close())
@@ -207,20 +200,6 @@ func (h *Host) Status() []Status {
 		return h.ofPresentEpochs(s.node.Status())
 	}
 	return nil
-}
-
-// Stateless reports whether the disk is known to have no group's state, also while the replicas are stopped.
-func (h *Host) Stateless() bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if s := h.session.Load(); s != nil {
-		return !s.hasState()
-	}
-	return h.wasStateless
-}
-
-func (s *session) hasState() bool {
-	return slices.ContainsFunc(s.log.Groups(), func(id uint32) bool { return s.log.Group(id).Origin().Store != 0 })
 }
 
 // Scrubbed reports whether all of the replicas' state has been read, and found
@@ -371,7 +350,7 @@ func (h *Host) serve(s *session) error {
 	<-s.ctx.Done()
 	cause := context.Cause(s.ctx)
 	h.mutex.Lock()
-	h.stopped, h.wasStateless = cause, !s.hasState()
+	h.stopped = cause
 	h.session.Store(nil)
 	h.mutex.Unlock()
 	if err := s.finish(); err != nil {

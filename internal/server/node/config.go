@@ -25,9 +25,7 @@ const (
 	ConfigFile   = "node.yaml"
 	IdentityFile = "identity.json"
 	removedFile  = "removed" // empty; written by a node that has left the cluster
-	// FoundedFile is empty, and keeps a first node from ever founding the cluster.
-	FoundedFile = "founded"
-	// JoinedPrefix and a cluster's ID name a file that does the same, and is written by the node itself.
+	// JoinedPrefix and a cluster's ID name an empty file that the node writes once that cluster is founded.
 	JoinedPrefix = "joined."
 )
 
@@ -37,12 +35,26 @@ const DataFolder = "/var/lib/ration"
 // catalogMarkSuffix names the catalog's mark, which lies beside Config.MarkFile.
 const catalogMarkSuffix = ".catalog"
 
+// A DiskKind says what a node makes of an empty disk.
+type DiskKind string
+
+const (
+	// LastingDisks may be mounted late, so the node waits.
+	LastingDisks DiskKind = "lasting"
+	// TemporaryDisks never come back, so an empty one is a new one.
+	TemporaryDisks DiskKind = "temporary"
+)
+
 // Config is what an operator may edit. Relative paths start at the
 // configuration folder.
 type Config struct {
 	DataDir string `yaml:"data_dir"`
 	// MarkFile records how far DataDir had got, so that an empty or old one is noticed.
 	MarkFile string `yaml:"mark_file"`
+	// Disks says whether an empty DataDir or a missing MarkFile needs an operator's Order. Unless set, it is LastingDisks.
+	Disks DiskKind `yaml:"disks,omitempty"`
+	// OrderFile may hold an Order as JSON, which the node carries out and deletes.
+	OrderFile string `yaml:"order_file,omitempty"`
 
 	URL            string `yaml:"url"`
 	Listen         string `yaml:"listen"`
@@ -114,7 +126,7 @@ func ReadConfig(dir string) (Config, error) {
 
 // Resolved returns c with paths that don't depend on the configuration folder.
 func (c Config) Resolved(dir string) Config {
-	for _, path := range []*string{&c.DataDir, &c.MarkFile, &c.TLSCertificate, &c.TLSKey} {
+	for _, path := range []*string{&c.DataDir, &c.MarkFile, &c.OrderFile, &c.TLSCertificate, &c.TLSKey} {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(dir, *path)
 		}
@@ -129,6 +141,10 @@ func (c Config) validate(dir string) error {
 		return errors.New("data_dir, mark_file, listen and peer_listen are needed, the last two as HOST:PORT")
 	case within(c.DataDir, c.MarkFile) || within(c.DataDir, dir):
 		return errors.New("mark_file and the configuration must be outside data_dir, or the loss of data_dir could go unnoticed")
+	case c.Disks != "" && c.Disks != LastingDisks && c.Disks != TemporaryDisks:
+		return fmt.Errorf("disks is %s or %s", LastingDisks, TemporaryDisks)
+	case c.OrderFile != "" && within(dir, c.OrderFile):
+		return errors.New("order_file must be outside the configuration folder, or each copy of that would repeat the order")
 	case (c.TLSCertificate == "") != (c.TLSKey == ""):
 		return errors.New("set both tls_certificate and tls_key")
 	case c.TLSCertificate == "" && !net.ParseIP(host).IsLoopback():

@@ -11,8 +11,8 @@ import (
 
 // diskFault says why the disk cannot be used. It names no file, so anyone may see it.
 func diskFault(err error) string {
-	if errors.Is(err, errNoMark) {
-		return errNoMark.Error()
+	if missing, isMissing := errors.AsType[missingError](err); isMissing {
+		return missing.Error()
 	}
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return "its disk is full"

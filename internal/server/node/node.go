@@ -41,28 +41,27 @@ var ErrRemoved = errors.New("this node was removed from the cluster: unless that
 
 // node is the running parts. It implements httpapi.Cluster.
 type node struct {
-	config      Config
-	clusterID   string
-	logger      *slog.Logger
-	started     time.Time
-	stopping    atomic.Bool
-	leavingDisk atomic.Bool
-	left        *leftFolder // only claimDisk and watchDisk use it
-	metrics     *metrics
-	admission   *admission.Controller
-	transport   *transport.Transport
-	catalog     *catalog.Catalog
-	store       *blockstore.Store
-	answers     *answerstore.Store
-	ledger      *client.Client
-	accounts    *account.Service
-	jobs        *pipeline.Service
-	host        *replica.Host
-	vault       *vaultLink
+	config    Config
+	clusterID string
+	logger    *slog.Logger
+	started   time.Time
+	stopping  atomic.Bool
+	metrics   *metrics
+	admission *admission.Controller
+	transport *transport.Transport
+	catalog   *catalog.Catalog
+	store     *blockstore.Store
+	answers   *answerstore.Store
+	ledger    *client.Client
+	accounts  *account.Service
+	jobs      *pipeline.Service
+	host      *replica.Host
+	vault     *vaultLink
 
 	urls                 sync.Map      // by node ID, as each last said
 	lostAnswer           atomic.Int64  // the Millis of one, if the catalog has yet to be told
 	unlistedFolder       atomic.Uint64 // of answers, if it has refused some for that
+	hiddenFolder         atomic.Bool   // the node works in another folder than data_dir now names
 	frozenGroups         atomic.Pointer[[]replica.GroupID]
 	installedCertificate atomic.Pointer[tls.Certificate] // from the files
 	chosenCertificate    atomic.Pointer[certificateChoice]
@@ -80,34 +79,32 @@ func Run(ctx context.Context, dir string, scanCores int) error {
 		}
 		dir = filepath.Join(working, dir)
 	}
-	var left leftFolder
-	defer left.forget()
+	var fault error // of the disk, if that ended the last run
 	for {
-		// Every part has acted on a forked catalog, so they all start again.
-		err := run(ctx, dir, scanCores, &left)
-		if !errors.Is(err, catalog.ErrForked) && !errors.Is(err, errStartAgain) {
+		err := run(ctx, dir, scanCores, fault)
+		switch {
+		case errors.Is(err, catalog.ErrForked) || errors.Is(err, errStartAgain):
+			fault = nil // every part has acted on the forked catalog or the other disk, so they all start again
+		case replica.MayPass(err) && ctx.Err() == nil && ExitStatus(err) == ExitFailed:
+			fault = err
+		default:
 			return err
 		}
 	}
 }
 
-func run(ctx context.Context, dir string, scanCores int, left *leftFolder) (err error) {
-	config, err := ReadConfig(dir)
+func run(ctx context.Context, dir string, scanCores int, fault error) (err error) {
+	disks, err := readDisks(dir)
 	if err != nil {
 		return err
 	}
-	if Removed(dir) {
-		return ErrRemoved
-	}
-	identity, err := readIdentity(dir)
-	if err != nil {
-		return err
-	}
+	defer disks.release()
+	config, identity := disks.config, disks.identity
 	self, _, err := identity.Credentials.TLS()
 	if err != nil {
 		return err
 	}
-	n := &node{config: config.Resolved(dir), clusterID: ClusterID(identity.ReceiptKey), started: time.Now(), left: left}
+	n := &node{config: config, clusterID: ClusterID(identity.ReceiptKey), started: time.Now()}
 	n.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", self)
 	slog.SetDefault(n.logger) // for libraries that use package log
 	n.metrics = newMetrics(n)
@@ -133,12 +130,16 @@ func run(ctx context.Context, dir string, scanCores int, left *leftFolder) (err 
 		return err
 	}
 	defer n.transport.Close()
-	claim := func() error { return n.claimDisk(dir, identity) }
-	if err := claim(); mayPass(err) {
-		return n.standBy(ctx, clients, err, claim)
-	} else if err != nil {
-		return err
+	if fault == nil {
+		fault = disks.claim()
 	}
+	if mayPass(fault) {
+		return n.standBy(ctx, clients, fault, disks)
+	}
+	if fault != nil {
+		return fault
+	}
+	n.config.MarkFile = disks.config.MarkFile
 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -171,13 +172,13 @@ func run(ctx context.Context, dir string, scanCores int, left *leftFolder) (err 
 		Dir: replicaFolder, MarkFile: n.config.MarkFile,
 		FirstNodes: len(first.Nodes), Founding: first.Placement,
 		Nodes:     func() []replica.NodeID { return slices.Collect(maps.Keys(n.catalog.View().Peers())) },
-		MayFound:  func() bool { return n.catalog.View().Version == 1 && n.foundingRecord(dir) == "" },
+		MayFound:  n.mayFound,
 		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Report: n.reportExposure, Logger: n.logger,
 	})
-	if record := n.foundingRecord(dir); record != "" && n.catalog.View().Version == 1 {
-		n.logger.Info("this node has no catalog, and waits for its peers': a file says that the cluster has been founded", "file", record)
+	if n.catalog.View().Version == 1 && !n.mayFound() {
+		n.logger.Warn("this node has no order to found the cluster, so it waits for a peer that has the ledger. " + catalog.AdviceOnFounding)
 	}
-	joined := sync.OnceFunc(func() { n.noteJoined(dir) })
+	joined := sync.OnceFunc(func() { n.noteJoined(disks) })
 	n.host.OnLeader(func(replica.GroupID) { joined() })
 	var stopCalls func()
 	n.ledger, stopCalls = client.Connect(n.transport, n.catalog, n.host)
@@ -229,7 +230,7 @@ func run(ctx context.Context, dir string, scanCores int, left *leftFolder) (err 
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
 	loops.Go(func() { n.listDisk(ctx) })
-	loops.Go(func() { n.watchDisk(ctx, stop) })
+	loops.Go(func() { n.watchDisks(ctx, disks, stop) })
 	loops.Go(func() { n.followFreeDisk(ctx) })
 	loops.Go(func() { returnMemoryWhenIdle(ctx) })
 	loops.Go(func() { n.limitHeap(ctx, size.MemoryBytes) })

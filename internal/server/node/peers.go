@@ -3,14 +3,8 @@ package node
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ration/internal/catalog"
-	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/transport"
 )
 
@@ -73,24 +67,4 @@ func (n *node) peers(view *catalog.View) map[transport.NodeID]string {
 func isRemoved(view *catalog.View, id transport.NodeID) bool {
 	node := view.Node(id)
 	return node != nil && node.State == catalog.Removed
-}
-
-// foundingRecord returns a file in the configuration folder that shows that the cluster was founded, or "".
-func (n *node) foundingRecord(dir string) string {
-	for _, name := range []string{FoundedFile, JoinedPrefix + n.clusterID} {
-		if _, err := os.Stat(filepath.Join(dir, name)); !errors.Is(err, fs.ErrNotExist) {
-			return filepath.Join(dir, name)
-		}
-	}
-	return ""
-}
-
-// noteJoined leaves a record of the founding that outlasts the node's data and its marks.
-func (n *node) noteJoined(dir string) {
-	file, _, err := raftlog.DiskFolder{FS: vfs.Default, Path: dir}.Open(JoinedPrefix + n.clusterID)
-	if err != nil {
-		n.logger.Warn("cannot note in the configuration folder that the cluster is founded", "error", err)
-		return
-	}
-	_ = file.Close() // nothing was written
 }

@@ -18,17 +18,22 @@ import (
 	"ration/internal/server/console"
 )
 
-const standByInterval = 2 * time.Second
+// diskInterval is the time between two looks at whether the disks are there.
+const diskInterval = time.Second
 
 // errStartAgain ends a run whose disk has changed, or may now work.
 var errStartAgain = errors.New("the node must start again")
 
-func mayPass(fault error) bool { return replica.MayPass(fault) || errors.Is(fault, errNoMark) }
+func mayPass(fault error) bool {
+	_, isMissing := errors.AsType[missingError](fault)
+	return isMissing || replica.MayPass(fault)
+}
 
-// standBy is all that a node does while it cannot open its data for a fault of the disk.
-// It tells clients and peers why, until claim no longer meets such a fault.
-func (n *node) standBy(ctx context.Context, clients net.Listener, fault error, claim func() error) error {
-	n.logger.Error("the node serves nothing until its disk works again", "error", fault)
+// standBy is all that a node does while a disk is missing, full or failing.
+// It tells clients and peers why, until the disks can be claimed.
+func (n *node) standBy(ctx context.Context, clients net.Listener, fault error, disks *disks) error {
+	n.logger.Error("the node serves nothing, and waits for its disk", "error", fault,
+		"config", disks.configDir, "data_dir", n.config.DataDir, "mark_file", disks.config.MarkFile)
 	refusal := replicasStopped(fault)
 	n.transport.Serve(transport.Status, func(context.Context, transport.NodeID, []byte) ([]byte, error) {
 		return json.Marshal(report{Node: apitypes.NodeStatus{
@@ -57,11 +62,11 @@ func (n *node) standBy(ctx context.Context, clients net.Listener, fault error, c
 	}
 	defer server.Close()
 	go func() { _ = server.Serve(clients) }() // until Close
-	for ; mayPass(fault); fault = claim() {
+	for now := fault; mayPass(now) && diskFault(now) == diskFault(fault); now = disks.claim() {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(standByInterval):
+		case <-time.After(diskInterval):
 		}
 	}
 	return errStartAgain

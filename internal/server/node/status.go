@@ -36,7 +36,6 @@ type report struct {
 	BlocksVersion uint64
 	Scrubbing     bool // it has just started, and not yet read all of its replicas' state
 	HiddenFolder  bool // it works in another folder than data_dir now names
-	LeavingDisk   bool // it may be about to start again on another
 	// Rollbacks are the groups that have lost committed entries which this node has kept.
 	Rollbacks []replica.GroupID
 	Exposed   []replica.NodeID // which it has yet to report
@@ -63,10 +62,9 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 		r.Node.CertificateSHA256 = fmt.Sprintf("%x", sha256.Sum256(certificate.Leaf.Raw))
 	}
 	r.Disk, _ = n.host.Disk()
-	r.Exposed = n.host.Exposed()
-	r.HiddenFolder, _ = n.folderState()
+	r.Exposed, r.HiddenFolder = n.host.Exposed(), n.hiddenFolder.Load()
 	r.Answers, r.LostDays = n.reportAnswers(), blocks.Lost
-	r.Node.AnswersMissing, r.LeavingDisk = r.Answers.Missing, n.leavingDisk.Load()
+	r.Node.AnswersMissing = r.Answers.Missing
 	r.OutOfTouch = !n.catalog.IsRecent()
 	r.Vault = n.reportVault()
 	if _, err := n.Readiness(); err != nil {
@@ -181,6 +179,10 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 			}
 		}
 		status.Nodes = append(status.Nodes, s)
+		if reports[node.ID-1].HiddenFolder {
+			status.Warnings = append(status.Warnings, fmt.Sprintf(
+				"the data_dir of node %d was moved or mounted over, so its next restart is like losing a disk: restart such nodes one at a time", node.ID))
+		}
 		found = slices.Concat(found, checkNode(view, node, reports[node.ID-1]), checkConfirmed(node, reports[node.ID-1]))
 	}
 	found = slices.Concat(found, checkLostDays(reports), checkAnswers(view, reports))
@@ -206,9 +208,6 @@ func checkNode(view *catalog.View, node catalog.Node, r report) (found problems)
 	}
 	for _, exposed := range r.Exposed {
 		found.add(nothing, "node %d ran after its machine was rolled back, and node %d has yet to record that", exposed, node.ID)
-	}
-	if r.HiddenFolder {
-		found.add(nothing, "node %d has yet to go back to the disk that was mounted over its folder: see docs/lost-disk.md", node.ID)
 	}
 	switch {
 	case node.State != catalog.Active: // what is still needed of it shows in the groups and the other nodes

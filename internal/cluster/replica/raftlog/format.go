@@ -21,23 +21,6 @@ func CheckFormat(folder DiskFolder, checkEntry func(group uint32, data []byte) e
 	})
 }
 
-// MarkOf returns the place of a log's disk in a mark file, where 0 is the disk in use, or else -1. A log
-// that cannot be read, or a condemned disk, has place 0. It changes nothing, and leaves damage for Open to find.
-func MarkOf(folder DiskFolder, markFile io.ReaderAt) (place int, err error) {
-	marks, err := readMarks(markFile)
-	if err != nil || marks[0] == (Mark{}) {
-		return -1, err
-	}
-	err = folder.eachSegment(func(_ string, data []byte, sequence uint64) error {
-		frame, _, _ := decodeFrame(data, sequence)
-		if disk := frame.GetIdentity().GetDisk(); disk != 0 && marks[0].Disk != 0 {
-			place = slices.IndexFunc(marks, func(mark Mark) bool { return mark.Disk == disk })
-		}
-		return nil
-	})
-	return place, err
-}
-
 // eachSegment gives visit each file of a log, with the sequence number of its first frame.
 func (f DiskFolder) eachSegment(visit func(name string, data []byte, sequence uint64) error) error {
 	names, err := f.List()

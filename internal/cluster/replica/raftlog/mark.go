@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"slices"
 )
@@ -78,7 +79,49 @@ func writeMark(file File, mark Mark, others ...Mark) error {
 // Condemn writes a mark that no log covers, so that the node's present data is
 // never opened again and its next disk is not its original one.
 func Condemn(markFile File) error {
-	return writeMark(markFile, Mark{Sequence: math.MaxUint64})
+	marks, err := readMarks(markFile)
+	if err != nil {
+		return err
+	}
+	return writeMark(markFile, Mark{Disk: marks[0].Disk, Sequence: math.MaxUint64})
+}
+
+// MissingMark returns the first mark of a log whose disk a mark file does not know, and otherwise the zero Mark.
+// A log needs no mark until it has taken a write. It changes nothing, and leaves damage for Open to find.
+func MissingMark(folder DiskFolder, markFile io.ReaderAt) (missing Mark, err error) {
+	marks, err := readMarks(markFile)
+	if err != nil || marks[0] == (Mark{Sequence: math.MaxUint64}) { // earlier releases did not name a condemned disk
+		return Mark{}, err
+	}
+	err = folder.eachSegment(func(_ string, data []byte, sequence uint64) error {
+		first, _, length := decodeFrame(data, sequence)
+		second, _, _ := decodeFrame(data[length:], sequence+1)
+		disk, boots := first.GetIdentity().GetDisk(), first.GetIdentity().GetBoots()
+		if disk != 0 && slices.ContainsFunc(marks, func(mark Mark) bool { return mark.Disk == disk }) {
+			return fs.SkipAll
+		}
+		if len(boots) > 0 && (second != nil || sequence > uint64(len(boots))) { // each boot writes one frame of its own
+			missing = Mark{disk, boots[0].Id, boots[0].FirstSequence}
+		}
+		return nil
+	})
+	if errors.Is(err, fs.SkipAll) {
+		return Mark{}, nil
+	}
+	return missing, err
+}
+
+// BeginMark adds any MissingMark to the file, so that Open accepts the log.
+func BeginMark(folder DiskFolder, markFile File) error {
+	missing, err := MissingMark(folder, markFile)
+	if err != nil || missing == (Mark{}) {
+		return err
+	}
+	marks, err := readMarks(markFile)
+	if err != nil {
+		return err
+	}
+	return writeMark(markFile, missing, marks[:maxMarks-1]...)
 }
 
 // Mark is at or after every write that has been reported done.

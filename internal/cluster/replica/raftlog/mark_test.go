@@ -116,3 +116,24 @@ func TestADiskThatWasAwayIsHeldToItsOwnLastMark(t *testing.T) {
 	mount("/true", "/empty")
 	open(t, fs)
 }
+
+func TestAMarkIsBegunOnlyForADiskThatTheFileNeverKnew(t *testing.T) {
+	fs := vfs.NewMem()
+	l := open(t, fs)
+	folder, marks := l.config.Folder.(DiskFolder), l.config.MarkFile
+	save(t, l, 0, 1, 1, "first")
+	must(t, writeMark(marks, Mark{Disk: l.Mark().Disk + 1, Boot: 1, Sequence: 1}))
+	if _, err := tryOpen(t, fs); !errors.Is(err, ErrBehindMark) {
+		t.Errorf("another disk's mark gave %v", err)
+	}
+	must(t, BeginMark(folder, marks))
+	open(t, fs)
+
+	must(t, Condemn(marks))
+	must(t, fs.Rename("/data", "/condemned"))
+	open(t, fs)
+	must(t, errors.Join(fs.RemoveAll("/data"), fs.Rename("/condemned", "/data"), BeginMark(folder, marks)))
+	if _, err := tryOpen(t, fs); !errors.Is(err, ErrBehindMark) {
+		t.Errorf("a condemned disk that came back gave %v", err)
+	}
+}

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"ration/internal/cluster/replica"
 	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
@@ -69,7 +71,9 @@ func TestDataThatNamesNoOwnerIsAdoptedOnlyByTheNodeThatRanOnIt(t *testing.T) {
 	owners := func(c *clustertest.Cluster) []string {
 		paths, err := filepath.Glob(filepath.Join(c.Node(1).Dir, "owner.*"))
 		must(t, err)
-		return paths
+		inner, err := filepath.Glob(filepath.Join(c.Node(1).Dir, "*", "owner.*"))
+		must(t, err)
+		return append(paths, inner...)
 	}
 	for _, c := range []*clustertest.Cluster{other, cluster} {
 		c.Stop(1)
@@ -103,68 +107,139 @@ func TestDataThatNamesNoOwnerIsAdoptedOnlyByTheNodeThatRanOnIt(t *testing.T) {
 
 	cluster.Restart(1)
 	wantSpentOnce(t, cluster, days)
-	if len(owners(cluster)) != 1 {
-		t.Fatalf("the owners are %q", owners(cluster))
+	if len(owners(cluster)) == 0 {
+		t.Fatal("the data still names no owner")
 	}
-
-	cluster.Stop(1)
-	must(t, os.Remove(owners(cluster)[0]))
-	alter(t, filepath.Join(cluster.ConfigDir(1), node.IdentityFile), func(text []byte) {
-		copy(text, strings.Replace(string(text), `"Format": 1`, `"Format": 2`, 1))
-	})
-	cluster.Restart(1) // its mark is of this release now
-	wantSpentOnce(t, cluster, days)
 }
 
-func TestDisksThatAreMountedLateLoseNothing(t *testing.T) {
-	cluster := clustertest.Start(t, clustertest.Options{})
-	days := spendOnce(t, cluster)
-	cluster.AwaitHealthy()
-	for _, id := range []int{1, 2, 3} {
-		cluster.Kill(id)
+func lastingDisks(config *node.Config) { config.Disks = node.LastingDisks }
+
+// unmount leaves an empty mount point in a folder's place. mount fails the test if anything was written there.
+func unmount(t *testing.T, folder string) (mount func()) {
+	must(t, errors.Join(os.Rename(folder, folder+".unmounted"), os.Mkdir(folder, 0o700)))
+	return func() { must(t, syscall.Rename(folder+".unmounted", folder)) }
+}
+
+// awaitWaiting waits until a node says why it is not ready, and what to run.
+func awaitWaiting(t *testing.T, cluster *clustertest.Cluster, id int, reason string) {
+	t.Helper()
+	process := cluster.Node(id)
+	clustertest.Await(t, func() error {
+		if said := fmt.Sprint(process.CheckServing(t.Context())); !strings.Contains(said, reason) || !strings.Contains(said, "ration disk new") {
+			return errors.New(said)
+		}
+		return nil
+	})
+}
+
+func TestANodeWritesNothingInPlaceOfADiskUntilItIsCalledNew(t *testing.T) {
+	for folder, reason := range map[string]string{
+		"data/node%d":         "its data_dir is empty",
+		"data/node%d/replica": "its data_dir/replica is empty",
+		"data/node%d/catalog": "its data_dir/catalog is empty",
+		"data/node%d/blocks":  "its data_dir/blocks is empty",
+		"data/node%d/answers": "its data_dir/answers is empty",
+		"config/node%d/marks": "its mark_file is missing",
+	} {
+		t.Run(reason, func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.Start(t, clustertest.Options{Configure: func(config *node.Config) {
+				config.Disks, config.MarkFile = node.LastingDisks, "marks/mark"
+			}})
+			days := spendOnce(t, cluster)
+			cluster.AwaitHealthy()
+			path := func(id int) string { return filepath.Join(cluster.Dir, fmt.Sprintf(folder, id)) }
+			var mounts []func()
+			for id := 1; id <= 3; id++ {
+				cluster.Kill(id)
+				mounts = append(mounts, unmount(t, path(id)))
+				cluster.Restart(id)
+				awaitWaiting(t, cluster, id, reason)
+			}
+			for _, mount := range mounts {
+				mount()
+			}
+			wantSpentOnce(t, cluster, days)
+
+			clustertest.Await(t, func() error { return os.RemoveAll(path(3)) }) // while the node runs
+			awaitProblem(t, cluster.Through(1), "node 3 is not ready: this node's replicas have stopped: "+reason)
+			cluster.Run("disk", "new", "--config", cluster.ConfigDir(3))
+			wantSpentOnce(t, cluster, days)
+			wantNothingSetAside(t, cluster)
+		})
 	}
-	for _, id := range []int{1, 2} {
-		must(t, os.Rename(cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted"))
-	}
-	for _, id := range []int{1, 2, 3} {
-		cluster.Restart(id)
-	}
-	for _, id := range []int{1, 2} {
-		awaitOpened(t, cluster.Node(id).Dir)
-	}
-	cluster.Kill(1)
-	cluster.Signal(2, syscall.SIGSTOP) // its disk comes while it runs, and at one stroke
-	for _, id := range []int{1, 2} {
-		swap(t, cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted")
-	}
-	cluster.Restart(1)
-	cluster.Signal(2, syscall.SIGCONT)
-	wantSpentOnce(t, cluster, days)
+}
+
+func wantNothingSetAside(t *testing.T, cluster *clustertest.Cluster) {
+	t.Helper()
 	if aside, _ := filepath.Glob(filepath.Join(cluster.Dir, "data/*/replica/set-aside")); len(aside) > 0 {
 		t.Errorf("nodes gave up their data: %q", aside)
 	}
 }
 
-func TestNodesThatAllStartedWithoutTheirDisksGoBackToThem(t *testing.T) {
+func TestAMarkOfOtherDataCountsAsMissing(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 2, Configure: lastingDisks})
+	days := spendOnce(t, cluster)
+	cluster.Stop(1)
+	cluster.Stop(2)
+	swap(t, filepath.Join(cluster.ConfigDir(1), "mark"), filepath.Join(cluster.ConfigDir(2), "mark"))
+	files := hashFiles(t, cluster)
+	cluster.Restart(1)
+	awaitWaiting(t, cluster, 1, "is not the mark of this data")
+	if !maps.Equal(files, hashFiles(t, cluster)) {
+		t.Fatal("the node changed some files")
+	}
+	cluster.Restart(2)
+	for id := 1; id <= 2; id++ {
+		cluster.Run("disk", "new", "--config", cluster.ConfigDir(id))
+	}
+	wantSpentOnce(t, cluster, days)
+	wantNothingSetAside(t, cluster)
+}
+
+// The nodes have lost their marks too, and begin new ones for the mount points.
+func TestTemporaryDisksThatComeBackAfterAllAreUsedAgain(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{})
 	days := spendOnce(t, cluster)
 	cluster.AwaitHealthy()
 	for id := 1; id <= 3; id++ {
 		cluster.Kill(id)
-		must(t, os.Rename(cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted"))
+		unmount(t, cluster.Node(id).Dir)
 	}
+	reinstallTogether(cluster, 1, 2)
+	cluster.Restart(3)
 	for id := 1; id <= 3; id++ {
-		cluster.Restart(id)
 		awaitOpened(t, cluster.Node(id).Dir)
-	}
-	for id := 1; id <= 3; id++ {
-		cluster.Signal(id, syscall.SIGSTOP) // its disk comes at one stroke
+		cluster.Signal(id, syscall.SIGSTOP) // its disk comes while it runs, and at one stroke
 		swap(t, cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted")
-	}
-	for id := 1; id <= 3; id++ {
 		cluster.Signal(id, syscall.SIGCONT)
 	}
 	wantSpentOnce(t, cluster, days)
+	wantNothingSetAside(t, cluster)
+}
+
+func TestANodeServesFromAReadOnlyConfigurationAndStillNoticesOldData(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1, Configure: lastingDisks})
+	config, data := cluster.ConfigDir(1), cluster.Node(1).Dir
+	cluster.Stop(1)
+	must(t, os.CopyFS(data+".old", os.DirFS(data)))
+	if output, err := exec.Command("mount", "--bind", "-o", "ro", config, config).CombinedOutput(); err != nil {
+		t.Skipf("this user cannot mount: %v: %s", err, output)
+	}
+	t.Cleanup(func() { must(t, exec.Command("umount", "--lazy", config).Run()) })
+	cluster.Restart(1)
+	wantSpentOnce(t, cluster, spendOnce(t, cluster))
+	cluster.Stop(1)
+	swap(t, data, data+".old")
+	must(t, replica.ClearMemory(data+".mark"))
+	cluster.Restart(1)
+	clustertest.Await(t, func() error {
+		_, err := os.Stat(filepath.Join(data, "replica", "set-aside"))
+		return err
+	})
 }
 
 // The mount point has the data of an earlier time, and only the disk has the catalog that the mark asks for.
@@ -193,30 +268,30 @@ func TestANodeLeavesAnOutdatedMountPointAtOnce(t *testing.T) {
 }
 
 // Two nodes in turn have healed onto their bare mount points, which so have most of the votes.
-func TestNodesGoBackToTheirDisksOneAtATime(t *testing.T) {
+func TestNodesKeepTheirVotesWhenADiskIsMountedOverThem(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{})
-	days := spendOnce(t, cluster)
 	for _, id := range []int{2, 3} {
-		cluster.AwaitHealthy()
 		cluster.Kill(id)
-		must(t, os.Rename(cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted"))
+		unmount(t, cluster.Node(id).Dir)
 		cluster.Restart(id)
+		cluster.AwaitHealthy()
 	}
-	cluster.AwaitHealthy()
 	for _, id := range []int{2, 3} {
-		cluster.Signal(id, syscall.SIGSTOP)
 		swap(t, cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted")
-		cluster.Signal(id, syscall.SIGCONT)
 	}
 	clustertest.Await(t, func() error {
-		for _, id := range []int{2, 3} {
-			if strings.Count(cluster.Log(id), `"msg":"started"`) < 3 {
-				return fmt.Errorf("node %d has not started again", id)
-			}
+		if warnings := cluster.AwaitHealthy().Warnings; strings.Count(fmt.Sprint(warnings), "mounted over") != 2 {
+			return fmt.Errorf("the warnings are %q", warnings)
 		}
 		return nil
 	})
-	wantSpentOnce(t, cluster, days)
+	days := spendOnce(t, cluster)
+	for _, id := range []int{2, 3} {
+		cluster.Stop(id)
+		cluster.Restart(id)
+		wantSpentOnce(t, cluster, days)
+	}
 }
 
 func TestARelativeConfigurationIsFoundAsTheKernelFindsIt(t *testing.T) {
@@ -228,36 +303,5 @@ func TestARelativeConfigurationIsFoundAsTheKernelFindsIt(t *testing.T) {
 	command := ration(t, []string{"PWD=" + link}, "node", "--config", ".")
 	command.Dir = link
 	background(t, command)
-	wantSpentOnce(t, cluster, days)
-}
-
-// Nobody can tell what the absent node lacks, so the hidden folder may have the last copy of something.
-func TestANodeKeepsToAHiddenFolderWhileAnotherIsDown(t *testing.T) {
-	cluster := clustertest.Start(t, clustertest.Options{})
-	days := spendOnce(t, cluster)
-	cluster.AwaitHealthy()
-	cluster.Kill(2)
-	cluster.Kill(1)
-	dir := cluster.Node(1).Dir
-	must(t, os.Rename(dir, dir+".unmounted"))
-	cluster.Restart(1)
-	awaitProblem(t, cluster.Through(1), "node 2 is down") // so it has the catalog
-	cluster.Signal(1, syscall.SIGSTOP)
-	swap(t, dir, dir+".unmounted")
-	cluster.Signal(1, syscall.SIGCONT)
-	clustertest.Await(t, func() error {
-		if !strings.Contains(cluster.Log(1), "mounted over") {
-			return errors.New("node 1 has not noticed its disk")
-		}
-		return nil
-	})
-	if strings.Contains(cluster.Log(1), "starting again") {
-		t.Fatal("node 1 has left its folder")
-	}
-	cluster.Restart(2)
-	cluster.AwaitHealthy()
-	if !strings.Contains(cluster.Log(1), "starting again") {
-		t.Fatal("the cluster is healthy, and node 1 is on its hidden folder")
-	}
 	wantSpentOnce(t, cluster, days)
 }
