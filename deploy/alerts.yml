@@ -94,6 +94,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "No new day of {{ $labels.dataset }} has been loaded for 28 hours."
+      - alert: RationVaultOutage
+        expr: max(ration_vault_outage_seconds) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Some node cannot reach the vault, so loads fail and jobs can spend only the allowance."
+      - alert: RationVaultBehind
+        expr: max(ration_vault_lag_seconds) > 1 or max(ration_vault_answers_behind + ration_vault_backfilling) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The vault is not keeping up, so a restore would lose recent work."
       - alert: RationDiskLow
         expr: ration_disk_low == 1
         for: 5m

@@ -82,6 +82,7 @@ func printStatus(w io.Writer, status client.Status) {
 		printTable(w, []string{"SHARD", "HOME", "DATASET", "FROM", "TO", "RHO", "SINCE"}, rows)
 	}
 	printLayout(w, status.Replicas, status.Survives, status.Warnings)
+	printVaultStatus(w, status)
 	if status.Healthy {
 		fmt.Fprintln(w, "\nHealthy, with no holds in doubt.")
 		return

@@ -183,3 +183,13 @@ func (f vaultFlags) apply(command *cobra.Command, local *deploy.Cluster, options
 	}
 	return err
 }
+
+func printVaultStatus(w io.Writer, status client.Status) {
+	v := status.Vault
+	if v == nil {
+		fmt.Fprintln(w, "There is no vault, so the cluster cannot be restored if it loses more: see \"ration vault attach --help\".")
+		return
+	}
+	fmt.Fprintf(w, "\nThe vault is %s\nIt is behind by %d log entries (%v s) and %d answers.\n%s\n",
+		printable(v.URL), v.LagEntries, v.LagSeconds, v.AnswersBehind, explainAllowance(v.Allowance))
+}

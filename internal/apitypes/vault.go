@@ -22,6 +22,10 @@ type VaultStatus struct {
 	Vault
 	OutOfReach    []uint32 `json:"out_of_reach" doc:"The nodes that cannot reach the vault."`
 	OutageSeconds float64  `json:"outage_seconds" doc:"The longest time for which one of them has not."`
+	LagEntries    uint64   `json:"lag_entries" doc:"Entries of the catalog's and the shards' logs that the vault has yet to get."`
+	LagSeconds    float64  `json:"lag_seconds" doc:"The longest time for which one of those logs has waited for it."`
+	AnswersBehind int      `json:"answers_behind" doc:"Answers that it did not take at once, and has yet to get."`
+	Backfilling   bool     `json:"backfilling" doc:"It still lacks some rows or answers from before it was attached."`
 }
 
 // CodeVaultUnavailable is the code of a request that needs the vault while that is out of reach.

@@ -123,6 +123,7 @@ func (v *View) followArrangement(change *catalogpb.Arrange, release Release) {
 		}
 	}
 	if change.LosesAnswers {
+		v.askForRefill()
 		v.LostAnswersAcknowledged = time.Time{}
 	}
 	fewZones := !v.SpreadsOverZones()
@@ -215,8 +216,11 @@ func (v *View) settle(change *catalogpb.Settle) error {
 		}
 		return nil
 	}
-	var replaced []transport.NodeID
-	if v.custody, replaced = v.settled(change); len(replaced) > 0 {
+	custody, replaced := v.settled(change)
+	if v.CouldHoldEveryCopy(replaced) {
+		v.askForRefill()
+	}
+	if v.custody = custody; len(replaced) > 0 {
 		v.LostAnswersAcknowledged = time.Time{} // more may have gone with those disks
 	}
 	return nil

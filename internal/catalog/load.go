@@ -98,6 +98,9 @@ func (v *View) commitLoad(change *catalogpb.CommitLoad, steward string) error {
 	if change.Counted != 0 && v.lastRemoval > change.Counted {
 		return refuse(CodeConflict, "a node was removed just as this load ended, so it changed nothing: run it again")
 	}
+	if err := v.checkLoadIsInVault(change); err != nil {
+		return err
+	}
 	v.lastLoad = v.Version
 	return v.alterDataset(change.Dataset, func(d *Dataset) error { return d.commitLoad(v.Version, change, steward) })
 }

@@ -73,6 +73,8 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		r.Kind, r.Losses = "acknowledge_losses", change.AcknowledgeLosses.Losses
 	case *catalogpb.Entry_AttachVault:
 		r.Kind, r.Allowance = "attach_vault", decodeAllowance(change.AttachVault.Allowance).String()
+	case *catalogpb.Entry_VaultCopied:
+		r.Kind = "vault_copied"
 	case *catalogpb.Entry_SetAllowance:
 		r.Kind, r.Allowance = "set_allowance", decodeAllowance(change.SetAllowance).String()
 	case *catalogpb.Entry_RotateKey:

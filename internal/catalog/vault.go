@@ -15,6 +15,11 @@ type Vault struct {
 	// Attached is the version that attached it, and AllowanceVersion the one that last set Allowance.
 	Attached, AllowanceVersion uint64
 	Allowance                  Allowance
+	// Backfilling is true until the rows and answers from before Attached are in the vault.
+	Backfilling bool
+	// RefillAfter, unless it is 0, is a version at which the nodes may have lost every copy of some answers.
+	// Those have yet to be fetched from the vault.
+	RefillAfter uint64
 }
 
 // Allowance says how much of a day's cap may be spent while the vault is out of reach, which is
@@ -99,7 +104,7 @@ func (v *View) attachVault(change *catalogpb.AttachVault) error {
 	if err := v.CheckAttach(); err != nil {
 		return err
 	}
-	v.Vault = &Vault{URL: change.Url, ID: change.Id, Attached: v.Version}
+	v.Vault = &Vault{URL: change.Url, ID: change.Id, Attached: v.Version, Backfilling: v.lastLoad != 0}
 	return v.setAllowance(change.Allowance)
 }
 
@@ -110,8 +115,47 @@ func (v *View) setAllowance(change *catalogpb.Allowance) error {
 	case change.GetPartsPerMillion() > wholeCap:
 		return errAllowance
 	}
-	altered := *v.Vault
-	altered.Allowance, altered.AllowanceVersion = decodeAllowance(change), v.Version
-	v.Vault = &altered
+	v.alterVault(func(vault *Vault) { vault.Allowance, vault.AllowanceVersion = decodeAllowance(change), v.Version })
 	return nil
+}
+
+// alterVault replaces the Vault, if there is one, with an altered copy.
+func (v *View) alterVault(alter func(*Vault)) {
+	if v.Vault != nil {
+		v.Vault = new(*v.Vault)
+		alter(v.Vault)
+	}
+}
+
+func (v *View) checkLoadIsInVault(change *catalogpb.CommitLoad) error {
+	if v.Vault != nil && change.Counted != 0 && change.Counted < v.Vault.Attached {
+		return refuse(CodeConflict, "a vault was attached just as this load ended, so it changed nothing: run it again")
+	}
+	return nil
+}
+
+func (v *View) askForRefill() { v.alterVault(func(vault *Vault) { vault.RefillAfter = v.Version }) }
+
+// NoteBackfilled ends Vault.Backfilling.
+func (c *Catalog) NoteBackfilled(ctx context.Context) error {
+	return c.noteCopied(ctx, &catalogpb.VaultCopied{Backfilled: true})
+}
+
+// NoteRefilled clears Vault.RefillAfter, unless that has changed from a version.
+func (c *Catalog) NoteRefilled(ctx context.Context, after uint64) error {
+	return c.noteCopied(ctx, &catalogpb.VaultCopied{RefilledAfter: after})
+}
+
+func (c *Catalog) noteCopied(ctx context.Context, change *catalogpb.VaultCopied) error {
+	_, err := c.commit(ctx, ClusterActor, &catalogpb.Entry{Change: &catalogpb.Entry_VaultCopied{VaultCopied: change}})
+	return err
+}
+
+func (v *View) noteCopied(change *catalogpb.VaultCopied) {
+	v.alterVault(func(vault *Vault) {
+		vault.Backfilling = vault.Backfilling && !change.Backfilled
+		if vault.RefillAfter == change.RefilledAfter {
+			vault.RefillAfter = 0
+		}
+	})
 }

@@ -27,6 +27,9 @@ const (
 // ErrDamaged means that a file is not what this cluster wrote under that name.
 var ErrDamaged = errors.New("the file in the vault is damaged, or is another cluster's")
 
+// IsLost reports whether an error of Get says that the vault answered, and has no sound copy of the file.
+func IsLost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) }
+
 // onlyNonce serves every file, since a key encrypts only once.
 var onlyNonce = make([]byte, 12)
 

@@ -148,3 +148,6 @@ func inOrder(find func() ([]string, error)) iter.Seq2[string, error] {
 		}
 	}
 }
+
+// Outage implements Link. Nothing checks a Memory, so its callers meet every fault themselves.
+func (*Memory) Outage() error { return nil }

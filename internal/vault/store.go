@@ -36,3 +36,10 @@ type Store interface {
 	// Delete succeeds if there is no such file.
 	Delete(ctx context.Context, name string) error
 }
+
+// Link is a node's Store, which the node keeps checking.
+type Link interface {
+	Store
+	// Outage returns why the last check failed, or nil. With it, work that can do without the vault need not wait for it.
+	Outage() error
+}

@@ -60,6 +60,7 @@ type Entry struct {
 	//	*Entry_Restore
 	//	*Entry_AttachVault
 	//	*Entry_SetAllowance
+	//	*Entry_VaultCopied
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -322,6 +323,15 @@ func (x *Entry) GetSetAllowance() *Allowance {
 	return nil
 }
 
+func (x *Entry) GetVaultCopied() *VaultCopied {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_VaultCopied); ok {
+			return x.VaultCopied
+		}
+	}
+	return nil
+}
+
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -402,6 +412,10 @@ type Entry_SetAllowance struct {
 	SetAllowance *Allowance `protobuf:"bytes,61,opt,name=set_allowance,json=setAllowance,proto3,oneof"`
 }
 
+type Entry_VaultCopied struct {
+	VaultCopied *VaultCopied `protobuf:"bytes,62,opt,name=vault_copied,json=vaultCopied,proto3,oneof"`
+}
+
 func (*Entry_Found) isEntry_Change() {}
 
 func (*Entry_AddUser) isEntry_Change() {}
@@ -439,6 +453,8 @@ func (*Entry_Restore) isEntry_Change() {}
 func (*Entry_AttachVault) isEntry_Change() {}
 
 func (*Entry_SetAllowance) isEntry_Change() {}
+
+func (*Entry_VaultCopied) isEntry_Change() {}
 
 // Found is the first entry, and only the first.
 type Found struct {
@@ -580,6 +596,59 @@ func (x *AttachVault) GetAllowance() *Allowance {
 	return nil
 }
 
+// VaultCopied ends some copying to or from the vault. See catalog.Vault.
+type VaultCopied struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backfilled    bool                   `protobuf:"varint,1,opt,name=backfilled,proto3" json:"backfilled,omitempty"`
+	RefilledAfter uint64                 `protobuf:"varint,2,opt,name=refilled_after,json=refilledAfter,proto3" json:"refilled_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VaultCopied) Reset() {
+	*x = VaultCopied{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VaultCopied) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VaultCopied) ProtoMessage() {}
+
+func (x *VaultCopied) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VaultCopied.ProtoReflect.Descriptor instead.
+func (*VaultCopied) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VaultCopied) GetBackfilled() bool {
+	if x != nil {
+		return x.Backfilled
+	}
+	return false
+}
+
+func (x *VaultCopied) GetRefilledAfter() uint64 {
+	if x != nil {
+		return x.RefilledAfter
+	}
+	return 0
+}
+
 // See catalog.Allowance.
 type Allowance struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -591,7 +660,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +672,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +685,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -645,7 +714,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +726,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +739,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Token) GetHash() []byte {
@@ -698,7 +767,7 @@ type AddUser struct {
 
 func (x *AddUser) Reset() {
 	*x = AddUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +779,7 @@ func (x *AddUser) String() string {
 func (*AddUser) ProtoMessage() {}
 
 func (x *AddUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +792,7 @@ func (x *AddUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddUser.ProtoReflect.Descriptor instead.
 func (*AddUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddUser) GetName() string {
@@ -759,7 +828,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +840,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +853,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddToken) GetUser() string {
@@ -819,7 +888,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +900,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +913,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevokeTokens) GetUser() string {
@@ -873,7 +942,7 @@ type CreateDataset struct {
 
 func (x *CreateDataset) Reset() {
 	*x = CreateDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +954,7 @@ func (x *CreateDataset) String() string {
 func (*CreateDataset) ProtoMessage() {}
 
 func (x *CreateDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +967,7 @@ func (x *CreateDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDataset.ProtoReflect.Descriptor instead.
 func (*CreateDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateDataset) GetSchemaJson() []byte {
@@ -935,7 +1004,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1016,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1029,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Configure) GetDataset() string {
@@ -1017,7 +1086,7 @@ type CommitLoad struct {
 
 func (x *CommitLoad) Reset() {
 	*x = CommitLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1098,7 @@ func (x *CommitLoad) String() string {
 func (*CommitLoad) ProtoMessage() {}
 
 func (x *CommitLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1111,7 @@ func (x *CommitLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoad.ProtoReflect.Descriptor instead.
 func (*CommitLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitLoad) GetDataset() string {
@@ -1173,7 +1242,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1254,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1267,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -1262,7 +1331,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1343,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1356,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -1339,7 +1408,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1420,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1433,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -1426,7 +1495,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1507,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1520,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -1495,7 +1564,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1576,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1589,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -1550,7 +1619,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1631,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1644,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -1609,7 +1678,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1690,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1703,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -1663,7 +1732,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1744,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1757,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -1721,7 +1790,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1802,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1815,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -1790,7 +1859,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1871,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1884,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -1850,7 +1919,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1931,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1944,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -1898,7 +1967,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1979,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +1992,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -1960,7 +2029,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2041,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2054,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Node) GetId() uint32 {
@@ -2033,7 +2102,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2114,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2127,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -2078,7 +2147,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2159,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2172,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -2127,7 +2196,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2208,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2221,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -2204,7 +2273,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2285,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2298,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -2278,7 +2347,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x93\v\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xd5\v\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -2310,7 +2379,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x12acknowledge_losses\x18\x16 \x01(\v2!.ration.catalog.AcknowledgeLossesH\x00R\x11acknowledgeLosses\x123\n" +
 	"\arestore\x187 \x01(\v2\x17.ration.catalog.RestoreH\x00R\arestore\x12@\n" +
 	"\fattach_vault\x18< \x01(\v2\x1b.ration.catalog.AttachVaultH\x00R\vattachVault\x12@\n" +
-	"\rset_allowance\x18= \x01(\v2\x19.ration.catalog.AllowanceH\x00R\fsetAllowanceB\b\n" +
+	"\rset_allowance\x18= \x01(\v2\x19.ration.catalog.AllowanceH\x00R\fsetAllowance\x12@\n" +
+	"\fvault_copied\x18> \x01(\v2\x1b.ration.catalog.VaultCopiedH\x00R\vvaultCopiedB\b\n" +
 	"\x06changeB\x13\n" +
 	"\x11_actor_revoked_atB\a\n" +
 	"\x05_seen\"\xd0\x01\n" +
@@ -2323,7 +2393,12 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\vAttachVault\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x127\n" +
-	"\tallowance\x18\x03 \x01(\v2\x19.ration.catalog.AllowanceR\tallowance\"Q\n" +
+	"\tallowance\x18\x03 \x01(\v2\x19.ration.catalog.AllowanceR\tallowance\"T\n" +
+	"\vVaultCopied\x12\x1e\n" +
+	"\n" +
+	"backfilled\x18\x01 \x01(\bR\n" +
+	"backfilled\x12%\n" +
+	"\x0erefilled_after\x18\x02 \x01(\x04R\rrefilledAfter\"Q\n" +
 	"\tAllowance\x12\x18\n" +
 	"\alimited\x18\x01 \x01(\bR\alimited\x12*\n" +
 	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\"K\n" +
@@ -2466,76 +2541,78 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: ration.catalog.Entry
 	(*Found)(nil),             // 1: ration.catalog.Found
 	(*AttachVault)(nil),       // 2: ration.catalog.AttachVault
-	(*Allowance)(nil),         // 3: ration.catalog.Allowance
-	(*Token)(nil),             // 4: ration.catalog.Token
-	(*AddUser)(nil),           // 5: ration.catalog.AddUser
-	(*AddToken)(nil),          // 6: ration.catalog.AddToken
-	(*RevokeTokens)(nil),      // 7: ration.catalog.RevokeTokens
-	(*CreateDataset)(nil),     // 8: ration.catalog.CreateDataset
-	(*Configure)(nil),         // 9: ration.catalog.Configure
-	(*CommitLoad)(nil),        // 10: ration.catalog.CommitLoad
-	(*Tally)(nil),             // 11: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 12: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 13: ration.catalog.Arrange
-	(*Settle)(nil),            // 14: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 15: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 16: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 17: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 18: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 19: ration.catalog.Barrier
-	(*Restore)(nil),           // 20: ration.catalog.Restore
-	(*RotateKey)(nil),         // 21: ration.catalog.RotateKey
-	(*RenewCertificate)(nil),  // 22: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 23: ration.catalog.Node
-	(*Members)(nil),           // 24: ration.catalog.Members
-	(*Batch)(nil),             // 25: ration.catalog.Batch
-	(*Outcome)(nil),           // 26: ration.catalog.Outcome
-	(*Exchange)(nil),          // 27: ration.catalog.Exchange
-	nil,                       // 28: ration.catalog.Settle.DisksEntry
+	(*VaultCopied)(nil),       // 3: ration.catalog.VaultCopied
+	(*Allowance)(nil),         // 4: ration.catalog.Allowance
+	(*Token)(nil),             // 5: ration.catalog.Token
+	(*AddUser)(nil),           // 6: ration.catalog.AddUser
+	(*AddToken)(nil),          // 7: ration.catalog.AddToken
+	(*RevokeTokens)(nil),      // 8: ration.catalog.RevokeTokens
+	(*CreateDataset)(nil),     // 9: ration.catalog.CreateDataset
+	(*Configure)(nil),         // 10: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 11: ration.catalog.CommitLoad
+	(*Tally)(nil),             // 12: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 13: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 14: ration.catalog.Arrange
+	(*Settle)(nil),            // 15: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 16: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 17: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 18: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 19: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 20: ration.catalog.Barrier
+	(*Restore)(nil),           // 21: ration.catalog.Restore
+	(*RotateKey)(nil),         // 22: ration.catalog.RotateKey
+	(*RenewCertificate)(nil),  // 23: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 24: ration.catalog.Node
+	(*Members)(nil),           // 25: ration.catalog.Members
+	(*Batch)(nil),             // 26: ration.catalog.Batch
+	(*Outcome)(nil),           // 27: ration.catalog.Outcome
+	(*Exchange)(nil),          // 28: ration.catalog.Exchange
+	nil,                       // 29: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	1,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
-	5,  // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
-	6,  // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
-	7,  // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
-	8,  // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
-	9,  // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
-	10, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	12, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	13, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	18, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	19, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	21, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	22, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	14, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	15, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	17, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	20, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	6,  // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
+	7,  // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
+	8,  // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
+	9,  // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
+	10, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
+	11, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
+	13, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	14, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	19, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	20, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	22, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	23, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	15, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	16, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	18, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	21, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
 	2,  // 17: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
-	3,  // 18: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
-	13, // 19: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	5,  // 20: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	2,  // 21: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	3,  // 22: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	4,  // 23: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	4,  // 24: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	26, // 25: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	11, // 26: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	23, // 27: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	24, // 28: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	28, // 29: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	16, // 30: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	0,  // 31: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	4,  // 18: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
+	3,  // 19: ration.catalog.Entry.vault_copied:type_name -> ration.catalog.VaultCopied
+	14, // 20: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	6,  // 21: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	2,  // 22: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	4,  // 23: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	5,  // 24: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	5,  // 25: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	27, // 26: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	12, // 27: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	24, // 28: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	25, // 29: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	29, // 30: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	17, // 31: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	0,  // 32: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -2563,16 +2640,17 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_Restore)(nil),
 		(*Entry_AttachVault)(nil),
 		(*Entry_SetAllowance)(nil),
+		(*Entry_VaultCopied)(nil),
 	}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

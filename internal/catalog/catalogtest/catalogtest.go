@@ -18,6 +18,7 @@ import (
 	"ration/internal/cluster/transport"
 	"ration/internal/cluster/transport/transporttest"
 	"ration/internal/kv"
+	"ration/internal/shipping"
 )
 
 // Cluster is a set of nodes, numbered from 1, each with a catalog.
@@ -37,8 +38,10 @@ type Cluster struct {
 
 	stopped sync.Map // from a node to why its catalog asked it to stop
 
-	mutex   sync.Mutex
-	machine replica.Machine // nil while the group has no majority
+	mutex     sync.Mutex
+	machine   replica.Machine // nil while the group has no majority
+	applied   uint64          // the index of its last entry
+	unshipped bool
 }
 
 // New starts a cluster whose catalogs are all current, and ends it with the test.
@@ -163,7 +166,21 @@ func (c *Cluster) propose(from transport.NodeID, proposal []byte) bool {
 		c.machine.Receive(from, proposal)
 	}
 	if batch := c.machine.Turn(time.Now()); batch != nil {
-		c.machine.Apply(1, 0, batch)
+		c.applied++
+		c.machine.Apply(1, c.applied, batch)
+	}
+	if gated := c.machine.(shipping.Gated); c.unshipped {
+		gated.Outage()
+	} else if gated.Attached() {
+		gated.Shipped(c.applied, gated.Ceilings(nil))
 	}
 	return true
+}
+
+// StopShipping keeps changes from a vault. Otherwise each counts as shipped at once.
+func (c *Cluster) StopShipping(stopped bool) {
+	c.mutex.Lock()
+	c.unshipped = stopped
+	c.mutex.Unlock()
+	c.propose(0, nil) // which tells the machine
 }

@@ -5,12 +5,19 @@ import (
 	"errors"
 
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/ledger/internal/pb"
 )
 
 // AwaitVault waits until every shard has logged a vault and its present allowance.
 func (c *Client) AwaitVault(ctx context.Context, vault *catalog.Vault) error {
 	return c.awaitLiving(ctx, "The vault's allowance", vault.AllowanceVersion)
+}
+
+// ShippedPin is like OldestPin, and holds after any restore too. No shard says yet how much of its state
+// the vault has, so the only such version is 0, which keeps every block.
+func (c *Client) ShippedPin(context.Context, *catalog.Dataset, day.Range) (uint64, error) {
+	return 0, nil
 }
 
 // DrainUnvaulted passes to save, page by page, the releases whose answers were stored without the vault, from the

@@ -1,6 +1,7 @@
 package answerstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"ration/internal/cluster/transport"
 	pb "ration/internal/server/answerstore/answerstorepb"
 	"ration/internal/server/layout"
+	"ration/internal/vault"
 )
 
 const (
@@ -40,12 +42,16 @@ func (s *Store) Get(ctx context.Context, key Key) ([]byte, error) {
 		}
 		unsure = append(unsure, silent...)
 	}
+	answer, err := s.getFromVault(ctx, key)
+	if err == nil {
+		return answer, nil
+	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	mayHaveTheOnlyCopy := func(node transport.NodeID) bool { return !view.CustodyOf(node).Accounted }
 	s.noteFailedRead(key, ranking)
-	if slices.ContainsFunc(unsure, mayHaveTheOnlyCopy) {
+	if !vault.IsLost(err) || slices.ContainsFunc(unsure, mayHaveTheOnlyCopy) {
 		return nil, fmt.Errorf("%w: none has a copy of this answer; retry, or use another node", ErrUnavailable)
 	}
 	if s.config.OnLost != nil {
@@ -117,7 +123,12 @@ func (s *Store) getFrom(ctx context.Context, node transport.NodeID, key Key, arr
 		f.denied = len(reply.Records) == 0 && !reply.Unreadable && reply.Arranged <= arranged
 		return f
 	}
-	ended := s.config.Cores.Compute(ctx, time.Duration(r.answerBytes())*unpackTime, func() { f.answer, err = r.answer(key) })
-	f.found = ended == nil && err == nil
+	f.answer, err = s.unpack(ctx, r, key)
+	f.found = err == nil
 	return f
+}
+
+func (s *Store) unpack(ctx context.Context, r record, key Key) (answer []byte, err error) {
+	ended := s.config.Cores.Compute(ctx, time.Duration(r.answerBytes())*unpackTime, func() { answer, err = r.answer(key) })
+	return answer, cmp.Or(ended, err)
 }

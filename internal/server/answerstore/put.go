@@ -20,8 +20,9 @@ const packTime, unpackTime = 4 * time.Nanosecond, 2 * time.Nanosecond
 
 // A write is one answer on its way to its keepers.
 type write struct {
-	record record
-	end    func(error) // is called once, and must not block
+	record  record
+	end     func(error) // is called once, and must not block
+	inVault bool
 
 	// Only its batch uses these.
 	untried []transport.NodeID // the rest of its stripe's ranking
@@ -38,19 +39,32 @@ func (s *Store) Put(ctx context.Context, millis int64, sha256 [32]byte, answer [
 	return s.putUnder(ctx, Key{Millis: millis, SHA256: sha256, Stripe: 1 + s.nextStripe()}, answer)
 }
 
+// Stored describes an answer that has its copies.
+type Stored struct {
+	Key
+	Bytes   int  // of one copy
+	InVault bool // as well
+}
+
 // PutThen is Put for a caller who does not wait. It calls then once, unless the store closes first.
 // then must not block, since one goroutine reports on many answers.
-func (s *Store) PutThen(ctx context.Context, millis int64, sha256 [32]byte, answer []byte, then func(_ Key, storedBytes int, err error)) {
+func (s *Store) PutThen(ctx context.Context, millis int64, sha256 [32]byte, answer []byte, then func(Stored, error)) {
 	s.beginPut(ctx, Key{Millis: millis, SHA256: sha256, Stripe: 1 + s.nextStripe()}, answer, then)
 }
 
-func (s *Store) beginPut(ctx context.Context, key Key, answer []byte, then func(_ Key, storedBytes int, err error)) {
+func (s *Store) beginPut(ctx context.Context, key Key, answer []byte, then func(Stored, error)) {
 	w := new(write)
-	w.end = func(err error) { then(key, len(w.record), err) }
+	w.end = func(err error) { then(Stored{key, len(w.record), w.inVault}, err) }
 	err := s.config.Cores.Compute(ctx, time.Duration(len(answer))*packTime, func() { w.record = newRecord(key.recordKey(), answer) })
 	if err != nil {
 		w.end(err)
-	} else if s.ctx.Err() == nil {
+	} else {
+		s.enqueue(w)
+	}
+}
+
+func (s *Store) enqueue(w *write) {
+	if s.ctx.Err() == nil {
 		s.outgoing.add(w)
 	}
 }
@@ -58,21 +72,26 @@ func (s *Store) beginPut(ctx context.Context, key Key, answer []byte, then func(
 func (s *Store) putUnder(ctx context.Context, key Key, answer []byte) (_ Key, storedBytes int, err error) {
 	var size int
 	result := make(chan error, 1)
-	s.beginPut(ctx, key, answer, func(_ Key, storedBytes int, err error) {
-		size = storedBytes
+	s.beginPut(ctx, key, answer, func(stored Stored, err error) {
+		size = stored.Bytes
 		result <- err
 	})
-	select {
-	case err = <-result:
-	case <-ctx.Done():
-		err = ctx.Err()
-	case <-s.ctx.Done():
-		err = fmt.Errorf("%w: %w", ErrUnavailable, errClosed)
-	}
-	if err != nil {
+	if err := s.await(ctx, result); err != nil {
 		return Key{}, 0, err
 	}
 	return key, size, nil
+}
+
+// await returns the result of a write.
+func (s *Store) await(ctx context.Context, result <-chan error) error {
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return fmt.Errorf("%w: %w", ErrUnavailable, errClosed)
+	}
 }
 
 // Hurry has the Puts of the next moments stored at once, here and by their keepers, since a
@@ -94,6 +113,7 @@ func (s *Store) send(writes []*write) {
 	s.sending.Add(1)
 	s.tasks.Go(func() {
 		defer s.sending.Add(-1)
+		s.pack(writes)
 		b.run()
 	})
 }

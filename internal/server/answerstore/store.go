@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"ration/internal/catalog"
@@ -25,6 +26,7 @@ import (
 	"ration/internal/cluster/transport"
 	"ration/internal/server/admission"
 	"ration/internal/server/layout"
+	"ration/internal/vault"
 )
 
 // DefaultLinger suits a Put that no client waits for.
@@ -61,7 +63,9 @@ type Config struct {
 	OnLost func(Key)
 	// CheckFolder, if set, can refuse to let others rely on the copies in a Status.Folder. It must not block.
 	CheckFolder func(folder uint64) error
-	FS          vfs.FS // nil is the real file system
+	// Vault is used only once the catalog has one.
+	Vault vault.Link
+	FS    vfs.FS // nil is the real file system
 }
 
 // limits are the same on every node. Only tests shorten them.
@@ -100,6 +104,7 @@ type Store struct {
 	standIns      atomic.Int64 // copies ever written here of stripes that the node does not keep
 	failedReads   atomic.Uint64
 	readWarning   rate.Sometimes
+	vaultReaders  *semaphore.Weighted // bounds the memory of the packs that Get reads
 
 	relieving sync.Mutex
 	relieved  uint64 // the last View.Arranged under which the node, draining, saw enough others up
@@ -129,6 +134,7 @@ func open(config Config, limits limits) (*Store, error) {
 		config: config, self: config.Transport.Self(), limits: limits, closed: errOpening,
 		outgoing: newBatcher[*write](), incoming: newBatcher[*arrival](), wake: make(chan struct{}, 1),
 		readWarning: rate.Sometimes{Interval: readWarningGap}, firstStripe: rand.Uint64N(stripes),
+		vaultReaders: semaphore.NewWeighted(parallelPacks),
 	}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.steering.Store(config.Catalog.View())

@@ -24,6 +24,7 @@ import (
 	"ration/internal/cluster/transport"
 	"ration/internal/format"
 	"ration/internal/server/admission"
+	"ration/internal/vault"
 )
 
 const testDir = "/data/answers"
@@ -34,6 +35,7 @@ var testLimits = limits{round: 100 * time.Millisecond, retry: 20 * time.Millisec
 // Node 1 decides the catalog, so tests leave it connected.
 type cluster struct {
 	*catalogtest.Cluster
+	vault   *vault.Memory
 	t       *testing.T
 	limits  limits
 	stores  map[transport.NodeID]*Store
@@ -47,7 +49,7 @@ type cluster struct {
 func newCluster(t *testing.T, nodes, replicas int) *cluster {
 	t.Parallel()
 	c := &cluster{
-		Cluster: catalogtest.New(t, nodes, 1, replicas), t: t, limits: testLimits, answers: map[Key][]byte{},
+		Cluster: catalogtest.New(t, nodes, 1, replicas), vault: vault.NewMemory(), t: t, limits: testLimits, answers: map[Key][]byte{},
 		stores: map[transport.NodeID]*Store{}, disks: map[transport.NodeID]*vfs.MemFS{}, full: map[transport.NodeID]*atomic.Bool{},
 		alarms: map[transport.NodeID]*atomic.Int64{},
 	}
@@ -89,6 +91,7 @@ func (c *cluster) open(node transport.NodeID, disk *vfs.MemFS) {
 		return nil
 	}))
 	store, err := open(Config{
+		Vault: c.vault,
 		Cores: admission.NewCores(4), Dir: testDir, FS: fs, Transport: c.Transport(node), Catalog: c.Catalog(node), Logger: slog.New(slog.DiscardHandler),
 	}, c.limits)
 	must(c.t, err)

@@ -24,6 +24,7 @@ import (
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
 	"ration/internal/server/admission"
+	"ration/internal/vault"
 )
 
 // MaxBlockBytes bounds one day's block, so that it fits one call.
@@ -63,6 +64,8 @@ type Config struct {
 	// Spared, unless it is nil, names the nodes that should scan only what no other holder
 	// can. This node may be one. It is called for every scan, so it must be quick.
 	Spared func(transport.NodeID) bool
+	// Vault is used only once the catalog has one.
+	Vault vault.Link
 }
 
 // limits are the same on every node. Only tests shorten them.
@@ -100,6 +103,9 @@ type Store struct {
 	sightings  sightings
 	turnsAsked sync.Map // when, by the dataset's ID
 
+	vault          vault.Link
+	damagedInVault sync.Map // has each vaultFile that this node could not read
+
 	// Only maintenance uses these.
 	soughtAt    time.Time // when it last looked for doubtful blocks
 	cannotStore bool      // its last write failed, which is logged once
@@ -126,6 +132,7 @@ func open(config Config, limits limits) (*Store, error) {
 		isSpared:  config.Spared,
 		wake:      make(chan struct{}, 1),
 
+		vault:      config.Vault,
 		oldestPin:  config.OldestPin,
 		superseded: superseded{blocks: map[key]retirement{}, histories: map[uint32]*history{}, wake: make(chan struct{}, 1)},
 		sightings:  sightings{blocks: map[key]sighting{}, wake: make(chan struct{}, 1)},

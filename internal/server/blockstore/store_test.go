@@ -22,6 +22,7 @@ import (
 	"ration/internal/ledger/budget"
 	"ration/internal/schema"
 	"ration/internal/server/admission/admissiontest"
+	"ration/internal/vault"
 )
 
 var (
@@ -34,6 +35,7 @@ var (
 // Node 1 decides the catalog, so tests leave it running.
 type cluster struct {
 	*catalogtest.Cluster
+	vault       *vault.Memory
 	t           testing.TB
 	limits      limits
 	memoryBytes int64
@@ -60,7 +62,7 @@ func newCluster(t *testing.T, nodes, replicas int, options ...func(*cluster)) *c
 }
 
 func startCluster(t testing.TB, nodes, replicas int, options ...func(*cluster)) *cluster {
-	c := &cluster{Cluster: catalogtest.New(t, nodes, 1, replicas), t: t, limits: testLimits, stores: map[transport.NodeID]*Store{}}
+	c := &cluster{Cluster: catalogtest.New(t, nodes, 1, replicas), vault: vault.NewMemory(), t: t, limits: testLimits, stores: map[transport.NodeID]*Store{}}
 	for _, option := range options {
 		option(c)
 	}
@@ -79,7 +81,8 @@ func (c *cluster) open(node transport.NodeID) {
 		old.Close()
 	}
 	store, err := open(Config{
-		Dir: filepath.Join(c.Dir(node), "blocks"), Transport: c.Transport(node), Catalog: c.Catalog(node),
+		Vault: c.vault,
+		Dir:   filepath.Join(c.Dir(node), "blocks"), Transport: c.Transport(node), Catalog: c.Catalog(node),
 		Logger: slog.New(slog.DiscardHandler), MemoryBytes: cmp.Or(c.memoryBytes, 8<<30), OldestPin: c.oldestPin, Spared: c.spared,
 		Admission: admissiontest.New(cmp.Or(c.cores, runtime.GOMAXPROCS(0))),
 	}, c.limits)
@@ -140,7 +143,7 @@ func (c *cluster) put(load uint64, days day.Range) error {
 	for d := days.First; d <= days.Last; d++ {
 		blocks[d] = testBlock(c.t, c.dataset().Schema, load, rowsOn(d))
 	}
-	return c.stores[1].Put(c.t.Context(), c.dataset(), Draft{ID: load}, blocks)
+	return c.stores[1].Put(c.t.Context(), c.dataset(), Draft{ID: load, Days: days}, blocks)
 }
 
 func (c *cluster) commit(load uint64, days day.Range) {

@@ -36,19 +36,36 @@ func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, d day.Day) (*
 	if err != nil {
 		return nil, err
 	}
-	digest := dataset.LoadOf(keys[0].load, d).Digest(d)
-	for _, node := range slices.Concat([]transport.NodeID{s.self}, s.placementOf(s.catalog.View()).ranking(keys)) {
-		if _, files := s.request(ctx, node, blockstorepb.BlockRequest_FETCH, keys, 0); len(files) > 0 {
-			if block, err := unseal(keys[0], files[0]); err == nil && (digest == "" || digest == digestOf(files[0])) {
-				return column.Open(dataset.Schema, block)
-			}
-		}
+	wanted := fileOfLoad(keys[0], dataset.LoadOf(keys[0].load, d))
+	file := s.fetchFromNodes(ctx, wanted.key, wanted.digest)
+	if file == nil && s.catalog.View().Vault != nil && s.vault.Outage() == nil {
+		file, _ = readFromVault(ctx, s.vault, wanted) // a failure leaves it unavailable
+	}
+	if file != nil {
+		return column.Open(dataset.Schema, file[:len(file)-trailerBytes])
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	s.sightings.noteUnfound(keys)
 	return nil, unavailable(keys[0])
+}
+
+// fetchFromNodes returns a block's file, or nil if no node that can be reached has it.
+func (s *Store) fetchFromNodes(ctx context.Context, k key, digest string) []byte {
+	keys := []key{k}
+	for _, node := range slices.Concat([]transport.NodeID{s.self}, s.placementOf(s.catalog.View()).ranking(keys)) {
+		if _, files := s.request(ctx, node, blockstorepb.BlockRequest_FETCH, keys, 0); len(files) > 0 && isFile(k, digest, files[0]) {
+			return files[0]
+		}
+	}
+	return nil
+}
+
+// isFile reports whether a file is sound, and has a key and a digest. An empty digest stands for any.
+func isFile(k key, digest string, file []byte) bool {
+	_, err := unseal(k, file)
+	return err == nil && (digest == "" || digest == digestOf(file))
 }
 
 // request returns the keys for which a node carried out a verb, in their order,

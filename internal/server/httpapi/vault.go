@@ -16,7 +16,7 @@ func (s *Server) addVaultRoutes() {
 		if err == nil {
 			err = s.Cluster.AttachVault(c.context(), c.user.Name, vault.URL, allowance)
 		}
-		return s.describeVault(), err
+		return s.vaultInForce(c, err)
 	})
 
 	handleChange(s, route{
@@ -30,13 +30,16 @@ func (s *Server) addVaultRoutes() {
 		if err == nil {
 			_, err = s.Catalog.SetAllowance(c.context(), c.user.Name, allowance)
 		}
-		return s.describeVault(), err
+		return s.vaultInForce(c, err)
 	})
 }
 
-func (s *Server) describeVault() (described apitypes.Vault) {
-	if vault := s.Catalog.View().Vault; vault != nil {
-		described.URL, described.Allowance = vault.URL, vault.Allowance.String()
+// vaultInForce is the reply to a change, unless that has failed.
+func (s *Server) vaultInForce(c *call, failure error) (described apitypes.Vault, _ error) {
+	vault := s.Catalog.View().Vault
+	if failure != nil || vault == nil {
+		return described, failure
 	}
-	return described
+	described.URL, described.Allowance = vault.URL, vault.Allowance.String()
+	return described, s.Cluster.AwaitVault(c.context())
 }

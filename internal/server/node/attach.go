@@ -46,6 +46,11 @@ func (n *node) attachVault(ctx context.Context, actor, url string, allowance cat
 	return n.catalog.AttachVault(ctx, actor, catalog.Attachment(url, id, allowance))
 }
 
+// AwaitVault needs a vault to be attached.
+func (n *node) AwaitVault(ctx context.Context) error {
+	return n.ledger.AwaitVault(ctx, n.vault.attached())
+}
+
 // CheckVaultPlace refuses a folder that would be lost or rolled back with a node's own.
 func CheckVaultPlace(config vault.Config, nodeFolders ...string) error {
 	for _, folder := range nodeFolders {

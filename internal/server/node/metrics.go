@@ -105,6 +105,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("blocks_damaged", "Copies that the last check found unreadable.", float64(blocks.Damaged), nil)
 	gauge("scans_waiting", "Scans queued for a core.", float64(blocks.Waiting), nil)
+	g.measureVault(gauge)
 	answers := g.answers.Status()
 	gauge("answers", "Answers of which this node holds a copy.", float64(answers.Answers), nil)
 	gauge("answers_missing", "Answers that this node should have a copy of, and lacks.", float64(answers.Missing), nil)

@@ -186,7 +186,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.ledger.Frozen, n.ledger.MemoryBytes = n.frozenShards, size.MemoryBytes
 	n.accounts = account.New(n.catalog, n.ledger)
 	n.store, err = blockstore.Open(blockstore.Config{
-		Dir: blocksFolder, Transport: n.transport, Catalog: n.catalog,
+		Dir: blocksFolder, Transport: n.transport, Catalog: n.catalog, Vault: n.vault,
 		Spared:      n.ledger.Spared,
 		OldestPin:   n.ledger.OldestPin,
 		MemoryBytes: blockMemory(n.config, size), Admission: n.admission, Logger: n.logger,
@@ -196,7 +196,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	}
 	defer n.store.Close()
 	n.answers, err = answerstore.Open(answerstore.Config{
-		Cores: n.admission.Cores, Dir: answersFolder, Transport: n.transport, Catalog: n.catalog,
+		Cores: n.admission.Cores, Dir: answersFolder, Transport: n.transport, Catalog: n.catalog, Vault: n.vault,
 		Linger: answerstore.DefaultLinger, OnLost: n.noteLostAnswer, CheckFolder: n.checkListed, Logger: n.logger,
 	})
 	if err != nil {
@@ -226,7 +226,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { n.replaceSilentNodes(ctx) })
 	loops.Go(func() { n.watchForFrozenGroups(ctx) })
 	loops.Go(func() { n.reportLosses(ctx) })
-	loops.Go(func() { n.watchVault(ctx) })
+	loops.Go(func() { n.tendVault(ctx) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
 	loops.Go(func() { n.listDisk(ctx) })

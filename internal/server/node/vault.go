@@ -111,6 +111,14 @@ func newVaultLink(dir string, identity Identity) *vaultLink {
 // Named reports whether the configuration or the catalog names a vault.
 func (l *vaultLink) Named() bool { return l.current().err != vault.ErrNone }
 
+// Outage implements vault.Link.
+func (l *vaultLink) Outage() error {
+	if outage := l.outage.Load(); outage != nil {
+		return outage.cause
+	}
+	return nil
+}
+
 func (l *vaultLink) attached() *catalog.Vault {
 	if c := l.catalog.Load(); c != nil {
 		return c.View().Vault

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -13,13 +16,24 @@ type vaultReport struct {
 	Outage time.Duration
 	// Unknown is true if the node's configuration names a vault, and its catalog does not.
 	Unknown bool
+
+	// Of the groups that the node leads:
+	LagEntries    uint64
+	Lag           time.Duration
+	AnswersBehind int
 }
 
 func (n *node) reportVault() (r vaultReport) {
+	for _, group := range n.host.Shipping() {
+		r.LagEntries, r.Lag = r.LagEntries+group.LagEntries, max(r.Lag, group.Waiting)
+		if group.Outage && !group.Fenced { // a vault that is full or read-only passes the node's checks
+			r.Fault, r.Outage = cmp.Or(group.Fault, "it does not answer"), max(r.Outage, group.Waiting)
+		}
+	}
 	if outage := n.vault.outage.Load(); outage != nil {
 		r.Fault, r.Outage = outage.cause.Error(), time.Since(outage.since)
 	}
-	r.Unknown = n.CheckVaultKnown() != nil
+	r.Unknown, r.AnswersBehind = n.CheckVaultKnown() != nil, n.ledger.Load().Unvaulted
 	return r
 }
 
@@ -33,10 +47,13 @@ func summarizeVault(view *catalog.View, reports []report, found *problems) *apit
 	if view.Vault == nil {
 		return nil
 	}
-	status := &apitypes.VaultStatus{OutOfReach: []uint32{}}
+	status := &apitypes.VaultStatus{OutOfReach: []uint32{}, Backfilling: view.Vault.Backfilling}
 	status.URL, status.Allowance = view.Vault.URL, view.Vault.Allowance.String()
 	var fault string
 	for i, r := range reports {
+		status.LagEntries += r.Vault.LagEntries
+		status.AnswersBehind += r.Vault.AnswersBehind
+		status.LagSeconds = max(status.LagSeconds, r.Vault.Lag.Round(time.Millisecond).Seconds())
 		if r.Vault.Fault != "" {
 			status.OutOfReach, fault = append(status.OutOfReach, uint32(i+1)), r.Vault.Fault
 			status.OutageSeconds = max(status.OutageSeconds, r.Vault.Outage.Round(time.Second).Seconds())
@@ -45,5 +62,24 @@ func summarizeVault(view *catalog.View, reports []report, found *problems) *apit
 	if fault != "" {
 		found.add(nothing, "nodes %v have not reached the vault for up to %v s: %s", status.OutOfReach, status.OutageSeconds, fault)
 	}
+	if status.AnswersBehind > 0 {
+		found.add(nothing, "the vault has yet to get %d answers", status.AnswersBehind)
+	}
+	if status.Backfilling {
+		found.add(nothing, "rows and answers from before the vault was attached are still being copied to it")
+	}
+	if view.Vault.RefillAfter != 0 {
+		found.add(nothing, "answers that were lost with their disks are being fetched from the vault")
+	}
 	return status
+}
+
+func (n *node) measureVault(gauge func(name, help string, value float64, labels prometheus.Labels)) {
+	attached, r := n.vault.attached(), n.reportVault()
+	gauge("vault_attached", "Whether the cluster has a vault.", oneIf(attached != nil), nil)
+	gauge("vault_backfilling", "Whether the vault lacks rows or answers from before it was attached.", oneIf(attached != nil && attached.Backfilling), nil)
+	gauge("vault_outage_seconds", "For how long this node has not reached the vault.", r.Outage.Seconds(), nil)
+	gauge("vault_lag_entries", "Log entries that the vault has yet to get, of the groups that this node leads.", float64(r.LagEntries), nil)
+	gauge("vault_lag_seconds", "The longest time for which one of those groups has waited for the vault.", r.Lag.Seconds(), nil)
+	gauge("vault_answers_behind", "Answers of those groups that the vault did not take at once, and has yet to get.", float64(r.AnswersBehind), nil)
 }

@@ -74,14 +74,14 @@ func (s *Service) finish(release *client.Release, plan *query.Plan, t *turn, pub
 	t.computed(len(answer.JSON))
 	// An answer that is out is stored whatever becomes of its request or token.
 	ctx, size := admission.For(s.ctx, uint32(release.Request.Claim.Analyst)), len(answer.JSON)
-	stored := func(key answerstore.Key, storedBytes int, err error) {
+	stored := func(kept answerstore.Stored, err error) {
 		t.end()
 		if err != nil {
 			end(client.StoredAnswer{}, s.failed(release, err))
 			return
 		}
-		s.Admission.Stored(ctx, storedBytes)
-		end(client.StoredAnswer{Millis: key.Millis, SHA256: key.SHA256, Stripe: key.Stripe, Bytes: size}, nil)
+		s.Admission.Stored(ctx, kept.Bytes)
+		end(client.StoredAnswer{Millis: kept.Millis, SHA256: kept.SHA256, Stripe: kept.Stripe, Bytes: size, InVault: kept.InVault}, nil)
 	}
 	s.Answers.PutThen(ctx, release.ChargedMillis, answer.SHA256, answer.JSON, stored)
 }

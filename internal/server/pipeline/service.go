@@ -39,7 +39,7 @@ type Blocks interface {
 
 // Answers keeps what has been released, as answerstore.Store does.
 type Answers interface {
-	PutThen(ctx context.Context, millis int64, sha256 [sha256.Size]byte, answer []byte, then func(_ answerstore.Key, storedBytes int, err error))
+	PutThen(ctx context.Context, millis int64, sha256 [sha256.Size]byte, answer []byte, then func(answerstore.Stored, error))
 	Get(ctx context.Context, key answerstore.Key) ([]byte, error)
 	Hurry()
 }

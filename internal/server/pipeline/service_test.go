@@ -122,8 +122,11 @@ func (f *fixture) Put(_ context.Context, millis int64, hash [sha256.Size]byte, a
 	return key, len(answer), nil
 }
 
-func (f *fixture) PutThen(ctx context.Context, millis int64, hash [sha256.Size]byte, answer []byte, then func(answerstore.Key, int, error)) {
-	go func() { then(f.Put(ctx, millis, hash, answer)) }()
+func (f *fixture) PutThen(ctx context.Context, millis int64, hash [sha256.Size]byte, answer []byte, then func(answerstore.Stored, error)) {
+	go func() {
+		key, size, err := f.Put(ctx, millis, hash, answer)
+		then(answerstore.Stored{Key: key, Bytes: size}, err)
+	}()
 }
 
 func (*fixture) Hurry() {}

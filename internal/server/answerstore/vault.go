@@ -1,0 +1,86 @@
+package answerstore
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"ration/internal/vault"
+)
+
+const (
+	// packPatience is how long new answers wait for the vault. After that they are stored without
+	// it, and their homes keep their seeds until CopyToVault has been called for them.
+	packPatience = time.Second
+	// findPatience bounds the search of the vault for one answer.
+	findPatience = 7 * time.Second
+)
+
+// pack gives the vault those of a batch's answers that it lacks, if it takes them in time.
+func (s *Store) pack(writes []*write) {
+	if s.config.Catalog.View().Vault == nil || s.config.Vault.Outage() != nil {
+		return
+	}
+	var records []record
+	for _, w := range writes {
+		if !w.inVault {
+			records = append(records, w.record)
+		}
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, packPatience)
+	defer cancel()
+	if writePacks(ctx, s.config.Vault, records) == nil {
+		for _, w := range writes {
+			w.inVault = true
+		}
+	}
+}
+
+// getFromVault returns an answer, or vault.ErrNotFound if there is no vault or it has no sound copy.
+func (s *Store) getFromVault(ctx context.Context, key Key) (answer []byte, err error) {
+	if s.config.Catalog.View().Vault == nil {
+		return nil, vault.ErrNotFound
+	}
+	if err := s.config.Vault.Outage(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, findPatience)
+	defer cancel()
+	if err := s.vaultReaders.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.vaultReaders.Release(1)
+	records, err := findPack(ctx, s.config.Vault, key.recordKey())
+	if err != nil {
+		return nil, err
+	}
+	return s.unpack(ctx, records[slices.Index(keysOf(records), key.recordKey())], key)
+}
+
+// RefillFromVault gives every answer in the vault to its keepers.
+func (s *Store) RefillFromVault(ctx context.Context) error {
+	damaged, err := readAllPacks(ctx, s.config.Vault, func(ctx context.Context, records []record) error {
+		results := make(chan error, len(records))
+		s.Hurry()
+		for _, r := range records {
+			s.enqueue(&write{record: r, inVault: true, end: func(err error) { results <- err }})
+		}
+		for range records {
+			if err := s.await(ctx, results); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if damaged > 0 {
+		s.config.Logger.Error("some packs of answers in the vault are damaged", "packs", damaged)
+	}
+	return err
+}
+
+// PutAgain stores an answer whose copies were lost, under the key that it had.
+func (s *Store) PutAgain(ctx context.Context, key Key, answer []byte) error {
+	s.Hurry()
+	_, _, err := s.putUnder(ctx, key, answer)
+	return err
+}

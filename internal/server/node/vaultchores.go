@@ -1,0 +1,121 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"ration/internal/catalog"
+)
+
+const (
+	choreInterval = 500 * time.Millisecond
+	// The vault's blocks are compared with the catalog after each load, and otherwise this often.
+	blockCheckInterval = time.Hour
+	// While superseded blocks are pinned, the pause is this part of the time since the last load.
+	pinnedPauseDivisor = 4
+)
+
+// tendVault keeps the vault's rows and answers in step with the cluster's. Each chore has its own loop,
+// so that a long one holds up no other. All may be repeated, and may run on two nodes at once.
+func (n *node) tendVault(ctx context.Context) {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	for aim, do := range map[string]chore{
+		"copy recent answers to the vault":         func(*catalog.View) error { return n.jobs.SaveUnvaulted(ctx, n.answers) },
+		"copy older rows and answers to the vault": n.ifCatalogLeader(n.backfiller(ctx)),
+		"fetch answers from the vault":             n.ifCatalogLeader(n.refiller(ctx)),
+		"tidy the vault's blocks":                  n.ifCatalogLeader(n.blockTidier(ctx)),
+	} {
+		loops.Go(func() { n.repeatChore(ctx, aim, do) })
+	}
+	n.watchVault(ctx)
+}
+
+// A chore does whatever is due. It is given only views that have a vault.
+type chore func(*catalog.View) error
+
+func (n *node) repeatChore(ctx context.Context, aim string, do chore) {
+	warning := rate.Sometimes{Interval: time.Minute}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(choreInterval):
+		}
+		if view := n.catalog.View(); view.Vault != nil && n.vault.Outage() == nil {
+			if err := do(view); err != nil && ctx.Err() == nil {
+				warning.Do(func() { n.logger.Warn("cannot yet "+aim, "error", err) })
+			}
+		}
+	}
+}
+
+func (n *node) ifCatalogLeader(do chore) chore {
+	return func(view *catalog.View) error {
+		if n.host.Leader(catalog.Group) != n.transport.Self() {
+			return nil
+		}
+		return do(view)
+	}
+}
+
+// backfiller copies what the cluster had stored before its vault was attached.
+func (n *node) backfiller(ctx context.Context) chore {
+	answers := n.answers.NewBackfill()
+	return func(view *catalog.View) error {
+		if !view.Vault.Backfilling {
+			return nil
+		}
+		// From then on, the shards keep track of each answer that the vault lacks.
+		if err := n.AwaitVault(ctx); err != nil {
+			return err
+		}
+		if err := errors.Join(n.store.FillVault(ctx), answers.Run(ctx)); err != nil {
+			return err
+		}
+		return n.catalog.NoteBackfilled(ctx)
+	}
+}
+
+func (n *node) refiller(ctx context.Context) chore {
+	return func(view *catalog.View) error {
+		if view.Vault.RefillAfter == 0 {
+			return nil
+		}
+		if err := n.answers.RefillFromVault(ctx); err != nil {
+			return err
+		}
+		return n.catalog.NoteRefilled(ctx, view.Vault.RefillAfter)
+	}
+}
+
+// blockTidier deletes the blocks that are no longer needed, and replaces any that have gone missing.
+func (n *node) blockTidier(ctx context.Context) chore {
+	cleaner := n.store.NewVaultCleaner(n.ledger.ShippedPin)
+	var load uint64
+	var loadedAt, dueAt time.Time
+	return func(view *catalog.View) error {
+		if newest := newestLoad(view); newest != load || loadedAt.IsZero() {
+			load, loadedAt = newest, time.Now()
+		} else if time.Now().Before(dueAt) {
+			return nil
+		}
+		dueAt = time.Now().Add(min(blockCheckInterval, time.Since(loadedAt)/pinnedPauseDivisor))
+		// A cluster that is fenced off would otherwise put back what the restored one has deleted.
+		if _, err := n.catalog.ConfirmShipped(ctx); err != nil {
+			return err
+		}
+		pinned, err := cleaner.Clean(ctx)
+		if !view.Vault.Backfilling {
+			err = errors.Join(err, n.store.FillVault(ctx))
+		}
+		if err == nil && !pinned {
+			dueAt = time.Now().Add(blockCheckInterval)
+		}
+		return err
+	}
+}

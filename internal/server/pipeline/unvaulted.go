@@ -1,0 +1,78 @@
+package pipeline
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/ledger/client"
+	"ration/internal/server/admission"
+	"ration/internal/server/answerstore"
+)
+
+// parallelRecoveries is how many lost answers are computed again at once.
+const parallelRecoveries = 16
+
+// VaultedAnswers is the part of answerstore.Store that SaveUnvaulted needs.
+type VaultedAnswers interface {
+	CopyToVault(ctx context.Context, keys []answerstore.Key) (unfound []answerstore.Key, err error)
+	PutAgain(ctx context.Context, key answerstore.Key, answer []byte) error
+}
+
+// SaveUnvaulted gives the vault the answers that were stored without it, for the shards that this node leads.
+// An answer of which no copy is left, as after a restore, is computed again from its seed.
+func (s *Service) SaveUnvaulted(ctx context.Context, answers VaultedAnswers) error {
+	ctx = admission.For(ctx, admission.Absentees)
+	return s.Ledger.DrainUnvaulted(ctx, func(page []*client.Release) error {
+		var keys []answerstore.Key
+		releases := map[answerstore.Key]*client.Release{}
+		for _, release := range page {
+			key := keyOf(*release.Stored)
+			keys, releases[key] = append(keys, key), release
+		}
+		unfound, err := answers.CopyToVault(ctx, keys)
+		if err != nil {
+			return err
+		}
+		var recoveries errgroup.Group
+		recoveries.SetLimit(parallelRecoveries)
+		for _, key := range unfound {
+			recoveries.Go(func() error {
+				answer, err := s.computeAgain(releases[key])
+				if errors.Is(err, client.ErrHopeless) {
+					s.Logger.Error("an answer has no copy, and cannot be computed again", "job", releases[key].Request.ID, "error", err)
+					return nil // or it would keep all later answers out of the vault
+				} else if err != nil {
+					return err
+				}
+				return answers.PutAgain(ctx, key, answer.JSON)
+			})
+		}
+		return recoveries.Wait()
+	})
+}
+
+// computeAgain returns a stored answer's very bytes. It fails with client.ErrHopeless if no later try could.
+func (s *Service) computeAgain(release *client.Release) (answer client.Answer, err error) {
+	t := &turn{ctx: admission.For(s.ctx, uint32(release.Request.Claim.Analyst))}
+	defer t.end()
+	dataset, err := s.pinnedData(t.ctx, release)
+	switch days := release.Request.Claim.Days; {
+	case errors.Is(err, client.ErrOtherData), err == nil && s.Blocks.Lost(dataset, days):
+		return answer, errors.Join(client.ErrHopeless, errors.New("its rows are lost"))
+	case err != nil:
+		return answer, err
+	case !s.Blocks.Reachable(dataset, days): // a scan that fails would still take its time
+		return answer, client.ErrFinishing
+	}
+	plan, err := s.prepareCharged(release, t)
+	if err == nil {
+		answer, err = s.compute(release, plan, t)
+	}
+	if err == nil && answer.SHA256 != release.Stored.SHA256 {
+		worker{s}.Alarm(uint32(release.Request.Claim.Analyst), release.Request.ID)
+		return client.Answer{}, client.ErrHopeless
+	}
+	return answer, err
+}
