@@ -20,6 +20,7 @@ import (
 
 	"ration/client"
 	"ration/internal/audit"
+	"ration/internal/durable"
 	"ration/internal/schema"
 )
 
@@ -77,19 +78,15 @@ func saveExport(path string, export func(io.Writer) error) error {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file: give --out a file's name", path)
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
+	file, err := durable.NewDraft(filepath.Dir(path), path)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
-	defer file.Close()
+	defer func() { _ = file.Cleanup() }() // it has work only after another error
 	if err := export(file); err != nil {
 		return err
 	}
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return file.CloseAtomicallyReplace()
 }
 
 // verifyMemoryBytes is where garbage is collected early. The verifier needs less, but

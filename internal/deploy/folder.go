@@ -22,6 +22,7 @@ import (
 	"ration/internal/cluster/pki"
 	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/transport"
+	"ration/internal/durable"
 	"ration/internal/server/node"
 	"ration/internal/vault"
 )
@@ -338,15 +339,7 @@ func writeFile(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := durable.WriteFile(path, data); err != nil {
 		return err
 	}
 	return folder.Sync()

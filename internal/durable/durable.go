@@ -3,9 +3,9 @@ package durable
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 )
 
@@ -32,8 +32,8 @@ func WriteFile(path string, data []byte) (err error) {
 }
 
 // SyncFolder makes the names in a folder durable.
-func SyncFolder(path string) error {
-	folder, err := os.Open(path)
+func SyncFolder(fs vfs.FS, path string) error {
+	folder, err := fs.OpenDir(path)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"ration/internal/durable"
 )
 
@@ -42,7 +44,7 @@ func (f *folder) prepare() error {
 	if err := os.MkdirAll(filepath.Join(f.path, draftsFolder), 0o700); err != nil {
 		return err
 	}
-	return errors.Join(durable.SyncFolder(f.path), durable.SyncFolder(filepath.Dir(f.path)))
+	return errors.Join(durable.SyncFolder(vfs.Default, f.path), durable.SyncFolder(vfs.Default, filepath.Dir(f.path)))
 }
 
 // inFolder runs work if the store is there. It returns when ctx ends, even if the work hangs.
@@ -127,7 +129,7 @@ func (f *folder) makeFolder(root *os.Root, name string) error {
 }
 
 func (f *folder) syncParent(name string) error {
-	return durable.SyncFolder(filepath.Join(f.path, path.Dir(name)))
+	return durable.SyncFolder(vfs.Default, filepath.Join(f.path, path.Dir(name)))
 }
 
 // swapDrafts returns the folder for the drafts of all who swap one file.

@@ -11,6 +11,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/cluster/database"
+	"ration/internal/durable"
 	"ration/internal/format"
 )
 
@@ -84,7 +85,7 @@ func makeFolder(fs vfs.FS, dir string) (id uint64, err error) {
 			return 0, err
 		}
 	}
-	return id, errors.Join(syncDir(fs, dir), syncDir(fs, fs.PathDir(dir)))
+	return id, errors.Join(durable.SyncFolder(fs, dir), durable.SyncFolder(fs, fs.PathDir(dir)))
 }
 
 // noteForgotten changes the folder's ID. It must come before the index is changed, which leaves no other trace.
@@ -96,5 +97,5 @@ func (s *shelf) noteForgotten() error {
 		return err
 	}
 	s.folder = next
-	return syncDir(fs, dir)
+	return durable.SyncFolder(fs, dir)
 }

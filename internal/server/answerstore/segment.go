@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ration/internal/durable"
 )
 
 const segmentNamePattern = "%010d.answers"
@@ -109,7 +111,7 @@ func (s *segments) begin() error {
 		return err
 	}
 	info, err := file.Stat()
-	if err := errors.Join(err, syncDir(s.fs, s.dir)); err != nil {
+	if err := errors.Join(err, durable.SyncFolder(s.fs, s.dir)); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	s.newest, s.file, s.size = s.newest+1, file, 0
@@ -184,12 +186,4 @@ func (r *reader) close() {
 		_ = r.file.Close() // nothing was written
 		r.file = nil
 	}
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

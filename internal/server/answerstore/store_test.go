@@ -22,6 +22,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/cluster/transport"
+	"ration/internal/durable"
 	"ration/internal/format"
 	"ration/internal/server/admission"
 	"ration/internal/vault"
@@ -67,7 +68,7 @@ func newCluster(t *testing.T, nodes, replicas int) *cluster {
 
 func emptyDisk(t testing.TB) *vfs.MemFS {
 	disk := vfs.NewCrashableMem()
-	must(t, errors.Join(disk.MkdirAll("/data", 0o700), syncDir(disk, "/")))
+	must(t, errors.Join(disk.MkdirAll("/data", 0o700), durable.SyncFolder(disk, "/")))
 	return disk
 }
 

@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 
 	"ration/internal/catalog"
+	"ration/internal/durable"
 )
 
 // fileFormatTrailer is the first file format: the block, then in little-endian
@@ -20,7 +20,7 @@ const fileFormatTrailer = 1
 
 const (
 	trailerBytes    = 24
-	temporaryPrefix = "incoming-"
+	temporaryPrefix = "incoming-" // of the drafts of release 0.3.0 and earlier
 )
 
 var (
@@ -57,27 +57,7 @@ func digestOf(file []byte) string {
 	return string(sum[:catalog.DigestBytes])
 }
 
-// writeFile puts a synced file in place, whole or not at all. The name is
-// durable only once the directory is synced as well.
-func writeFile(path string, data []byte) (os.FileInfo, error) {
-	file, err := os.CreateTemp(filepath.Dir(path), temporaryPrefix)
-	if err != nil {
-		return nil, err
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return nil, errors.Join(err, os.Remove(file.Name()))
-	}
-	return os.Stat(path)
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+// isDraft reports whether a name is that of a block's file which was never finished.
+func isDraft(name string) bool {
+	return strings.HasPrefix(name, temporaryPrefix) || strings.HasPrefix(name, durable.DraftPrefix) && strings.Contains(name, ".block")
 }

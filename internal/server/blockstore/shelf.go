@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ration/internal/catalog"
+	"ration/internal/durable"
 )
 
 // parallelWrites lets the file system commit several syncs together.
@@ -68,12 +68,12 @@ func openShelf(dir string, logger *slog.Logger, nudge func(), view func() *catal
 		if k, ok := parseFileName(file.Name()); ok {
 			s.copies.put(&blockCopy{key: k, shelf: s})
 			s.leases[k.load] = time.Now()
-		} else if strings.HasPrefix(file.Name(), temporaryPrefix) {
+		} else if isDraft(file.Name()) {
 			err = errors.Join(err, os.Remove(filepath.Join(dir, file.Name())))
 		}
 	}
 	// A crash may have left names that are listed but not yet durable.
-	return s, errors.Join(err, syncDir(dir), syncDir(filepath.Dir(dir)))
+	return s, errors.Join(err, durable.SyncFolder(vfs.Default, dir), durable.SyncFolder(vfs.Default, filepath.Dir(dir)))
 }
 
 // find returns the copies, not known to be damaged, of some of the keys, and
@@ -121,7 +121,7 @@ func (s *shelf) write(keys []key, files [][]byte) error {
 		})
 	}
 	failure := writers.Wait()
-	if err := syncDir(s.dir); err != nil {
+	if err := durable.SyncFolder(vfs.Default, s.dir); err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -188,7 +188,10 @@ func (s *shelf) writeOne(k key, file []byte) (*blockCopy, error) {
 		}
 	}
 	c := &blockCopy{key: k, shelf: s}
-	info, err := writeFile(c.path(), file)
+	if err := durable.WriteFile(c.path(), file); err != nil {
+		return nil, err
+	}
+	info, err := os.Stat(c.path())
 	if err != nil {
 		return nil, err
 	}

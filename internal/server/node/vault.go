@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.yaml.in/yaml/v3"
 
 	"ration/internal/apitypes"
@@ -60,7 +61,7 @@ func UpdateVaultConfig(dir string, changes vault.Config) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(durable.WriteFile(filepath.Join(dir, VaultFile), text), durable.SyncFolder(dir))
+	return errors.Join(durable.WriteFile(filepath.Join(dir, VaultFile), text), durable.SyncFolder(vfs.Default, dir))
 }
 
 // OpenVault opens the vault that a node's configuration folder names, or returns vault.ErrNone.

@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ration/internal/durable"
 )
 
 // File is durable only as far as SyncData has returned nil. A write or sync that
@@ -72,10 +74,4 @@ func (f DiskFolder) Remove(name string) error {
 }
 
 // Sync makes the folder's list of names durable.
-func (f DiskFolder) Sync() error {
-	directory, err := f.FS.OpenDir(f.Path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func (f DiskFolder) Sync() error { return durable.SyncFolder(f.FS, f.Path) }
