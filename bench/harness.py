@@ -208,11 +208,11 @@ class Cluster:
     def command(self, *arguments):
         return run(*pinned(self.server, *arguments), env=self.environment)
 
-    def create(self, name="visits", unit="protect: day"):
-        """Creates a dataset whose cap is so large that no job waits for budget. Pacing stays on."""
+    def create(self, name="visits", unit="protect: day", cap="{rho: 1000000}"):
+        """Creates a dataset, by default with a cap so large that no job waits for budget. Pacing stays on."""
         path = self.folder / "schema.yaml"
         run(self.server, "synth", "--schema", path)
-        schema = re.sub(r"(?m)^cap:.*", "cap: {rho: 1000000}", path.read_text())
+        schema = re.sub(r"(?m)^cap:.*", f"cap: {cap}", path.read_text())
         schema = re.sub(r"days_per_year: \d+", unit, schema)
         path.write_text(schema.replace("name: visits", f"name: {name}"))
         self.command("dataset", "create", path)

@@ -26,3 +26,58 @@ Shape 12 is enough for the tails of a whole cap to fit in what rounding the cap 
 
 I first meant to pay for the tail in ρ, since spending less than the cap leaves some δ unused. That is unsound for an adaptive analyst. They spend on noise while the answers point towards the
 patient, and on tails once they do not, and so use δ twice.
+
+## How long
+
+Under slices a job's noise is charged on a few values of one column, and its time on all rows. So a day can serve jobs whose charges add up to hundreds of caps.
+
+To compare rules I priced two weeks of each trace with the planner, dropped repeats, and filled one day of a steady state. A job's slice was its narrowest plain condition.
+Jobs went in order of cost times *breadth*, the fraction of its column's values that a slice has, which lets the most jobs in. This is a model, and not the scheduler.
+
+| At 30,000 jobs a day | `reporting` | `shifting` | `one-offs` | `varied`, at ρ = 0.001 |
+|---|---|---|---|---|
+| Jobs that the day serves | 55,000 | 91,000 | 239,000 | 800 |
+| Their charges, in caps | 180 | 242 | 313 | 14 |
+| Time's part of the cap, at the price of 0.3.0 | 7,400% | 15,000% | 91,000% | 102% |
+| At 1% of each charge; mean delay | 134%; 2 ms | 167%; 3 ms | 312%; 5 ms | 10%; 0.7 ms |
+| At the least price for every job; mean delay | 38 ms | 43 ms | 68 ms | 52 ms |
+| **At 1% of each charge times its breadth** (kept) | 0.63%; 25 ms | 0.66%; 33 ms | 1.10%; 60 ms | 0.71%; 10 ms |
+
+At 1,500 jobs a day, or in order of cost alone, the kept rule gave 0.46% to 1.00%. It needs no tuning to a workload. The sum of charge times breadth is the mean of a column's counters, which is
+at most the largest, so that part never passes 1% of the cap. Only the least price adds to it: a 50-millionth of the day's cap, or the price of 25 ms if that is more. A job with no slice keeps a short delay.
+
+I expected about 1 ms of jitter to do for reporting. It needs 6 on average.
+
+**Where 2% does not hold.** At 25 ms a three-year patient count pays 2 × 10⁻⁸, so 57,000 of them take 2% of the cap. Sliced counts of rare codes could be that many. A longer jitter would mend it at
+over 200 ms of a core for each job, so the cure is a smaller shift, below.
+
+**What bounds the spinning.** An offer buys at most 25 ms of jitter, and under a huge cap 64 µs. The proof can ask for more, up to a second, but that follows from the query and not from the offer. A delay
+now gives way every 250 µs and counts against its analyst's share. In 0.3.0 it held its core to the end, and admission would have counted only its first millisecond.
+
+## What the delays did not cover
+
+| In 0.3.0 | What a probe could see | Now |
+|---|---|---|
+| Borrowed cores did not spin. | When the rows ran out, with no delay at all | Each core has its own delay. |
+| Cores were borrowed, and work was queued, by the speed of the first blocks. | That speed, in which one day weighs as much as all | Both follow from the query and its days. |
+| A borrowed core was given up and asked for again. | Whether rows were still left | A scan keeps the cores that it starts with, and queues for them like any work. |
+| Every pass for distinct patients had the job's jitter. | The same rows once for each pass: 70 passes told about 4 times what was paid for | Passes get more jitter as they grow in number. |
+| The number of passes followed the exact count, blurred by a uniform draw. | At that draw's edge, one row, once in 6 million jobs | It follows a noisy count. |
+| Sets of patients were sorted, encoded and decoded outside any delay. | Their size | Sorting comes before the delay, and coding has a short one of its own. |
+
+I found these by reading, and showed none of them with a client. Nodes were priced rightly: they divide a patient's days, so their losses add up to less than the job's.
+
+## What it gains and costs
+
+[One cap now answers 7,284 such counts](../docs/performance.md#what-a-cap-buys), and each takes 132 ms of a core on small data, where it took 18. Counts of visits gain 28% to 35%.
+
+`bench/timing` ran three of its cases under (10, 10⁻⁷), at the least price and at 10 and 1,000 times that. In 21 tests of up to 300 rounds, |z| was at most 2.2. They would have shown a leak of
+126 µs at best, so they rule out only a gross mistake.
+
+## Upgrades and reuse
+
+A node of 0.3.0 gives 64 µs to any job that it finishes, so new prices wait for the last node. No charge stores its jitter. A node that finishes a job works it out from the cost, and the new
+rule never pays more for time out of a cost than the old one, so old jobs get at least what they paid for.
+
+The same `rho` now buys less noise, so a repeated request would have found its own old answer too noisy, and paid again. Accepting that much noise from any answer would have let a
+smaller new offer stand in for a larger one. So new answers have their own fingerprints, and a job also looks under the old ones for what its offer bought then. Under a huge cap there is one set, as before.

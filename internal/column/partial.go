@@ -95,11 +95,6 @@ type PatientCounter struct {
 // PatientCounters returns a source of counters. No more blocks may be added to p.
 func (p *Partial) PatientCounters() func() *PatientCounter {
 	p.Settle()
-	for _, set := range p.patients {
-		if set != nil {
-			set.seal()
-		}
-	}
 	return func() *PatientCounter { return &PatientCounter{p, make([]partCounter, len(p.patients))} }
 }
 

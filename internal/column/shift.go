@@ -74,8 +74,8 @@ const (
 // PassJitter returns the jitter for each pass over the blocks, if each of so many sets of patients is divided into shares.
 // Every pass reads and tests a patient's rows, though the job pays for that once, so more passes need more jitter.
 func (s *Scan) PassJitter(table *schema.Schema, sets, shares uint32) time.Duration {
-	rows := time.Duration(table.Unit.RowsPerDay)
-	reading, storing := float64(s.Shift(table)-time.Duration(sets)*rows*patientShift), float64(rows*coldShift)
+	rows := float64(table.Unit.RowsPerDay)
+	reading, storing := float64(s.Shift(table))-float64(sets)*rows*float64(patientShift), rows*float64(coldShift)
 	squares := float64(sets) * (float64(shares-1)*reading*reading + (reading+storing)*(reading+storing))
 	paid := reading + float64(sets)*storing
 	return time.Duration(math.Ceil(float64(s.Jitter) * max(1, math.Sqrt(squares)/paid)))

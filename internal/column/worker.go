@@ -265,7 +265,8 @@ func (w *worker) flush(tally int) {
 	}
 }
 
-// Settle brings the cells up to date, and gives the worker's memory back.
+// Settle brings the cells up to date, sorts the last patients into a batch, and gives the worker's memory back.
+// That work grows with the rows, so a scan settles before its delay.
 func (p *Partial) Settle() {
 	if w := p.worker; w != nil {
 		for tally := range w.totals {
@@ -277,5 +278,10 @@ func (p *Partial) Settle() {
 			workerMemory.Put(w.memory)
 		}
 		p.worker = nil
+	}
+	for _, set := range p.patients {
+		if set != nil {
+			set.seal()
+		}
 	}
 }

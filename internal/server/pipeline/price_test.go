@@ -1,0 +1,38 @@
+package pipeline
+
+import (
+	"testing"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/ledger/client"
+)
+
+func TestAJobPaysForALongJitterOnlyOnceEveryNodeGivesIt(t *testing.T) {
+	f, request := newFixture(t, 1, immediate()), count()
+	request.SQL, request.Rho = "SELECT COUNT(DISTINCT patient) FROM visits", "0.0025"
+	for _, release := range []catalog.Release{catalog.Release030, catalog.Release040} {
+		view := *f.catalog.View()
+		view.Release = release
+		p, err := f.nodes[0].prepareWith(t.Context(), &view, request)
+		f.must(err)
+		if long := p.Scan.Jitter > 64*time.Microsecond; long != (release == catalog.Release040) {
+			t.Errorf("under release %d the job pays for a jitter of %v", release, p.Scan.Jitter)
+		}
+		finished, err := planCharged(&client.Release{Request: *p.request(f.user, "job", request)}, p.dataset, unshared{})
+		f.must(err)
+		if got := finished.Scan.Jitter; got < p.Scan.Jitter || release == catalog.Release040 && got != p.Scan.Jitter {
+			t.Errorf("under release %d another node gives it %v for %v", release, got, p.Scan.Jitter)
+		}
+	}
+}
+
+// unshared plans without giving way.
+type unshared struct{}
+
+func (unshared) Pause() error { return nil }
+
+func (unshared) Compute(_ time.Duration, work func()) error {
+	work()
+	return nil
+}
