@@ -250,8 +250,12 @@ func TestAVisitsOwnDateTellsItApartBesideAPatientsDate(t *testing.T) {
 			}
 			return days[0]
 		}
-		if _, got := Merge(s, read("20261202"), read("20261220"), december.First, false); got != (Merged{Added: 1}) {
+		if _, got := Merge(s, read("20261202"), read("20261220"), december.First, false); got != (Merged{Added: 1, Unsure: 1}) {
 			t.Errorf("%s: got %+v", header, got)
+		}
+		both, _ := Merge(s, read("20261202"), read("20261220"), december.First, true)
+		if _, got := Merge(s, read("20261202"), both, december.First, false); got != (Merged{Added: 1, Repeats: 1}) {
+			t.Errorf("%s, beside the stored visit: got %+v", header, got)
 		}
 	}
 }

@@ -37,7 +37,8 @@ func (c *coder) sight(written, spelled []byte, isBytes bool, line int64) error {
 	} else if isBraced(id) && c.ids.folds {
 		id = id[1 : len(id)-1]
 	}
-	for width := 0; len(id) > 0; id = id[width:] {
+	var width int
+	for ; len(id) > 0; id = id[width:] {
 		switch width = span(id, hexLetters); {
 		case startsWithUUID(id) && (formPart{class: "uuid"}).hasItsCase(id[:uuidBytes], c.ids.folds):
 			width, outline = uuidBytes, append(outline, "<uuid>"...)

@@ -26,6 +26,9 @@ type Merged struct {
 	// Repeats were left out for equalling a stored row, though the limit had room
 	// for them. Nothing stored can tell whether they are further visits.
 	Repeats int
+	// Unsure counts late rows that differ from a stored one only in a column that runs between a date of the patient file and
+	// one of the visit. Each is a further visit, or the stored one after the patient's date was corrected.
+	Unsure int
 }
 
 // Merge adds late rows to a day's stored ones, as far as the limit per patient has room.
@@ -45,7 +48,22 @@ func Merge(s *schema.Schema, stored, late column.Rows, of day.Day, keepRepeats b
 			counts.Added++
 		}
 	}
+	own := column.Rows{Patients: all.Patients}
+	for c, codes := range all.Codes {
+		if !slices.ContainsFunc(s.Columns[c].Sources(), isInPatientFile) {
+			own.Codes = append(own.Codes, codes)
+		}
+	}
+	if len(own.Codes) < len(visits.Codes) && !keepRepeats && counts.Added > 0 && s.Unit.RowsPerDay > 1 {
+		surelyKept, surelyBeyond, _ := choose(own, len(stored.Patients), s.Unit.RowsPerDay, of, true)
+		counts.Unsure = len(kept) + len(beyond) - len(surelyKept) - len(surelyBeyond)
+	}
 	return pick(all, kept), counts
+}
+
+func isInPatientFile(source string) bool {
+	_, found := schema.PatientHeader(source)
+	return found
 }
 
 // joinRows returns the stored rows followed by the late ones: with all columns, and with those that decide whether two rows are equal.

@@ -58,6 +58,11 @@ func (s *Service) combine(
 		sent := len(rows.Patients)
 		var merged ingest.Merged
 		rows, merged = ingest.Merge(dataset.Schema, stored.Rows(), rows, of, t.KeepRepeats)
+		if merged.Unsure > 0 {
+			return rows, apitypes.Errorf(http.StatusConflict, "unsure_repeats", "%d rows of %s differ from stored ones only in a column that counts from a date "+
+				"in the patient file, so they may be the same visits after that date was corrected; load the whole day without --append, "+
+				"or append only further visits, with --repeats keep", merged.Unsure, of)
+		}
 		counts.Add(apitypes.Upload{Added: merged.Added, OverLimit: merged.Dropped, Repeats: merged.Repeats})
 		counts.Merged = append(counts.Merged, apitypes.MergedDay{Day: of, Repeated: sent - merged.Added - merged.Dropped, Dropped: []byte(merged.DroppedRows)})
 	} else {
