@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -19,10 +18,7 @@ import (
 	"syscall"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"ration/internal/catalog"
-	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
 	"ration/internal/kv"
@@ -34,6 +30,8 @@ import (
 	"ration/internal/server/console"
 	"ration/internal/server/httpapi"
 	"ration/internal/server/pipeline"
+	"ration/internal/server/restore"
+	"ration/internal/shipping"
 )
 
 // ErrRemoved is why a node stops when it learns that it has left the cluster.
@@ -56,6 +54,7 @@ type node struct {
 	accounts  *account.Service
 	jobs      *pipeline.Service
 	host      *replica.Host
+	restores  restore.Source
 	vault     *vaultLink
 
 	urls                 sync.Map      // by node ID, as each last said
@@ -109,6 +108,9 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	slog.SetDefault(n.logger) // for libraries that use package log
 	n.metrics = newMetrics(n)
 	n.vault = newVaultLink(dir, identity)
+	if n.restores, err = restoreSource(n.vault, identity); err != nil {
+		return err
+	}
 	size, err := sizeOf(n.config, scanCores)
 	if err != nil {
 		return err
@@ -143,13 +145,9 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	founding := new(catalogpb.Entry)
-	if err := proto.Unmarshal(identity.Founding, founding); err != nil {
-		return fmt.Errorf("%s is damaged: %w", IdentityFile, err)
-	}
 	n.catalog, err = catalog.Open(catalog.Config{
 		Dir: catalogFolder, MarkFile: n.config.MarkFile + catalogMarkSuffix,
-		Release: catalog.ThisRelease, Stop: stop, Self: n.transport.Self(), Founding: founding,
+		Release: catalog.ThisRelease, Stop: stop, Self: n.transport.Self(), Founding: n.restores.Founding,
 		Seeds: slices.Collect(maps.Keys(n.config.Peers)), Network: removalWatch{n.transport, n, stop},
 		FirstReceiptKey: identity.ReceiptKey,
 		StaleAfter:      n.config.CatalogStaleAfter, Logger: n.logger,
@@ -171,8 +169,10 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.host = replica.New(replica.Config{
 		Dir: replicaFolder, MarkFile: n.config.MarkFile,
 		FirstNodes: len(first.Nodes), Founding: first.Placement,
-		Nodes:     func() []replica.NodeID { return slices.Collect(maps.Keys(n.catalog.View().Peers())) },
-		MayFound:  n.mayFound,
+		Nodes:    func() []replica.NodeID { return slices.Collect(maps.Keys(n.catalog.View().Peers())) },
+		MayFound: n.mayFound,
+		Epoch:    func(group replica.GroupID) shipping.Epoch { return n.catalog.View().EpochOf(group) },
+		Vault:    func(ctx context.Context) shipping.Files { return restore.Files(ctx, n.vault) }, HasVault: n.vault.Named,
 		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Report: n.reportExposure, Logger: n.logger,
 	})
 	if n.catalog.View().Version == 1 && !n.mayFound() {
@@ -227,6 +227,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { n.watchForFrozenGroups(ctx) })
 	loops.Go(func() { n.reportLosses(ctx) })
 	loops.Go(func() { n.tendVault(ctx) })
+	loops.Go(func() { n.followRestores(ctx, stop) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
 	loops.Go(func() { n.listDisk(ctx) })
@@ -251,7 +252,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	if outdated, ok := errors.AsType[catalog.OutdatedError](context.Cause(ctx)); ok {
 		return outdated
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, catalog.ErrForked) || errors.Is(cause, errStartAgain) {
+	if cause := context.Cause(ctx); errors.Is(cause, catalog.ErrForked) || errors.Is(cause, replica.ErrReplaced) || errors.Is(cause, errStartAgain) {
 		return cause
 	}
 	if errors.Is(context.Cause(ctx), ErrRemoved) {

@@ -8,15 +8,15 @@ import (
 	"ration/internal/cluster/transport"
 )
 
-// followArrangement passes changes of nodes and placement on to the transport
+// followArrangement passes changes of nodes, placement and epochs on to the transport
 // and the replicas.
 func (n *node) followArrangement(stop context.CancelCauseFunc) {
 	var arranged uint64
 	n.catalog.Watch(func(view *catalog.View) {
-		if view.Arranged == arranged {
+		if max(view.Arranged, view.Restored) == arranged {
 			return
 		}
-		arranged = view.Arranged
+		arranged = max(view.Arranged, view.Restored)
 		n.setPeers(view)
 		n.host.SetPlacement(view.Placement)
 		if isRemoved(view, n.transport.Self()) {

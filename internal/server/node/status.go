@@ -15,6 +15,7 @@ import (
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
 	"ration/internal/server/blockstore"
+	"ration/internal/shipping"
 )
 
 const (
@@ -32,6 +33,7 @@ type report struct {
 	Node     apitypes.NodeStatus
 	Replicas []replica.Status
 	Disk     uint64 // that the replicas are on
+	Lineage  uint64
 	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
 	BlocksVersion uint64
 	Scrubbing     bool // it has just started, and not yet read all of its replicas' state
@@ -39,6 +41,7 @@ type report struct {
 	// Rollbacks are the groups that have lost committed entries which this node has kept.
 	Rollbacks []replica.GroupID
 	Exposed   []replica.NodeID // which it has yet to report
+	Shipping  []shipping.Status
 	// OutOfTouch is true if it has had no recent word that its catalog is the newest.
 	OutOfTouch bool
 	Answers    answersReport
@@ -66,7 +69,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 	r.Answers, r.LostDays = n.reportAnswers(), blocks.Lost
 	r.Node.AnswersMissing = r.Answers.Missing
 	r.OutOfTouch = !n.catalog.IsRecent()
-	r.Vault = n.reportVault()
+	r.Vault, r.Shipping, r.Lineage = n.reportVault(), n.host.Shipping(), n.host.Lineage()
 	if _, err := n.Readiness(); err != nil {
 		r.Node.NotReady = err.Error()
 	}
@@ -185,7 +188,7 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		}
 		found = slices.Concat(found, checkNode(view, node, reports[node.ID-1]), checkConfirmed(node, reports[node.ID-1]))
 	}
-	found = slices.Concat(found, checkLostDays(reports), checkAnswers(view, reports))
+	found = slices.Concat(found, checkLostDays(reports), checkFenced(reports), checkAnswers(view, reports))
 	for i, group := range groups {
 		id, fault := replica.GroupID(i), groupFault(group)
 		switch {

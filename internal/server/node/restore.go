@@ -1,0 +1,252 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/replica"
+	"ration/internal/kv"
+	"ration/internal/server/restore"
+	"ration/internal/shipping"
+	"ration/internal/vault"
+)
+
+// An operator orders a restore in the vault. While a group has no leader, or a fenced one, the nodes
+// look there for such an order. One of them claims it, and founds the group's next epoch.
+
+const (
+	restoreInterval = 500 * time.Millisecond
+	// survivorWait is how long an order waits for silent nodes, which might know the vault to be out of date.
+	survivorWait = 10 * time.Second
+	// strangerWait is how much longer a node leaves the claim to those on which the group is placed.
+	strangerWait = 3 * time.Second
+)
+
+// OpenRestoreSource opens the vault that a node's configuration folder names.
+func OpenRestoreSource(dir string) (restore.Source, error) {
+	identity, err := readIdentity(dir)
+	if err != nil {
+		return restore.Source{}, err
+	}
+	store, err := OpenVault(dir)
+	if err != nil {
+		return restore.Source{}, err
+	}
+	return restoreSource(store, identity)
+}
+
+func restoreSource(store vault.Store, identity Identity) (restore.Source, error) {
+	source := restore.Source{Store: store, Founding: new(catalogpb.Entry)}
+	if err := proto.Unmarshal(identity.Founding, source.Founding); err != nil {
+		return source, fmt.Errorf("%s is damaged: %w", IdentityFile, err)
+	}
+	return source, nil
+}
+
+// catalogRestoreIsOrdered reports whether an operator has just ordered that, and so said that empty disks are lost ones.
+func (n *node) catalogRestoreIsOrdered(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
+	defer cancel()
+	record, _ := n.restores.Read(ctx, catalog.Group) // it is asked again
+	return record.GetStage() == shipping.Stage_STAGE_ORDERED
+}
+
+// followRestores runs a restorer for each group. It stops the node if a restore has left its machine behind.
+func (n *node) followRestores(ctx context.Context, stop context.CancelCauseFunc) {
+	var restorers sync.WaitGroup
+	defer restorers.Wait()
+	start := sync.OnceFunc(func() {
+		for _, group := range n.restores.Groups() {
+			r := &restorer{node: n, group: group}
+			restorers.Go(func() { repeat(ctx, restoreInterval, func() { r.step(ctx) }) })
+		}
+	})
+	repeat(ctx, restoreInterval/5, func() {
+		if n.vault.Named() {
+			start()
+		}
+		if err := n.host.Err(); errors.Is(err, replica.ErrReplaced) {
+			stop(err)
+		}
+	})
+}
+
+// repeat calls step, with a pause after each call, until ctx ends.
+func repeat(ctx context.Context, pause time.Duration, step func()) {
+	for ctx.Err() == nil {
+		step()
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// A restorer does this node's part in the restores of one group.
+type restorer struct {
+	*node
+	group replica.GroupID
+
+	ordered        uint64    // the epoch of the last order that it has seen
+	orderedAt      time.Time // when it first saw that
+	catalogVersion uint64    // that the vault had before that order, if the group is the catalog
+
+	claimed *shipping.Reading // set from when this node wins the claim until it has founded the group
+}
+
+func (r *restorer) step(ctx context.Context) {
+	var err error
+	if r.claimed == nil && r.isStuck() {
+		err = r.look(ctx)
+	}
+	if r.claimed != nil {
+		err = r.found(ctx)
+	}
+	if err != nil && ctx.Err() == nil {
+		r.logger.Warn("a restore is held up", "group", r.group, "error", err)
+	}
+}
+
+func (r *restorer) isStuck() bool {
+	return !r.host.Reachable(r.group) || slices.ContainsFunc(r.host.Shipping(), func(status shipping.Status) bool {
+		return status.Fenced && status.Group == shipping.Group(r.group)
+	})
+}
+
+func (r *restorer) look(ctx context.Context) (err error) {
+	record, _ := r.restores.Read(ctx, r.group) // the status reports an outage
+	switch epoch := shipping.Epoch(record.GetEpoch()); {
+	case record.GetStage() == shipping.Stage_STAGE_ORDERED:
+		return r.considerOrder(ctx, record)
+	case record.GetStage() == shipping.Stage_STAGE_RUNNING && r.group != catalog.Group && epoch > r.catalog.View().EpochOf(r.group):
+		// The new group runs, so the nodes can turn to it and delete what is left of the old one.
+		_, err = r.catalog.RecordRestore(ctx, catalog.ClusterActor, catalog.ShardOf(r.group), epoch, false)
+	}
+	return err
+}
+
+// considerOrder claims an order or refuses it, once the other nodes have had their say.
+func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) error {
+	if record.Epoch != r.ordered {
+		if r.group == catalog.Group { // a node with an empty disk learns here who the other nodes are
+			replayed, err := r.restores.Catalog(ctx, record)
+			if err != nil {
+				return err
+			}
+			r.catalogVersion = r.catalog.Learn(replayed)
+		}
+		r.ordered, r.orderedAt = record.Epoch, time.Now()
+	}
+	if r.group != catalog.Group {
+		// A shard waits for the catalog, which may be being restored too, and then gives the node its lineage.
+		if r.host.Lineage() == 0 || !r.host.Reachable(catalog.Group) {
+			return nil
+		}
+		if _, err := r.catalog.ConfirmShipped(ctx); err != nil {
+			return err
+		}
+	}
+	view := r.catalog.View()
+	reports := r.gather(ctx, view)
+	if r.host.Err() != nil || time.Since(r.orderedAt) < r.waitBeforeClaim(view, reports) {
+		return r.host.Err()
+	}
+	refusal, err := r.findRefusal(ctx, view, reports)
+	switch files := restore.Files(ctx, r.vault); {
+	case err != nil:
+	case refusal != "":
+		err = shipping.Refuse(files, record, refusal+", so this vault is a copy or was rolled back, and restoring from it would give spent budget back", rand.Uint64())
+	default:
+		if record, err = shipping.Claim(files, record, rand.Uint64()); err == nil {
+			r.claimed = &record
+		}
+	}
+	if errors.Is(err, vault.ErrChanged) {
+		return nil // another node has answered the order
+	}
+	return err
+}
+
+func (r *restorer) waitBeforeClaim(view *catalog.View, reports []report) (wait time.Duration) {
+	for id := range view.Peers() {
+		// A node that has no lineage must first get any that a peer has, or it would start a rival one.
+		if said := reports[id-1]; said.Disk == 0 || r.host.Lineage() == 0 && said.Lineage != 0 {
+			wait = survivorWait
+		}
+	}
+	if !slices.Contains(view.Placement[r.group], r.transport.Self()) {
+		wait += strangerWait
+	}
+	return wait
+}
+
+// findRefusal names a node that has seen more of any group than the vault has now.
+func (r *restorer) findRefusal(ctx context.Context, view *catalog.View, reports []report) (string, error) {
+	if known := view.EpochOf(r.group); known != shipping.Epoch(r.ordered) && known.Restores() >= shipping.Epoch(r.ordered).Restores() {
+		return "the catalog knows of a later restore of " + catalog.GroupName(r.group), nil
+	}
+	serials := map[shipping.Group]uint64{} // as read after the reports were made
+	for i, said := range reports {
+		if r.group == catalog.Group && said.Node.CatalogVersion > r.catalogVersion {
+			return fmt.Sprintf("node %d has a later catalog", i+1), nil
+		}
+		for _, seen := range said.Shipping {
+			if seen.Serial <= serials[seen.Group] {
+				continue
+			}
+			record, err := r.restores.Read(ctx, replica.GroupID(seen.Group))
+			if serials[seen.Group] = record.GetSerial(); err != nil || seen.Serial > record.GetSerial() {
+				return fmt.Sprintf("node %d has seen a later record of %s", i+1, catalog.GroupName(replica.GroupID(seen.Group))), err
+			}
+		}
+	}
+	return "", nil
+}
+
+// found replays the claimed record on this node's disk. Only a failure to read the vault is tried again: after any
+// other the group may exist, and it must never be founded twice.
+func (r *restorer) found(ctx context.Context) error {
+	record := *r.claimed
+	r.claimed = nil
+	r.logger.Warn("restoring a group from the vault", "group", r.group, "entries", record.Head.Index)
+	return r.host.Found(replica.Restoration{
+		Group: r.group, Epoch: shipping.Epoch(record.Epoch), Index: record.Head.Index, Term: record.Head.Term,
+		Fill: func(store kv.Store, flush func()) error {
+			_, err := shipping.Replay(restore.Files(ctx, r.vault), record, store, r.newReplayer, flush)
+			if err != nil {
+				if now, _ := r.restores.Read(ctx, r.group); now.Record == nil || now.Epoch == record.Epoch {
+					r.claimed = &record
+				}
+			}
+			return err
+		},
+	})
+}
+
+func (r *restorer) newReplayer(store kv.Store) shipping.Machine {
+	if r.group == catalog.Group {
+		return catalog.NewReplayer(r.restores.Founding, store)
+	}
+	return r.machine(r.group, store).(shipping.Machine)
+}
+
+// checkFenced names the groups that the vault has fenced.
+func checkFenced(reports []report) (found problems) {
+	for _, said := range reports {
+		for _, status := range said.Shipping {
+			if status.Fenced {
+				found.add(replicas, `%s decides nothing, because %s: see "ration restore"`, catalog.GroupName(replica.GroupID(status.Group)), status.Fault)
+			}
+		}
+	}
+	return found
+}

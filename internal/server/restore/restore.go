@@ -1,0 +1,99 @@
+// Package restore is an operator's side of a restore. It needs only the vault, so it works while no node runs.
+// It leaves its order in the vault, where the nodes find it.
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/replica/core"
+	"ration/internal/kv"
+	"ration/internal/shipping"
+	"ration/internal/vault"
+)
+
+const (
+	// orderAttempts outlast a living leader that swaps the same record all the time.
+	orderAttempts = 200
+	awaitInterval = 200 * time.Millisecond
+)
+
+// Source is a cluster's vault.
+type Source struct {
+	Store    vault.Store
+	Founding *catalogpb.Entry
+}
+
+// Groups lists the catalog, and then every shard.
+func (s Source) Groups() []replica.GroupID {
+	groups := []replica.GroupID{catalog.Group}
+	for shard := range int(s.Founding.GetFound().Shards) {
+		groups = append(groups, catalog.ShardGroup(shard))
+	}
+	return groups
+}
+
+// Read fetches a group's record.
+func (s Source) Read(ctx context.Context, group replica.GroupID) (shipping.Reading, error) {
+	return shipping.Read(Files(ctx, s.Store), shipping.Group(group))
+}
+
+// Catalog replays the catalog of a record, in memory.
+func (s Source) Catalog(ctx context.Context, record shipping.Reading) (catalog.Replayer, error) {
+	return replay(Files(ctx, s.Store), record, func(store kv.Store) catalog.Replayer { return catalog.NewReplayer(s.Founding, store) })
+}
+
+func replay[M shipping.Machine](files shipping.Files, record shipping.Reading, open func(kv.Store) M) (machine M, err error) {
+	defer core.CatchFailure(func(cause error) { err = cause })
+	return shipping.Replay(files, record, kv.Memory{}, open, func() {})
+}
+
+// Order starts a new epoch of each group. From then on the old ones can ship nothing.
+func (s Source) Order(ctx context.Context, groups []replica.GroupID) error {
+	for _, group := range groups {
+		if err := s.order(ctx, group); err != nil {
+			return fmt.Errorf("ordering the restore of %s: %w", catalog.GroupName(group), err)
+		}
+	}
+	return nil
+}
+
+func (s Source) order(ctx context.Context, group replica.GroupID) error {
+	for range orderAttempts {
+		record, err := s.Read(ctx, group)
+		if err != nil || record.GetStage() == shipping.Stage_STAGE_ORDERED {
+			return err
+		}
+		if _, err = shipping.Order(Files(ctx, s.Store), record, rand.Uint64); !errors.Is(err, vault.ErrChanged) {
+			return err
+		}
+	}
+	return errors.New("its old leader is alive, and keeps changing the record: stop the old nodes, or take their access to the vault away")
+}
+
+// Await returns once the new leader of each group that was ordered has written to the vault.
+func (s Source) Await(ctx context.Context, groups []replica.GroupID) error {
+	for len(groups) > 0 {
+		record, err := s.Read(ctx, groups[0])
+		switch {
+		case record.GetStage() == shipping.Stage_STAGE_REFUSED:
+			return fmt.Errorf("the nodes refuse to restore %s: %s", catalog.GroupName(groups[0]), record.Refusal)
+		case record.Record != nil && record.Stage == shipping.Stage_STAGE_RUNNING:
+			groups = groups[1:]
+			continue
+		}
+		select {
+		case <-time.After(awaitInterval):
+		case <-ctx.Done():
+			return errors.Join(fmt.Errorf("the restore of %s is ordered, and no node has finished it: start the nodes, and read their logs. "+
+				"If a node stopped in the middle of it, repeat this command, which writes nothing more off", catalog.GroupName(groups[0])), err)
+		}
+	}
+	return nil
+}
