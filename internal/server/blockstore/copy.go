@@ -152,9 +152,6 @@ func (c *blockCopy) file() ([]byte, error) {
 
 // open returns the block. It keeps it in memory if there is room.
 func (c *blockCopy) open(dataset *catalog.Dataset, memory *memory) (*image, error) {
-	if !c.shelf.advanced.Load() { // a write each time would make the cores contend
-		c.shelf.advanced.Store(true)
-	}
 	if kept := c.kept(); kept != nil {
 		return kept, nil
 	}

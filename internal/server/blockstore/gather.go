@@ -157,8 +157,8 @@ func (g *gather) scanRemote(ctx context.Context, node transport.NodeID, keys []k
 	return result, errors.Join(ended, err)
 }
 
-// mostStuckCalls is how many nodes are given up for a block, if they are alive but never
-// answer, as with a disk that hangs. Each gets four times as long as the one before.
+// mostStuckCalls is how many nodes are given up for a block, if they are alive but make no
+// progress. The last is waited for, since its reply may only be slow to arrive.
 const mostStuckCalls = 2
 
 func (g *gather) call(
@@ -166,9 +166,9 @@ func (g *gather) call(
 ) (*blockstorepb.ScanReply, error) {
 	s, began, reply := g.store, time.Now(), new(blockstorepb.ScanReply)
 	if tries < min(mostStuckCalls, s.placementOf(s.catalog.View()).holders-1) {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, s.limits.stuck<<(2*tries))
-		defer cancel()
+		var end func()
+		ctx, end = s.whileAdvancing(ctx, node)
+		defer end()
 	}
 	s.peers.begin(node)
 	err := s.call(ctx, node, transport.Scan, request, reply)

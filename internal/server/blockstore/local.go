@@ -76,7 +76,7 @@ func (s *Store) scanHeld(ctx context.Context, dataset *catalog.Dataset, scan che
 	local.copies, local.skipped = s.shelf.find(keys)
 	pass := spread[*column.Partial]{
 		cores: s.admission.Cores, pieces: len(local.copies), typical: max(typicalBlock, scan.cost.Time(typicalRows)), mostTotals: 1,
-		newTotal: scan.NewPartial, rest: (*column.Partial).Settle, do: local.do,
+		newTotal: scan.NewPartial, rest: (*column.Partial).Settle, do: local.do, progress: &s.progress,
 	}
 	if len(local.copies) > 0 {
 		program, err := s.compile(ctx, scan)

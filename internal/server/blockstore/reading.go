@@ -108,7 +108,3 @@ func readInSteps(file io.Reader, data []byte, step func()) error {
 
 // DiskHangs reports whether a scan's read has stalled, and none has ended since.
 func (s *Store) DiskHangs() bool { return s.shelf.reader.hangs.Load() }
-
-// Advanced reports whether any scan has reached another block since the last call. A scan that waits
-// for another node counts too, since that call has a limit of its own.
-func (s *Store) Advanced() bool { return s.shelf.advanced.Swap(false) || s.peers.anyFlying() }

@@ -16,6 +16,9 @@ import (
 	"ration/internal/server/blockstore/blockstorepb"
 )
 
+// catalogPatience bounds a call's wait for the catalog, which a node whose disk hangs may never store.
+const catalogPatience = 5 * time.Second
+
 var errTooLarge = errors.New("the partial result is too large for one reply")
 
 // Scan returns the exact result of a scan over the blocks that are current in
@@ -68,7 +71,12 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(scan.UnmarshalBinary(request.Scan), s.catalog.Await(ctx, request.CatalogVersion)); err != nil {
+	if request.OnlyProgress {
+		return proto.Marshal(&blockstorepb.ScanReply{IdleMillis: s.progress.idle().Milliseconds()})
+	}
+	catchingUp, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	if err := errors.Join(scan.UnmarshalBinary(request.Scan), s.catalog.Await(catchingUp, request.CatalogVersion)); err != nil {
 		return nil, err
 	}
 	dataset := s.catalog.View().DatasetByID(request.Keys.GetDataset())

@@ -74,16 +74,12 @@ func TestScanGivesUpStuckCalls(t *testing.T) {
 	c.settle(0) // after a slow write, node 1 may hold a substitute's copy
 	d := c.awayFromNode1()
 	var stuck, released atomic.Int32
-	for _, node := range c.holders(d) {
-		store := c.stores[node]
-		store.transport.Serve(transport.Scan, func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
-			if stuck.Add(1) <= 2 {
-				<-ctx.Done()
-				released.Add(1)
-			}
-			return store.serveScan(ctx, from, payload)
-		})
-	}
+	c.delayScans(func(ctx context.Context) {
+		if stuck.Add(1) <= 2 {
+			<-ctx.Done()
+			released.Add(1)
+		}
+	}, func(*Store) {})
 	c.must(c.scan(1, c.dataset(), day.Range{First: d, Last: d}))
 	c.eventually("the stuck calls are cancelled", func() bool { return released.Load() == 2 })
 }

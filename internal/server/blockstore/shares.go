@@ -102,9 +102,10 @@ func (s *Store) scanShare(
 	}
 	counting := spread[*column.PatientCounter]{
 		cores: s.admission.Cores, pieces: column.PatientParts, mostTotals: mostCounters, newTotal: newCounter, jitter: countingJitter,
-		rest:    func(*column.PatientCounter) {},
-		typical: time.Duration(patientBytes/entryBytes) * entryTime / column.PatientParts,
-		do:      func(counter *column.PatientCounter, part int, _ func() bool) { counter.Count(part) },
+		progress: &s.progress,
+		rest:     func(*column.PatientCounter) {},
+		typical:  time.Duration(patientBytes/entryBytes) * entryTime / column.PatientParts,
+		do:       func(counter *column.PatientCounter, part int, _ func() bool) { counter.Count(part) },
 	}
 	counters, err := counting.run(ctx)
 	if err != nil {

@@ -29,8 +29,6 @@ type shelf struct {
 	view   func() *catalog.View
 	disk   vfs.FS // tells the free space
 	reader reader
-	// advanced is set whenever a block is opened: see Store.Advanced.
-	advanced atomic.Bool
 	// arrivingBytes counts the drafts' blocks that are being written.
 	arrivingBytes atomic.Int64
 	// changing is read-locked by writers of files and locked by their remover,

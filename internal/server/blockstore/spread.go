@@ -30,6 +30,7 @@ func about(limit time.Duration) time.Duration { return limit/2 + rand.N(limit) }
 // in their queue follows from how far the work has got, since that would show its speed with no delay added.
 type spread[Total any] struct {
 	cores      *admission.Cores
+	progress   *progress
 	pieces     int
 	typical    time.Duration // an estimate of a piece's time, which must not tell of the rows
 	jitter     time.Duration // see column.Scan
@@ -74,11 +75,13 @@ func (s *spread[Total]) run(ctx context.Context) ([]Total, error) {
 // runCore takes pieces until none is left, adds the delay, and ends the turn.
 func (s *spread[Total]) runCore(turn *admission.Turn, expected time.Duration) (total Total, worked time.Duration) {
 	defer turn.End()
+	defer s.progress.note()
 	start, slice := time.Now(), about(admission.Slice)
 	var err error
 	proceed := func() bool {
 		if took := time.Since(start); err == nil && took >= slice {
 			worked += took
+			s.progress.note()
 			// Work that has overrun its estimate is taken to need as much again.
 			err = turn.Yield((expected - worked).Abs())
 			start, slice = time.Now(), about(admission.Slice)

@@ -13,7 +13,8 @@ func TestEveryCoreEndsWithADelayThatGivesWayAndCanBeCancelled(t *testing.T) {
 	const count = 2
 	cores, rested := admission.NewCores(count), make(chan struct{}, count)
 	work := spread[int]{
-		cores: cores, pieces: count, typical: 10 * time.Hour, jitter: time.Hour, mostTotals: count,
+		progress: new(progress),
+		cores:    cores, pieces: count, typical: 10 * time.Hour, jitter: time.Hour, mostTotals: count,
 		newTotal: func() int { return 0 }, rest: func(int) { rested <- struct{}{} }, do: func(int, int, func() bool) {},
 	}
 	ctx, cancel := context.WithCancel(admission.For(t.Context(), 1))

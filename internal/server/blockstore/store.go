@@ -95,6 +95,7 @@ type Store struct {
 	memory    memory
 	admission *admission.Controller
 	peers     peers
+	progress  progress
 	isSpared  func(transport.NodeID) bool
 	placement atomic.Pointer[placement] // the last one computed
 

@@ -144,7 +144,7 @@ func (r *replica) tickLeadership() {
 		if l.isHot {
 			return // a hand-over would make thousands of jobs wait
 		}
-		seats = keepingUp(seats, r.node.slowness.speed().worst)
+		seats = unstrained(seats)
 	}
 	r.handOver(successor(r.id, seats, wanted, false))
 }

@@ -18,6 +18,8 @@ const (
 	// A delay is measured for each delayPeriod. The best of a leader's last delayPeriods is compared
 	// with the worst of a follower's, so one bad or good moment decides nothing.
 	delayPeriod, delayPeriods = time.Second, 3
+	// A period waits up to longestPeriod for a sync to count, or a disk that hangs would look idle.
+	longestPeriod = 2 * delayPeriod
 	// A node is much slower than another if its delay is over slowerFactor times the other's plus slowerMargin.
 	slowerFactor, slowerMargin = 2, 8 * time.Millisecond
 	// slowDelay makes a node count as slow without any comparison.
@@ -81,9 +83,12 @@ func (s *slowness) tick(now time.Time, writing bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.probation = max(s.probation-1, 0)
-	// A period lasts until it has a sync to count, or a very slow disk would look idle.
-	if now.Sub(s.periodStart).Abs() < delayPeriod || writing && s.syncs.count == 0 {
+	elapsed, awaitsFirstSync := now.Sub(s.periodStart).Abs(), writing && s.syncs.count == 0
+	if elapsed < delayPeriod || awaitsFirstSync && elapsed < longestPeriod {
 		return
+	}
+	if awaitsFirstSync {
+		s.syncs.add(longestPeriod)
 	}
 	copy(s.delays[1:], s.delays[:])
 	s.delays[0] = s.wakings.mean() + s.syncs.mean()
@@ -130,11 +135,6 @@ func quickerSuccessor(self uint64, delay time.Duration, seats []seat, wanted []N
 		return 0
 	}
 	return successor(self, quicker, wanted, true)
-}
-
-// keepingUp leaves out the members that are strained, or much slower than a leader with this delay.
-func keepingUp(seats []seat, delay time.Duration) []seat {
-	return slices.DeleteFunc(unstrained(seats), func(s seat) bool { return s.fitness.delay() > toleratedBeside(delay) })
 }
 
 func unstrained(seats []seat) []seat {

@@ -29,6 +29,7 @@ func TestALeaderHandsOverOnlyIfItIsMuchSlowerThanMostFollowers(t *testing.T) {
 		"it stops for 45 ms in every 50":   {20 * ms, 0, []fitness{well + 2, well + 3}, true},
 		"its syncs take 30 ms":             {0, 30 * ms, []fitness{well + 5, well + 5}, true},
 		"its syncs take 1.5 s":             {0, 1500 * ms, []fitness{well, well}, true},
+		"its sync never ends":              {0, time.Hour, []fitness{well, well}, true},
 		"every disk is slow":               {0, 80 * ms, []fitness{well + 50, well + 60}, false},
 		"every processor is overloaded":    {40 * ms, ms, []fitness{well + 25, well + 30}, false},
 		"one of four followers is quicker": {0, 30 * ms, []fitness{well, well + 30, well + 30, well + 30}, false},

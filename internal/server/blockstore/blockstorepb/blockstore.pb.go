@@ -195,12 +195,14 @@ func (x *Keys) GetStretches() []*Keys_Stretch {
 
 // ScanRequest asks a node to scan those of the blocks that it holds.
 type ScanRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Keys           *Keys                  `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
-	Scan           []byte                 `protobuf:"bytes,2,opt,name=scan,proto3" json:"scan,omitempty"`
-	CatalogVersion uint64                 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"` // one that has the blocks' loads
-	User           uint32                 `protobuf:"varint,4,opt,name=user,proto3" json:"user,omitempty"`                                           // whom the work counts against
-	PatientBytes   int64                  `protobuf:"varint,5,opt,name=patient_bytes,json=patientBytes,proto3" json:"patient_bytes,omitempty"`       // an estimate of the sets of patients in the reply
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In place of a scan: the caller asks only for idle_millis.
+	OnlyProgress   bool   `protobuf:"varint,85,opt,name=only_progress,json=onlyProgress,proto3" json:"only_progress,omitempty"`
+	Keys           *Keys  `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	Scan           []byte `protobuf:"bytes,2,opt,name=scan,proto3" json:"scan,omitempty"`
+	CatalogVersion uint64 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"` // one that has the blocks' loads
+	User           uint32 `protobuf:"varint,4,opt,name=user,proto3" json:"user,omitempty"`                                           // whom the work counts against
+	PatientBytes   int64  `protobuf:"varint,5,opt,name=patient_bytes,json=patientBytes,proto3" json:"patient_bytes,omitempty"`       // an estimate of the sets of patients in the reply
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
 	return file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ScanRequest) GetOnlyProgress() bool {
+	if x != nil {
+		return x.OnlyProgress
+	}
+	return false
 }
 
 func (x *ScanRequest) GetKeys() *Keys {
@@ -271,11 +280,13 @@ func (x *ScanRequest) GetPatientBytes() int64 {
 }
 
 type ScanReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outcome       ScanReply_Outcome      `protobuf:"varint,1,opt,name=outcome,proto3,enum=ration.blockstore.ScanReply_Outcome" json:"outcome,omitempty"`
-	Partial       []byte                 `protobuf:"bytes,2,opt,name=partial,proto3" json:"partial,omitempty"`
-	Skipped       *Keys                  `protobuf:"bytes,3,opt,name=skipped,proto3" json:"skipped,omitempty"`                                // the blocks that partial leaves out
-	WorkedMicros  int64                  `protobuf:"varint,4,opt,name=worked_micros,json=workedMicros,proto3" json:"worked_micros,omitempty"` // the rest of the call's time was spent waiting
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time since any scan on the node made progress.
+	IdleMillis    int64             `protobuf:"varint,85,opt,name=idle_millis,json=idleMillis,proto3" json:"idle_millis,omitempty"`
+	Outcome       ScanReply_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=ration.blockstore.ScanReply_Outcome" json:"outcome,omitempty"`
+	Partial       []byte            `protobuf:"bytes,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	Skipped       *Keys             `protobuf:"bytes,3,opt,name=skipped,proto3" json:"skipped,omitempty"`                                // the blocks that partial leaves out
+	WorkedMicros  int64             `protobuf:"varint,4,opt,name=worked_micros,json=workedMicros,proto3" json:"worked_micros,omitempty"` // the rest of the call's time was spent waiting
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +319,13 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
 	return file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ScanReply) GetIdleMillis() int64 {
+	if x != nil {
+		return x.IdleMillis
+	}
+	return 0
 }
 
 func (x *ScanReply) GetOutcome() ScanReply_Outcome {
@@ -633,14 +651,17 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\aStretch\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x06R\x04load\x12\x1b\n" +
 	"\tfirst_day\x18\x02 \x01(\x11R\bfirstDay\x12\x12\n" +
-	"\x04days\x18\x03 \x01(\rR\x04days\"\xb0\x01\n" +
-	"\vScanRequest\x12+\n" +
+	"\x04days\x18\x03 \x01(\rR\x04days\"\xd5\x01\n" +
+	"\vScanRequest\x12#\n" +
+	"\ronly_progress\x18U \x01(\bR\fonlyProgress\x12+\n" +
 	"\x04keys\x18\x01 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x12\n" +
 	"\x04scan\x18\x02 \x01(\fR\x04scan\x12'\n" +
 	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\rR\x04user\x12#\n" +
-	"\rpatient_bytes\x18\x05 \x01(\x03R\fpatientBytes\"\xea\x01\n" +
-	"\tScanReply\x12>\n" +
+	"\rpatient_bytes\x18\x05 \x01(\x03R\fpatientBytes\"\x8b\x02\n" +
+	"\tScanReply\x12\x1f\n" +
+	"\vidle_millis\x18U \x01(\x03R\n" +
+	"idleMillis\x12>\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2$.ration.blockstore.ScanReply.OutcomeR\aoutcome\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\fR\apartial\x121\n" +
 	"\askipped\x18\x03 \x01(\v2\x17.ration.blockstore.KeysR\askipped\x12#\n" +
