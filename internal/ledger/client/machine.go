@@ -14,12 +14,13 @@ import (
 	"ration/internal/ledger/client/relay"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/leader"
+	"ration/internal/shipping"
 )
 
 // Machine returns the state machine of one of this node's ledger replicas.
 func (c *Client) Machine(group core.GroupID, store kv.Store) core.Machine {
 	shard := catalog.ShardOf(group)
-	e := &environment{client: c, shard: shard, relay: c.relays.NewLeader(shard)}
+	e := &environment{client: c, shard: shard, epoch: shipping.EpochOf(store), relay: c.relays.NewLeader(shard)}
 	return machine{leader.NewMachine(shard, c.Shards(), store, e), e}
 }
 
@@ -70,6 +71,7 @@ func (m machine) Turn(now time.Time) []byte {
 type environment struct {
 	client *Client
 	shard  int
+	epoch  shipping.Epoch
 	relay  *relay.Leader
 	waking atomic.Bool // a timer for Wake is running
 }
@@ -84,8 +86,14 @@ func (e *environment) Route(shard int) (epoch uint64, reachable bool) {
 	return e.client.shards[shard].epoch.Load(), e.client.host.Reachable(shard)
 }
 
+// Catalog copies nothing from a view in which the shard has another epoch. So a group that
+// outlives its restart never learns of a day that its successor may charge.
 func (e *environment) Catalog(after uint64) *pb.Configure {
-	return changesAfter(e.client.host.View(), after)
+	view := e.client.host.View()
+	if view.Epoch(e.shard) != e.epoch {
+		return nil
+	}
+	return changesAfter(view, after)
 }
 
 func (e *environment) TokensEnd(user uint32, version uint64) int64 {
