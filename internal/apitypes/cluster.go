@@ -38,7 +38,7 @@ type NodeStatus struct {
 
 	Version        string    `json:"version,omitempty" doc:"Version of its binary."`
 	Release        uint32    `json:"release,omitempty" doc:"Numbers the commands and formats that its binary understands."`
-	Slow           bool      `json:"slow,omitempty" doc:"It is losing most of its time to pauses or to its disk."`
+	Slow           bool      `json:"slow,omitempty" doc:"It is losing much of its time to pauses or to its disk."`
 	Checking       bool      `json:"checking,omitempty" doc:"It has not yet read all of its ledger and answers since it started."`
 	Started        time.Time `json:"started,omitzero"`
 	NotReady       string    `json:"not_ready,omitempty" doc:"Why it does not serve clients."`

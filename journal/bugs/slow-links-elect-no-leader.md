@@ -4,8 +4,8 @@
 over five minutes, against promise 5. Nothing was charged or lost. Jobs ran at 0.1, 0.25 and 0.4 s each way, and not at 0.6 or 0.9.
 
 **Cause,** by reading. The timers in `internal/cluster/replica/core/election.go` are fixed, and shorter than that round trip: a follower stands after a second, and the pause between campaigns doubles only three times from 0.2 s.
-It is not known whether the campaigns fail or their winners step down.
+The winners stepped down, and on slower links the campaigns failed too.
 
-**Still open,** and no fix was tried.
+**Fix.** A new leader waits as long as its votes took: see [judging nodes](../judging-nodes.md#slow-links).
 
-**Test.** `test/known/cases/slow-links-elect-no-leader.py`.
+**Test.** `TestSlowLinksElectALeaderThatStays`.

@@ -181,10 +181,10 @@ func (s *session) scrub() {
 
 func (s *session) syncLog() {
 	for s.await(s.syncDue) {
-		began, mark := time.Now(), s.log.Mark()
+		watch, mark := startStopwatch(), s.log.Mark()
 		rotated, err := s.log.Sync()
 		if s.log.Mark() != mark { // or else there may have been nothing to write
-			s.node.NoteSync(time.Since(began))
+			s.node.NoteSync(watch.lostBeyond(0))
 		}
 		if err != nil {
 			s.Fail(err)

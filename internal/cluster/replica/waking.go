@@ -15,24 +15,36 @@ const longestNap = 100 * time.Millisecond
 // timeWakings sleeps again and again until ctx ends, and gives note the pause that each sleep met.
 func timeWakings(ctx context.Context, note func(late time.Duration)) {
 	for {
-		began, usedBefore, nap := time.Now(), processorTime(), 1+rand.N(longestNap)
+		watch, nap := startStopwatch(), 1+rand.N(longestNap)
 		select {
 		case <-time.After(nap):
+			note(watch.lostBeyond(nap))
 		case <-ctx.Done():
 			return
 		}
-		elapsed, cores := time.Since(began), min(runtime.GOMAXPROCS(0), runtime.NumCPU())
-		note(pauseIn(nap, elapsed, (processorTime()-usedBefore)/time.Duration(cores)))
 	}
 }
 
-// pauseIn returns how late a sleep ended, less the part that the process's own work explains.
+// stopwatch measures how long the process was held up by something other than its own work.
+type stopwatch struct {
+	began time.Time
+	used  time.Duration // of processor time by then
+}
+
+func startStopwatch() stopwatch { return stopwatch{time.Now(), processorTime()} }
+
+func (w stopwatch) lostBeyond(planned time.Duration) time.Duration {
+	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	return pauseIn(planned, time.Since(w.began), (processorTime()-w.used)/time.Duration(cores))
+}
+
+// pauseIn returns how late a wait ended, less the part that the process's own work explains.
 // A process that kept all its cores busy is late through load, which would follow a leader anywhere.
-func pauseIn(nap, elapsed, usedPerCore time.Duration) time.Duration {
-	if elapsed <= nap || elapsed <= usedPerCore {
+func pauseIn(planned, elapsed, usedPerCore time.Duration) time.Duration {
+	if elapsed <= planned || elapsed <= usedPerCore {
 		return 0
 	}
-	return time.Duration(float64(elapsed-nap) * float64(elapsed-usedPerCore) / float64(elapsed))
+	return time.Duration(float64(elapsed-planned) * float64(elapsed-usedPerCore) / float64(elapsed))
 }
 
 func processorTime() time.Duration {

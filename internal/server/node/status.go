@@ -57,7 +57,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 		Up: true, URL: n.config.URL, Version: Version(), Started: n.started.UTC().Truncate(time.Second),
 		CatalogVersion: n.catalog.View().Version, BlocksMissing: blocks.Missing,
 	}}
-	r.Rollbacks, r.Node.Slow, r.Node.Release = n.host.Rollbacks(), n.host.Slow(), uint32(catalog.ThisRelease)
+	r.Rollbacks, r.Node.Slow, r.Node.Release = n.host.Rollbacks(), n.host.Slow() || n.store.DiskHangs(), uint32(catalog.ThisRelease)
 	r.Node.Checking = r.Scrubbing || !n.answers.Scrubbed()
 	r.Scrubbing = r.Scrubbing && time.Since(n.started) < scrubWait
 	if certificate := n.certificate(); certificate != nil {
@@ -225,7 +225,7 @@ func checkNode(view *catalog.View, node catalog.Node, r report) (found problems)
 	case r.BlocksVersion < max(view.Arranged, newestLoad(view)):
 		found.add(blocks, "node %d has yet to check its blocks since the last load or change of nodes", node.ID)
 	case r.Node.Slow:
-		found.add(replicas, "node %d is slow: it is losing most of its time to pauses or to its disk", node.ID)
+		found.add(replicas, "node %d is slow: it is losing much of its time to pauses or to its disk", node.ID)
 	case r.Scrubbing:
 		found.add(replicas, "node %d is checking its ledger's files", node.ID)
 	}
