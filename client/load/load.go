@@ -331,6 +331,8 @@ func (l *loader) conclude(ctx context.Context, ticket apitypes.LoadTicket, commi
 	report.Changed, report.Removed = counts.Changed, counts.Removed
 	if l.options.Append {
 		report.Appended = &counts
+		report.Repeated = report.Kept - int64(counts.Added+counts.OverLimit)
+		report.Kept, report.Dropped = int64(counts.Added), report.Dropped+int64(counts.OverLimit)
 	}
 	if report.Groups, err = l.worstGroups(ctx); err != nil {
 		return nil, l.failed(ctx, err)
@@ -340,6 +342,11 @@ func (l *loader) conclude(ctx context.Context, ticket apitypes.LoadTicket, commi
 			return report, fmt.Errorf("the load would stop: %w", err)
 		}
 		return report, nil
+	}
+	if !ticket.CountsLosses {
+		if err := l.checkLosses(ctx, ticket); err != nil {
+			return nil, l.failed(ctx, err)
+		}
 	}
 	commit.Losses = l.losses(ticket)
 	report.LoadCommit, err = l.commit(ctx, ticket.ID, commit)

@@ -1,11 +1,13 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
 
 	"ration/internal/apitypes"
+	"ration/internal/day"
 	"ration/internal/trim"
 )
 
@@ -60,16 +62,27 @@ func (l *loader) losses(ticket apitypes.LoadTicket) apitypes.Losses {
 	return apitypes.Losses{Tallies: l.rows.Tallies(), MaxLoss: trim.Bound(l.options.MaxLossPercent)}
 }
 
-// checkLosses asks the cluster whether the load loses too much, and returns an *ExcessLoss if it does.
-func (l *loader) checkLosses(ctx context.Context, ticket apitypes.LoadTicket) error {
-	if !ticket.CountsLosses {
-		return nil
+// findExcess returns the worst loss beyond the bound, or nil. A cluster that is still being upgraded
+// keeps no counts, so there the file is judged by itself.
+func (l *loader) findExcess(ctx context.Context, ticket apitypes.LoadTicket) (*trim.Excess, error) {
+	if ticket.CountsLosses {
+		check, err := l.cluster.CheckLosses(ctx, l.dataset, ticket.ID, l.losses(ticket))
+		return check.Excess, err
 	}
-	check, err := l.cluster.CheckLosses(ctx, l.dataset, ticket.ID, l.losses(ticket))
-	if err != nil || check.Excess == nil {
+	var days []trim.LoadedDay
+	for i, tally := range l.rows.Tallies() {
+		days = append(days, trim.LoadedDay{Day: l.days.First + day.Day(i), Total: new(trim.Total{}.Add(tally))})
+	}
+	return cmp.Or(trim.Bound(l.options.MaxLossPercent), trim.Default).Check(days, l.days), nil
+}
+
+// checkLosses returns an *ExcessLoss if the load loses too much.
+func (l *loader) checkLosses(ctx context.Context, ticket apitypes.LoadTicket) error {
+	found, err := l.findExcess(ctx, ticket)
+	if err != nil || found == nil {
 		return err
 	}
-	excess := &ExcessLoss{Excess: *check.Excess}
+	excess := &ExcessLoss{Excess: *found}
 	if excess.Kind == trim.ClampedSum {
 		excess.ColumnName = ticket.Schema.Columns[ticket.Schema.NumericColumns()[excess.Column]].Name
 	}

@@ -106,11 +106,16 @@ var guesses = []guess{
 	{regexp.MustCompile(`^(sex|gender)$`), "type: category, values: [F, M, X]", 0},
 	{regexp.MustCompile(`^(length_of_stay|los)$`), "type: integer", 60},
 	{regexp.MustCompile(`_minutes$`), "type: integer", 600},
-	{regexp.MustCompile(`(^|_)(cost|charges?|amount|amt|paid)$`), money, 50000},
+	{regexp.MustCompile(`(^|_)(cost|charges?|amount|amt|paid)$`), decimalType, 50000},
 	{regexp.MustCompile(`^(is|has)_|_flag$|^readmitted$`), "type: boolean", 0},
+	{regexp.MustCompile(`(^|_)(value|valuenum|value_as_number|result|quantity|dose|supply|score|price|total)$`), decimalType, noUsualMax},
 }
 
-const money = "type: decimal"
+const (
+	decimalType = "type: decimal"
+	// noUsualMax marks a name that only suggests a measurement. Such a column is declared if the rows show numbers in it.
+	noUsualMax = 1
+)
 
 // A draft is a schema file in the making.
 type draft struct {
@@ -120,7 +125,7 @@ type draft struct {
 	idForm     string // the setting that the IDs need, if any
 	columns    []draftColumn
 	numbers    []string // the headings of the columns that are numbers
-	undecided  []string // lines of comment
+	undecided  []draftColumn
 	leftOut    []string // names
 	rows       sample   // nil if they could not be read
 }
@@ -154,7 +159,7 @@ func newDraft(name string, header []string) *draft {
 		case identifying.MatchString(name) && !strings.HasSuffix(name, "concept_id"):
 			d.leftOut = append(d.leftOut, name)
 		default:
-			d.undecided = append(d.undecided, fmt.Sprintf("  # %s: {type: category, values_file: %[1]s.txt, nullable: true%s}\n", name, source(name, heading)))
+			d.undecided = append(d.undecided, draftColumn{name: name, heading: heading})
 		}
 	}
 	return d
@@ -185,11 +190,19 @@ unit: {column: %s, rows_per_day: %d, days_per_year: %d%s}
 day: {column: %s, zone: UTC%s}
 columns:
 `, origin, d.name, role(d.unit, "patient_id")+d.idForm, limits.RowsPerDay, limits.DaysPerYear, burst, role(d.date, "visit_date"), format)
+	undecided := slices.Clone(d.undecided)
 	for _, c := range d.columns {
+		if c.guess.usualMax == noUsualMax && !d.rows.holdsNumbers(slices.Index(d.numbers, c.heading)) {
+			undecided = append(undecided, c)
+			continue
+		}
 		text = fmt.Appendf(text, "  %s: {%s%s, nullable: true%s}\n", c.name, c.guess.declaration, d.bounds(c), source(c.name, c.heading))
 	}
-	if len(d.undecided) > 0 {
-		text = fmt.Appendf(text, "\n  # To use one of these, uncomment it and declare its values, or its type and bounds.\n%s", strings.Join(d.undecided, ""))
+	if len(undecided) > 0 {
+		text = append(text, "\n  # To use one of these, uncomment it and declare its values, or its type and bounds.\n"...)
+	}
+	for _, c := range undecided {
+		text = fmt.Appendf(text, "  # %s: {type: category, values_file: %[1]s.txt, nullable: true%s}\n", c.name, source(c.name, c.heading))
 	}
 	if len(d.leftOut) > 0 {
 		text = fmt.Appendf(text, "\n  # Left out as identifiers, dates or free text: %s\n", strings.Join(d.leftOut, ", "))
@@ -207,7 +220,7 @@ func (d *draft) bounds(c draftColumn) string {
 	text := fmt.Sprintf(", min: %d, max: %d", least, most)
 	const widestInCents = 40_000_000 // a column has at most 4 billion values
 	switch {
-	case c.guess.declaration != money:
+	case c.guess.declaration != decimalType:
 		return text
 	case most-least < widestInCents:
 		return text + ", places: 2"

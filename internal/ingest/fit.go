@@ -107,6 +107,19 @@ func (p *sampledPatient) history() (days []patientDay) {
 	return days
 }
 
+// holdsNumbers reports whether a load would accept a column as one of numbers.
+func (s sample) holdsNumbers(column int) bool {
+	var values, unreadable int64
+	for _, patient := range s {
+		for _, value := range patient.values[column] {
+			if values++; math.IsNaN(value) {
+				unreadable++
+			}
+		}
+	}
+	return len(s) >= fewPatients && values > 0 && !isMuch(unreadable, values)
+}
+
 // fitBound returns how far from zero one bound of a column of numbers must be, given the usual distance.
 // The sign is +1 for the max, and -1 for the min.
 func (s sample) fitBound(column, usual int, sign float64) int {
@@ -120,6 +133,9 @@ func (s sample) fitBound(column, usual int, sign float64) int {
 		for _, patient := range s {
 			var clamped, cut, all float64
 			for _, value := range patient.values[column] {
+				if math.IsNaN(value) {
+					continue
+				}
 				if all += math.Abs(value); sign*value > float64(bound) {
 					clamped, cut = clamped+1, cut+sign*value-float64(bound)
 				}

@@ -52,3 +52,16 @@ func TestADraftKeepsOrdinaryData(t *testing.T) {
 		}
 	}
 }
+
+func TestAMeasurementIsDraftedOnlyIfItHoldsNumbers(t *testing.T) {
+	file := []byte("patient_id,date,value,result\n")
+	for patient := 1; patient <= 140; patient++ {
+		file = fmt.Appendf(file, "%d,2025-01-01,%[1]d.5,negative\n", patient)
+	}
+	text, err := Draft(t.Context(), write(t, string(file)), DraftOptions{})
+	for _, want := range []string{"\n  value: {type: decimal, min: 0, max: 200,", "\n  # result: {type: category"} {
+		if err != nil || !strings.Contains(string(text), want) {
+			t.Errorf("got %v, want %s in:\n%s", err, want, text)
+		}
+	}
+}

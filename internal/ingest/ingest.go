@@ -224,7 +224,8 @@ func (d *Days) withinLimits(rows column.Rows, lines []int64, of day.Day, limitsR
 	return kept, losses{over: [2]Finding{overRows, overDays}, crowded: crowded, limitsRows: limitsRows}
 }
 
-// Report says what became of the file's rows. It is complete when Tallies is.
+// Report says what became of the file's rows before any were merged with stored ones. It is
+// complete once Rows has been called for every day.
 func (d *Days) Report() Report {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -241,11 +242,7 @@ func (d *Days) Report() Report {
 			report.Kept -= over.Count
 		}
 	}
-	for _, losses := range d.limited {
-		report.Repeated += losses.repeated
-		report.Kept -= losses.repeated + int64(losses.droppedByMerge.Len())
-	}
-	report.Dropped = report.Rows - report.OtherDays - report.Repeated - report.Kept
+	report.Dropped = report.Rows - report.OtherDays - report.Kept
 	return report
 }
 

@@ -22,7 +22,7 @@ type sample map[uint64]*sampledPatient
 
 type sampledPatient struct {
 	days   []day.Day   // of each row
-	values [][]float64 // for each column of numbers, those that could be read
+	values [][]float64 // for each column of numbers, those that are not blank, with NaN for one that is no number
 }
 
 // mostSampledRows bounds a draft's memory, to some hundreds of megabytes.
@@ -110,6 +110,9 @@ var inHundredths = &field{column: &schema.Column{Places: 2}}
 // sampleNumber passes over -1, -9, 999 and the like. They may stand for no value, and bounds that took them in would hide that from a load.
 func sampleNumber(text []byte) (value float64, ok bool) {
 	hundredths, ok := new(numberReader).read(text, inHundredths, 1)
+	if !ok {
+		return math.NaN(), !isBlank(text)
+	}
 	value = float64(hundredths) / 100
-	return value, ok && value != -1 && value != -9 && !isNines(readFinely(text, 0, inHundredths.column), inHundredths.column)
+	return value, value != -1 && value != -9 && !isNines(readFinely(text, 0, inHundredths.column), inHundredths.column)
 }

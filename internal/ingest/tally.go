@@ -78,11 +78,6 @@ func (d *Days) Tallies() (tallies []trim.Tally) {
 		tally := losses.ifAllStored
 		tally.Repeated, tally.Dropped = losses.repeated, losses.over[0].Count+losses.over[1].Count+int64(losses.droppedByMerge.Len())
 		tally.Stored -= tally.Repeated + tally.Dropped
-		// The stored rows get their share of each sum, so that sending rows again dilutes no loss.
-		tally.Sums = nil
-		for _, sum := range losses.ifAllStored.Sums {
-			tally.Sums = append(tally.Sums, sum*(float32(tally.Stored)/float32(losses.ifAllStored.Stored)))
-		}
 		tallies = append(tallies, tally)
 	}
 	return tallies

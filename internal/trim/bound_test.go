@@ -77,3 +77,15 @@ func TestRowsThatComeAgainAreCountedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatsNeitherDiluteALossNorSwellIt(t *testing.T) {
+	resent := Tally{Repeated: 99_000, Dropped: 1000, Clamped: 5, Sums: []float32{1e6}, Cuts: []float32{1e3}, RowsHash: 1}
+	total := Total{Unmeasured: true}.Add(resent)
+	if excess := Default.Check([]LoadedDay{{0, &total}}, day.Range{}); excess != nil {
+		t.Errorf("a file that an earlier release loaded with a loss of 1%% is refused: %+v", excess)
+	}
+	total = total.Add(resent).Add(resent).Add(Tally{Stored: 1, Clamped: 1, Sums: []float32{10}, Cuts: []float32{3e4}})
+	if excess := Default.Check([]LoadedDay{{0, &total}}, day.Range{}); excess == nil || excess.Kind != ClampedSum {
+		t.Errorf("3%% of the sum is lost, and got %+v", excess)
+	}
+}

@@ -18,7 +18,7 @@ type Tally struct {
 	Repeated int64     `json:"repeated,omitempty" doc:"Appended rows that were already stored."`
 	Dropped  int64     `json:"dropped,omitempty" doc:"Rows beyond rows_per_day or days_per_year."`
 	Clamped  int64     `json:"clamped,omitempty" doc:"Rows with a value that was out of bounds."`
-	Sums     []float32 `json:"sums,omitempty" doc:"For each column of numbers, the sum of the stored values, without their signs."`
+	Sums     []float32 `json:"sums,omitempty" doc:"For each column of numbers, the sum over all of these rows, without signs."`
 	Cuts     []float32 `json:"cuts,omitempty" doc:"For each column of numbers, how far clamping moved its values in all."`
 	RowsHash uint64    `json:"rows_hash,omitempty" doc:"Tells these rows if they are sent again. With 0 they always count as new."`
 }
@@ -65,14 +65,19 @@ func (t Total) Add(file Tally) Total {
 		t.cuts = pairwise(t.cuts, file.Cuts, func(a, b float32) float32 { return max(a, b) })
 	} else {
 		t.dropped, t.clamped = t.dropped+file.Dropped, t.clamped+file.Clamped
-		t.cuts = pairwise(t.cuts, file.Cuts, plus)
+		t.cuts = pairwise(t.cuts, file.Cuts, func(a, b float32) float32 { return a + b })
 	}
-	t.stored, t.sums = t.stored+file.Stored, pairwise(t.sums, file.Sums, plus)
+	// Only rows that the total lacks add to it, so that sending rows again dilutes no loss.
+	// On an unmeasured day, the repeats can show stored rows that were never counted.
+	if added := file.Stored + max(0, file.Repeated-t.stored); added > 0 {
+		share := float32(added) / float32(file.Stored+file.Repeated+file.Dropped)
+		t.stored += added
+		// The conversion rounds the product, so every processor gets the same bits.
+		t.sums = pairwise(t.sums, file.Sums, func(a, b float32) float32 { return a + float32(share*b) })
+	}
 	t.counted = &countedRows{file.RowsHash, t.counted}
 	return t
 }
-
-func plus(a, b float32) float32 { return a + b }
 
 // pairwise combines two lists into a new one. The shorter list counts as padded with zeros.
 func pairwise(a, b []float32, combine func(a, b float32) float32) []float32 {

@@ -17,6 +17,8 @@ const (
 	uploadTimeout = 30 * time.Minute
 	// maxKeptRequestBytes has room for a filter, at two bytes a patient and in base 64.
 	maxKeptRequestBytes = 3 * apitypes.MaxFilterPatients
+	// maxLossesBytes has room for the tallies of 20 years of days with 256 columns of numbers.
+	maxLossesBytes = 32 << 20
 )
 
 // Store is what loading needs of the block store.
@@ -113,7 +115,7 @@ func (s *Server) addLoadRoutes() {
 
 	handleJSON(s, route{
 		name: "checkLosses", method: http.MethodPost, path: "/v1/datasets/{name}/loads/{id}/losses", roles: catalog.Steward,
-		summary: "Say whether a commit with these losses would be refused for them. Nothing changes.", wait: bulkWait,
+		summary: "Say whether a commit with these losses would be refused for them. Nothing changes.", wait: bulkWait, largestBody: maxLossesBytes,
 	}, func(c *call, losses apitypes.Losses) (apitypes.LossCheck, error) {
 		dataset, err := s.dataset(c)
 		if err != nil {
@@ -124,7 +126,8 @@ func (s *Server) addLoadRoutes() {
 
 	handleJSON(s, route{
 		name: "commitLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads/{id}/commit", roles: catalog.Steward, bodyIsOptional: true,
-		summary: "Publish all of a load's days at once, unless a patient would pass days_per_year or a year would lose too much. Safe to repeat.", wait: bulkWait, timeout: uploadTimeout,
+		largestBody: maxLossesBytes,
+		summary:     "Publish all of a load's days at once, unless a patient would pass days_per_year or a year would lose too much. Safe to repeat.", wait: bulkWait, timeout: uploadTimeout,
 	}, func(c *call, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
 		defer steps.begin(c)()
 		dataset, err := s.dataset(c)

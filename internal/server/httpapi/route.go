@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"reflect"
 	"strings"
@@ -27,6 +28,8 @@ type route struct {
 	wait time.Duration
 	// timeout replaces admission.WorkTimeout, if it is not zero.
 	timeout time.Duration
+	// largestBody replaces maxBodyBytes, if it is not zero.
+	largestBody int64
 	// bodyIsOptional takes no body for an empty object.
 	bodyIsOptional bool
 	// changesTokens lets a request finish although it revokes its own token.
@@ -84,7 +87,7 @@ func handleJSON[In, Out any](s *Server, r route, handler func(*call, In) (Out, e
 	s.add(r, func(c *call) error {
 		var in In
 		if takesBody && (!r.bodyIsOptional || c.request.ContentLength != 0) {
-			if err := c.decode(&in, maxBodyBytes); err != nil {
+			if err := c.decode(&in, cmp.Or(r.largestBody, maxBodyBytes)); err != nil {
 				return err
 			}
 		}

@@ -146,3 +146,11 @@ func TestAMistypedYearCreatesNoDays(t *testing.T) {
 	c.options.AllowEmptyDays, c.options.DryRun = true, true
 	c.equal(c.loaded(c.loadRange(t.Context(), days, false, rows...)).EmptyDays, 365)
 }
+
+func TestResumingALoadDoesNotPassTheBound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.loseCommit(false, true, threeEach(first, 300)...)
+	c.equal(excessOf(c.loadDay(first, true, threeEach(first, 300))), "dropped_rows 300 of 900")
+	c.equal(len(c.dataset().Loads), 0)
+}
