@@ -7,24 +7,7 @@ region or diagnosis, and tell nothing of any other row. Charging only the values
 
 ## The argument
 
-[The privacy argument](../docs/privacy.md#one-job) shows that a patient with *j* kept days in a job's range loses at most *j* times its price *p*. Slices need the same for rows. Let *m* be
-`rows_per_day`, and call a row *matching* if its value is in the job's slice.
-
-**A patient with *k* matching rows loses at most *k*·*p*/*m* to the job's noise.** The scan applies the slice as a filter, so no other row adds to anything. One row moves a measure by at most Δ/*m*.
-
-- Sort the matching rows into classes by their group under the date's key. A class has *c* ≤ *n*·*m* rows, and shares no cell with another.
-- Under Gaussian noise it loses at most (*c*·Δ/(*m*σ))²/2 ≤ (*c*/*m*)·*n*·(Δ/σ)²/2, which is *c*·*p*/*m*.
-- Under Laplace noise it loses at most *f*(*c*·Δ/(*mb*)) ≤ (*c*/(*nm*))·*f*(*n*·Δ/*b*), since *f*(ε)/ε rises. That is *c*·*p*/*m* again.
-- One row can move a distinct count by a whole patient. So a sliced distinct count is priced as if a day touched *m* cells, even if it has fewer groups.
-
-**A day's rows lose at most the day's spend.** A row has one value of each column. So the prices of all jobs that it matches come to at most the base plus, for each column, that value's counter. It loses 1/*m* of
-that, and a day has at most *m* rows. Time depends on rows that do not match, so its price is always on the base.
-
-**Loads.** Think of a patient's day as *m* places. An append fills empty places and changes no full one, so a place has one value of each column for as long as there are only appends. Any other load may
-give a place a new value, which then matches other jobs. So such a load *folds* its days: jobs before and after it share no counter, and the spend is the sum over those *generations*.
-Whether a load folds follows from its command, never from its rows.
-
-The sum of a patient's losses is at most the sum of their days' spend on every path of adaptive choices, so the individual Rényi filter (Feldman and Zrnic 2021) applies as before.
+It was written before the code, and is now in [the manual](../docs/privacy.md#slices).
 
 ## Holds that race with folds
 
@@ -55,3 +38,12 @@ A book has three sets of counters: in use, spent, and each analyst's. I first ho
 holds' costs, and spend must never seem to fall.
 
 An analyst's own counters only serve their limit and their share. They are folded after claims with 2,048 ranges, which bounds their memory and can only overstate what the analyst spends later.
+
+## Choosing a job's slice
+
+- The slice is read from the very filters that the scan runs, `FILTER` clauses included. Of several columns the narrowest wins, as a part of its declared values.
+- A job that costs under a millionth of a day's cap has none. Under a huge cap, counters would slow the ledger and save nothing.
+- A count of patients with fewer groups than `rows_per_day` gets dearer on a slice. It takes one only if that is at least four times narrower than it is dearer.
+
+The test of exact losses (`internal/query/slice_test.go`) first drew each row of a history at random, and caught neither a missing fold nor a late one in 15,000 histories. Those errors show only
+when a day's rows are all alike before the load and all alike after it. Half of the histories are now like that, and all seven planted errors are caught.

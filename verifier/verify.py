@@ -21,7 +21,8 @@ import re
 import sqlite3
 import struct
 import sys
-from collections import Counter, deque
+from bisect import bisect_right
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Iterator
 from contextlib import closing
 from dataclasses import dataclass, field
@@ -29,7 +30,7 @@ from datetime import date, timedelta
 from decimal import Decimal, getcontext
 from fractions import Fraction
 from functools import cache, lru_cache
-from itertools import groupby
+from itertools import accumulate, groupby, pairwise
 from multiprocessing.pool import AsyncResult
 from operator import index, itemgetter
 from typing import IO, Any, NamedTuple
@@ -39,6 +40,7 @@ UNITS = 10**12  # in one rho
 RUN_DAYS = 28
 MARK_BYTES = 16
 YEAR_DAYS = 365
+MOST_RANGES = 64  # of a slice
 EPOCH = date(1970, 1, 1)
 UNUSABLE = (ValueError, KeyError, TypeError, AttributeError, ArithmeticError, RecursionError, struct.error)
 OR_LATER = "Either the ledger lost it, or the answer came after the export began: export again to tell"
@@ -246,20 +248,105 @@ class Cap(NamedTuple):
         return {"epsilon": max(0, at(self.order or 1 + math.exp(low))) if spent else 0, "delta": delta}
 
 
-class Totals:
-    """Sums of costs by day, kept as the steps from each day to the next."""
+class Sliced(NamedTuple):
+    """The part of a job's cost that is charged on some values of one column, and not on every row."""
+
+    cost: int
+    version: int  # of the catalog
+    column: int
+    ends: tuple[int, ...]  # the first and the last value of each range
+
+    def chained(self, on_base: bool) -> bytes:
+        """Return what a log's hash chain covers of it."""
+        numbers, following, encoded = [self.column], 0, bytearray()
+        for first, last in zip(self.ends[::2], self.ends[1::2], strict=True):
+            numbers += first - following, last - first
+            following = last + 1
+        for number in numbers:
+            while number > 127:
+                encoded.append(128 + number % 128)
+                number //= 128
+            encoded.append(number)
+        return struct.pack(">qQ?H", self.cost, self.version, on_base, len(encoded)) + encoded
+
+
+def read_slice(shown: Json, version: int, whole_cost: int) -> Sliced:
+    ends = tuple(index(end) for first, last in shown["values"] for end in (first, last))
+    sliced = Sliced(to_units(shown["cost"]), index(version), index(shown["column"]), ends)
+    steps = list(pairwise((-2, *ends, 2**32 + 1)))
+    if not (
+        0 < len(ends) <= 2 * MOST_RANGES
+        and all(first - last > 1 for last, first in steps[::2])
+        and all(first <= last for first, last in steps[1::2])
+        and 0 < sliced.column < 2**32
+        and 0 < sliced.cost < min(whole_cost, 10**6 * UNITS)
+    ):
+        raise ValueError("its slice is malformed, or leaves none of the cost on the base")
+    return sliced
+
+
+class Folds:
+    """The changes that may have given stored rows other values. No counter outlasts its day's next fold."""
 
     def __init__(self) -> None:
-        self.steps: Counter[int] = Counter()
+        self.by_day: defaultdict[int, list[int]] = defaultdict(list)  # their versions
+        self.around = lru_cache(4096)(self.find_around)
 
-    def add(self, days: range, cost: int) -> None:
-        self.steps[days.start] += cost
-        self.steps[days.stop] -= cost
+    def add(self, version: int, days: range) -> None:
+        for day in days:
+            self.by_day[day].append(version)
+
+    def find_around(self, days: range, version: int) -> tuple[int, list[tuple[int, range]]]:
+        """Return the newest fold of any of the days up to a version, and the days by their next fold."""
+        newest, following = 0, {}
+        for day in days:
+            versions = self.by_day.get(day, [])
+            at = bisect_right(versions, version)
+            newest = max(newest, versions[at - 1] if at else 0)
+            following[day] = versions[at] if at < len(versions) else 0
+        groups = ((fold, list(group)) for fold, group in groupby(days, following.__getitem__))
+        return newest, [(fold, range(group[0], group[-1] + 1)) for fold, group in groups]
+
+
+class Totals:
+    """Spend by day. The base is kept as the steps from each day to the next.
+
+    A column's counters are kept as steps in both directions: from day to day, and from value to value.
+    """
+
+    def __init__(self, folds: Folds) -> None:
+        self.folds = folds
+        self.steps: Counter[int] = Counter()
+        # By the fold that ends them and their column, then by day, then by value.
+        self.counters: defaultdict[tuple[int, int], defaultdict[int, Counter[int]]]
+        self.counters = defaultdict(lambda: defaultdict(Counter))
+
+    def add(self, days: range, cost: int, sliced: Sliced | None = None) -> None:
+        base = cost - sliced.cost if sliced else cost
+        self.steps[days.start] += base
+        self.steps[days.stop] -= base
+        if not sliced:
+            return
+        for fold, part in self.folds.around(days, sliced.version)[1]:
+            for day, amount in (part.start, sliced.cost), (part.stop, -sliced.cost):
+                steps = self.counters[fold, sliced.column][day]
+                for first, last in zip(sliced.ends[::2], sliced.ends[1::2], strict=True):
+                    steps[first] += amount
+                    steps[last + 1] -= amount
 
     def by_day(self) -> Counter[int]:
+        steps = self.steps.copy()
+        for column in self.counters.values():
+            values: Counter[int] = Counter()
+            largest = 0
+            for day in sorted(column):
+                values.update(column[day])
+                steps[day] -= largest
+                largest = max(accumulate(map(values.__getitem__, sorted(values))))
+                steps[day] += largest
         sums: Counter[int] = Counter()
-        for day in range(min(self.steps, default=0), max(self.steps, default=0)):
-            sums[day] = sums[day - 1] + self.steps[day]
+        for day in range(min(steps, default=0), max(steps, default=0)):
+            sums[day] = sums[day - 1] + steps[day]
         return +sums
 
 
@@ -316,9 +403,20 @@ class Terms(NamedTuple):
     first: int
     last: int
     cost: int
+    sliced: Sliced | None = None  # its version is that of the newest fold of any of the days
 
     def __str__(self) -> str:
-        return f"{to_rho(self.cost)} on {to_date(self.first)} to {to_date(self.last)}"
+        text = f"{to_rho(self.cost)} on {to_date(self.first)} to {to_date(self.last)}"
+        return f"{text}, {self.sliced}" if self.sliced else text
+
+    @property
+    def spend(self) -> tuple[range, int, Sliced | None]:
+        """Return the arguments of Totals.add."""
+        return range(self.first, self.last + 1), self.cost, self.sliced
+
+    def pack(self) -> bytes:
+        numbers = (*self.sliced[:3], *self.sliced.ends) if self.sliced else ()
+        return TERMS.pack(*self[:3]) + struct.pack(f">{len(numbers)}Q", *numbers)
 
 
 # These travel through the tables as bytes, which is faster than a column for each field.
@@ -330,7 +428,11 @@ PAYMENT, EARLIER_PAYMENT = 0, -1
 
 
 def read_terms(packed: bytes) -> Terms:
-    return Terms(*TERMS.unpack(packed))
+    first, last, cost = TERMS.unpack_from(packed)
+    if len(packed) == TERMS.size:
+        return Terms(first, last, cost)
+    part, version, column, *ends = (number for (number,) in struct.iter_unpack(">Q", packed[TERMS.size :]))
+    return Terms(first, last, cost, Sliced(part, version, column, tuple(ends)))
 
 
 def job_key(analyst: int, job_id: str, home: int) -> bytes:
@@ -354,9 +456,9 @@ class Shard:
     number: int
     head: Mark
     settled: int
+    spent: Totals
+    used: Totals  # held or spent
     at: Mark = field(default_factory=Mark)
-    spent: Totals = field(default_factory=Totals)
-    held: Totals = field(default_factory=Totals)
     blocks: dict[int, tuple[int, int]] = field(default_factory=dict)  # spent and held
 
 
@@ -383,14 +485,17 @@ class Ledger:
         self.parts = Table(width=11)
         # This and by_seal get every payment, and then every receipt.
         self.by_job = Table(width=7)
-        self.committed = Totals()
-        self.lost = Totals()  # the part of committed that only other evidence shows
+        folds = self.folds = Folds()
+        self.committed = Totals(folds)
+        self.logged = Totals(folds)  # committed, without what only other evidence shows
         self.job_count = self.lost_count = self.unseen_home_count = 0
         # Days whose charges the export admits that it lacks. They count as spent to the cap.
         self.unseen: set[int] = set()
         self.absent: list[int] = []
         # Of the jobs whose home is absent: what the answers cost, and what the other shards show.
-        self.unseen_released, self.unseen_shown, self.unseen_charged = Totals(), Totals(), Totals()
+        self.unseen_released, self.unseen_shown = Totals(folds), Totals(folds)
+        # What those answers alone have spent, and their costs on the base that no other shard has charged.
+        self.unseen_signed, self.unseen_uncharged = Totals(folds), Totals(folds)
         self.datasets: set[str] = set()
 
     def fail(self, code: str, message: str) -> None:
@@ -413,10 +518,10 @@ class Ledger:
                 elif kind == "absent" and self.unit and line["shard"] == len(self.shards) < self.shard_count:
                     self.absent.append(len(self.shards))
                     self.hide_days(len(self.shards))
-                    self.shards.append(Shard(len(self.shards), Mark(), 0))
+                    self.open_shard(Mark(), 0)
                 elif kind == "shard" and self.unit and line["shard"] == len(self.shards) < self.shard_count:
                     head = Mark(int(line["charges"]), bytes.fromhex(line["chain"]))
-                    self.shards.append(Shard(len(self.shards), head, int(line["settled"])))
+                    self.open_shard(head, int(line["settled"]))
                 elif kind in ("charge", "hold") and self.is_within_shard():
                     self.part(self.shards[-1], line, kind == "charge")
                 elif kind == "block" and self.is_within_shard():
@@ -431,6 +536,14 @@ class Ledger:
             digest.update(text)
         if not self.ended:
             self.fail("incomplete", "the export has no end line, so it was cut short: export again")
+
+    def open_shard(self, head: Mark, settled: int) -> None:
+        self.shards.append(Shard(len(self.shards), head, settled, Totals(self.folds), Totals(self.folds)))
+
+    def terms_of(self, days: range, cost: int, sliced: Sliced | None) -> Terms:
+        if sliced:
+            sliced = sliced._replace(version=self.folds.around(days, sliced.version)[0])
+        return Terms(days[0], days[-1], cost, sliced)
 
     def is_within_shard(self) -> bool:
         return bool(self.shards) and self.shards[-1].number not in self.absent
@@ -447,7 +560,7 @@ class Ledger:
         decode_point(self.key)
         self.keys = {0: self.key}  # by the catalog version from which each is in force
         self.newest_key = self.key
-        if header["format"] not in (1, 2, 3) or self.shard_count < 1:
+        if header["format"] not in (1, 2, 3, 4) or self.shard_count < 1:
             raise ValueError("its format is unknown: use a newer verifier")
         was = self.earlier
         if was and (was.key, was.dataset, was.shard_count) != (self.key, self.dataset, self.shard_count):
@@ -467,6 +580,8 @@ class Ledger:
         kind, ours = change["kind"], change.get("dataset") == self.dataset
         if kind == "create_dataset":
             self.datasets.add(change["dataset"])
+        if change.get("folds_all"):
+            self.folds.add(change["version"], self.loaded)
         if kind in ("found", "add_user"):
             if change["user"] in self.user_numbers:
                 raise ValueError("it adds a user a second time")
@@ -478,6 +593,8 @@ class Ledger:
             self.create(change["schema"]["cap"], change["schema"]["unit"])
         elif ours and kind in ("load", "append"):
             days = self.loads[change["version"]] = to_days(change)
+            if kind == "load":
+                self.folds.add(change["version"], days)
             before = self.loaded or days
             self.loaded = range(min(before.start, days.start), max(before.stop, days.stop))
 
@@ -523,11 +640,14 @@ class Ledger:
         job_id, answer = line["job"] if seal else "", bytes.fromhex(line.get("mark", ""))
         if "mark" in line and len(answer) != MARK_BYTES:
             raise ValueError("its mark has the wrong length")
+        sliced = read_slice(line["slice"], line["version"], cost) if line.get("slice") is not None else None
+        on_base = charged and line.get("on_base") is True
         if charged:
-            entry = struct.pack(">QIiiqIQQ", line["millis"], analyst, days[0], days[-1], cost, *attempt)
+            flagged = home + 2**31 if sliced else home, *attempt[1:]
+            entry = struct.pack(">QIiiqIQQ", line["millis"], analyst, days[0], days[-1], cost, *flagged)
             for text in seal, job_id.encode():
                 entry += bytes([len(text)]) + text
-            shard.at = shard.at.after(entry)
+            shard.at = shard.at.after(entry + sliced.chained(on_base) if sliced else entry)
             if self.earlier:
                 self.check_extends(shard.at, self.earlier.shards[shard.number].head, f"shard {shard.number}")
 
@@ -544,9 +664,11 @@ class Ledger:
         ):
             self.fail("bad_charge", f"shard {shard.number} cannot have {line}")
             return
-        (shard.spent if charged else shard.held).add(days, cost)
+        job = self.terms_of(days, cost, sliced)
+        for totals in (shard.used, shard.spent) if charged else (shard.used,):
+            totals.add(days, cost, None if on_base else job.sliced)
 
-        terms = TERMS.pack(days[0], days[-1], cost)
+        terms = job.pack()
         payment = NO_PAYMENT
         if seal:
             payment = job_key(analyst, job_id, home), seal, shard.at.length, shard.at.chain, answer
@@ -554,15 +676,24 @@ class Ledger:
             settled = charged and shard.at.length <= shard.settled
             self.parts.add(ATTEMPT.pack(*attempt), shard.number, analyst, terms, charged, settled, *payment)
         else:
-            self.commit(days, cost)
+            self.commit(job)
             self.pay(terms, True, *payment)
 
     def width_of(self, days: range) -> int:
         return min(self.shard_count, days[-1] // RUN_DAYS - days[0] // RUN_DAYS + 1)
 
-    def commit(self, days: range, cost: int) -> None:
-        self.committed.add(days, cost)
+    def commit(self, job: Terms) -> None:
+        self.count(*job.spend)
         self.job_count += 1
+
+    def count(self, days: range, cost: int, sliced: Sliced | None = None) -> None:
+        """Count spend that the ledger is not known to have lost."""
+        for totals in self.committed, self.logged:
+            totals.add(days, cost, sliced)
+
+    def spent_and_lost(self) -> tuple[Counter[int], Counter[int]]:
+        spent = self.committed.by_day()
+        return spent, spent - self.logged.by_day()
 
     def pay(
         self, terms: bytes, is_whole: bool, job: bytes, seal: bytes, place: int, chain: bytes, answer: bytes
@@ -588,15 +719,15 @@ class Ledger:
             any_charged, any_settled = any_charged or charged, any_settled or settled
         if job is None:
             return
-        first, last, cost = TERMS.unpack(job[1])
-        days = range(first, last + 1)
+        agreed = read_terms(job[1])
+        (days, cost, sliced), last = agreed.spend, agreed.last
         if last in self.unseen:
             self.unseen_shown.add(days, cost)
         if not any_charged:
             return
-        self.commit(days, cost)
+        self.commit(agreed)
         if last in self.unseen:
-            self.unseen_charged.add(days, cost)
+            self.unseen_uncharged.add(days, (sliced.cost if sliced else 0) - cost)
         is_whole = payment is not None and count >= self.width_of(days)
         if not is_whole:
             unseen = self.unseen_shards(days)
@@ -641,27 +772,31 @@ class Ledger:
 
     def count_unseen(self, signed: Terms) -> None:
         """Count a release whose home is absent. If all its shards are, nothing else has counted it."""
-        days = range(signed.first, signed.last + 1)
-        is_hidden = len(self.unseen_shards(days)) == self.width_of(days)
-        (self.committed if is_hidden else self.unseen_released).add(days, signed.cost)
+        days, cost, sliced = signed.spend
+        self.unseen_signed.add(days, cost, sliced)
+        if len(self.unseen_shards(days)) == self.width_of(days):
+            self.count(days, cost, sliced)
+        else:
+            self.unseen_released.add(days, cost)
+            self.unseen_uncharged.add(days, cost - (sliced.cost if sliced else 0))
 
     def check_unseen_homes(self) -> None:
         """Require the shards that are shown to have paid, day by day, for the answers of absent homes."""
         released = self.unseen_released.by_day()
-        for day, uncounted in (released - self.unseen_charged.by_day()).items():
+        beyond = self.unseen_signed.by_day() - self.committed.by_day() if released else Counter()
+        for day, uncounted in (self.unseen_uncharged.by_day() | beyond).items():
             if day in self.unseen:
-                self.committed.add(range(day, day + 1), uncounted)
+                self.count(range(day, day + 1), uncounted)
         for day, missing in (released - self.unseen_shown.by_day()).items():
             if day not in self.unseen:
                 lacking = f"{to_date(day)} lacks {to_rho(missing)} of what the answers of absent shards cost"
                 self.fail("missing_charge", f"{lacking}. {OR_LATER}")
-                for totals in self.committed, self.lost:
-                    totals.add(range(day, day + 1), missing)
+                self.committed.add(range(day, day + 1), missing)
 
     def check_spend(self) -> None:
         """Hold each day to its cap. What the ledger lost was still released, so it counts."""
-        lost = self.lost.by_day()
-        for day, spent in self.committed.by_day().items():
+        spend, lost = self.spent_and_lost()
+        for day, spent in spend.items():
             if spent > self.cap.day_units:
                 over = f"the jobs on {to_date(day)} cost {to_rho(spent)}, over its cap"
                 lacking = f". The ledger lacks {to_rho(lost[day])} of that" if lost[day] else ""
@@ -673,10 +808,11 @@ class Ledger:
             self.fail("broken_chain", f"the charges listed for {name} are not those of its hash chain")
         if self.earlier:
             self.check_extends(shard.at, self.earlier.shards[shard.number].head, name, at_end=True)
-        spent, held = shard.spent.by_day(), shard.held.by_day()
+        spent = shard.spent.by_day()
+        held = shard.used.by_day() - spent
         for day in sorted({*spent, *held, *shard.blocks}):
             if self.shard_of(day) == shard.number and shard.blocks.get(day) != (spent[day], held[day]):
-                self.fail("wrong_total", f"the balance of {to_date(day)} is not the sum of its charges")
+                self.fail("wrong_total", f"the balance of {to_date(day)} is not what its charges come to")
 
 
 # The answers.
@@ -703,6 +839,7 @@ class Receipt(NamedTuple):
     charge: tuple[int, Mark] | None  # the home, and its log just after the charge
     price: int  # of its noise
     alone: bool  # it came with no answer
+    sliced: Sliced | None
 
 
 # The keys that signed last are tried first, as their tables are still cached.
@@ -736,7 +873,7 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
             return "not_answers"
         if signed is None and reply.get("id") == "dry-run" and reply["charged"] == 0:
             return "not_answers"
-        if signed is None or signed["format"] not in (1, 2, 3):
+        if signed is None or signed["format"] not in (1, 2, 3, 4):
             raise ValueError("it is an answer without a receipt of a known format")
         signature = base64.b64decode(signed.pop("signature"), validate=True)
         problem = check_signer(keys, signed, signature)
@@ -766,7 +903,7 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
         sealed = release
         if signed["format"] == 2:
             sealed = {name: release[name] for name in ("catalog_version", "data_version", "noise", "nonce")}
-        if signed["format"] == 3:
+        if signed["format"] >= 3:
             terms = {name: release[name] for name in ("noise", "plan", "request_sha256")}
             if charge:  # it paid itself, so the seal must be for the request that it shows
                 terms["request_sha256"] = sha256(canonical(signed["request"]).encode()).hex()
@@ -775,7 +912,10 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
         seal, version = sha256(canonical(sealed).encode()), int(release["data_version"])
         analyst, job = str(signed["analyst"]), str(signed["job"])
         shown = sha256(bytes.fromhex(release.get("nonce", "") + release["answer_sha256"]))[:MARK_BYTES]
-        return Receipt(analyst, job, days, cost, version, seal, shown, signature, charge, price, alone)
+        part = None
+        if signed["format"] == 4:
+            part = read_slice(release["slice"], release["catalog_version"], cost)
+        return Receipt(analyst, job, days, cost, version, seal, shown, signature, charge, price, alone, part)
     except UNUSABLE as error:
         return Problem("malformed", f"it is unusable: {error!r}")
 
@@ -849,11 +989,16 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
     """Put a receipt where it will sort next to its charge."""
     name, days = f"job {receipt.job!r} of {receipt.analyst}", receipt.days
     home, mark = receipt.charge or (ledger.shard_of(days[-1]), None)
-    analyst, terms = ledger.user_numbers.get(receipt.analyst), TERMS.pack(days[0], days[-1], receipt.cost)
+    signed = ledger.terms_of(days, receipt.cost, receipt.sliced)
+    analyst, terms = ledger.user_numbers.get(receipt.analyst), signed.pack()
     seals.add(receipt.seal, number, terms, receipt.answer, mark is None)
     if receipt.price > receipt.cost:
         short = f"paid {to_rho(receipt.cost)} for noise that costs {to_rho(receipt.price)}"
         return Problem("underpriced", f"{name} {short}")
+    fold = signed.sliced.version if signed.sliced else 0
+    if fold in ledger.loads and fold > receipt.data_version:
+        stale = f"read rows from before load {fold}, and was charged on the counters of those after it"
+        return Problem("underpriced", f"{name} {stale}")
     if not 0 <= home < ledger.shard_count:
         return Problem("missing_charge", f"{name} was charged by shard {home}, which is not in the export")
     if mark and days[-1] not in ledger.unseen and mark.length > ledger.shards[home].at.length:
@@ -882,8 +1027,8 @@ def count_lost(ledger: Ledger, counted: Terms | None, signed: Terms) -> Terms | 
     missing = signed.cost - (counted.cost if counted and counted[:2] == signed[:2] else 0)
     if missing <= 0:
         return counted
-    for totals in ledger.committed, ledger.lost:
-        totals.add(range(signed.first, signed.last + 1), missing)
+    days, _, sliced = signed.spend
+    ledger.committed.add(days, missing, sliced and sliced._replace(cost=min(missing, sliced.cost)))
     ledger.lost_count += 1
     return signed
 
@@ -1039,7 +1184,7 @@ def list_not_seen(ledger: Ledger, jobs_without: int, is_pinned: bool) -> Iterato
 
 
 def summarise(ledger: Ledger, patient_days: list[int] | None) -> Json:
-    cap, spent, lost = ledger.cap, ledger.committed.by_day(), ledger.lost.by_day()
+    cap, (spent, lost) = ledger.cap, ledger.spent_and_lost()
     for day in ledger.unseen:
         spent[day] = max(spent[day], cap.day_units)
     most, days = max(spent.values(), default=0), {day for shard in ledger.shards for day in shard.blocks}

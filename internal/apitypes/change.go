@@ -36,6 +36,8 @@ type Change struct {
 	Allowance       string          `json:"allowance,omitempty"` // of the vault
 	PublicKey       string          `json:"public_key,omitempty"`
 	Endorsement     []byte          `json:"endorsement,omitempty"`
+	// FoldsAll says that every day of every dataset starts new counters for slices.
+	FoldsAll bool `json:"folds_all,omitempty"`
 }
 
 // KindRotateKey is the kind of a Change with a PublicKey, and its Endorsement by the key before.

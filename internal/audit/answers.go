@@ -56,7 +56,7 @@ func (v *verifier) takeReply(judged verdict) bool {
 	case judged.problem.Code != "":
 		v.failAnswer(v.lines, judged.problem.Code, "%s", judged.problem.Message)
 		if opened != nil {
-			v.addSealUse(sealUseOf(v.lines, opened))
+			v.addSealUse(v.sealUseOf(v.lines, opened))
 		}
 	case opened == nil:
 		counts.NotAnswers++
@@ -81,10 +81,18 @@ func (v *verifier) failAnswer(line uint64, code, format string, args ...any) {
 	v.fail(code, "line %d of %s: %s", line-v.linesBefore[next-1], v.fileNames[next-1], fmt.Sprintf(format, args...))
 }
 
-func sealUseOf(line uint64, opened *receipt.Opened) sealUse {
+// signedTerms returns the terms of a release.
+func (v *verifier) signedTerms(release receipt.Release) terms {
+	if release.Sliced.Slice != "" {
+		release.Sliced.Version = release.CatalogVersion
+	}
+	return v.folds.termsOf(release.Days, release.Cost, release.Sliced)
+}
+
+func (v *verifier) sealUseOf(line uint64, opened *receipt.Opened) sealUse {
 	release := opened.Release
 	return sealUse{
-		seal: shorten(opened.Seal[:]), line: line, terms: terms{release.Days, release.Cost},
+		seal: shorten(opened.Seal[:]), line: line, terms: v.signedTerms(release),
 		reuse: opened.Charge == nil, answer: ledger.AnswerMark(release.Nonce, release.AnswerSHA256[:]),
 	}
 }
@@ -93,13 +101,13 @@ func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
 	release, place := opened.Release, opened.Charge
 	m := mention{
 		job:  jobAtHome{v.ids[opened.Analyst], opened.Job, uint32(ledger.Home(release.Days, v.shards))},
-		line: line, terms: terms{release.Days, release.Cost}, seal: shorten(opened.Seal[:]),
+		line: line, terms: v.signedTerms(release), seal: shorten(opened.Seal[:]),
 		reuse: place == nil, signature: shorten(opened.Signature),
 	}
 	if place != nil {
 		m.job.home, m.position, m.chain = uint32(place.Shard), place.Charges, shorten(place.Chain)
 	}
-	v.addSealUse(sealUseOf(line, opened))
+	v.addSealUse(v.sealUseOf(line, opened))
 	if m.job.analyst != 0 {
 		v.addMention(m)
 	}
@@ -166,8 +174,9 @@ func (v *verifier) countLost(seen *sealSoFar, signed terms) {
 		missing -= seen.counted.cost
 	}
 	if missing > 0 {
-		v.committed.add(signed.days, missing)
-		v.lost.add(signed.days, missing)
+		lost := signed
+		lost.cost, lost.sliced.Cost = missing, min(missing, signed.sliced.Cost)
+		v.meter.add(&v.folds, lost, v.committed, v.lost)
 		v.report.LostJobs++
 		seen.counted = signed
 	}
@@ -265,6 +274,12 @@ func (v *verifier) judge(reader *canonical.Reader, text []byte) verdict {
 	}
 	if price, paid := privacy.Price(v.schema.Cap, opened.Noises), opened.Release.Cost; price > paid {
 		return fail(CodeUnderpriced, "paid %s for noise that costs %s", paid, price)
+	}
+	if release := opened.Release; release.Sliced.Slice != "" {
+		fold := v.signedTerms(release).sliced.Version
+		if _, isLoad := v.loads[fold]; isLoad && fold > release.DataVersion {
+			return fail(CodeUnderpriced, "read rows from before load %d, and was charged on the counters of those after it", fold)
+		}
 	}
 	switch {
 	case place == nil:

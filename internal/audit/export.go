@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
+	"ration/internal/audit/receipt"
 	"ration/internal/canonical"
 	"ration/internal/ledger"
 	"ration/internal/ledger/budget"
@@ -43,6 +44,8 @@ const (
 	FormatV2 = 2
 	// FormatV3 marks the charges whose answers are stored, and may divide its cap among a patient's days.
 	FormatV3 = 3
+	// FormatV4 has slices.
+	FormatV4 = 4
 )
 
 // Export is one dataset's ledger, as read from a live cluster.
@@ -83,7 +86,7 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 	// The buffer keeps its first error, which the check of each charge and Flush report.
 	out := bufio.NewWriterSize(io.MultiWriter(digest, w), 256<<10)
 	fmt.Fprintf(out, `{"type":"header","format":%d,"dataset":%s,"shards":%d,"public_key":"%x","taken":"%s"}`+"\n",
-		FormatV3, canonical.AppendString(nil, e.Dataset), len(e.Shards), e.FirstKey, e.Taken.UTC().Format(time.RFC3339))
+		FormatV4, canonical.AppendString(nil, e.Dataset), len(e.Shards), e.FirstKey, e.Taken.UTC().Format(time.RFC3339))
 	for _, change := range e.Changes {
 		text, err := json.Marshal(change)
 		if err != nil {
@@ -137,6 +140,13 @@ func appendCharge(line []byte, kind string, c ledger.Charge) []byte {
 	line = strconv.AppendUint(append(line, `","home":`...), uint64(c.Home), 10)
 	line = strconv.AppendUint(append(line, `,"term":`...), c.Term, 10)
 	line = strconv.AppendUint(append(line, `,"sequence":`...), c.Sequence, 10)
+	if c.Sliced.Slice != "" {
+		line = receipt.AppendSlice(append(line, `,"slice":`...), c.Sliced)
+		line = strconv.AppendUint(append(line, `,"version":`...), c.Sliced.Version, 10)
+	}
+	if c.OnBase {
+		line = append(line, `,"on_base":true`...)
+	}
 	if len(c.Seal) > 0 {
 		line = hex.AppendEncode(append(line, `,"seal":"`...), c.Seal)
 		line = canonical.AppendString(append(line, `","job":`...), c.ID)
@@ -151,6 +161,13 @@ func readCharge(line canonical.Value) (ledger.Charge, error) {
 	charge := ledger.Charge{
 		Millis: int64(line.Get("millis").Whole(64)), Analyst: uint32(line.Get("analyst").Whole(32)), Days: line.Days(), Cost: line.Get("cost").Rho(),
 		Home: uint32(line.Get("home").Whole(32)), Term: line.Get("term").Whole(64), Sequence: line.Get("sequence").Whole(64),
+	}
+	if line.Get("slice").Present() {
+		var err error
+		if charge.Sliced, err = receipt.ReadSlice(line.Get("slice"), charge.Cost); err != nil {
+			return charge, err
+		}
+		charge.Sliced.Version, charge.OnBase = line.Get("version").Whole(64), line.Get("on_base").True()
 	}
 	if line.Get("seal").Present() {
 		seal := line.Get("seal").Hash()

@@ -152,6 +152,9 @@ func (b *books) answer(id string, days day.Range, ask privacy.Ask) receipt.Relea
 func (b *books) charge(id string, release receipt.Release) *receipt.Charge {
 	home, shards := ledger.Home(release.Days, shardCount), ledger.ShardsOf(release.Days, shardCount)
 	part := ledger.Charge{Millis: 1.8e12, Analyst: b.analyst.id, Days: release.Days, Cost: release.Cost, Home: uint32(home)}
+	if part.Sliced = release.Sliced; part.Sliced.Slice != "" {
+		part.Sliced.Version = release.CatalogVersion
+	}
 	if len(shards) > 1 {
 		b.sequence++
 		part.Term, part.Sequence = 1, b.sequence
@@ -196,7 +199,7 @@ func (b *books) build() *Export {
 		}
 		for d := loaded.First; d <= loaded.Last; d++ {
 			if d.Run().Shard(shardCount) == index {
-				shard.Blocks = append(shard.Blocks, budget.Block{Day: d, Cap: b.dayCap(), Unlocked: b.dayCap(), Held: sum(shard.Holds, d), Spent: sum(log, d)})
+				shard.Blocks = append(shard.Blocks, budget.Block{Day: d, Cap: b.dayCap(), Unlocked: b.dayCap(), Held: b.spend(d, log, shard.Holds) - b.spend(d, log), Spent: b.spend(d, log)})
 			}
 		}
 		export.Shards = append(export.Shards, shard)
@@ -204,11 +207,35 @@ func (b *books) build() *Export {
 	return export
 }
 
-func sum(charges []ledger.Charge, d day.Day) (total privacy.Rho) {
-	for i := range charges {
-		if charges[i].Days.Contains(d) {
-			total += charges[i].Cost
+// spend works a day's spend out the plain way, for columns of under 16 values.
+func (b *books) spend(d day.Day, logs ...[]ledger.Charge) (total privacy.Rho) {
+	counters := map[[2]int][16]privacy.Rho{}
+	for _, log := range logs {
+		for i := range log {
+			charge := &log[i]
+			if !charge.Days.Contains(d) {
+				continue
+			}
+			if total += charge.Cost; charge.Sliced.Slice == "" || charge.OnBase {
+				continue
+			}
+			key := [2]int{int(charge.Sliced.Slice.Column())}
+			for _, change := range b.changes[:charge.Sliced.Version] {
+				if change.FoldsAll || change.Kind == "load" && *change.From <= d && d <= *change.To {
+					key[1]++
+				}
+			}
+			column := counters[key]
+			for _, r := range charge.Sliced.Slice.Ranges() {
+				for value := r.First; value <= r.Last; value++ {
+					column[value] += charge.Sliced.Cost
+				}
+			}
+			total, counters[key] = total-charge.Sliced.Cost, column
 		}
+	}
+	for _, column := range counters {
+		total += slices.Max(column[:])
 	}
 	return total
 }

@@ -18,11 +18,15 @@ type history struct {
 	ids      map[string]uint32
 	loads    map[uint64]day.Range // by version
 	datasets map[string]bool      // all that were created
-	loaded   day.Range            // from the oldest loaded day to the newest
+	folds    folds
+	loaded   day.Range // from the oldest loaded day to the newest
 }
 
 func newHistory() history {
-	return history{datasets: map[string]bool{}, ids: map[string]uint32{}, loads: map[uint64]day.Range{}, loaded: day.Range{First: 1}}
+	return history{
+		datasets: map[string]bool{}, ids: map[string]uint32{}, loads: map[uint64]day.Range{},
+		folds: folds{byDay: map[day.Day][]uint64{}}, loaded: day.Range{First: 1},
+	}
 }
 
 // userName returns the empty text for a user who was never added.
@@ -47,6 +51,9 @@ func (v *verifier) change(text []byte) error {
 	}
 	if change.Kind == "create_dataset" {
 		v.datasets[change.Dataset] = true
+	}
+	if change.FoldsAll {
+		v.folds.add(change.Version, v.loaded)
 	}
 	switch ours := change.Dataset == v.dataset; {
 	case change.Kind == "found" || change.Kind == "add_user":
@@ -77,7 +84,9 @@ func (v *verifier) change(text []byte) error {
 		if len(v.loads) == 0 {
 			v.loaded = days
 		}
-		v.loads[change.Version] = days
+		if v.loads[change.Version] = days; change.Kind == "load" {
+			v.folds.add(change.Version, days)
+		}
 		v.loaded = day.Range{First: min(v.loaded.First, days.First), Last: max(v.loaded.Last, days.Last)}
 	}
 	return nil

@@ -19,6 +19,7 @@ type jobs struct {
 	onPayment func(mention)
 	// committed counts each job once on all its days, whichever shards show it.
 	committed totals
+	meter     meter            // of committed
 	lost      totals           // what other evidence shows to have been spent beyond that
 	shared    map[JobName]bool // IDs that name more than one request
 }
@@ -26,7 +27,7 @@ type jobs struct {
 func newJobs(limits sortLimits) jobs {
 	return jobs{
 		parts: sorter{limits: limits}, mentions: sorter{limits: limits}, sealUses: sorter{limits: limits},
-		committed: totals{}, lost: totals{}, shared: map[JobName]bool{},
+		committed: totals{}, meter: meter{}, lost: totals{}, shared: map[JobName]bool{},
 	}
 }
 
@@ -40,7 +41,7 @@ func (j *jobs) close() {
 }
 
 func (v *verifier) addCharge(charge ledger.Charge) {
-	s, agreed := v.shard, terms{charge.Days, charge.Cost}
+	s, agreed := v.shard, v.termsOf(charge)
 	var payment mention
 	if charge.Seal != nil {
 		payment = mention{
@@ -65,7 +66,7 @@ func (v *verifier) addCharge(charge ledger.Charge) {
 func (v *verifier) partOf(c ledger.Charge) part {
 	return part{
 		attempt: attemptName{c.Home, c.Term, c.Sequence}, shard: uint32(v.shard.index),
-		analyst: c.Analyst, terms: terms{c.Days, c.Cost},
+		analyst: c.Analyst, terms: v.termsOf(c),
 	}
 }
 
@@ -86,7 +87,7 @@ func (v *verifier) addSealUse(u sealUse) {
 
 func (v *verifier) commit(job terms) {
 	v.report.Jobs++
-	v.committed.add(job.days, job.cost)
+	v.meter.add(&v.folds, job, v.committed)
 }
 
 // pay notes a home's charge. A hold on another shard counts towards a whole one: it can only turn into spend.
@@ -166,7 +167,7 @@ func (v *verifier) closeAttempt(a attempt) {
 	}
 	v.commit(a.first.terms)
 	if v.unseen.days[a.first.days.Last] {
-		v.unseen.charged.add(a.first.days, a.first.cost)
+		v.unseen.chargedBase.add(a.first.days, a.first.cost-a.first.sliced.Cost)
 	}
 	shards := v.shardsOf(a.first.days)
 	whole := a.payment != nil && len(a.shards) >= shards

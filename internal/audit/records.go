@@ -7,6 +7,7 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/slicing"
 )
 
 // A verifier keeps nothing in memory for each job. It writes these records to
@@ -20,19 +21,33 @@ func shorten(hash []byte) shortHash { return shortHash(hash) }
 
 // terms are what every shard of a job, and its receipt, must agree on.
 type terms struct {
-	days day.Range
-	cost privacy.Rho
+	days   day.Range
+	cost   privacy.Rho
+	sliced slicing.Part // see folds.termsOf
 }
 
-func (t terms) String() string { return fmt.Sprintf("%s on %s", t.cost, t.days) }
+func (t terms) String() string {
+	if s := t.sliced; s.Slice != "" {
+		return fmt.Sprintf("%s on %s (%s on the values %v of column %d, after fold %d)", t.cost, t.days, s.Cost, s.Slice.Ranges(), s.Slice.Column(), s.Version)
+	}
+	return fmt.Sprintf("%s on %s", t.cost, t.days)
+}
 
 func (t terms) append(record fields) fields {
-	return record.uint32(uint32(t.days.First)).uint32(uint32(t.days.Last)).uint64(uint64(t.cost))
+	record = record.uint32(uint32(t.days.First)).uint32(uint32(t.days.Last)).uint64(uint64(t.cost)).bool(t.sliced.Slice != "")
+	if t.sliced.Slice == "" {
+		return record
+	}
+	return append(record.uint32(uint32(len(t.sliced.Slice))), t.sliced.Slice...).uint64(uint64(t.sliced.Cost)).uint64(t.sliced.Version)
 }
 
 func (f *fields) takeTerms() terms {
 	days := day.Range{First: day.Day(int32(f.takeUint32())), Last: day.Day(int32(f.takeUint32()))}
-	return terms{days, privacy.Rho(f.takeUint64())}
+	t := terms{days: days, cost: privacy.Rho(f.takeUint64())}
+	if f.takeBool() {
+		t.sliced = slicing.Part{Slice: slicing.Slice(f.take(int(f.takeUint32()))), Cost: privacy.Rho(f.takeUint64()), Version: f.takeUint64()}
+	}
+	return t
 }
 
 type attemptName struct {

@@ -15,12 +15,13 @@ type shardLog struct {
 	settled     uint64
 	at          mark
 	spent, held totals
+	meter       meter // of the charges and then the holds, so held is what the holds would add to spent
 	blocks      map[day.Day]budget.Block
 	encoded     []byte
 }
 
 func (v *verifier) openShard(head mark, settled uint64) {
-	v.shard = &shardLog{index: len(v.heads), settled: settled, spent: totals{}, held: totals{}, blocks: map[day.Day]budget.Block{}}
+	v.shard = &shardLog{index: len(v.heads), settled: settled, spent: totals{}, held: totals{}, meter: meter{}, blocks: map[day.Day]budget.Block{}}
 	v.heads = append(v.heads, head)
 }
 
@@ -38,8 +39,16 @@ func (v *verifier) charge(charge ledger.Charge) {
 		v.fail(CodeBadCharge, "charge %d of shard %d %s", s.at.length, s.index, fault)
 		return
 	}
-	s.spent.add(charge.Days, charge.Cost)
+	if charge.OnBase {
+		s.spent.add(charge.Days, charge.Cost)
+	} else {
+		s.meter.add(&v.folds, v.termsOf(charge), s.spent)
+	}
 	v.addCharge(charge)
+}
+
+func (v *verifier) termsOf(c ledger.Charge) terms {
+	return v.folds.termsOf(c.Days, c.Cost, c.Sliced)
 }
 
 func (v *verifier) hold(hold ledger.Charge) {
@@ -52,7 +61,7 @@ func (v *verifier) hold(hold ledger.Charge) {
 		v.fail(CodeBadCharge, "a hold of shard %d %s", v.shard.index, fault)
 		return
 	}
-	v.shard.held.add(hold.Days, hold.Cost)
+	v.shard.meter.add(&v.folds, v.termsOf(hold), v.shard.held)
 	v.addPart(v.partOf(hold))
 }
 

@@ -13,8 +13,20 @@ import (
 type unseen struct {
 	days                  map[day.Day]bool
 	absent, absentEarlier []int // shards
-	// Of the jobs whose home is absent: what the answers cost, what the other shards show, and what they have charged.
-	released, shown, charged totals
+	// Of the jobs whose home is absent: what the answers cost, and what the other shards show.
+	released, shown totals
+	// The same jobs' costs on the base: of the answers, and of what the other shards have charged.
+	releasedBase, chargedBase totals
+	// What their answers alone have spent.
+	signed totals
+	meter  meter
+}
+
+func newUnseen() unseen {
+	return unseen{
+		days: map[day.Day]bool{}, released: totals{}, shown: totals{},
+		releasedBase: totals{}, chargedBase: totals{}, signed: totals{}, meter: meter{},
+	}
 }
 
 // skipShard takes the line of a shard that could not be read.
@@ -52,20 +64,24 @@ func (v *verifier) unseenShards(days day.Range) map[int]bool {
 
 // countUnseen counts a signed release whose home is absent.
 func (v *verifier) countUnseen(signed terms) {
+	v.unseen.meter.add(&v.folds, signed, v.unseen.signed)
 	if len(v.unseenShards(signed.days)) == v.shardsOf(signed.days) { // so no other shard has counted it
-		v.committed.add(signed.days, signed.cost)
+		v.meter.add(&v.folds, signed, v.committed)
 	} else {
 		v.unseen.released.add(signed.days, signed.cost)
+		v.unseen.releasedBase.add(signed.days, signed.cost-signed.sliced.Cost)
 	}
 }
 
 // checkUnseenHomes requires the shards that are shown to have paid for the answers of absent homes.
 // Only a home's charge names its job, so this goes by each day's sum.
 func (v *verifier) checkUnseenHomes() {
-	released, shown, charged := v.unseen.released.byDay(), v.unseen.shown.byDay(), v.unseen.charged.byDay()
+	released, shown := v.unseen.released.byDay(), v.unseen.shown.byDay()
+	releasedBase, chargedBase := v.unseen.releasedBase.byDay(), v.unseen.chargedBase.byDay()
+	signed, committed := v.unseen.signed.byDay(), v.committed.byDay()
 	for _, d := range slices.Sorted(maps.Keys(released)) {
 		if v.unseen.days[d] {
-			v.committed.add(day.Range{First: d, Last: d}, max(0, released[d]-charged[d]))
+			v.committed.add(day.Range{First: d, Last: d}, max(0, releasedBase[d]-chargedBase[d], signed[d]-committed[d]))
 		} else if missing := released[d] - shown[d]; missing > 0 {
 			v.fail(CodeMissingCharge, "%s lacks %s of what the answers of absent shards cost. %s", d, missing, orLater)
 			v.committed.add(day.Range{First: d, Last: d}, missing)

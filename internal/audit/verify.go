@@ -135,7 +135,7 @@ type verifier struct {
 func newVerifier(limits sortLimits) *verifier {
 	return &verifier{
 		report: &Report{Problems: []Problem{}}, digest: sha256.New(), history: newHistory(), jobs: newJobs(limits),
-		unseen: unseen{days: map[day.Day]bool{}, released: totals{}, shown: totals{}, charged: totals{}},
+		unseen: newUnseen(),
 	}
 }
 
@@ -231,7 +231,7 @@ func (v *verifier) isNextShard(shard uint64) bool {
 }
 
 func (v *verifier) begin(header *otherLine) error {
-	if header.format < FormatV1 || header.format > FormatV3 {
+	if header.format < FormatV1 || header.format > FormatV4 {
 		return fmt.Errorf("it has format %d: use a newer version of Ration", header.format)
 	}
 	if header.shards == 0 {

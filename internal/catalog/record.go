@@ -69,6 +69,8 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		r.Kind = "settle"
 	case *catalogpb.Entry_ReportLoss:
 		r.Kind, r.Losses = "report_loss", []string{change.ReportLoss.Loss}
+		// An earlier release's change must read as its own exports showed it.
+		r.FoldsAll = change.ReportLoss.Fork != nil && Release(entry.Release) >= Release040
 	case *catalogpb.Entry_AcknowledgeLosses:
 		r.Kind, r.Losses = "acknowledge_losses", change.AcknowledgeLosses.Losses
 	case *catalogpb.Entry_AttachVault:

@@ -26,6 +26,8 @@ type Charge struct {
 	Home           uint32
 	Term, Sequence uint64
 	Sliced         slicing.Part
+	// OnBase says that this shard charged the whole cost on the base, though the job has a slice.
+	OnBase bool
 	// Only the home's entry has these.
 	Seal []byte
 	ID   string
@@ -35,14 +37,14 @@ type Charge struct {
 
 const (
 	chargeFixedBytes = 48
-	slicedFixedBytes = 18
+	slicedFixedBytes = 19
 	// slicedFlag is added to the encoded Home of a charge that has a slice.
 	slicedFlag = 1 << 31
 )
 
 // Append encodes the charge: its numbers big-endian in the order of its fields,
 // then Seal and ID, each after a byte of length. A sliced charge goes on with its part's cost and
-// version, and its slice after two bytes of length. The chain hashes these bytes.
+// version, a byte for OnBase, and its slice after two bytes of length. The chain hashes these bytes.
 func (c Charge) Append(data []byte) []byte {
 	order := binary.BigEndian
 	if c.Sliced.Slice != "" {
@@ -58,6 +60,9 @@ func (c Charge) Append(data []byte) []byte {
 		return data
 	}
 	data = order.AppendUint64(order.AppendUint64(data, uint64(c.Sliced.Cost)), c.Sliced.Version)
+	if data = append(data, 0); c.OnBase {
+		data[len(data)-1] = 1
+	}
 	return append(order.AppendUint16(data, uint16(len(c.Sliced.Slice))), c.Sliced.Slice...)
 }
 
@@ -66,11 +71,11 @@ var errCutShort = errors.New("a page of the charge log is cut short")
 // cutSliced reads the end of a sliced charge, and returns the rest of its page.
 func (c *Charge) cutSliced(page []byte) (rest []byte, err error) {
 	order := binary.BigEndian
-	if len(page) < slicedFixedBytes || len(page) < slicedFixedBytes+int(order.Uint16(page[16:])) {
+	if len(page) < slicedFixedBytes || len(page) < slicedFixedBytes+int(order.Uint16(page[17:])) {
 		return nil, errCutShort
 	}
-	end := slicedFixedBytes + int(order.Uint16(page[16:]))
-	c.Home &^= slicedFlag
+	end := slicedFixedBytes + int(order.Uint16(page[17:]))
+	c.Home, c.OnBase = c.Home&^slicedFlag, page[16] != 0
 	c.Sliced = slicing.Part{Cost: privacy.Rho(order.Uint64(page)), Version: order.Uint64(page[8:]), Slice: slicing.Slice(page[slicedFixedBytes:end])}
 	return page[end:], nil
 }
@@ -159,9 +164,9 @@ func AnswerMark(nonce, answerSHA256 []byte) [MarkBytes]byte {
 }
 
 // Identity is the same for one charge in two histories, which may have logged it at
-// different times, and with or without its slice. Two charges of one job differ in their seals.
+// different times and versions. Two charges of one job differ in their seals.
 func (c Charge) Identity() string {
-	c.Millis, c.Sliced = 0, slicing.Part{}
+	c.Millis, c.Sliced.Version, c.OnBase = 0, 0, false
 	return string(c.Append(nil))
 }
 

@@ -25,6 +25,7 @@ import (
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/slicing"
 )
 
 // Error is the type of every refusal that the package returns.
@@ -72,6 +73,8 @@ type Plan struct {
 	Scan     *column.Scan
 	Cells    int // in the result of Scan
 	Work     Work
+	// Slice, if set, has every row that can add to the answer. See Sliced.
+	Slice slicing.Slice
 	// Fingerprint is the same for plans whose answers differ only by the scale
 	// of their noise, so that a dearer one can stand in for a cheaper one.
 	Fingerprint [32]byte
@@ -153,18 +156,22 @@ func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *pla
 
 // Prepare plans and prices a statement over the days asked for.
 func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (*Plan, error) {
-	return prepareAt((*planner).timePrice, statement, table, asked, ask)
+	return planThen(statement, table, asked, func(p *planner) {
+		p.price(ask, p.timePrice())
+		if slice := p.worthwhileSlice(); slice != "" {
+			p.restrictTo(slice)
+			p.price(ask, p.timePrice())
+		}
+	})
 }
 
 // PrepareBeside030 is Prepare for a cluster that still has nodes of release 0.3.0. Such a node
-// gives 64 µs of jitter to any job that it finishes, so the job must pay for no more than that.
+// gives 64 µs of jitter to any job that it finishes, so the job must pay for no more than that. It knows no slices.
 func PrepareBeside030(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (*Plan, error) {
-	return prepareAt((*planner).timePrice030, statement, table, asked, ask)
+	return planThen(statement, table, asked, func(p *planner) { p.price(ask, p.timePrice030()) })
 }
 
-func prepareAt(
-	timePrice func(*planner) privacy.TimePrice, statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask,
-) (plan *Plan, err error) {
+func planThen(statement *Statement, table *schema.Schema, asked day.Range, price func(*planner)) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
 	// JSON libraries put this character in place of bytes that are not UTF-8.
 	if at := strings.IndexRune(statement.tree.SQL, utf8.RuneError); at >= 0 {
@@ -172,7 +179,7 @@ func prepareAt(
 	}
 	p := newPlanner(statement, table, asked)
 	p.plan()
-	p.price(ask, timePrice(p))
+	price(p)
 	return p.Plan, nil
 }
 
@@ -185,7 +192,8 @@ type Charge struct {
 	// this one. No answer of the earlier one can have been sent, so the job need not keep its faults.
 	Waited bool
 	// Cost is the whole charge on each day. It decides the jitter, and no release paid less for time out of the same cost.
-	Cost privacy.Rho
+	Cost  privacy.Rho
+	Slice slicing.Slice
 }
 
 const earlierRulesNote = "This job was priced before an upgrade, and is answered by the earlier release's rules, which were wrong for some queries like it. See the changelog of 0.3.0."
@@ -228,6 +236,12 @@ func prepareUnder(sampler uint32, statement *Statement, table *schema.Schema, ch
 	p.sampler, p.unchecked = sampler, !charge.Waited || sampler == charge.Sampler
 	p.accepted, p.bindSteps, p.steps = true, acceptedSteps, acceptedSteps
 	p.plan()
+	if charge.Slice != "" {
+		if err := checkSlice(table, charge.Slice); err != nil {
+			return nil, err
+		}
+		p.restrictTo(charge.Slice)
+	}
 	covers := func(noise privacy.Noise, s statistic) bool {
 		bound := s.sensitivity.Bound(noise.Mechanism) // which a later sampler may have narrowed
 		return (noise.Sensitivity == bound || noise.Sensitivity > bound && sampler > charge.Sampler) && noise.Days >= s.sensitivity.Days

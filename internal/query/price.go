@@ -14,8 +14,7 @@ func (p *planner) exposure() privacy.Exposure {
 
 // timePrice returns the rule that gives the part of a charge that pays for the scan's time.
 func (p *planner) timePrice() privacy.TimePrice {
-	const breadth = 1 // the job's noise is charged on every row
-	return p.exposure().Price(p.table.Cap, p.table.DayCap(), breadth)
+	return p.exposure().Price(p.table.Cap, p.table.DayCap(), breadthOf(p.table, p.Slice))
 }
 
 // timePrice030 returns the rule of release 0.3.0.

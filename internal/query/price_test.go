@@ -49,7 +49,7 @@ func TestACapBuysThousandsOfPatientCounts(t *testing.T) {
 func TestWhoeverFinishesAJobGivesItTheJitterThatItPaidFor(t *testing.T) {
 	visits, statement := usualVisits(), must(Parse(patientCount))
 	finished := func(priced *Plan) time.Duration {
-		return must(PrepareCharged(statement, visits, Charge{Sampler: Sampler, Days: priced.Days, Noises: priced.Noises, Cost: priced.Cost})).Scan.Jitter
+		return must(PrepareCharged(statement, visits, Charge{Sampler: Sampler, Days: priced.Days, Noises: priced.Noises, Cost: priced.Cost, Slice: priced.Slice})).Scan.Jitter
 	}
 	for _, ask := range []privacy.Ask{{Error: "500"}, {Error: "5"}, {Rho: "0.01"}, {Epsilon: "0.3"}} {
 		if plan := must(Prepare(statement, visits, threeYears, ask)); finished(plan) != plan.Scan.Jitter {

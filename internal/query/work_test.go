@@ -75,7 +75,7 @@ func TestAChargedJobIsPlannedPastTheLimitsOnWork(t *testing.T) {
 	short := threeYears
 	short.First = short.Last
 	noises := must(prepare(distinctCounts(100), synth.Schema(), short, hugeRho)).Noises
-	if _, err := PrepareCharged(must(Parse(distinctCounts(100))), synth.Schema(), Charge{Sampler, threeYears, noises, false, 0}); err != nil {
+	if _, err := PrepareCharged(must(Parse(distinctCounts(100))), synth.Schema(), Charge{Sampler, threeYears, noises, false, 0, ""}); err != nil {
 		t.Error(err)
 	}
 }
@@ -162,7 +162,7 @@ func TestLongPlanningPausesAndCanBeEnded(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	costs := everyOther(4000, func(int) string { return fmt.Sprintf("%.2f", 50_000*random.Float64()) })
-	if err := plan("SELECT COUNT(*) FROM visits WHERE cost IN ("+costs+")", &intricate); err != nil || intricate.computes != 2 {
+	if err := plan("SELECT COUNT(*) FROM visits WHERE cost IN ("+costs+")", &intricate); err != nil || intricate.computes != 3 { // it is compiled again with its slice
 		t.Errorf("parsing and compiling an intricate scan took %d turns (%v)", intricate.computes, err)
 	}
 }

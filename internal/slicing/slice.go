@@ -37,7 +37,6 @@ type Part struct {
 	Cost privacy.Rho
 	// Version is a version of the catalog, which the ledger sets. The Part is for the rows that
 	// its days had then, and so shares no counter with one from the other side of a fold.
-	// In a log of charges, 0 means that the whole cost was charged on the base after all.
 	Version uint64
 }
 

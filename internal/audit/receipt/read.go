@@ -48,21 +48,25 @@ func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 		return nil, errors.New("it is an answer without a receipt")
 	}
 	format := signed.Get("format").Whole(32)
-	if reader.Err() == nil && (format < FormatV1 || format > FormatV3) {
+	if reader.Err() == nil && (format < FormatV1 || format > FormatV4) {
 		return nil, fmt.Errorf("its receipt has format %d: use a newer version of Ration", format)
 	}
 	opened := read(signed)
 	signed.Remove("signature")
 	text := signed.Append(make([]byte, 0, len(json)))
 	release := signed.Get("release")
-	if format == FormatV2 || format == FormatV3 {
+	if format >= FormatV2 {
 		opened.Release.CatalogVersion, opened.Release.Nonce = release.Get("catalog_version").Whole(64), readHex(release.Get("nonce"))
 	}
-	if format == FormatV3 {
+	if format >= FormatV3 {
 		opened.Release.Plan, opened.Release.RequestSHA256 = readHex(release.Get("plan")), release.Get("request_sha256").Hash()
 		if opened.Charge != nil { // it paid itself, so the seal must be for the request that it shows
 			opened.Release.RequestSHA256 = sha256.Sum256(opened.Request)
 		}
+	}
+	var malformed error
+	if format == FormatV4 {
+		opened.Release.Sliced, malformed = ReadSlice(release.Get("slice"), opened.Release.Cost)
 	}
 	forged := keys.check(text, opened.Signature, opened.Release.CatalogVersion)
 	opened.Seal = [sha256.Size]byte(opened.Release.Seal())
@@ -74,6 +78,8 @@ func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 		return nil, reader.Err()
 	case forged != nil:
 		return nil, forged
+	case malformed != nil:
+		return nil, malformed
 	case !intact:
 		return nil, ErrAltered
 	}

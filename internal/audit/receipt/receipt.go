@@ -17,6 +17,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/privacy"
+	"ration/internal/slicing"
 )
 
 // The formats of a receipt and of its seal.
@@ -27,6 +28,8 @@ const (
 	FormatV2 = 2
 	// FormatV3 also seals the plan and the request: see Terms.
 	FormatV3 = 3
+	// FormatV4 is for a release that was charged on a slice. Any other keeps format 3.
+	FormatV4 = 4
 )
 
 // Release describes one noisy answer, without saying who asked for it.
@@ -45,12 +48,14 @@ type Release struct {
 	Plan        []byte // the hash of the logical plan; nil before format 3
 	// RequestSHA256 is of the request of the job that paid. It is shown from format 3 on.
 	RequestSHA256 [sha256.Size]byte
+	// Sliced is the part of Cost that was charged on a slice, at CatalogVersion. It has no Version of its own.
+	Sliced slicing.Part
 }
 
 // Seal returns the hash that the ledger logs with the release's charge.
 func (r Release) Seal() []byte {
 	switch r.format() {
-	case FormatV3:
+	case FormatV3, FormatV4:
 		terms := ledger.Terms(r.Noise, r.Plan, r.RequestSHA256)
 		return ledger.SealTerms(r.CatalogVersion, r.DataVersion, r.Nonce, terms[:])
 	case FormatV2:
@@ -67,8 +72,10 @@ func (r Release) format() int64 {
 		return FormatV1
 	case r.Plan == nil:
 		return FormatV2
+	case r.Sliced.Slice == "":
+		return FormatV3
 	}
-	return FormatV3
+	return FormatV4
 }
 
 func (r Release) append(json []byte) []byte {
@@ -85,9 +92,12 @@ func (r Release) append(json []byte) []byte {
 	if r.Nonce != nil {
 		json = append(hex.AppendEncode(append(json, `,"nonce":"`...), r.Nonce), '"')
 	}
-	if r.format() == FormatV3 {
+	if r.format() >= FormatV3 {
 		json = hex.AppendEncode(append(json, `,"plan":"`...), r.Plan)
 		json = append(hex.AppendEncode(append(json, `","request_sha256":"`...), r.RequestSHA256[:]), '"')
+	}
+	if r.format() == FormatV4 {
+		json = AppendSlice(append(json, `,"slice":`...), r.Sliced)
 	}
 	json = r.Days.Last.Append(append(json, `,"to":"`...))
 	return append(json, `"}`...)

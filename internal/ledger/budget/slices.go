@@ -33,6 +33,22 @@ func (c Claim) Whole() Claim {
 	return c
 }
 
+// Cheaper returns the claim at a lower cost. It keeps what is on the base, if the cost has room for that.
+func (c Claim) Cheaper(cost privacy.Rho) Claim {
+	if c.Cost, c.Sliced.Cost = cost, c.Sliced.Cost-(c.Cost-cost); c.Sliced.Cost <= 0 {
+		return c.Whole()
+	}
+	return c
+}
+
+// Columns lists the columns whose counters a claim is judged by.
+func Columns(claim Claim) []uint32 {
+	if claim.Sliced.Slice == "" {
+		return nil
+	}
+	return []uint32{claim.Sliced.Slice.Column()}
+}
+
 // A tally says which claims a set of counters counts. Any other value is an analyst's ID, for what they hold or have spent.
 type tally int64
 

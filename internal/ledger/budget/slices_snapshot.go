@@ -53,13 +53,23 @@ func (c Claim) holdState() *SlicedHold {
 	}
 }
 
-// ExportCounters adds to a snapshot what a scratch book needs to judge some analysts' sliced claims
-// on some days. Without that, it judges them as if those days had just been folded.
-func (b *Book) ExportCounters(snapshot *Snapshot, days day.Range, columns []uint32, analysts []Analyst) {
-	tallies := []tally{tallyUsed, tallySpent}
-	for _, analyst := range analysts {
-		tallies = append(tallies, tally(analyst))
+// ExportCounters adds some days' counters to a snapshot. A scratch book that lacks them judges a sliced
+// claim as if its days had just been folded. It must not be given them twice.
+func (b *Book) ExportCounters(snapshot *Snapshot, days day.Range, columns []uint32) {
+	b.exportTallies(snapshot, days, columns, tallyUsed, tallySpent)
+}
+
+// ExportOwnCounters is ExportCounters for an analyst's account.
+func (b *Book) ExportOwnCounters(snapshot *Snapshot, days day.Range, columns []uint32, analyst Analyst) {
+	b.exportTallies(snapshot, days, columns, tally(analyst))
+	for _, hold := range b.slicedHolds {
+		if hold.Analyst == analyst {
+			snapshot.SlicedHolds = append(snapshot.SlicedHolds, hold.holdState())
+		}
 	}
+}
+
+func (b *Book) exportTallies(snapshot *Snapshot, days day.Range, columns []uint32, tallies ...tally) {
 	for _, column := range columns {
 		for _, of := range tallies {
 			key := counterKey{tally: of, column: column}
@@ -71,11 +81,6 @@ func (b *Book) ExportCounters(snapshot *Snapshot, days day.Range, columns []uint
 					snapshot.Counters = append(snapshot.Counters, key.state(span, own))
 				}
 			}
-		}
-	}
-	for _, hold := range b.slicedHolds {
-		if slices.Contains(analysts, hold.Analyst) {
-			snapshot.SlicedHolds = append(snapshot.SlicedHolds, hold.holdState())
 		}
 	}
 }

@@ -70,6 +70,7 @@ type Prospect struct {
 func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, request *Request) (Prospect, error) {
 	claim := request.Claim
 	read := readOf(dataset, claim.Days, pb.Freshness_FRESHNESS_LOOSE)
+	read.Columns = budget.Columns(claim)
 	if request.Reuse && request.Fingerprint != nil {
 		read.Reuse = request.message(user)
 	}
@@ -99,10 +100,12 @@ func (c *Client) Settled(ctx context.Context, user *catalog.User, dataset *catal
 	return book, err
 }
 
-// Glance returns the balances of all loaded days, with one user's spend, as far as the
+// Glance returns the balances of all loaded days, with one user's spend and some columns' counters, as far as the
 // shards that answer before ctx ends can tell.
-func (c *Client) Glance(ctx context.Context, user *catalog.User, dataset *catalog.Dataset) *budget.Book {
-	book, _, _ := c.readBook(ctx, user, readOf(dataset, LoadedDays(dataset), pb.Freshness_FRESHNESS_LOOSE), optional)
+func (c *Client) Glance(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, columns []uint32) *budget.Book {
+	read := readOf(dataset, LoadedDays(dataset), pb.Freshness_FRESHNESS_LOOSE)
+	read.Columns = columns
+	book, _, _ := c.readBook(ctx, user, read, optional)
 	return book
 }
 

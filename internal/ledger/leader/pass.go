@@ -1,11 +1,13 @@
 package leader
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"ration/internal/day"
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/scheduler"
@@ -34,7 +36,8 @@ type pass struct {
 	blind     []uint32
 	snapshots []*budget.Snapshot
 	jobs      []scheduler.Job
-	places    []place // of each of jobs
+	places    []place  // of each of jobs
+	columns   []uint32 // by which any of them is sliced
 }
 
 type place struct {
@@ -141,6 +144,25 @@ func (p *pass) schedule() {
 			return nil
 		}
 		return surveyRequest(&pb.Survey{Dataset: p.dataset, Waiters: true, AfterTicket: reply.Next})
+	}, p.readCounters)
+}
+
+// readCounters fetches the counters that the waiting jobs' slices are judged by.
+func (p *pass) readCounters() {
+	days := day.Range{First: math.MaxInt32, Last: math.MinInt32}
+	for _, job := range p.jobs {
+		if column := job.Sliced.Slice.Column(); column != 0 {
+			days = day.Range{First: min(days.First, job.Days.First), Last: max(days.Last, job.Days.Last)}
+			if !slices.Contains(p.columns, column) {
+				p.columns = append(p.columns, column)
+			}
+		}
+	}
+	p.collect(func(_ int, reply *pb.Reply) *pb.Request {
+		if reply != nil || p.columns == nil {
+			return nil
+		}
+		return &pb.Request{Kind: &pb.Request_Read{Read: &pb.Read{Dataset: p.dataset, First: int32(days.First), Last: int32(days.Last), Columns: p.columns}}}
 	}, p.readSpend)
 }
 
@@ -176,7 +198,8 @@ func (p *pass) readSpend() {
 			if asked[shard] += len(page); len(page) == 0 {
 				return nil
 			}
-			return &pb.Request{Kind: &pb.Request_Read{Read: &pb.Read{Dataset: read.Dataset, First: read.First, Last: read.Last, Analysts: page}}}
+			own := &pb.Read{Dataset: read.Dataset, First: read.First, Last: read.Last, Analysts: page, Columns: p.columns, OnlyOwn: true}
+			return &pb.Request{Kind: &pb.Request_Read{Read: own}}
 		}, p.grant)
 	})
 }

@@ -98,6 +98,12 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 		analysts[i] = budget.Analyst(analyst)
 	}
 	reply.Snapshot, reply.Head = d.Book().Export(days, analysts), d.Head()
+	if !read.OnlyOwn {
+		d.Book().ExportCounters(reply.Snapshot, days, read.Columns)
+	}
+	for _, analyst := range analysts {
+		d.Book().ExportOwnCounters(reply.Snapshot, days, read.Columns, analyst)
+	}
 	if read.Reuse != nil {
 		reply.Reusable = l.reusableBy(read.Reuse)
 	}

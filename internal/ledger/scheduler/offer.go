@@ -22,8 +22,7 @@ func Offer(book *budget.Book, claim budget.Claim) (cost privacy.Rho, days day.Ra
 
 func largestCost(book *budget.Book, claim budget.Claim) privacy.Rho {
 	return privacy.Rho(sort.Search(int(min(claim.Cost, book.Cap())), func(below int) bool {
-		claim.Cost = privacy.Rho(below + 1)
-		return !book.Fits(claim)
+		return !book.Fits(claim.Cheaper(privacy.Rho(below + 1)))
 	}))
 }
 

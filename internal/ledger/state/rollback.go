@@ -132,7 +132,7 @@ func (s *Shard) recoverCharge(dataset uint32, charge ledger.Charge, record *pb.R
 	if !d.book.ForceCharge(claim.Budget()) {
 		return false
 	}
-	charge.Sliced.Version = 0 // it was charged on the base
+	charge.OnBase = charge.Sliced.Slice != ""
 	d.charges.append(charge)
 	if atHome {
 		s.oweCharge(dataset, charge)

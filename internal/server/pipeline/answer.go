@@ -104,7 +104,7 @@ func (s *Service) receiptFor(
 func releaseOf(stored *client.Job) receipt.Release {
 	paid := stored.Release
 	return receipt.Release{
-		Days: paid.Request.Claim.Days, Cost: paid.Request.Claim.Cost,
+		Days: paid.Request.Claim.Days, Cost: paid.Request.Claim.Cost, Sliced: paid.Request.Claim.Sliced,
 		DataVersion: paid.Data.Version, Noise: paid.Request.Noise, Nonce: paid.Nonce, CatalogVersion: paid.CatalogVersion,
 		Plan: paid.Request.Plan, RequestSHA256: sha256.Sum256(paid.Request.Text),
 	}

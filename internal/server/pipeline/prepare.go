@@ -143,7 +143,7 @@ func refusal(err error) error {
 }
 
 func (p prepared) claim(user *catalog.User) budget.Claim {
-	return budget.Claim{Analyst: budget.Analyst(user.ID), Days: p.Days, Cost: p.Cost}
+	return budget.Claim{Analyst: budget.Analyst(user.ID), Days: p.Days, Cost: p.Cost, Sliced: p.Sliced()}
 }
 
 // request returns the job as its home is to store it.
@@ -187,7 +187,7 @@ func planCharged(release *client.Release, dataset *catalog.Dataset, sharer query
 	if err := errors.Join(json.Unmarshal(job.Text, &request), json.Unmarshal(job.Noise, &noises)); err != nil {
 		return nil, err
 	}
-	charge := query.Charge{Sampler: job.Sampler, Days: job.Claim.Days, Noises: noises, Cost: job.Claim.Cost}
+	charge := query.Charge{Sampler: job.Sampler, Days: job.Claim.Days, Noises: noises, Cost: job.Claim.Cost, Slice: job.Claim.Sliced.Slice}
 	charge.Waited = job.Sampler == 1 && release.Data.History != 0 // no charge of the releases with that sampler has one
 	statement, err := query.ParseSharing(request.SQL, sharer)
 	if err != nil {

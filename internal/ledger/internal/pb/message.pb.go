@@ -1219,7 +1219,10 @@ type Read struct {
 	// Lists the unfinished jobs that a node has failed to finish.
 	ListStuck bool `protobuf:"varint,10,opt,name=list_stuck,json=listStuck,proto3" json:"list_stuck,omitempty"`
 	// Asks for the release that would answer this job.
-	Reuse         *Job `protobuf:"bytes,30,opt,name=reuse,proto3" json:"reuse,omitempty"`
+	Reuse *Job `protobuf:"bytes,30,opt,name=reuse,proto3" json:"reuse,omitempty"`
+	// Whose counters of these columns to include: the analysts', and unless only_own is set, the days'.
+	Columns       []uint32 `protobuf:"varint,40,rep,packed,name=columns,proto3" json:"columns,omitempty"`
+	OnlyOwn       bool     `protobuf:"varint,41,opt,name=only_own,json=onlyOwn,proto3" json:"only_own,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1322,6 +1325,20 @@ func (x *Read) GetReuse() *Job {
 		return x.Reuse
 	}
 	return nil
+}
+
+func (x *Read) GetColumns() []uint32 {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *Read) GetOnlyOwn() bool {
+	if x != nil {
+		return x.OnlyOwn
+	}
+	return false
 }
 
 // ReadUsage asks what some analysts have spent on a range.
@@ -1978,7 +1995,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aReserve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xce\x02\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\x83\x03\n" +
 	"\x04Read\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -1993,7 +2010,9 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\n" +
 	"list_stuck\x18\n" +
 	" \x01(\bR\tlistStuck\x12(\n" +
-	"\x05reuse\x18\x1e \x01(\v2\x12.ration.ledger.JobR\x05reuse\"k\n" +
+	"\x05reuse\x18\x1e \x01(\v2\x12.ration.ledger.JobR\x05reuse\x12\x18\n" +
+	"\acolumns\x18( \x03(\rR\acolumns\x12\x19\n" +
+	"\bonly_own\x18) \x01(\bR\aonlyOwn\"k\n" +
 	"\tReadUsage\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +

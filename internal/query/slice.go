@@ -1,0 +1,194 @@
+package query
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"math/bits"
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/privacy"
+	"ration/internal/schema"
+	"ration/internal/slicing"
+)
+
+const (
+	// A job is charged on the base if a day's cap has room for this many like it. Counters would
+	// then cost the ledger time, and save nothing that anybody needs.
+	plentyOfJobs = 1_000_000
+	// A slice of a number is rounded outwards to one of at most 2^numberBits steps, which bounds that column's counters.
+	numberBits = 12
+	// A slice that makes a count of patients dearer must be narrow enough to repay that this many times.
+	leastGain = 4
+	// mostSliceSteps bounds the search for a slice. What it has not read by then restricts nothing.
+	mostSliceSteps = 1 << 20
+)
+
+// sliceOf returns the narrowest slice that has every row which can add to a scan, or none if no column gives one that is worth having.
+func sliceOf(table *schema.Schema, scan *column.Scan) (narrowest slicing.Slice) {
+	measured := &column.Filter{Op: column.OpOr}
+	for _, measure := range scan.Measures {
+		measured.Children = append(measured.Children, measure.Where)
+	}
+	steps := mostSliceSteps
+	codes := codesPassing(&column.Filter{Op: column.OpAnd, Children: []*column.Filter{scan.Where, measured}}, &steps)
+	for _, index := range slices.Sorted(maps.Keys(codes)) {
+		if index == column.DayColumn || len(codes[index]) == 0 {
+			continue
+		}
+		if slice := toSlice(table, index, codes[index]); breadthOf(table, slice) < breadthOf(table, narrowest) {
+			narrowest = slice
+		}
+	}
+	return narrowest
+}
+
+// codesPassing returns, by column, codes among which every row that passes a filter has its own.
+// A column that is left out may have any code.
+func codesPassing(f *column.Filter, steps *int) map[int][]column.Span {
+	codes := map[int][]column.Span{}
+	if *steps--; f == nil || *steps < 0 {
+		return codes
+	}
+	switch f.Op {
+	case column.OpIn:
+		codes[f.Column] = f.Spans
+	case column.OpAnd:
+		for _, child := range f.Children {
+			for index, own := range codesPassing(child, steps) {
+				if others, restricted := codes[index]; restricted {
+					*steps -= len(own) + len(others)
+					own = intersection(own, others)
+				}
+				codes[index] = own
+			}
+		}
+	case column.OpOr:
+		for i, child := range f.Children {
+			own := codesPassing(child, steps)
+			if i == 0 {
+				codes = own
+				continue
+			}
+			for index, others := range codes {
+				if _, restricted := own[index]; restricted {
+					*steps -= len(own[index]) + len(others)
+					codes[index] = union(own[index], others)
+				} else {
+					delete(codes, index)
+				}
+			}
+		}
+	}
+	return codes
+}
+
+// toSlice renumbers a column's codes, whose NULL comes last, as a slice's values, whose NULL comes first.
+func toSlice(table *schema.Schema, index int, codes []column.Span) slicing.Slice {
+	c := &table.Columns[index]
+	var step uint32 // less 1
+	if c.Numeric() {
+		step = 1<<max(0, bits.Len32(c.Size())-numberBits) - 1
+	}
+	var values []slicing.Range
+	for _, span := range codes {
+		if span.Last == c.Null() {
+			values = append(values, slicing.Range{})
+		}
+		if span.First < c.Null() {
+			values = append(values, slicing.Range{First: max(1, (span.First+1)&^step), Last: min((span.Last+1)|step, c.Size())})
+		}
+	}
+	return slicing.New(uint32(index+1), values...)
+}
+
+// filterOf passes the rows of a slice.
+func filterOf(table *schema.Schema, slice slicing.Slice) *column.Filter {
+	index, values := int(slice.Column())-1, slice.Ranges()
+	var codes []column.Span
+	for _, r := range values {
+		if r.Last > 0 {
+			codes = append(codes, column.Span{First: max(r.First, 1) - 1, Last: r.Last - 1})
+		}
+	}
+	if null := table.Columns[index].Null(); values[0].First == 0 {
+		codes = extend(codes, column.Span{First: null, Last: null})
+	}
+	return column.In(index, codes...)
+}
+
+var errOtherSlice = errors.New("the job was charged on values that its table does not have")
+
+func checkSlice(table *schema.Schema, slice slicing.Slice) error {
+	if _, err := slicing.Parse([]byte(slice)); err != nil {
+		return err
+	}
+	if values := slice.Ranges(); int(slice.Column()) > len(table.Columns) || values[len(values)-1].Last > table.Columns[slice.Column()-1].Size() {
+		return errOtherSlice
+	}
+	return nil
+}
+
+// breadthOf returns the part of its column's values that a slice has, NULL included. It is 1 for no slice.
+func breadthOf(table *schema.Schema, slice slicing.Slice) float64 {
+	if slice == "" {
+		return 1
+	}
+	values := 0.0
+	for _, r := range slice.Ranges() {
+		values += float64(r.Last-r.First) + 1
+	}
+	return values / (float64(table.Columns[slice.Column()-1].Size()) + 1)
+}
+
+// slicedPatients is the sensitivity of a count of patients that is charged on a slice. Each of a day's
+// rows pays an equal part of a sliced price, and one row alone can move the count by a whole patient.
+func slicedPatients(unit schema.Unit, unsliced privacy.Sensitivity) privacy.Sensitivity {
+	unsliced.L1, unsliced.L2 = float64(unit.RowsPerDay), math.Sqrt(float64(unit.RowsPerDay))
+	return unsliced
+}
+
+func (p *Plan) countsPatients(s statistic) bool {
+	return slices.ContainsFunc(s.terms, func(t term) bool { return p.Scan.Measures[t.measure].Kind == column.Distinct })
+}
+
+// worthwhileSlice returns the slice that a plan which has been priced without one should have, if any.
+func (p *Plan) worthwhileSlice() slicing.Slice {
+	if p.Cost <= p.table.DayCap()/plentyOfJobs {
+		return ""
+	}
+	slice := sliceOf(p.table, p.Scan)
+	for _, s := range p.statistics {
+		dearer := slicedPatients(p.table.Unit, s.sensitivity).L1 / s.sensitivity.L1
+		// Beside other statistics it would also change how their noises compare, which all plans of one fingerprint must share.
+		if p.countsPatients(s) && dearer > 1 && (leastGain*dearer*breadthOf(p.table, slice) > 1 || len(p.statistics) > 1) {
+			return ""
+		}
+	}
+	return slice
+}
+
+// restrictTo makes a plan fit to be charged on a slice. The scan tests the slice by itself, whatever
+// its other filters are, so a mistake in finding a slice can give a wrong answer but never a leak.
+func (p *planner) restrictTo(slice slicing.Slice) {
+	filter := filterOf(p.table, slice)
+	if p.Scan.Where != nil {
+		filter = &column.Filter{Op: column.OpAnd, Children: []*column.Filter{p.Scan.Where, filter}}
+	}
+	p.Slice, p.Scan.Where = slice, filter
+	for i, s := range p.statistics {
+		if p.countsPatients(s) {
+			p.statistics[i].sensitivity = slicedPatients(p.table.Unit, s.sensitivity)
+		}
+	}
+	p.weigh()
+}
+
+// Sliced returns the part of the cost that is charged on the slice. Every row can move a scan's time, so time is not.
+func (p *Plan) Sliced() slicing.Part {
+	if p.Slice == "" {
+		return slicing.Part{}
+	}
+	return slicing.Part{Slice: p.Slice, Cost: p.Cost - p.TimeCost}
+}
