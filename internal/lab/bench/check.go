@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ration/client"
+	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 	"ration/internal/query"
 )
@@ -59,9 +60,8 @@ type checker struct {
 
 	mutex sync.Mutex
 	Checks
-	// charged[i] is what day days.First+i must have been charged, less the day
-	// before's. unsure is the same for jobs whose outcome is unknown.
-	charged, unsure []privacy.Rho
+	// The claims of the jobs that paid, and of those whose outcome is unknown.
+	charged, unsure []budget.Claim
 }
 
 func (r *replay) check(ctx context.Context, before client.Budget) (Checks, error) {
@@ -69,7 +69,7 @@ func (r *replay) check(ctx context.Context, before client.Budget) (Checks, error
 	if err != nil {
 		return Checks{}, err
 	}
-	c := &checker{replay: r, charged: make([]privacy.Rho, r.days.Len()+1), unsure: make([]privacy.Rho, r.days.Len()+1)}
+	c := &checker{replay: r}
 	if r.Rows > 0 {
 		if c.truth, err = newTruth(ctx, r.cluster, r.dataset, r.Rows, r.Seed); err != nil {
 			return Checks{}, err
@@ -134,12 +134,12 @@ func (c *checker) checkJob(o *outcome) error {
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	spend, cost := c.unsure, plan.Cost
+	claims, cost := &c.unsure, plan.Cost
 	if o.answered() {
 		if got.Reused {
 			cost = 0
 		}
-		spend, c.Answers, c.Cells, c.Covered = c.charged, c.Answers+1, c.Cells+match.cells, c.Covered+match.covered
+		claims, c.Answers, c.Cells, c.Covered = &c.charged, c.Answers+1, c.Cells+match.cells, c.Covered+match.covered
 		if got.ID != o.id || got.Charged != cost || got.Reused && !c.Reuse || len(got.Columns) == 0 || len(got.Rows) != len(got.Intervals) {
 			c.fail("job %s should cost %s, and its reply is %.300s", o.id, cost, o.reply.Body)
 		}
@@ -147,24 +147,8 @@ func (c *checker) checkJob(o *outcome) error {
 			c.fail("job %s (%s, %s): %s", o.id, o.SQL, o.request.Days(), match.problem)
 		}
 	}
-	spend[plan.Days.First-c.days.First] += cost
-	spend[plan.Days.Last-c.days.First+1] -= cost
-	return nil
-}
-
-// checkSpend requires every block to have paid for each answer once. Others
-// may be spending too when replays run side by side.
-func (c *checker) checkSpend(before, after client.Budget) {
-	var charged, unsure privacy.Rho
-	for i, block := range after.Blocks {
-		charged, unsure = charged+c.charged[i], unsure+c.unsure[i]
-		rise := block.Spent
-		if i < len(before.Blocks) {
-			rise -= before.Blocks[i].Spent
-		}
-		if rise+block.Held < charged || rise > charged+unsure && c.StartAt.IsZero() {
-			c.fail("%s was charged %s for answers that cost %s", block.Day, rise, charged)
-		}
-		c.Blocks++
+	if cost > 0 {
+		*claims = append(*claims, budget.Claim{Days: plan.Days, Cost: cost, Sliced: plan.Sliced()})
 	}
+	return nil
 }
