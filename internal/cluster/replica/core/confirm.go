@@ -211,7 +211,8 @@ func (r *replica) tickConfirmation() {
 		}
 	}
 	sure, unsure := r.peersWithin(voters, reach{math.MaxUint64, math.MaxUint64, math.MaxUint64})
-	if c.ticks > 0 && (c.led || len(voters) > 0 && 2*(sure+unsure+1) > len(voters)) {
+	// Once the vault has answered, giving up could only elect a leader that it would fence.
+	if c.ticks > 0 && r.waitsForPeers() && (c.led || len(voters) > 0 && 2*(sure+unsure+1) > len(voters)) {
 		c.waited += min(max(0, r.now.Sub(c.lastTick)), time.Second) // a pause is no time to be reached in
 	}
 	c.ticks, c.lastTick = c.ticks+1, r.now
