@@ -39,7 +39,7 @@ Two things do follow from the rows, as with every other stop: whether a load hap
 only 5, 10, 20, 30, 50, 75, 90 or 100%, and never raises the bound by itself.
 
 Counts are accepted only once every node has 0.4.0, and data that was pinned before the first counted load gets no note. So a job that 0.3.0 charged has the same bytes on
-any node.
+any node. At first no load was checked until the upgrade was recorded, and a file that lost 7% passed in the seconds after a restart. Until then the command now judges the file by itself.
 
 ## Drafts
 

@@ -1,0 +1,114 @@
+package load
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"ration/internal/apitypes"
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/ingest"
+)
+
+const (
+	uploadBytes = 4 << 20 // days are sent together up to this size
+	// flyingBytesEach, times the number of parallel requests, bounds the uploads in progress. Each
+	// takes about eight times its size in memory. It has room for a day of 600 million visits
+	// in three years; larger days go fewer at a time.
+	flyingBytesEach     = 16 << 20
+	quickBytesPerSecond = 128 << 10 // ten times the least that a node accepts
+)
+
+func parallelRequests() int { return min(max(runtime.GOMAXPROCS(0), 4), 16) }
+
+// uploadAll sends every day. With onlyCompare the cluster stores nothing.
+func (l *loader) uploadAll(ctx context.Context, ticket apitypes.LoadTicket, onlyCompare bool) (counts apitypes.Upload, err error) {
+	var mutex sync.Mutex
+	var doneDays int64
+	flyingBytes := flyingBytesEach * parallelRequests()
+	memory := semaphore.NewWeighted(int64(flyingBytes))
+	uploads, running := errgroup.WithContext(ctx)
+	// A node drops an upload that comes too slowly, so a slow line must not be shared by many.
+	// They start one at a time, and each that is quick makes room for one more.
+	room := make(chan struct{}, parallelRequests())
+	room <- struct{}{}
+	widened := 1
+	for next := l.days.First; next <= l.days.Last; {
+		days, size := day.Range{First: next, Last: next}, l.rows.Bytes(next)
+		for next++; next <= l.days.Last; next++ {
+			if days.Len() >= apitypes.MaxUploadDays || size+l.rows.Bytes(next) > uploadBytes {
+				break
+			}
+			days.Last, size = next, size+l.rows.Bytes(next)
+		}
+		weight := int64(min(size, flyingBytes))
+		select {
+		case <-room:
+		case <-running.Done():
+		}
+		if memory.Acquire(running, weight) != nil {
+			break
+		}
+		uploads.Go(func() error {
+			defer memory.Release(weight)
+			began := time.Now()
+			reply, err := l.upload(running, ticket, days, size, onlyCompare)
+			mutex.Lock()
+			defer mutex.Unlock()
+			room <- struct{}{}
+			if widened < cap(room) && time.Since(began).Seconds() < max(1, float64(size)/quickBytesPerSecond) {
+				widened++
+				room <- struct{}{}
+			}
+			counts.Add(reply)
+			doneDays += int64(days.Len())
+			l.options.Progress(Uploading, doneDays, int64(l.days.Len()))
+			return err
+		})
+	}
+	if err := uploads.Wait(); err != nil {
+		return counts, err
+	}
+	return counts, ctx.Err()
+}
+
+func (l *loader) upload(ctx context.Context, ticket apitypes.LoadTicket, days day.Range, size int, onlyCompare bool) (apitypes.Upload, error) {
+	body := make([]byte, 0, size+days.Len()*64)
+	var ifAllNew apitypes.Upload
+	for of := days.First; of <= days.Last; of++ {
+		rows, err := l.rowsOf(of, ticket)
+		if err == nil {
+			body, err = ingest.AppendDay(body, rows)
+		}
+		if err != nil {
+			return apitypes.Upload{}, err
+		}
+		ifAllNew.Added += len(rows.Patients)
+	}
+	send := l.cluster.UploadDays
+	if onlyCompare {
+		if !anyLoaded(ticket, days) {
+			return ifAllNew, nil
+		}
+		send = l.cluster.CompareDays
+	}
+	reply, err := send(ctx, l.dataset, ticket.ID, days.First, body)
+	for _, merged := range reply.Merged {
+		l.rows.NoteMerge(merged.Day, merged.Repeated, merged.Dropped)
+	}
+	return reply.Upload, err
+}
+
+// rowsOf leaves rows_per_day to the node where that must first take out the rows that repeat stored ones.
+func (l *loader) rowsOf(of day.Day, ticket apitypes.LoadTicket) (column.Rows, error) {
+	mayRepeat := l.options.Append && l.options.Repeats == SkipRepeats && ticket.Schema.Unit.RowsPerDay > 1
+	if mayRepeat && anyLoaded(ticket, day.Range{First: of, Last: of}) {
+		return l.rows.RowsToMerge(of)
+	}
+	return l.rows.Rows(of)
+}
