@@ -63,13 +63,13 @@ doublings of the pause between campaigns mended 1.5 s. The last failures ended w
 
 ## Measured
 
-Single runs of the checker, on a machine of 32 cores whose load from other work was about 60. Rates swung fourfold between runs, so compare only within a cell.
+One or two runs of the checker each, on a machine of 32 cores whose load from other work was about 60. Rates swung sevenfold between runs, so compare only within a cell.
 
 | Fault | 0.3.0 | Now | Control: the node is killed, or pauses for longer |
 |---|---|---|---|
 | Hung disk | 21 of 60 jobs unanswered after 21 s | All answered at the first retry, 3 s after the unlock | The same |
-| Idle relay, 1 shard: jobs/s before and during | 2,045 and 93 | 550 and 559 | 2,452 and 2,011 |
-| Idle relay, 8 shards | Not run again | 315 and 650 | 1,069 and 2,064 |
-| Throttled leader: jobs/s before, and from 15 s on | 1,598 and 281 | 1,182 and 948 | 1,155 and 1,561 |
+| Idle relay, 1 shard: jobs/s before and during | 2,045 and 93 | 550 and 559; 3,777 and 3,443 | 2,452 and 2,011 |
+| Idle relay, 8 shards | Not run again | 315 and 650; 914 and 1,008 | 1,069 and 2,064 |
+| Throttled leader: jobs/s before, and from 15 s on | 1,598 and 281 | 1,182 and 948; 1,614 and 1,480 | 1,155 and 1,561 |
 
 Three nodes on two cores, under 600 clients for 40 s, handed nothing over.
