@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"ration/internal/catalog/catalogpb"
@@ -56,10 +57,10 @@ func RolledBack(losses []string) []int {
 	return shards
 }
 
-// AcknowledgeLosses ends the reports, and returns them.
-func (c *Catalog) AcknowledgeLosses(ctx context.Context, actor string) (losses []string, err error) {
+// AcknowledgeLosses ends the reports, and returns them. found has any losses that are not in View.Losses.
+func (c *Catalog) AcknowledgeLosses(ctx context.Context, actor string, found ...string) (losses []string, err error) {
 	err = c.retryConflicts(ctx, func(view *View) error {
-		change := &catalogpb.AcknowledgeLosses{Losses: view.Losses, UnixMillis: time.Now().UnixMilli()}
+		change := &catalogpb.AcknowledgeLosses{Losses: slices.Concat(view.Losses, found), UnixMillis: time.Now().UnixMilli()}
 		version, err := c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_AcknowledgeLosses{AcknowledgeLosses: change}})
 		if err == nil { // perhaps by an earlier copy of the request
 			losses = decodeEntry(c.entriesAfter(version - 1)[0]).GetAcknowledgeLosses().GetLosses()
@@ -83,12 +84,14 @@ func (v *View) acknowledgeLosses(change *catalogpb.AcknowledgeLosses) error {
 		return refuse(CodeNoRollback, `no loss or rollback is waiting to be acknowledged: see "ration status"`)
 	}
 	v.Losses = slices.DeleteFunc(slices.Clone(v.Losses), func(loss string) bool { return slices.Contains(change.Losses, loss) })
-	if slices.Contains(change.Losses, LostAnswers) {
-		v.LostAnswersAcknowledged = time.UnixMilli(change.UnixMillis)
+	for _, loss := range change.Losses {
+		if strings.HasPrefix(loss, LostAnswers) {
+			v.AcceptedLoss = loss
+		}
 	}
 	return nil
 }
 
-// LostAnswers is the loss that a read reports if every node denies having an answer.
+// LostAnswers begins the description of the answers that the ledger lists and no node has.
 // Its text is stored, and must not change.
 const LostAnswers = "some stored answers have lost every copy"

@@ -66,7 +66,7 @@ func ShardOf(group replica.GroupID) int { return int(group) - 1 }
 
 var errNodesChanged = refuse(CodeConflict, "the cluster's nodes changed meanwhile: try again")
 
-func (v *View) arrange(change *catalogpb.Arrange, release Release) error {
+func (v *View) arrange(change *catalogpb.Arrange) error {
 	if change.BaseVersion != v.Arranged {
 		return errNodesChanged
 	}
@@ -96,7 +96,6 @@ func (v *View) arrange(change *catalogpb.Arrange, release Release) error {
 		}
 	}
 	v.Replicas = max(v.Replicas, int(change.Replicas))
-	v.followArrangement(change, release)
 	return nil
 }
 

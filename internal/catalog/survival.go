@@ -82,3 +82,15 @@ func (v *View) Warnings() []string {
 	}
 	return warnings
 }
+
+// SpreadsOverZones reports whether a write must reach two zones. That takes three zones, and enough
+// nodes outside each for a majority. Otherwise one zone holds a ledger majority, and writes must go
+// on without the others.
+func (v *View) SpreadsOverZones() bool {
+	active, zones, largest := v.NodesIn(Active), map[string]int{}, 0
+	for _, node := range active {
+		zones[node.Zone]++
+		largest = max(largest, zones[node.Zone])
+	}
+	return len(zones) > 2 && v.Replicas > 1 && len(active)-largest > v.Replicas/2
+}

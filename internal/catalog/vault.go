@@ -17,9 +17,6 @@ type Vault struct {
 	Allowance                  Allowance
 	// Backfilling is true until the rows and answers from before Attached are in the vault.
 	Backfilling bool
-	// RefillAfter, unless it is 0, is a version at which the nodes may have lost every copy of some answers.
-	// Those have yet to be fetched from the vault.
-	RefillAfter uint64
 }
 
 // Allowance says how much of a day's cap may be spent while the vault is out of reach, which is
@@ -134,19 +131,9 @@ func (v *View) checkLoadIsInVault(change *catalogpb.CommitLoad) error {
 	return nil
 }
 
-func (v *View) askForRefill() { v.alterVault(func(vault *Vault) { vault.RefillAfter = v.Version }) }
-
 // NoteBackfilled ends Vault.Backfilling.
 func (c *Catalog) NoteBackfilled(ctx context.Context) error {
-	return c.noteCopied(ctx, &catalogpb.VaultCopied{Backfilled: true})
-}
-
-// NoteRefilled clears Vault.RefillAfter, unless that has changed from a version.
-func (c *Catalog) NoteRefilled(ctx context.Context, after uint64) error {
-	return c.noteCopied(ctx, &catalogpb.VaultCopied{RefilledAfter: after})
-}
-
-func (c *Catalog) noteCopied(ctx context.Context, change *catalogpb.VaultCopied) error {
+	change := &catalogpb.VaultCopied{Backfilled: true}
 	_, err := c.commit(ctx, ClusterActor, &catalogpb.Entry{Change: &catalogpb.Entry_VaultCopied{VaultCopied: change}})
 	return err
 }
@@ -154,8 +141,5 @@ func (c *Catalog) noteCopied(ctx context.Context, change *catalogpb.VaultCopied)
 func (v *View) noteCopied(change *catalogpb.VaultCopied) {
 	v.alterVault(func(vault *Vault) {
 		vault.Backfilling = vault.Backfilling && !change.Backfilled
-		if vault.RefillAfter == change.RefilledAfter {
-			vault.RefillAfter = 0
-		}
 	})
 }

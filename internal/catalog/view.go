@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -44,13 +43,12 @@ type View struct {
 	RemovedNodeHasKey bool
 	// Losses say what is lost for good, until a steward acknowledges them.
 	Losses []string
-	// LostAnswersAcknowledged is when LostAnswers last was. An older answer's loss is no news.
-	LostAnswersAcknowledged time.Time
-	Forks                   Forks
+	// AcceptedLoss is the last acknowledged loss that begins with LostAnswers.
+	AcceptedLoss string
+	Forks        Forks
 	// Vault is nil until one is attached.
 	Vault *Vault
 
-	custody []Custody // of Nodes
 	// A load and a removal each rest on copies that were counted before it was proposed.
 	lastLoad, lastRemoval uint64
 
@@ -76,9 +74,6 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	next := *v
 	next.Version++
 	release := max(Release020, Release(entry.Release))
-	if v.Version == 1 && release > Release020 {
-		next.forgetFirstDisks()
-	}
 	var err error
 	switch change := entry.Change.(type) {
 	case *catalogpb.Entry_Found:
@@ -98,7 +93,7 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_UnlockEarly:
 		err = next.alterDataset(change.UnlockEarly.Dataset, func(d *Dataset) error { return d.unlockEarly(next.Version, change.UnlockEarly) })
 	case *catalogpb.Entry_Arrange:
-		err = next.arrange(change.Arrange, release)
+		err = next.arrange(change.Arrange)
 	case *catalogpb.Entry_RaiseRelease:
 		err = next.raiseRelease(change.RaiseRelease)
 	case *catalogpb.Entry_RotateKey:
@@ -106,7 +101,9 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_RenewCertificate:
 		err = next.renewCertificate(change.RenewCertificate)
 	case *catalogpb.Entry_Settle:
-		err = next.settle(change.Settle)
+		if change.Settle.BaseVersion != v.Arranged { // only 0.3.0 proposes these, and refuses them so
+			err = errNodesChanged
+		}
 	case *catalogpb.Entry_ReportLoss:
 		next.reportLoss(change.ReportLoss)
 	case *catalogpb.Entry_AcknowledgeLosses:
@@ -134,7 +131,7 @@ func (v *View) found(change *catalogpb.Found, release Release) error {
 	}
 	v.Shards, v.Replicas, v.userIndex = int(change.Shards), int(change.Replicas), new(sync.Map)
 	v.Release = release
-	if err := v.arrange(change.Arrange, release); err != nil {
+	if err := v.arrange(change.Arrange); err != nil {
 		return err
 	}
 	if change.Vault != nil {

@@ -129,21 +129,6 @@ func TestALostAnswerIsReportedUntilAStewardAcknowledgesIt(t *testing.T) {
 	s.Run("status", "--wait", "2m")
 }
 
-func TestARetryJustBeforeAnAcknowledgementDoesNotBringTheLossBack(t *testing.T) {
-	s := strandAnAnswer(t)
-	for id := 1; id <= 3; id++ {
-		s.Run("cluster", "remove", fmt.Sprint(id), "--lose", "answers")
-	}
-	wantUnavailable(t, s.Cluster, 4, s.request)
-	awaitProblem(t, s.Through(4), "some stored answers have lost every copy")
-	for id := 4; id <= 6; id++ {
-		wantUnavailable(t, s.Cluster, id, s.request)
-	}
-	s.Run("cluster", "acknowledge")
-	time.Sleep(time.Second) // several of the nodes' turns to report
-	s.Run("status", "--wait", "2m")
-}
-
 func TestALostDayIsNamedAndChargesNothingUntilItIsLoadedAgain(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{Nodes: 4, Replicas: 3})
 	spec := synth.Spec{From: day.Date(2026, 1, 1), Days: 40, Rows: 400}
@@ -215,35 +200,4 @@ func TestAChargeOnLostRowsIsAbandonedAndHoldsNothingUp(t *testing.T) {
 	if reply, err := cluster.Admin.SubmitRaw(t.Context(), "job", request, 0); reply.Status != http.StatusGone {
 		t.Errorf("the job gets %d %s, %v", reply.Status, reply.Body, err)
 	}
-}
-
-func TestASilentNodeIsNotRemovedWhenTheOtherCopyIsDamaged(t *testing.T) {
-	c := lateAnswers{Cluster: clustertest.Start(t, clustertest.Options{}), t: t}
-	c.days = c.LoadVisits(synth.Schema(), synth.Spec{From: day.Date(2026, 1, 1), Days: 2, Rows: 100})
-	c.AwaitHealthy()
-	c.Kill(3)
-	c.storeAnAnswer()
-	c.Kill(1)
-	c.Kill(2)
-	path := filepath.Join(c.Node(1).Dir, "answers", "0000000001.answers")
-	info, err := os.Stat(path)
-	must(t, err)
-	must(t, os.Truncate(path, info.Size()-1))
-	c.Restart(1)
-	c.Restart(3)
-	c.Run("cluster", "add", "--dir", c.Dir, "--replace", "2")
-	c.Restart(4)
-	clustertest.Await(t, func() error {
-		status, err := c.Through(1).Status(t.Context())
-		want := []string{"nodes [2] are silent, and may have the only copies of some answers now that nodes [1] have lost theirs"}
-		if err != nil || !slices.Equal(status.Problems, want) {
-			return fmt.Errorf("%q, %w", status.Problems, err)
-		}
-		return nil
-	})
-	c.Restart(2)
-	c.Run("cluster", "remove", "2", "--wait", "2m")
-	c.Run("cluster", "add", "--dir", c.Dir, "--replace", "1")
-	c.Restart(5)
-	c.Run("cluster", "remove", "1", "--wait", "2m")
 }

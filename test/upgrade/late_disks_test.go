@@ -11,7 +11,7 @@ import (
 	"ration/internal/testing/clustertest"
 )
 
-// startRelease starts a release's three nodes, after hiding what matches the patterns. mount brings that back.
+// startRelease starts a release's three nodes, after hiding the folders of answers that match the patterns. mount brings those back.
 func startRelease(t *testing.T, release string, late ...string) (c *clustertest.Cluster, mount func()) {
 	archive, err := zip.OpenReader("testdata/" + release + "-with-public-test-keys.zip")
 	clustertest.Must(t, err)
@@ -23,6 +23,9 @@ func startRelease(t *testing.T, release string, late ...string) (c *clustertest.
 		paths, _ := filepath.Glob(filepath.Join(dir, pattern))
 		for _, path := range paths {
 			clustertest.Must(t, os.Rename(path, path+".late"))
+			// The mount point has what an earlier start without the disk left there.
+			clustertest.Must(t, os.MkdirAll(filepath.Join(path, "index"), 0o700))
+			clustertest.Must(t, os.WriteFile(filepath.Join(path, "format.1"), nil, 0o600))
 			hidden = append(hidden, path[len(dir):])
 		}
 	}
@@ -44,17 +47,21 @@ func startRelease(t *testing.T, release string, late ...string) (c *clustertest.
 func replace(c *clustertest.Cluster, old, added int) {
 	c.Run("cluster", "add", "--dir", c.Dir, "--replace", fmt.Sprint(old))
 	c.Restart(added)
-	c.AwaitHealthy()
 }
 
 func TestDisksThatAreLateInTheUpgradeAreAwaited(t *testing.T) {
 	c, mount := startRelease(t, "0.2.0", "data/*/answers")
-	c.AwaitHealthy()
 	replace(c, 1, 4)
-	output, err := c.Command("cluster", "remove", "1", "--wait", "1s").CombinedOutput()
-	if err == nil || !bytes.Contains(output, []byte("--lose answers")) {
-		t.Fatalf("the removal gave %s", output)
-	}
+	clustertest.Await(t, func() error {
+		output, err := c.Command("cluster", "remove", "1", "--wait", "0s").CombinedOutput()
+		if err == nil {
+			t.Fatalf("the removal gave %s", output)
+		}
+		if !bytes.Contains(output, []byte("stored answers are on no other running node")) {
+			return fmt.Errorf("the removal gave %s", output)
+		}
+		return nil
+	})
 	mount()
 	c.AwaitHealthy()
 	c.Run("cluster", "remove", "1", "--wait", "2m")

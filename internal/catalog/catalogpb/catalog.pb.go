@@ -596,11 +596,10 @@ func (x *AttachVault) GetAllowance() *Allowance {
 	return nil
 }
 
-// VaultCopied ends some copying to or from the vault. See catalog.Vault.
+// VaultCopied ends some copying to the vault. See catalog.Vault.
 type VaultCopied struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Backfilled    bool                   `protobuf:"varint,1,opt,name=backfilled,proto3" json:"backfilled,omitempty"`
-	RefilledAfter uint64                 `protobuf:"varint,2,opt,name=refilled_after,json=refilledAfter,proto3" json:"refilled_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,13 +639,6 @@ func (x *VaultCopied) GetBackfilled() bool {
 		return x.Backfilled
 	}
 	return false
-}
-
-func (x *VaultCopied) GetRefilledAfter() uint64 {
-	if x != nil {
-		return x.RefilledAfter
-	}
-	return 0
 }
 
 // See catalog.Allowance.
@@ -1478,7 +1470,7 @@ func (x *Arrange) GetReplicas() uint32 {
 	return 0
 }
 
-// Settle records that every answer is on all of its keepers.
+// Settle is how release 0.3.0 counted the disks that had answers. It now changes nothing.
 type Settle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the arrangement whose nodes were asked.
@@ -2393,12 +2385,11 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\vAttachVault\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x127\n" +
-	"\tallowance\x18\x03 \x01(\v2\x19.ration.catalog.AllowanceR\tallowance\"T\n" +
+	"\tallowance\x18\x03 \x01(\v2\x19.ration.catalog.AllowanceR\tallowance\"3\n" +
 	"\vVaultCopied\x12\x1e\n" +
 	"\n" +
 	"backfilled\x18\x01 \x01(\bR\n" +
-	"backfilled\x12%\n" +
-	"\x0erefilled_after\x18\x02 \x01(\x04R\rrefilledAfter\"Q\n" +
+	"backfilledJ\x04\b\x02\x10\x03\"Q\n" +
 	"\tAllowance\x12\x18\n" +
 	"\alimited\x18\x01 \x01(\bR\alimited\x12*\n" +
 	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\"K\n" +

@@ -216,13 +216,13 @@ func (h *Host) Slow() bool {
 }
 
 // Disk names the history of this node's data, and changes if that is set aside. It is 0
-// while the replicas are stopped. later is true if the node is known to have begun on another.
-func (h *Host) Disk() (id uint64, later bool) {
+// while the replicas are stopped.
+func (h *Host) Disk() uint64 {
 	s := h.session.Load()
 	if s == nil {
-		return 0, false
+		return 0
 	}
-	return s.log.Mark().Disk, s.log.Later()
+	return s.log.Mark().Disk
 }
 
 // Lineage names the founding that this node's data comes from. It is 0 until the node

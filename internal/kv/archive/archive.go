@@ -106,15 +106,7 @@ func (a *Archive) All(key []byte) iter.Seq[[]byte] {
 
 // valueAt returns nil if the item there is of another key with the same hash.
 func (a *Archive) valueAt(place uint64, key []byte) []byte {
-	page := a.page
-	if number := place >> offsetBits; number < a.pages {
-		var err error
-		page, err = minlz.Decode(nil, a.store.Get(a.pageKey(number)))
-		if err != nil {
-			panic("archive: " + err.Error()) // a checksum has covered it since it was written
-		}
-	}
-	found, rest := cut(page[uint16(place):])
+	found, rest := cut(a.readPage(place >> offsetBits)[uint16(place):])
 	if !bytes.Equal(found, key) {
 		return nil
 	}

@@ -86,6 +86,9 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 	if read.OldestPin {
 		reply.CatalogVersion = l.OldestPin(read.Dataset, ledger.Days(read.First, read.Last))
 	}
+	if read.Answers != nil {
+		reply.Answers = l.ListAnswers(read.Answers)
+	}
 	if read.ListStuck {
 		reply.Stuck = l.stuck(mostStuck)
 	}

@@ -172,6 +172,7 @@ func (s *Shard) setFinal(record *pb.Record) {
 		s.records.set(record.Job.Key(), record.Append(nil))
 	} else {
 		s.records.setFinal(record)
+		s.answers.noteArchived(record)
 	}
 }
 

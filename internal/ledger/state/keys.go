@@ -26,7 +26,7 @@ const (
 const (
 	prefixHeader     = 'h' // → Header
 	prefixBook       = 'b' // dataset, the book's own key → the book's own record
-	prefixArchive    = 'k' // the archive's own keys
+	prefixArchive    = 'k' // the archive's own keys, and those of the answerList
 	prefixRecord     = 'j' // analyst, ID → Record; archived once final
 	prefixYoung      = 'y' // → YoungJobs
 	prefixCandidate  = 'p' // analyst, ID → Release, while the job waits; format 1 only

@@ -31,6 +31,7 @@ type Shard struct {
 	outcomes       outcomes
 	waiting        waitingJobs
 	records        *records
+	answers        *answerList
 	unfinished     unfinishedJobs
 	unvaulted      *pb.Unvaulted // nil while there is no vault
 	listings       listings
@@ -89,6 +90,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	}
 	header := pb.Decode[pb.Header](store.Get([]byte{prefixHeader}))
 	s.listings, s.unfinished = newListings(s.records), openUnfinishedJobs(s.records)
+	s.answers = openAnswerList(s.records)
 	s.arrivals = openArrivals(store, index, shards, header)
 	s.unvaulted = pb.Decode[pb.Unvaulted](store.Get([]byte{prefixUnvaulted}))
 	if header == nil {
@@ -160,6 +162,7 @@ func (s *Shard) Checkpoint() {
 	s.listings.checkpoint()
 	s.arrivals.checkpoint()
 	s.records.archive.Checkpoint()
+	s.checkpointAnswerList()
 	s.store.Set([]byte{prefixHeader}, pb.Encode(header))
 }
 

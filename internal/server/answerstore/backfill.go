@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	pb "ration/internal/server/answerstore/answerstorepb"
 	"ration/internal/vault"
@@ -118,18 +119,12 @@ func (b *Backfill) nextPage(ctx context.Context, silent silence) (page []recordK
 	return page, len(page) == pageKeys
 }
 
-// checkHeard applies the count that catalog.Custody explains: it fails if some answer may be only on silent nodes.
+// checkHeard fails if a silent node may yet return with answers. One that is lost is not waited for.
 func (b *Backfill) checkHeard(silent silence) error {
-	view := b.store.config.Catalog.View()
-	var unheard []transport.NodeID
-	for _, node := range view.Nodes {
-		custody := view.CustodyOf(node.ID)
-		if hasChangedDisks := len(custody.Disks) > 1; !custody.Accounted && (silent[node.ID] || hasChangedDisks) {
-			unheard = append(unheard, node.ID)
+	for _, node := range b.store.config.Catalog.View().NodesIn(catalog.Active, catalog.Draining) {
+		if silent[node.ID] {
+			return fmt.Errorf("%w: node %d may have the only copies of some", ErrUnavailable, node.ID)
 		}
-	}
-	if view.CouldHoldEveryCopy(unheard) {
-		return fmt.Errorf("%w: nodes %v may have the only copies of some", ErrUnavailable, unheard)
 	}
 	return nil
 }

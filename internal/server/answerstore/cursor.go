@@ -2,6 +2,8 @@ package answerstore
 
 import (
 	"github.com/cockroachdb/pebble/v2"
+
+	"ration/internal/tally"
 )
 
 // A cursor looks up many keys of an index, best in order. A Pebble iterator costs far
@@ -9,11 +11,11 @@ import (
 // one for each level of tallies, and one for the answers. It is for one goroutine.
 type cursor struct {
 	index     *index
-	iterators [levels + 1]*pebble.Iterator // each is nil until it is needed
-	commits   uint64                       // of the index's commits, those that all of them see
+	iterators [tally.Levels + 1]*pebble.Iterator // each is nil until it is needed
+	commits   uint64                             // of the index's commits, those that all of them see
 }
 
-const answersIterator = levels
+const answersIterator = tally.Levels
 
 // find returns where a key's record is, which may be nowhere.
 func (c *cursor) find(key recordKey) (location, error) {

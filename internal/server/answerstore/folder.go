@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"ration/internal/catalog"
 	"ration/internal/cluster/database"
 	"ration/internal/durable"
 	"ration/internal/format"
@@ -22,24 +20,8 @@ const (
 	formatNamePattern = "format.%d"
 )
 
-// idNamePattern names an empty file with a random number, which shows when a folder was emptied,
-// and in its catalog.DamageBits when it may have forgotten some answers.
+// idNamePattern names an empty file with a random number, which shows a running node that the folder has become another.
 const idNamePattern = "folder.%d"
-
-// inheritedBit is set in the ID of a folder that had an index and no ID, as release 0.2.0 left it.
-const inheritedBit = 1 << 63
-
-// IsInherited reports whether a Status.Folder is one that the node had before release 0.3.0.
-func IsInherited(folder uint64) bool { return folder&inheritedBit != 0 }
-
-// Inherit makes the folder that a node of release 0.1.0 did not have, unless it is there.
-func Inherit(fs vfs.FS, dir string) error {
-	if err := fs.MkdirAll(fs.PathJoin(dir, indexName), 0o700); err != nil {
-		return err
-	}
-	_, err := makeFolder(fs, dir)
-	return err
-}
 
 // CheckFormat returns format.ErrNewer if a later release has written the folder.
 // It changes nothing.
@@ -69,10 +51,7 @@ func makeFolder(fs vfs.FS, dir string) (id uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	id = rand.Uint64N(inheritedBit)
-	if slices.Contains(names, indexName) {
-		id |= inheritedBit
-	}
+	id = rand.Uint64()
 	for _, name := range names {
 		_, _ = fmt.Sscanf(name, idNamePattern, &id) // any other name leaves it as it is
 	}
@@ -86,16 +65,4 @@ func makeFolder(fs vfs.FS, dir string) (id uint64, err error) {
 		}
 	}
 	return id, errors.Join(durable.SyncFolder(fs, dir), durable.SyncFolder(fs, fs.PathDir(dir)))
-}
-
-// noteForgotten changes the folder's ID. It must come before the index is changed, which leaves no other trace.
-func (s *shelf) noteForgotten() error {
-	fs, dir := s.segments.fs, s.segments.dir
-	path := func(id uint64) string { return fs.PathJoin(dir, fmt.Sprintf(idNamePattern, id)) }
-	next := s.folder&^catalog.DamageBits | (s.folder+1)&catalog.DamageBits
-	if err := fs.Rename(path(s.folder), path(next)); err != nil {
-		return err
-	}
-	s.folder = next
-	return durable.SyncFolder(fs, dir)
 }

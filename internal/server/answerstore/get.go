@@ -49,13 +49,9 @@ func (s *Store) Get(ctx context.Context, key Key) ([]byte, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	mayHaveTheOnlyCopy := func(node transport.NodeID) bool { return !view.CustodyOf(node).Accounted }
 	s.noteFailedRead(key, ranking)
-	if !vault.IsLost(err) || slices.ContainsFunc(unsure, mayHaveTheOnlyCopy) {
+	if !vault.IsLost(err) || len(unsure) > 0 {
 		return nil, fmt.Errorf("%w: none has a copy of this answer; retry, or use another node", ErrUnavailable)
-	}
-	if s.config.OnLost != nil {
-		s.config.OnLost(key)
 	}
 	return nil, ErrLost
 }

@@ -7,17 +7,18 @@ import (
 
 	"ration/internal/cluster/transport"
 	pb "ration/internal/server/answerstore/answerstorepb"
+	"ration/internal/tally"
 )
 
 // handOver gives a selection's answers to their keepers, and drops those that all
 // of their keepers vouch for.
 func (r *round) handOver(chosen selection, level int) {
 	tallies := r.tallies(chosen, level)
-	inOrder := func(a, b period) int { return cmp.Compare(a.number, b.number) }
+	inOrder := func(a, b tally.Period) int { return cmp.Compare(a.Number, b.Number) }
 	for _, p := range slices.SortedFunc(maps.Keys(tallies), inOrder) {
 		// Listing passes over the keys of the kept stripes too, so it pays only where the surplus is dense.
-		held := r.tallies(allTime(everyStripe).within(p), level)[p].count
-		if level > 0 && held > pageKeys && held > stripes*tallies[p].count {
+		held := r.tallies(allTime(everyStripe).within(p), level)[p].Count
+		if level > 0 && held > pageKeys && held > stripes*tallies[p].Count {
 			r.handOver(chosen.within(p), level-1)
 		} else {
 			r.handOverListed(chosen.within(p))

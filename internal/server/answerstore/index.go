@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"ration/internal/tally"
 )
 
 // The first byte of a key in the index's database.
@@ -41,7 +43,7 @@ type index struct {
 
 	// Changes that db lacks:
 	recent        map[recordKey]location // the zero location is a deletion
-	recentTallies map[period]stripeTallies
+	recentTallies map[tally.Period]stripeTallies
 	recentUsages  map[uint32]bool
 }
 
@@ -53,8 +55,8 @@ func segmentKey(segment uint32) []byte {
 	return binary.BigEndian.AppendUint32([]byte{tagSegment}, segment)
 }
 
-func tallyKey(p period) []byte {
-	return binary.BigEndian.AppendUint64([]byte{tagTally, byte(p.level)}, p.number)
+func tallyKey(p tally.Period) []byte {
+	return binary.BigEndian.AppendUint64([]byte{tagTally, byte(p.Level)}, p.Number)
 }
 
 // splitAtKinds ends Pebble's files where the answers, and each level of tallies, end.
@@ -88,7 +90,7 @@ func decodeLocation(data []byte) location {
 func newIndex(db *pebble.DB) (*index, error) {
 	x := &index{
 		db: db, usages: map[uint32]usage{},
-		recent: map[recordKey]location{}, recentTallies: map[period]stripeTallies{}, recentUsages: map[uint32]bool{},
+		recent: map[recordKey]location{}, recentTallies: map[tally.Period]stripeTallies{}, recentUsages: map[uint32]bool{},
 	}
 	answers, err := db.NewIter(&pebble.IterOptions{UpperBound: []byte{tagAnswer + 1}})
 	if err != nil {
@@ -122,20 +124,20 @@ func (x *index) move(c *cursor, key recordKey, from, to location) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.recent[key] = to
-	var change tally
+	var change tally.Tally
 	if from != (location{}) {
-		change = tallyOf(key).negated()
+		change = tallyOf(key).Negated()
 		old := x.usages[from.segment]
 		x.setUsage(from.segment, usage{indexed: old.indexed, live: old.live - from.length})
 	}
 	if to != (location{}) {
-		change = change.plus(tallyOf(key))
+		change = change.Plus(tallyOf(key))
 		x.setUsage(to.segment, usage{indexed: to.end(), live: x.usages[to.segment].live + to.length})
 	}
-	for level := range levels {
-		p := periodOf(level, uint64(key.millis))
+	for level := range tally.Levels {
+		p := tally.PeriodOf(level, uint64(key.millis))
 		tallies, isRecent := x.recentTallies[p]
-		if !isRecent && p.number <= periodOf(level, x.newestMillis).number {
+		if !isRecent && p.Number <= tally.PeriodOf(level, x.newestMillis).Number {
 			value, err := c.get(level, tallyKey(p), x.commits)
 			if err != nil {
 				return err
@@ -217,16 +219,16 @@ func (x *index) commitLocked() error {
 }
 
 // tallies sums up a selection for each period of a level in which it has answers.
-func (x *index) tallies(chosen selection, level int) (map[period]tally, error) {
+func (x *index) tallies(chosen selection, level int) (map[tally.Period]tally.Tally, error) {
 	if err := x.commit(); err != nil {
 		return nil, err
 	}
-	first, last := periodOf(level, chosen.firstMillis), periodOf(level, chosen.lastMillis)
-	found := map[period]tally{}
+	first, last := tally.PeriodOf(level, chosen.firstMillis), tally.PeriodOf(level, chosen.lastMillis)
+	found := map[tally.Period]tally.Tally{}
 	err := x.each(tallyKey(first), append(tallyKey(last), 0), func(key, value []byte) bool {
 		total := stripeTallies(value).total(chosen.stripes)
-		if total.count > 0 {
-			found[period{level, binary.BigEndian.Uint64(key[2:])}] = total
+		if total.Count > 0 {
+			found[tally.Period{Level: level, Number: binary.BigEndian.Uint64(key[2:])}] = total
 		}
 		return true
 	})

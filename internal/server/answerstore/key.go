@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+
+	"ration/internal/tally"
 )
 
 // stripes is the number of groups in which answers are placed on nodes.
@@ -27,11 +29,8 @@ type recordKey struct {
 }
 
 func (k Key) recordKey() recordKey {
-	key := recordKey{k.Millis, k.SHA256}
-	if k.Stripe != 0 {
-		key.name[0] = byte(k.Stripe - 1)
-	}
-	return key
+	key := tally.NewKey(k.Millis, k.SHA256[:], k.Stripe)
+	return decodeKey(key[:])
 }
 
 func (k recordKey) stripe() int { return int(k.name[0]) }
@@ -43,7 +42,7 @@ func compareKeys(a, b recordKey) int {
 	return bytes.Compare(a.name[:], b.name[:])
 }
 
-const keyBytes = 8 + sha256.Size
+const keyBytes = tally.KeyBytes
 
 // appendTo writes the key so that keys sort by time.
 func (k recordKey) appendTo(data []byte) []byte {

@@ -10,6 +10,7 @@ import (
 	"ration/internal/cluster/transport"
 	pb "ration/internal/server/answerstore/answerstorepb"
 	"ration/internal/server/layout"
+	"ration/internal/tally"
 )
 
 // quietTime is how long a round may take before Status shows what it has yet to
@@ -106,7 +107,7 @@ func (r *round) compare(shared map[transport.NodeID]stripeSet, compared map[tran
 		}
 		delete(compared, node)
 		missing := r.status.Missing
-		if r.fetchLacking(node, allTime(set), topLevel) != nil {
+		if r.fetchLacking(node, allTime(set), tally.TopLevel) != nil {
 			complete = false
 		} else if r.status.Missing == missing {
 			compared[node] = comparison{r.layout.Arranged, r.began}
@@ -118,7 +119,7 @@ func (r *round) compare(shared map[transport.NodeID]stripeSet, compared map[tran
 func (s *Store) runRound(shelf *shelf, compared map[transport.NodeID]comparison) *report {
 	view := s.config.Catalog.View()
 	s.steering.Store(view)
-	r := &round{store: s, shelf: shelf, layout: s.layoutOf(view), began: time.Now(), status: Status{Folder: shelf.folder}}
+	r := &round{store: s, shelf: shelf, layout: s.layoutOf(view), began: time.Now()}
 	var kept, others, deliverable stripeSet
 	isDown := func(node transport.NodeID) bool { return !s.config.Transport.Up(node) }
 	shared := map[transport.NodeID]stripeSet{}
@@ -147,7 +148,7 @@ func (s *Store) runRound(shelf *shelf, compared map[transport.NodeID]comparison)
 	standIns := s.standIns.Load()
 	r.status.Surplus = r.count(others)
 	if r.status.Surplus > 0 && r.layout.MayHandOver(s.self) {
-		r.handOver(allTime(deliverable), topLevel)
+		r.handOver(allTime(deliverable), tally.TopLevel)
 		standIns = s.standIns.Load()
 		r.status.Surplus = r.count(others)
 	}
@@ -201,15 +202,15 @@ func (r *round) call(node transport.NodeID, request *pb.Request) (*pb.Reply, err
 	return r.store.call(r.shelf.ctx, node, request)
 }
 
-func (r *round) tallies(chosen selection, level int) map[period]tally {
+func (r *round) tallies(chosen selection, level int) map[tally.Period]tally.Tally {
 	tallies, err := r.shelf.index.tallies(chosen, level)
 	_ = r.shelf.checked(err) // which interrupts the round
 	return tallies
 }
 
 func (r *round) count(chosen stripeSet) (count int) {
-	for _, t := range r.tallies(allTime(chosen), topLevel) {
-		count += int(t.count)
+	for _, t := range r.tallies(allTime(chosen), tally.TopLevel) {
+		count += int(t.Count)
 	}
 	return count
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ration/internal/format"
+	"ration/internal/tally"
 	"ration/internal/vault"
 )
 
@@ -32,10 +33,10 @@ const (
 	parallelPacks = 32
 )
 
-func folderOf(p period) string { return fmt.Sprintf("%s%d/%d/", vaultFolder, p.level, p.number) }
+func folderOf(p tally.Period) string { return fmt.Sprintf("%s%d/%d/", vaultFolder, p.Level, p.Number) }
 
 func samePeriod(level int, a, b record) bool {
-	return periodOf(level, uint64(a.key().millis)) == periodOf(level, uint64(b.key().millis))
+	return tally.PeriodOf(level, uint64(a.key().millis)) == tally.PeriodOf(level, uint64(b.key().millis))
 }
 
 // writePacks puts records in the vault. It sorts them.
@@ -45,7 +46,7 @@ func writePacks(ctx context.Context, store vault.Store, records []record) error 
 	slices.SortFunc(records, func(a, b record) int { return compareKeys(a.key(), b.key()) })
 	for len(records) > 0 {
 		pack, count := []byte{packFormat}, 0
-		for count < len(records) && hasRoom(len(pack)-1, records[count]) && samePeriod(topLevel, records[0], records[count]) {
+		for count < len(records) && hasRoom(len(pack)-1, records[count]) && samePeriod(tally.TopLevel, records[0], records[count]) {
 			pack, count = append(pack, records[count]...), count+1
 		}
 		if err := store.Put(ctx, packName(records[:count], pack), pack); err != nil {
@@ -65,7 +66,7 @@ func packName(records []record, pack []byte) string {
 	if slices.ContainsFunc(records, func(r record) bool { return r.key().stripe() != stripe }) {
 		stripe = mixedStripes
 	}
-	return folderOf(periodOf(level, uint64(first.key().millis))) + fmt.Sprintf(packPattern+"%x", first.key().millis, last.key().millis, stripe, sum[:16])
+	return folderOf(tally.PeriodOf(level, uint64(first.key().millis))) + fmt.Sprintf(packPattern+"%x", first.key().millis, last.key().millis, stripe, sum[:16])
 }
 
 // mayHold reports whether a pack of this name could have an answer.
@@ -93,8 +94,8 @@ func readPack(ctx context.Context, store vault.Store, name string) ([]record, er
 
 // findPack returns the records of a pack that has an answer, or vault.ErrNotFound.
 func findPack(ctx context.Context, store vault.Store, key recordKey) ([]record, error) {
-	for level := lowestPackLevel; level <= topLevel; level++ {
-		for name, err := range store.List(ctx, folderOf(periodOf(level, uint64(key.millis)))) {
+	for level := lowestPackLevel; level <= tally.TopLevel; level++ {
+		for name, err := range store.List(ctx, folderOf(tally.PeriodOf(level, uint64(key.millis)))) {
 			var records []record
 			if err == nil && mayHold(name, key) {
 				records, err = readPack(ctx, store, name)

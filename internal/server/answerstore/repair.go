@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/cluster/transport"
 	pb "ration/internal/server/answerstore/answerstorepb"
+	"ration/internal/tally"
 )
 
 func (s selection) request(verb pb.Request_Verb) *pb.Request {
@@ -25,11 +26,11 @@ func (r *round) fetchLacking(node transport.NodeID, chosen selection, level int)
 	own := r.tallies(chosen, level)
 	slices.SortFunc(reply.Tallies, func(a, b *pb.Reply_Tally) int { return cmp.Compare(a.Period, b.Period) })
 	for _, theirs := range reply.Tallies {
-		p := period{level, theirs.Period}
+		p := tally.Period{Level: level, Number: theirs.Period}
 		switch {
-		case own[p] == tally{theirs.Count, theirs.Sum}:
-		case level == 0 || theirs.Count <= pageKeys || own[p].count == 0:
-			err = r.fetchListed(node, chosen.within(p), int(theirs.Count)-int(own[p].count))
+		case own[p] == tally.Tally{Count: theirs.Count, Sum: theirs.Sum}:
+		case level == 0 || theirs.Count <= pageKeys || own[p].Count == 0:
+			err = r.fetchListed(node, chosen.within(p), int(theirs.Count)-int(own[p].Count))
 		default:
 			err = r.fetchLacking(node, chosen.within(p), level-1)
 		}

@@ -21,6 +21,7 @@ func (s *shelf) scrub() {
 		pagecache.Drop(s.segments.fs, s.segments.path(segment))
 	}
 	var page []recordKey
+	salvaged := map[uint32]bool{}
 	for s.ctx.Err() == nil {
 		began := time.Now()
 		var locations []location
@@ -31,8 +32,12 @@ func (s *shelf) scrub() {
 		}
 		v := s.visit()
 		for i, key := range page {
-			if _, err := v.reader.read(key, locations[i]); err != nil {
-				s.read(v, key) // notes the damage, unless the record has moved
+			if _, err := v.reader.read(key, locations[i]); err == nil || s.read(v, key) != nil {
+				continue // the second read notes the damage, unless the record has moved
+			}
+			if segment := locations[i].segment; !salvaged[segment] {
+				salvaged[segment] = true
+				s.salvage(segment)
 			}
 		}
 		v.close()
@@ -46,6 +51,18 @@ func (s *shelf) scrub() {
 		for tries := 0; tries < repairWaits && s.damagedCount() > maxDamaged-pageKeys; tries++ {
 			sleep(s.ctx, time.Second)
 		}
+	}
+}
+
+// salvage stores again whatever intact records a file has that the index lacks, as it may be another file of that name.
+func (s *shelf) salvage(segment uint32) {
+	data, _ := s.segments.readAll(segment) // one that is gone or unreadable has none
+	var records []record
+	for _, r := range intactRecords(data) {
+		records = append(records, r)
+	}
+	if err := s.write(records); err != nil {
+		s.refused.Store(&records)
 	}
 }
 

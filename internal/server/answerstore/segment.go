@@ -30,9 +30,10 @@ type segments struct {
 	dir      string
 	maxBytes uint32 // after which the next segment is begun
 
-	newest uint32
-	file   vfs.File // the newest, or nil if the next write must begin a segment
-	size   uint32   // of what is synced in file
+	newest  uint32
+	file    vfs.File // the newest, or nil if the next write must begin a segment
+	size    uint32   // of what is synced in file
+	written uint32   // the most that file can have, with the writes that failed
 
 	displaced []uint32 // their names have come to mean another file, or none
 }
@@ -63,6 +64,10 @@ func (s *segments) append(data []byte) (location, error) {
 			return location{}, err
 		}
 	}
+	if err := s.checkInPlace(); err != nil {
+		return location{}, err
+	}
+	s.written = max(s.written, s.size+uint32(len(data)))
 	if _, err := s.file.WriteAt(data, int64(s.size)); err != nil {
 		return location{}, err
 	}
@@ -78,6 +83,7 @@ func (s *segments) append(data []byte) (location, error) {
 }
 
 // checkInPlace ends the newest segment unless readers, who open it by name, get the file that is written.
+// A size that this node did not give it shows that another file was copied over it.
 func (s *segments) checkInPlace() error {
 	written, err := s.file.Stat()
 	if err != nil {
@@ -85,7 +91,7 @@ func (s *segments) checkInPlace() error {
 	}
 	named, err := s.fs.Stat(s.path(s.newest))
 	switch {
-	case err == nil && sameFile(written, named):
+	case err == nil && sameFile(written, named) && int64(s.size) <= named.Size() && named.Size() <= int64(s.written):
 		return nil
 	case err != nil && !errors.Is(err, os.ErrNotExist):
 		return err
@@ -114,7 +120,7 @@ func (s *segments) begin() error {
 	if err := errors.Join(err, durable.SyncFolder(s.fs, s.dir)); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	s.newest, s.file, s.size = s.newest+1, file, 0
+	s.newest, s.file, s.size, s.written = s.newest+1, file, 0, 0
 	if info.Size() > 0 {
 		return s.begin()
 	}

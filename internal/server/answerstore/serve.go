@@ -12,6 +12,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	pb "ration/internal/server/answerstore/answerstorepb"
+	"ration/internal/tally"
 )
 
 const (
@@ -85,10 +86,13 @@ func (s *Store) carryOut(ctx context.Context, request *pb.Request) (*pb.Reply, e
 			vouched, err := s.vouch(shelf, keys, request.CatalogVersion)
 			reply.Keys = encodeKeys(vouched)
 			return err
+		case pb.Request_HAS:
+			reply.Keys = encodeKeys(shelf.intact(keys))
+			return context.Cause(shelf.ctx)
 		case pb.Request_TALLY:
-			tallies, err := shelf.index.tallies(chosen, int(min(request.Level, topLevel)))
+			tallies, err := shelf.intactTallies(chosen, int(min(request.Level, tally.TopLevel)))
 			for p, t := range tallies {
-				reply.Tallies = append(reply.Tallies, &pb.Reply_Tally{Period: p.number, Count: t.count, Sum: t.sum})
+				reply.Tallies = append(reply.Tallies, &pb.Reply_Tally{Period: p.Number, Count: t.Count, Sum: t.Sum})
 			}
 			return shelf.checked(err)
 		case pb.Request_LIST:
@@ -161,9 +165,7 @@ func (s *Store) checkStaying() error {
 // take a write. Until then it takes writes itself, and no round of its maintenance is complete.
 // Once it is false for an arrangement it stays so, so nothing comes after the node is found empty.
 func (s *Store) awaitsRelief(view *catalog.View) bool {
-	self, custody := view.Node(s.self), view.CustodyOf(s.self)
-	// The count of silent nodes must allow for what it takes.
-	if self == nil || self.State != catalog.Draining || custody.Accounted || !custody.FewZones && !view.SpreadsOverZones() {
+	if self := view.Node(s.self); self == nil || self.State != catalog.Draining {
 		return false
 	}
 	var up []transport.NodeID
@@ -187,9 +189,6 @@ func (s *Store) sync(arrivals []*arrival) {
 		records = append(records, a.records...)
 	}
 	err := s.withShelf(func(shelf *shelf) error {
-		if err := s.checkFolder(shelf); err != nil {
-			return err
-		}
 		err := shelf.write(records)
 		if err != nil && shelf.refused.Swap(&records) == nil {
 			s.nudge()
@@ -203,13 +202,6 @@ func (s *Store) sync(arrivals []*arrival) {
 		s.unsyncedBytes.Add(-int64(a.bytes))
 		a.result <- err
 	}
-}
-
-func (s *Store) checkFolder(shelf *shelf) error {
-	if s.config.CheckFolder == nil {
-		return nil
-	}
-	return s.config.CheckFolder(shelf.folder)
 }
 
 // countStandIns shows in Status the records that were written in the place of a keeper.
@@ -234,19 +226,12 @@ func (s *Store) countStandIns(records []record) {
 // keeps the stripe by that. So it can drop its own copy only under a newer one
 // still, on the word of other keepers: no two nodes ever drop an answer on each
 // other's word.
-func (s *Store) vouch(shelf *shelf, keys []recordKey, version uint64) (vouched []recordKey, err error) {
+func (s *Store) vouch(shelf *shelf, keys []recordKey, version uint64) ([]recordKey, error) {
 	view := s.steering.Load()
 	if view.Version < version {
 		return nil, fmt.Errorf("node %d has yet to act on version %d of the catalog", s.self, version)
 	}
-	if err := s.checkFolder(shelf); err != nil {
-		return nil, err
-	}
 	l := s.layoutOf(view)
 	keys = slices.DeleteFunc(keys, func(key recordKey) bool { return !slices.Contains(l.Keepers(key.stripe()), s.self) })
-	shelf.readEach(keys, func(r record) bool {
-		vouched = append(vouched, r.key())
-		return true
-	})
-	return vouched, nil
+	return shelf.intact(keys), nil
 }

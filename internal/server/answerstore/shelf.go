@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"ration/internal/cluster/database"
+	"ration/internal/tally"
 )
 
 const (
@@ -106,7 +107,9 @@ func (s *shelf) catchUp() error {
 		delete(usages, segment)
 	}
 	if len(usages) > 0 {
-		return cmp.Or(s.noteForgotten(), fmt.Errorf("%w: %d files of answers are gone", database.ErrDamaged, len(usages)))
+		// They may be put back, so a new file takes a higher number, which outlasts the index.
+		s.segments.newest = max(s.segments.newest, slices.Max(slices.Collect(maps.Keys(usages))))
+		return cmp.Or(s.segments.begin(), fmt.Errorf("%w: %d files of answers are gone", database.ErrDamaged, len(usages)))
 	}
 	return nil
 }
@@ -118,7 +121,7 @@ func (s *shelf) catchUpWith(segment uint32, indexed int) error {
 	case err != nil:
 		return err
 	case info.Size() < int64(indexed):
-		return cmp.Or(s.noteForgotten(), fmt.Errorf("%w: %s was cut short", database.ErrDamaged, path))
+		return fmt.Errorf("%w: %s was cut short", database.ErrDamaged, path)
 	case info.Size() == int64(indexed):
 		return context.Cause(s.ctx)
 	}
@@ -128,15 +131,6 @@ func (s *shelf) catchUpWith(segment uint32, indexed int) error {
 	}
 	if err := s.segments.makeDurable(segment, indexed, data[indexed:]); err != nil {
 		return err
-	}
-	unread := len(data) - indexed
-	for _, r := range intactRecords(data[indexed:]) {
-		unread -= len(r)
-	}
-	if unread > 0 { // a write that was never confirmed looks the same as damage to one that was
-		if err := s.noteForgotten(); err != nil {
-			return err
-		}
 	}
 	v := s.visit()
 	defer v.close()
@@ -213,6 +207,31 @@ func (s *shelf) readEach(keys []recordKey, use func(record) bool) {
 			return
 		}
 	}
+}
+
+// intact returns the keys whose records can be read.
+func (s *shelf) intact(keys []recordKey) (intact []recordKey) {
+	s.readEach(keys, func(r record) bool {
+		intact = append(intact, r.key())
+		return true
+	})
+	return intact
+}
+
+// intactTallies returns the index's tallies, less the records that are known to be unreadable.
+func (s *shelf) intactTallies(chosen selection, level int) (map[tally.Period]tally.Tally, error) {
+	tallies, err := s.index.tallies(chosen, level)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key := range s.damaged {
+		if p := tally.PeriodOf(level, uint64(key.millis)); tallies[p].Count > 0 && chosen.stripes.has(key.stripe()) {
+			tallies[p] = tallies[p].Plus(tallyOf(key).Negated())
+		}
+	}
+	return tallies, nil
 }
 
 // lacking returns the keys that are not in the index.

@@ -59,10 +59,6 @@ type Config struct {
 	// Linger is the least time between two syncs, and half of that between two batches
 	// of Puts. A busy Put waits for up to three times that, and an idle node adds no wait.
 	Linger time.Duration
-	// OnLost, if set, is told of each read that fails with ErrLost.
-	OnLost func(Key)
-	// CheckFolder, if set, can refuse to let others rely on the copies in a Status.Folder. It must not block.
-	CheckFolder func(folder uint64) error
 	// Vault is used only once the catalog has one.
 	Vault vault.Link
 	FS    vfs.FS // nil is the real file system
@@ -191,7 +187,7 @@ func (s *Store) supervise(tried func()) {
 			s.config.Logger.Error("this node stores no answers until the disk works again", "error", err)
 		}
 		s.setShelf(nil, cmp.Or(err, errOpening))
-		s.report.Store(&report{Status{Fault: err}, s.standIns.Load()})
+		s.report.Store(&report{Status{Fault: err, Closed: err != nil}, s.standIns.Load()})
 		tried()
 		sleep(s.ctx, s.limits.retry)
 	}
@@ -219,11 +215,11 @@ type Status struct {
 	// all who keep the same stripes. It is 0 at first, while one does not answer, and while
 	// a draining node still takes writes.
 	Version uint64
-	Folder  uint64 // changes if the node's folder of answers is emptied, or may have forgotten some
-	Answers int    // copies held
-	Missing int    // wanted here, and absent or unreadable; an estimate while many are being fetched
-	Surplus int    // not wanted here, and not yet safe elsewhere
-	Fault   error  // why the disk took no writes, if it didn't
+	Answers int   // copies held
+	Missing int   // wanted here, and absent or unreadable; an estimate while many are being fetched
+	Surplus int   // not wanted here, and not yet safe elsewhere
+	Fault   error // why the disk took no writes, if it didn't
+	Closed  bool  // by that fault, so that it cannot be read either
 }
 
 // A report is what a round of maintenance found.

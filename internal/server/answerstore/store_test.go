@@ -250,7 +250,7 @@ func (c *cluster) settle(except ...transport.NodeID) {
 		}
 		c.eventually(fmt.Sprintf("node %d has its %d answers", node, want.Answers), func() bool {
 			checked, got := store.Scrubbed(), store.Status()
-			want.Version, want.Folder = max(got.Version, l.Arranged), got.Folder
+			want.Version = max(got.Version, l.Arranged)
 			return checked && got == want
 		})
 		intact := c.intact(node)

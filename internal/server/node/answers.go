@@ -1,14 +1,25 @@
 package node
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
-	"ration/internal/server/answerstore"
+)
+
+const (
+	// listTimeout bounds how long a request compares the answers with the ledger's list. The next goes on from there.
+	listTimeout = 2 * reportTimeout
+	// A new answer takes less than storingTime to reach its keepers and the list.
+	storingTime = 5 * time.Second
+	// With no request, a node compares at most every leastListPause, and the catalog's leader at least every mostListPause.
+	leastListPause, mostListPause = 2 * time.Second, time.Minute
 )
 
 // answersReport is answerstore.Status as it travels.
@@ -17,144 +28,173 @@ type answersReport struct {
 	Missing, Surplus int
 	Fault            string
 	Closed           bool // by that fault, so that it cannot be read either
-	// Disk changes if the node's answers, or all of its data, are emptied, damaged or rolled back.
-	Disk      uint64
-	LaterDisk bool
 }
-
-func (r answersReport) disk() catalog.Disk { return catalog.Disk{ID: r.Disk, Later: r.LaterDisk} }
 
 func (n *node) reportAnswers() answersReport {
 	status := n.answers.Status()
-	disk, _ := n.diskOf(status.Folder)
-	r := answersReport{Version: status.Version, Missing: status.Missing, Surplus: status.Surplus, Disk: disk.ID, LaterDisk: disk.Later}
+	r := answersReport{Version: status.Version, Missing: status.Missing, Surplus: status.Surplus, Closed: status.Closed}
 	if status.Fault != nil {
-		r.Fault, r.Closed = diskFault(status.Fault), status.Folder == 0
+		r.Fault = diskFault(status.Fault)
 	}
 	return r
 }
 
-// checkAnswers finds nothing only if every answer that any node has is on all of its keepers.
+// checkAnswers finds nothing only if every answer that a running node has is on all of its keepers.
+// Only a node's own copies can hold up its removal here. findMissing says whether any answer has none.
 func checkAnswers(view *catalog.View, reports []report) (found problems) {
-	allReady := true
 	for _, node := range view.NodesIn(catalog.Active) {
-		r := reports[node.ID-1]
-		allReady = allReady && r.isReady()
-		if r.Answers.Fault != "" {
-			found.add(answers, "node %d cannot store answers: %s", node.ID, r.Answers.Fault)
+		if fault := reports[node.ID-1].Answers.Fault; fault != "" {
+			found.add(nothing, "node %d cannot store answers: %s", node.ID, fault)
 		}
 	}
-	if !allReady || len(found) > 0 {
+	if !allActiveAreReady(view, reports) || len(found) > 0 {
 		return found // the rest follows from that
 	}
-	_, mayBeNeeded := lostDisks(view, reports)
 	for _, node := range view.NodesIn(catalog.Active, catalog.Draining) {
-		r := reports[node.ID-1]
+		r, own := reports[node.ID-1], []uint32{uint32(node.ID)}
 		switch {
-		case !mayBeNeeded(node.ID) || isSilent(node, r):
+		case !r.Node.Up || r.Answers.Fault != "":
 		case r.Answers.Missing > 0:
-			found.add(answers, "node %d is fetching %d answers", node.ID, r.Answers.Missing)
+			found.addOn(own, answers, "node %d is fetching %d answers", node.ID, r.Answers.Missing)
 		case r.Answers.Surplus > 0:
-			found.add(answers, "node %d is handing over %d answers", node.ID, r.Answers.Surplus)
+			found.addOn(own, answers, "node %d is handing over %d answers", node.ID, r.Answers.Surplus)
 		case r.Answers.Version < view.Arranged:
-			found.add(answers, "node %d has yet to compare its answers with the other nodes'", node.ID)
+			found.addOn(own, answers, "node %d has yet to compare its answers with the other nodes'", node.ID)
 		}
 	}
-	return append(found, checkSilentNodes(view, reports)...)
+	return found
 }
 
-// isSilent reports whether a node is out of service, and cannot hand its answers over.
-func isSilent(node catalog.Node, r report) bool {
-	return node.State == catalog.Lost || node.State == catalog.Draining && (!r.Node.Up || r.Answers.Fault != "")
+func allActiveAreReady(view *catalog.View, reports []report) bool {
+	return !slices.ContainsFunc(view.NodesIn(catalog.Active), func(node catalog.Node) bool { return !reports[node.ID-1].isReady() })
 }
 
-// lostDisks lists the nodes whose answers have gone since the cluster settled. If those could have
-// held every copy of one, even a node that was accounted for may have its last copy.
-func lostDisks(view *catalog.View, reports []report) (gone []transport.NodeID, mayBeNeeded func(transport.NodeID) bool) {
-	for _, node := range view.Nodes {
-		custody, r := view.CustodyOf(node.ID), reports[node.ID-1]
-		mayLack := r.isReady() && r.Answers.disk().MayLack(custody.Disks)
-		if !custody.Accounted && !isSilent(node, r) && (mayLack || node.State == catalog.Removed) {
-			gone = append(gone, node.ID)
-		}
-	}
-	anyMayBeLost := view.CouldHoldEveryCopy(gone)
-	return gone, func(id transport.NodeID) bool {
-		custody, r := view.CustodyOf(id), reports[id-1]
-		return anyMayBeLost || !custody.Accounted || r.isReady() && r.Answers.disk().IsAmong(custody.Awaited)
-	}
+// missingAnswers describes the answers that the ledger lists, and that none of the nodes which were asked has.
+type missingAnswers struct {
+	count  int                // 0 also if a steward has acknowledged the loss of just these
+	loss   string             // as that would be recorded
+	silent []transport.NodeID // which could not be asked
 }
 
-// checkSilentNodes applies the count that catalog.Custody explains.
-func checkSilentNodes(view *catalog.View, reports []report) (found problems) {
-	gone, mayBeNeeded := lostDisks(view, reports)
-	var silent []transport.NodeID
-	for _, node := range view.Nodes {
-		if isSilent(node, reports[node.ID-1]) && mayBeNeeded(node.ID) {
-			silent = append(silent, node.ID)
+// findMissing compares the ledger's list with the answers of all nodes but one, which may be 0.
+// No retry can reach a frozen shard, so its answers are left out.
+func (n *node) findMissing(ctx context.Context, view *catalog.View, reports []report, without transport.NodeID) (found missingAnswers, err error) {
+	var shards []int
+	for shard := range view.Shards {
+		if !frozen(view, catalog.ShardGroup(shard), reports) {
+			shards = append(shards, shard)
 		}
 	}
-	isDraining := func(id transport.NodeID) bool { return view.Node(id).State == catalog.Draining }
-	switch {
-	case !view.CouldHoldEveryCopy(slices.Concat(silent, gone)):
-	case len(silent) == 0:
-		// A disk may only be late. It can come back to a node in service, but not to a removed one.
-		if slices.ContainsFunc(gone, isDraining) {
-			found.add(onEarlierDisks(reports), "nodes %v are without the disks that may have the only copies of some answers", gone)
+	var asked []transport.NodeID
+	for _, node := range view.NodesIn(catalog.Active, catalog.Draining, catalog.Lost) {
+		switch r := reports[node.ID-1]; {
+		case node.ID == without:
+		case r.isReady() && !r.Answers.Closed:
+			asked = append(asked, node.ID)
+		default:
+			found.silent = append(found.silent, node.ID)
 		}
-	case len(gone) == 0:
-		found.add(answers, "nodes %v are silent, and may have the only copies of some answers", silent)
+	}
+	slices.SortStableFunc(asked, func(a, b transport.NodeID) int { // those that have all of their share come first
+		x, y := reports[a-1].Answers, reports[b-1].Answers
+		return cmp.Or(cmp.Compare(x.Fault, y.Fault), cmp.Compare(x.Missing, y.Missing), cmp.Compare(min(y.Version, view.Arranged), min(x.Version, view.Arranged)))
+	})
+	var until time.Time
+	if without == 0 {
+		until = time.Now().Add(-storingTime)
+	}
+	missing, err := n.answerChecker.Check(ctx, n.ledger.AnswerList(shards), asked, until)
+	charged := func(millis int64) string { return time.UnixMilli(millis).UTC().Format("2006-01-02 15:04:05.000") }
+	loss := fmt.Sprintf("%s: %d, charged from %s to %s UTC", catalog.LostAnswers, missing.Count, charged(missing.First), charged(missing.Last))
+	if missing.Count > 0 && loss != view.AcceptedLoss {
+		found.count, found.loss = missing.Count, loss
+	}
+	if err == nil && without == 0 {
+		n.missingAnswers.Store(int64(found.count))
+	}
+	return found, err
+}
+
+// checkList adds to a status what findMissing finds. While a node is down or a shard has no leader, the status names that instead.
+func (n *node) checkList(ctx context.Context, view *catalog.View, reports []report, status *apitypes.Status) (found problems) {
+	for shard, group := range status.Shards {
+		if group.Leader == 0 && !frozen(view, catalog.ShardGroup(shard), reports) {
+			return nil
+		}
+	}
+	if !allActiveAreReady(view, reports) || oldestRelease(view, reports) == catalog.Release030 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	switch missing, err := n.findMissing(ctx, view, reports, 0); {
+	case err != nil && missing.count > 0:
+		found.add(nothing, "%d or more stored answers are on no running node, and node %d has yet to count the rest", missing.count, n.transport.Self())
+	case err != nil:
+		status.Warnings = append(status.Warnings, fmt.Sprintf("node %d has yet to compare all stored answers with the ledger's list: %v", n.transport.Self(), err))
+	case missing.count == 0:
+	case len(missing.silent) > 0:
+		found.add(nothing, "nodes %v are silent, and may have the only copies of %d answers", missing.silent, missing.count)
+	case view.Vault != nil:
+		found.add(nothing, `%s. The nodes fetch those that the vault has. If this stays, see docs/lost-disk.md, then run "ration cluster acknowledge"`, missing.loss)
 	default:
-		found.add(answers, "nodes %v are silent, and may have the only copies of some answers now that nodes %v have lost theirs", silent, gone)
+		found.add(nothing, `%s. Mount any disk that is late, or else see docs/lost-disk.md, then run "ration cluster acknowledge"`, missing.loss)
 	}
 	return found
 }
 
-// checkAwaitedDisk is for a node's removal, after which no disk can come back to it. It is no matter of health.
-func checkAwaitedDisk(view *catalog.View, id transport.NodeID, reports []report) (found problems) {
-	away := view.CustodyOf(id).Awaited
-	if r := reports[id-1]; r.isReady() {
-		away = r.Answers.disk().Others(away)
-	}
-	if away != nil {
-		found.add(onEarlierDisks(reports), "nodes %v came back on other disks while further copies were gone, and their earlier ones may have the only copies of some answers", view.Awaiting())
+// checkListWithout finds nothing only if the other nodes have every answer, or all but those whose loss is acknowledged.
+// One that this node lacks too counts all the same, since it may be on a disk that the node has yet to get back.
+func (n *node) checkListWithout(ctx context.Context, view *catalog.View, reports []report, id transport.NodeID) (found problems) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	if missing, err := n.findMissing(ctx, view, reports, id); err != nil {
+		found.add(answers, "the other nodes' answers have yet to be compared with the ledger's list (%v)", err)
+	} else if missing.count > 0 {
+		found.add(answers, "%d stored answers are on no other running node", missing.count)
 	}
 	return found
 }
 
-// onEarlierDisks is what only such disks may have. Blocks are listed, so those at stake show as lost days.
-func onEarlierDisks(reports []report) stakes {
-	if len(checkLostDays(reports)) > 0 {
-		return answers | blocks
+// lostAnswers returns the loss that a steward could acknowledge now, if there is one.
+func (n *node) lostAnswers(ctx context.Context) []string {
+	view := n.catalog.View()
+	reports := n.gather(ctx, view)
+	// An answer that the vault has yet to get still has its seed, and is computed again.
+	if !allActiveAreReady(view, reports) || view.Vault != nil && summarizeVault(view, reports, new(problems)).AnswersBehind > 0 {
+		return nil
 	}
-	return answers
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	if missing, err := n.findMissing(ctx, view, reports, 0); err == nil && missing.count > 0 && len(missing.silent) == 0 {
+		return []string{missing.loss}
+	}
+	return nil
 }
 
-var errUnsettled = errors.New("some answers are not on all of their keepers")
-
-// settle records in the catalog that the reports show every answer on all of its keepers.
-func (n *node) settle(ctx context.Context, view *catalog.View, reports []report) error {
-	disks := map[transport.NodeID]catalog.Disk{}
-	for _, node := range view.NodesIn(catalog.Active) {
-		if !reports[node.ID-1].isReady() {
-			return errUnsettled
+// watchAnswers keeps n.missingAnswers up to date on the catalog's leader, for the alert and for the vault.
+// That looks soon after any node has come or gone. Another node looks only until what it has found is over.
+func (n *node) watchAnswers(ctx context.Context) {
+	var nodesChanged atomic.Bool
+	n.transport.OnChange(func(transport.NodeID, bool) { nodesChanged.Store(true) })
+	for due := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(leastListPause):
 		}
-		disks[node.ID] = reports[node.ID-1].Answers.disk()
+		if nodesChanged.Swap(false) {
+			due = time.Time{}
+		}
+		leads := n.host.Leader(catalog.Group) == n.transport.Self()
+		if n.missingAnswers.Load() == 0 && (!leads || time.Now().Before(due)) {
+			continue
+		}
+		view := n.catalog.View()
+		if reports := n.gather(ctx, view); allActiveAreReady(view, reports) {
+			if _, err := n.findMissing(ctx, view, reports, 0); err == nil {
+				due = time.Now().Add(mostListPause)
+			}
+		}
 	}
-	if len(checkAnswers(view, reports)) > 0 {
-		return errUnsettled
-	}
-	return n.catalog.Settle(ctx, view, disks)
-}
-
-// noteLostAnswer has reportLosses tell the cluster.
-func (n *node) noteLostAnswer(key answerstore.Key) {
-	if n.isNewLoss(key.Millis) {
-		n.lostAnswer.Store(key.Millis)
-	}
-}
-
-// isNewLoss is false for an answer from before a steward last acknowledged that some are lost.
-func (n *node) isNewLoss(answerMillis int64) bool {
-	return time.UnixMilli(answerMillis).After(n.catalog.View().LostAnswersAcknowledged)
 }

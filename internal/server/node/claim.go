@@ -16,7 +16,6 @@ import (
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/format"
-	"ration/internal/server/answerstore"
 )
 
 // An empty folder may be a new disk, or the mount point of a disk that is late, and no node can tell which.
@@ -91,12 +90,6 @@ func (d *disks) claim() error {
 	}
 	if err := d.prepare(); err != nil {
 		return err
-	}
-	// Release 0.1.0 had no folder of answers, so none can be late. Opening the catalog ends that evidence.
-	if catalog.IsOfFirstRelease(d.path(catalogFolder)) {
-		if err := answerstore.Inherit(vfs.Default, d.path(answersFolder)); err != nil {
-			return err
-		}
 	}
 	return os.Chdir(d.config.DataDir)
 }

@@ -94,17 +94,32 @@ func (n *node) remove(ctx context.Context, actor string, id uint32, lose []strin
 		case node.State == catalog.Active:
 			return false, apitypes.Errorf(http.StatusConflict, "node_active", `node %d is in service: run "ration cluster drain %[1]d" first`, id)
 		}
-		// The disk is looked at first, so that one which has just come back is then seen to hand its answers over.
-		awaited := checkAwaitedDisk(view, node.ID, n.gather(ctx, view))
-		_, found := n.examine(ctx, view)
-		found = append(found, awaited...)
+		reports := n.gather(ctx, view)
+		_, found := summarize(view, n.peers(view), reports)
+		found = append(found, n.checkListWithout(ctx, view, reports, node.ID)...)
 		atStake, err := found.checkRemoval(id, accepted)
-		return atStake&answers != nothing && !view.CustodyOf(node.ID).Accounted, err
+		return atStake&answers != nothing, err
 	})
 	if err != nil {
 		return err
 	}
 	return n.catalog.RetireExposedKey(ctx)
+}
+
+const retireKeyInterval = 250 * time.Millisecond
+
+// retireExposedKeys finishes any removal that has left the removed node with the receipt key.
+func (n *node) retireExposedKeys(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(retireKeyInterval):
+		}
+		if n.host.Leader(catalog.Group) == n.transport.Self() {
+			_ = n.catalog.RetireExposedKey(ctx) // the next turn tries again
+		}
+	}
 }
 
 func unknownNode(id uint32) error {
@@ -130,7 +145,6 @@ func (n *node) replaceSilentNodes(ctx context.Context) {
 		asked := n.catalog.View()
 		reports := n.gather(ctx, asked)
 		n.recordRelease(ctx, asked, reports)
-		_ = n.settle(ctx, asked, reports) // the next look tries again
 		for i, report := range reports {
 			id := transport.NodeID(i + 1)
 			// A node whose disk has failed answers, and is of no more use than one that doesn't.

@@ -96,7 +96,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("blocks", "Days of which this node holds a copy, whatever their rows.", float64(blocks.Blocks), nil)
 	gauge("blocks_missing", "Blocks that this node should have a copy of, and lacks.", float64(blocks.Missing), nil)
 	gauge("blocks_lost", "Whether every copy of some day that this node should hold is lost.", oneIf(len(blocks.Lost) > 0), nil)
-	gauge("losses", "Reports of losses that no steward has acknowledged.", float64(len(view.Losses)), nil)
+	gauge("losses", "Reports of losses that no steward has acknowledged.", float64(len(view.Losses))+oneIf(g.missingAnswers.Load() > 0), nil)
 	for _, dataset := range view.Datasets() {
 		if len(dataset.Spans()) > 0 {
 			gauge("newest_day_timestamp_seconds", "The start, in UTC, of the newest day that is loaded.",

@@ -57,10 +57,10 @@ type node struct {
 	restores  restore.Source
 	vault     *vaultLink
 
-	urls                 sync.Map      // by node ID, as each last said
-	lostAnswer           atomic.Int64  // the Millis of one, if the catalog has yet to be told
-	unlistedFolder       atomic.Uint64 // of answers, if it has refused some for that
-	hiddenFolder         atomic.Bool   // the node works in another folder than data_dir now names
+	urls                 sync.Map // by node ID, as each last said
+	answerChecker        *answerstore.Checker
+	missingAnswers       atomic.Int64 // as findMissing last counted them
+	hiddenFolder         atomic.Bool  // the node works in another folder than data_dir now names
 	frozenGroups         atomic.Pointer[[]replica.GroupID]
 	installedCertificate atomic.Pointer[tls.Certificate] // from the files
 	chosenCertificate    atomic.Pointer[certificateChoice]
@@ -197,12 +197,13 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	defer n.store.Close()
 	n.answers, err = answerstore.Open(answerstore.Config{
 		Cores: n.admission.Cores, Dir: answersFolder, Transport: n.transport, Catalog: n.catalog, Vault: n.vault,
-		Linger: answerstore.DefaultLinger, OnLost: n.noteLostAnswer, CheckFolder: n.checkListed, Logger: n.logger,
+		Linger: answerstore.DefaultLinger, Logger: n.logger,
 	})
 	if err != nil {
 		return err
 	}
 	defer n.answers.Close()
+	n.answerChecker = n.answers.NewChecker()
 	n.jobs = pipeline.New(pipeline.Config{
 		Admission: n.admission,
 		Catalog:   n.catalog, Blocks: n.store, Answers: n.answers, Ledger: n.ledger, Accounts: n.accounts,
@@ -225,12 +226,12 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.followArrangement(stop)
 	loops.Go(func() { n.replaceSilentNodes(ctx) })
 	loops.Go(func() { n.watchForFrozenGroups(ctx) })
-	loops.Go(func() { n.reportLosses(ctx) })
+	loops.Go(func() { n.retireExposedKeys(ctx) })
 	loops.Go(func() { n.tendVault(ctx) })
 	loops.Go(func() { n.followRestores(ctx, stop) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
-	loops.Go(func() { n.listDisk(ctx) })
+	loops.Go(func() { n.watchAnswers(ctx) })
 	loops.Go(func() { n.watchDisks(ctx, disks, stop) })
 	loops.Go(func() { n.followFreeDisk(ctx) })
 	loops.Go(func() { returnMemoryWhenIdle(ctx) })

@@ -18,8 +18,7 @@ const (
 	blocks
 	replicas
 
-	nothing    stakes = 0
-	everything        = answers | blocks | replicas
+	nothing stakes = 0
 )
 
 var stakeNames = []string{"answers", "blocks", "replicas"}

@@ -60,6 +60,6 @@ func checkConfirmed(node catalog.Node, r report) (found problems) {
 
 // AcknowledgeRollbacks ends the reports of losses and of recovered charges.
 func (n *node) AcknowledgeRollbacks(ctx context.Context, actor string) (apitypes.Acknowledged, error) {
-	losses, err := n.catalog.AcknowledgeLosses(ctx, actor)
+	losses, err := n.catalog.AcknowledgeLosses(ctx, actor, n.lostAnswers(ctx)...)
 	return apitypes.Acknowledged{Shards: catalog.RolledBack(losses), Losses: losses}, err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -64,7 +63,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 		r.Node.CertificateEnds = certificate.Leaf.NotAfter
 		r.Node.CertificateSHA256 = fmt.Sprintf("%x", sha256.Sum256(certificate.Leaf.Raw))
 	}
-	r.Disk, _ = n.host.Disk()
+	r.Disk = n.host.Disk()
 	r.Exposed, r.HiddenFolder = n.host.Exposed(), n.hiddenFolder.Load()
 	r.Answers, r.LostDays = n.reportAnswers(), blocks.Lost
 	r.Node.AnswersMissing = r.Answers.Missing
@@ -142,17 +141,11 @@ func (n *node) Status(ctx context.Context) apitypes.Status {
 	return status
 }
 
-// examine asks the nodes. If it finds the answers settled it records that first, because
-// an operator who sees health may empty the next disk at once.
+// examine asks the nodes.
 func (n *node) examine(ctx context.Context, view *catalog.View) (apitypes.Status, problems) {
 	reports := n.gather(ctx, view)
 	status, found := summarize(view, n.peers(view), reports)
-	if status.Catalog.Leader == 0 {
-		return status, found
-	}
-	if err := n.settle(ctx, view, reports); err != nil && !errors.Is(err, errUnsettled) {
-		found.add(answers, "the catalog has yet to record that every answer has its copies")
-	}
+	found = append(found, n.checkList(ctx, view, reports, &status)...)
 	return status, found
 }
 
@@ -161,9 +154,6 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 	status := apitypes.Status{Replicas: view.Replicas, Release: uint32(view.Release), Survives: view.Survives(addresses), Warnings: view.Warnings()}
 	var found problems
 	for _, loss := range view.Losses {
-		if loss == catalog.LostAnswers {
-			loss += ", unless they were on disks that were mounted late"
-		}
 		found.add(nothing, `%s: see docs/lost-disk.md, then run "ration cluster acknowledge"`, loss)
 	}
 	groups := bestKnown(view, reports)
@@ -215,11 +205,11 @@ func checkNode(view *catalog.View, node catalog.Node, r report) (found problems)
 	switch {
 	case node.State != catalog.Active: // what is still needed of it shows in the groups and the other nodes
 	case !r.Node.Up:
-		found.add(everything, "node %d is down", node.ID)
+		found.add(blocks|replicas, "node %d is down", node.ID)
 	case r.Node.NotReady != "":
-		found.add(everything, "node %d is not ready: %s", node.ID, r.Node.NotReady)
+		found.add(blocks|replicas, "node %d is not ready: %s", node.ID, r.Node.NotReady)
 	case r.OutOfTouch && r.Node.CatalogVersion < view.Version:
-		found.add(everything, "node %d is behind on the catalog", node.ID)
+		found.add(blocks|replicas, "node %d is behind on the catalog", node.ID)
 	case r.Node.BlocksMissing > 0:
 		found.add(blocks, "node %d is fetching %d blocks", node.ID, r.Node.BlocksMissing)
 	case r.BlocksVersion < max(view.Arranged, newestLoad(view)):

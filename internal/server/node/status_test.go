@@ -2,7 +2,6 @@ package node
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"ration/internal/apitypes"
@@ -49,13 +48,6 @@ func TestSummarize(t *testing.T) {
 		if got := found.texts(); !slices.Equal(got, slices.DeleteFunc([]string{want}, func(s string) bool { return s == "" })) {
 			t.Errorf("got %q, want %q", got, want)
 		}
-	}
-}
-
-func TestAnswersThatNoNodeHadMayBeOnLateDisks(t *testing.T) {
-	_, found := summarize(&catalog.View{Losses: []string{catalog.LostAnswers}}, nil, nil)
-	if !strings.HasPrefix(found[0].text, catalog.LostAnswers+", unless they were on disks that were mounted late") {
-		t.Errorf("got %q", found[0].text)
 	}
 }
 

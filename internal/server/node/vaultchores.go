@@ -74,6 +74,9 @@ func (n *node) backfiller(ctx context.Context) chore {
 		if err := n.AwaitVault(ctx); err != nil {
 			return err
 		}
+		if missing, err := n.findMissing(ctx, view, n.gather(ctx, view), 0); err != nil || missing.count > 0 {
+			return errors.Join(err, errors.New("some answers may be on no running node"))
+		}
 		if err := errors.Join(n.store.FillVault(ctx), answers.Run(ctx)); err != nil {
 			return err
 		}
@@ -81,15 +84,18 @@ func (n *node) backfiller(ctx context.Context) chore {
 	}
 }
 
+// refiller fetches the vault's answers if some are on no node. If that brings none of them back, it does not try again.
 func (n *node) refiller(ctx context.Context) chore {
-	return func(view *catalog.View) error {
-		if view.Vault.RefillAfter == 0 {
-			return nil
+	var refilledFor int64
+	return func(*catalog.View) error {
+		missing := n.missingAnswers.Load()
+		if missing > refilledFor {
+			if err := n.answers.RefillFromVault(ctx); err != nil {
+				return err
+			}
 		}
-		if err := n.answers.RefillFromVault(ctx); err != nil {
-			return err
-		}
-		return n.catalog.NoteRefilled(ctx, view.Vault.RefillAfter)
+		refilledFor = missing
+		return nil
 	}
 }
 

@@ -68,9 +68,6 @@ func summarizeVault(view *catalog.View, reports []report, found *problems) *apit
 	if status.Backfilling {
 		found.add(nothing, "rows and answers from before the vault was attached are still being copied to it")
 	}
-	if view.Vault.RefillAfter != 0 {
-		found.add(nothing, "answers that were lost with their disks are being fetched from the vault")
-	}
 	return status
 }
 

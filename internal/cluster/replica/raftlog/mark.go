@@ -132,9 +132,6 @@ func (l *Log) Mark() Mark {
 // Original reports whether this is the only disk that the node ever had.
 func (l *Log) Original() bool { return l.identity.Original && len(l.otherDisks) == 0 }
 
-// Later reports whether the mark file knows other disks, and this one is not the node's first.
-func (l *Log) Later() bool { return !l.identity.Original && len(l.otherDisks) > 0 }
-
 // OtherDisks returns the last marks of the other disks that the mark file knows. It must not be changed.
 func (l *Log) OtherDisks() []Mark { return l.otherDisks }
 

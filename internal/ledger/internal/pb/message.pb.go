@@ -1219,7 +1219,8 @@ type Read struct {
 	// Lists the unfinished jobs that a node has failed to finish.
 	ListStuck bool `protobuf:"varint,10,opt,name=list_stuck,json=listStuck,proto3" json:"list_stuck,omitempty"`
 	// Asks for the release that would answer this job.
-	Reuse *Job `protobuf:"bytes,30,opt,name=reuse,proto3" json:"reuse,omitempty"`
+	Reuse   *Job         `protobuf:"bytes,30,opt,name=reuse,proto3" json:"reuse,omitempty"`
+	Answers *ReadAnswers `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
 	// Whose counters of these columns to include: the analysts', and unless only_own is set, the days'.
 	Columns       []uint32 `protobuf:"varint,40,rep,packed,name=columns,proto3" json:"columns,omitempty"`
 	OnlyOwn       bool     `protobuf:"varint,41,opt,name=only_own,json=onlyOwn,proto3" json:"only_own,omitempty"`
@@ -1327,6 +1328,13 @@ func (x *Read) GetReuse() *Job {
 	return nil
 }
 
+func (x *Read) GetAnswers() *ReadAnswers {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
 func (x *Read) GetColumns() []uint32 {
 	if x != nil {
 		return x.Columns
@@ -1337,6 +1345,147 @@ func (x *Read) GetColumns() []uint32 {
 func (x *Read) GetOnlyOwn() bool {
 	if x != nil {
 		return x.OnlyOwn
+	}
+	return false
+}
+
+// ReadAnswers asks for a home's stored answers of one period. Package tally defines periods and keys.
+type ReadAnswers struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Level  uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	Period uint64                 `protobuf:"varint,2,opt,name=period,proto3" json:"period,omitempty"`
+	// Asks for their keys, and not for a tally of each period of the level below.
+	Keys bool `protobuf:"varint,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	// ListedAnswers.next of the reply before.
+	Start         []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadAnswers) Reset() {
+	*x = ReadAnswers{}
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadAnswers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadAnswers) ProtoMessage() {}
+
+func (x *ReadAnswers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadAnswers.ProtoReflect.Descriptor instead.
+func (*ReadAnswers) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReadAnswers) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *ReadAnswers) GetPeriod() uint64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+func (x *ReadAnswers) GetKeys() bool {
+	if x != nil {
+		return x.Keys
+	}
+	return false
+}
+
+func (x *ReadAnswers) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+type ListedAnswers struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tallies []*ListedAnswers_Tally `protobuf:"bytes,1,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	Keys    []byte                 `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	// Where more keys start. It is empty at the end.
+	Next []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// The leader is still reading the records of an earlier release, and must be asked again.
+	Incomplete    bool `protobuf:"varint,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedAnswers) Reset() {
+	*x = ListedAnswers{}
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedAnswers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedAnswers) ProtoMessage() {}
+
+func (x *ListedAnswers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedAnswers.ProtoReflect.Descriptor instead.
+func (*ListedAnswers) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListedAnswers) GetTallies() []*ListedAnswers_Tally {
+	if x != nil {
+		return x.Tallies
+	}
+	return nil
+}
+
+func (x *ListedAnswers) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ListedAnswers) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *ListedAnswers) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
 	}
 	return false
 }
@@ -1354,7 +1503,7 @@ type ReadUsage struct {
 
 func (x *ReadUsage) Reset() {
 	*x = ReadUsage{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1515,7 @@ func (x *ReadUsage) String() string {
 func (*ReadUsage) ProtoMessage() {}
 
 func (x *ReadUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1528,7 @@ func (x *ReadUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadUsage.ProtoReflect.Descriptor instead.
 func (*ReadUsage) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadUsage) GetDataset() uint32 {
@@ -1423,7 +1572,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1584,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1597,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Usage) GetAnalyst() uint32 {
@@ -1489,7 +1638,7 @@ type ReadCharges struct {
 
 func (x *ReadCharges) Reset() {
 	*x = ReadCharges{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[12]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1650,7 @@ func (x *ReadCharges) String() string {
 func (*ReadCharges) ProtoMessage() {}
 
 func (x *ReadCharges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[12]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1663,7 @@ func (x *ReadCharges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCharges.ProtoReflect.Descriptor instead.
 func (*ReadCharges) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadCharges) GetDataset() uint32 {
@@ -1544,7 +1693,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[13]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1705,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[13]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1718,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Survey) GetDataset() uint32 {
@@ -1623,7 +1772,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1784,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1797,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Grant) GetDataset() uint32 {
@@ -1719,14 +1868,15 @@ type Reply struct {
 	// To a round with listings: the indexes that may lack some of this shard's jobs.
 	Lacking []uint32 `protobuf:"varint,24,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	// See Read.reuse. It has only the stored answer's key, if there is one.
-	Reusable      *Release `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
+	Reusable      *Release       `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
+	Answers       *ListedAnswers `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1888,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1901,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -1922,6 +2072,73 @@ func (x *Reply) GetReusable() *Release {
 	return nil
 }
 
+func (x *Reply) GetAnswers() *ListedAnswers {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+type ListedAnswers_Tally struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Period        uint64                 `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedAnswers_Tally) Reset() {
+	*x = ListedAnswers_Tally{}
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedAnswers_Tally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedAnswers_Tally) ProtoMessage() {}
+
+func (x *ListedAnswers_Tally) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedAnswers_Tally.ProtoReflect.Descriptor instead.
+func (*ListedAnswers_Tally) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{11, 0}
+}
+
+func (x *ListedAnswers_Tally) GetPeriod() uint64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+func (x *ListedAnswers_Tally) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *ListedAnswers_Tally) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 var File_internal_ledger_internal_pb_message_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
@@ -1995,7 +2212,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aReserve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\x83\x03\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xb9\x03\n" +
 	"\x04Read\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -2010,9 +2227,26 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\n" +
 	"list_stuck\x18\n" +
 	" \x01(\bR\tlistStuck\x12(\n" +
-	"\x05reuse\x18\x1e \x01(\v2\x12.ration.ledger.JobR\x05reuse\x12\x18\n" +
+	"\x05reuse\x18\x1e \x01(\v2\x12.ration.ledger.JobR\x05reuse\x124\n" +
+	"\aanswers\x18A \x01(\v2\x1a.ration.ledger.ReadAnswersR\aanswers\x12\x18\n" +
 	"\acolumns\x18( \x03(\rR\acolumns\x12\x19\n" +
-	"\bonly_own\x18) \x01(\bR\aonlyOwn\"k\n" +
+	"\bonly_own\x18) \x01(\bR\aonlyOwn\"e\n" +
+	"\vReadAnswers\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\x12\x16\n" +
+	"\x06period\x18\x02 \x01(\x04R\x06period\x12\x12\n" +
+	"\x04keys\x18\x03 \x01(\bR\x04keys\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\fR\x05start\"\xde\x01\n" +
+	"\rListedAnswers\x12<\n" +
+	"\atallies\x18\x01 \x03(\v2\".ration.ledger.ListedAnswers.TallyR\atallies\x12\x12\n" +
+	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x04 \x01(\bR\n" +
+	"incomplete\x1aG\n" +
+	"\x05Tally\x12\x16\n" +
+	"\x06period\x18\x01 \x01(\x04R\x06period\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"k\n" +
 	"\tReadUsage\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -2036,7 +2270,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06doomed\x18\x03 \x03(\x04R\x06doomed\x12\x14\n" +
-	"\x05blind\x18\x04 \x03(\rR\x05blind\"\x9f\a\n" +
+	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xd7\a\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -2061,7 +2295,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05marks\x18\x16 \x03(\fR\x05marks\x12\x18\n" +
 	"\acreated\x18\x17 \x01(\bR\acreated\x12\x18\n" +
 	"\alacking\x18\x18 \x03(\rR\alacking\x122\n" +
-	"\breusable\x18\x1e \x01(\v2\x16.ration.ledger.ReleaseR\breusable*N\n" +
+	"\breusable\x18\x1e \x01(\v2\x16.ration.ledger.ReleaseR\breusable\x126\n" +
+	"\aanswers\x18A \x01(\v2\x1c.ration.ledger.ListedAnswersR\aanswers*N\n" +
 	"\tFreshness\x12\x13\n" +
 	"\x0fFRESHNESS_LOOSE\x10\x00\x12\x15\n" +
 	"\x11FRESHNESS_CURRENT\x10\x01\x12\x15\n" +
@@ -2091,96 +2326,102 @@ func file_internal_ledger_internal_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
-	(Freshness)(0),           // 0: ration.ledger.Freshness
-	(Status)(0),              // 1: ration.ledger.Status
-	(Outcome)(0),             // 2: ration.ledger.Outcome
-	(*Message)(nil),          // 3: ration.ledger.Message
-	(*Received)(nil),         // 4: ration.ledger.Received
-	(*Request)(nil),          // 5: ration.ledger.Request
-	(*Bearer)(nil),           // 6: ration.ledger.Bearer
-	(*Lookup)(nil),           // 7: ration.ledger.Lookup
-	(*Page)(nil),             // 8: ration.ledger.Page
-	(*Round)(nil),            // 9: ration.ledger.Round
-	(*Refusal)(nil),          // 10: ration.ledger.Refusal
-	(*Reserve)(nil),          // 11: ration.ledger.Reserve
-	(*Read)(nil),             // 12: ration.ledger.Read
-	(*ReadUsage)(nil),        // 13: ration.ledger.ReadUsage
-	(*Usage)(nil),            // 14: ration.ledger.Usage
-	(*ReadCharges)(nil),      // 15: ration.ledger.ReadCharges
-	(*Survey)(nil),           // 16: ration.ledger.Survey
-	(*Grant)(nil),            // 17: ration.ledger.Grant
-	(*Reply)(nil),            // 18: ration.ledger.Reply
-	(*JobKey)(nil),           // 19: ration.ledger.JobKey
-	(*Release)(nil),          // 20: ration.ledger.Release
-	(*Attempt)(nil),          // 21: ration.ledger.Attempt
-	(*Unlock)(nil),           // 22: ration.ledger.Unlock
-	(*Recover)(nil),          // 23: ration.ledger.Recover
-	(*Claim)(nil),            // 24: ration.ledger.Claim
-	(*Listing)(nil),          // 25: ration.ledger.Listing
-	(*Resolve)(nil),          // 26: ration.ledger.Resolve
-	(*budget.Verdict)(nil),   // 27: ration.budget.Verdict
-	(*Job)(nil),              // 28: ration.ledger.Job
-	(*Obstacle)(nil),         // 29: ration.ledger.Obstacle
-	(*budget.Snapshot)(nil),  // 30: ration.budget.Snapshot
-	(*Hold)(nil),             // 31: ration.ledger.Hold
-	(*Head)(nil),             // 32: ration.ledger.Head
-	(*Waiter)(nil),           // 33: ration.ledger.Waiter
-	(*scheduler.Report)(nil), // 34: ration.scheduler.Report
-	(*Unfinished)(nil),       // 35: ration.ledger.Unfinished
+	(Freshness)(0),              // 0: ration.ledger.Freshness
+	(Status)(0),                 // 1: ration.ledger.Status
+	(Outcome)(0),                // 2: ration.ledger.Outcome
+	(*Message)(nil),             // 3: ration.ledger.Message
+	(*Received)(nil),            // 4: ration.ledger.Received
+	(*Request)(nil),             // 5: ration.ledger.Request
+	(*Bearer)(nil),              // 6: ration.ledger.Bearer
+	(*Lookup)(nil),              // 7: ration.ledger.Lookup
+	(*Page)(nil),                // 8: ration.ledger.Page
+	(*Round)(nil),               // 9: ration.ledger.Round
+	(*Refusal)(nil),             // 10: ration.ledger.Refusal
+	(*Reserve)(nil),             // 11: ration.ledger.Reserve
+	(*Read)(nil),                // 12: ration.ledger.Read
+	(*ReadAnswers)(nil),         // 13: ration.ledger.ReadAnswers
+	(*ListedAnswers)(nil),       // 14: ration.ledger.ListedAnswers
+	(*ReadUsage)(nil),           // 15: ration.ledger.ReadUsage
+	(*Usage)(nil),               // 16: ration.ledger.Usage
+	(*ReadCharges)(nil),         // 17: ration.ledger.ReadCharges
+	(*Survey)(nil),              // 18: ration.ledger.Survey
+	(*Grant)(nil),               // 19: ration.ledger.Grant
+	(*Reply)(nil),               // 20: ration.ledger.Reply
+	(*ListedAnswers_Tally)(nil), // 21: ration.ledger.ListedAnswers.Tally
+	(*JobKey)(nil),              // 22: ration.ledger.JobKey
+	(*Release)(nil),             // 23: ration.ledger.Release
+	(*Attempt)(nil),             // 24: ration.ledger.Attempt
+	(*Unlock)(nil),              // 25: ration.ledger.Unlock
+	(*Recover)(nil),             // 26: ration.ledger.Recover
+	(*Claim)(nil),               // 27: ration.ledger.Claim
+	(*Listing)(nil),             // 28: ration.ledger.Listing
+	(*Resolve)(nil),             // 29: ration.ledger.Resolve
+	(*budget.Verdict)(nil),      // 30: ration.budget.Verdict
+	(*Job)(nil),                 // 31: ration.ledger.Job
+	(*Obstacle)(nil),            // 32: ration.ledger.Obstacle
+	(*budget.Snapshot)(nil),     // 33: ration.budget.Snapshot
+	(*Hold)(nil),                // 34: ration.ledger.Hold
+	(*Head)(nil),                // 35: ration.ledger.Head
+	(*Waiter)(nil),              // 36: ration.ledger.Waiter
+	(*scheduler.Report)(nil),    // 37: ration.scheduler.Report
+	(*Unfinished)(nil),          // 38: ration.ledger.Unfinished
 }
 var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	5,  // 0: ration.ledger.Message.requests:type_name -> ration.ledger.Request
-	18, // 1: ration.ledger.Message.replies:type_name -> ration.ledger.Reply
-	18, // 2: ration.ledger.Received.replies:type_name -> ration.ledger.Reply
+	20, // 1: ration.ledger.Message.replies:type_name -> ration.ledger.Reply
+	20, // 2: ration.ledger.Received.replies:type_name -> ration.ledger.Reply
 	6,  // 3: ration.ledger.Request.bearer:type_name -> ration.ledger.Bearer
 	7,  // 4: ration.ledger.Request.lookup:type_name -> ration.ledger.Lookup
-	19, // 5: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
-	19, // 6: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
-	19, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
-	19, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
-	19, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
-	20, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Release
-	19, // 11: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
+	22, // 5: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
+	22, // 6: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
+	22, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
+	22, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
+	22, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
+	23, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Release
+	22, // 11: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
 	8,  // 12: ration.ledger.Request.page:type_name -> ration.ledger.Page
 	9,  // 13: ration.ledger.Request.round:type_name -> ration.ledger.Round
-	21, // 14: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
-	21, // 15: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
+	24, // 14: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
+	24, // 15: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
 	12, // 16: ration.ledger.Request.read:type_name -> ration.ledger.Read
-	15, // 17: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
-	13, // 18: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
-	16, // 19: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
-	22, // 20: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
-	17, // 21: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
-	23, // 22: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
-	24, // 23: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
+	17, // 17: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
+	15, // 18: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
+	18, // 19: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
+	25, // 20: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
+	19, // 21: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
+	26, // 22: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
+	27, // 23: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
 	11, // 24: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
-	25, // 25: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
-	26, // 26: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
-	27, // 27: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
-	21, // 28: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
-	24, // 29: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
+	28, // 25: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
+	29, // 26: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
+	30, // 27: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
+	24, // 28: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
+	27, // 29: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
 	0,  // 30: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
-	28, // 31: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
-	1,  // 32: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	29, // 33: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	25, // 34: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
-	2,  // 35: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	30, // 36: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	31, // 37: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	32, // 38: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	33, // 39: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	34, // 40: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
-	10, // 41: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
-	14, // 42: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
-	35, // 43: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	20, // 44: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	31, // 31: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
+	13, // 32: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
+	21, // 33: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
+	1,  // 34: ration.ledger.Reply.status:type_name -> ration.ledger.Status
+	32, // 35: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	28, // 36: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	2,  // 37: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
+	33, // 38: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	34, // 39: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	35, // 40: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	36, // 41: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	37, // 42: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	10, // 43: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
+	16, // 44: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
+	38, // 45: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
+	23, // 46: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
+	14, // 47: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_message_proto_init() }
@@ -2225,7 +2466,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_message_proto_rawDesc), len(file_internal_ledger_internal_pb_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,6 +30,7 @@ const (
 	Request_VOUCH   Request_Verb = 3 // name the keys that the node has intact and will keep, as of catalog_version or later
 	Request_TALLY   Request_Verb = 4 // sum up the selection, for each period of the level
 	Request_LIST    Request_Verb = 5 // return a page of the selection's keys, beginning after the one in keys if there is one
+	Request_HAS     Request_Verb = 6 // name the keys that the node has intact
 )
 
 // Enum value maps for Request_Verb.
@@ -41,6 +42,7 @@ var (
 		3: "VOUCH",
 		4: "TALLY",
 		5: "LIST",
+		6: "HAS",
 	}
 	Request_Verb_value = map[string]int32{
 		"UNKNOWN": 0,
@@ -49,6 +51,7 @@ var (
 		"VOUCH":   3,
 		"TALLY":   4,
 		"LIST":    5,
+		"HAS":     6,
 	}
 )
 
@@ -334,7 +337,7 @@ var File_internal_server_answerstore_answerstorepb_answerstore_proto protoreflec
 
 const file_internal_server_answerstore_answerstorepb_answerstore_proto_rawDesc = "" +
 	"\n" +
-	";internal/server/answerstore/answerstorepb/answerstore.proto\x12\x12ration.answerstore\"\xef\x02\n" +
+	";internal/server/answerstore/answerstorepb/answerstore.proto\x12\x12ration.answerstore\"\xf8\x02\n" +
 	"\aRequest\x124\n" +
 	"\x04verb\x18\x01 \x01(\x0e2 .ration.answerstore.Request.VerbR\x04verb\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x18\n" +
@@ -345,14 +348,15 @@ const file_internal_server_answerstore_answerstorepb_answerstore_proto_rawDesc =
 	"\vlast_millis\x18\a \x01(\x04R\n" +
 	"lastMillis\x12\x14\n" +
 	"\x05level\x18\b \x01(\rR\x05level\x12\x18\n" +
-	"\ahurried\x18\t \x01(\bR\ahurried\"I\n" +
+	"\ahurried\x18\t \x01(\bR\ahurried\"R\n" +
 	"\x04Verb\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +
 	"\x05FETCH\x10\x02\x12\t\n" +
 	"\x05VOUCH\x10\x03\x12\t\n" +
 	"\x05TALLY\x10\x04\x12\b\n" +
-	"\x04LIST\x10\x05\"\xf5\x01\n" +
+	"\x04LIST\x10\x05\x12\a\n" +
+	"\x03HAS\x10\x06\"\xf5\x01\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x129\n" +
