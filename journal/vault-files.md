@@ -80,3 +80,19 @@ A pack's name holds the times of its first and last charges, under the shortest 
 pack, and no index is needed. A restored cluster therefore serves old answers at once, and copies the rest back in the background.
 
 Packs are never merged. A cluster with little work writes one for each job.
+
+## Measured
+
+One run of three nodes on a shared machine, with MinIO behind 50 ms, 6 million rows in 1,096 days, and 128 clients that counted one week. The shards did not yet ship their logs, so this is the cost of rows and answers alone.
+
+| Step | Result |
+|---|---|
+| No vault | 10,900 jobs/s |
+| Attaching, until the blocks and 109,000 answers were copied | 14 s |
+| With the vault | 10,500 jobs/s, in 15 packs a second |
+| 20 s in which the vault was silent | 8,400 jobs/s, and none failed |
+| Catching up on those 169,000 answers | 13 s |
+| Every node's blocks and answers deleted: two old IDs, then a three-year job, then health | 1 s, 8 s more, and 3 s more |
+| All 382,000 IDs again, with the vault cut off | The same rows |
+
+Eight blocks travel at once, so at this size the round trips and not the bytes set the time. Catching up runs at about 13,000 answers a second for each node that leads shards.
