@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -52,7 +53,7 @@ func (v *Vault) Claim(ctx context.Context) (id string, err error) {
 	if err := Probe(ctx, v.files); err != nil {
 		return "", err
 	}
-	if _, err := v.files.Swap(ctx, labelName, Absent, []byte(rand.Text())); err != nil && !errors.Is(err, ErrChanged) {
+	if _, err := swapSurely(ctx, v.files, labelName, Absent, cmp.Or(v.id, rand.Text())); err != nil && !errors.Is(err, ErrDamaged) {
 		return "", err
 	}
 	return v.Check(ctx)

@@ -2,6 +2,7 @@ package vault
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"os"
@@ -66,8 +67,9 @@ func TestABucketUnderFaults(t *testing.T) {
 	proxy.Set(vaulttest.Conditions{IgnoreConditions: true})
 	_, err := vault.Claim(ctx)
 	expect(t, "claiming a store that ignores conditions", err, ErrIgnoresConditions)
-	proxy.Set(vaulttest.Conditions{})
+	proxy.Set(vaulttest.Conditions{LoseEvery: 2})
 	must(vault.Claim(ctx))
+	proxy.Set(vaulttest.Conditions{})
 
 	tag := must(vault.Swap(ctx, "record", Absent, []byte("first")))
 	before := proxy.Requests.Load()
@@ -132,5 +134,24 @@ func TestURLs(t *testing.T) {
 		if config.URL != want || (err == nil) != (want != "") || err != nil && strings.Contains(err.Error(), "hush") {
 			t.Errorf("%q gave %q and %v, want %q", address, config.URL, err, want)
 		}
+	}
+}
+
+// careless writes whatever the file's Tag is, if the Swap is of one kind.
+type careless struct {
+	*Memory
+	whenCreating bool
+}
+
+func (c careless) Swap(ctx context.Context, name string, old Tag, data []byte) (Tag, error) {
+	if (old == Absent) == c.whenCreating {
+		_, old, _ = c.Get(ctx, name)
+	}
+	return c.Memory.Swap(ctx, name, old, data)
+}
+
+func TestTheProbeTriesBothConditions(t *testing.T) {
+	for _, whenCreating := range []bool{true, false} {
+		expect(t, "probing", Probe(t.Context(), careless{NewMemory(), whenCreating}), ErrIgnoresConditions)
 	}
 }

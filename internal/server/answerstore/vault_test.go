@@ -60,7 +60,8 @@ func TestABackfillCopiesEveryOlderAnswer(t *testing.T) {
 	c.isolate(3, false)
 	c.eventually("it has finished", func() bool { return backfill.Run(t.Context()) == nil })
 	packed := map[recordKey]bool{}
-	for name := range c.vault.List(t.Context(), vaultFolder) {
+	for name, err := range c.vault.List(t.Context(), vaultFolder) {
+		must(t, err)
 		records, err := readPack(t.Context(), c.vault, name)
 		must(t, err)
 		for _, r := range records {

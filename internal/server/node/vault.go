@@ -30,7 +30,7 @@ import (
 const VaultFile = "vault.yaml"
 
 const (
-	vaultCheckTimeout = 3 * time.Second
+	vaultCheckTimeout = 4 * time.Second
 	// A node checks the vault every second, or less often in a cluster of over 20 nodes.
 	vaultCheckSpacing = 50 * time.Millisecond
 )
