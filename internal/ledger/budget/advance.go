@@ -114,7 +114,7 @@ func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 			room = max(room, min(t.entitlement(r.levels[i], mine, own.asked[i]), t.ceiling(r.unlocked[i])-used))
 		}
 	}
-	return min(room, t.cap-used, t.limit-mine)
+	return r.inOutage(i, min(room, t.cap-used, t.limit-r.writtenOff[i]-mine))
 }
 
 // ceiling returns how much of a block may be in use once the level has let a

@@ -38,13 +38,15 @@ func (b *Book) Fits(claim Claim) bool {
 }
 
 // spare returns what a block has unlocked, and neither in use nor proposed.
-func (r *run) spare(i int) privacy.Rho { return r.unlocked[i] - r.used[i] - r.proposed[i] }
+func (r *run) spare(i int) privacy.Rho {
+	return r.inOutage(i, r.unlocked[i]-r.used[i]-r.proposed[i])
+}
 
 // plainlyFits reports whether room would take the claim on a run even if the analyst had
 // mostTaken on every day. It reads no account, and is several times as quick.
 func (t *terms) plainlyFits(r *run, days day.Range, mostTaken privacy.Rho) bool {
 	from, to := offsets(r.number, days)
-	modest := t.advances && t.cost <= t.share/2-mostTaken
+	modest := t.advances && !r.outage && t.cost <= t.share/2-mostTaken
 	for i := from; i < to; i++ {
 		if t.cost > r.spare(i) && (!modest || t.cost > t.cap-r.used[i]-r.proposed[i]) {
 			return false
@@ -59,13 +61,17 @@ func (b *Book) Check(claim Claim) *Verdict {
 		return nil
 	}
 	terms := b.termsFor(claim)
-	return b.explain(claim, func(r *run, i int, own *account) (privacy.Rho, estimate) {
+	verdict := b.explain(claim, func(r *run, i int, own *account) (privacy.Rho, estimate) {
 		room := terms.room(r, i, own)
 		if room >= claim.Cost {
 			return room, estimate{}
 		}
 		return room, terms.estimate(r, i, own)
 	})
+	if verdict != nil {
+		verdict.AwaitsVault = !verdict.Final() && b.awaitsVault(claim)
+	}
+	return verdict
 }
 
 // Grant charges a claim if it Fits, and otherwise says why not.

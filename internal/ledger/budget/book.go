@@ -56,6 +56,7 @@ type run struct {
 	pace     amounts             // what the last step unlocked, besides repaying advances
 	steps    [day.RunDays]uint64 // unlock steps since the day was first loaded
 	accounts map[Analyst]*account
+	vaulted
 
 	changed         bool // its blocks, since the last checkpoint
 	changedAccounts []Analyst
@@ -82,6 +83,7 @@ type Book struct {
 	changedNotes []Analyst
 
 	counters
+	allowance *Allowance // nil with no vault
 }
 
 // NewBook returns an empty book for one of a cluster's shards. Shard 0 of 1
@@ -163,11 +165,13 @@ type Block struct {
 	Held, Spent        privacy.Rho
 	// Excess was spent beyond the cap, in a history that a rollback lost.
 	Excess privacy.Rho
+	// WrittenOff is the part of Spent that restores added, and no charge.
+	WrittenOff privacy.Rho
 	// Steps counts the unlock steps since the day was first loaded.
 	Steps uint64
 }
 
-// AllSpent is what the block's charges come to.
+// AllSpent is what the block's charges and write-offs come to.
 func (b Block) AllSpent() privacy.Rho { return b.Spent + b.Excess }
 
 // Blocks returns the balances of the loaded days among days, in order.
@@ -180,7 +184,7 @@ func (b *Book) All(days day.Range) iter.Seq[Block] {
 			if !yield(Block{
 				Day: r.day(i), Version: r.versions[i], Cap: b.cap,
 				Unlocked: max(r.unlocked[i], r.used[i]), Advanced: max(0, r.used[i]-r.unlocked[i]),
-				Held: r.held[i], Spent: r.used[i] - r.held[i], Excess: r.excess[i], Steps: r.steps[i],
+				Held: r.held[i], Spent: r.used[i] - r.held[i], Excess: r.excess[i], WrittenOff: r.writtenOff[i], Steps: r.steps[i],
 			}) {
 				return
 			}

@@ -276,7 +276,9 @@ type Verdict struct {
 	// The claim is above a level. It fits sooner than steps says if that rises, which nobody can foresee.
 	ByChance bool `protobuf:"varint,8,opt,name=by_chance,json=byChance,proto3" json:"by_chance,omitempty"`
 	// A hold in its way is in doubt, and lasts until its own home has a majority.
-	InDoubt       bool `protobuf:"varint,9,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt bool `protobuf:"varint,9,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// The vault is out of reach, and the claim would pass a ceiling.
+	AwaitsVault   bool `protobuf:"varint,50,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *Verdict) GetByChance() bool {
 func (x *Verdict) GetInDoubt() bool {
 	if x != nil {
 		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Verdict) GetAwaitsVault() bool {
+	if x != nil {
+		return x.AwaitsVault
 	}
 	return false
 }
@@ -1065,7 +1074,14 @@ type RunState struct {
 	Steps    []uint64 `protobuf:"varint,7,rep,packed,name=steps,proto3" json:"steps,omitempty"`
 	Levels   []int64  `protobuf:"varint,8,rep,packed,name=levels,proto3" json:"levels,omitempty"`
 	// Empty if it is zero on every day.
-	Excess        []int64 `protobuf:"varint,9,rep,packed,name=excess,proto3" json:"excess,omitempty"`
+	Excess []int64 `protobuf:"varint,9,rep,packed,name=excess,proto3" json:"excess,omitempty"`
+	// So are these: see outage.go.
+	WrittenOff     []int64 `protobuf:"varint,50,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	Ceilings       []int64 `protobuf:"varint,51,rep,packed,name=ceilings,proto3" json:"ceilings,omitempty"`
+	Savings        []int64 `protobuf:"varint,52,rep,packed,name=savings,proto3" json:"savings,omitempty"`
+	EarlierSavings []int64 `protobuf:"varint,53,rep,packed,name=earlier_savings,json=earlierSavings,proto3" json:"earlier_savings,omitempty"`
+	// Never in a checkpoint.
+	Outage        bool `protobuf:"varint,54,opt,name=outage,proto3" json:"outage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1163,6 +1179,41 @@ func (x *RunState) GetExcess() []int64 {
 	return nil
 }
 
+func (x *RunState) GetWrittenOff() []int64 {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return nil
+}
+
+func (x *RunState) GetCeilings() []int64 {
+	if x != nil {
+		return x.Ceilings
+	}
+	return nil
+}
+
+func (x *RunState) GetSavings() []int64 {
+	if x != nil {
+		return x.Savings
+	}
+	return nil
+}
+
+func (x *RunState) GetEarlierSavings() []int64 {
+	if x != nil {
+		return x.EarlierSavings
+	}
+	return nil
+}
+
+func (x *RunState) GetOutage() bool {
+	if x != nil {
+		return x.Outage
+	}
+	return false
+}
+
 // AnalystState is what one analyst holds or has spent on one run.
 type AnalystState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1258,7 +1309,7 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\vLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x10\n" +
-	"\x0e_default_limit\"\xfa\x01\n" +
+	"\x0e_default_limit\"\x9d\x02\n" +
 	"\aVerdict\x123\n" +
 	"\bobstacle\x18\x01 \x01(\x0e2\x17.ration.budget.ObstacleR\bobstacle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -1268,7 +1319,8 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x04free\x18\x06 \x01(\x03R\x04free\x12\x14\n" +
 	"\x05steps\x18\a \x01(\rR\x05steps\x12\x1b\n" +
 	"\tby_chance\x18\b \x01(\bR\bbyChance\x12\x19\n" +
-	"\bin_doubt\x18\t \x01(\bR\ainDoubt\"\xde\x01\n" +
+	"\bin_doubt\x18\t \x01(\bR\ainDoubt\x12!\n" +
+	"\fawaits_vault\x182 \x01(\bR\vawaitsVault\"\xde\x01\n" +
 	"\x04Step\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x1a\n" +
@@ -1326,7 +1378,7 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x05Notes\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05notes\x18\x02 \x03(\x12R\x05notes\x12\x16\n" +
-	"\x06ranges\x18( \x01(\rR\x06ranges\"\xd6\x01\n" +
+	"\x06ranges\x18( \x01(\rR\x06ranges\"\xee\x02\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
@@ -1336,7 +1388,13 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x04pace\x18\x06 \x03(\x03R\x04pace\x12\x14\n" +
 	"\x05steps\x18\a \x03(\x04R\x05steps\x12\x16\n" +
 	"\x06levels\x18\b \x03(\x03R\x06levels\x12\x16\n" +
-	"\x06excess\x18\t \x03(\x03R\x06excess\"y\n" +
+	"\x06excess\x18\t \x03(\x03R\x06excess\x12\x1f\n" +
+	"\vwritten_off\x182 \x03(\x03R\n" +
+	"writtenOff\x12\x1a\n" +
+	"\bceilings\x183 \x03(\x03R\bceilings\x12\x18\n" +
+	"\asavings\x184 \x03(\x03R\asavings\x12'\n" +
+	"\x0fearlier_savings\x185 \x03(\x03R\x0eearlierSavings\x12\x16\n" +
+	"\x06outage\x186 \x01(\bR\x06outage\"y\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x18\n" +

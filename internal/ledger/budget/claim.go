@@ -21,7 +21,7 @@ func (b *Book) Bar(claim Claim) *Verdict {
 	}
 	limit, saved, savedOwn := b.limitOf(claim.Analyst), b.saving(tallyUsed, claim), b.saving(tally(claim.Analyst), claim)
 	return b.explain(claim, func(r *run, i int, own *account) (privacy.Rho, estimate) {
-		return min(b.cap-r.less(saved, i, r.used[i]), limit-r.less(savedOwn, i, own.used[i])), estimate{}
+		return min(b.cap-r.less(saved, i, r.used[i]), limit-r.writtenOff[i]-r.less(savedOwn, i, own.used[i])), estimate{}
 	})
 }
 
@@ -62,7 +62,11 @@ func (b *Book) allows(claim Claim) bool {
 	}
 	accounts, saved := b.accountsOf(claim.Analyst), b.saving(tally(claim.Analyst), claim)
 	for _, r := range runs {
-		if claim.Cost > limit-r.mostInTheWay(saved, claim.Days, &accounts.on(r).used) {
+		counted := accounts.on(r).used
+		for i, lost := range r.writtenOff {
+			counted[i] += lost
+		}
+		if claim.Cost > limit-r.mostInTheWay(saved, claim.Days, &counted) {
 			return false
 		}
 	}
@@ -121,7 +125,7 @@ func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (priv
 	for _, r := range b.overlapping(claim.Days) {
 		own := accounts.on(r)
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
-			unspent, mine := b.cap-r.less(saved, i, r.used[i]-r.held[i]), r.less(savedOwn, i, own.used[i])
+			unspent, mine := b.cap-r.less(saved, i, r.used[i]-r.held[i]), r.less(savedOwn, i, own.used[i])+r.writtenOff[i]
 			free, start := room(r, i, own)
 			switch {
 			case claim.Cost <= 0 || !claim.wellFormed() || claim.Cost > unspent:

@@ -117,7 +117,11 @@ func (c *counters) heldBy(analyst Analyst) (held privacy.Rho) {
 
 // moveSliced is move for a claim's sliced part. It leaves the check of the blocks to its caller.
 func (b *Book) moveSliced(claim Claim, how movement) {
-	b.count(tallyUsed, claim, how.used, func(days day.Range, rise privacy.Rho) { b.add(days, rise, rise) })
+	b.count(tallyUsed, claim, how.used, func(days day.Range, rise privacy.Rho) {
+		b.add(days, rise, rise)
+		b.addSavings(days, -rise)
+	})
+	b.addSavings(claim.Days, max(0, how.used)*claim.Sliced.Cost)
 	b.count(tallySpent, claim, how.spent, func(days day.Range, rise privacy.Rho) { b.add(days, 0, -rise) })
 	b.count(tally(claim.Analyst), claim, how.used, func(days day.Range, rise privacy.Rho) {
 		b.note(claim.Analyst, note{days: days, used: rise})

@@ -46,7 +46,7 @@ func (b *Book) Checkpoint(put func(key, value []byte)) {
 	}
 	for _, r := range b.runs {
 		if r.changed {
-			write(binary.BigEndian.AppendUint32([]byte{keyRunV1}, uint32(r.number)), &Snapshot{Runs: []*RunState{r.state()}})
+			write(binary.BigEndian.AppendUint32([]byte{keyRunV1}, uint32(r.number)), &Snapshot{Runs: []*RunState{r.stored()}})
 		}
 		for _, analyst := range r.changedAccounts {
 			key := binary.BigEndian.AppendUint64([]byte{keyAccountV1}, uint64(uint32(r.number))<<32|uint64(analyst))
@@ -109,7 +109,7 @@ func (b *Book) Restore(key, value []byte) error {
 func (b *Book) Export(days day.Range, analysts []Analyst) *Snapshot {
 	snapshot := b.header(analysts)
 	for _, r := range b.overlapping(days) {
-		snapshot.Runs = append(snapshot.Runs, r.state())
+		snapshot.Runs = append(snapshot.Runs, b.shown(r))
 		for _, analyst := range analysts {
 			if own, exists := r.peek(analyst, b.notes[analyst]); exists {
 				snapshot.Analysts = append(snapshot.Analysts, own.state(r.number, analyst))
@@ -124,7 +124,7 @@ func (b *Book) Export(days day.Range, analysts []Analyst) *Snapshot {
 func (b *Book) Survey(forStep bool) *Snapshot {
 	snapshot := b.header(slices.Sorted(maps.Keys(b.rates)))
 	for _, r := range b.runs {
-		snapshot.Runs = append(snapshot.Runs, r.state())
+		snapshot.Runs = append(snapshot.Runs, b.shown(r))
 	}
 	if forStep {
 		snapshot.Forecast = b.forecast
@@ -171,7 +171,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		copy(r.versions[:], state.Versions)
 		copy(r.steps[:], state.Steps)
 		r.unlocked, r.used, r.held, r.pace = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held), toAmounts(state.Pace)
-		r.levels, r.excess = toAmounts(state.Levels), toAmounts(state.Excess)
+		r.levels, r.excess, r.vaulted = toAmounts(state.Levels), toAmounts(state.Excess), vaultedIn(state)
 		for i, version := range r.versions {
 			if version != 0 {
 				r.loaded |= 1 << i
@@ -187,14 +187,11 @@ func (b *Book) absorbRuns(s *Snapshot) {
 }
 
 func (r *run) state() *RunState {
-	state := &RunState{
+	return &RunState{
 		Run: int32(r.number), Versions: slices.Clone(r.versions[:]), Steps: slices.Clone(r.steps[:]),
 		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Pace: r.pace.list(), Levels: r.levels.list(),
+		Excess: r.excess.listIfAny(), WrittenOff: r.writtenOff.listIfAny(),
 	}
-	if r.excess != (amounts{}) {
-		state.Excess = r.excess.list()
-	}
-	return state
 }
 
 func (a *account) state(number day.Run, analyst Analyst) *AnalystState {
@@ -223,6 +220,14 @@ func (a *amounts) list() []int64 {
 		list[i] = int64(amount)
 	}
 	return list
+}
+
+// listIfAny returns nil if every amount is zero.
+func (a *amounts) listIfAny() []int64 {
+	if *a == (amounts{}) {
+		return nil
+	}
+	return a.list()
 }
 
 func toAmounts(list []int64) (a amounts) {

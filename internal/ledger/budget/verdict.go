@@ -32,6 +32,7 @@ func Merge(a, b *Verdict) *Verdict {
 	return &Verdict{
 		Obstacle: a.Obstacle, First: min(a.First, b.First), Last: max(a.Last, b.Last), Days: a.Days + b.Days,
 		Tightest: a.Tightest, Free: a.Free, Steps: latest.Steps, ByChance: latest.ByChance, InDoubt: a.InDoubt || b.InDoubt,
+		AwaitsVault: a.AwaitsVault || b.AwaitsVault,
 	}
 }
 

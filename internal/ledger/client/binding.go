@@ -90,7 +90,11 @@ func errNotInForce(change string, lacking []int, advice string) error {
 // OldestPin returns a catalog version that no job on any of days, whose answer is
 // still to be stored, was or will be charged under less than.
 func (c *Client) OldestPin(ctx context.Context, dataset *catalog.Dataset, days day.Range) (uint64, error) {
-	read := &pb.Read{Dataset: dataset.ID, First: int32(days.First), Last: int32(days.Last), OldestPin: true}
+	return c.oldestPin(ctx, dataset, days, &pb.Read{})
+}
+
+func (c *Client) oldestPin(ctx context.Context, dataset *catalog.Dataset, days day.Range, read *pb.Read) (uint64, error) {
+	read.Dataset, read.First, read.Last, read.OldestPin = dataset.ID, int32(days.First), int32(days.Last), true
 	replies, err := c.askEach(ctx, c.homesOf(dataset, days), optional, readRequest(read))
 	oldest := uint64(math.MaxUint64)
 	for _, reply := range replies {

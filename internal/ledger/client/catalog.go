@@ -42,7 +42,13 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	if view.Version <= after {
 		return nil
 	}
-	configure := &pb.Configure{CatalogVersion: view.Version, HasVault: view.Vault != nil}
+	configure := &pb.Configure{CatalogVersion: view.Version}
+	if vault := view.Vault; vault != nil {
+		configure.Allowance = &pb.Allowance{Limited: vault.Allowance.Limited, PartsPerMillion: vault.Allowance.PartsPerMillion}
+	}
+	for shard := 0; view.Restored != 0 && shard < view.Shards; shard++ {
+		configure.Epochs = append(configure.Epochs, uint64(view.Epoch(shard)))
+	}
 	if view.Allows(catalog.Release040) {
 		configure.ReadableFormat = state.FormatV4
 	}

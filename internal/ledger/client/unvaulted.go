@@ -14,10 +14,10 @@ func (c *Client) AwaitVault(ctx context.Context, vault *catalog.Vault) error {
 	return c.awaitLiving(ctx, "The vault's allowance", vault.AllowanceVersion)
 }
 
-// ShippedPin is like OldestPin, and holds after any restore too. No shard says yet how much of its state
-// the vault has, so the only such version is 0, which keeps every block.
-func (c *Client) ShippedPin(context.Context, *catalog.Dataset, day.Range) (uint64, error) {
-	return 0, nil
+// ShippedPin is like OldestPin, and holds after any restore too. It fails in an outage of the vault.
+func (c *Client) ShippedPin(ctx context.Context, dataset *catalog.Dataset, days day.Range) (uint64, error) {
+	// Its barrier is a new entry, which a group that a restore has replaced can never ship.
+	return c.oldestPin(ctx, dataset, days, &pb.Read{Shipped: true, Freshness: pb.Freshness_FRESHNESS_CURRENT})
 }
 
 // DrainUnvaulted passes to save, page by page, the releases whose answers were stored without the vault, from the

@@ -148,7 +148,7 @@ func (l *leader) takeHolds(a *attempt) {
 	if a.obstacle == nil && !a.probe && !a.vetting {
 		l.sequence++
 		l.undecided[l.sequence] = a
-		a.reserve.Attempt = &pb.Attempt{Home: uint32(l.index), Term: l.leadTerm, Sequence: l.sequence}
+		a.reserve.Attempt = l.NewAttempt(claim, l.attemptTerm, l.sequence)
 	}
 	if a.reserve.Attempt != nil && a.ordered {
 		a.unasked = shards
@@ -199,6 +199,9 @@ func (l *leader) conclude(a *attempt) {
 		// It may be free, and can neither pay nor wait, so its node is to ask again.
 		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_BEHIND})
 		return
+	}
+	if l.vaultOut {
+		l.uncount(a) // so that it is judged again: the outage may have started while the others voted
 	}
 	// The log would find out if a job without data can never fit, but one that cannot wait does not get that far.
 	unjudged := a.cannotWait && a.given.GetNoData() && !a.obstacle.Unchecked
@@ -289,13 +292,25 @@ func (l *leader) resolveAttempt(a *attempt, committed bool) {
 	if name == nil {
 		return
 	}
-	resolve := &pb.Resolve{Attempt: name, Committed: committed}
-	for _, shard := range a.asked {
-		r := l.roundFor(shard, !committed)
-		r.message.Resolves = append(r.message.Resolves, resolve)
+	if asked := a.asked; committed {
+		l.tellShards(asked, name, pb.Outcome_OUTCOME_COMMITTED)
+	} else {
+		l.tellAbort(name, func(outcome pb.Outcome) { l.tellShards(asked, name, outcome) })
 	}
 	delete(l.undecided, name.Sequence)
 	a.reserve = nil
+}
+
+// tellShards says nothing of an unknown outcome. The shards then ask.
+func (l *leader) tellShards(shards []int, attempt *pb.Attempt, outcome pb.Outcome) {
+	if outcome == pb.Outcome_OUTCOME_UNKNOWN {
+		return
+	}
+	resolve := &pb.Resolve{Attempt: attempt, Committed: outcome == pb.Outcome_OUTCOME_COMMITTED}
+	for _, shard := range shards {
+		r := l.roundFor(shard, !resolve.Committed)
+		r.message.Resolves = append(r.message.Resolves, resolve)
+	}
 }
 
 func (l *leader) endAttempt(a *attempt, r state.Result) {
@@ -308,11 +323,11 @@ func (l *leader) endAttempt(a *attempt, r state.Result) {
 	case waiter != nil:
 		l.noteWait(a, waiter)
 	case r.Charged != nil && a.submitter != nil:
-		l.give(l.newLease(r.Charged), a.submitter.node)
-		// The entry has just checked the caller's token.
-		l.replyToNode(a.submitter.node, &pb.Reply{Call: a.submitter.call, Created: true, Record: pb.WithoutJob(r.Charged.NewRecord())})
+		e := l.leaseCharged(r.Charged)
+		l.give(e, a.submitter.node)
+		l.replyWithSeed(*a.submitter, &pb.Reply{Created: true, Record: pb.WithoutJob(r.Charged.NewRecord())}, e)
 	case r.Charged != nil:
-		l.rest(l.newLease(r.Charged))
+		l.rest(l.leaseCharged(r.Charged))
 		l.announce(key)
 	case r.Record != nil:
 		l.announce(key)
@@ -349,7 +364,23 @@ func (l *leader) noteWait(a *attempt, waiter *pb.Waiter) {
 	}
 }
 
-// outcomeAtHome tells how one of this shard's attempts ended. The log has every
+// inquire tells another shard how one of this shard's attempts ended.
+func (l *leader) inquire(from caller, attempt *pb.Attempt) {
+	outcome := l.Outcome(attempt.ID())
+	switch {
+	case l.IsNamedBy(attempt):
+		outcome = l.outcomeAtHome(attempt.ID())
+	case outcome == pb.Outcome_OUTCOME_UNKNOWN && ledger.RestoresBefore(attempt.Term) < l.Restores():
+		outcome = pb.Outcome_OUTCOME_COMMITTED // the old epoch may have answered it, so its holds become spend
+	}
+	if outcome == pb.Outcome_OUTCOME_ABORTED {
+		l.tellAbort(attempt, l.outcomeTo(from))
+	} else {
+		l.tellOutcome(outcome, l.outcomeTo(from))
+	}
+}
+
+// outcomeAtHome tells how one of this epoch's attempts ended. The log has every
 // commit of an earlier term, and of this term all but the undecided ones.
 func (l *leader) outcomeAtHome(id pb.AttemptID) pb.Outcome {
 	if l.Outcome(id) == pb.Outcome_OUTCOME_COMMITTED {
@@ -357,9 +388,9 @@ func (l *leader) outcomeAtHome(id pb.AttemptID) pb.Outcome {
 	}
 	a := l.undecided[id.Sequence]
 	switch {
-	case id.Term > l.leadTerm:
+	case id.Term > l.attemptTerm:
 		return pb.Outcome_OUTCOME_UNKNOWN
-	case id.Term < l.leadTerm || a == nil:
+	case id.Term < l.attemptTerm || a == nil:
 	case l.isLost(a):
 		l.uncount(a)
 	default:

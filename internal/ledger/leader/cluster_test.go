@@ -62,6 +62,8 @@ type member struct {
 	term    uint64
 	down    bool
 	checked []*pb.Reply // from nodes, for its next turn
+	applied uint64
+	vault   testVault
 }
 
 func newCluster(t *testing.T, shards int, settings *budget.Settings) *cluster {
@@ -89,6 +91,7 @@ func (m *member) restart() {
 	m.store, m.down = maps.Clone(m.store), false
 	m.machine = NewMachine(m.index, len(m.members), m.store, m)
 	m.term++
+	m.apply(nil)
 	m.machine.Lead(m.term)
 }
 
@@ -173,9 +176,10 @@ func (c *cluster) run(duration time.Duration) {
 func (m *member) turn() {
 	m.machine.Receive(1, pb.Encode(&pb.Message{Replies: m.checked}))
 	m.checked = nil
+	m.ship()
 	if entry := m.machine.Turn(m.now); entry != nil {
 		m.commands += len(pb.DecodeEntry(entry).Commands)
-		m.machine.Apply(m.term, 0, entry)
+		m.apply(entry)
 	}
 }
 

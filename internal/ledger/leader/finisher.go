@@ -62,6 +62,9 @@ type lease struct {
 	inherited bool   // from an earlier leader
 	stored    []byte // an encoded Stored that is proposed, and not yet applied
 	watchers  watchers
+	// chargedAt is an index by which the job was charged. For covered, see leaseCharged.
+	chargedAt uint64
+	covered   bool
 }
 
 func (e *lease) patience() time.Duration { return leaseLife << min(e.failures, maxDoublings) }
@@ -70,13 +73,13 @@ func (e *lease) patience() time.Duration { return leaseLife << min(e.failures, m
 func (e *lease) isIdle() bool { return e.node == 0 && e.stored == nil && !e.job.Finished() }
 
 // newFinisher cannot know who had each job. So those nodes get one lease's time to report.
-func newFinisher(s *state.Shard) finisher {
+func newFinisher(s *state.Shard, applied uint64) finisher {
 	f := finisher{handed: map[uint32]int{}, lately: map[uint32]int{}}
 	for _, job := range slices.SortedFunc(s.AllUnfinished(), func(a, b *state.UnfinishedJob) int {
 		return cmp.Or(cmp.Compare(a.Place, b.Place), cmp.Compare(a.Claim.Analyst, b.Claim.Analyst), cmp.Compare(a.ID, b.ID))
 	}) {
 		e := f.newLease(job)
-		e.inherited = true
+		e.inherited, e.chargedAt = true, applied
 		f.rest(e)
 	}
 	return f
@@ -267,7 +270,14 @@ func (l *leader) checkLeases() {
 // send leases a job to a node that has not asked for it.
 func (l *leader) send(e *lease, node uint32) {
 	l.give(e, node)
-	l.tellNode(node, &pb.Message{Unfinished: [][]byte{l.Stored(e.job.Key())}})
+	message := &pb.Message{Unfinished: [][]byte{l.Stored(e.job.Key())}}
+	l.atGate(func(shipped bool) {
+		if l.seedMayLeave(e, shipped) {
+			l.tellNode(node, message)
+		} else if e.node == node {
+			e.reminded = false // the node has not failed, and is sent the job again when the lease runs out
+		}
+	})
 }
 
 // handOut gives resting jobs to the nodes that have room, one to each in turn.

@@ -142,7 +142,11 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 	if waiter := l.Waiter(key); brief && waiter != nil && l.stillLacksData(waiter) {
 		reply.Obstacle = &pb.Obstacle{NoData: true} // no pass tries it, so any other reason may be out of date
 	}
-	l.reply(to, reply)
+	if paid.Release.GetSeed() != nil {
+		l.replyWithSeed(to, reply, l.leaseOf(paid.Job.Key()))
+	} else {
+		l.reply(to, reply)
+	}
 }
 
 // watch replies once the job is final. The watcher repeats it within WatchLife.

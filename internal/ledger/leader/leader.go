@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/ledger"
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
@@ -26,6 +27,7 @@ type leader struct {
 	*state.Shard
 	index, shards int
 	leadTerm      uint64
+	attemptTerm   uint64 // leadTerm, as attempts name it
 	env           Env
 	now           time.Time
 	ledAt         time.Time // the first turn
@@ -46,6 +48,7 @@ type leader struct {
 
 	proposals
 	mail
+	gate
 	home
 	rounds
 	finisher
@@ -60,12 +63,13 @@ type envelope struct {
 	message []byte
 }
 
-func newLeader(s *state.Shard, term uint64, env Env) *leader {
+func newLeader(s *state.Shard, term, applied uint64, env Env) *leader {
+	attemptTerm := ledger.TermAfter(s.Restores(), term)
 	return &leader{
-		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, env: env, finished: make(chan func(), maxPasses),
+		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, attemptTerm: attemptTerm, env: env, finished: make(chan func(), maxPasses),
 		listing: map[int]int{}, unlisting: map[int]int{}, spreading: newSpreading(s),
-		clock: time.Duration(s.ClockMillis()) * time.Millisecond, rounds: newRounds(s.Shards()), finisher: newFinisher(s),
-		mail: newMail(term, s.Index(), s.Shards()), home: newHome(s), recovery: newRecovery(s),
+		clock: time.Duration(s.ClockMillis()) * time.Millisecond, rounds: newRounds(s.Shards()), finisher: newFinisher(s, applied),
+		gate: gate{applied: applied, periodStart: applied}, mail: newMail(attemptTerm, s.Index(), s.Shards()), home: newHome(s), recovery: newRecovery(s),
 		planner: planner{plans: map[uint32]*plan{}, granted: grantedJobs{lines: map[line][]*pb.Waiter{}}},
 	}
 }
@@ -102,6 +106,8 @@ func (l *leader) turn(now time.Time) []byte {
 		l.env.Report(l.load())
 	}
 	l.spreadIDs()
+	l.logCeilings()
+	l.openGate()
 	l.flushMail()
 	return l.nextEntry()
 }
@@ -183,7 +189,7 @@ func (l *leader) handle(from caller, request *pb.Request) {
 	case *pb.Request_Round:
 		l.vote(from, request.Round)
 	case *pb.Request_Inquire:
-		l.reply(from, &pb.Reply{Outcome: l.outcomeAtHome(request.Inquire.ID())})
+		l.inquire(from, request.Inquire)
 	case *pb.Request_Fence:
 		l.fenceFor(from, request.Fence)
 	case *pb.Request_Read:
@@ -228,6 +234,7 @@ func (l *leader) followCatalog() {
 			l.unsweptTicket = 1
 		}
 		l.wakeDormant()
+		l.setOutage(l.vaultOut) // for the days that are new
 	})
 }
 

@@ -56,9 +56,10 @@ type Env interface {
 
 // Machine is one replica of a shard. Its methods are called one at a time.
 type Machine struct {
-	shard  *state.Shard
-	env    Env
-	leader *leader // nil unless this replica leads
+	shard   *state.Shard
+	env     Env
+	leader  *leader // nil unless this replica leads
+	applied uint64  // the index of the last entry
 }
 
 // NewMachine opens a replica on what its last checkpoint left in store.
@@ -67,7 +68,10 @@ func NewMachine(shard, shards int, store kv.Store, env Env) *Machine {
 }
 
 // Apply runs a committed log entry.
-func (m *Machine) Apply(term, _ uint64, data []byte) {
+func (m *Machine) Apply(term, index uint64, data []byte) {
+	if m.applied = index; m.leader != nil {
+		m.leader.applied = index
+	}
 	switch {
 	case len(data) == 0:
 	case m.leader != nil && m.leader.leadTerm == term:
@@ -85,7 +89,7 @@ func (m *Machine) Checkpoint() { m.shard.Checkpoint() }
 // so that every earlier attempt's outcome is in the state.
 func (m *Machine) Lead(term uint64) {
 	m.Follow()
-	m.leader = newLeader(m.shard, term, m.env)
+	m.leader = newLeader(m.shard, term, m.applied, m.env)
 	m.leader.forgetDemand()
 }
 
@@ -94,6 +98,7 @@ func (m *Machine) Follow() {
 	if m.leader == nil {
 		return
 	}
+	m.leader.setOutage(false)
 	m.leader = nil
 	m.env.Report(ledger.Load{})
 	for _, id := range m.shard.DatasetIDs() {

@@ -226,8 +226,17 @@ func (l *leader) hasFailed(c *call) bool {
 	return l.isDown(c.shard) || stuck && !l.recently(c.madeAt, silence) || !l.recently(c.madeAt, longestCall)
 }
 
-// reply shows nothing to a caller whose token was revoked while it waited.
+// reply sends a reply through the gate. It must have no seed, vote or outcome, since it leaves in any outage.
 func (l *leader) reply(to caller, reply *pb.Reply) {
+	if l.Attached() {
+		l.atGate(func(bool) { l.post(to, reply) })
+	} else {
+		l.post(to, reply) // the same, without the closure's garbage
+	}
+}
+
+// post sends a reply that has passed the gate. It shows nothing to a caller whose token was revoked while it waited.
+func (l *leader) post(to caller, reply *pb.Reply) {
 	if l.IsRevoked(to.user, to.revokedAt) {
 		reply = &pb.Reply{Status: pb.Status_STATUS_REVOKED}
 	}
@@ -237,11 +246,7 @@ func (l *leader) reply(to caller, reply *pb.Reply) {
 		box.replies, box.urgent = append(box.replies, reply), true
 		return
 	}
-	l.replyToNode(to.node, reply)
-}
-
-func (l *leader) replyToNode(node uint32, reply *pb.Reply) {
-	letter := l.letterTo(node)
+	letter := l.letterTo(to.node)
 	letter.message = pb.AppendReply(letter.message, reply)
 }
 

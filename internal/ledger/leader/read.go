@@ -41,7 +41,7 @@ type settlingRead struct {
 }
 
 func (l *leader) read(from caller, read *pb.Read) {
-	if l.IsBehind(read.Dataset, read.CatalogVersion) {
+	if l.IsBehind(read.Dataset, read.CatalogVersion) || read.Shipped && !l.Attached() {
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
 		return
 	}
@@ -82,7 +82,11 @@ func (l *leader) answerSettledReads() {
 
 func (l *leader) answerRead(to caller, read *pb.Read) {
 	reply := &pb.Reply{Holds: l.inDoubt}
-	defer l.reply(to, reply)
+	defer l.atGate(func(shipped bool) {
+		if shipped || !read.Shipped {
+			l.post(to, reply)
+		}
+	})
 	if read.OldestPin {
 		reply.CatalogVersion = l.OldestPin(read.Dataset, ledger.Days(read.First, read.Last))
 	}

@@ -52,14 +52,14 @@ func (l *leader) learnOutcome(resolve *pb.Resolve, urgent bool) {
 	}
 }
 
-// fenceFor tells another shard what this one knows of an attempt.
+// fenceFor tells another shard what this one knows of an attempt. Only the epoch that the attempt names may refuse it for good.
 func (l *leader) fenceFor(from caller, attempt *pb.Attempt) {
 	id := attempt.ID()
-	if outcome := l.Outcome(id); outcome != pb.Outcome_OUTCOME_UNKNOWN || l.Hold(id) != nil {
-		l.reply(from, &pb.Reply{Outcome: outcome})
+	if outcome := l.Outcome(id); outcome != pb.Outcome_OUTCOME_UNKNOWN || l.Hold(id) != nil || !l.IsNamedBy(attempt) {
+		l.tellOutcome(outcome, l.outcomeTo(from))
 		return
 	}
-	l.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, func(r state.Result) { l.reply(from, &pb.Reply{Outcome: r.Outcome}) })
+	l.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, func(r state.Result) { l.tellOutcome(r.Outcome, l.outcomeTo(from)) })
 }
 
 func (l *leader) isOpen(c *chase) bool { return l.Hold(c.hold.Attempt.ID()) != nil }

@@ -41,7 +41,7 @@ func (l *leader) proposeRecovery(from caller, recovery *pb.Recover, status pb.St
 			}
 			key := lost.Record.Job.Key()
 			if job := l.Unfinished(key); job != nil && job.Lease == nil {
-				l.rest(l.newLease(job))
+				l.rest(l.leaseCharged(job))
 			}
 			l.announce(key)
 		}

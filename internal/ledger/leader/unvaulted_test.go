@@ -13,7 +13,7 @@ func TestASeedAndItsPinStayUntilTheVaultHasTheAnswer(t *testing.T) {
 	early, packed, missed := newJob("early", 0, 6, 10), newJob("packed", 0, 6, 10), newJob("missed", 0, 6, 10)
 	c.notifyStored(early, c.submit(early).Release.Nonce)
 	charged := c.submit(missed).Release
-	c.catalog.HasVault = true
+	c.catalog.Allowance = &pb.Allowance{}
 	c.reload(0, 6)
 	c.notifyStored(missed, charged.Nonce)
 	stored := &pb.Stored{Job: packed.Key().Message(), Nonce: c.submit(packed).Release.Nonce, AnswerSha256: []byte("hash"), InVault: true}

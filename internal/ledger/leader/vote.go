@@ -44,15 +44,29 @@ func (l *leader) vote(from caller, round *pb.Round) {
 		if len(round.Listings) > 0 {
 			reply.Lacking = l.lackingIndexes()
 		}
-		l.reply(from, reply)
+		l.atGate(func(shipped bool) {
+			if !shipped {
+				l.refuseUncovered(round, holding, reply)
+			}
+			l.post(from, reply)
+		})
 	})
+}
+
+// refuseUncovered takes back each yes that a restore might not count. Its home then aborts the attempt, which ends the hold.
+func (l *leader) refuseUncovered(round *pb.Round, holding []uint32, reply *pb.Reply) {
+	for _, i := range holding {
+		if claim := round.Reserves[i].Claim; !l.isCovered(claim) {
+			reply.Refusals = append(reply.Refusals, &pb.Refusal{Reserve: i, Verdict: l.advise(claim)})
+		}
+	}
 }
 
 // reserve proposes a hold, unless it is refused, made already, or only a question.
 func (l *leader) reserve(reserve *pb.Reserve) *pb.Refusal {
 	claim, id := reserve.Claim, reserve.Attempt.ID()
 	switch {
-	case l.IsBehind(claim.Dataset, reserve.CatalogVersion):
+	case l.IsBehind(claim.Dataset, reserve.CatalogVersion), reserve.Attempt != nil && !l.IsNamedBy(reserve.Attempt):
 		return &pb.Refusal{Behind: true}
 	case l.Hold(id) != nil || l.proposedHolds[id]:
 		return nil

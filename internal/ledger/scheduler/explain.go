@@ -12,13 +12,14 @@ import (
 
 // The codes that Explain gives.
 const (
-	CodeDayNotLoaded    = "day_not_loaded"
-	CodeBudgetExhausted = "budget_exhausted"
-	CodeOverLimit       = "over_limit"
-	CodeBudgetLocked    = "budget_locked"
-	CodeBudgetHeld      = "budget_held"
-	CodeBudgetInDoubt   = "budget_in_doubt"
-	CodeNotFree         = "not_free"
+	CodeDayNotLoaded     = "day_not_loaded"
+	CodeBudgetExhausted  = "budget_exhausted"
+	CodeOverLimit        = "over_limit"
+	CodeBudgetLocked     = "budget_locked"
+	CodeBudgetHeld       = "budget_held"
+	CodeBudgetInDoubt    = "budget_in_doubt"
+	CodeNotFree          = "not_free"
+	CodeVaultUnreachable = "vault_unreachable"
 )
 
 // farthestNamed is as far as today's pace of unlocking says anything.
@@ -40,6 +41,10 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration
 		// The limit may have changed since the verdict, so it is not named.
 		return CodeOverLimit, fmt.Sprintf("This job would pass your limit on %s: it asks for rho %s a day, and you have %s left on %s. Ask for less, or ask the steward for a higher limit.",
 			days, claim.Cost, free, tightest), 0
+	}
+	if verdict.AwaitsVault {
+		return CodeVaultUnreachable, fmt.Sprintf("The cluster's vault is out of reach, and only so much budget may be spent without it. This job asks for rho %s a day, "+
+			"and %s has %s free. Nothing was charged, and the job can run only once the vault is back.", claim.Cost, tightest, free), 0
 	}
 	if verdict.Steps == 0 && verdict.InDoubt {
 		return CodeBudgetInDoubt, fmt.Sprintf("The budget of %s is held for a job whose ledger shard has no majority, so nobody can tell whether it was spent. "+

@@ -21,7 +21,7 @@ func (s *Shard) configure(configure *pb.Configure) {
 		s.fork = configure.Fork
 		s.forgetCatalog(configure.Fork)
 	}
-	if configure.HasVault && s.unvaulted == nil {
+	if configure.Allowance != nil && s.unvaulted == nil {
 		s.setUnvaulted(&pb.Unvaulted{First: 1, End: 1})
 	}
 	for _, change := range configure.Datasets {
@@ -50,6 +50,8 @@ func (s *Shard) configure(configure *pb.Configure) {
 		s.revocations[revocation.User] = revocation
 		s.store.Set(numberedKey(prefixRevocation, revocation.User), pb.Encode(revocation))
 	}
+	s.changeAllowance(configure.Allowance)
+	s.epochs = configure.Epochs
 	s.catalogVersion, s.readableFormat = configure.CatalogVersion, max(s.readableFormat, configure.ReadableFormat)
 }
 

@@ -13,6 +13,7 @@ import (
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/scheduler"
 	"ration/internal/privacy"
+	"ration/internal/shipping"
 )
 
 // Shard is the replicated state. It changes only in apply, the same way on
@@ -42,8 +43,13 @@ type Shard struct {
 	// knownSources has, by key, accuracies that the best Source has at least.
 	knownSources map[sourceName]accuracy
 
+	allowance *pb.Allowance // nil with no vault
+	edition   uint64        // see pb.Ceilings
+	epoch     shipping.Epoch
+	epochs    []uint64 // as in the last Configure
+
 	// Of the entry being applied.
-	term        uint64
+	term        uint64 // as attempts name it
 	nowMillis   int64
 	clockMillis int64
 	decoded     decoded
@@ -64,6 +70,7 @@ type Dataset struct {
 	charges         chargeLog
 	steppedMillis   int64
 	settingsVersion uint64
+	restores        []uint64 // as in the DatasetHeader
 	// loads are of every shard's days, oldest first, since a home pins them all.
 	loads []load
 	// demand is advice for unlocking. It is not stored, and nothing here reads it.
@@ -100,9 +107,11 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	s.format, s.clockMillis, s.fork = header.Format, header.ClockMillis, header.Fork
 	s.catalogVersion, s.waiting.tickets, s.listings.old = header.CatalogVersion, header.Tickets, header.Listings
 	s.oldUntold, s.readableFormat = header.OldUntold, header.ReadableFormat
+	s.allowance, s.edition, s.epoch, s.epochs = header.Allowance, header.Edition, shipping.Epoch(header.Epoch), header.Epochs
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
 		d.steppedMillis, d.settingsVersion, d.loads = stored.SteppedMillis, stored.SettingsVersion, openLoads(store, stored.Id)
+		d.restores = stored.Restores
 		prefix := numberedKey(prefixBook, stored.Id)
 		for key, value := range store.Range(prefix, numberedKey(prefixBook, stored.Id+1)) {
 			if err := d.book.Restore(key[len(prefix):], value); err != nil {
@@ -129,6 +138,9 @@ func (s *Shard) addDataset(id uint32, limit int64, head *pb.Head) *Dataset {
 	s.datasets[id] = &Dataset{
 		book: budget.NewBook(privacy.Rho(limit), s.index, s.shards), charges: openChargeLog(s.store, id, head),
 	}
+	if allowance, attached := s.Allowance(); attached {
+		s.datasets[id].book.UseVault(allowance)
+	}
 	return s.datasets[id]
 }
 
@@ -141,6 +153,7 @@ func (s *Shard) Checkpoint() {
 		Format: s.format, ReadableFormat: s.readableFormat, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis, Fork: s.fork,
 		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(),
 		Untold: s.arrivals.untold, ToldBytes: s.arrivals.toldBytes, Arrivals: s.arrivals.unlocked, OldUntold: s.oldUntold,
+		Allowance: s.allowance, Edition: s.edition, Epoch: uint64(s.epoch), Epochs: s.epochs,
 	}
 	for _, id := range s.DatasetIDs() {
 		d := s.datasets[id]
@@ -154,7 +167,7 @@ func (s *Shard) Checkpoint() {
 		d.charges.checkpoint()
 		header.Datasets = append(header.Datasets, &pb.DatasetHeader{
 			Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(),
-			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion,
+			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, Restores: d.restores,
 		})
 	}
 	s.outcomes.checkpoint()
@@ -169,7 +182,7 @@ func (s *Shard) Checkpoint() {
 // Apply runs a committed batch and reports each command's result, in order.
 func (s *Shard) Apply(term uint64, batch *pb.Batch, report func(command int, r Result)) {
 	requireFormat(batch.Format)
-	s.term, s.nowMillis, s.clockMillis = term, batch.NowMillis, batch.ClockMillis
+	s.term, s.nowMillis, s.clockMillis = ledger.TermAfter(s.Restores(), term), batch.NowMillis, batch.ClockMillis
 	for i, command := range batch.Commands {
 		if s.format < FormatV3 && batch.Format >= FormatV3 {
 			s.noteOldIDs()
@@ -231,6 +244,8 @@ func (s *Shard) applyCommand(command *pb.Command) (r Result) {
 		s.markForwarded(command.Forwarded)
 	case *pb.Command_Vaulted:
 		s.markVaulted(command.Vaulted)
+	case *pb.Command_Shipped:
+		s.markShipped(command.Shipped)
 	case *pb.Command_Unlock:
 		s.unlock(command.Unlock)
 	default:

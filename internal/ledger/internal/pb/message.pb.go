@@ -1081,7 +1081,7 @@ type Refusal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reserve uint32                 `protobuf:"varint,1,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	Verdict *budget.Verdict        `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	// The shard lacks the catalog version, and should be asked again.
+	// The shard lacks the catalog version, or is in another epoch than the attempt names. It should be asked again.
 	Behind        bool `protobuf:"varint,3,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1222,8 +1222,10 @@ type Read struct {
 	Reuse   *Job         `protobuf:"bytes,30,opt,name=reuse,proto3" json:"reuse,omitempty"`
 	Answers *ReadAnswers `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
 	// Whose counters of these columns to include: the analysts', and unless only_own is set, the days'.
-	Columns       []uint32 `protobuf:"varint,40,rep,packed,name=columns,proto3" json:"columns,omitempty"`
-	OnlyOwn       bool     `protobuf:"varint,41,opt,name=only_own,json=onlyOwn,proto3" json:"only_own,omitempty"`
+	Columns []uint32 `protobuf:"varint,40,rep,packed,name=columns,proto3" json:"columns,omitempty"`
+	OnlyOwn bool     `protobuf:"varint,41,opt,name=only_own,json=onlyOwn,proto3" json:"only_own,omitempty"`
+	// Asks for no reply unless the vault has all that it rests on, even in an outage.
+	Shipped       bool `protobuf:"varint,50,opt,name=shipped,proto3" json:"shipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1345,6 +1347,13 @@ func (x *Read) GetColumns() []uint32 {
 func (x *Read) GetOnlyOwn() bool {
 	if x != nil {
 		return x.OnlyOwn
+	}
+	return false
+}
+
+func (x *Read) GetShipped() bool {
+	if x != nil {
+		return x.Shipped
 	}
 	return false
 }
@@ -2212,7 +2221,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aReserve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xb9\x03\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xd3\x03\n" +
 	"\x04Read\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -2230,7 +2239,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05reuse\x18\x1e \x01(\v2\x12.ration.ledger.JobR\x05reuse\x124\n" +
 	"\aanswers\x18A \x01(\v2\x1a.ration.ledger.ReadAnswersR\aanswers\x12\x18\n" +
 	"\acolumns\x18( \x03(\rR\acolumns\x12\x19\n" +
-	"\bonly_own\x18) \x01(\bR\aonlyOwn\"e\n" +
+	"\bonly_own\x18) \x01(\bR\aonlyOwn\x12\x18\n" +
+	"\ashipped\x182 \x01(\bR\ashipped\"e\n" +
 	"\vReadAnswers\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12\x12\n" +

@@ -246,12 +246,16 @@ func (x *Claim) GetVersion() uint64 {
 // Attempt names one try at reserving a job on several shards. It can commit
 // only in a log entry of that term of its home.
 type Attempt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Home          uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Home  uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	// See ledger.TermAfter.
+	Term     uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The epochs of those of its shards that have been restored. It names the first epoch of the others.
+	RestoredShards []uint32 `protobuf:"varint,4,rep,packed,name=restored_shards,json=restoredShards,proto3" json:"restored_shards,omitempty"`
+	Epochs         []uint64 `protobuf:"fixed64,5,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -303,6 +307,20 @@ func (x *Attempt) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Attempt) GetRestoredShards() []uint32 {
+	if x != nil {
+		return x.RestoredShards
+	}
+	return nil
+}
+
+func (x *Attempt) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
 }
 
 type JobKey struct {
@@ -1683,9 +1701,15 @@ type Header struct {
 	// By shard, the first key of a job from before format 3 whose ID it may lack. It is empty if there were none.
 	OldUntold [][]byte `protobuf:"bytes,19,rep,name=old_untold,json=oldUntold,proto3" json:"old_untold,omitempty"`
 	// See Configure.
-	ReadableFormat uint32 `protobuf:"varint,20,opt,name=readable_format,json=readableFormat,proto3" json:"readable_format,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ReadableFormat uint32     `protobuf:"varint,20,opt,name=readable_format,json=readableFormat,proto3" json:"readable_format,omitempty"`
+	Allowance      *Allowance `protobuf:"bytes,50,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	Epochs         []uint64   `protobuf:"fixed64,51,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// See Ceilings.
+	Edition uint64 `protobuf:"varint,52,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The shard's own.
+	Epoch         uint64 `protobuf:"fixed64,53,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -1809,6 +1833,34 @@ func (x *Header) GetReadableFormat() uint32 {
 	return 0
 }
 
+func (x *Header) GetAllowance() *Allowance {
+	if x != nil {
+		return x.Allowance
+	}
+	return nil
+}
+
+func (x *Header) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *Header) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *Header) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // YoungJobs are the unfinished jobs that were charged since the checkpoint before the last.
 type YoungJobs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1871,8 +1923,10 @@ type DatasetHeader struct {
 	Head            *Head                  `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
 	SteppedMillis   int64                  `protobuf:"varint,4,opt,name=stepped_millis,json=steppedMillis,proto3" json:"stepped_millis,omitempty"`
 	SettingsVersion uint64                 `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The length of the charge log at each restore.
+	Restores      []uint64 `protobuf:"varint,50,rep,packed,name=restores,proto3" json:"restores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DatasetHeader) Reset() {
@@ -1938,6 +1992,13 @@ func (x *DatasetHeader) GetSettingsVersion() uint64 {
 		return x.SettingsVersion
 	}
 	return 0
+}
+
+func (x *DatasetHeader) GetRestores() []uint64 {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
 }
 
 // Batch is one log entry.
@@ -2039,6 +2100,7 @@ type Command struct {
 	//	*Command_Forwarded
 	//	*Command_Learn
 	//	*Command_Told
+	//	*Command_Shipped
 	//	*Command_Vaulted
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -2208,6 +2270,15 @@ func (x *Command) GetTold() *Told {
 	return nil
 }
 
+func (x *Command) GetShipped() *Shipped {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Shipped); ok {
+			return x.Shipped
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetVaulted() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Vaulted); ok {
@@ -2278,6 +2349,10 @@ type Command_Told struct {
 	Told *Told `protobuf:"bytes,14,opt,name=told,proto3,oneof"`
 }
 
+type Command_Shipped struct {
+	Shipped *Shipped `protobuf:"bytes,50,opt,name=shipped,proto3,oneof"`
+}
+
 type Command_Vaulted struct {
 	// The vault has the answers of the unvaulted jobs before this number.
 	Vaulted uint64 `protobuf:"varint,60,opt,name=vaulted,proto3,oneof"`
@@ -2310,6 +2385,8 @@ func (*Command_Forwarded) isCommand_Kind() {}
 func (*Command_Learn) isCommand_Kind() {}
 
 func (*Command_Told) isCommand_Kind() {}
+
+func (*Command_Shipped) isCommand_Kind() {}
 
 func (*Command_Vaulted) isCommand_Kind() {}
 
@@ -2923,9 +3000,12 @@ type Configure struct {
 	Fork *Fork `protobuf:"bytes,4,opt,name=fork,proto3" json:"fork,omitempty"`
 	// The newest format that every node can read. It is zero before format 4.
 	ReadableFormat uint32 `protobuf:"varint,5,opt,name=readable_format,json=readableFormat,proto3" json:"readable_format,omitempty"`
-	HasVault       bool   `protobuf:"varint,60,opt,name=has_vault,json=hasVault,proto3" json:"has_vault,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent if no vault is attached.
+	Allowance *Allowance `protobuf:"bytes,50,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// By shard. It is empty until one has been restored.
+	Epochs        []uint64 `protobuf:"fixed64,51,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
@@ -2993,11 +3073,18 @@ func (x *Configure) GetReadableFormat() uint32 {
 	return 0
 }
 
-func (x *Configure) GetHasVault() bool {
+func (x *Configure) GetAllowance() *Allowance {
 	if x != nil {
-		return x.HasVault
+		return x.Allowance
 	}
-	return false
+	return nil
+}
+
+func (x *Configure) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
 }
 
 // Fork has the versions that a history which the catalog has lost may have given out too.
@@ -3340,6 +3427,221 @@ func (x *Unlock) GetSteppedMillis() int64 {
 	return 0
 }
 
+// See budget.Allowance.
+type Allowance struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Limited         bool                   `protobuf:"varint,1,opt,name=limited,proto3" json:"limited,omitempty"`
+	PartsPerMillion uint32                 `protobuf:"varint,2,opt,name=parts_per_million,json=partsPerMillion,proto3" json:"parts_per_million,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Allowance) Reset() {
+	*x = Allowance{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allowance) ProtoMessage() {}
+
+func (x *Allowance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
+func (*Allowance) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Allowance) GetLimited() bool {
+	if x != nil {
+		return x.Limited
+	}
+	return false
+}
+
+func (x *Allowance) GetPartsPerMillion() uint32 {
+	if x != nil {
+		return x.PartsPerMillion
+	}
+	return 0
+}
+
+// Ceilings are a shard's part of its record in the vault.
+type Ceilings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the allowances that the shard has had, from 1.
+	Edition       uint64             `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"`
+	Datasets      []*DatasetCeilings `protobuf:"bytes,2,rep,name=datasets,proto3" json:"datasets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ceilings) Reset() {
+	*x = Ceilings{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ceilings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ceilings) ProtoMessage() {}
+
+func (x *Ceilings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ceilings.ProtoReflect.Descriptor instead.
+func (*Ceilings) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Ceilings) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *Ceilings) GetDatasets() []*DatasetCeilings {
+	if x != nil {
+		return x.Datasets
+	}
+	return nil
+}
+
+type DatasetCeilings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As budget.Book.Ceilings encodes them.
+	Days          []byte `protobuf:"bytes,2,opt,name=days,proto3" json:"days,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DatasetCeilings) Reset() {
+	*x = DatasetCeilings{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DatasetCeilings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DatasetCeilings) ProtoMessage() {}
+
+func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DatasetCeilings.ProtoReflect.Descriptor instead.
+func (*DatasetCeilings) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *DatasetCeilings) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *DatasetCeilings) GetDays() []byte {
+	if x != nil {
+		return x.Days
+	}
+	return nil
+}
+
+// Shipped logs what a leader has learned from the vault's record.
+type Shipped struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its encoded Ceilings, if they have changed.
+	Ceilings []byte `protobuf:"bytes,1,opt,name=ceilings,proto3" json:"ceilings,omitempty"`
+	// Its head covers the last command that had this flag. See budget.Book.StartSavingsPeriod.
+	StartsPeriod  bool `protobuf:"varint,2,opt,name=starts_period,json=startsPeriod,proto3" json:"starts_period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shipped) Reset() {
+	*x = Shipped{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shipped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shipped) ProtoMessage() {}
+
+func (x *Shipped) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
+func (*Shipped) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Shipped) GetCeilings() []byte {
+	if x != nil {
+		return x.Ceilings
+	}
+	return nil
+}
+
+func (x *Shipped) GetStartsPeriod() bool {
+	if x != nil {
+		return x.StartsPeriod
+	}
+	return false
+}
+
 var File_internal_ledger_internal_pb_state_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
@@ -3354,11 +3656,13 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05slice\x18\x06 \x01(\fR\x05slice\x12\x1f\n" +
 	"\vsliced_cost\x18\a \x01(\x03R\n" +
 	"slicedCost\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversion\"M\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\"\x8e\x01\n" +
 	"\aAttempt\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"2\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12'\n" +
+	"\x0frestored_shards\x18\x04 \x03(\rR\x0erestoredShards\x12\x16\n" +
+	"\x06epochs\x18\x05 \x03(\x06R\x06epochs\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\xc2\x04\n" +
@@ -3475,7 +3779,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\x126\n" +
 	"\vpassed_over\x18\x06 \x03(\v2\x15.ration.ledger.SourceR\n" +
 	"passedOver\x12!\n" +
-	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xcb\x03\n" +
+	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xcb\x04\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -3491,23 +3795,28 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"told_bytes\x18\x12 \x03(\rR\ttoldBytes\x12\x1d\n" +
 	"\n" +
 	"old_untold\x18\x13 \x03(\fR\toldUntold\x12'\n" +
-	"\x0freadable_format\x18\x14 \x01(\rR\x0ereadableFormat\"=\n" +
+	"\x0freadable_format\x18\x14 \x01(\rR\x0ereadableFormat\x126\n" +
+	"\tallowance\x182 \x01(\v2\x18.ration.ledger.AllowanceR\tallowance\x12\x16\n" +
+	"\x06epochs\x183 \x03(\x06R\x06epochs\x12\x18\n" +
+	"\aedition\x184 \x01(\x04R\aedition\x12\x14\n" +
+	"\x05epoch\x185 \x01(\x06R\x05epoch\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
-	"\x06places\x18\x02 \x03(\x04R\x06places\"\xac\x01\n" +
+	"\x06places\x18\x02 \x03(\x04R\x06places\"\xc8\x01\n" +
 	"\rDatasetHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12'\n" +
 	"\x04head\x18\x03 \x01(\v2\x13.ration.ledger.HeadR\x04head\x12%\n" +
 	"\x0estepped_millis\x18\x04 \x01(\x03R\rsteppedMillis\x12)\n" +
-	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\"\x95\x01\n" +
+	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12\x1a\n" +
+	"\brestores\x182 \x03(\x04R\brestores\"\x95\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1d\n" +
 	"\n" +
 	"now_millis\x18\x02 \x01(\x03R\tnowMillis\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12!\n" +
 	"\fclock_millis\x18\x04 \x01(\x03R\vclockMillis\x12\x16\n" +
-	"\x06packed\x18\x05 \x01(\fR\x06packed\"\xc0\x05\n" +
+	"\x06packed\x18\x05 \x01(\fR\x06packed\"\xf4\x05\n" +
 	"\aCommand\x12/\n" +
 	"\x06decide\x18\x01 \x01(\v2\x15.ration.ledger.DecideH\x00R\x06decide\x12&\n" +
 	"\x03end\x18\x02 \x01(\v2\x12.ration.ledger.EndH\x00R\x03end\x12)\n" +
@@ -3523,7 +3832,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\arecover\x18\v \x01(\v2\x16.ration.ledger.RecoverH\x00R\arecover\x126\n" +
 	"\tforwarded\x18\f \x01(\v2\x16.ration.ledger.ForwardH\x00R\tforwarded\x12\x16\n" +
 	"\x05learn\x18\r \x01(\fH\x00R\x05learn\x12)\n" +
-	"\x04told\x18\x0e \x01(\v2\x13.ration.ledger.ToldH\x00R\x04told\x12\x1a\n" +
+	"\x04told\x18\x0e \x01(\v2\x13.ration.ledger.ToldH\x00R\x04told\x122\n" +
+	"\ashipped\x182 \x01(\v2\x16.ration.ledger.ShippedH\x00R\ashipped\x12\x1a\n" +
 	"\avaulted\x18< \x01(\x04H\x00R\avaultedB\x06\n" +
 	"\x04kind\"\xbc\x03\n" +
 	"\x06Decide\x12$\n" +
@@ -3573,14 +3883,15 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\bR\x04held\"Y\n" +
 	"\aResolve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\x9a\x02\n" +
+	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\xcd\x02\n" +
 	"\tConfigure\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x128\n" +
 	"\bdatasets\x18\x02 \x03(\v2\x1c.ration.ledger.DatasetChangeR\bdatasets\x12;\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x19.ration.ledger.RevocationR\vrevocations\x12'\n" +
 	"\x04fork\x18\x04 \x01(\v2\x13.ration.ledger.ForkR\x04fork\x12'\n" +
-	"\x0freadable_format\x18\x05 \x01(\rR\x0ereadableFormat\x12\x1b\n" +
-	"\thas_vault\x18< \x01(\bR\bhasVault\"6\n" +
+	"\x0freadable_format\x18\x05 \x01(\rR\x0ereadableFormat\x126\n" +
+	"\tallowance\x182 \x01(\v2\x18.ration.ledger.AllowanceR\tallowance\x12\x16\n" +
+	"\x06epochs\x183 \x03(\x06R\x06epochs\"6\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"V\n" +
@@ -3605,7 +3916,19 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06Unlock\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12'\n" +
 	"\x04step\x18\x02 \x01(\v2\x13.ration.budget.StepR\x04step\x12%\n" +
-	"\x0estepped_millis\x18\x03 \x01(\x03R\rsteppedMillis*D\n" +
+	"\x0estepped_millis\x18\x03 \x01(\x03R\rsteppedMillis\"Q\n" +
+	"\tAllowance\x12\x18\n" +
+	"\alimited\x18\x01 \x01(\bR\alimited\x12*\n" +
+	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\"`\n" +
+	"\bCeilings\x12\x18\n" +
+	"\aedition\x18\x01 \x01(\x04R\aedition\x12:\n" +
+	"\bdatasets\x18\x02 \x03(\v2\x1e.ration.ledger.DatasetCeilingsR\bdatasets\"5\n" +
+	"\x0fDatasetCeilings\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
+	"\x04days\x18\x02 \x01(\fR\x04days\"J\n" +
+	"\aShipped\x12\x1a\n" +
+	"\bceilings\x18\x01 \x01(\fR\bceilings\x12#\n" +
+	"\rstarts_period\x18\x02 \x01(\bR\fstartsPeriod*D\n" +
 	"\bIndexing\x12\x11\n" +
 	"\rINDEXING_DONE\x10\x00\x12\x11\n" +
 	"\rINDEXING_HERE\x10\x01\x12\x12\n" +
@@ -3632,55 +3955,59 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
-	(Indexing)(0),          // 0: ration.ledger.Indexing
-	(State)(0),             // 1: ration.ledger.State
-	(*Claim)(nil),          // 2: ration.ledger.Claim
-	(*Attempt)(nil),        // 3: ration.ledger.Attempt
-	(*JobKey)(nil),         // 4: ration.ledger.JobKey
-	(*Job)(nil),            // 5: ration.ledger.Job
-	(*Alike)(nil),          // 6: ration.ledger.Alike
-	(*Pin)(nil),            // 7: ration.ledger.Pin
-	(*Release)(nil),        // 8: ration.ledger.Release
-	(*Obstacle)(nil),       // 9: ration.ledger.Obstacle
-	(*Record)(nil),         // 10: ration.ledger.Record
-	(*Unfinished)(nil),     // 11: ration.ledger.Unfinished
-	(*Head)(nil),           // 12: ration.ledger.Head
-	(*Waiter)(nil),         // 13: ration.ledger.Waiter
-	(*Hold)(nil),           // 14: ration.ledger.Hold
-	(*Listing)(nil),        // 15: ration.ledger.Listing
-	(*Listings)(nil),       // 16: ration.ledger.Listings
-	(*Arrival)(nil),        // 17: ration.ledger.Arrival
-	(*Told)(nil),           // 18: ration.ledger.Told
-	(*Source)(nil),         // 19: ration.ledger.Source
-	(*Header)(nil),         // 20: ration.ledger.Header
-	(*YoungJobs)(nil),      // 21: ration.ledger.YoungJobs
-	(*DatasetHeader)(nil),  // 22: ration.ledger.DatasetHeader
-	(*Batch)(nil),          // 23: ration.ledger.Batch
-	(*Command)(nil),        // 24: ration.ledger.Command
-	(*Decide)(nil),         // 25: ration.ledger.Decide
-	(*Stored)(nil),         // 26: ration.ledger.Stored
-	(*Unvaulted)(nil),      // 27: ration.ledger.Unvaulted
-	(*End)(nil),            // 28: ration.ledger.End
-	(*Recover)(nil),        // 29: ration.ledger.Recover
-	(*Forward)(nil),        // 30: ration.ledger.Forward
-	(*LostCharge)(nil),     // 31: ration.ledger.LostCharge
-	(*Resolve)(nil),        // 32: ration.ledger.Resolve
-	(*Configure)(nil),      // 33: ration.ledger.Configure
-	(*Fork)(nil),           // 34: ration.ledger.Fork
-	(*Revocation)(nil),     // 35: ration.ledger.Revocation
-	(*DatasetChange)(nil),  // 36: ration.ledger.DatasetChange
-	(*DayChange)(nil),      // 37: ration.ledger.DayChange
-	(*Unlock)(nil),         // 38: ration.ledger.Unlock
-	(*budget.Verdict)(nil), // 39: ration.budget.Verdict
-	(*budget.Step)(nil),    // 40: ration.budget.Step
+	(Indexing)(0),           // 0: ration.ledger.Indexing
+	(State)(0),              // 1: ration.ledger.State
+	(*Claim)(nil),           // 2: ration.ledger.Claim
+	(*Attempt)(nil),         // 3: ration.ledger.Attempt
+	(*JobKey)(nil),          // 4: ration.ledger.JobKey
+	(*Job)(nil),             // 5: ration.ledger.Job
+	(*Alike)(nil),           // 6: ration.ledger.Alike
+	(*Pin)(nil),             // 7: ration.ledger.Pin
+	(*Release)(nil),         // 8: ration.ledger.Release
+	(*Obstacle)(nil),        // 9: ration.ledger.Obstacle
+	(*Record)(nil),          // 10: ration.ledger.Record
+	(*Unfinished)(nil),      // 11: ration.ledger.Unfinished
+	(*Head)(nil),            // 12: ration.ledger.Head
+	(*Waiter)(nil),          // 13: ration.ledger.Waiter
+	(*Hold)(nil),            // 14: ration.ledger.Hold
+	(*Listing)(nil),         // 15: ration.ledger.Listing
+	(*Listings)(nil),        // 16: ration.ledger.Listings
+	(*Arrival)(nil),         // 17: ration.ledger.Arrival
+	(*Told)(nil),            // 18: ration.ledger.Told
+	(*Source)(nil),          // 19: ration.ledger.Source
+	(*Header)(nil),          // 20: ration.ledger.Header
+	(*YoungJobs)(nil),       // 21: ration.ledger.YoungJobs
+	(*DatasetHeader)(nil),   // 22: ration.ledger.DatasetHeader
+	(*Batch)(nil),           // 23: ration.ledger.Batch
+	(*Command)(nil),         // 24: ration.ledger.Command
+	(*Decide)(nil),          // 25: ration.ledger.Decide
+	(*Stored)(nil),          // 26: ration.ledger.Stored
+	(*Unvaulted)(nil),       // 27: ration.ledger.Unvaulted
+	(*End)(nil),             // 28: ration.ledger.End
+	(*Recover)(nil),         // 29: ration.ledger.Recover
+	(*Forward)(nil),         // 30: ration.ledger.Forward
+	(*LostCharge)(nil),      // 31: ration.ledger.LostCharge
+	(*Resolve)(nil),         // 32: ration.ledger.Resolve
+	(*Configure)(nil),       // 33: ration.ledger.Configure
+	(*Fork)(nil),            // 34: ration.ledger.Fork
+	(*Revocation)(nil),      // 35: ration.ledger.Revocation
+	(*DatasetChange)(nil),   // 36: ration.ledger.DatasetChange
+	(*DayChange)(nil),       // 37: ration.ledger.DayChange
+	(*Unlock)(nil),          // 38: ration.ledger.Unlock
+	(*Allowance)(nil),       // 39: ration.ledger.Allowance
+	(*Ceilings)(nil),        // 40: ration.ledger.Ceilings
+	(*DatasetCeilings)(nil), // 41: ration.ledger.DatasetCeilings
+	(*Shipped)(nil),         // 42: ration.ledger.Shipped
+	(*budget.Verdict)(nil),  // 43: ration.budget.Verdict
+	(*budget.Step)(nil),     // 44: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
 	6,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
-	39, // 3: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	43, // 3: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
 	5,  // 4: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 5: ration.ledger.Record.state:type_name -> ration.ledger.State
 	8,  // 6: ration.ledger.Record.release:type_name -> ration.ledger.Release
@@ -3699,44 +4026,48 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	22, // 19: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
 	14, // 20: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
 	34, // 21: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	12, // 22: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	25, // 23: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	28, // 24: ration.ledger.Command.end:type_name -> ration.ledger.End
-	14, // 25: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	32, // 26: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 27: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	15, // 28: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	15, // 29: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	33, // 30: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	38, // 31: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	26, // 32: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	29, // 33: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	30, // 34: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	18, // 35: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	5,  // 36: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	8,  // 37: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
-	3,  // 38: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	9,  // 39: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	7,  // 40: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 41: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 42: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 43: ration.ledger.End.state:type_name -> ration.ledger.State
-	9,  // 44: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	31, // 45: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 46: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	29, // 47: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	10, // 48: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 49: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	36, // 50: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	35, // 51: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	34, // 52: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	37, // 53: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	40, // 54: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	39, // 22: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
+	12, // 23: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	25, // 24: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	28, // 25: ration.ledger.Command.end:type_name -> ration.ledger.End
+	14, // 26: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	32, // 27: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 28: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	15, // 29: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	15, // 30: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	33, // 31: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	38, // 32: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	26, // 33: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	29, // 34: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	30, // 35: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	18, // 36: ration.ledger.Command.told:type_name -> ration.ledger.Told
+	42, // 37: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
+	5,  // 38: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	8,  // 39: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
+	3,  // 40: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	9,  // 41: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	7,  // 42: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 43: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 44: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 45: ration.ledger.End.state:type_name -> ration.ledger.State
+	9,  // 46: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	31, // 47: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 48: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	29, // 49: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	10, // 50: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 51: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	36, // 52: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	35, // 53: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	34, // 54: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	39, // 55: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
+	37, // 56: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	44, // 57: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	41, // 58: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -3759,6 +4090,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 		(*Command_Forwarded)(nil),
 		(*Command_Learn)(nil),
 		(*Command_Told)(nil),
+		(*Command_Shipped)(nil),
 		(*Command_Vaulted)(nil),
 	}
 	type x struct{}
@@ -3767,7 +4099,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

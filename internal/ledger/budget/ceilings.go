@@ -1,0 +1,155 @@
+package budget
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"ration/internal/day"
+	"ration/internal/privacy"
+)
+
+// A day's ceiling is how much of it may be in use while the vault is out of reach. A restore starts
+// the day there. This file sets and encodes ceilings, and journal/ceilings.md argues why they are safe.
+
+// Allowance says how far above a day's balance its ceiling is kept. The zero value is the default:
+// defaultAllowance above what is unlocked or used. A limited one is above what is used alone.
+type Allowance struct {
+	Limited         bool
+	PartsPerMillion uint32
+}
+
+const (
+	defaultAllowance = million / 50
+	// A ceiling moves in steps of the allowance over stepsPerAllowance, so that few charges change it.
+	stepsPerAllowance = 100
+)
+
+// None reports whether nothing may leave a shard before it is shipped.
+func (a Allowance) None() bool { return a.Limited && a.PartsPerMillion == 0 }
+
+// UseVault tells a book, new or read back from a checkpoint, of the allowance that is in force.
+func (b *Book) UseVault(allowance Allowance) { b.allowance = &allowance }
+
+// ChangeAllowance lowers the logged ceilings to what a new allowance wants. Before the first, they are the cap.
+func (b *Book) ChangeAllowance(allowance Allowance) {
+	first := b.allowance == nil
+	b.UseVault(allowance)
+	for r, i := range b.loadedDays(b.Span()) {
+		if wanted := b.partOfCap(b.wantedCeiling(r, i)); first || wanted < r.ceilings[i] {
+			r.ceilings[i], r.changed = wanted, true
+		}
+	}
+}
+
+func (b *Book) partOfCap(partsPerMillion int64) privacy.Rho {
+	return scale(b.cap, partsPerMillion, million)
+}
+
+// wantedCeiling is in millionths of the cap.
+func (b *Book) wantedCeiling(r *run, i int) int64 {
+	if b.allowance.None() || r.versions[i] == 0 {
+		return 0
+	}
+	balance, above := r.used[i], int64(b.allowance.PartsPerMillion)
+	if !b.allowance.Limited {
+		balance, above = max(balance, r.unlocked[i]), defaultAllowance
+	}
+	wanted := int64(scale(balance, million, int64(b.cap))) + above
+	if wanted >= million {
+		return million
+	}
+	return wanted - wanted%max(1, above/stepsPerAllowance)
+}
+
+// Ceilings encodes the ceilings for the vault's next record. None is below the logged one, or the one in replaced.
+func (b *Book) Ceilings(replaced []byte) (encoded []byte) {
+	var before int64
+	for r, parts := range b.decodeCeilings(replaced) {
+		for i := range parts {
+			parts[i] = max(parts[i], b.wantedCeiling(r, i))
+			if b.partOfCap(parts[i]) < r.ceilings[i] {
+				parts[i] = million - int64(scale(b.cap-r.ceilings[i], million, int64(b.cap))) // rounded up
+			}
+		}
+		encoded = binary.AppendVarint(encoded, int64(r.number))
+		for rest := parts[:]; len(rest) > 0; {
+			encoded = binary.AppendVarint(encoded, rest[0]-before)
+			days := 1
+			if rest[0] == before {
+				for days < len(rest) && rest[days] == before {
+					days++
+				}
+				encoded = binary.AppendVarint(encoded, int64(days))
+			}
+			before, rest = rest[0], rest[days:]
+		}
+	}
+	return encoded
+}
+
+// decodeCeilings yields each of the book's runs with its ceilings, in millionths of the cap. They are 0 if encoded lacks the run.
+//
+// The encoding is a list of varints. Each run has its number, and then each day's change from the day
+// before. A change of 0 is followed by the number of days that it stands for.
+func (b *Book) decodeCeilings(encoded []byte) iter.Seq2[*run, [day.RunDays]int64] {
+	return func(yield func(*run, [day.RunDays]int64) bool) {
+		rest := encoded
+		next := func() int64 {
+			number, length := binary.Varint(rest)
+			if length <= 0 {
+				panic("budget: encoded ceilings are cut short") // a shard wrote them, and the vault authenticates its files
+			}
+			rest = rest[length:]
+			return number
+		}
+		var ceiling int64
+		for _, r := range b.runs {
+			var parts [day.RunDays]int64
+			// A book never loses a run, so it has every run that it once encoded.
+			if number, length := binary.Varint(rest); length > 0 && day.Run(number) == r.number {
+				next()
+				for i := 0; i < len(parts); {
+					change, days := next(), int64(1)
+					if change == 0 {
+						days = next()
+					}
+					for ceiling += change; days > 0; days, i = days-1, i+1 {
+						parts[i] = ceiling
+					}
+				}
+			}
+			if !yield(r, parts) {
+				return
+			}
+		}
+		if len(rest) > 0 {
+			panic("budget: ceilings name days that the book does not have")
+		}
+	}
+}
+
+// ceilingsIn yields each of the book's runs with its encoded ceilings, as amounts.
+func (b *Book) ceilingsIn(encoded []byte) iter.Seq2[*run, amounts] {
+	return func(yield func(*run, amounts) bool) {
+		for r, parts := range b.decodeCeilings(encoded) {
+			var ceilings amounts
+			for i, part := range parts {
+				ceilings[i] = b.partOfCap(part)
+			}
+			if !yield(r, ceilings) {
+				return
+			}
+		}
+	}
+}
+
+// RaiseCeilings logs the ceilings of a record that the vault has.
+func (b *Book) RaiseCeilings(encoded []byte) {
+	for r, ceilings := range b.ceilingsIn(encoded) {
+		for i, ceiling := range ceilings {
+			if ceiling > r.ceilings[i] {
+				r.ceilings[i], r.changed = ceiling, true
+			}
+		}
+	}
+}

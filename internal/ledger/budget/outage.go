@@ -1,0 +1,114 @@
+package budget
+
+import (
+	"slices"
+
+	"ration/internal/day"
+	"ration/internal/privacy"
+)
+
+// In an outage of the vault, a day's exposure must stay within its logged ceiling. Exposure is what the day
+// has in use, with every claim that the vault may lack counted at its whole cost. A sliced claim of 5 that
+// raised its day's total by 2 has saved 3, so exposure is what is in use plus the savings of such claims.
+
+// vaulted is the part of a run that only a vault or a restore fills.
+type vaulted struct {
+	ceilings amounts // as logged
+	// savings are those of the present period, and of the one before: see StartSavingsPeriod.
+	savings, earlierSavings amounts
+	writtenOff              amounts // the part of what is spent that restores added
+	outage                  bool    // see SetOutage
+}
+
+// headroom returns how much a day's exposure may still rise.
+func (r *run) headroom(i int) privacy.Rho {
+	return r.ceilings[i] - r.used[i] - r.savings[i] - r.earlierSavings[i]
+}
+
+// inOutage limits some room for a claim to what could leave the shard at once.
+func (r *run) inOutage(i int, room privacy.Rho) privacy.Rho {
+	if !r.outage {
+		return room
+	}
+	return min(room, r.headroom(i)-r.proposed[i])
+}
+
+// addSavings stops at the cap, where no headroom is left anyway.
+func (b *Book) addSavings(days day.Range, saved privacy.Rho) {
+	if b.allowance == nil {
+		return
+	}
+	for r, i := range b.loadedDays(days) {
+		r.savings[i], r.changed = min(b.cap, r.savings[i]+saved), true
+	}
+}
+
+// HasSavings reports whether any day's exposure is above what it has in use.
+func (b *Book) HasSavings() bool {
+	return slices.ContainsFunc(b.runs, func(r *run) bool { return r.savings != amounts{} || r.earlierSavings != amounts{} })
+}
+
+// StartSavingsPeriod forgets the savings from before its last call. The vault must have every claim up to that call.
+func (b *Book) StartSavingsPeriod() {
+	for _, r := range b.runs {
+		if r.savings != (amounts{}) || r.earlierSavings != (amounts{}) {
+			r.earlierSavings, r.savings, r.changed = r.savings, amounts{}, true
+		}
+	}
+}
+
+// UnderCeilings reports whether the exposure of each of some days is within its logged ceiling.
+func (b *Book) UnderCeilings(days day.Range) bool {
+	for _, r := range b.overlapping(days) {
+		for i, end := offsets(r.number, days); i < end; i++ {
+			if r.headroom(i) < 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// SetOutage says whether advice is to keep claims under the ceilings, here and in the book's snapshots.
+// Like a proposal, an outage is no part of the replicated state.
+func (b *Book) SetOutage(outage bool) {
+	for _, r := range b.runs {
+		r.outage = outage
+	}
+}
+
+// awaitsVault reports whether an outage is in a claim's way.
+func (b *Book) awaitsVault(claim Claim) bool {
+	for r, i := range b.loadedDays(claim.Days) {
+		if r.inOutage(i, claim.Cost) < claim.Cost {
+			return true
+		}
+	}
+	return false
+}
+
+// stored returns a run as a checkpoint has it.
+func (r *run) stored() *RunState {
+	state := r.state()
+	state.Ceilings, state.Savings, state.EarlierSavings = r.ceilings.listIfAny(), r.savings.listIfAny(), r.earlierSavings.listIfAny()
+	return state
+}
+
+// shown returns a run as passes and balances see it. Under the default allowance, budget beyond the ceiling unlocks only once the vault is back.
+func (b *Book) shown(r *run) *RunState {
+	if !r.outage {
+		return r.state()
+	}
+	state := r.stored()
+	state.Outage = true
+	if b.allowance != nil && !b.allowance.Limited {
+		for i, ceiling := range r.ceilings {
+			state.Unlocked[i] = min(state.Unlocked[i], int64(ceiling))
+		}
+	}
+	return state
+}
+
+func vaultedIn(state *RunState) vaulted {
+	return vaulted{toAmounts(state.Ceilings), toAmounts(state.Savings), toAmounts(state.EarlierSavings), toAmounts(state.WrittenOff), state.Outage}
+}

@@ -1,0 +1,44 @@
+package budget
+
+import (
+	"iter"
+
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/slicing"
+)
+
+// Restart is how a restore would leave one day.
+type Restart struct {
+	Day day.Day
+	// Spent is what the day's charges come to. The rest of Total is written off.
+	Spent, Total privacy.Rho
+}
+
+// Restarts yields each loaded day at its ceiling, or at what it has in use if that is more.
+func (b *Book) Restarts(ceilings []byte) iter.Seq[Restart] {
+	return func(yield func(Restart) bool) {
+		for r, ceilings := range b.ceilingsIn(ceilings) {
+			for i, ceiling := range ceilings {
+				if r.versions[i] != 0 && !yield(Restart{r.day(i), r.used[i] - r.held[i], max(ceiling, r.used[i])}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// WriteOff makes each day's total its base, with no counters. Every hold must have been refunded.
+// Nobody knows who spent what is written off, so it counts against every analyst's limit.
+func (b *Book) WriteOff(restarts []Restart) {
+	for _, restart := range restarts {
+		for r, i := range b.loadedDays(day.Range{First: restart.Day, Last: restart.Day}) {
+			lost := max(0, restart.Total-r.used[i])
+			r.used[i], r.writtenOff[i] = r.used[i]+lost, r.writtenOff[i]+lost
+		}
+	}
+	for _, r := range b.runs {
+		r.vaulted, r.changed = vaulted{writtenOff: r.writtenOff}, true
+	}
+	b.clearCounters(slicing.AllDays, func(counterKey) bool { return true })
+}

@@ -1,0 +1,164 @@
+package leader
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
+)
+
+// With a vault, every reply, lease and abort waits at one gate until the vault has the entries that
+// it rests on. So a restore forgets nothing that anybody was told.
+//
+// In an outage nothing waits. A seed, a yes to a hold or an abort then leaves only if the
+// ceilings cover it, and otherwise something harmless leaves in its place. See journal/ceilings.md.
+
+// ceilingsInterval is the least time between two entries that log ceilings.
+const ceilingsInterval = 100 * time.Millisecond
+
+type gate struct {
+	applied, head uint64 // the indexes of the last entry that was applied, and of the last that the vault is known to have
+	vaultOut      bool
+	parcels       []parcel // oldest first
+
+	vaultCeilings, loggedCeilings []byte // as this leader last heard of them, and logged them
+	loggingCeilings               bool
+	ceilingsLoggedAt              time.Time
+	// periodStart is an index by which the books' present period of savings had started.
+	periodStart uint64
+}
+
+// A parcel is mail that rests on the entries up to an index. It is sent once, and is told whether those are shipped.
+type parcel struct {
+	index uint64
+	send  func(shipped bool)
+}
+
+// atGate calls send once the vault has all that is applied now, or in an outage. With no vault that is at once.
+func (l *leader) atGate(send func(shipped bool)) {
+	if !l.Attached() {
+		send(true)
+		return
+	}
+	l.parcels = append(l.parcels, parcel{l.applied, send})
+}
+
+// openGate sends the parcels that need wait no longer.
+func (l *leader) openGate() {
+	for len(l.parcels) > 0 && (l.vaultOut || l.parcels[0].index <= l.head) {
+		next := l.parcels[0]
+		l.parcels[0], l.parcels = parcel{}, l.parcels[1:]
+		next.send(next.index <= l.head)
+	}
+}
+
+// isCovered reports whether a restore would count an applied claim, even if the vault never gets its entry.
+func (l *leader) isCovered(claim *pb.Claim) bool {
+	return l.Attached() && l.Dataset(claim.Dataset).Book().UnderCeilings(claim.Days())
+}
+
+// hasAllowance reports whether anything that binds may leave before it is shipped.
+func (l *leader) hasAllowance() bool {
+	allowance, _ := l.Allowance()
+	return !allowance.None()
+}
+
+// leaseCharged makes the lease of a job that the entry being applied has charged. It notes at once
+// whether the ceilings cover the charge, since later charges that pass them do not change that.
+func (l *leader) leaseCharged(job *state.UnfinishedJob) *lease {
+	e := l.newLease(job)
+	e.chargedAt, e.covered = l.applied, l.isCovered(job.Claim)
+	return e
+}
+
+// seedMayLeave is the gate's test for a job's seed.
+func (l *leader) seedMayLeave(e *lease, shipped bool) bool {
+	return shipped || e.chargedAt <= l.head || l.hasAllowance() && (e.covered || l.isCovered(e.job.Claim))
+}
+
+// replyWithSeed is reply for a record that has a lease's seed. Without the seed, the caller learns that its job is paid for and not finished.
+func (l *leader) replyWithSeed(to caller, reply *pb.Reply, e *lease) {
+	if !l.Attached() {
+		l.post(to, reply)
+		return
+	}
+	l.atGate(func(shipped bool) {
+		if !l.seedMayLeave(e, shipped) {
+			if to.watching {
+				return // it asks again
+			}
+			reply.Record, reply.Source = withoutSeed(reply.Record), withoutSeed(reply.Source)
+		}
+		l.post(to, reply)
+	})
+}
+
+func withoutSeed(encoded []byte) []byte {
+	record := pb.Decode[pb.Record](encoded)
+	if record.GetRelease() == nil {
+		return encoded
+	}
+	record.Release.Seed = nil
+	return pb.Encode(record)
+}
+
+// tellAbort calls tell with the outcome that others may be given of one of this home's attempts, which it will never commit.
+// With a vault the abort is logged first, or a leader that was rolled back with its memory could still commit the attempt.
+func (l *leader) tellAbort(attempt *pb.Attempt, tell func(pb.Outcome)) {
+	if !l.Attached() || l.Outcome(attempt.ID()) == pb.Outcome_OUTCOME_ABORTED {
+		l.tellOutcome(pb.Outcome_OUTCOME_ABORTED, tell)
+		return
+	}
+	l.propose(&pb.Command{Kind: &pb.Command_Resolve{Resolve: &pb.Resolve{Attempt: attempt}}}, func(state.Result) {
+		l.tellOutcome(l.Outcome(attempt.ID()), tell)
+	})
+}
+
+// tellOutcome passes a logged outcome through the gate. An abort that may not leave becomes "unknown".
+func (l *leader) tellOutcome(outcome pb.Outcome, tell func(pb.Outcome)) {
+	l.atGate(func(shipped bool) {
+		if outcome == pb.Outcome_OUTCOME_ABORTED && !shipped && !l.hasAllowance() {
+			outcome = pb.Outcome_OUTCOME_UNKNOWN
+		}
+		tell(outcome)
+	})
+}
+
+// outcomeTo returns a tell for tellOutcome that replies to a caller.
+func (l *leader) outcomeTo(to caller) func(pb.Outcome) {
+	return func(outcome pb.Outcome) { l.post(to, &pb.Reply{Outcome: outcome}) }
+}
+
+// setOutage makes advice keep new claims under the ceilings, or stop doing so. Those that do not fit then wait uncharged.
+func (l *leader) setOutage(out bool) {
+	if !out && !l.vaultOut {
+		return
+	}
+	l.vaultOut = out
+	for _, id := range l.DatasetIDs() {
+		l.Dataset(id).Book().SetOutage(out)
+	}
+}
+
+// logCeilings logs the vault's ceilings if they have changed, so that the next leader has them too.
+// The same command lets the books forget the savings of claims that are shipped.
+func (l *leader) logCeilings() {
+	if l.head == 0 || l.loggingCeilings || l.recently(l.ceilingsLoggedAt, ceilingsInterval) {
+		return
+	}
+	hasSavings := func(id uint32) bool { return l.Dataset(id).Book().HasSavings() }
+	shipped := &pb.Shipped{StartsPeriod: l.head >= l.periodStart && slices.ContainsFunc(l.DatasetIDs(), hasSavings)}
+	if !bytes.Equal(l.vaultCeilings, l.loggedCeilings) {
+		shipped.Ceilings = l.vaultCeilings
+	} else if !shipped.StartsPeriod {
+		return
+	}
+	l.loggingCeilings, l.loggedCeilings, l.ceilingsLoggedAt = true, l.vaultCeilings, l.now
+	l.propose(&pb.Command{Kind: &pb.Command_Shipped{Shipped: shipped}}, func(state.Result) {
+		if l.loggingCeilings = false; shipped.StartsPeriod {
+			l.periodStart = l.applied
+		}
+	})
+}

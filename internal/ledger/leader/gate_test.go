@@ -1,0 +1,238 @@
+package leader
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"ration/internal/day"
+	"ration/internal/kv"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/shipping"
+)
+
+// testVault is one shard's record. Unless the vault is down, each turn ships all that is applied.
+type testVault struct {
+	down       bool
+	slow       bool // it ships nothing, and no outage has started yet
+	head, term uint64
+	state      kv.Memory
+	ceilings   []byte
+	epoch      shipping.Epoch
+}
+
+func (m *member) apply(entry []byte) {
+	m.applied++
+	m.machine.Apply(m.term, m.applied, entry)
+}
+
+func (m *member) ship() {
+	switch v := &m.vault; {
+	case !m.machine.Attached() || v.slow:
+	case v.down:
+		m.machine.Outage()
+	case v.head < m.applied:
+		m.machine.Checkpoint()
+		v.head, v.term, v.state, v.ceilings = m.applied, m.term, maps.Clone(m.store), m.machine.Ceilings(v.ceilings)
+		m.machine.Shipped(v.head, v.ceilings)
+	}
+}
+
+func (c *cluster) allow(allowance *pb.Allowance) {
+	c.change(func(uint64, *pb.DatasetChange) { c.catalog.Allowance = allowance })
+	c.run(time.Second)
+}
+
+// tenth is an allowance of 100, as testCap is 1000.
+func tenth() *pb.Allowance { return &pb.Allowance{Limited: true, PartsPerMillion: 100_000} }
+
+func newVaultedCluster(t *testing.T, shards int, allowance *pb.Allowance) *cluster {
+	c := newCluster(t, shards, immediate())
+	c.allow(allowance)
+	return c
+}
+
+// restore replaces a shard by a new epoch, from its record.
+func (m *member) restore() {
+	v := &m.vault
+	v.epoch, _ = v.epoch.Next(7)
+	v.down, m.store, m.term = false, maps.Clone(v.state), v.term
+	m.machine = NewMachine(m.index, len(m.members), m.store, m)
+	m.machine.Restore(v.epoch, v.ceilings)
+	m.restart()
+	m.change(func(uint64, *pb.DatasetChange) {
+		m.catalog.Epochs = nil
+		for _, each := range m.members {
+			m.catalog.Epochs = append(m.catalog.Epochs, uint64(each.vault.epoch))
+		}
+	})
+	m.run(time.Second)
+}
+
+func (c *cluster) wantSeed(record *pb.Record, wanted bool) {
+	c.t.Helper()
+	if c.wantState(record, pb.State_STATE_ANSWERED); (record.Release.Seed != nil) != wanted {
+		c.t.Fatalf("the record is %v, and a seed is wanted: %t", record, wanted)
+	}
+}
+
+func (c *cluster) wantWaitForVault(record *pb.Record) {
+	c.t.Helper()
+	if c.wantState(record, pb.State_STATE_WAITING); !record.Obstacle.GetVerdict().GetAwaitsVault() {
+		c.t.Fatalf("the job waits for %v, and not for the vault", record.Obstacle)
+	}
+}
+
+func TestASeedWaitsUntilItsChargeAndHoldsAreShipped(t *testing.T) {
+	for slow := range 2 {
+		c := newVaultedCluster(t, 2, tenth())
+		c.members[slow].vault.slow = true
+		call := c.begin(newJob("a", 0, day.RunDays, 10))
+		if c.run(500 * time.Millisecond); c.replies[call] != nil {
+			t.Fatalf("a reply left before shard %d had shipped", slow)
+		}
+		c.members[slow].vault.slow = false
+		c.wantSeed(pb.Decode[pb.Record](c.await(call).Record), true)
+	}
+}
+
+func TestAnOutageSpendsTheAllowanceAndThenJobsWaitUncharged(t *testing.T) {
+	for down := range 2 {
+		c := newVaultedCluster(t, 2, tenth())
+		c.members[down].vault.down = true
+		c.wantSeed(c.submit(newJob("a", 0, day.RunDays, 60)), true)
+		c.members[down].restart() // the next leader knows the ceilings too
+		c.wantSeed(c.submit(newJob("b", 0, day.RunDays, 40)), true)
+		beyond := newJob("c", 0, day.RunDays, 1)
+		c.wantWaitForVault(c.submit(beyond))
+		c.run(time.Minute)
+		c.wantBalance(0, day.RunDays, 0, 100)
+
+		c.members[down].vault.down = false
+		c.run(10 * time.Second)
+		c.wantBalance(0, day.RunDays, 0, 101)
+	}
+}
+
+func TestAChargeBeyondTheCeilingKeepsItsSeedThroughAnOutage(t *testing.T) {
+	c := newVaultedCluster(t, 1, tenth())
+	vault := &c.members[0].vault
+	vault.slow = true
+	large, again := newJob("large", 0, 0, 500), newJob("again", 0, 0, 500)
+	again.Fingerprint, again.Reuse = large.Fingerprint, true
+	small, beyond := c.begin(newJob("small", 0, 0, 50)), c.begin(large)
+	c.run(time.Second)
+	vault.slow, vault.down = false, true
+	c.wantSeed(pb.Decode[pb.Record](c.await(small).Record), true)
+	c.wantSeed(pb.Decode[pb.Record](c.await(beyond).Record), false)
+	c.wantSeed(pb.Decode[pb.Record](c.await(c.begin(again)).Source), false)
+	for range 2 {
+		c.run(20 * time.Second)
+		c.wantSeed(c.lookup(large), false)
+		c.members[0].restart()
+	}
+	for _, records := range c.reminded {
+		for _, record := range records {
+			if record.Job.Id == large.Id {
+				t.Fatal("a node was leased the job")
+			}
+		}
+	}
+	vault.down = false
+	c.wantSeed(c.lookup(large), true)
+}
+
+func TestAHoldBeyondTheCeilingIsNoYesInAnOutage(t *testing.T) {
+	c := newVaultedCluster(t, 2, tenth())
+	vault := &c.members[0].vault
+	vault.slow = true
+	call := c.begin(newJob("a", 0, day.RunDays, 500))
+	c.run(time.Second)
+	vault.slow, vault.down = false, true
+	c.wantWaitForVault(pb.Decode[pb.Record](c.await(call).Record))
+	c.run(time.Second)
+	c.wantBalance(0, day.RunDays, 0, 0)
+}
+
+func TestWithNoAllowanceNotEvenAnAbortLeavesUnshipped(t *testing.T) {
+	c := newVaultedCluster(t, 2, &pb.Allowance{Limited: true})
+	for shard, request := range []*pb.Request{
+		{Kind: &pb.Request_Inquire{Inquire: &pb.Attempt{Term: 1, Sequence: 9}}},
+		{Kind: &pb.Request_Fence{Fence: &pb.Attempt{Term: 1, Sequence: 9}}},
+	} {
+		for _, wanted := range []pb.Outcome{pb.Outcome_OUTCOME_UNKNOWN, pb.Outcome_OUTCOME_ABORTED} {
+			c.members[shard].vault.down = wanted == pb.Outcome_OUTCOME_UNKNOWN
+			if got := c.ask(shard, request).Outcome; got != wanted {
+				t.Errorf("%v gives %v, want %v", request, got, wanted)
+			}
+		}
+	}
+}
+
+func TestALowerAllowanceBindsAtOnceAndLowersTheWriteOff(t *testing.T) {
+	c := newVaultedCluster(t, 1, &pb.Allowance{})
+	m := c.members[0]
+	m.vault.down = true
+	c.allow(tenth())
+	c.wantWaitForVault(c.submit(newJob("a", 0, 0, 101)))
+	c.wantSeed(c.submit(newJob("b", 1, 1, 100)), true)
+	m.vault.down = false
+	c.run(time.Second)
+	m.restore()
+	c.wantBalance(1, 1, 0, 200)
+	c.wantBalance(2, testDays-1, 0, 100)
+}
+
+func TestARestoreWritesOffTheCeilingAgainstEveryLimit(t *testing.T) {
+	c := newCluster(t, 1, &budget.Settings{Immediate: true, DefaultLimit: new(int64(500))})
+	c.allow(tenth())
+	shipped := newJob("shipped", 0, 0, 300)
+	seed := c.submit(shipped).Release.Seed
+	c.run(time.Second)
+	m := c.members[0]
+	m.vault.down = true
+	c.wantSeed(c.submit(newJob("lost", 0, 0, 100)), true)
+	m.restore()
+
+	if block := c.block(0); block.Spent != 400 || block.WrittenOff != 100 {
+		t.Errorf("the day has %+v, want 400 spent with 100 written off", block)
+	}
+	if string(c.lookup(shipped).Release.Seed) != string(seed) {
+		t.Error("the unfinished job has lost its seed")
+	}
+	c.wantState(c.submit(newJob("over", 0, 0, 101)), pb.State_STATE_REFUSED)
+	c.wantSeed(c.submit(newJob("within", 0, 0, 100)), true)
+}
+
+func TestAHoldWhoseRestoredHomeHasNoOutcomeBecomesSpend(t *testing.T) {
+	c := newVaultedCluster(t, 2, tenth())
+	home := c.members[1]
+	home.vault.down = true
+	home.restart() // the new epoch will use this Raft term again
+	c.lose = func(_ int, request *pb.Request) bool { return resolves(request) }
+	c.wantSeed(c.submit(newJob("lost", 0, day.RunDays, 30)), true)
+	c.lose = nil
+	home.restore()
+	c.wantSeed(c.submit(newJob("new", 0, day.RunDays, 5)), true)
+	c.run(5 * time.Second)
+	c.wantBalance(0, 0, 0, 35)
+}
+
+func TestAShardDecidesNoAttemptOfAnotherEpoch(t *testing.T) {
+	c := newVaultedCluster(t, 3, tenth())
+	c.members[0].restore()
+	later := &pb.Attempt{Home: 2, Term: 1, Sequence: 1, RestoredShards: []uint32{1, 2}, Epochs: []uint64{1 << 52, 1 << 52}}
+	for shard := range 2 {
+		round := &pb.Round{Reserves: []*pb.Reserve{{Attempt: later, Claim: newJob("", 0, 2*day.RunDays, 5).Claim}}}
+		if len(c.ask(shard, &pb.Request{Kind: &pb.Request_Round{Round: round}}).Refusals) == 0 {
+			t.Errorf("shard %d holds it", shard)
+		}
+		if got := c.ask(shard, &pb.Request{Kind: &pb.Request_Fence{Fence: later}}).Outcome; got != pb.Outcome_OUTCOME_UNKNOWN {
+			t.Errorf("shard %d says %v", shard, got)
+		}
+	}
+	if got := c.ask(2, &pb.Request{Kind: &pb.Request_Inquire{Inquire: later}}).Outcome; got != pb.Outcome_OUTCOME_UNKNOWN {
+		t.Errorf("the old home says %v", got)
+	}
+}

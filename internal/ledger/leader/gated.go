@@ -1,0 +1,35 @@
+package leader
+
+import (
+	"ration/internal/ledger"
+	"ration/internal/shipping"
+)
+
+var _ shipping.Machine = (*Machine)(nil)
+
+// Attached reports whether the shard has logged that a vault is attached.
+func (m *Machine) Attached() bool { return m.shard.Attached() }
+
+// Ceilings returns those of the vault's next record, given those of the record that it replaces.
+func (m *Machine) Ceilings(replaced []byte) []byte { return m.shard.Ceilings(replaced) }
+
+// Shipped tells a leader that the vault has its log up to an index, with these ceilings.
+func (m *Machine) Shipped(index uint64, ceilings []byte) {
+	if l := m.leader; l != nil {
+		l.head, l.vaultCeilings = max(l.head, index), ceilings
+		l.setOutage(false)
+	}
+}
+
+// Outage tells a leader that the vault is silent.
+func (m *Machine) Outage() {
+	if m.leader != nil {
+		m.leader.setOutage(true)
+	}
+}
+
+// WriteOffs lists what Restore would write off, and changes nothing.
+func (m *Machine) WriteOffs(ceilings []byte) []ledger.WriteOff { return m.shard.WriteOffs(ceilings) }
+
+// Restore turns a replayed log into the first state of a new epoch. With no ceilings, every loaded day is spent to its cap.
+func (m *Machine) Restore(epoch shipping.Epoch, ceilings []byte) { m.shard.Restore(epoch, ceilings) }

@@ -1,0 +1,87 @@
+package state
+
+import (
+	"slices"
+
+	"ration/internal/ledger"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/shipping"
+)
+
+// A restore starts a new epoch of a shard, while the old epoch's group may live on behind a partition.
+// Two rules make that safe. The new epoch counts as spent all that the old one could have released.
+// And an attempt names one epoch of each of its shards, which alone may hold it, refuse it or decide it.
+
+// restartsOf lists how a restore would leave a dataset's days. With no ceilings it leaves each at its cap.
+func (s *Shard) restartsOf(dataset uint32, ceilings []byte) []budget.Restart {
+	book := s.datasets[dataset].book
+	restarts := slices.Collect(book.Restarts(ceilingsOf(pb.Decode[pb.Ceilings](ceilings), dataset)))
+	if len(ceilings) == 0 {
+		for i := range restarts {
+			restarts[i].Total = book.Cap()
+		}
+	}
+	return restarts
+}
+
+// WriteOffs lists the days on which Restore would write something off.
+func (s *Shard) WriteOffs(ceilings []byte) (days []ledger.WriteOff) {
+	for _, id := range s.DatasetIDs() {
+		for _, restart := range s.restartsOf(id, ceilings) {
+			if lost := restart.Total - restart.Spent; lost > 0 {
+				days = append(days, ledger.WriteOff{Dataset: id, Day: restart.Day, Cap: s.datasets[id].book.Cap(), Spent: restart.Spent, Lost: lost})
+			}
+		}
+	}
+	return days
+}
+
+// Restore makes the state the first of a new epoch. A dropped hold gets no outcome, since the old group may still give it either.
+func (s *Shard) Restore(epoch shipping.Epoch, ceilings []byte) {
+	s.epoch, s.format, s.readableFormat = epoch, max(s.format, FormatV4), max(s.readableFormat, FormatV4)
+	for _, id := range s.DatasetIDs() {
+		d, restarts := s.datasets[id], s.restartsOf(id, ceilings)
+		for _, hold := range s.OpenHolds() {
+			if hold.Claim.Dataset == id {
+				d.book.Refund(hold.Claim.Budget())
+			}
+		}
+		d.book.WriteOff(restarts)
+		d.restores = append(d.restores, d.charges.length)
+	}
+	clear(s.holds)
+	// The other shards may have had later arrivals from the old group, and pass over any with a lower number.
+	s.arrivals.unlocked[s.index] = ledger.TermAfter(epoch.Restores(), 0)
+}
+
+// Restores counts the restores that have led to this epoch.
+func (s *Shard) Restores() int { return s.epoch.Restores() }
+
+// Restores returns the length of the dataset's charge log at each restore since the shard first heard of it.
+func (d *Dataset) Restores() []uint64 { return d.restores }
+
+// NewAttempt names an attempt of this home's, with the epochs that it knows the claim's shards to be in.
+func (s *Shard) NewAttempt(claim *pb.Claim, term, sequence uint64) *pb.Attempt {
+	attempt := &pb.Attempt{Home: uint32(s.index), Term: term, Sequence: sequence}
+	if s.epochs == nil && s.epoch == shipping.FirstEpoch {
+		return attempt
+	}
+	epochs := make([]uint64, s.shards)
+	copy(epochs, s.epochs)
+	epochs[s.index] = uint64(s.epoch)
+	for _, shard := range ledger.ShardsOf(claim.Days(), s.shards) {
+		if epochs[shard] != uint64(shipping.FirstEpoch) {
+			attempt.RestoredShards, attempt.Epochs = append(attempt.RestoredShards, uint32(shard)), append(attempt.Epochs, epochs[shard])
+		}
+	}
+	return attempt
+}
+
+// IsNamedBy reports whether an attempt names this very epoch of the shard.
+func (s *Shard) IsNamedBy(attempt *pb.Attempt) bool {
+	if at := slices.Index(attempt.RestoredShards, uint32(s.index)); at >= 0 {
+		return attempt.Epochs[at] == uint64(s.epoch)
+	}
+	return s.epoch == shipping.FirstEpoch
+}

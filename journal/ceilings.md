@@ -1,0 +1,45 @@
+# Ceilings: what a shard may release before the vault has it
+
+## The problem
+
+A restore rebuilds a shard from the vault, which may lack the shard's last entries. If answers had left for those entries, the new group would sell their budget again.
+Waiting for the vault always would mend that, and break the promise that a job needs only a majority of its own shards.
+
+## The terms
+
+The **head** is the last entry that the vault has. A day's **ceiling** is an amount in the same record. The **logged ceiling** is the shard's own copy of it, in its Raft log.
+An **outage** starts when the vault has been silent for a second. A day's **exposure** is its held plus spent, with every unshipped claim at its whole cost.
+
+## The argument
+
+1. **The vault's ceiling is never below the logged one,** as of the record's head or any later entry. A record is made from the greater of the logged ceiling, the last
+   record's and the wanted one. The log raises a ceiling only from a record that has landed. A new allowance lowers the logged ceiling at once, and starts a new *edition*: a record
+   forgets the ceilings of an older edition, and so does the log.
+2. **Whatever leaves is shipped, or left while its days' exposure was within the logged ceiling.** Only two things let an answer exist: a seed, and a yes to a hold. Both wait at the gate.
+3. So take the record over which a restore swaps. If all that ever leaves the old group is shipped in it, a day has lost at most what it had in use at the head. Otherwise take the last
+   unshipped claim that left. The exposure then counted every claim that has left, and by 1 it was within this record's ceiling. The restore starts the day at the greater of the two amounts, with no counters.
+   Nothing here needs the old group to stop.
+4. **An analyst's limit holds too.** The unshipped claims and the dropped holds add up to at most what is written off, since exposure counts them whole. That amount counts against everybody's limit.
+5. **No hold of an answered job is refunded.** A refund needs an abort from the attempt's home, or a permanent no from one of its shards. Only the epoch that the attempt names gives either,
+   and that one group is also the only one that could commit or say yes. Any other epoch repeats what its log has, or says "unknown". A restored home says "committed" of an old attempt with
+   no outcome, which can only cost budget.
+6. **An abort is logged** once a vault is attached. Without one a leader aborts by not proposing. But a machine that is rolled back with its memory would forget that, and its log would still contain the head.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| What waits for the head? | All mail: a busy home always has unshipped entries, so its requests for holds would wait too, for up to two more round trips a job. | Every reply, lease and abort. Other requests, and commits, release nothing. |
+| What leaves in an outage? | All mail up to the first entry that passes a ceiling, as in the model: one charge from the second before the outage would then silence the shard, stated reasons included. | Each item has a form that releases nothing: a record without its seed, a refusal, or "unknown". |
+| How does a job wait uncharged? | A check in `apply`: followers do not know of an outage. | Advice. The leader's book, and the copies that passes and quotes read, give no room beyond the ceiling. Safety rests on the gate alone. |
+| How is exposure kept? | A list of unshipped claims grows for as long as an outage lasts. | Each day keeps what slices have saved it in two periods. The older is dropped once it is shipped. That overstates exposure by a few tenths of a second of jobs, and by refunded sliced holds. |
+| How are attempts of two epochs told apart? | An epoch in every key and charge would change three stored formats. | An attempt's term has its home's number of restores in its high bits. Calls and arrivals are numbered the same way. |
+| What does a new allowance do to the logged ceiling? | The first model set it to 0, so attaching a vault, or changing the allowance in an outage, would stop every job until the next swap. | It falls only to what the new allowance wants. The model checks this rule. |
+
+Ceilings ride on every swap, so they are millionths of the cap, rounded down to a hundredth of the allowance, and stored as changes from day to day. A day that equals the one before costs nothing.
+
+## What is given up
+
+- A job that is charged in the second before an outage is noticed, beyond a ceiling, gets `finishing` until the vault is back.
+- A new leader in an outage does not know which of its unfinished jobs were shipped. It holds back those on days that are beyond their ceilings.
+- Listings, cancellations and refusals leave in an outage whatever the allowance, since they release nothing. A restore may forget those.
