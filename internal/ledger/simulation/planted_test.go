@@ -43,7 +43,7 @@ var plantedBugs = map[string][]patch{
 	"a shard's no is not logged": {{
 		"ledger/leader/recovery.go",
 		"l.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, " +
-			"func(r state.Result) { l.reply(from, &pb.Reply{Outcome: r.Outcome}) })",
+			"func(r state.Result) { l.tellOutcome(r.Outcome, l.outcomeTo(from)) })",
 		"l.reply(from, &pb.Reply{Outcome: pb.Outcome_OUTCOME_ABORTED})",
 	}},
 	"a deposed leader answers look-ups": {{
@@ -160,7 +160,7 @@ var plantedBugs = map[string][]patch{
 		"ledger/state/index.go", "return known, rival", "return known, nil",
 	}},
 	"a new leader forgets the unfinished jobs": {{
-		"ledger/leader/finisher.go", "		e.inherited = true\n		f.rest(e)", "e.inherited = true",
+		"ledger/leader/finisher.go", "		e.inherited, e.chargedAt = true, applied\n		f.rest(e)", "e.inherited, e.chargedAt = true, applied",
 	}},
 }
 
