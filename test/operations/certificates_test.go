@@ -230,7 +230,6 @@ func TestAMovedNodeGetsACertificateForItsNewName(t *testing.T) {
 	must(t, certificate.VerifyHostname("moved.example.org"))
 }
 
-// Release 0.1.0 added nodes without marking any folder, and renewing is a step of the upgrade.
 func TestRenewingTrustsTheSystemsAuthorities(t *testing.T) {
 	dir := t.TempDir()
 	_, err := deploy.Init(dir, []deploy.Site{{Host: "127.0.0.1", Port: 1, PeerPort: 2}}, deploy.Shape{})

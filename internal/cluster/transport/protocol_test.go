@@ -33,12 +33,9 @@ func TestTheHandshakeWithAnEarlierReleaseFailsBothWays(t *testing.T) {
 	check(err)
 	defer node.Close()
 
-	// In TLS 1.3 a client hears of the refusal when it first reads.
-	dialled, err := tls.Dial("tcp", listener.Addr().String(), old)
-	check(err)
-	defer dialled.Close()
-	if _, err := io.ReadFull(dialled, make([]byte, 1)); err == nil {
-		t.Error("an old node that dialled was sent data")
+	if dialled, err := tls.Dial("tcp", listener.Addr().String(), old); err == nil {
+		defer dialled.Close()
+		t.Error("an old node that dialled was let in")
 	}
 
 	oldListener, err := tls.Listen("tcp", "127.0.0.1:0", old)

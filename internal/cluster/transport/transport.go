@@ -74,7 +74,6 @@ type Transport struct {
 	ctx      context.Context // ends at Close
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
-	refusals refusals
 	counts   counts
 	handlers [256]atomic.Pointer[func(NodeID, []byte)]
 	onQuiet  atomic.Pointer[func(NodeID)]
@@ -110,8 +109,7 @@ func New(config Config) (*Transport, error) {
 		peers:   map[NodeID]*peer{},
 		changed: make(chan struct{}, 1),
 	}
-	t.refusals.loggedAt = map[uint32]time.Time{}
-	t.tls.NextProtos, t.tls.VerifyConnection = []string{protocol, earlierProtocols}, t.verifyProtocol
+	t.tls.NextProtos, t.tls.VerifyConnection = []string{protocol}, verifyProtocol
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.tasks.Go(t.acceptAll)
 	t.tasks.Go(t.monitor)

@@ -3,9 +3,6 @@ package upload_test
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -391,39 +388,6 @@ func TestOnlyLoadsThatCollideAreRivals(t *testing.T) {
 		ticket, err := c.service(c.stores[0], admissiontest.New(2)).Begin(t.Context(), c.dataset(), request)
 		if err != nil || ticket.Loads != want {
 			t.Errorf("%s: got %d, %v", unit, ticket.Loads, err)
-		}
-	}
-}
-
-func TestALoadOfRelease020IsSettled(t *testing.T) {
-	for _, arrived := range []bool{true, false} {
-		c := newCluster(t)
-		encoded, err := binary.Append(nil, binary.LittleEndian, struct {
-			Format               uint8
-			Nonce                [8]byte
-			Dataset              uint32
-			From, To             day.Day
-			Appends, KeepRepeats bool
-			BaseVersion          uint64
-		}{Format: 1, Dataset: c.dataset().ID, From: first, To: first, Appends: true})
-		c.check(err)
-		old := oneRowLoad{c, base64.RawURLEncoding.EncodeToString(encoded)}
-		if err := old.upload(c.stores[0]); !apitypes.HasCode(err, apitypes.CodeUnknownLoad) {
-			t.Errorf("an upload gave %v", err)
-		}
-		if sum := sha256.Sum256([]byte(old.id)); arrived {
-			c.check(c.commitRival(binary.LittleEndian.Uint64(sum[:]), first))
-		} else {
-			if err := old.commit(c.stores[0]); !apitypes.HasCode(err, apitypes.CodeLoadIncomplete) {
-				t.Errorf("the commit gave %v", err)
-			}
-			resumed := c.begin(apitypes.LoadRequest{Append: true, Resumes: old.id})
-			c.check(resumed.upload(c.stores[0]))
-			c.check(resumed.commit(c.stores[0]))
-		}
-		c.check(old.commit(c.stores[0]))
-		if err := c.begin(apitypes.LoadRequest{Append: true, Resumes: old.id}).upload(c.stores[0]); !apitypes.HasCode(err, apitypes.CodeLoadPublished) {
-			t.Errorf("a further resume gave %v", err)
 		}
 	}
 }

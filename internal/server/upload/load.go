@@ -258,7 +258,7 @@ func badRows(of day.Day, cause error) error {
 // Commit publishes a load, all of whose days must have been uploaded. Only a refusal
 // among apitypes.LoadRefusals is final.
 func (s *Service) Commit(ctx context.Context, actor string, dataset *catalog.Dataset, id string, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
-	t, err := parseAnyTicket(id, dataset.ID)
+	t, err := parseTicket(id, dataset.ID)
 	if err != nil {
 		return apitypes.LoadCommit{}, err
 	}

@@ -40,7 +40,7 @@ func newTicket(dataset *catalog.Dataset, days day.Range, request apitypes.LoadRe
 	if request.Resumes == "" {
 		return t, nil
 	}
-	earlier, err := parseAnyTicket(request.Resumes, dataset.ID)
+	earlier, err := parseTicket(request.Resumes, dataset.ID)
 	t.Resumes = earlier.firstID()
 	return t, err
 }
@@ -61,33 +61,10 @@ func parseTicket(text string, dataset uint32) (t ticket, err error) {
 	return t, checkDays(t.Days)
 }
 
-// parseAnyTicket also takes a ticket of release 0.2 or earlier, as a load that resumes it and can have no
-// blocks. So its commit finds that load if it is published, and is refused if it is not.
-func parseAnyTicket(text string, dataset uint32) (ticket, error) {
-	var old struct {
-		Format               uint8
-		Nonce                [8]byte
-		Dataset              uint32
-		Days                 day.Range
-		Appends, KeepRepeats bool
-		BaseVersion          uint64
-	}
-	encoded, err := base64.RawURLEncoding.DecodeString(text)
-	if err == nil {
-		_, err = binary.Decode(encoded, binary.LittleEndian, &old)
-	}
-	if err != nil || old.Format != 1 || old.Dataset != dataset {
-		return parseTicket(text, dataset)
-	}
-	return ticket{Format: old.Format, Dataset: dataset, Days: old.Days, Resumes: hashTicket(text)}, checkDays(old.Days)
-}
-
 // loadID names the load's blocks. It hashes the whole ticket, which therefore
 // needs no signature: an altered ticket is another load, with no blocks yet.
-func (t ticket) loadID() uint64 { return hashTicket(t.String()) }
-
-func hashTicket(text string) uint64 {
-	sum := sha256.Sum256([]byte(text))
+func (t ticket) loadID() uint64 {
+	sum := sha256.Sum256([]byte(t.String()))
 	return binary.LittleEndian.Uint64(sum[:])
 }
 
