@@ -74,6 +74,16 @@ I found these by reading, and showed none of them with a client. Nodes were pric
 `bench/timing` ran three of its cases under (10, 10⁻⁷), at the least price and at 10 and 1,000 times that. In 21 tests of up to 300 rounds, |z| was at most 2.2. They would have shown a leak of
 126 µs at best, so they rule out only a gross mistake.
 
+Under a huge cap the jitter is as before, but its mean delay is 4 jitters and not 3.5, and borrowed cores have one too. The machine was too busy to say what that costs. These are peak jobs a second on four shared cores, in turn:
+
+| | Before | After |
+|---|---|---|
+| `mix` on 12 million visits, against 0.3.0, which always ran first | 1,277; 1,227; 1,341 | 1,147; 1,136; 1,075 |
+| `varied`, the same | 607; 657; 738 | 638; 683; 578 |
+| `mix` on 6 million, against the commit before, in rotating order | 1,174; 1,124; 906 | 1,217; 1,431; 1,066 |
+
+A longer first slice, so that a small scan need not queue again for its delay, gave 1,423, 1,083 and 1,252 in the last trial. That is no gain, so I left it out.
+
 ## Upgrades and reuse
 
 A node of 0.3.0 gives 64 µs to any job that it finishes, so new prices wait for the last node. No charge stores its jitter. A node that finishes a job works it out from the cost, and the new
