@@ -21,3 +21,8 @@ func (c *Client) AttachVault(ctx context.Context, url, allowance string) (Vault,
 func (c *Client) SetAllowance(ctx context.Context, allowance string) (Vault, error) {
 	return order[Vault](ctx, c, request{method: http.MethodPatch, path: "/v1/vault", body: apitypes.VaultAllowance{Allowance: allowance}})
 }
+
+// RebuildVault starts to fill a vault that has lost its files for good. Status shows when that is done.
+func (c *Client) RebuildVault(ctx context.Context) (Vault, error) {
+	return call[Vault](ctx, c, request{method: http.MethodPost, path: "/v1/vault/rebuilds"})
+}

@@ -59,7 +59,7 @@ Key prefixes in a shard's store are lower-case letters for the ledger. Keys that
 | `internal/shipping` | A group's record, its epoch, head and nonce, and the log's files | What an entry or a ceiling means; any clock or socket |
 | `internal/ledger`, `internal/catalog` | Ceilings, what may leave when, and what a restore writes off, behind `shipping.Gated` | How anything reaches the vault |
 
-Names in a vault start with `groups/`, `blocks/` or `answers/`, and each has one owner, which alone deletes there. Segments will be one more kind of opaque file.
+Apart from its `label` and the files of probes, names in a vault start with `groups/`, `blocks/` or `answers/`, and each has one owner, which alone deletes there. Segments will be one more kind of opaque file.
 
 A vault's place and the secret that its key is derived from are in a node's configuration, and not only in its data, since a restore starts from empty disks. Whether a vault is
 attached, and the allowance, are in the catalog, and reach each shard through its own log.

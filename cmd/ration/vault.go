@@ -17,9 +17,11 @@ import (
 
 func init() {
 	register(groupOperator, func() *cobra.Command {
-		return parent("vault", "Keep the cluster restorable from an S3 bucket or a folder", newAttachCommand(), newAllowanceCommand())
+		return parent("vault", "Keep the cluster restorable from an S3 bucket or a folder", newAttachCommand(), newAllowanceCommand(), newRebuildCommand())
 	})
 }
+
+const awaitCopyAdvice = `"ration status --wait 1h" returns once the stored rows and answers have been copied to the vault.`
 
 const allowanceHelp = `The allowance is how much of a day's cap may be spent while the vault is out of reach.
 A restore cannot know whether that much was spent, so it writes all of it off.
@@ -75,7 +77,7 @@ vault and your keys to each vault.yaml in the cluster's folder, which a restore 
 		}
 		return printResult(command, attached, func(w io.Writer) {
 			printVault(w, attached.URL, attached.Allowance)
-			fmt.Fprintln(w, "\n\"ration status --wait 1h\" returns once the stored rows and answers have been copied to it.")
+			fmt.Fprintln(w, "\n"+awaitCopyAdvice)
 			if dir == "" {
 				fmt.Fprintln(w, "Repeat this command with --dir, so that nodes which are installed from the cluster's folder know of the vault.")
 			}
@@ -125,6 +127,29 @@ func newAllowanceCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, changed, func(w io.Writer) { fmt.Fprintln(w, explainAllowance(changed.Allowance)) })
+	})
+}
+
+func newRebuildCommand() *cobra.Command {
+	var lost bool
+	command := &cobra.Command{
+		Use:   "rebuild --lost",
+		Short: "Fill a vault that has lost its files, from the running cluster",
+		Long: `Makes the vault anew at its URL, and copies everything to it. Use it only if the vault's files are
+gone for good, and never if it is only unmounted or out of reach. The new vault takes the nodes'
+ledger on trust, so if they were rolled back too, budget can be spent twice.`,
+		Args: cobra.NoArgs,
+	}
+	command.Flags().BoolVar(&lost, "lost", false, "confirm that the vault's files are gone for good, and that the nodes were not rolled back")
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
+		if !lost {
+			return errors.New(`read "ration vault rebuild --help", and then confirm with --lost`)
+		}
+		rebuilt, err := cluster.RebuildVault(command.Context())
+		if err != nil {
+			return err
+		}
+		return printResult(command, rebuilt, func(w io.Writer) { fmt.Fprintln(w, awaitCopyAdvice) })
 	})
 }
 

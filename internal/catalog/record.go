@@ -75,8 +75,11 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		r.Kind, r.Losses = "acknowledge_losses", change.AcknowledgeLosses.Losses
 	case *catalogpb.Entry_AttachVault:
 		r.Kind, r.Allowance = "attach_vault", decodeAllowance(change.AttachVault.Allowance).String()
-	case *catalogpb.Entry_VaultCopied:
-		r.Kind = "vault_copied"
+	case *catalogpb.Entry_Backfill:
+		r.Kind = "vault_filled"
+		if change.Backfill.Ended == 0 {
+			r.Kind = "rebuild_vault"
+		}
 	case *catalogpb.Entry_SetAllowance:
 		r.Kind, r.Allowance = "set_allowance", decodeAllowance(change.SetAllowance).String()
 	case *catalogpb.Entry_RotateKey:

@@ -15,8 +15,9 @@ type Vault struct {
 	// Attached is the version that attached it, and AllowanceVersion the one that last set Allowance.
 	Attached, AllowanceVersion uint64
 	Allowance                  Allowance
-	// Backfilling is true until the rows and answers from before Attached are in the vault.
-	Backfilling bool
+	// Backfilling is true until the rows and answers from before the version BackfillStarted are in the vault.
+	Backfilling     bool
+	BackfillStarted uint64
 }
 
 // Allowance says how much of a day's cap may be spent while the vault is out of reach, which is
@@ -101,7 +102,7 @@ func (v *View) attachVault(change *catalogpb.AttachVault) error {
 	if err := v.CheckAttach(); err != nil {
 		return err
 	}
-	v.Vault = &Vault{URL: change.Url, ID: change.Id, Attached: v.Version, Backfilling: v.lastLoad != 0}
+	v.Vault = &Vault{URL: change.Url, ID: change.Id, Attached: v.Version, Backfilling: v.lastLoad != 0, BackfillStarted: v.Version}
 	return v.setAllowance(change.Allowance)
 }
 
@@ -131,15 +132,28 @@ func (v *View) checkLoadIsInVault(change *catalogpb.CommitLoad) error {
 	return nil
 }
 
-// NoteBackfilled ends Vault.Backfilling.
-func (c *Catalog) NoteBackfilled(ctx context.Context) error {
-	change := &catalogpb.VaultCopied{Backfilled: true}
-	_, err := c.commit(ctx, ClusterActor, &catalogpb.Entry{Change: &catalogpb.Entry_VaultCopied{VaultCopied: change}})
+// StartBackfill has all stored rows and answers copied to a vault that has lost them.
+func (c *Catalog) StartBackfill(ctx context.Context, actor string) error {
+	return c.commitBackfill(ctx, actor, 0)
+}
+
+// EndBackfill ends Vault.Backfilling, unless another backfill has started since this one.
+func (c *Catalog) EndBackfill(ctx context.Context, started uint64) error {
+	return c.commitBackfill(ctx, ClusterActor, started)
+}
+
+func (c *Catalog) commitBackfill(ctx context.Context, actor string, ended uint64) error {
+	_, err := c.commit(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_Backfill{Backfill: &catalogpb.Backfill{Ended: ended}}})
 	return err
 }
 
-func (v *View) noteCopied(change *catalogpb.VaultCopied) {
+func (v *View) noteBackfill(change *catalogpb.Backfill) {
 	v.alterVault(func(vault *Vault) {
-		vault.Backfilling = vault.Backfilling && !change.Backfilled
+		switch change.Ended {
+		case 0:
+			vault.Backfilling, vault.BackfillStarted = true, v.Version
+		case vault.BackfillStarted:
+			vault.Backfilling = false
+		}
 	})
 }

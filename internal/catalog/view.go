@@ -110,8 +110,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.acknowledgeLosses(change.AcknowledgeLosses)
 	case *catalogpb.Entry_AttachVault:
 		err = next.attachVault(change.AttachVault)
-	case *catalogpb.Entry_VaultCopied:
-		next.noteCopied(change.VaultCopied)
+	case *catalogpb.Entry_Backfill:
+		next.noteBackfill(change.Backfill)
 	case *catalogpb.Entry_SetAllowance:
 		err = next.setAllowance(change.SetAllowance)
 	case *catalogpb.Entry_Restore:

@@ -60,7 +60,7 @@ type Entry struct {
 	//	*Entry_Restore
 	//	*Entry_AttachVault
 	//	*Entry_SetAllowance
-	//	*Entry_VaultCopied
+	//	*Entry_Backfill
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -323,10 +323,10 @@ func (x *Entry) GetSetAllowance() *Allowance {
 	return nil
 }
 
-func (x *Entry) GetVaultCopied() *VaultCopied {
+func (x *Entry) GetBackfill() *Backfill {
 	if x != nil {
-		if x, ok := x.Change.(*Entry_VaultCopied); ok {
-			return x.VaultCopied
+		if x, ok := x.Change.(*Entry_Backfill); ok {
+			return x.Backfill
 		}
 	}
 	return nil
@@ -412,8 +412,8 @@ type Entry_SetAllowance struct {
 	SetAllowance *Allowance `protobuf:"bytes,61,opt,name=set_allowance,json=setAllowance,proto3,oneof"`
 }
 
-type Entry_VaultCopied struct {
-	VaultCopied *VaultCopied `protobuf:"bytes,62,opt,name=vault_copied,json=vaultCopied,proto3,oneof"`
+type Entry_Backfill struct {
+	Backfill *Backfill `protobuf:"bytes,62,opt,name=backfill,proto3,oneof"`
 }
 
 func (*Entry_Found) isEntry_Change() {}
@@ -454,7 +454,7 @@ func (*Entry_AttachVault) isEntry_Change() {}
 
 func (*Entry_SetAllowance) isEntry_Change() {}
 
-func (*Entry_VaultCopied) isEntry_Change() {}
+func (*Entry_Backfill) isEntry_Change() {}
 
 // Found is the first entry, and only the first.
 type Found struct {
@@ -596,28 +596,29 @@ func (x *AttachVault) GetAllowance() *Allowance {
 	return nil
 }
 
-// VaultCopied ends some copying to the vault. See catalog.Vault.
-type VaultCopied struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Backfilled    bool                   `protobuf:"varint,1,opt,name=backfilled,proto3" json:"backfilled,omitempty"`
+// Backfill starts or ends the copying of all stored rows and answers to the vault.
+type Backfill struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version that started the backfill which has ended. 0 starts one.
+	Ended         uint64 `protobuf:"varint,1,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *VaultCopied) Reset() {
-	*x = VaultCopied{}
+func (x *Backfill) Reset() {
+	*x = Backfill{}
 	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *VaultCopied) String() string {
+func (x *Backfill) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*VaultCopied) ProtoMessage() {}
+func (*Backfill) ProtoMessage() {}
 
-func (x *VaultCopied) ProtoReflect() protoreflect.Message {
+func (x *Backfill) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -629,16 +630,16 @@ func (x *VaultCopied) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use VaultCopied.ProtoReflect.Descriptor instead.
-func (*VaultCopied) Descriptor() ([]byte, []int) {
+// Deprecated: Use Backfill.ProtoReflect.Descriptor instead.
+func (*Backfill) Descriptor() ([]byte, []int) {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *VaultCopied) GetBackfilled() bool {
+func (x *Backfill) GetEnded() uint64 {
 	if x != nil {
-		return x.Backfilled
+		return x.Ended
 	}
-	return false
+	return 0
 }
 
 // See catalog.Allowance.
@@ -2339,7 +2340,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xd5\v\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xcb\v\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -2371,8 +2372,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x12acknowledge_losses\x18\x16 \x01(\v2!.ration.catalog.AcknowledgeLossesH\x00R\x11acknowledgeLosses\x123\n" +
 	"\arestore\x187 \x01(\v2\x17.ration.catalog.RestoreH\x00R\arestore\x12@\n" +
 	"\fattach_vault\x18< \x01(\v2\x1b.ration.catalog.AttachVaultH\x00R\vattachVault\x12@\n" +
-	"\rset_allowance\x18= \x01(\v2\x19.ration.catalog.AllowanceH\x00R\fsetAllowance\x12@\n" +
-	"\fvault_copied\x18> \x01(\v2\x1b.ration.catalog.VaultCopiedH\x00R\vvaultCopiedB\b\n" +
+	"\rset_allowance\x18= \x01(\v2\x19.ration.catalog.AllowanceH\x00R\fsetAllowance\x126\n" +
+	"\bbackfill\x18> \x01(\v2\x18.ration.catalog.BackfillH\x00R\bbackfillB\b\n" +
 	"\x06changeB\x13\n" +
 	"\x11_actor_revoked_atB\a\n" +
 	"\x05_seen\"\xd0\x01\n" +
@@ -2385,11 +2386,9 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\vAttachVault\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x127\n" +
-	"\tallowance\x18\x03 \x01(\v2\x19.ration.catalog.AllowanceR\tallowance\"3\n" +
-	"\vVaultCopied\x12\x1e\n" +
-	"\n" +
-	"backfilled\x18\x01 \x01(\bR\n" +
-	"backfilledJ\x04\b\x02\x10\x03\"Q\n" +
+	"\tallowance\x18\x03 \x01(\v2\x19.ration.catalog.AllowanceR\tallowance\" \n" +
+	"\bBackfill\x12\x14\n" +
+	"\x05ended\x18\x01 \x01(\x04R\x05ended\"Q\n" +
 	"\tAllowance\x12\x18\n" +
 	"\alimited\x18\x01 \x01(\bR\alimited\x12*\n" +
 	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\"K\n" +
@@ -2537,7 +2536,7 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: ration.catalog.Entry
 	(*Found)(nil),             // 1: ration.catalog.Found
 	(*AttachVault)(nil),       // 2: ration.catalog.AttachVault
-	(*VaultCopied)(nil),       // 3: ration.catalog.VaultCopied
+	(*Backfill)(nil),          // 3: ration.catalog.Backfill
 	(*Allowance)(nil),         // 4: ration.catalog.Allowance
 	(*Token)(nil),             // 5: ration.catalog.Token
 	(*AddUser)(nil),           // 6: ration.catalog.AddUser
@@ -2585,7 +2584,7 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	21, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
 	2,  // 17: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
 	4,  // 18: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
-	3,  // 19: ration.catalog.Entry.vault_copied:type_name -> ration.catalog.VaultCopied
+	3,  // 19: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
 	14, // 20: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
 	6,  // 21: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
 	2,  // 22: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
@@ -2631,7 +2630,7 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_Restore)(nil),
 		(*Entry_AttachVault)(nil),
 		(*Entry_SetAllowance)(nil),
-		(*Entry_VaultCopied)(nil),
+		(*Entry_Backfill)(nil),
 	}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[11].OneofWrappers = []any{}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[28].OneofWrappers = []any{}

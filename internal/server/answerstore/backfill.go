@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	pb "ration/internal/server/answerstore/answerstorepb"
 	"ration/internal/vault"
@@ -77,8 +76,8 @@ type Backfill struct {
 func (s *Store) NewBackfill() *Backfill { return &Backfill{store: s} }
 
 // Run returns nil once the vault has every readable answer that was stored before its first call.
-// After an error, the next call carries on.
-func (b *Backfill) Run(ctx context.Context) error {
+// After an error, the next call carries on. The caller names the nodes that have no answer which the others lack.
+func (b *Backfill) Run(ctx context.Context, unneeded []transport.NodeID) error {
 	for more := true; more; {
 		var page []recordKey
 		silent := silence{}
@@ -88,7 +87,7 @@ func (b *Backfill) Run(ctx context.Context) error {
 			_, err = b.store.copyFromNodes(ctx, left, silent) // in case they were being handed over
 		}
 		if err == nil {
-			err = b.checkHeard(silent)
+			err = silent.check(unneeded)
 		}
 		if err != nil {
 			return err
@@ -119,11 +118,11 @@ func (b *Backfill) nextPage(ctx context.Context, silent silence) (page []recordK
 	return page, len(page) == pageKeys
 }
 
-// checkHeard fails if a silent node may yet return with answers. One that is lost is not waited for.
-func (b *Backfill) checkHeard(silent silence) error {
-	for _, node := range b.store.config.Catalog.View().NodesIn(catalog.Active, catalog.Draining) {
-		if silent[node.ID] {
-			return fmt.Errorf("%w: node %d may have the only copies of some", ErrUnavailable, node.ID)
+// check fails if a node that is needed was silent.
+func (s silence) check(unneeded []transport.NodeID) error {
+	for node := range s {
+		if !slices.Contains(unneeded, node) {
+			return fmt.Errorf("%w: node %d may have the only copies of some", ErrUnavailable, node)
 		}
 	}
 	return nil

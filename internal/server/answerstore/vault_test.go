@@ -54,11 +54,11 @@ func TestABackfillCopiesEveryOlderAnswer(t *testing.T) {
 	c.attach()
 	backfill := c.stores[1].NewBackfill()
 	c.isolate(3, true)
-	if err := backfill.Run(t.Context()); !errors.Is(err, ErrUnavailable) {
+	if err := backfill.Run(t.Context(), nil); !errors.Is(err, ErrUnavailable) {
 		t.Fatalf("without the only copies of some answers: %v", err)
 	}
 	c.isolate(3, false)
-	c.eventually("it has finished", func() bool { return backfill.Run(t.Context()) == nil })
+	c.eventually("it has finished", func() bool { return backfill.Run(t.Context(), nil) == nil })
 	packed := map[recordKey]bool{}
 	for name, err := range c.vault.List(t.Context(), vaultFolder) {
 		must(t, err)

@@ -60,8 +60,9 @@ var access = map[string]string{
 	"POST /v1/receipt-keys":          "operator",
 	"PUT /v1/nodes/{id}/certificate": "operator",
 
-	"PUT /v1/vault":   "operator",
-	"PATCH /v1/vault": "steward",
+	"PUT /v1/vault":           "operator",
+	"POST /v1/vault/rebuilds": "operator",
+	"PATCH /v1/vault":         "steward",
 
 	"GET /v1/holds":        "steward auditor operator",
 	"GET /v1/openapi.json": everyone,

@@ -19,6 +19,13 @@ func (s *Server) addVaultRoutes() {
 		return s.vaultInForce(c, err)
 	})
 
+	handleJSON(s, route{
+		name: "rebuildVault", method: http.MethodPost, path: "/v1/vault/rebuilds", roles: catalog.Operator,
+		summary: "Fill a vault that has lost its files from the running cluster",
+	}, func(c *call, _ none) (apitypes.Vault, error) {
+		return s.vaultInForce(c, s.Cluster.RebuildVault(c.context(), c.user.Name))
+	})
+
 	handleChange(s, route{
 		name: "setAllowance", method: http.MethodPatch, path: "/v1/vault", roles: catalog.Steward,
 		summary: "Set how much of a day's cap may be spent while the vault is out of reach",

@@ -10,6 +10,8 @@ import (
 
 func (idleCluster) AttachVault(context.Context, string, string, catalog.Allowance) error { return nil }
 
+func (idleCluster) RebuildVault(context.Context, string) error { return nil }
+
 func (idleCluster) AwaitVault(context.Context) error { return nil }
 
 func (idleCluster) CheckVaultKnown() error { return nil }

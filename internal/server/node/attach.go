@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,8 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
+	"ration/internal/server/restore"
+	"ration/internal/shipping"
 	"ration/internal/vault"
 )
 
@@ -44,6 +47,31 @@ func (n *node) attachVault(ctx context.Context, actor, url string, allowance cat
 		return apitypes.Errorf(http.StatusBadRequest, "bad_vault", "the vault was not attached: %v", err)
 	}
 	return n.catalog.AttachVault(ctx, actor, catalog.Attachment(url, id, allowance))
+}
+
+// RebuildVault starts to fill a vault that has lost its files. It leaves every record that is still there, so
+// a group that is fenced off stays so. Where a record is gone, the group's present ledger is taken on trust.
+func (n *node) RebuildVault(ctx context.Context, actor string) error {
+	view, opened := n.catalog.View(), n.vault.reopen()
+	if view.Vault == nil {
+		return catalog.ErrNoVault
+	}
+	err := opened.err
+	if err == nil {
+		_, err = opened.vault.Claim(ctx)
+	}
+	if err == nil {
+		err = n.offerVault(ctx, vaultOffer{opened.config.URL, view.Vault.ID})
+	}
+	for group := range view.Placement {
+		if err == nil {
+			err = shipping.AskForRecord(restore.Files(ctx, opened.vault), shipping.Group(group), view.EpochOf(group), rand.Uint64())
+		}
+	}
+	if err != nil {
+		return apitypes.Errorf(http.StatusBadRequest, "bad_vault", "the vault cannot be rebuilt: %v", err)
+	}
+	return n.catalog.StartBackfill(ctx, actor)
 }
 
 // AwaitVault needs a vault to be attached.

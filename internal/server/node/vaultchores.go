@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ration/internal/catalog"
+	"ration/internal/server/answerstore"
 )
 
 const (
@@ -63,25 +64,34 @@ func (n *node) ifCatalogLeader(do chore) chore {
 	}
 }
 
-// backfiller copies what the cluster had stored before its vault was attached.
+// backfiller copies what the cluster had stored before its vault was attached or rebuilt.
 func (n *node) backfiller(ctx context.Context) chore {
-	answers := n.answers.NewBackfill()
+	var answers *answerstore.Backfill
+	var started uint64
 	return func(view *catalog.View) error {
 		if !view.Vault.Backfilling {
 			return nil
 		}
-		// From then on, the shards keep track of each answer that the vault lacks.
-		if err := n.AwaitVault(ctx); err != nil {
+		if started != view.Vault.BackfillStarted {
+			answers, started = n.answers.NewBackfill(), view.Vault.BackfillStarted
+		}
+		if err := errors.Join(n.store.FillVault(ctx), n.backfillAnswers(ctx, view, answers)); err != nil {
 			return err
 		}
-		if missing, err := n.findMissing(ctx, view, n.gather(ctx, view), 0); err != nil || missing.count > 0 {
-			return errors.Join(err, errors.New("some answers may be on no running node"))
-		}
-		if err := errors.Join(n.store.FillVault(ctx), answers.Run(ctx)); err != nil {
-			return err
-		}
-		return n.catalog.NoteBackfilled(ctx)
+		return n.catalog.EndBackfill(ctx, started)
 	}
+}
+
+func (n *node) backfillAnswers(ctx context.Context, view *catalog.View, answers *answerstore.Backfill) error {
+	// From then on, the shards keep track of each answer that the vault lacks.
+	if err := n.AwaitVault(ctx); err != nil {
+		return err
+	}
+	missing, err := n.findMissing(ctx, view, n.gather(ctx, view), 0)
+	if err != nil || missing.count > 0 {
+		return errors.Join(err, errors.New("some answers may be on no running node"))
+	}
+	return answers.Run(ctx, missing.silent)
 }
 
 // refiller fetches the vault's answers if some are on no node. If that brings none of them back, it does not try again.
