@@ -26,7 +26,7 @@ func (c *Client) AnswerList(shards []int) AnswerList { return AnswerList{c, shar
 // Tallies sums up a period's answers for each period of the level below.
 func (l AnswerList) Tallies(ctx context.Context, within tally.Period) (map[tally.Period]tally.Tally, error) {
 	tallies := map[tally.Period]tally.Tally{}
-	return tallies, l.read(ctx, within, false, func(listed *pb.ListedAnswers) {
+	return tallies, l.read(ctx, within, false, func(_ int, listed *pb.ListedAnswers) {
 		for _, each := range listed.Tallies {
 			p := tally.Period{Level: within.Level - 1, Number: each.Period}
 			tallies[p] = tallies[p].Plus(tally.Tally{Count: each.Count, Sum: each.Sum})
@@ -34,18 +34,25 @@ func (l AnswerList) Tallies(ctx context.Context, within tally.Period) (map[tally
 	})
 }
 
-// Keys returns a period's answers.
-func (l AnswerList) Keys(ctx context.Context, within tally.Period) (map[tally.Key]bool, error) {
-	keys := map[tally.Key]bool{}
-	return keys, l.read(ctx, within, true, func(listed *pb.ListedAnswers) {
+// Keys returns a period's answers, each once for every shard that lists it.
+func (l AnswerList) Keys(ctx context.Context, within tally.Period) (keys []tally.Key, err error) {
+	type listing struct {
+		shard int
+		key   tally.Key
+	}
+	seen := map[listing]bool{}
+	err = l.read(ctx, within, true, func(shard int, listed *pb.ListedAnswers) {
 		for key := range slices.Chunk(listed.Keys, tally.KeyBytes) {
-			keys[tally.Key(key)] = true
+			if each := (listing{shard, tally.Key(key)}); !seen[each] {
+				seen[each], keys = true, append(keys, each.key)
+			}
 		}
 	})
+	return keys, err
 }
 
 // read asks all shards at once, and then again those that have more to say.
-func (l AnswerList) read(ctx context.Context, within tally.Period, keys bool, use func(*pb.ListedAnswers)) error {
+func (l AnswerList) read(ctx context.Context, within tally.Period, keys bool, use func(shard int, _ *pb.ListedAnswers)) error {
 	c, next, freshness := l.client, map[int][]byte{}, pb.Freshness_FRESHNESS_LOOSE
 	if within == tally.AllTime {
 		freshness = pb.Freshness_FRESHNESS_CURRENT
@@ -65,7 +72,7 @@ func (l AnswerList) read(ctx context.Context, within tally.Period, keys bool, us
 			if reply.Answers == nil {
 				return fmt.Errorf("the leader of shard %d has yet to be upgraded", shard)
 			}
-			use(reply.Answers)
+			use(shard, reply.Answers)
 			if next[shard] = reply.Answers.Next; reply.Answers.Incomplete || len(next[shard]) > 0 {
 				again = append(again, shard)
 			}

@@ -24,7 +24,8 @@ type answerList struct {
 	nextOldKey []byte
 	nextPage   uint64
 
-	unsaved map[answerSource]tally.Tally
+	unsavedSources map[answerSource]bool
+	unsavedSums    map[tally.Period][]uint64 // of single keys, by the shortest periods
 }
 
 // An answerSource has some of the answers of one of the shortest periods.
@@ -38,6 +39,7 @@ type answerSource struct {
 const (
 	tagProgress = 'N' // → nextPage and nextOldKey
 	tagSource   = 'S' // one of the shortest periods, page, old key → a byte that means nothing
+	tagSums     = 'H' // one of the shortest periods → the sum of each of its keys, in order
 	tagTally    = 'T' // level, period → count and sum
 )
 
@@ -45,7 +47,7 @@ const (
 const recordsPerStep = 2048
 
 func openAnswerList(records *records) *answerList {
-	l := &answerList{records: records, nextOldKey: firstRecordKey, unsaved: map[answerSource]tally.Tally{}}
+	l := &answerList{records: records, nextOldKey: firstRecordKey, unsavedSources: map[answerSource]bool{}, unsavedSums: map[tally.Period][]uint64{}}
 	if progress := records.store.Get([]byte{prefixArchive, tagProgress}); progress != nil {
 		l.nextPage, l.nextOldKey = binary.BigEndian.Uint64(progress), progress[8:]
 	}
@@ -68,7 +70,8 @@ func (l *answerList) noteArchived(record *pb.Record) {
 
 func (l *answerList) note(key tally.Key, source answerSource) {
 	source.period = tally.PeriodOf(0, key.Millis())
-	l.unsaved[source] = l.unsaved[source].Plus(key.Tally())
+	l.unsavedSources[source] = true
+	l.unsavedSums[source.period] = append(l.unsavedSums[source.period], key.Tally().Sum)
 }
 
 // read passes on the answers of a source, of any period, and returns how many items it has read for that.
@@ -142,19 +145,41 @@ func decodeTally(value []byte) tally.Tally {
 // save writes the new sources and tallies. They become durable with the next checkpoint, which says how far they go.
 func (l *answerList) save() {
 	store, added := l.records.store, map[tally.Period]tally.Tally{}
-	for source, sum := range l.unsaved {
+	for source := range l.unsavedSources {
 		store.Set(append(binary.BigEndian.AppendUint64(periodKey(tagSource, source.period), source.page), source.oldKey...), []byte{1})
-		millis, _ := source.period.Millis()
+	}
+	for period, sums := range l.unsavedSums {
+		sum := l.addSums(period, sums)
+		millis, _ := period.Millis()
 		for level := range tally.Levels {
 			p := tally.PeriodOf(level, millis)
 			added[p] = added[p].Plus(sum)
 		}
 	}
-	clear(l.unsaved)
+	clear(l.unsavedSources)
+	clear(l.unsavedSums)
 	for p, sum := range added {
 		sum = sum.Plus(decodeTally(store.Get(periodKey(tagTally, p))))
 		store.Set(periodKey(tagTally, p), binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, sum.Count), sum.Sum))
 	}
+}
+
+// addSums stores the sums of some keys of a period, and returns the tally of those that are new. A key can come
+// twice: two jobs of one millisecond may get the very same answer, of which a node keeps one copy.
+func (l *answerList) addSums(period tally.Period, sums []uint64) (added tally.Tally) {
+	slices.Sort(sums)
+	stored := l.records.store.Get(periodKey(tagSums, period))
+	merged := make([]byte, 0, len(stored)+8*len(sums))
+	for _, sum := range slices.Compact(sums) {
+		for len(stored) > 0 && binary.BigEndian.Uint64(stored) < sum {
+			merged, stored = append(merged, stored[:8]...), stored[8:]
+		}
+		if len(stored) == 0 || binary.BigEndian.Uint64(stored) != sum {
+			merged, added = binary.BigEndian.AppendUint64(merged, sum), added.Plus(tally.Tally{Count: 1, Sum: sum})
+		}
+	}
+	l.records.store.Set(periodKey(tagSums, period), append(merged, stored...))
+	return added
 }
 
 // checkpointAnswerList must follow the archive's checkpoint, which leaves its open page empty.

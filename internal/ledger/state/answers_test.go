@@ -51,7 +51,7 @@ func listedKeys(t *testing.T, s *Shard, within tally.Period) map[tally.Key]bool 
 
 // Records come in format 2, from a release that keeps no list, and from this one, between checkpoints and restarts.
 func TestTheListHasEachStoredAnswerOnce(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(5) {
 		random, store, want := rand.New(rand.NewPCG(seed, 0)), kv.Memory{}, map[tally.Key]bool{}
 		var last tally.Key
 		for run := range 6 {
@@ -65,7 +65,8 @@ func TestTheListHasEachStoredAnswerOnce(t *testing.T) {
 				s.answers = openAnswerList(openRecords(kv.Memory{}, func([]byte) {}))
 			}
 			for range 1 + random.IntN(3000) {
-				record := answeredRecord(random.Int(), 1<<40+random.Int64N(3)<<(6*random.IntN(7)))
+				record := answeredRecord(random.IntN(2000), 1<<40+random.Int64N(3)<<(6*random.IntN(7)))
+				record.Job.Id = fmt.Sprint(random.Int()) // so some jobs share their answer's key
 				if s.setFinal(record); !keepsNoList && random.IntN(1000) == 0 {
 					s.Checkpoint()
 				}

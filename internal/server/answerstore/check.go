@@ -29,7 +29,8 @@ import (
 type List interface {
 	// Tallies sums up a period's answers for each period of the level below.
 	Tallies(ctx context.Context, within tally.Period) (map[tally.Period]tally.Tally, error)
-	Keys(ctx context.Context, within tally.Period) (map[tally.Key]bool, error)
+	// Keys returns each key of a period as often as Tallies counts it.
+	Keys(ctx context.Context, within tally.Period) ([]tally.Key, error)
 }
 
 // Missing describes the listed answers that none of some nodes has.
@@ -161,10 +162,11 @@ func (c *check) byKeys(ctx context.Context, p tally.Period) (found verdict, last
 		return found, false, err
 	}
 	var keys []recordKey
-	for key := range listed {
+	for _, key := range listed {
 		keys, found.listed = append(keys, decodeKey(key[:])), found.listed.Plus(key.Tally())
 	}
 	slices.SortFunc(keys, compareKeys)
+	keys = slices.Compact(keys)
 	isWitness := func(node transport.NodeID, key recordKey) bool { return c.witnesses[key.stripe()] == node }
 	isOther := func(node transport.NodeID, key recordKey) bool { return !isWitness(node, key) }
 	if keys, err = c.lacking(ctx, keys, isWitness); err != nil {

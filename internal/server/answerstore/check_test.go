@@ -36,11 +36,10 @@ func (l *plainList) Tallies(_ context.Context, within tally.Period) (map[tally.P
 	return tallies, nil
 }
 
-func (l *plainList) Keys(_ context.Context, within tally.Period) (map[tally.Key]bool, error) {
-	keys := map[tally.Key]bool{}
+func (l *plainList) Keys(_ context.Context, within tally.Period) (keys []tally.Key, _ error) {
 	for _, key := range l.keys {
 		if tally.PeriodOf(within.Level, key.Millis()) == within {
-			keys[key] = true
+			keys = append(keys, key)
 		}
 	}
 	l.listed += len(keys)
@@ -81,6 +80,7 @@ func TestACheckFindsExactlyWhatAnySetOfNodesLacks(t *testing.T) {
 		c.answers[key] = nil // it is listed, and on no node
 	}
 	checker, list := c.stores[1].NewChecker(), c.list()
+	list.keys = append(list.keys, list.keys[:3]...) // two shards list these
 	for _, set := range rand.Perm(1 << 5) {
 		var nodes []transport.NodeID
 		for _, bit := range rand.Perm(5) {
