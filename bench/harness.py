@@ -170,6 +170,9 @@ def waits_alone(cluster, rows, gap_seconds=0.04, jobs=200):
 class Cluster:
     """A cluster on loopback, for the length of a with statement."""
 
+    def __init__(self, *flags):
+        self.flags = flags  # more for `ration up`
+
     def __enter__(self):
         self.server = server()
         self.folder = Path(tempfile.mkdtemp(dir=WORK))
@@ -183,7 +186,7 @@ class Cluster:
             "--replicas",
             setting("REPLICAS", 3),
         ]
-        up = self.start([self.server, "up", "--dir", self.folder, "--port", PORT, *shape])
+        up = self.start([self.server, "up", "--dir", self.folder, "--port", PORT, *shape, *self.flags])
         while not self.manifest.exists():
             if up.poll() is not None:
                 sys.exit((self.folder / "commands.log").read_text())

@@ -17,6 +17,7 @@ func init() { register(groupStart, newUpCommand) }
 func newUpCommand() *cobra.Command {
 	var options deploy.Options
 	var vault vaultFlags
+	var restoring bool
 	command := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Start or restart a cluster on this machine",
@@ -32,6 +33,9 @@ With an existing DIR, the cluster comes back as it was.`,
 				return err
 			}
 			options.Prepare = func(cluster *deploy.Cluster) error { return vault.apply(command, cluster, options) }
+			if restoring {
+				options.Restore = func(configDir string) error { return restoreLocal(command, configDir) }
+			}
 			cluster, err := startLocal(command, options)
 			if err != nil {
 				return err
@@ -53,6 +57,7 @@ With an existing DIR, the cluster comes back as it was.`,
 	command.Flags().IntVar(&options.Port, "port", 0, fmt.Sprintf("the first node's port (default %d)", deploy.DefaultPort))
 	addShapeFlags(command, &options.Shape)
 	vault.add(command)
+	command.Flags().BoolVar(&restoring, "restore", false, `restore the cluster from its vault, after nodes' data was lost: see "ration restore --help"`)
 	command.MarkFlagRequired("dir")
 	return command
 }

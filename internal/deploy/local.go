@@ -28,6 +28,8 @@ type Options struct {
 	Port  int
 	Shape
 	Binary string // the ration executable
+	// Restore, if set, is given a node's configuration folder once the nodes have started, and restores the cluster.
+	Restore func(configDir string) error
 	// Prepare, if set, runs once the cluster serves, and before ManifestFile says so.
 	Prepare func(*Cluster) error
 }

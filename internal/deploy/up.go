@@ -77,12 +77,20 @@ func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 			c.Stop()
 		}
 	}()
+	if err := checkRestore(options); err != nil {
+		return nil, err
+	}
 	folder, err := OpenLocal(options)
 	if err != nil {
 		return nil, err
 	}
 	if err := c.start(folder, options.Binary); err != nil {
 		return nil, err
+	}
+	if options.Restore != nil {
+		if err := options.Restore(c.Nodes[0].configDir); err != nil {
+			return nil, err
+		}
 	}
 	if err := c.await(ctx); err != nil {
 		return nil, err

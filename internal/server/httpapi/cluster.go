@@ -26,6 +26,7 @@ type Cluster interface {
 	AwaitVault(ctx context.Context) error
 	// CheckVaultKnown fails if the node must run no jobs, because its catalog lacks its vault.
 	CheckVaultKnown() error
+	RestartShard(ctx context.Context, actor string, shard int, dryRun bool) (apitypes.Restart, error)
 	ServeMetrics(w http.ResponseWriter, r *http.Request)
 }
 

@@ -29,6 +29,10 @@ func (idleCluster) SetNodeState(_ context.Context, _ string, id uint32, change a
 
 func (idleCluster) RaiseReplicas(context.Context, string, int) error { return nil }
 
+func (idleCluster) RestartShard(context.Context, string, int, bool) (apitypes.Restart, error) {
+	return apitypes.Restart{Forfeits: []apitypes.Forfeit{}}, nil
+}
+
 func (idleCluster) AcknowledgeRollbacks(context.Context, string) (apitypes.Acknowledged, error) {
 	return apitypes.Acknowledged{}, nil
 }

@@ -64,6 +64,8 @@ var access = map[string]string{
 	"POST /v1/vault/rebuilds": "operator",
 	"PATCH /v1/vault":         "steward",
 
+	"POST /v1/shards/{shard}/restart": "operator",
+
 	"GET /v1/holds":        "steward auditor operator",
 	"GET /v1/openapi.json": everyone,
 

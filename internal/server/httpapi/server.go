@@ -85,6 +85,7 @@ func New(config Config) *Server {
 	s.addClusterRoutes()
 	s.addKeyRoutes()
 	s.addVaultRoutes()
+	s.addRestartRoute()
 	s.addOpenAPIRoute()
 	if s.Console != nil {
 		console := s.guard(route{roles: public}, func(c *call) error {

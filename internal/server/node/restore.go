@@ -15,6 +15,7 @@ import (
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
 	"ration/internal/kv"
+	"ration/internal/ledger/client"
 	"ration/internal/server/restore"
 	"ration/internal/shipping"
 	"ration/internal/vault"
@@ -236,7 +237,7 @@ func (r *restorer) newReplayer(store kv.Store) shipping.Machine {
 	if r.group == catalog.Group {
 		return catalog.NewReplayer(r.restores.Founding, store)
 	}
-	return r.machine(r.group, store).(shipping.Machine)
+	return client.NewReplayer(catalog.ShardOf(r.group), r.catalog.View().Shards, store)
 }
 
 // checkFenced names the groups that the vault has fenced.

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"ration/internal/server/node"
+)
+
+func newDrillCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drill --config DIR",
+		Short: "Check that the cluster could be restored from the vault, and change nothing",
+		Long: `Replays the catalog and every shard from the vault, in memory, and reads every block and
+answer there. It needs no running node, and fails if anything is missing or damaged.`,
+		Args: cobra.NoArgs,
+	}
+	dir := addNodeConfigFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		source, err := node.OpenRestoreSource(*dir)
+		if err != nil {
+			return err
+		}
+		drill, err := source.Drill(command.Context())
+		if err != nil {
+			return err
+		}
+		return printResult(command, drill, func(w io.Writer) {
+			printPlans(w, drill.Groups)
+			fmt.Fprintf(w, "The cluster can be restored, with %d blocks and %d answers. Nothing was changed.\n", drill.Blocks, drill.Answers)
+		})
+	}
+	return command
+}

@@ -1,0 +1,187 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ration/client"
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
+	"ration/internal/day"
+	"ration/internal/server/node"
+	"ration/internal/server/restore"
+)
+
+func init() { register(groupOperator, newRestoreCommand) }
+
+const defaultRestoreWait = 30 * time.Minute
+
+func addNodeConfigFlag(command *cobra.Command) *string {
+	defer command.MarkFlagRequired("config")
+	return command.Flags().String("config", "", "any node's configuration `folder`, which names the vault and has its key")
+}
+
+// restoreResult is what a restore prints under --json.
+type restoreResult struct {
+	Restored bool           `json:"restored"`
+	Groups   []restore.Plan `json:"groups"`
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore --config DIR (--all | --catalog | --shard N)",
+		Short: "Restore a shard, the catalog or the whole cluster from the vault",
+		Long: `Says what a restore would write off, and with --yes carries it out. The nodes must be
+running, and may have empty disks. Restore only what has lost most of its disks, or what
+"ration status" says the vault has fenced: what is written off never comes back.
+
+What is left of a restored group on the nodes is deleted. Never restore from a copy of a vault.`,
+		Args: cobra.NoArgs,
+	}
+	dir := addNodeConfigFlag(command)
+	all := command.Flags().Bool("all", false, "restore the catalog and every shard")
+	withCatalog := command.Flags().Bool("catalog", false, "restore the catalog")
+	shards := command.Flags().IntSlice("shard", nil, "restore these `shards`")
+	yes := command.Flags().Bool("yes", false, "carry the restore out")
+	wait := command.Flags().Duration("wait", defaultRestoreWait, "how long to wait for the nodes")
+	command.MarkFlagsOneRequired("all", "catalog", "shard")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		source, err := node.OpenRestoreSource(*dir)
+		if err != nil {
+			return err
+		}
+		groups := source.Groups()
+		for _, shard := range *shards {
+			if shard < 0 || shard >= len(groups)-1 {
+				return fmt.Errorf("the shards are 0 to %d", len(groups)-2)
+			}
+		}
+		groups = slices.DeleteFunc(groups, func(group replica.GroupID) bool {
+			chosen := *all || group == catalog.Group && *withCatalog || slices.Contains(*shards, catalog.ShardOf(group))
+			return !chosen
+		})
+		plans, err := planRestore(command, source, groups)
+		if err != nil {
+			return err
+		}
+		if !*yes {
+			return errors.Join(printResult(command, restoreResult{false, plans}, func(io.Writer) {}),
+				errors.New("nothing was changed: repeat this command with --yes to restore"))
+		}
+		if err := carryOutRestore(command.Context(), source, groups, *wait); err != nil {
+			return err
+		}
+		return printResult(command, restoreResult{true, plans}, func(w io.Writer) {
+			fmt.Fprintln(w, `Restored. "ration status --wait 1h" returns once every replica, block and answer has its copies again.`)
+		})
+	}
+	return command
+}
+
+// planRestore says on standard error what a restore would write off.
+func planRestore(command *cobra.Command, source restore.Source, groups []replica.GroupID) ([]restore.Plan, error) {
+	view, plans, err := source.Plan(command.Context(), groups)
+	if err != nil {
+		return nil, err
+	}
+	printPlans(command.ErrOrStderr(), plans)
+	if view.Vault.Backfilling {
+		fmt.Fprintln(command.ErrOrStderr(), "ration:", restore.ErrBackfilling)
+	}
+	return plans, nil
+}
+
+func carryOutRestore(ctx context.Context, source restore.Source, groups []replica.GroupID, wait time.Duration) error {
+	if err := source.Order(ctx, groups); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	return source.Await(ctx, groups)
+}
+
+// restoreLocal is "ration up --restore", once the nodes have started.
+func restoreLocal(command *cobra.Command, configDir string) error {
+	source, err := node.OpenRestoreSource(configDir)
+	if err != nil {
+		return err
+	}
+	if _, err := planRestore(command, source, source.Groups()); err != nil {
+		return err
+	}
+	return carryOutRestore(command.Context(), source, source.Groups(), defaultRestoreWait)
+}
+
+func printPlans(w io.Writer, plans []restore.Plan) {
+	for _, plan := range plans {
+		fmt.Fprintf(w, "The vault has %s as of %s.", plan.Group, plan.ShippedAt.Format(time.RFC3339))
+		if len(plan.WriteOffs) == 0 {
+			fmt.Fprintln(w, " Restoring it writes off no budget.")
+			continue
+		}
+		fmt.Fprint(w, " Restoring it writes off this budget, which it may have spent since:\n\n")
+		printTable(w, []string{"DATASET", "FROM", "TO", "DAYS", "LEAST OF A DAY", "MOST OF A DAY", "CAP", "DAYS WITH NONE LEFT"}, writeOffRows(plan.WriteOffs))
+		fmt.Fprintln(w)
+	}
+}
+
+// writeOffRows sums up each dataset's write-offs, which are in order of dataset and day.
+func writeOffRows(writeOffs []restore.WriteOff) (rows [][]string) {
+	for len(writeOffs) > 0 {
+		first := writeOffs[0]
+		var last day.Day
+		least, most, days, exhausted := first.WrittenOff, first.WrittenOff, 0, 0
+		for ; len(writeOffs) > 0 && writeOffs[0].Dataset == first.Dataset; writeOffs = writeOffs[1:] {
+			each := writeOffs[0]
+			last, least, most, days = each.Day, min(least, each.WrittenOff), max(most, each.WrittenOff), days+1
+			if each.Spent+each.WrittenOff >= each.Cap {
+				exhausted++
+			}
+		}
+		rows = append(rows, []string{
+			first.Dataset, first.Day.String(), last.String(), strconv.Itoa(days), least.String(), most.String(), first.Cap.String(), strconv.Itoa(exhausted),
+		})
+	}
+	return rows
+}
+
+func newRestartShardCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restart-shard N",
+		Short: "Without a vault, start a frozen shard again with its loaded days spent",
+		Long: `Starts a shard again that has lost most of its disks, so that later days and new datasets
+can be used. Nothing shows what it had spent, so each of its loaded days counts as spent to the
+cap, for good. Its jobs are forgotten, and what is left of it on the nodes is deleted.`,
+		Args: cobra.ExactArgs(1),
+	}
+	yes := command.Flags().Bool("yes", false, "carry the restart out")
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		shard, err := strconv.Atoi(args[0])
+		if err != nil {
+			return fmt.Errorf(`%q is not a shard's number; "ration status" lists them`, args[0])
+		}
+		restart, err := cluster.RestartShard(command.Context(), shard, !*yes)
+		if err != nil {
+			return err
+		}
+		err = printResult(command, restart, func(w io.Writer) {
+			for _, lost := range restart.Forfeits {
+				fmt.Fprintf(w, "A restart spends the whole cap of %d days of %s, between %s and %s.\n", lost.Days, lost.Dataset, lost.From, lost.To)
+			}
+			if restart.Restarted {
+				fmt.Fprintf(w, "Shard %d is restarted.\n", shard)
+			}
+		})
+		if err == nil && !restart.Restarted {
+			err = errors.New("nothing was changed: repeat this command with --yes to restart the shard")
+		}
+		return err
+	})
+}

@@ -1,0 +1,22 @@
+package httpapi
+
+import (
+	"net/http"
+	"strconv"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+)
+
+func (s *Server) addRestartRoute() {
+	handleJSON(s, route{
+		name: "restartShard", method: http.MethodPost, path: "/v1/shards/{shard}/restart", roles: catalog.Operator,
+		summary: "Start a frozen shard again without a vault, with its loaded days spent",
+	}, func(c *call, request apitypes.RestartRequest) (apitypes.Restart, error) {
+		shard, err := strconv.Atoi(c.request.PathValue("shard"))
+		if err != nil {
+			return apitypes.Restart{}, badRequest("bad_field", `a shard is named by its number, as "ration status" shows it`)
+		}
+		return s.Cluster.RestartShard(c.context(), c.user.Name, shard, request.DryRun)
+	})
+}

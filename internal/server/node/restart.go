@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
+	"ration/internal/day"
+	"ration/internal/kv"
+	"ration/internal/ledger/client"
+)
+
+// RestartShard gives a frozen shard a new epoch without a vault. The shard starts with no
+// jobs, and with each day that is loaded by then spent to its cap.
+func (n *node) RestartShard(ctx context.Context, actor string, shard int, dryRun bool) (apitypes.Restart, error) {
+	view := n.catalog.View()
+	err := n.checkRestart(ctx, view, shard)
+	if err == nil && !dryRun {
+		err = n.restartShard(ctx, actor, view, shard)
+	}
+	return apitypes.Restart{Restarted: !dryRun, Forfeits: forfeits(n.catalog.View(), shard)}, err
+}
+
+func forfeits(view *catalog.View, shard int) []apitypes.Forfeit {
+	forfeits := []apitypes.Forfeit{}
+	for _, dataset := range view.Datasets() {
+		var days []day.Day
+		for _, span := range dataset.Loaded() {
+			for each := span.From; each <= span.To; each++ {
+				if each.Run().Shard(view.Shards) == shard {
+					days = append(days, each)
+				}
+			}
+		}
+		if len(days) > 0 {
+			forfeits = append(forfeits, apitypes.Forfeit{Dataset: dataset.Schema.Name, From: days[0], To: days[len(days)-1], Days: len(days)})
+		}
+	}
+	return forfeits
+}
+
+func (n *node) restartShard(ctx context.Context, actor string, view *catalog.View, shard int) error {
+	group := catalog.ShardGroup(shard)
+	epoch, err := view.Epoch(shard).Next(rand.Uint64())
+	if err != nil {
+		return err
+	}
+	// The old group copies nothing from a catalog that has this change. So every day that it can charge is in the view that follows.
+	if _, err := n.catalog.RecordRestore(ctx, actor, shard, epoch, true); err != nil {
+		return err
+	}
+	return n.host.Found(replica.Restoration{Group: group, Epoch: epoch, Index: 1, Term: 1, Fill: func(store kv.Store, _ func()) error {
+		client.Forfeit(shard, n.catalog.View(), epoch, store)
+		return nil
+	}})
+}
+
+// checkRestart only keeps an operator from giving up budget for nothing. A restart is safe even if the old group lives.
+func (n *node) checkRestart(ctx context.Context, view *catalog.View, shard int) error {
+	group := catalog.ShardGroup(shard)
+	switch {
+	case shard < 0 || shard >= view.Shards:
+		return apitypes.Errorf(http.StatusNotFound, "unknown_shard", "the shards are 0 to %d", view.Shards-1)
+	case !view.Allows(catalog.Release040):
+		return apitypes.Errorf(http.StatusConflict, catalog.CodeUpgrading, "a restart needs release 0.4.0 on every node")
+	case n.host.Err() != nil:
+		return replicasStopped(n.host.Err())
+	case n.host.Lineage() == 0:
+		return apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeStale, "this node is still joining the cluster: use another")
+	case n.host.Leader(group) != 0 || !frozen(view, group, n.gather(ctx, view)):
+		return apitypes.Errorf(http.StatusConflict, "shard_not_frozen",
+			"shard %d is not known to have lost most of its disks: start the nodes that are down, with empty disks if theirs are lost", shard)
+	case view.Vault != nil:
+		if record, err := n.restores.Read(ctx, group); err != nil || record.GetHead() != nil {
+			return apitypes.Errorf(http.StatusConflict, catalog.CodeVaultExists, `the vault may have shard %d: use "ration restore", which keeps its jobs`, shard)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
+	"ration/internal/day"
+	"ration/internal/kv"
+	"ration/internal/ledger/client"
+	"ration/internal/privacy"
+	"ration/internal/shipping"
+)
+
+// A Plan says what restoring one group would bring back, and cost, if it were ordered now.
+type Plan struct {
+	Group     string     `json:"group"`
+	ShippedAt time.Time  `json:"shipped_at"`
+	WriteOffs []WriteOff `json:"write_offs"`
+}
+
+// A WriteOff is budget of one day that the old group may have spent without telling the vault.
+type WriteOff struct {
+	Dataset    string      `json:"dataset"`
+	Day        day.Day     `json:"day"`
+	Cap        privacy.Rho `json:"cap"`
+	Spent      privacy.Rho `json:"spent"`
+	WrittenOff privacy.Rho `json:"written_off"`
+}
+
+// Plan replays the groups in memory, and so checks their logs. It changes nothing.
+// It also returns the catalog that the vault has.
+func (s Source) Plan(ctx context.Context, groups []replica.GroupID) (view *catalog.View, plans []Plan, err error) {
+	catalogPlan, err := s.plan(ctx, catalog.Group, func(record shipping.Reading) ([]WriteOff, error) {
+		replayed, err := s.Catalog(ctx, record)
+		if err == nil {
+			view = replayed.View()
+		}
+		return nil, err
+	})
+	for i := 0; i < len(groups) && err == nil; i++ {
+		plan := catalogPlan
+		if groups[i] != catalog.Group {
+			plan, err = s.plan(ctx, groups[i], func(record shipping.Reading) ([]WriteOff, error) { return s.writeOffs(ctx, view, record) })
+		}
+		plans = append(plans, plan)
+	}
+	return view, plans, err
+}
+
+// plan starts again if a living leader has replaced the snapshot, and deleted files, during the replay.
+func (s Source) plan(ctx context.Context, group replica.GroupID, replay func(shipping.Reading) ([]WriteOff, error)) (Plan, error) {
+	record, err := s.Read(ctx, group)
+	for err == nil {
+		var writeOffs []WriteOff
+		if writeOffs, err = replay(record); err == nil {
+			return Plan{catalog.GroupName(group), time.UnixMilli(record.UnixMillis).UTC(), append([]WriteOff{}, writeOffs...)}, nil
+		}
+		if newer, _ := s.Read(ctx, group); newer.GetSnapshot().GetAt().GetIndex() > record.GetSnapshot().GetAt().GetIndex() {
+			record, err = newer, nil
+		}
+	}
+	return Plan{}, fmt.Errorf("%s cannot be restored: %w", catalog.GroupName(group), err)
+}
+
+func (s Source) writeOffs(ctx context.Context, view *catalog.View, record shipping.Reading) (writeOffs []WriteOff, err error) {
+	shard, err := replay(Files(ctx, s.Store), record, func(store kv.Store) client.Replayer {
+		return client.NewReplayer(catalog.ShardOf(replica.GroupID(record.Group)), view.Shards, store)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, lost := range shard.WriteOffs(record.Ceilings) {
+		name := fmt.Sprint("number ", lost.Dataset) // a living cluster may have created it since the catalog was read
+		if dataset := view.DatasetByID(lost.Dataset); dataset != nil {
+			name = dataset.Schema.Name
+		}
+		if lost.Lost > 0 {
+			writeOffs = append(writeOffs, WriteOff{name, lost.Day, lost.Cap, lost.Spent, lost.Lost})
+		}
+	}
+	return writeOffs, nil
+}

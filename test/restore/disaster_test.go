@@ -1,0 +1,159 @@
+package restore
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"ration/client"
+	"ration/internal/day"
+	"ration/internal/server/node"
+	"ration/internal/testing/clustertest"
+	"ration/internal/vault/vaulttest"
+)
+
+func TestNoDayPassesItsCapThoughEveryOldGroupComesBack(t *testing.T) {
+	t.Parallel()
+	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
+	cluster, w := start(t, clustertest.Options{Shards: 2, Vault: vaulttest.URL(proxy.Address, ""), Allowance: "0.1"})
+	leaver, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "leaver", Roles: []string{"analyst"}})
+	must(t, err)
+	proxy.Set(vaulttest.Conditions{LoseEvery: 17})
+
+	// crash kills every node, and keeps their machines as they were.
+	var oldMachines []string
+	crash := func() {
+		each(nodes, cluster.Kill)
+		oldMachines = append(oldMachines, t.TempDir())
+		must(t, os.CopyFS(oldMachines[len(oldMachines)-1], os.DirFS(cluster.Dir)))
+	}
+	stopLoad := w.load(cluster)
+	crash()
+	loseDisks(t, cluster, 1, 2)
+	cluster.Restart(3)
+	plan := refused(t, cluster, "--yes", "restore", "--config", cluster.ConfigDir(3), "--shard", "1")
+	if !strings.Contains(plan, late.Last.String()) || strings.Contains(plan, early.First.String()) {
+		t.Errorf("the plan does not name the days of shard 1:\n%s", plan)
+	}
+	restore(cluster, "--catalog")
+	restore(cluster, "--shard", "0")
+	w.awaitMore(10)
+	restore(cluster, "--shard", "1")
+	w.mustAnswer(cluster, loaded, largeCost)
+	cluster.AwaitHealthy()
+
+	newDay := day.Range{First: late.Last + 1, Last: late.Last + 1}
+	cluster.LoadMore("visits", visitsOn(newDay))
+	_, err = cluster.Admin.RevokeTokens(t.Context(), "leaver")
+	must(t, err)
+	crash()
+	each(nodes, cluster.Reinstall)
+	each(nodes, cluster.Restart)
+	restore(cluster, "--all")
+	w.awaitMore(40)
+	stopLoad()
+	cluster.AwaitHealthy()
+	w.checkOldIDs(cluster.Admin)
+	w.mustAnswer(cluster, newDay, smallCost)
+	if status := w.ask(t.Context(), cluster.Admin.WithToken(leaver.Token), loaded, smallCost); status != http.StatusUnauthorized {
+		t.Errorf("a revoked token got %d", status)
+	}
+	w.spendAll(cluster)
+
+	// The old machines run as two more clusters. Cut off from the vault, each spends its allowance.
+	for _, folder := range oldMachines {
+		proxy.Set(vaulttest.Conditions{Cut: true})
+		old := clustertest.Start(t, clustertest.Options{CopyOf: os.DirFS(folder)})
+		w.mustAnswer(old, loaded, largeCost)
+		for w.try(old, loaded, largeCost) {
+		}
+		proxy.Set(vaulttest.Conditions{})
+		awaitProblem(t, old.Admin, "shard 1 decides nothing, because a restore has replaced it")
+		if w.try(old, late, smallCost) {
+			t.Error("a fenced shard answered")
+		}
+		each(nodes, old.Kill)
+	}
+	w.checkCaps(cluster, 0.8)
+}
+
+func TestAMachineFromBeforeAWholeRestoreStops(t *testing.T) {
+	t.Parallel()
+	cluster, w := start(t, clustertest.Options{Vault: "file://" + t.TempDir(), Allowance: "none", TLS: true})
+	w.mustAnswer(cluster, loaded, largeCost)
+	each(nodes, cluster.Kill)
+	oldData, oldConfig := backUp(t, cluster.Node(3).Dir), backUp(t, cluster.ConfigDir(3))
+	loseDisks(t, cluster, nodes...) // the order itself says that their disks are new
+	restore(cluster, "--all")
+	cluster.AwaitHealthy()
+
+	cluster.Kill(3)
+	oldData()
+	oldConfig()
+	cluster.Reboot(3)
+	cluster.Restart(3)
+	if code := cluster.Wait(3); code != node.ExitRemoved {
+		t.Errorf("the old machine ended with %d", code)
+	}
+	w.checkOldIDs(cluster.Admin)
+	w.spendAll(cluster)
+	w.checkCaps(cluster, 0.99)
+}
+
+func TestAVaultAttachedLaterRestoresWhatCameBefore(t *testing.T) {
+	t.Parallel()
+	cluster, w := start(t, clustertest.Options{Shards: 2})
+	stopLoad := w.load(cluster)
+	folder := t.TempDir()
+	cluster.Run("vault", "attach", "file://"+folder, "--dir", cluster.Dir, "--allowance", "none")
+	cluster.AwaitHealthy()
+	w.awaitMore(10)
+	each(nodes, cluster.Kill)
+	stopLoad()
+
+	up := []string{"up", "--dir", cluster.Dir, "--vault", "file://" + folder, "--restore"}
+	refused(t, cluster, "emptied", up...)
+	each(nodes, func(id int) { must(t, os.RemoveAll(cluster.Node(id).Dir)) })
+	command := cluster.Command(up...)
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	must(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	cluster.AwaitHealthy()
+	w.checkOldIDs(cluster.Admin)
+	w.spendAll(cluster)
+	w.checkCaps(cluster, 0.95)
+}
+
+func TestADeadShardIsRestartedWithoutAVault(t *testing.T) {
+	t.Parallel()
+	cluster, w := start(t, clustertest.Options{Shards: 2, Replicas: 1})
+	refused(t, cluster, "not known to have lost", "cluster", "restart-shard", "1", "--yes")
+	keeper := int(cluster.AwaitHealthy().Shards[1].Leader)
+	stopLoad := w.load(cluster)
+	cluster.Kill(keeper)
+	stopLoad()
+	replicas := cluster.Node(keeper).Dir + "/replica"
+	must(t, os.RemoveAll(replicas))
+	cluster.Restart(keeper)
+	awaitProblem(t, cluster.Admin, "frozen")
+
+	refused(t, cluster, "2 days of visits", "cluster", "restart-shard", "1")
+	cluster.Run("cluster", "restart-shard", "1", "--yes")
+	await(t, func() error {
+		holds, err := cluster.Admin.Holds(t.Context())
+		if len(holds.Holds)+len(holds.Unreachable) > 0 {
+			return errors.New("holds are in doubt")
+		}
+		return err
+	})
+	if status := w.ask(t.Context(), cluster.Admin, late, smallCost); status != http.StatusUnprocessableEntity {
+		t.Errorf("a job on a forfeited day got %d", status)
+	}
+	newDay := day.Range{First: late.Last + 1, Last: late.Last + 1}
+	cluster.LoadMore("visits", visitsOn(newDay))
+	w.mustAnswer(cluster, newDay, largeCost)
+	w.mustAnswer(cluster, early, largeCost)
+	w.checkCaps(cluster, 0)
+}
