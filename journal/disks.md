@@ -44,7 +44,19 @@ For a loopback host, `ration init` already runs on the node's machine. It leaves
 | A copy of each key in time order | 40 more bytes for each job on every replica |
 | **Each replica's own index: sums by period, and which archive pages have each period** | Chosen. It needs no gate, and the nodes already kept the same sums for their repairs. |
 
-Only the last was built. Indexing old records takes 0.94 µs an answer in memory (`BenchmarkListingOldAnswers`), 2,048 at a step. A check of a cluster with millions of answers was not measured.
+Only the last was built. Indexing old records takes 0.94 µs an answer in memory (`BenchmarkListingOldAnswers`), 2,048 at a step.
+
+| Three nodes on a shared machine, upgraded one at a time from 0.3.0 after 419,000 jobs; one run | A status takes |
+|---|---|
+| Under 0.3.0 | 10 ms |
+| The first that was timed after the upgrade, and later ones | 74 ms, 10 ms |
+| At 7,000 jobs a second | 30 to 47 ms |
+| With all 372,000 answers gone: the first that was timed, and later ones | 0.69 s, 9 ms |
+
+Tens of millions of answers were not measured.
+
+**A wrong guess.** I took each job's key to be its own. In that run a fifth were shared: two small counts of one millisecond often draw the same noise, and a node keeps one copy.
+The list counted both, so no check could finish, and none of the small tests had shown it. The index now keeps 8 bytes for each key, to count it once.
 
 **Why a check is right.** One witness speaks for each stripe. If the witnesses' counts and 64-bit sums of a period add up to the ledger's, they have those very keys, but for a
 collision. Known damage is taken out of a witness's sums. Otherwise each key is read back from some node. A result is remembered only if the witnesses alone decided it, and only
@@ -66,6 +78,6 @@ intact records of any file that does not match its index.
 | Its tests | 859: `node/{mount,mark,answers}_test.go`, `catalog/custody_test.go`, `operations/{owner,late_disks,late_marks}_test.go`, `upgrade/late_disks_test.go` | 395: `operations/claim_test.go`, `upgrade/late_disks_test.go` |
 | Nine scripts of known issues, and `lost-disk.md` | 606 | 153 |
 | Together | 2,532 | 1,186 |
-| The list, which is new | | 809 of code in `tally`, `state/answers.go`, `client/answers.go`, `answerstore/check.go` and `node/answers.go`, and 404 of tests |
+| The list, which is new | | 843 of code in `tally`, `state/answers.go`, `client/answers.go`, `answerstore/check.go` and `node/answers.go`, and about 400 of tests |
 
 So the part about disks is about half of what it was, but with the list the whole is hardly smaller. Counting was shorter than checking, and wrong.
