@@ -334,6 +334,14 @@ class Totals:
                     steps[first] += amount
                     steps[last + 1] -= amount
 
+    def fold(self) -> None:
+        """Move what the counters come to into the base."""
+        sums = self.by_day()
+        self.steps.clear()
+        self.counters.clear()
+        for day, amount in sums.items():
+            self.add(range(day, day + 1), amount)
+
     def by_day(self) -> Counter[int]:
         steps = self.steps.copy()
         for column in self.counters.values():
@@ -422,6 +430,7 @@ class Terms(NamedTuple):
 # These travel through the tables as bytes, which is faster than a column for each field.
 TERMS = struct.Struct(">iiq")
 ATTEMPT = struct.Struct(">IQQ")  # home, term and sequence
+TERM_BITS = 40  # the rest of a term counts the restores of its home
 NO_PAYMENT = b"", b"", 0, b"", b""
 # In the column where a receipt has the number of its line, counted through all the files:
 PAYMENT, EARLIER_PAYMENT = 0, -1
@@ -459,7 +468,9 @@ class Shard:
     spent: Totals
     used: Totals  # held or spent
     at: Mark = field(default_factory=Mark)
-    blocks: dict[int, tuple[int, int]] = field(default_factory=dict)  # spent and held
+    blocks: dict[int, tuple[int, int]] = field(default_factory=dict)  # charged and held
+    kept: list[int] = field(default_factory=list)  # the length of the log at each restore
+    folded_at: int = 0
 
 
 class Ledger:
@@ -484,7 +495,7 @@ class Ledger:
         # Each shard's charge or hold for a job that spans shards, by attempt.
         self.parts = Table(width=11)
         # This and by_seal get every payment, and then every receipt.
-        self.by_job = Table(width=7)
+        self.by_job = Table(width=8)
         folds = self.folds = Folds()
         self.committed = Totals(folds)
         self.logged = Totals(folds)  # committed, without what only other evidence shows
@@ -497,6 +508,11 @@ class Ledger:
         # What those answers alone have spent, and their costs on the base that no other shard has charged.
         self.unseen_signed, self.unseen_uncharged = Totals(folds), Totals(folds)
         self.datasets: set[str] = set()
+        # A restore may forget charges and holds, and writes off at least what they cost.
+        self.restored_at: dict[tuple[int, int], int] = {}  # catalog versions, by shard and number
+        self.written_off: Counter[int] = Counter()
+        self.forgotten, self.forgotten_count = Totals(folds), 0
+        self.homeless = Totals(folds)  # what other shards show of attempts that their home forgot
 
     def fail(self, code: str, message: str) -> None:
         self.problem_counts[code] += 1
@@ -522,6 +538,8 @@ class Ledger:
                 elif kind == "shard" and self.unit and line["shard"] == len(self.shards) < self.shard_count:
                     head = Mark(int(line["charges"]), bytes.fromhex(line["chain"]))
                     self.open_shard(head, int(line["settled"]))
+                elif kind == "restore" and self.is_within_shard() and not self.shards[-1].at.length:
+                    self.shards[-1].kept.append(index(line["charges"]))
                 elif kind in ("charge", "hold") and self.is_within_shard():
                     self.part(self.shards[-1], line, kind == "charge")
                 elif kind == "block" and self.is_within_shard():
@@ -553,6 +571,45 @@ class Ledger:
 
     def unseen_shards(self, days: range) -> set[int]:
         return {self.shard_of(day) for day in self.unseen.intersection(days)} if self.unseen else set()
+
+    def may_be_forgotten(self, receipt: Receipt) -> bool:
+        """Tell whether a restore of its home may have come after a receipt's charge, and not kept it."""
+        home = self.shards[self.shard_of(receipt.days[-1])]
+        is_older = receipt.catalog_version < self.restored_at.get((home.number, len(home.kept)), math.inf)
+        place = receipt.charge[1].length if receipt.charge else math.inf
+        return is_older and any(kept < place for kept in home.kept)
+
+    def must_extend_earlier(self, shard: Shard) -> bool:
+        """Tell whether there is an earlier export, whose log no restore since has cut short."""
+        if not self.earlier:
+            return False
+        was = self.earlier.shards[shard.number]
+        return all(kept >= was.head.length for kept in shard.kept[len(was.kept) :])
+
+    def excuse_missing_parts(self, job: Terms, shown: set[int]) -> bool:
+        """Count the parts that restored shards lack against their write-offs, unless others lack some too."""
+        days, cost, sliced = job.spend
+        missing = [day for day in days if self.shard_of(day) not in shown and day not in self.unseen]
+        if not all(self.shards[self.shard_of(day)].kept for day in missing):
+            return False
+        for day in missing:
+            self.forgotten.add(range(day, day + 1), cost, sliced)
+        return True
+
+    def count_forgotten(self, signed: Terms) -> None:
+        self.forgotten.add(*signed.spend)
+        self.count(*signed.spend)
+        self.forgotten_count += 1
+
+    def check_write_offs(self) -> None:
+        """Require each day's write-off to pay for what was forgotten there, and never to fall."""
+        for day, unpaid in (self.forgotten.by_day() - self.homeless.by_day() - self.written_off).items():
+            if day not in self.unseen:
+                lacking = f"{to_date(day)} lacks {to_rho(unpaid)} of what the jobs cost that a restore forgot"
+                self.fail("missing_charge", lacking)
+        for day in self.earlier.written_off - self.written_off if self.earlier else ():
+            if day not in self.unseen:
+                self.fail("rolled_back", f"{to_date(day)} has less written off than in the earlier export")
 
     def begin(self, header: Json) -> None:
         self.key, self.dataset = bytes.fromhex(header["public_key"]), str(header["dataset"])
@@ -587,6 +644,8 @@ class Ledger:
                 raise ValueError("it adds a user a second time")
             self.users.append(change["user"])
             self.user_numbers[change["user"]] = len(self.users)
+        elif kind == "restore" and "shard" in change:
+            self.restored_at[change["shard"], change["restores"]] = change["version"]
         elif kind == "rotate_key":
             self.rotate(bytes.fromhex(change["public_key"]), base64.b64decode(change["endorsement"]))
         elif ours and kind == "create_dataset":
@@ -642,13 +701,19 @@ class Ledger:
             raise ValueError("its mark has the wrong length")
         sliced = read_slice(line["slice"], line["version"], cost) if line.get("slice") is not None else None
         on_base = charged and line.get("on_base") is True
+        if (
+            shard.at.length in shard.kept and shard.at.length != shard.folded_at
+        ):  # a restore starts new counters
+            shard.folded_at = shard.at.length
+            shard.spent.fold()
+            shard.used.fold()
         if charged:
             flagged = home + 2**31 if sliced else home, *attempt[1:]
             entry = struct.pack(">QIiiqIQQ", line["millis"], analyst, days[0], days[-1], cost, *flagged)
             for text in seal, job_id.encode():
                 entry += bytes([len(text)]) + text
             shard.at = shard.at.after(entry + sliced.chained(on_base) if sliced else entry)
-            if self.earlier:
+            if self.earlier and self.must_extend_earlier(shard):
                 self.check_extends(shard.at, self.earlier.shards[shard.number].head, f"shard {shard.number}")
 
         width = self.width_of(days)
@@ -698,14 +763,15 @@ class Ledger:
     def pay(
         self, terms: bytes, is_whole: bool, job: bytes, seal: bytes, place: int, chain: bytes, answer: bytes
     ) -> None:
-        self.by_job.add(job, PAYMENT, terms, seal, place, chain, is_whole)
+        self.by_job.add(job, PAYMENT, terms, seal, place, chain, is_whole, False)
         if self.by_seal:
-            self.by_seal.add(seal, self.payment_mark, terms, answer, is_whole)
+            self.by_seal.add(seal, self.payment_mark, terms, answer, is_whole, False)
 
-    def join_parts(self, parts: Iterator[Row]) -> None:
+    def join_parts(self, attempt: bytes, parts: Iterator[Row]) -> None:
         """Check the parts of one attempt against each other."""
         job, payment, last_shard = None, None, -1
         count, any_charged, any_settled = 0, False, False
+        shown: set[int] = set()
         for _, shard, analyst, terms, charged, settled, *at_home in parts:
             job = job or (analyst, terms)
             if job != (analyst, terms):
@@ -716,6 +782,7 @@ class Ledger:
             if at_home[0]:
                 payment = at_home
             last_shard, count = shard, count + 1
+            shown.add(shard)
             any_charged, any_settled = any_charged or charged, any_settled or settled
         if job is None:
             return
@@ -723,6 +790,11 @@ class Ledger:
         (days, cost, sliced), last = agreed.spend, agreed.last
         if last in self.unseen:
             self.unseen_shown.add(days, cost)
+        home, term, _ = ATTEMPT.unpack(attempt)
+        if payment is None and term >> TERM_BITS < len(self.shards[home].kept):
+            for day in days:  # it may be spent on some shards and refunded on others
+                self.homeless.add(range(day, day + 1), cost if self.shard_of(day) in shown else 0)
+            return
         if not any_charged:
             return
         self.commit(agreed)
@@ -732,7 +804,10 @@ class Ledger:
         if not is_whole:
             unseen = self.unseen_shards(days)
             home_is_unseen = self.shard_of(last) in unseen
-            is_whole = (payment is not None or home_is_unseen) and count >= self.width_of(days) - len(unseen)
+            is_whole = (payment is not None or home_is_unseen) and (
+                count >= self.width_of(days) - len(unseen)
+                or (any_settled and self.excuse_missing_parts(agreed, shown))
+            )
             self.unseen_home_count += home_is_unseen
         if payment:
             self.pay(job[1], is_whole, *payment)
@@ -754,7 +829,9 @@ class Ledger:
             self.fail("wrong_cap", f"{line['day']} does not have the dataset's cap")
         elif not held + spent <= unlocked <= cap:
             self.fail("over_cap", f"{line['day']} is over what it has unlocked, or over its cap")
-        shard.blocks[day] = spent, held
+        if shard.kept:
+            self.written_off[day] = to_units(line.get("written_off", "0"))
+        shard.blocks[day] = spent - self.written_off[day], held
 
     def end(self, line: Json, digest: bytes) -> None:
         statement = b"ration audit export " + digest.hex().encode()
@@ -766,8 +843,8 @@ class Ledger:
         for shard in self.shards:
             if shard.number not in self.absent:
                 self.check_shard(shard)
-        for _, parts in self.parts.groups():
-            self.join_parts(parts)
+        for attempt, parts in self.parts.groups():
+            self.join_parts(attempt, parts)
         self.ended = True
 
     def count_unseen(self, signed: Terms) -> None:
@@ -787,7 +864,7 @@ class Ledger:
         for day, uncounted in (self.unseen_uncharged.by_day() | beyond).items():
             if day in self.unseen:
                 self.count(range(day, day + 1), uncounted)
-        for day, missing in (released - self.unseen_shown.by_day()).items():
+        for day, missing in (released - self.unseen_shown.by_day() - self.written_off).items():
             if day not in self.unseen:
                 lacking = f"{to_date(day)} lacks {to_rho(missing)} of what the answers of absent shards cost"
                 self.fail("missing_charge", f"{lacking}. {OR_LATER}")
@@ -806,7 +883,7 @@ class Ledger:
         name = f"shard {shard.number}"
         if shard.at != shard.head or shard.settled > shard.head.length:
             self.fail("broken_chain", f"the charges listed for {name} are not those of its hash chain")
-        if self.earlier:
+        if self.earlier and self.must_extend_earlier(shard):
             self.check_extends(shard.at, self.earlier.shards[shard.number].head, name, at_end=True)
         spent = shard.spent.by_day()
         held = shard.used.by_day() - spent
@@ -840,6 +917,7 @@ class Receipt(NamedTuple):
     price: int  # of its noise
     alone: bool  # it came with no answer
     sliced: Sliced | None
+    catalog_version: int
 
 
 # The keys that signed last are tried first, as their tables are still cached.
@@ -915,7 +993,10 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
         part = None
         if signed["format"] == 4:
             part = read_slice(release["slice"], release["catalog_version"], cost)
-        return Receipt(analyst, job, days, cost, version, seal, shown, signature, charge, price, alone, part)
+        logged = int(release.get("catalog_version", 0))
+        return Receipt(
+            analyst, job, days, cost, version, seal, shown, signature, charge, price, alone, part, logged
+        )
     except UNUSABLE as error:
         return Problem("malformed", f"it is unusable: {error!r}")
 
@@ -991,7 +1072,8 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
     home, mark = receipt.charge or (ledger.shard_of(days[-1]), None)
     signed = ledger.terms_of(days, receipt.cost, receipt.sliced)
     analyst, terms = ledger.user_numbers.get(receipt.analyst), signed.pack()
-    seals.add(receipt.seal, number, terms, receipt.answer, mark is None)
+    forgettable = ledger.may_be_forgotten(receipt)
+    seals.add(receipt.seal, number, terms, receipt.answer, mark is None, forgettable)
     if receipt.price > receipt.cost:
         short = f"paid {to_rho(receipt.cost)} for noise that costs {to_rho(receipt.price)}"
         return Problem("underpriced", f"{name} {short}")
@@ -1001,13 +1083,18 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
         return Problem("underpriced", f"{name} {stale}")
     if not 0 <= home < ledger.shard_count:
         return Problem("missing_charge", f"{name} was charged by shard {home}, which is not in the export")
-    if mark and days[-1] not in ledger.unseen and mark.length > ledger.shards[home].at.length:
+    if (
+        mark
+        and not forgettable
+        and days[-1] not in ledger.unseen
+        and mark.length > ledger.shards[home].at.length
+    ):
         past = f"charge {mark.length} of shard {home}, past its end"
         return Problem("rolled_back", f"{name} is {past}. {OR_LATER}")
     if analyst:
         place, chain = mark or (None, None)
         job = job_key(analyst, receipt.job, home)
-        ledger.by_job.add(job, number, terms, receipt.seal, place, chain, receipt.signature)
+        ledger.by_job.add(job, number, terms, receipt.seal, place, chain, receipt.signature, forgettable)
     load = ledger.loads.get(receipt.data_version)
     if not analyst or not load or load[0] > days[-1] or load[-1] < days[0]:
         lacking = "by a user or on a load that is not in the catalog"
@@ -1036,21 +1123,23 @@ def count_lost(ledger: Ledger, counted: Terms | None, signed: Terms) -> Terms | 
 def check_seal(ledger: Ledger, rows: Iterator[Row], counts: Counter[str]) -> None:
     """Require that a seal has one answer, and that it was paid for if it is reused."""
     paid = first_answer = counted = earlier = None
+    is_logged = False
     is_marked = False  # or else counted as unmarked
-    for _, number, terms, answer, last in rows:
+    for _, number, terms, answer, last, forgettable in rows:
         if number == EARLIER_PAYMENT:
             earlier, first_answer = read_terms(terms), ledger.earlier and answer
             continue
         if number == PAYMENT:
-            counted, paid = read_terms(terms), terms if last else paid
+            counted, paid, is_logged = read_terms(terms), terms if last else paid, True
             if answer and first_answer and answer != first_answer:
                 ledger.fail("two_answers", f"a job at {counted} had another answer in the earlier export")
             first_answer, is_marked = first_answer or answer, bool(answer)
             continue
         signed = read_terms(terms)
-        if signed.last in ledger.unseen:
+        is_unseen = signed.last in ledger.unseen
+        if is_unseen or (forgettable and not is_logged):
             if counted != signed:
-                ledger.count_unseen(signed)
+                (ledger.count_unseen if is_unseen else ledger.count_forgotten)(signed)
             if first_answer and answer != first_answer:
                 ledger.fail("two_answers", f"one charge at {signed} has paid for two different answers")
             counted, first_answer = signed, first_answer or answer
@@ -1066,10 +1155,14 @@ def check_seal(ledger: Ledger, rows: Iterator[Row], counts: Counter[str]) -> Non
             problem = Problem("two_answers", "it is a second answer for one charge")
         if problem:
             fail_answer(ledger, number, problem)
-    if earlier and ledger.earlier and earlier.last not in ledger.unseen:
-        count_lost(ledger, counted, earlier)
-    elif earlier and ledger.earlier and counted != earlier:
+    if not earlier or not ledger.earlier or counted == earlier:
+        return
+    if earlier.last in ledger.unseen:
         ledger.count_unseen(earlier)
+    elif is_logged or ledger.must_extend_earlier(ledger.shards[ledger.shard_of(earlier.last)]):
+        count_lost(ledger, counted, earlier)
+    else:
+        ledger.count_forgotten(earlier)
 
 
 def check_charge(name: str, claimed: Payment, paid: Payment | None) -> Problem | None:
@@ -1086,7 +1179,7 @@ def check_charge(name: str, claimed: Payment, paid: Payment | None) -> Problem |
 def check_job(ledger: Ledger, name: str, rows: Iterator[Row], counts: Counter[str]) -> None:
     """Require that a job has at most one charge and one receipt, and that they agree."""
     paid = first_signature = None
-    for _, number, terms, seal, place, chain, last in rows:
+    for _, number, terms, seal, place, chain, last, forgettable in rows:
         if number == PAYMENT:
             if paid:
                 ledger.fail("double_charge", f"{name} is charged twice")
@@ -1097,6 +1190,9 @@ def check_job(ledger: Ledger, name: str, rows: Iterator[Row], counts: Counter[st
             if first_signature not in (None, signature):
                 fail_answer(ledger, number, Problem("two_answers", f"{name} was given two different answers"))
             first_signature = signature
+            continue
+        if forgettable and (is_reuse or not paid or paid.seal != seal):  # it may have been answered again
+            counts["reused" if is_reuse else "forgotten"] += 1
             continue
         problem = None if is_reuse else check_charge(name, Payment(terms, seal, place, chain, True), paid)
         if problem:
@@ -1133,7 +1229,7 @@ def read_export(path: str, earlier: Ledger | None, seals: Table | None, payment_
 
 
 def audit(options: argparse.Namespace) -> Json:
-    seals = Table(width=5)
+    seals = Table(width=6)
     earlier = read_export(options.earlier[0], None, seals, EARLIER_PAYMENT) if options.earlier else None
     if earlier and earlier.ended:
         check_jobs(earlier, Counter())
@@ -1149,13 +1245,14 @@ def audit(options: argparse.Namespace) -> Json:
         if options.key and options.key[0] not in ledger.keys.values():
             ledger.fail("wrong_key", f"the export is signed with the key {ledger.newest_key.hex()}")
         counts = Counter(charged=0, reused=0, repeated=0, other_datasets=0, not_answers=0)
-        counts.update(receipts_alone=0, unmarked=0, unseen=0)
+        counts.update(receipts_alone=0, unmarked=0, unseen=0, forgotten=0)
         for path in options.answers:
             read_answers(ledger, seals, path, counts)
         for _, rows in seals.groups():
             check_seal(ledger, rows, counts)
         shared = check_jobs(ledger, counts)
         ledger.check_unseen_homes()
+        ledger.check_write_offs()
         ledger.check_spend()
         report = summarise(ledger, options.patient_days)
         without = ledger.job_count - ledger.unseen_home_count - counts["charged"]
@@ -1185,6 +1282,11 @@ def list_not_seen(ledger: Ledger, jobs_without: int, is_pinned: bool) -> Iterato
 
 def summarise(ledger: Ledger, patient_days: list[int] | None) -> Json:
     cap, (spent, lost) = ledger.cap, ledger.spent_and_lost()
+    restores = sum(len(shard.kept) for shard in ledger.shards)
+    for shard in ledger.shards if restores else ():  # answers that nobody has shown may have spent it all
+        spent |= Counter(
+            {day: charged + ledger.written_off[day] for day, (charged, _) in shard.blocks.items()}
+        )
     for day in ledger.unseen:
         spent[day] = max(spent[day], cap.day_units)
     most, days = max(spent.values(), default=0), {day for shard in ledger.shards for day in shard.blocks}
@@ -1202,10 +1304,13 @@ def summarise(ledger: Ledger, patient_days: list[int] | None) -> Json:
         "jobs": ledger.job_count,
         "jobs_of_unseen_homes": ledger.unseen_home_count,
         "lost_jobs": ledger.lost_count,
+        "restores": restores,
+        "forgotten_jobs": ledger.forgotten_count,
         "patients": [cap.patient(most, k) for k in patient_days or usual_days],
         "blocks": [
             {"day": to_date(day), "spent": to_rho(spent[day]), **cap.guarantee(spent[day])}
             | ({"lost": to_rho(lost[day])} if lost[day] else {})
+            | ({"written_off": to_rho(ledger.written_off[day])} if ledger.written_off[day] else {})
             for day in sorted({*days, *spent})
         ],
     }
@@ -1239,6 +1344,8 @@ def describe(report: Json) -> Iterator[str]:
     yield f"Signed by: {[report['public_key'], *report['later_keys']][-1]}"
     counts = ", ".join(f"{n} {kind.replace('_', ' ')}" for kind, n in report.get("answers", {}).items())
     yield f"Answers: {counts or 'none given, so lost jobs would not show: use --answers'}"
+    if report["restores"]:
+        yield f"{report['restores']} restores wrote off {report['forgotten_jobs']} forgotten jobs"
     if report["jobs_of_unseen_homes"]:
         yield f"{report['jobs_of_unseen_homes']} jobs are charged only by other shards than their home"
     yield from (f"Not seen: {gap}" for gap in report["not_seen"])

@@ -209,6 +209,9 @@ func printAudit(w io.Writer, r *audit.Report, options audit.Options, everyBlock 
 	if a := r.Answers; a != nil && a.Unseen > 0 {
 		rows = append(rows, []string{"Not matched", count(a.Unseen, "answer") + " whose charges are on days that the export lacks"})
 	}
+	if r.Restores > 0 {
+		rows = append(rows, []string{"Restored", count(r.Restores, "restore") + " of a shard wrote budget off. It counts as spent, and pays for " + count(r.ForgottenJobs, "forgotten job")})
+	}
 	if r.JobsOfUnseenHomes > 0 {
 		rows = append(rows, []string{"Without a home", count(r.JobsOfUnseenHomes, "job") + " charged only by other shards than a home that is absent"})
 	}

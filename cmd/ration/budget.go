@@ -44,13 +44,13 @@ func printBudget(w io.Writer, balances client.Budget) {
 		return
 	}
 	var rows [][]string
-	var mine client.Rho
+	var mine, writtenOff client.Rho
 	for first, end := 0, 0; first < len(blocks); first = end {
 		block := blocks[first]
 		for next := block; end < len(blocks) && blocks[end] == next; next.Day++ {
 			end++
 		}
-		mine = max(mine, block.Mine)
+		mine, writtenOff = max(mine, block.Mine), max(writtenOff, block.WrittenOff)
 		rows = append(rows, []string{
 			client.Range{First: block.Day, Last: blocks[end-1].Day}.String(),
 			block.Available.String(), max(0, block.Unlocked-block.Held-block.Spent).String(),
@@ -60,6 +60,9 @@ func printBudget(w io.Writer, balances client.Budget) {
 	printTable(w, []string{"DAYS", "OPEN TO YOU", "FREE", "SPENT", "HELD", "LOCKED", "YOURS"}, rows)
 	fmt.Fprintf(w, "\nIn ρ, of a cap of %s on each day. An equal share is %s, and you have spent at most %s on any of these days.\n",
 		blocks[0].Cap, balances.EqualShare, mine)
+	if writtenOff > 0 {
+		fmt.Fprintf(w, "Up to %s of a day's spend was written off by a restore. That counts against every analyst's limit.\n", writtenOff)
+	}
 	fmt.Fprintln(w, `A job on these days runs now if it costs no more than is open to you on each. That includes what you may draw ahead on locked budget.`)
 }
 

@@ -15,13 +15,14 @@ type Budget struct {
 
 // Block is one day's balance. Held + Spent ≤ Unlocked ≤ Cap, unless a rollback let the cap be spent twice.
 type Block struct {
-	Day       day.Day     `json:"day"`
-	Cap       privacy.Rho `json:"cap"`
-	Unlocked  privacy.Rho `json:"unlocked" doc:"What is open to anyone, plus advances. Under contention it equals held plus spent, and jobs still run on advances: see available. It falls when an advance that was held is given back."`
-	Held      privacy.Rho `json:"held"`
-	Spent     privacy.Rho `json:"spent" doc:"It is above the cap only if a machine was rolled back, and charges that this lost have been put back."`
-	Mine      privacy.Rho `json:"mine" doc:"The caller's own spend."`
-	Available privacy.Rho `json:"available" doc:"The largest cost that this day would take from the caller now, in a job on the listed days. A job on fewer days may get more."`
+	Day        day.Day     `json:"day"`
+	Cap        privacy.Rho `json:"cap"`
+	Unlocked   privacy.Rho `json:"unlocked" doc:"What is open to anyone, plus advances. Under contention it equals held plus spent, and jobs still run on advances: see available. It falls when an advance that was held is given back."`
+	Held       privacy.Rho `json:"held"`
+	Spent      privacy.Rho `json:"spent" doc:"It is above the cap only if a machine was rolled back, and charges that this lost have been put back."`
+	WrittenOff privacy.Rho `json:"written_off,omitempty" doc:"The part of spent that restores added, since it may have been spent unrecorded. It counts against every analyst's limit."`
+	Mine       privacy.Rho `json:"mine" doc:"The caller's own spend."`
+	Available  privacy.Rho `json:"available" doc:"The largest cost that this day would take from the caller now, in a job on the listed days. A job on fewer days may get more."`
 }
 
 // Usage says who spent the budget of a range, heaviest first.

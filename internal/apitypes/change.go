@@ -18,7 +18,7 @@ type Change struct {
 	// Kind is found, add_user, add_token, replace_tokens, revoke_tokens,
 	// create_dataset,
 	// configure, load, append, unlock_early, arrange, raise_release,
-	// settle, report_loss, acknowledge_losses, rotate_key, renew_certificate, attach_vault, rebuild_vault, set_allowance or vault_filled.
+	// settle, report_loss, acknowledge_losses, rotate_key, renew_certificate, attach_vault, rebuild_vault, set_allowance, restore or vault_filled.
 	Kind string `json:"kind"`
 
 	User            string          `json:"user,omitempty"`
@@ -36,6 +36,9 @@ type Change struct {
 	Allowance       string          `json:"allowance,omitempty"` // of the vault
 	PublicKey       string          `json:"public_key,omitempty"`
 	Endorsement     []byte          `json:"endorsement,omitempty"`
+	// A restore of a shard names it, and says how many it has now had.
+	Shard    *int `json:"shard,omitempty"`
+	Restores int  `json:"restores,omitempty"`
 	// FoldsAll says that every day of every dataset starts new counters for slices.
 	FoldsAll bool `json:"folds_all,omitempty"`
 }

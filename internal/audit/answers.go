@@ -93,7 +93,7 @@ func (v *verifier) sealUseOf(line uint64, opened *receipt.Opened) sealUse {
 	release := opened.Release
 	return sealUse{
 		seal: shorten(opened.Seal[:]), line: line, terms: v.signedTerms(release),
-		reuse: opened.Charge == nil, answer: ledger.AnswerMark(release.Nonce, release.AnswerSHA256[:]),
+		reuse: opened.Charge == nil, answer: ledger.AnswerMark(release.Nonce, release.AnswerSHA256[:]), forgettable: v.mayBeForgotten(opened),
 	}
 }
 
@@ -102,7 +102,7 @@ func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
 	m := mention{
 		job:  jobAtHome{v.ids[opened.Analyst], opened.Job, uint32(ledger.Home(release.Days, v.shards))},
 		line: line, terms: v.signedTerms(release), seal: shorten(opened.Seal[:]),
-		reuse: place == nil, signature: shorten(opened.Signature),
+		reuse: place == nil, signature: shorten(opened.Signature), forgettable: v.mayBeForgotten(opened),
 	}
 	if place != nil {
 		m.job.home, m.position, m.chain = uint32(place.Shard), place.Charges, shorten(place.Chain)
@@ -120,11 +120,11 @@ func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
 
 // sealSoFar is what the earlier uses of one seal have said.
 type sealSoFar struct {
-	seal    shortHash
-	payment terms
-	counted terms // the most that is known to have been spent on it
-	paid    bool
-	answer  shortHash // zero until a charge or a receipt has named it
+	seal         shortHash
+	payment      terms
+	counted      terms     // the most that is known to have been spent on it
+	logged, paid bool      // by its home, and by all its shards
+	answer       shortHash // zero until a charge or a receipt has named it
 }
 
 func (s *sealSoFar) contradicts(use sealUse) bool {
@@ -142,7 +142,7 @@ func (v *verifier) checkSealUses() {
 		}
 		switch {
 		case use.line == fromLedger:
-			seen.counted, seen.answer = use.terms, cmp.Or(seen.answer, use.answer)
+			seen.counted, seen.answer, seen.logged = use.terms, cmp.Or(seen.answer, use.answer), true
 			if use.whole {
 				seen.payment, seen.paid = use.terms, true
 			}
@@ -151,10 +151,9 @@ func (v *verifier) checkSealUses() {
 			if seen.counted != use.terms {
 				v.countUnseen(use.terms)
 			}
-			if seen.contradicts(use) {
-				v.fail(CodeTwoAnswers, "one charge at %s has paid for two different answers", use.terms)
-			}
-			seen.counted, seen.answer = use.terms, cmp.Or(seen.answer, use.answer)
+			v.noteUnlogged(&seen, use)
+		case !seen.logged && (use.forgettable || use.line == fromEarlier && v.lostEarlierHead(ledger.Home(use.days, v.shards))):
+			v.countForgotten(&seen, use)
 		case use.line != fromEarlier:
 			v.countLost(&seen, use.terms)
 			v.checkUse(&seen, use)
@@ -165,6 +164,14 @@ func (v *verifier) checkSealUses() {
 			}
 		}
 	}
+}
+
+// noteUnlogged follows a use of a seal whose home's charge cannot be in the export.
+func (v *verifier) noteUnlogged(seen *sealSoFar, use sealUse) {
+	if seen.contradicts(use) {
+		v.fail(CodeTwoAnswers, "one charge at %s has paid for two different answers", use.terms)
+	}
+	seen.counted, seen.answer = use.terms, cmp.Or(seen.answer, use.answer)
 }
 
 // countLost adds to the days' spend whatever a signed release cost beyond what is counted for it.
@@ -210,6 +217,10 @@ func (v *verifier) checkReceipt(seen *jobSoFar, m mention) {
 			fail(CodeTwoAnswers, "was given two different answers")
 		}
 		seen.signature, seen.answered = m.signature, true
+	case m.forgettable && m.reuse:
+		counts.Reused++ // its home may have forgotten that, and answered the job again
+	case m.forgettable && paid.seal != m.seal:
+		counts.Forgotten++
 	case own && (!seen.charged || paid.position != m.position || paid.seal != m.seal):
 		fail(CodeMissingCharge, "should be charge %d of shard %d, but that is for something else", m.position, m.job.home)
 	case own && paid.cost == m.cost && paid.chain != m.chain:
@@ -285,7 +296,7 @@ func (v *verifier) judge(reader *canonical.Reader, text []byte) verdict {
 	case place == nil:
 	case place.Shard >= v.shards:
 		return fail(CodeMissingCharge, "was charged by shard %d, which is not in the export", place.Shard)
-	case place.Charges > v.heads[place.Shard].length && !v.unseen.days[opened.Release.Days.Last]:
+	case place.Charges > v.heads[place.Shard].length && !v.unseen.days[opened.Release.Days.Last] && !v.mayBeForgotten(opened):
 		return fail(CodeRolledBack, "is charge %d of shard %d, whose log ends at %d. %s",
 			place.Charges, place.Shard, v.heads[place.Shard].length, orLater)
 	}

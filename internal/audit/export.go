@@ -44,7 +44,7 @@ const (
 	FormatV2 = 2
 	// FormatV3 marks the charges whose answers are stored, and may divide its cap among a patient's days.
 	FormatV3 = 3
-	// FormatV4 has slices.
+	// FormatV4 has slices and restores.
 	FormatV4 = 4
 )
 
@@ -69,6 +69,8 @@ type Shard struct {
 	Log    iter.Seq2[ledger.Charge, error]
 	Holds  []ledger.Charge
 	Blocks []budget.Block
+	// Restores has the length of the log at each restore.
+	Restores []uint64
 	// Absent says that the shard has days of the dataset, and could not be read.
 	Absent bool
 }
@@ -100,6 +102,9 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 			continue
 		}
 		fmt.Fprintf(out, `{"type":"shard","shard":%d,"settled":%d,"charges":%d,"chain":"%x"}`+"\n", index, shard.Settled, shard.Charges, shard.Chain)
+		for _, charges := range shard.Restores {
+			fmt.Fprintf(out, `{"type":"restore","charges":%d}`+"\n", charges)
+		}
 		for charge, err := range shard.Log {
 			if err == nil {
 				_, err = out.Write(appendCharge(out.AvailableBuffer(), "charge", charge))
@@ -112,7 +117,11 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 			out.Write(appendCharge(out.AvailableBuffer(), "hold", hold))
 		}
 		for _, b := range shard.Blocks {
-			fmt.Fprintf(out, `{"type":"block","day":"%s","cap":"%s","unlocked":"%s","held":"%s","spent":"%s"}`+"\n", b.Day, b.Cap, b.Unlocked, b.Held, b.AllSpent())
+			fmt.Fprintf(out, `{"type":"block","day":"%s","cap":"%s","unlocked":"%s","held":"%s","spent":"%s"`, b.Day, b.Cap, b.Unlocked, b.Held, b.AllSpent())
+			if b.WrittenOff > 0 {
+				fmt.Fprintf(out, `,"written_off":"%s"`, b.WrittenOff)
+			}
+			fmt.Fprintln(out, "}")
 		}
 	}
 	if err := out.Flush(); err != nil {

@@ -54,21 +54,23 @@ type books struct {
 		id   uint32
 		name string
 	}
-	t        testing.TB
-	key      ed25519.PrivateKey
-	firstKey ed25519.PublicKey // nil until a rotation
-	dataset  string
-	limit    privacy.Cap
-	unit     schema.Unit
-	measures []privacy.Sensitivity
-	changes  []apitypes.Change
-	logs     [shardCount][]ledger.Charge
-	chains   [shardCount][sha256.Size]byte // as receipts quoted them
-	holds    [shardCount][]ledger.Charge
-	late     [shardCount]int // charges at the end of each log that came during the export
-	sequence uint64
-	request  string // that receipts show
-	answers  []string
+	t          testing.TB
+	key        ed25519.PrivateKey
+	firstKey   ed25519.PublicKey // nil until a rotation
+	dataset    string
+	limit      privacy.Cap
+	unit       schema.Unit
+	measures   []privacy.Sensitivity
+	changes    []apitypes.Change
+	logs       [shardCount][]ledger.Charge
+	chains     [shardCount][sha256.Size]byte // as receipts quoted them
+	holds      [shardCount][]ledger.Charge
+	late       [shardCount]int // charges at the end of each log that came during the export
+	sequence   uint64
+	kept       [shardCount][]uint64    // the length of each log at each restore
+	writtenOff [shardCount]privacy.Rho // on each of a shard's days
+	request    string                  // that receipts show
+	answers    []string
 }
 
 func newBooks(t testing.TB, limit privacy.Cap) *books {
@@ -157,7 +159,7 @@ func (b *books) charge(id string, release receipt.Release) *receipt.Charge {
 	}
 	if len(shards) > 1 {
 		b.sequence++
-		part.Term, part.Sequence = 1, b.sequence
+		part.Term, part.Sequence = ledger.TermAfter(len(b.kept[home]), 1), b.sequence
 	}
 	for _, shard := range shards {
 		charge := part
@@ -192,14 +194,20 @@ func (b *books) build() *Export {
 		for _, charge := range log {
 			chain = ledger.Chain(chain, charge.Append(nil))
 		}
-		shard := Shard{Settled: uint64(len(log) - b.late[index]), Charges: uint64(len(log)), Chain: chain[:], Holds: b.holds[index]}
+		shard := Shard{Settled: uint64(len(log) - b.late[index]), Charges: uint64(len(log)), Chain: chain[:], Holds: b.holds[index], Restores: b.kept[index]}
 		shard.Log = func(yield func(ledger.Charge, error) bool) {
 			for i := 0; i < len(log) && yield(log[i], nil); i++ {
 			}
 		}
 		for d := loaded.First; d <= loaded.Last; d++ {
 			if d.Run().Shard(shardCount) == index {
-				shard.Blocks = append(shard.Blocks, budget.Block{Day: d, Cap: b.dayCap(), Unlocked: b.dayCap(), Held: b.spend(d, log, shard.Holds) - b.spend(d, log), Spent: b.spend(d, log)})
+				block, start := budget.Block{Day: d, Cap: b.dayCap(), Unlocked: b.dayCap(), WrittenOff: b.writtenOff[index]}, uint64(0)
+				for _, end := range shard.Restores {
+					block.Spent, start = block.Spent+b.spend(d, log[start:end]), end
+				}
+				block.Spent += block.WrittenOff + b.spend(d, log[start:])
+				block.Held = b.spend(d, log[start:], shard.Holds) - b.spend(d, log[start:])
+				shard.Blocks = append(shard.Blocks, block)
 			}
 		}
 		export.Shards = append(export.Shards, shard)
@@ -322,15 +330,17 @@ func verifyBoth(t *testing.T, e evidence, codes ...string) *Report {
 		if second.Valid {
 			compareReports(t, report, second)
 		}
-		sameSpend := func(a, b Block) bool { return a.Day == b.Day && a.Spent == b.Spent && a.Lost == b.Lost }
-		if report.LostJobs != second.LostJobs || !slices.EqualFunc(report.Blocks, second.Blocks, sameSpend) {
+		sameSpend := func(a, b Block) bool {
+			return a.Day == b.Day && a.Spent == b.Spent && a.Lost == b.Lost && a.WrittenOff == b.WrittenOff
+		}
+		if report.LostJobs != second.LostJobs || report.ForgottenJobs != second.ForgottenJobs || !slices.EqualFunc(report.Blocks, second.Blocks, sameSpend) {
 			t.Errorf("the verifiers differ on the spend:\n%+v\n%+v", report, second)
 		}
 	})
 	return report
 }
 
-var rhoAsText = regexp.MustCompile(`"(spent|lost|rho|day_cap)": "([0-9.]+)"`)
+var rhoAsText = regexp.MustCompile(`"(spent|lost|written_off|rho|day_cap)": "([0-9.]+)"`)
 
 func compareReports(t *testing.T, first, second *Report) {
 	nearly := func(a, b float64) bool { return math.Abs(a-b) <= 1e-9*a }

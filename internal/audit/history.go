@@ -62,6 +62,8 @@ func (v *verifier) change(text []byte) error {
 		}
 		v.names = append(v.names, change.User)
 		v.ids[change.User] = uint32(len(v.names))
+	case change.Kind == "restore" && change.Shard != nil:
+		v.restores.recordedAt[restoreName{*change.Shard, change.Restores}] = change.Version
 	case change.Kind == apitypes.KindRotateKey:
 		return v.rotate(change)
 	case ours && change.Kind == "create_dataset":

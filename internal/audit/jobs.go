@@ -161,6 +161,10 @@ func (v *verifier) closeAttempt(a attempt) {
 	if v.unseen.days[a.first.days.Last] {
 		v.unseen.shown.add(a.first.days, a.first.cost)
 	}
+	if v.isHomeless(a) {
+		v.countHomeless(a)
+		return
+	}
 	if a.charged == 0 {
 		v.report.UndecidedJobs++
 		return
@@ -174,7 +178,7 @@ func (v *verifier) closeAttempt(a attempt) {
 	if !whole {
 		unseen := v.unseenShards(a.first.days)
 		homeIsUnseen := unseen[ledger.Home(a.first.days, v.shards)]
-		whole = (a.payment != nil || homeIsUnseen) && len(a.shards) >= shards-len(unseen)
+		whole = (a.payment != nil || homeIsUnseen) && (len(a.shards) >= shards-len(unseen) || a.settled && v.excuseMissingParts(a))
 		if homeIsUnseen {
 			v.report.JobsOfUnseenHomes++
 		}

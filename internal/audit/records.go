@@ -99,26 +99,27 @@ type mention struct {
 	job  jobAtHome
 	line uint64 // of the answers, or fromLedger
 	terms
-	seal      shortHash
-	position  uint64 // in the home's log
-	chain     shortHash
-	whole     bool      // a charge's other shards each have a charge or a hold
-	reuse     bool      // a receipt has no charge of its own
-	signature shortHash // of a receipt
-	answer    shortHash // as in a sealUse, for a charge
+	seal        shortHash
+	position    uint64 // in the home's log
+	chain       shortHash
+	whole       bool      // a charge's other shards each have a charge or a hold
+	reuse       bool      // a receipt has no charge of its own
+	signature   shortHash // of a receipt
+	answer      shortHash // as in a sealUse, for a charge
+	forgettable bool      // see mayBeForgotten
 }
 
 func (m mention) append(record fields) fields {
 	record = append(record.uint32(m.job.analyst).uint32(uint32(len(m.job.id))), m.job.id...)
 	record = m.terms.append(record.uint32(m.job.home).uint64(m.line))
-	return record.hash(m.seal).uint64(m.position).hash(m.chain).bool(m.whole).bool(m.reuse).hash(m.signature).hash(m.answer)
+	return record.hash(m.seal).uint64(m.position).hash(m.chain).bool(m.whole).bool(m.reuse).hash(m.signature).hash(m.answer).bool(m.forgettable)
 }
 
 func readMention(f fields) mention {
 	return mention{
 		job: jobAtHome{f.takeUint32(), string(f.take(int(f.takeUint32()))), f.takeUint32()}, line: f.takeUint64(),
 		terms: f.takeTerms(), seal: f.takeHash(), position: f.takeUint64(), chain: f.takeHash(),
-		whole: f.takeBool(), reuse: f.takeBool(), signature: f.takeHash(), answer: f.takeHash(),
+		whole: f.takeBool(), reuse: f.takeBool(), signature: f.takeHash(), answer: f.takeHash(), forgettable: f.takeBool(),
 	}
 }
 
@@ -127,17 +128,18 @@ type sealUse struct {
 	seal shortHash
 	line uint64
 	terms
-	whole  bool // as in a mention
-	reuse  bool
-	answer shortHash // its ledger.AnswerMark; zero for a charge that has none
+	whole       bool // as in a mention
+	reuse       bool
+	answer      shortHash // its ledger.AnswerMark; zero for a charge that has none
+	forgettable bool      // as in a mention
 }
 
 func (u sealUse) append(record fields) fields {
-	return u.terms.append(record.hash(u.seal).uint64(u.line)).bool(u.whole).bool(u.reuse).hash(u.answer)
+	return u.terms.append(record.hash(u.seal).uint64(u.line)).bool(u.whole).bool(u.reuse).hash(u.answer).bool(u.forgettable)
 }
 
 func readSealUse(f fields) sealUse {
-	return sealUse{f.takeHash(), f.takeUint64(), f.takeTerms(), f.takeBool(), f.takeBool(), f.takeHash()}
+	return sealUse{f.takeHash(), f.takeUint64(), f.takeTerms(), f.takeBool(), f.takeBool(), f.takeHash(), f.takeBool()}
 }
 
 // fields is a record that is being written, or the rest of one that is being read.

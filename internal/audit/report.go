@@ -70,6 +70,9 @@ type Report struct {
 	JobsOfUnseenHomes int `json:"jobs_of_unseen_homes,omitempty"`
 	// NotSeen lists what the audit had to take on trust. A strict one fails on any of it.
 	NotSeen []string `json:"not_seen,omitempty"`
+	// Restores counts those of all shards. ForgottenJobs are in the answers or the earlier export, and paid for by their write-offs.
+	Restores      int `json:"restores,omitempty"`
+	ForgottenJobs int `json:"forgotten_jobs,omitempty"`
 	// LostJobs are in the answers or the earlier export, and missing or cheaper in the ledger.
 	LostJobs int           `json:"lost_jobs"`
 	Answers  *AnswerCounts `json:"answers,omitempty"`
@@ -99,6 +102,8 @@ type AnswerCounts struct {
 	Unmarked int `json:"unmarked"`
 	// Unseen counts the genuine answers whose charges are on days that the export lacks.
 	Unseen int `json:"unseen"`
+	// Forgotten counts those whose charges a restore has replaced by a write-off.
+	Forgotten int `json:"forgotten"`
 	// JobsWithout counts the charged jobs whose answer was not shown.
 	JobsWithout int `json:"jobs_without"`
 }
@@ -123,6 +128,8 @@ type Block struct {
 	Spent privacy.Rho `json:"spent"`
 	// Lost is the part of Spent that the ledger lacks.
 	Lost privacy.Rho `json:"lost,omitempty"`
+	// WrittenOff is the part that restores added.
+	WrittenOff privacy.Rho `json:"written_off,omitempty"`
 	Guarantee
 }
 
@@ -159,13 +166,18 @@ func (v *verifier) conclude(patientDays []int) {
 		return Guarantee{epsilon, delta}
 	}
 	spent, lost := v.committed.byDay(), v.lost.byDay()
+	for d, stated := range v.restores.stated {
+		if r.Restores > 0 { // answers that nobody has shown may have spent all of it
+			spent[d] = max(spent[d], stated)
+		}
+	}
 	for d := range v.unseen.days {
 		spent[d] = max(spent[d], r.DayCap)
 	}
 	days, most := slices.AppendSeq(v.days, maps.Keys(spent)), privacy.Rho(0)
 	slices.Sort(days)
 	for _, d := range slices.Compact(days) {
-		r.Blocks, most = append(r.Blocks, Block{d, spent[d], lost[d], guarantee(spent[d], 1)}), max(most, spent[d])
+		r.Blocks, most = append(r.Blocks, Block{d, spent[d], lost[d], v.writtenOff[d], guarantee(spent[d], 1)}), max(most, spent[d])
 	}
 	if patientDays == nil {
 		patientDays = usualPatientDays(unit, v.loaded.Len())

@@ -18,6 +18,7 @@ type shardLog struct {
 	meter       meter // of the charges and then the holds, so held is what the holds would add to spent
 	blocks      map[day.Day]budget.Block
 	encoded     []byte
+	foldedAt    uint64 // the length of the log when a restore last cleared the meter
 }
 
 func (v *verifier) openShard(head mark, settled uint64) {
@@ -27,10 +28,11 @@ func (v *verifier) openShard(head mark, settled uint64) {
 
 func (v *verifier) charge(charge ledger.Charge) {
 	s := v.shard
+	v.passRestore()
 	s.encoded = charge.Append(s.encoded[:0])
 	s.at = mark{s.at.length + 1, ledger.Chain(s.at.chain, s.encoded)}
 	v.report.Charges++
-	if v.earlier != nil {
+	if v.earlier != nil && !v.lostEarlierHead(s.index) {
 		if was := v.earlier.heads[s.index]; was.length == s.at.length && was != s.at {
 			v.fail(CodeRolledBack, "the first %d charges of shard %d are not those of the earlier export", was.length, s.index)
 		}
@@ -47,12 +49,20 @@ func (v *verifier) charge(charge ledger.Charge) {
 	v.addCharge(charge)
 }
 
+// passRestore starts new counters if a restore came after the charges so far.
+func (v *verifier) passRestore() {
+	if s := v.shard; s.foldedAt != s.at.length && slices.Contains(v.kept[s.index], s.at.length) {
+		s.meter, s.foldedAt = meter{}, s.at.length
+	}
+}
+
 func (v *verifier) termsOf(c ledger.Charge) terms {
 	return v.folds.termsOf(c.Days, c.Cost, c.Sliced)
 }
 
 func (v *verifier) hold(hold ledger.Charge) {
 	v.report.Holds++
+	v.passRestore()
 	fault := v.faultOf(hold, false)
 	if fault == "" && v.shardsOf(hold.Days) == 1 {
 		fault = "is for a job within one shard"
@@ -95,6 +105,9 @@ func (v *verifier) block(block budget.Block) {
 		return
 	}
 	s.blocks[block.Day], v.days = block, append(v.days, block.Day)
+	if v.restores.stated[block.Day] = block.Spent; len(v.kept[s.index]) > 0 {
+		v.writtenOff[block.Day] = block.WrittenOff
+	}
 	switch limit := v.schema.DayCap(); {
 	case block.Cap != limit:
 		v.fail(CodeWrongCap, "%s has a cap of %s, and the dataset's is %s", block.Day, block.Cap, limit)
@@ -112,14 +125,14 @@ func (v *verifier) closeShard() {
 	if head := v.heads[s.index]; s.at != head || s.settled > head.length {
 		v.fail(CodeBrokenChain, "the %d charges listed for shard %d are not the %d that its hash chain covers", s.at.length, s.index, head.length)
 	}
-	if v.earlier != nil && s.at.length < v.earlier.heads[s.index].length {
+	if v.earlier != nil && s.at.length < v.earlier.heads[s.index].length && !v.lostEarlierHead(s.index) {
 		v.fail(CodeRolledBack, "shard %d has %d charges, and had %d in the earlier export", s.index, s.at.length, v.earlier.heads[s.index].length)
 	}
 	spent, held := s.spent.byDay(), s.held.byDay()
 	days := slices.Concat(slices.Collect(maps.Keys(spent)), slices.Collect(maps.Keys(held)), slices.Collect(maps.Keys(s.blocks)))
 	slices.Sort(days)
 	for _, d := range slices.Compact(days) {
-		if block := s.blocks[d]; d.Run().Shard(v.shards) == s.index && (block.Spent != spent[d] || block.Held != held[d]) {
+		if block := s.blocks[d]; d.Run().Shard(v.shards) == s.index && (block.Spent-v.writtenOff[d] != spent[d] || block.Held != held[d]) {
 			v.fail(CodeWrongTotal, "%s shows %s spent and %s held, but its charges come to %s and its holds to %s", d, block.Spent, block.Held, spent[d], held[d])
 		}
 	}

@@ -82,7 +82,7 @@ func (v *verifier) checkUnseenHomes() {
 	for _, d := range slices.Sorted(maps.Keys(released)) {
 		if v.unseen.days[d] {
 			v.committed.add(day.Range{First: d, Last: d}, max(0, releasedBase[d]-chargedBase[d], signed[d]-committed[d]))
-		} else if missing := released[d] - shown[d]; missing > 0 {
+		} else if missing := max(0, released[d]-shown[d]) - v.writtenOff[d]; missing > 0 {
 			v.fail(CodeMissingCharge, "%s lacks %s of what the answers of absent shards cost. %s", d, missing, orLater)
 			v.committed.add(day.Range{First: d, Last: d}, missing)
 			v.lost.add(day.Range{First: d, Last: d}, missing)

@@ -16,6 +16,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/budget"
+	"ration/internal/privacy"
 )
 
 // Options name the evidence from outside the export. All of it is optional, but
@@ -95,6 +96,7 @@ func (v *verifier) check(export io.Reader, options Options) error {
 	v.checkSealUses()
 	v.checkMentions()
 	v.checkUnseenHomes()
+	v.checkWriteOffs()
 	v.checkSpend()
 	v.listNotSeen(options)
 	v.conclude(options.PatientDays)
@@ -113,20 +115,24 @@ type marks struct {
 	dataset string
 	changes mark
 	heads   []mark // one for each shard read so far
+	// kept has, by shard, the length of its log at each restore.
+	kept       map[int][]uint64
+	writtenOff map[day.Day]privacy.Rho
 }
 
 type verifier struct {
 	marks
 	history
 	jobs
-	keys    receipt.Keys
-	report  *Report
-	earlier *marks
-	digest  hash.Hash // of the lines so far
-	shards  int
-	shard   *shardLog // the one being read
-	days    []day.Day // those with a block line
-	unseen  unseen
+	keys     receipt.Keys
+	report   *Report
+	earlier  *marks
+	digest   hash.Hash // of the lines so far
+	shards   int
+	shard    *shardLog // the one being read
+	days     []day.Day // those with a block line
+	unseen   unseen
+	restores restores
 	answerLines
 	// broken means that a line could not be read, and the rest was not tried.
 	broken, ended bool
@@ -135,7 +141,7 @@ type verifier struct {
 func newVerifier(limits sortLimits) *verifier {
 	return &verifier{
 		report: &Report{Problems: []Problem{}}, digest: sha256.New(), history: newHistory(), jobs: newJobs(limits),
-		unseen: newUnseen(),
+		unseen: newUnseen(), restores: newRestores(), marks: marks{kept: map[int][]uint64{}, writtenOff: map[day.Day]privacy.Rho{}},
 	}
 }
 
@@ -170,6 +176,11 @@ func parseLine(reader *canonical.Reader, text []byte) line {
 		l.other = &otherLine{shard: get("shard").Whole(16)}
 	case "block":
 		l.other = &otherLine{block: budget.Block{Day: get("day").Day(), Cap: get("cap").Rho(), Unlocked: get("unlocked").Rho(), Held: get("held").Rho(), Spent: get("spent").Rho()}}
+		if get("written_off").Present() {
+			l.other.block.WrittenOff = get("written_off").Rho()
+		}
+	case "restore":
+		l.other = &otherLine{head: mark{length: get("charges").Whole(64)}}
 	case "end":
 		l.other = &otherLine{hash: get("sha256").Hash(), signature: get("signature").Text()}
 	}
@@ -211,6 +222,9 @@ func (v *verifier) take(number int, text []byte, l *line) error {
 	case l.kind == "absent" && v.isNextShard(l.other.shard):
 		v.closeShard()
 		v.skipShard()
+	case l.kind == "restore" && v.shard != nil && v.shard.at.length == 0:
+		v.kept[v.shard.index] = append(v.kept[v.shard.index], l.other.head.length)
+		v.report.Restores++
 	case l.kind == "charge" && v.shard != nil:
 		v.charge(l.charge)
 	case l.kind == "hold" && v.shard != nil:

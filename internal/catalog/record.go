@@ -8,8 +8,10 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/replica"
 	"ration/internal/day"
 	"ration/internal/ledger/budget"
+	"ration/internal/shipping"
 )
 
 // Changes returns the records of this node's versions after the given one.
@@ -65,6 +67,9 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		r.Kind = "raise_release"
 	case *catalogpb.Entry_Restore:
 		r.Kind, r.Losses = "restore", []string{describeRestore(change.Restore)}
+		if group := replica.GroupID(change.Restore.Group); group != Group {
+			r.Shard, r.Restores = new(ShardOf(group)), shipping.Epoch(change.Restore.Epoch).Restores()
+		}
 	case *catalogpb.Entry_Settle:
 		r.Kind = "settle"
 	case *catalogpb.Entry_ReportLoss:

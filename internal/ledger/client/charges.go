@@ -23,6 +23,8 @@ type ShardState struct {
 	Blocks         []budget.Block
 	Holds          []ledger.Charge
 	CatalogVersion uint64
+	// Restores has the length of the charge log at each of the shard's restores.
+	Restores []uint64
 	// Err is set, and nothing else, if the shard did not answer.
 	Err error
 }
@@ -42,7 +44,7 @@ func (c *Client) States(ctx context.Context, dataset *catalog.Dataset) []ShardSt
 		}
 		states[i] = ShardState{
 			Settled: before[i].GetHead().GetCharges(), Head: Head{reply.Head.Charges, reply.Head.Chain},
-			Blocks: budget.Assemble(reply.Snapshot).Blocks(everyDay), CatalogVersion: reply.CatalogVersion,
+			Blocks: budget.Assemble(reply.Snapshot).Blocks(everyDay), CatalogVersion: reply.CatalogVersion, Restores: reply.Restores,
 		}
 		for _, hold := range reply.Holds {
 			states[i].Holds = append(states[i].Holds, hold.Charge())

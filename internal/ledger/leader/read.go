@@ -115,7 +115,7 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 		reply.Reusable = l.reusableBy(read.Reuse)
 	}
 	if read.ListHolds {
-		reply.CatalogVersion = l.CatalogVersion()
+		reply.CatalogVersion, reply.Restores = l.CatalogVersion(), l.ChargesAtRestores(d)
 		reply.Holds = slices.DeleteFunc(l.OpenHolds(), func(hold *pb.Hold) bool { return hold.Claim.Dataset != read.Dataset })
 	}
 }

@@ -58,8 +58,10 @@ func (s *Shard) Restore(epoch shipping.Epoch, ceilings []byte) {
 // Restores counts the restores that have led to this epoch.
 func (s *Shard) Restores() int { return s.epoch.Restores() }
 
-// Restores returns the length of the dataset's charge log at each restore since the shard first heard of it.
-func (d *Dataset) Restores() []uint64 { return d.restores }
+// ChargesAtRestores returns the length of a dataset's charge log at each restore. It is 0 for those before the log began.
+func (s *Shard) ChargesAtRestores(d *Dataset) []uint64 {
+	return append(make([]uint64, s.Restores()-len(d.restores)), d.restores...)
+}
 
 // NewAttempt names an attempt of this home's, with the epochs that it knows the claim's shards to be in.
 func (s *Shard) NewAttempt(claim *pb.Claim, term, sequence uint64) *pb.Attempt {

@@ -28,7 +28,8 @@ func (s *Service) Budget(ctx context.Context, user *catalog.User, dataset *catal
 	own, available := book.Spend(budget.Analyst(user.ID), days), book.Available(budget.Analyst(user.ID), days)
 	for i, block := range book.Blocks(days) {
 		balances.Blocks = append(balances.Blocks, apitypes.Block{
-			Day: block.Day, Cap: block.Cap, Unlocked: block.Unlocked, Held: block.Held, Spent: block.AllSpent(), Mine: own[i], Available: available[i],
+			Day: block.Day, Cap: block.Cap, Unlocked: block.Unlocked, Held: block.Held, Spent: block.AllSpent(), WrittenOff: block.WrittenOff,
+			Mine: own[i], Available: available[i],
 		})
 	}
 	return balances, nil

@@ -1877,8 +1877,10 @@ type Reply struct {
 	// To a round with listings: the indexes that may lack some of this shard's jobs.
 	Lacking []uint32 `protobuf:"varint,24,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	// See Read.reuse. It has only the stored answer's key, if there is one.
-	Reusable      *Release       `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
-	Answers       *ListedAnswers `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
+	Reusable *Release       `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
+	Answers  *ListedAnswers `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
+	// With list_holds: the length of the charge log at each restore.
+	Restores      []uint64 `protobuf:"varint,50,rep,packed,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2088,6 +2090,13 @@ func (x *Reply) GetAnswers() *ListedAnswers {
 	return nil
 }
 
+func (x *Reply) GetRestores() []uint64 {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
+}
+
 type ListedAnswers_Tally struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Period        uint64                 `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"`
@@ -2280,7 +2289,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06doomed\x18\x03 \x03(\x04R\x06doomed\x12\x14\n" +
-	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xd7\a\n" +
+	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xf3\a\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -2306,7 +2315,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\acreated\x18\x17 \x01(\bR\acreated\x12\x18\n" +
 	"\alacking\x18\x18 \x03(\rR\alacking\x122\n" +
 	"\breusable\x18\x1e \x01(\v2\x16.ration.ledger.ReleaseR\breusable\x126\n" +
-	"\aanswers\x18A \x01(\v2\x1c.ration.ledger.ListedAnswersR\aanswers*N\n" +
+	"\aanswers\x18A \x01(\v2\x1c.ration.ledger.ListedAnswersR\aanswers\x12\x1a\n" +
+	"\brestores\x182 \x03(\x04R\brestores*N\n" +
 	"\tFreshness\x12\x13\n" +
 	"\x0fFRESHNESS_LOOSE\x10\x00\x12\x15\n" +
 	"\x11FRESHNESS_CURRENT\x10\x01\x12\x15\n" +
