@@ -133,6 +133,7 @@ func (c *Cluster) configure(node int) error {
 		return err
 	}
 	settings["peers"], settings["url"], settings["data_dir"] = peers, c.URLs[node-1], filepath.Join("..", "..", "data", fmt.Sprint("node", node))
+	settings["disks"] = "temporary" // an emptied node then rejoins with no operator's order
 	delete(settings, "tls_certificate")
 	delete(settings, "tls_key")
 	if text, err = yaml.Marshal(settings); err != nil {
