@@ -33,7 +33,7 @@ An **outage** starts when the vault has been silent for a second. A day's **expo
 | What leaves in an outage? | All mail up to the first entry that passes a ceiling, as in the model: one charge from the second before the outage would then silence the shard, stated reasons included. | Each item has a form that releases nothing: a record without its seed, a refusal, or "unknown". |
 | How does a job wait uncharged? | A check in `apply`: followers do not know of an outage. | Advice. The leader's book, and the copies that passes and quotes read, give no room beyond the ceiling. Safety rests on the gate alone. |
 | How is exposure kept? | A list of unshipped claims grows for as long as an outage lasts. | Each day keeps what slices have saved it in two periods. The older is dropped once it is shipped. That overstates exposure by a few tenths of a second of jobs, and by refunded sliced holds. |
-| How are attempts of two epochs told apart? | An epoch in every key and charge would change three stored formats. | An attempt's term has its home's number of restores in its high bits. Calls and arrivals are numbered the same way. |
+| How are attempts of two epochs told apart? | An epoch in every key and charge would change three stored formats. The high bits of the term were a wrong guess, which the simulation caught as holds that never ended: real terms are times, and use 63 bits. | An attempt's sequence number has its home's number of restores in its high bits. Calls and arrivals are numbered the same way. |
 | What does a new allowance do to the logged ceiling? | The first model set it to 0, so attaching a vault, or changing the allowance in an outage, would stop every job until the next swap. | It falls only to what the new allowance wants. The model checks this rule. |
 
 Ceilings ride on every swap, so they are millionths of the cap, rounded down to a hundredth of the allowance, and stored as changes from day to day. A day that equals the one before costs nothing.

@@ -430,7 +430,7 @@ class Terms(NamedTuple):
 # These travel through the tables as bytes, which is faster than a column for each field.
 TERMS = struct.Struct(">iiq")
 ATTEMPT = struct.Struct(">IQQ")  # home, term and sequence
-TERM_BITS = 40  # the rest of a term counts the restores of its home
+SEQUENCE_BITS = 40  # the rest of a sequence number counts the restores of its home
 NO_PAYMENT = b"", b"", 0, b"", b""
 # In the column where a receipt has the number of its line, counted through all the files:
 PAYMENT, EARLIER_PAYMENT = 0, -1
@@ -790,8 +790,8 @@ class Ledger:
         (days, cost, sliced), last = agreed.spend, agreed.last
         if last in self.unseen:
             self.unseen_shown.add(days, cost)
-        home, term, _ = ATTEMPT.unpack(attempt)
-        if payment is None and term >> TERM_BITS < len(self.shards[home].kept):
+        home, _, sequence = ATTEMPT.unpack(attempt)
+        if payment is None and sequence >> SEQUENCE_BITS < len(self.shards[home].kept):
             for day in days:  # it may be spent on some shards and refunded on others
                 self.homeless.add(range(day, day + 1), cost if self.shard_of(day) in shown else 0)
             return

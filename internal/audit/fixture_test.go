@@ -159,7 +159,7 @@ func (b *books) charge(id string, release receipt.Release) *receipt.Charge {
 	}
 	if len(shards) > 1 {
 		b.sequence++
-		part.Term, part.Sequence = ledger.TermAfter(len(b.kept[home]), 1), b.sequence
+		part.Term, part.Sequence = 1, ledger.NumbersAfter(len(b.kept[home]))+b.sequence
 	}
 	for _, shard := range shards {
 		charge := part

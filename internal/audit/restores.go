@@ -50,7 +50,7 @@ func (v *verifier) lostEarlierHead(shard int) bool {
 // whether it was answered, so its holds become spend on some shards, and may have been refunded on others.
 func (v *verifier) isHomeless(a attempt) bool {
 	name := a.first.attempt
-	return a.payment == nil && ledger.RestoresBefore(name.term) < len(v.kept[int(name.home)])
+	return a.payment == nil && ledger.RestoresBefore(name.sequence) < len(v.kept[int(name.home)])
 }
 
 // countHomeless counts such an attempt only where it shows.

@@ -13,12 +13,12 @@ type WriteOff struct {
 	Cap, Spent, Lost privacy.Rho
 }
 
-// termBits leaves room above a Raft term for a count of restores, within the 53 bits that JSON keeps exact.
-const termBits = 40
+// Each epoch of a shard has 2^epochNumberBits numbers of its own.
+const epochNumberBits = 40
 
-// TermAfter returns a Raft term as attempts and charges name it, at a home that has been restored so often.
-// The groups before and after a restore may reach the same Raft term, and their attempts must differ.
-func TermAfter(restores int, raftTerm uint64) uint64 { return uint64(restores)<<termBits + raftTerm }
+// NumbersAfter returns where a shard that has been restored so often starts to number its attempts, calls and arrivals.
+// The groups before and after a restore may reach the same Raft term, and their numbers must differ.
+func NumbersAfter(restores int) uint64 { return uint64(restores) << epochNumberBits }
 
-// RestoresBefore is the inverse of TermAfter.
-func RestoresBefore(term uint64) int { return int(term >> termBits) }
+// RestoresBefore returns how often a home had been restored when it gave an attempt its sequence number.
+func RestoresBefore(sequence uint64) int { return int(sequence >> epochNumberBits) }

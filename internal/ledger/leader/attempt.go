@@ -148,7 +148,7 @@ func (l *leader) takeHolds(a *attempt) {
 	if a.obstacle == nil && !a.probe && !a.vetting {
 		l.sequence++
 		l.undecided[l.sequence] = a
-		a.reserve.Attempt = l.NewAttempt(claim, l.attemptTerm, l.sequence)
+		a.reserve.Attempt = l.NewAttempt(claim, l.leadTerm, l.sequence)
 	}
 	if a.reserve.Attempt != nil && a.ordered {
 		a.unasked = shards
@@ -370,7 +370,7 @@ func (l *leader) inquire(from caller, attempt *pb.Attempt) {
 	switch {
 	case l.IsNamedBy(attempt):
 		outcome = l.outcomeAtHome(attempt.ID())
-	case outcome == pb.Outcome_OUTCOME_UNKNOWN && ledger.RestoresBefore(attempt.Term) < l.Restores():
+	case outcome == pb.Outcome_OUTCOME_UNKNOWN && ledger.RestoresBefore(attempt.Sequence) < l.Restores():
 		outcome = pb.Outcome_OUTCOME_COMMITTED // the old epoch may have answered it, so its holds become spend
 	}
 	if outcome == pb.Outcome_OUTCOME_ABORTED {
@@ -388,9 +388,9 @@ func (l *leader) outcomeAtHome(id pb.AttemptID) pb.Outcome {
 	}
 	a := l.undecided[id.Sequence]
 	switch {
-	case id.Term > l.attemptTerm:
+	case id.Term > l.leadTerm:
 		return pb.Outcome_OUTCOME_UNKNOWN
-	case id.Term < l.attemptTerm || a == nil:
+	case id.Term < l.leadTerm || a == nil:
 	case l.isLost(a):
 		l.uncount(a)
 	default:

@@ -50,7 +50,7 @@ type note struct {
 func newHome(s *state.Shard) home {
 	return home{
 		attempts: map[pb.Key]*attempt{}, undecided: map[uint64]*attempt{}, notes: map[pb.Key]*note{}, expiries: allExpiries(s),
-		refusedAt: map[uint32]time.Time{}, checking: map[sourceCheck][]func(bool, bool){},
+		refusedAt: map[uint32]time.Time{}, checking: map[sourceCheck][]func(bool, bool){}, sequence: ledger.NumbersAfter(s.Restores()),
 	}
 }
 

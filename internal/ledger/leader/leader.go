@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"ration/internal/ledger"
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
@@ -27,7 +26,6 @@ type leader struct {
 	*state.Shard
 	index, shards int
 	leadTerm      uint64
-	attemptTerm   uint64 // leadTerm, as attempts name it
 	env           Env
 	now           time.Time
 	ledAt         time.Time // the first turn
@@ -64,12 +62,11 @@ type envelope struct {
 }
 
 func newLeader(s *state.Shard, term, applied uint64, env Env) *leader {
-	attemptTerm := ledger.TermAfter(s.Restores(), term)
 	return &leader{
-		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, attemptTerm: attemptTerm, env: env, finished: make(chan func(), maxPasses),
+		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, env: env, finished: make(chan func(), maxPasses),
 		listing: map[int]int{}, unlisting: map[int]int{}, spreading: newSpreading(s),
 		clock: time.Duration(s.ClockMillis()) * time.Millisecond, rounds: newRounds(s.Shards()), finisher: newFinisher(s, applied),
-		gate: gate{applied: applied, periodStart: applied}, mail: newMail(attemptTerm, s.Index(), s.Shards()), home: newHome(s), recovery: newRecovery(s),
+		gate: gate{applied: applied, periodStart: applied}, mail: newMail(s, term), home: newHome(s), recovery: newRecovery(s),
 		planner: planner{plans: map[uint32]*plan{}, granted: grantedJobs{lines: map[line][]*pb.Waiter{}}},
 	}
 }

@@ -3,7 +3,9 @@ package leader
 import (
 	"time"
 
+	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
 )
 
 const (
@@ -97,8 +99,11 @@ type call struct {
 
 const toNode = -1
 
-func newMail(term uint64, index, shards int) mail {
-	return mail{self: new(uint32(index)), toShards: make([]outbox, shards), links: make([]link, shards), letterOf: map[uint32]int{}, firstCall: term*callSpread + 1}
+func newMail(s *state.Shard, term uint64) mail {
+	return mail{
+		self: new(uint32(s.Index())), toShards: make([]outbox, s.Shards()), links: make([]link, s.Shards()), letterOf: map[uint32]int{},
+		firstCall: term*callSpread + ledger.NumbersAfter(s.Restores()) + 1,
+	}
 }
 
 func (l *leader) reachable(shard int) bool {

@@ -130,6 +130,9 @@ func (w *world) commit(entry *catalogpb.Entry) (version uint64) {
 	if len(w.views) > 0 {
 		previous = w.latest()
 	}
+	if w.vault != nil {
+		entry.Release = uint32(catalog.Release040)
+	}
 	view, err := previous.Apply(entry)
 	if err != nil {
 		failf("the catalog refuses %v: %v", entry, err)
@@ -149,7 +152,7 @@ func (n *node) learn(view *catalog.View) {
 		return
 	}
 	n.view = view
-	n.learnPlacement(n.placement) // a restart gives it to another group
+	n.learnPlacement(n.placement) // a restore gives it to another group
 	if n.process != nil {
 		n.process.client.ArrangeRelays(view)
 	}

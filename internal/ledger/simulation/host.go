@@ -12,10 +12,10 @@ import (
 // host is a process's client.Host.
 type host struct{ *process }
 
-func (h host) SendShard(shard int, bundle []byte)       { h.router.Send(catalog.ShardGroup(shard), bundle) }
+func (h host) SendShard(shard int, bundle []byte)       { h.router.Send(h.present(shard), bundle) }
 func (h host) SendNode(node core.NodeID, bundle []byte) { h.Send(node, transport.JobReply, bundle) }
-func (h host) Reachable(shard int) bool                 { return h.router.Reachable(catalog.ShardGroup(shard)) }
-func (h host) KnowsLeader(shard int) bool               { return h.router.Leader(catalog.ShardGroup(shard)) != 0 }
+func (h host) Reachable(shard int) bool                 { return h.router.Reachable(h.present(shard)) }
+func (h host) KnowsLeader(shard int) bool               { return h.router.Leader(h.present(shard)) != 0 }
 func (h host) Elapsed() time.Duration                   { return h.now - h.startedAt }
 func (h host) After(delay time.Duration, action func()) { h.later(delay, action) }
 func (h host) View() *catalog.View                      { return h.view }

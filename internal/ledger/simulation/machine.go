@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/cluster/replica/core"
 	"ration/internal/kv"
+	"ration/internal/shipping"
 )
 
 // machine is a ledger replica that shows the model all that it applies.
@@ -35,8 +36,11 @@ func (p *process) newMachine(group core.GroupID, store kv.Store) core.Machine {
 			p.count("recovery: snapshot installed")
 		}
 	}
-	m.Machine = p.client.Machine(group, store)
-	return m
+	m.Machine = p.client.Machine(group.Base(), store)
+	if p.vault == nil {
+		return m
+	}
+	return core.Ship(m, m.Machine.(shipping.Gated), store.(core.Store), group, shippingEnv{p, group}, p.vault.sizes)
 }
 
 func (m *machine) Apply(term, index uint64, data []byte) {

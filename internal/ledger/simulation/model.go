@@ -25,7 +25,8 @@ type model struct {
 	seeds         map[string]*draw
 	answerStore   map[string]bool
 
-	fork *fork // nil while there is one history
+	fork     *fork     // nil while there is one history
+	disaster *disaster // nil until then; fork is set too
 }
 
 type shardLog struct {
@@ -78,6 +79,10 @@ func (m *model) led(node core.NodeID, shard int, term uint64) {
 // entries before and after it.
 func (m *model) applied(node core.NodeID, shard int, term, index uint64, data []byte, before, after uint64) {
 	log := m.logs[shard]
+	if m.disaster != nil {
+		m.logf("node %d applies entry %d of term %d of shard %d: %v", node, index, term, shard, pb.DecodeEntry(data).Decoded())
+		return
+	}
 	if m.fork != nil && index > log.lastIndex {
 		batch := pb.DecodeEntry(data)
 		m.logf("node %d applies entry %d of term %d of shard %d: %v", node, index, term, shard, batch.Decoded())
@@ -117,7 +122,7 @@ func (w *world) readAll(freshness pb.Freshness) *pb.Request {
 
 func (m *model) observe(shard int, batch *pb.Batch) {
 	observer := m.logs[shard].observer
-	balance := observer.ask([]*pb.Request{m.readAll(pb.Freshness_FRESHNESS_LOOSE)})[0]
+	balance := observer.ask(m.readAll(pb.Freshness_FRESHNESS_LOOSE), m.vault != nil && m.vault.outages > 0)
 	if balance.Status == pb.Status_STATUS_OK {
 		m.noteBalance(shard, balance)
 	}

@@ -168,6 +168,10 @@ func (m *model) noteCharge(j *job, record *pb.Record) {
 	if m.dropped(j.claim, record.Release.DataVersion) {
 		failf("%v pins version %d, which has been dropped", j, record.Release.DataVersion)
 	}
+	m.addAnswer(j)
+}
+
+func (m *model) addAnswer(j *job) {
 	_, limit := m.limitsSince(m.boundSettings, j.claim.Analyst)
 	for i := range m.blocksOf(j.claim) {
 		b := &m.blocksOf(j.claim)[i]

@@ -88,7 +88,7 @@ var faults = []fault{
 
 // storm injects a random subset of the faults, at a random pace, while the
 // analysts work, and then heals everything.
-func (w *world) storm() {
+func (w *world) storm(faults []fault) {
 	duration := w.between(6*time.Second, 18*time.Second)
 	meanGap := pick(w, 300*time.Millisecond, 700*time.Millisecond, 1500*time.Millisecond)
 	enabled := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return w.chance(0.4) })
@@ -306,8 +306,8 @@ func (w *world) movePlacement(*node) {
 func (n *node) learnPlacement(placement core.Placement) {
 	n.placement = placement
 	if p := n.process; p != nil {
-		if p.router.SetPlacement(placement); p.replicas != nil {
-			p.replicas.SetPlacement(placement)
+		if p.router.SetPlacement(n.presentPlacement()); p.replicas != nil {
+			p.replicas.SetPlacement(n.presentPlacement())
 		}
 	}
 }

@@ -36,7 +36,7 @@ type node struct {
 	// The faults in force. Those that may overlap are counted.
 	fuse                                    int // writes and sends until it crashes; 0 is never
 	keptDown, pauses, failingDisk, slowDisk int
-	catalogCuts                             int
+	catalogCuts, vaultCuts                  int
 	clockOffset, syncDelay                  time.Duration
 }
 
@@ -80,7 +80,7 @@ func (n *node) start() {
 	p.client = client.New(n.id, host{p}, n.relays)
 	p.client.Serve(worker{p})
 	p.client.ArrangeRelays(n.view)
-	p.router = core.NewRouter(n.id, p, n.placement, n.nodeIDs, func(group core.GroupID) { p.client.LeaderChanged(shardOf(group)) })
+	p.router = core.NewRouter(n.id, p, n.presentPlacement(), n.nodeIDs, func(group core.GroupID) { p.client.LeaderChanged(shardOf(group)) })
 	p.step(func() {
 		if p.failure = p.openDisk(); p.failure == nil {
 			p.tick()
@@ -110,7 +110,7 @@ func (p *process) openDisk() (err error) {
 	}
 	p.replicas, err = core.NewNode(core.Config{
 		Self: p.id, Log: p.log, Stores: p.stores, Network: p, Runner: p, Router: p.router, Machine: p.newMachine,
-		FirstNodes: p.firstNodes, Founding: p.founding, MayFound: func() bool { return true }, Placement: p.placement,
+		FirstNodes: p.firstNodes, Founding: p.founding, MayFound: func() bool { return true }, Placement: p.presentPlacement(),
 		Random: p.drawID, Logger: logger, CheckpointBytes: int(p.segmentBytes / 2), ConfirmWait: confirmWait,
 	})
 	return err
@@ -269,9 +269,20 @@ func (p *process) Flush(done func()) {
 	})
 }
 
+// present returns a shard's Raft group in the epoch that the node knows of.
+func (n *node) present(shard int) core.GroupID { return groupOf(shard).In(n.view.Epoch(shard)) }
+
+func (n *node) presentPlacement() core.Placement {
+	placement := core.Placement{}
+	for group, nodes := range n.placement {
+		placement[n.present(shardOf(group))] = nodes
+	}
+	return placement
+}
+
 func (n *node) status(shard int) (core.Status, bool) {
 	for _, status := range n.statuses {
-		if status.Group == catalog.ShardGroup(shard) {
+		if status.Group == groupOf(shard).In(n.latest().Epoch(shard)) {
 			return status, true
 		}
 	}

@@ -24,15 +24,18 @@ func newObserver(shard, shards int) *observer {
 	return o
 }
 
-// ask returns the replies that need no log entry. It leads for one turn, and
+// ask returns a reply that needs no log entry. It leads for one turn, and
 // whatever it would have proposed or sent to other shards is dropped.
-func (o *observer) ask(requests []*pb.Request) []*pb.Reply {
+func (o *observer) ask(request *pb.Request, inOutage bool) *pb.Reply {
 	o.replies = nil
 	o.machine.Lead(math.MaxUint16)
-	o.machine.Receive(1, pb.Encode(&pb.Message{Requests: requests}))
+	if o.machine.Shipped(math.MaxUint64, nil); inOutage {
+		o.machine.Outage()
+	}
+	o.machine.Receive(1, pb.Encode(&pb.Message{Requests: []*pb.Request{request}}))
 	o.machine.Turn(time.Time{})
 	o.machine.Follow()
-	return o.replies
+	return o.replies[0]
 }
 
 func (o *observer) SendNode(_ uint32, message []byte) {

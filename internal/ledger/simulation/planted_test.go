@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -164,6 +165,24 @@ var plantedBugs = map[string][]patch{
 	}},
 }
 
+// plantedVaultBugs show only in runs with a vault.
+var plantedVaultBugs = map[string][]patch{
+	"a restore starts at the shipped spend": {{"ledger/budget/writeoff.go", "max(ceiling, r.used[i])", "max(0*ceiling, r.used[i])"}},
+	"a seed skips the ceiling":              {{"ledger/leader/gate.go", "(e.covered || l.isCovered(e.job.Claim))", "true"}},
+	"a lease skips the gate":                {{"ledger/leader/finisher.go", "l.seedMayLeave(e, shipped)", "true"}},
+	"a yes skips the ceiling":               {{"ledger/leader/vote.go", "if !shipped {", "if false {"}},
+	"a ceiling is logged before the vault has it": {{
+		"ledger/leader/gate.go", "	hasSavings :=", "l.vaultCeilings = l.Ceilings(l.vaultCeilings)\nhasSavings :=",
+	}},
+	"a ceiling falls in the vault alone":           {{"ledger/budget/ceilings.go", "first || wanted < r.ceilings[i]", "first"}},
+	"the default ceiling ignores what is unlocked": {{"ledger/budget/ceilings.go", "max(balance, r.unlocked[i])", "balance"}},
+	"a write-off counts against no limit":          {{"ledger/budget/writeoff.go", "r.writtenOff[i]+lost", "0"}},
+	"a restored home aborts an old attempt": {{
+		"ledger/leader/attempt.go", "outcome = pb.Outcome_OUTCOME_COMMITTED", "outcome = pb.Outcome_OUTCOME_ABORTED",
+	}},
+	"two epochs share their attempts' numbers": {{"ledger/restores.go", "uint64(restores) << epochNumberBits", "0"}},
+}
+
 // overlayFor writes the patched files, and returns the path of an overlay with them.
 func overlayFor(t *testing.T, patches []patch) string {
 	folder, replacements := t.TempDir(), map[string]string{}
@@ -200,7 +219,9 @@ var violationLine = regexp.MustCompile(`seed \d+: at .*`)
 func TestPlantedBugsAreCaught(t *testing.T) {
 	const runsAtOnce = 4 // each uses every core, except while it builds
 	running := make(chan struct{}, runsAtOnce)
-	for name, bug := range plantedBugs {
+	bugs := maps.Clone(plantedBugs)
+	maps.Copy(bugs, plantedVaultBugs)
+	for name, bug := range bugs {
 		t.Run(name, func(t *testing.T) {
 			overlay := overlayFor(t, bug)
 			if !*plant {
@@ -209,8 +230,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Parallel()
 			running <- struct{}{}
 			defer func() { <-running }()
+			run := "-run=^TestSeeds$"
+			if plantedVaultBugs[name] != nil {
+				run = "-run=^TestVaultSeeds$"
+			}
 			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
-				"-run=^TestSeeds$", ".", "-seeds=20000"}
+				run, ".", "-seeds=20000", "-vault-seeds=2000"}
 			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 			found := violationLine.Find(output)
 			if found == nil {

@@ -84,7 +84,7 @@ func (w *world) owedHold(began time.Duration, healthy []bool) (owed string) {
 // owedJob is promise 5.
 func (w *world) owedJob(fittingSince map[*job]time.Duration, healthy []bool) (owed string) {
 	for _, j := range w.jobs {
-		if j.final.GetRelease() != nil && !j.stored && !j.abandoned && healthy[j.home] && !w.model.mayRest(j) {
+		if healthy[j.home] && w.model.isOwedAnswer(j) {
 			owed = "the stored answer of the charged " + j.String()
 		}
 		stopped := func(shard int) bool { return !healthy[shard] }
@@ -103,6 +103,10 @@ func (w *world) owedJob(fittingSince map[*job]time.Duration, healthy []bool) (ow
 		}
 	}
 	return owed
+}
+
+func (m *model) isOwedAnswer(j *job) bool {
+	return j.final.GetRelease() != nil && !j.stored && !j.abandoned && !m.mayRest(j)
 }
 
 // fits reports whether a claim is within the unlocked budget and its analyst's newest limit.

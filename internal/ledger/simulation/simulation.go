@@ -3,7 +3,7 @@
 // from a seed. The network, the files, Pebble, the catalog's group and the scans are stand-ins.
 //
 // A run has a storm of faults. It may then have maintenance, an outage in which one shard
-// has no majority, and a rollback that loses charges or a shard's restart. A model checks safety at every committed
+// has no majority, and a rollback that loses charges. RunWithVault has restores. A model checks safety at every committed
 // entry and every reply. After each phase the cluster must keep its promises of progress.
 package simulation
 
@@ -36,7 +36,9 @@ type Report struct {
 }
 
 // Run plays one seed. If trace is not nil it is told what happens.
-func Run(seed uint64, trace io.Writer) (report Report) {
+func Run(seed uint64, trace io.Writer) Report { return play(seed, trace, (*world).withoutVault) }
+
+func play(seed uint64, trace io.Writer, phases func(*world)) (report Report) {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, report: &report}
 	report.Counts = map[string]int{}
 	defer func() {
@@ -50,11 +52,16 @@ func Run(seed uint64, trace io.Writer) (report Report) {
 			report.Violation = fmt.Sprintf("at %v: panic: %v\n%s", w.now, cause, debug.Stack())
 		}
 	}()
+	phases(w)
+	return report
+}
+
+func (w *world) withoutVault() {
 	w.found()
-	w.storm()
+	w.storm(faults)
 	if w.reckless {
 		w.run(5 * time.Second)
-		return report
+		return
 	}
 	w.demandProgress()
 	if w.chance(0.3) {
@@ -67,7 +74,6 @@ func Run(seed uint64, trace io.Writer) (report Report) {
 	if w.chance(0.15) {
 		w.forkHistory()
 	}
-	return report
 }
 
 func (w *world) endTasks() {
@@ -99,6 +105,7 @@ type world struct {
 	nemesis
 	workload
 	model *model
+	vault *vault // nil in a run without one
 }
 
 // shape is what stays the same through a run.
@@ -115,7 +122,7 @@ type shape struct {
 
 // groupOf is a shard's first group, under which the world keeps its placement.
 func groupOf(shard int) core.GroupID { return catalog.ShardGroup(shard) }
-func shardOf(group core.GroupID) int { return catalog.ShardOf(group) }
+func shardOf(group core.GroupID) int { return catalog.ShardOf(group.Base()) }
 
 // found draws a cluster and starts it. A node may crash meanwhile.
 func (w *world) found() {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"flag"
+	"io"
 	"maps"
 	"os"
 	"reflect"
@@ -16,10 +17,11 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first", 1, "the first seed")
-	seedCount = flag.Uint64("seeds", 300, "how many seeds to run")
-	failures  = flag.Int("failures", 1, "how many seeds may fail before the run stops")
-	traced    = flag.Bool("trace", false, "print what happens; for one seed")
+	firstSeed      = flag.Uint64("first", 1, "the first seed")
+	seedCount      = flag.Uint64("seeds", 300, "how many seeds to run")
+	vaultSeedCount = flag.Uint64("vault-seeds", 40, "how many seeds to run with a vault")
+	failures       = flag.Int("failures", 1, "how many seeds may fail before the run stops")
+	traced         = flag.Bool("trace", false, "print what happens; for one seed")
 )
 
 // total sums the reports of many seeds.
@@ -47,20 +49,24 @@ func (t *total) add(report Report) (failed int) {
 	return t.failed
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, Run, *seedCount) }
+
+func TestVaultSeeds(t *testing.T) { runSeeds(t, RunWithVault, *vaultSeedCount) }
+
+func runSeeds(t *testing.T, run func(uint64, io.Writer) Report, count uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	sum := &total{Report: Report{Counts: map[string]int{}}}
 	var started atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := started.Add(1); n <= *seedCount; n = started.Add(1) {
+			for n := started.Add(1); n <= count; n = started.Add(1) {
 				seed := *firstSeed + n - 1
 				var report Report
 				if *traced {
-					report = Run(seed, os.Stdout)
+					report = run(seed, os.Stdout)
 				} else {
-					report = Run(seed, nil)
+					report = run(seed, nil)
 				}
 				if report.Violation != "" {
 					t.Errorf("seed %d: %s", seed, report.Violation)
@@ -82,9 +88,13 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(10) {
+		run := Run
+		if seed >= 8 {
+			run = RunWithVault
+		}
 		var first, second strings.Builder
-		a, b := Run(seed, &first), Run(seed, &second)
+		a, b := run(seed, &first), run(seed, &second)
 		if !reflect.DeepEqual(a, b) || first.String() != second.String() {
 			t.Errorf("seed %d gave %+v and then %+v", seed, a, b)
 		}

@@ -52,7 +52,7 @@ func (s *Shard) Restore(epoch shipping.Epoch, ceilings []byte) {
 	}
 	clear(s.holds)
 	// The other shards may have had later arrivals from the old group, and pass over any with a lower number.
-	s.arrivals.unlocked[s.index] = ledger.TermAfter(epoch.Restores(), 0)
+	s.arrivals.unlocked[s.index] = ledger.NumbersAfter(epoch.Restores())
 }
 
 // Restores counts the restores that have led to this epoch.

@@ -49,7 +49,7 @@ type Shard struct {
 	epochs    []uint64 // as in the last Configure
 
 	// Of the entry being applied.
-	term        uint64 // as attempts name it
+	term        uint64
 	nowMillis   int64
 	clockMillis int64
 	decoded     decoded
@@ -182,7 +182,7 @@ func (s *Shard) Checkpoint() {
 // Apply runs a committed batch and reports each command's result, in order.
 func (s *Shard) Apply(term uint64, batch *pb.Batch, report func(command int, r Result)) {
 	requireFormat(batch.Format)
-	s.term, s.nowMillis, s.clockMillis = ledger.TermAfter(s.Restores(), term), batch.NowMillis, batch.ClockMillis
+	s.term, s.nowMillis, s.clockMillis = term, batch.NowMillis, batch.ClockMillis
 	for i, command := range batch.Commands {
 		if s.format < FormatV3 && batch.Format >= FormatV3 {
 			s.noteOldIDs()

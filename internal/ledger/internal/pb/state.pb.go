@@ -248,8 +248,8 @@ func (x *Claim) GetVersion() uint64 {
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Home  uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
-	// See ledger.TermAfter.
-	Term     uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// See ledger.NumbersAfter.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The epochs of those of its shards that have been restored. It names the first epoch of the others.
 	RestoredShards []uint32 `protobuf:"varint,4,rep,packed,name=restored_shards,json=restoredShards,proto3" json:"restored_shards,omitempty"`

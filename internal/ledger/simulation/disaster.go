@@ -1,0 +1,177 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/kv"
+	"ration/internal/ledger/client"
+	"ration/internal/shipping"
+)
+
+// A disaster is the last phase of a run with a vault. Shards are restored while their old groups are
+// dead, rolled back or still at work. No log is the truth then, so the model counts each seed that reaches a node.
+type disaster struct {
+	released map[string]bool // by nonce
+	nonces   map[*job]string
+	// outages says that the vault may be out of reach, so that a job may be forgotten and paid for again.
+	outages bool
+}
+
+func (w *world) disaster() {
+	w.commandChance = 0
+	w.setAllowance(w.drawAllowance())
+	w.setLimit(pick(w, w.users...), blockCap/4)
+	w.loadNewDays()
+	w.run(3 * time.Second)
+	w.demandProgress()
+
+	d := &disaster{released: map[string]bool{}, nonces: map[*job]string{}, outages: w.chance(0.7)}
+	for _, j := range w.jobs {
+		if nonce := string(j.final.GetRelease().GetNonce()); nonce != "" {
+			d.released[nonce], d.nonces[j] = true, nonce
+		}
+	}
+	w.model.fork, w.model.disaster = newFork(), d
+	w.meanCost = pick[int64](w, w.meanCost, blockCap/100, blockCap/300)
+	for range 1 + w.random.IntN(2) {
+		w.strikeAndRestore(d)
+	}
+	w.heal()
+	w.await("the end of the disaster", 2*time.Minute, w.whole)
+	for _, j := range w.jobs {
+		if d.nonces[j] != "" && len(j.id.jobs) == 1 {
+			w.submit(j)
+		}
+	}
+	w.awaitBalances("spend that covers every released answer", func(day int, used int64) bool { return used >= w.model.blocks[day].answered })
+}
+
+func (w *world) strikeAndRestore(d *disaster) {
+	for _, n := range w.nodes {
+		w.takeBackup(n)
+	}
+	w.work(20 * time.Second)
+	w.run(w.between(0, 2*time.Second))
+	shards := w.random.Perm(w.shards)
+	var victims []*node // most of one shard's nodes
+	for _, i := range w.random.Perm(w.replicas)[:w.replicas/2+1] {
+		victims = append(victims, w.node(w.placement[groupOf(shards[0])][i]))
+	}
+	if d.outages {
+		w.weather = weather{loss: pick(w, 0, 0.05), longDelay: pick(w, 0, 0.03)}
+		w.undoAfter(15*time.Second, func() { w.weather = weather{} })
+		w.forAWhile(&w.vault.flaky)
+		w.vault.outages++
+		w.run(w.between(0, 5*time.Second))
+		w.vault.outages--
+	}
+	switch kind := w.random.IntN(4); {
+	case kind == 0:
+		w.count("disaster: most of a shard's disks lost")
+		for _, n := range victims {
+			w.takeDown(n, true)
+			w.harm(n, "empty disk")
+			n.disk = newDisk()
+		}
+	case kind == 1 && (!d.outages || w.latest().Vault.Allowance == noAllowance):
+		w.count("disaster: every machine rolled back")
+		for _, n := range w.nodes {
+			w.restore(n, n.backups[len(n.backups)-1])
+		}
+		w.run(w.between(0, 6*time.Second))
+	default:
+		w.count("disaster: an old majority lives on")
+		shards = shards[:1+w.random.IntN(w.shards)]
+		w.keepIgnorant(victims, d.outages)
+	}
+	for _, shard := range shards {
+		for !w.restoreShard(shard, victims) {
+			w.run(checkInterval)
+		}
+	}
+	w.work(6 * time.Second)
+	w.run(8 * time.Second)
+	w.heal()
+	w.await("the restore", 2*time.Minute, w.whole)
+}
+
+// keepIgnorant keeps the news of a restore from some nodes until the next healing. They may still reach all others.
+func (w *world) keepIgnorant(nodes []*node, withoutVault bool) {
+	for _, n := range nodes {
+		n.catalogCuts++
+		w.undoAfter(time.Hour, func() {
+			n.catalogCuts--
+			n.learn(w.latest())
+		})
+		if withoutVault {
+			n.vaultCuts++
+			w.undoAfter(time.Hour, func() { n.vaultCuts-- })
+		}
+	}
+}
+
+// restoreShard does what an operator's command and then one node do. It reports whether the new group has started.
+func (w *world) restoreShard(shard int, avoided []*node) bool {
+	p := pick(w, w.nodes...).process
+	if p == nil || p.replicas == nil || p.log.Lineage() == 0 || slices.Contains(avoided, p.node) {
+		return false
+	}
+	group := groupOf(shard)
+	read := func() shipping.Reading { return must(shipping.Read(w.vault, shipping.Group(group))) }
+	for range pick(w, 1, 1, 1, 2) { // an order that nobody takes up is given again
+		must(shipping.Order(w.vault, read(), w.drawID))
+	}
+	record := must(shipping.Claim(w.vault, read(), w.drawID()))
+	w.note("recovery: shard restored", p.node)
+	p.step(func() {
+		id, state, at := w.drawID(), kv.Memory{}, p.replicas.FirstCheckpoint(record.Head.Index, record.Head.Term)
+		open := func(store kv.Store) shipping.Machine { return p.client.Machine(group, store).(shipping.Machine) }
+		must(shipping.Replay(w.vault, record, state, open, func() {}))
+		p.stores.committed[id] = checkpoint{maps.Clone(state), at}
+		p.stores.flush()
+		p.replicas.Found(group.In(shipping.Epoch(record.Epoch)), id, at, func() {})
+	})
+	for deadline := w.now + 10*time.Second; read().Stage != shipping.Stage_STAGE_RUNNING; w.run(checkInterval) {
+		if w.now > deadline {
+			if p.process == p {
+				failf("node %d does not start the restored shard %d", p.id, shard)
+			}
+			return false
+		}
+	}
+	w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_Restore{Restore: &catalogpb.Restore{Group: uint32(group), Epoch: record.Epoch}}})
+	return true
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		failf("a restore fails: %v", err)
+	}
+	return value
+}
+
+// noteSeed is promise 1 across restores. It sees each seed that reaches a node.
+func (m *model) noteSeed(release *client.Release) {
+	d, nonce := m.disaster, string(release.Nonce)
+	if d == nil || d.released[nonce] {
+		return
+	}
+	j := m.jobOf(release.Request.Text)
+	if d.nonces[j] != "" {
+		if !d.outages || m.latest().Vault.Allowance == noAllowance {
+			failf("%v has a second charge, though its first was released only once it was shipped", j)
+		}
+		m.count("job: forgotten by a restore, and paid for again")
+	}
+	d.released[nonce], d.nonces[j] = true, nonce
+	m.count("job: answered in a disaster")
+	m.addAnswer(j)
+	for i, b := range m.blocksOf(j.claim) {
+		if b.answered > blockCap {
+			failf("%v takes the released answers of day %d to %d, past its cap", j, int(j.claim.First)+i, b.answered)
+		}
+	}
+}
