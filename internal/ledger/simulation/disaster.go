@@ -39,8 +39,6 @@ func (w *world) disaster() {
 	for range 1 + w.random.IntN(2) {
 		w.strikeAndRestore(d)
 	}
-	w.heal()
-	w.await("the end of the disaster", 2*time.Minute, w.whole)
 	for _, j := range w.jobs {
 		if d.nonces[j] != "" && len(j.id.jobs) == 1 {
 			w.submit(j)
@@ -87,14 +85,24 @@ func (w *world) strikeAndRestore(d *disaster) {
 		shards = shards[:1+w.random.IntN(w.shards)]
 		w.keepIgnorant(victims, d.outages)
 	}
+	w.restoreShards(shards, victims)
+}
+
+func (w *world) restoreShards(shards []int, avoided []*node) {
+	setAside := w.report.Counts[diskSetAside]
 	for _, shard := range shards {
-		for !w.restoreShard(shard, victims) {
+		for !w.restoreShard(shard, avoided) {
 			w.run(checkInterval)
 		}
 	}
 	w.work(6 * time.Second)
 	w.run(8 * time.Second)
 	w.heal()
+	// A rolled-back disk may be found out late, and take with it a new group that had no other voters yet.
+	if w.run(2 * time.Second); !w.whole() && w.report.Counts[diskSetAside] > setAside {
+		w.count("disaster: a disk lost during a restore")
+		w.restoreShards(w.random.Perm(w.shards), nil)
+	}
 	w.await("the restore", 2*time.Minute, w.whole)
 }
 

@@ -163,6 +163,8 @@ func (n *node) burnFuse() {
 
 func (p *process) Fail(err error) { p.failure = err }
 
+const diskSetAside = "recovery: disk set aside"
+
 func (p *process) restartAfterFailure() {
 	p.logf("node %d stops: %v", p.id, p.failure)
 	if errors.Is(p.failure, core.ErrSecondFounding) {
@@ -172,7 +174,7 @@ func (p *process) restartAfterFailure() {
 		if !p.harmed {
 			failf("node %d gave up a disk that lost nothing: %v", p.id, p.failure)
 		}
-		p.count("recovery: disk set aside")
+		p.count(diskSetAside)
 		if raftlog.Condemn(handle{p.mark, p}) == nil {
 			p.disk, p.statuses = newDisk(), nil
 		}
