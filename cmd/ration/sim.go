@@ -33,11 +33,13 @@ func simCommand() *cobra.Command {
 	settings := budget.DefaultSettings()
 	var outcomes, from string
 	var compare, reuse bool
+	var replacedDays uint16
 	command := &cobra.Command{
 		Use:   "sim TRACE",
 		Short: "Replay a trace through the scheduler in virtual time",
 		Long: `Replay a trace in virtual time, through the budget and scheduler code that the
-cluster runs. TRACE is a file, or - for standard input.
+cluster runs. TRACE is a file, or - for standard input. If it has days_per_year,
+each job's SQL is planned on the synthetic visits, for its true price and slice.
 
 The policies are ` + strings.Join(budget.Policies, ", ") + `.`,
 		Example: `  ration trace crowd | ration sim -
@@ -54,6 +56,9 @@ The policies are ` + strings.Join(budget.Policies, ", ") + `.`,
 			workload, err := loadWorkload(command, args[0])
 			if err != nil {
 				return err
+			}
+			if replacedDays > 0 {
+				workload.ReplaceNightly(int(replacedDays))
 			}
 			report := simReport{Trace: workload.Header.Name, Jobs: len(workload.Jobs), Analysts: len(workload.Analysts)}
 			switch {
@@ -81,6 +86,7 @@ The policies are ` + strings.Join(budget.Policies, ", ") + `.`,
 	flags.Uint32Var(&settings.Parameter, "parameter", 0, "N for dpf-n (default: the jobs per block), or days for dpf-t and dpack (default 365)")
 	flags.Uint32Var(&settings.HorizonDays, "horizon", settings.HorizonDays, "the age in `days` up to which budget is paced")
 	flags.BoolVar(&reuse, "reuse", false, "answer a repeated query from its earlier release")
+	flags.Uint16Var(&replacedDays, "replace", 0, "have each night's load replace so many earlier `days`, which folds them (default: it appends)")
 	flags.StringVar(&outcomes, "outcomes", "", "write when each job was granted to this `file`")
 	flags.StringVar(&from, "score", "", "score the outcomes in this `file`, as ration bench writes them, and simulate nothing")
 	flags.BoolVar(&compare, "compare", false, "run every policy at its best parameter, and bound what hindsight could do")
@@ -182,6 +188,7 @@ func scoreLines(s policysim.Score) [][2]string {
 		{"Queued jobs that ran before the time named", percent(s.Sooner)},
 		{"Budget unspent", number(s.Unspent)},
 		{"  in blocks past their horizon", number(s.Stranded)},
+		{"Most of a block's cap spent on time", number(s.Time)},
 		{"Number of exhausted blocks", fmt.Sprint(s.Exhausted.Part)},
 		{"Ranges that they make unaskable", percent(s.Unaskable)},
 		{"Jobs answered by reuse", percent(s.Reused)},

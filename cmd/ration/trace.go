@@ -51,11 +51,12 @@ func traceCommand() *cobra.Command {
 	flags.Float64Var(&options.Seconds, "seconds", 0, "speed: length after the warm-up (default 60)")
 	flags.Float64Var(&options.Warmup, "warmup", 0, "speed: seconds that are not scored")
 	flags.Float64Var(&options.Rho, "rho", 0, "speed: each job's cost (default 0.001)")
-	flags.IntVar(&options.Days, "days", 0, "contended: length in days (default 1100)")
-	flags.Float64Var(&options.JobsPerDay, "jobs-per-day", 0, "contended: jobs a day (default 1200)")
+	flags.IntVar(&options.Days, "days", 0, "contended: length in days (default 1100, or 56 from reporting on)")
+	flags.Float64Var(&options.JobsPerDay, "jobs-per-day", 0, "contended: jobs a day (default 1200, or 30000 from reporting on)")
 	flags.Float64Var(&options.Load, "load", 0, "contended: demand over supply (default: the workload's)")
 	flags.Float64Var(&options.DaySeconds, "day-seconds", 0, "contended: shorten the days, for a live replay")
 	flags.BoolVar(&options.SQL, "sql", false, "contended: give each job a query, for a live replay")
 	flags.BoolVar(&options.Calm, "calm", false, "contended: leave the flooder or splitter out")
+	flags.StringVar(&options.Intruder, "intruder", "", "from reporting on: add an analyst who will flood, split, or fill one value of each column")
 	return command
 }

@@ -148,7 +148,7 @@ func (r *replay) read(source io.Reader) error {
 	for i := range r.outcomes {
 		o := &r.outcomes[i]
 		o.id = run + spellable(o.ID)
-		o.request = client.JobRequest{SQL: o.SQL, From: dayOf(o.First), To: dayOf(o.Last), Rho: o.Rho, Epsilon: o.Epsilon, Patience: &o.Patience, Reuse: &r.Reuse}
+		o.request = client.JobRequest{SQL: o.SQL, From: dayOf(o.First), To: dayOf(o.Last), Rho: o.Rho, Epsilon: o.Epsilon, Error: o.Error, Patience: &o.Patience, Reuse: &r.Reuse}
 	}
 	return nil
 }

@@ -73,6 +73,9 @@ func (r *replay) advance(to float64) {
 func (r *replay) load(newest int) {
 	if newest > r.newest {
 		r.book.Open(day.Range{First: day.Day(r.newest + 1), Last: day.Day(newest)}, 1, day.Day(newest))
+		if r.replacedDays > 0 {
+			r.book.Fold(r.folded(r.newest, newest), uint64(newest))
+		}
 		r.newest = newest
 	}
 }

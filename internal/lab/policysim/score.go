@@ -1,9 +1,11 @@
 package policysim
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
+	"ration/internal/day"
 	"ration/internal/lab/workload"
 	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
@@ -69,6 +71,8 @@ type Score struct {
 	// the blocks that are past their horizon at the end.
 	Unspent  float64 `json:"unspent_percent"`
 	Stranded float64 `json:"unspent_past_horizon_percent"`
+	// Time is the largest percentage of one block's cap that paid for scans' time.
+	Time float64 `json:"time_percent"`
 	// Unaskable counts the ranges of consecutive blocks that hold an exhausted one.
 	Exhausted Count `json:"exhausted_blocks"`
 	Unaskable Count `json:"unaskable_ranges"`
@@ -83,7 +87,6 @@ func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 	var s Score
 	perAnalyst, jobsOf := make([]Count, len(w.Analysts)), w.jobsOf()
 	rare := 10 * (1 + (w.blocks()-w.Header.Blocks)/yearDays)
-	changes := make([]float64, w.blocks()+1) // in spend, from each block to the next
 	var waits []float64
 	var asked, spent, saved float64
 	for index := range w.Jobs {
@@ -96,8 +99,6 @@ func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 			saved += area
 		} else if answered {
 			spent += area
-			changes[job.Days.First] += float64(job.Cost)
-			changes[job.Days.Last+1] -= float64(job.Cost)
 		}
 		if !w.scored(job) {
 			continue
@@ -125,9 +126,37 @@ func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 		s.Waits = [3]float64{waits[len(waits)/2], waits[len(waits)*9/10], waits[len(waits)*99/100]}
 	}
 	supply := float64(w.Cap) * float64(max(1, w.blocks()))
-	s.Load, s.Unspent, s.Saved = asked/supply, 100*(1-spent/supply), 100*saved/max(1, saved+spent)
-	s.addBlocks(changes, w.Cap, w.share(), horizonDays)
+	s.Load, s.Saved = asked/supply, 100*saved/max(1, saved+spent)
+	all, forTime := w.spend(outcome)
+	s.addBlocks(all, forTime, w.Cap, w.share(), horizonDays)
 	return s
+}
+
+// changes has each block's amount, less that of the block before.
+type changes []float64
+
+func (c changes) add(days day.Range, amount privacy.Rho) {
+	c[days.First] += float64(amount)
+	c[days.Last+1] -= float64(amount)
+}
+
+// spend returns what the blocks have spent in the end, and the part of that which paid for time.
+func (w *Workload) spend(outcome Outcome) (all, forTime changes) {
+	var paid []int
+	for index, at := range outcome.GrantedAt {
+		if at != Never && !outcome.Reused[index] {
+			paid = append(paid, index)
+		}
+	}
+	slices.SortFunc(paid, func(a, b int) int { return cmp.Compare(outcome.GrantedAt[a], outcome.GrantedAt[b]) })
+	all, forTime = make(changes, w.blocks()+1), make(changes, w.blocks()+1)
+	var spent meter
+	for _, index := range paid {
+		job := &w.Jobs[index]
+		spent.add(w, job.Claim, outcome.GrantedAt[index], all.add)
+		forTime.add(job.Days, job.timeCost)
+	}
+	return all, forTime
 }
 
 // jobsOf counts each analyst's scored jobs.
@@ -169,12 +198,14 @@ func (s *Score) addAnalysts(names []string, counts []Count) {
 	s.Others /= max(1, others)
 }
 
-func (s *Score) addBlocks(changes []float64, limit, share privacy.Rho, horizonDays int) {
-	blocks := len(changes) - 1
-	spent, sinceExhausted := 0.0, 0
+func (s *Score) addBlocks(all, forTime changes, limit, share privacy.Rho, horizonDays int) {
+	blocks := len(all) - 1
+	spent, spentOnTime, sinceExhausted := 0.0, 0.0, 0
 	for block := range blocks {
-		spent += changes[block]
+		spent, spentOnTime = spent+all[block], spentOnTime+forTime[block]
 		left := float64(limit) - spent
+		s.Unspent += 100 * left / float64(limit) / float64(blocks)
+		s.Time = max(s.Time, 100*spentOnTime/float64(limit))
 		if past := blocks - horizonDays; block < past {
 			s.Stranded += 100 * left / float64(limit) / float64(past)
 		}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"slices"
 
 	"ration/internal/day"
 	"ration/internal/lab/workload"
@@ -22,6 +23,8 @@ type Workload struct {
 	// from the start, as in a cluster where their accounts exist.
 	Analysts []string
 	Jobs     []Job // in time order, without retries
+
+	replacedDays int // see ReplaceNightly
 }
 
 // Job is one job of a Workload. Times are in seconds.
@@ -34,15 +37,16 @@ type Job struct {
 	Modest bool
 	// question numbers the job's SQL and kind of noise. Zero means no SQL.
 	question uint32
+	timeCost privacy.Rho // the part of Cost that pays for time
 }
 
 // Load reads a trace's jobs.
 func Load(header workload.Header, jobs iter.Seq2[workload.Job, error]) (*Workload, error) {
-	limit, err := header.Cap.Resolve()
+	pricer, err := newPricer(header)
 	if err != nil {
 		return nil, err
 	}
-	w := &Workload{Header: header, Cap: limit.Rho}
+	w := &Workload{Header: header, Cap: pricer.dayCap()}
 	analysts, questions := map[string]budget.Analyst{}, map[string]uint32{}
 	var seen []map[string]struct{} // each analyst's job IDs
 	for job, err := range jobs {
@@ -58,7 +62,7 @@ func Load(header workload.Header, jobs iter.Seq2[workload.Job, error]) (*Workloa
 			continue
 		}
 		seen[analyst][job.ID] = struct{}{}
-		cost, _, err := privacy.Calibrate(limit, privacy.Ask{Rho: job.Rho, Epsilon: job.Epsilon}, nil, privacy.TimePrice{})
+		price, err := pricer.price(job)
 		if err != nil {
 			return nil, fmt.Errorf("job %s: %w", job.ID, err)
 		}
@@ -68,9 +72,10 @@ func Load(header workload.Header, jobs iter.Seq2[workload.Job, error]) (*Workloa
 		if job.SQL != "" && questions[job.SQL] == 0 {
 			questions[job.SQL] = uint32(len(questions) + 1)
 		}
+		price.Analyst = analyst
 		w.Jobs = append(w.Jobs, Job{
-			Claim: budget.Claim{Analyst: analyst, Days: day.Range{First: day.Day(job.First), Last: day.Day(job.Last)}, Cost: cost},
-			ID:    job.ID, At: job.At, Deadline: job.At + job.Patience, question: questions[job.SQL],
+			Claim: price.Claim, timeCost: price.timeCost,
+			ID: job.ID, At: job.At, Deadline: job.At + job.Patience, question: questions[job.SQL],
 		})
 	}
 	w.markModest()
@@ -97,6 +102,7 @@ func (w *Workload) share() privacy.Rho { return w.Cap / privacy.Rho(w.accounts()
 
 func (w *Workload) markModest() {
 	asked, share := make([][]privacy.Rho, len(w.Analysts)), w.share()
+	meters := make([]meter, len(w.Analysts))
 	for analyst := range asked {
 		asked[analyst] = make([]privacy.Rho, w.blocks())
 	}
@@ -105,12 +111,18 @@ func (w *Workload) markModest() {
 		if !w.possible(job) {
 			continue
 		}
-		var most privacy.Rho
-		own := asked[job.Analyst][job.Days.First : job.Days.Last+1]
-		for d := range own {
-			own[d] = min(own[d]+job.Cost, share+1)
-			most = max(most, own[d])
-		}
-		job.Modest = most <= share
+		own := asked[job.Analyst]
+		meters[job.Analyst].add(w, job.Claim, job.At, func(days day.Range, rise privacy.Rho) {
+			for d := days.First; d <= days.Last; d++ {
+				own[d] = min(own[d]+rise, share+1)
+			}
+		})
+		job.Modest = slices.Max(own[job.Days.First:job.Days.Last+1]) <= share
 	}
+}
+
+// ReplaceNightly makes each new day's load replace so many earlier days, which folds them. Until then, loads only append.
+func (w *Workload) ReplaceNightly(days int) {
+	w.replacedDays = days
+	w.markModest()
 }

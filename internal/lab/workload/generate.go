@@ -29,6 +29,7 @@ type Options struct {
 	DaySeconds float64 // shortens the days, and patience with them, for a live replay
 	SQL        bool    // gives each job a query, which the simulator does not need
 	Calm       bool    // leaves the flooder or splitter out, and changes no other job
+	Intruder   string  // adds one of intruders to a workload under a patient's cap, and changes no other job
 }
 
 // Workload is a kind of trace.
@@ -41,7 +42,9 @@ type Workload struct {
 }
 
 // Workloads lists what Generate can write.
-func Workloads() []Workload { return slices.Concat(speedWorkloads(), contendedWorkloads()) }
+func Workloads() []Workload {
+	return slices.Concat(speedWorkloads(), contendedWorkloads(), reportingWorkloads())
+}
 
 // Generate returns a trace of the named workload. The same options give the
 // same jobs, each time that they are ranged over.
@@ -51,6 +54,9 @@ func Generate(name string, options Options) (Header, iter.Seq[Job], error) {
 		if !(size >= 0 && size <= 1e6) {
 			return Header{}, nil, fmt.Errorf("a trace's sizes must be from 0 to a million, not %v", size)
 		}
+	}
+	if o.Intruder != "" && intruders[o.Intruder] == nil {
+		return Header{}, nil, fmt.Errorf("there is no intruder %q: choose flood, split or fill", o.Intruder)
 	}
 	var names []string
 	for _, workload := range Workloads() {

@@ -37,6 +37,8 @@ type Header struct {
 	Warmup     float64 `json:"warmup"`
 	// Accounts, if it is set, is how many analysts have an account at any one time. Otherwise all have one throughout.
 	Accounts int `json:"accounts,omitempty"`
+	// DaysPerYear, if it is set, makes Cap a patient's. Every job is then a query on the synthetic visits.
+	DaysPerYear int `json:"days_per_year,omitempty"`
 }
 
 // Newest returns the newest block at a time in seconds.
@@ -65,9 +67,10 @@ type Job struct {
 	// First and Last are block numbers, both included.
 	First int `json:"first"`
 	Last  int `json:"last"`
-	// One of Rho and Epsilon is set.
+	// One of Rho, Epsilon and Error is set. Error needs Header.DaysPerYear.
 	Rho      json.Number `json:"rho,omitempty"`
 	Epsilon  json.Number `json:"epsilon,omitempty"`
+	Error    json.Number `json:"error,omitempty"`
 	Patience float64     `json:"patience"` // seconds
 	SQL      string      `json:"sql,omitempty"`
 }
@@ -121,8 +124,10 @@ func (j Job) check(header Header, latest float64) error {
 		return fmt.Errorf(`"at" is %v, before %v: jobs must be in time order from 0`, j.At, latest)
 	case j.First < 0 || j.Last < j.First || j.Last > 2*maxBlocks:
 		return fmt.Errorf("blocks %d to %d are not a range", j.First, j.Last)
-	case (j.Rho == "") == (j.Epsilon == ""):
+	case j.Error == "" && (j.Rho == "") == (j.Epsilon == ""):
 		return errors.New(`a job needs one of "rho" and "epsilon"`)
+	case j.Error != "" && (header.DaysPerYear == 0 || j.Rho != "" || j.Epsilon != ""):
+		return errors.New(`"error" takes the place of "rho" or "epsilon", in a trace with "days_per_year"`)
 	case j.Patience < 0:
 		return errors.New(`"patience" cannot be negative`)
 	case (j.At+j.Patience)/header.DaySeconds > maxBlocks:

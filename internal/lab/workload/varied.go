@@ -25,6 +25,11 @@ func variedQuery(random *rand.Rand) string {
 			groups = medianCells
 		}
 	}
+	return variedAround(random, selected, groups)
+}
+
+// variedAround adds conditions and keys to some aggregates, which need so many groups by themselves.
+func variedAround(random *rand.Rand, selected []string, groups int) string {
 	where := variedCondition(random)
 	for range random.IntN(5) {
 		where = fmt.Sprintf(pick(random, []string{"%s AND %s", "%s AND %s", "(%s OR %s)", "%s AND NOT (%s)"}), where, variedCondition(random))

@@ -1,0 +1,78 @@
+package policysim
+
+import (
+	"ration/internal/day"
+	"ration/internal/lab/synth"
+	"ration/internal/lab/workload"
+	"ration/internal/ledger/budget"
+	"ration/internal/privacy"
+	"ration/internal/query"
+	"ration/internal/schema"
+)
+
+// mostPrices bounds the memory of a pricer. Requests come again within a day, or not at all.
+const mostPrices = 50_000
+
+type request struct {
+	sql  string
+	days day.Range
+	ask  privacy.Ask
+}
+
+// price is what a request would be charged. Its Claim has no analyst.
+type price struct {
+	budget.Claim
+	timeCost privacy.Rho
+}
+
+// A pricer prices the jobs of one trace. Under a patient's cap it plans their SQL on the
+// synthetic visits, as a node would. Otherwise it takes each job's cost as it stands.
+type pricer struct {
+	limit privacy.Cap
+	table *schema.Schema // nil if jobs are not planned
+	known map[request]price
+}
+
+func newPricer(header workload.Header) (*pricer, error) {
+	limit, err := header.Cap.Resolve()
+	if err != nil || header.DaysPerYear == 0 {
+		return &pricer{limit: limit}, err
+	}
+	table, err := schema.Parse(synth.SchemaFile(header.DaysPerYear))
+	if err != nil {
+		return nil, err
+	}
+	table.Cap = limit
+	return &pricer{limit, table, map[request]price{}}, nil
+}
+
+func (p *pricer) dayCap() privacy.Rho {
+	if p.table == nil {
+		return p.limit.Rho
+	}
+	return p.table.DayCap()
+}
+
+func (p *pricer) price(job workload.Job) (price, error) {
+	asked := request{job.SQL, day.Range{First: day.Day(job.First), Last: day.Day(job.Last)}, privacy.Ask{Rho: job.Rho, Epsilon: job.Epsilon, Error: job.Error}}
+	if p.table == nil {
+		cost, _, err := privacy.Calibrate(p.limit, asked.ask, nil, privacy.TimePrice{})
+		return price{Claim: budget.Claim{Days: asked.days, Cost: cost}}, err
+	}
+	if found, known := p.known[asked]; known {
+		return found, nil
+	}
+	statement, err := query.Parse(job.SQL)
+	if err != nil {
+		return price{}, err
+	}
+	plan, err := query.Prepare(statement, p.table, asked.days, asked.ask)
+	if err != nil {
+		return price{}, err
+	}
+	if len(p.known) == mostPrices {
+		clear(p.known)
+	}
+	p.known[asked] = price{budget.Claim{Days: plan.Days, Cost: plan.Cost, Sliced: plan.Sliced()}, plan.TimeCost}
+	return p.known[asked], nil
+}
