@@ -96,3 +96,7 @@ One run of three nodes on a shared machine, with MinIO behind 50 ms, 6 million r
 | All 382,000 IDs again, with the vault cut off | The same rows |
 
 Eight blocks travel at once, so at this size the round trips and not the bytes set the time. Catching up runs at about 13,000 answers a second for each node that leads shards.
+
+A second run, with the logs shipped too, differed in two rows. Catching up on 186,000 answers took 22 s. And with the vault in reach the 128 clients got 1,050 jobs/s, because each job waits for two round trips of its shard's log.
+
+One node with 60 million rows (1.1 GB), stored by 0.3.0, was healthy 16 s after `ration up --vault` on MinIO with no delay. After its disk was emptied, `--restore` gave two old IDs their bytes in 2 s, and answered a three-year job in 7 s.

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"ration/client"
@@ -86,7 +87,10 @@ func saveExport(path string, export func(io.Writer) error) error {
 	if err := export(file); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return durable.SyncFolder(vfs.Default, filepath.Dir(path))
 }
 
 // verifyMemoryBytes is where garbage is collected early. The verifier needs less, but
