@@ -138,7 +138,7 @@ func (c *Client) exchangeOn(ctx context.Context, conn *connection, deadline time
 		return Reply{}, err
 	}
 	//nolint:bodyclose // readReply drains the body, and otherwise the connection is closed
-	response, err := http.ReadResponse(conn.reader, nil)
+	response, err := readFinalResponse(conn.reader)
 	if err != nil {
 		return Reply{}, err
 	}
@@ -149,6 +149,16 @@ func (c *Client) exchangeOn(ctx context.Context, conn *connection, deadline time
 	reply, err := readReply(response, r.arrival)
 	reusable = err == nil && !response.Close && response.StatusCode >= http.StatusOK && conn.reader.Buffered() == 0
 	return reply, err
+}
+
+// readFinalResponse passes over interim replies, such as a proxy's 103 Early Hints.
+func readFinalResponse(reader *bufio.Reader) (*http.Response, error) {
+	for {
+		response, err := http.ReadResponse(reader, nil)
+		if err != nil || response.StatusCode >= http.StatusOK || response.StatusCode == http.StatusSwitchingProtocols {
+			return response, err
+		}
+	}
 }
 
 // steadyBody lets a body take any time, as long as it keeps coming.

@@ -33,14 +33,20 @@ type Job struct {
 	Raw json.RawMessage `json:"-"`
 }
 
-// NewID returns a job ID that no other job has.
+// NewIDFor returns a job ID that no other job has, and that the cluster accepts for one request only, even during a partition.
+func NewIDFor(job JobRequest) string {
+	job.SQL = string([]rune(job.SQL)) // as a node will read it: JSON replaces each byte that is not UTF-8
+	return apitypes.BindID(NewID(), job)
+}
+
+// NewID returns a job ID that no other job has. Prefer NewIDFor if the request is known.
 func NewID() string {
 	return time.Now().UTC().Format("20060102-") + strings.ToLower(rand.Text()[:16])
 }
 
 // Query runs a job under a new ID. See Run.
 func (c *Client) Query(ctx context.Context, job JobRequest) (*Job, error) {
-	return c.Run(ctx, NewID(), job, nil)
+	return c.Run(ctx, NewIDFor(job), job, nil)
 }
 
 // A JobError is a failure of Run or Query. Unless it wraps ErrNotSent or an *Error

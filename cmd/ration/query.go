@@ -97,7 +97,7 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 			return printJob(command, answer)
 		}
 		if !command.Flags().Changed("id") {
-			id = client.NewID()
+			id = client.NewIDFor(request)
 		}
 		var answer *client.Job
 		if noWait {

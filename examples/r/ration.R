@@ -10,11 +10,19 @@ ration_new_id <- function() {
   paste0(format(Sys.time(), "%Y%m%d-%H%M%OS6-", tz = "UTC"), basename(tempfile("r")))
 }
 
+# Returns a new ID that the cluster accepts for one request only, even during a
+# partition. The package openssl comes with httr2.
+ration_bound_id <- function(body) {
+  request <- jsonlite::parse_json(body)
+  text <- enc2utf8(paste0(request[["from"]], "\n", request[["to"]], "\n", request[["sql"]]))
+  paste0(ration_new_id(), "-binds-", paste(unclass(openssl::sha256(charToRaw(text)))[1:8], collapse = ""))
+}
+
 # Runs a job and returns a data frame, with NAME_low and NAME_high (a 95%
 # interval) after each noisy column. Give the cost as one of rho, epsilon and
 # error, among the other fields of the job. Without from and to, the range comes
 # from the query's WHERE. The same id and job give the same answer, charged once.
-ration_query <- function(sql, ..., id = ration_new_id(), urls = Sys.getenv("RATION_URL"),
+ration_query <- function(sql, ..., id = NULL, urls = Sys.getenv("RATION_URL"),
                          token = Sys.getenv("RATION_TOKEN"), ca_file = Sys.getenv("RATION_CA"),
                          retry_seconds = 30) {
   urls <- trimws(unlist(strsplit(urls, ",")))
@@ -25,7 +33,9 @@ ration_query <- function(sql, ..., id = ration_new_id(), urls = Sys.getenv("RATI
   }
   body <- jsonlite::toJSON(list(sql = ration_utf8(sql), ...), auto_unbox = TRUE, digits = NA)
   if (nzchar(ca_file) && !file.exists(ca_file)) stop("RATION_CA names ", ca_file, ", which is not there", call. = FALSE)
-  job <- list2env(list(named = !missing(id), id = id, body = body, token = token, ca_file = ca_file, sent = 0))
+  named <- !is.null(id)
+  if (!named) id <- ration_bound_id(body)
+  job <- list2env(list(named = named, id = id, body = body, token = token, ca_file = ca_file, sent = 0))
   told <- FALSE
   repeat {
     reply <- withCallingHandlers(ration_submit(urls, job, if (told) 10 else 0, retry_seconds),

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
@@ -31,6 +32,7 @@ type machine struct {
 	store     kv.Store
 	view      *View
 	changed   subjects
+	guarded   guardedSettings
 	published uint64 // as at publishedKey
 	// differs is true if the node's copy is of another history. Either may be the lost one,
 	// until this replica leads.
@@ -47,7 +49,7 @@ type machine struct {
 
 // Machine returns the state machine of a replica of Group.
 func (c *Catalog) Machine(store kv.Store) replica.Machine {
-	m := &machine{catalog: c, store: store, view: new(View), changed: subjects{}}
+	m := &machine{catalog: c, store: store, view: new(View), changed: subjects{}, guarded: guardedSettings{}}
 	m.published, _ = binary.Uvarint(store.Get([]byte{publishedKey}))
 	entries := append([][]byte{encode(c.config.Founding)}, storedEntries(store)...)
 	for _, encoded := range entries {
@@ -128,7 +130,7 @@ func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
 		m.mustUnderstand(entry)
 	}
 	var next *View
-	err := m.changed.check(entry, m.view.Version)
+	err := cmp.Or(m.changed.check(entry, m.view.Version), m.guarded.check(entry))
 	if err == nil {
 		next, err = m.view.Apply(entry)
 	}
@@ -151,6 +153,7 @@ func (m *machine) advance(entry *catalogpb.Entry, next *View) {
 	revoked := m.view.tokensRevokedBy(entry)
 	m.view = next
 	m.changed.note(entry)
+	m.guarded.note(entry)
 	if next.Version > m.publishable() {
 		m.catalog.bar(revoked)
 	}

@@ -74,7 +74,11 @@ func (s subjects) check(proposal *catalogpb.Entry, newest uint64) error {
 // seen. Under one order, entries that come with different IDs are different changes.
 func (c *Catalog) obey(ctx context.Context, actor string, view *View, entry *catalogpb.Entry) (version uint64, err error) {
 	entry.Seen = new(view.Version)
-	if order, ok := ctx.Value(orderKey{}).(Order); ok {
+	order, guarded := ctx.Value(orderKey{}).(Order)
+	if names, ok := ctx.Value(settingsKey{}).([]string); ok && view.Allows(Release040) {
+		entry.Sets, entry.Guarded = names, guarded
+	}
+	if guarded {
 		id := sha256.Sum256(slices.Concat(order.ID, entry.Id))
 		entry.Id, entry.Seen = id[:], &order.Seen
 	} else {

@@ -39,6 +39,9 @@ type Entry struct {
 	Release uint32 `protobuf:"varint,31,opt,name=release,proto3" json:"release,omitempty"`
 	// The version that the change was made against. It is refused if its subject has changed since.
 	Seen *uint64 `protobuf:"varint,32,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// The names of the settings that the change sets, and whether its client sent seen. See guarded.go.
+	Sets    []string `protobuf:"bytes,90,rep,name=sets,proto3" json:"sets,omitempty"`
+	Guarded bool     `protobuf:"varint,91,opt,name=guarded,proto3" json:"guarded,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*Entry_Found
@@ -143,6 +146,20 @@ func (x *Entry) GetSeen() uint64 {
 		return *x.Seen
 	}
 	return 0
+}
+
+func (x *Entry) GetSets() []string {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
+}
+
+func (x *Entry) GetGuarded() bool {
+	if x != nil {
+		return x.Guarded
+	}
+	return false
 }
 
 func (x *Entry) GetChange() isEntry_Change {
@@ -2340,7 +2357,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xcb\v\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xf9\v\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -2349,7 +2366,9 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"unixMillis\x12-\n" +
 	"\x10actor_revoked_at\x18\x1e \x01(\x04H\x01R\x0eactorRevokedAt\x88\x01\x01\x12\x18\n" +
 	"\arelease\x18\x1f \x01(\rR\arelease\x12\x17\n" +
-	"\x04seen\x18  \x01(\x04H\x02R\x04seen\x88\x01\x01\x12-\n" +
+	"\x04seen\x18  \x01(\x04H\x02R\x04seen\x88\x01\x01\x12\x12\n" +
+	"\x04sets\x18Z \x03(\tR\x04sets\x12\x18\n" +
+	"\aguarded\x18[ \x01(\bR\aguarded\x12-\n" +
 	"\x05found\x18\x05 \x01(\v2\x15.ration.catalog.FoundH\x00R\x05found\x124\n" +
 	"\badd_user\x18\x06 \x01(\v2\x17.ration.catalog.AddUserH\x00R\aaddUser\x127\n" +
 	"\tadd_token\x18\a \x01(\v2\x18.ration.catalog.AddTokenH\x00R\baddToken\x12C\n" +

@@ -19,7 +19,7 @@ const (
 	// firstReadBytes is enough for most jobs.
 	firstReadBytes = 4 << 10
 	// decodeTime is what decoding takes for each byte.
-	decodeTime = 20 * time.Nanosecond
+	decodeTime = 30 * time.Nanosecond
 )
 
 var errSlowBody = apitypes.Errorf(http.StatusRequestTimeout, "body_too_slow",
@@ -84,7 +84,7 @@ func (c *call) readBody(limitBytes int64) ([]byte, error) {
 	}
 }
 
-// decode reads a body that is one JSON object with no unknown field.
+// decode reads a body that is one JSON object with no unknown or repeated field.
 func (c *call) decode(into any, limitBytes int64) error {
 	data, err := c.readBody(limitBytes)
 	if err != nil {
@@ -112,5 +112,5 @@ func decodeObject(data []byte, into any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return badRequest("bad_json", "the body must be one JSON object, with nothing after it")
 	}
-	return nil
+	return checkNames(data, into)
 }

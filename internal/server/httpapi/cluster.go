@@ -61,7 +61,8 @@ func (s *Server) addClusterRoutes() {
 		if err != nil {
 			return apitypes.NodeState{}, badRequest("bad_node_id", `a node's ID is a number, as "ration status" shows it`)
 		}
-		return s.Cluster.SetNodeState(c.context(), c.user.Name, uint32(id), change)
+		ctx := catalog.Setting(c.context(), "node "+strconv.FormatUint(id, 10))
+		return s.Cluster.SetNodeState(ctx, c.user.Name, uint32(id), change)
 	})
 
 	handleChange(s, route{

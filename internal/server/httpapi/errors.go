@@ -36,6 +36,7 @@ var catalogStatuses = map[string]int{
 	catalog.CodeNoVault:        http.StatusConflict,
 	catalog.CodeUpgrading:      http.StatusServiceUnavailable,
 	catalog.CodeConflict:       http.StatusConflict,
+	catalog.CodeGuardNeeded:    http.StatusConflict,
 	catalog.CodeUnavailable:    http.StatusServiceUnavailable,
 	catalog.CodeStale:          http.StatusServiceUnavailable,
 }

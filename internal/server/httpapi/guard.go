@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"math"
@@ -33,8 +34,10 @@ func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
 		arrival := admission.Arrival{User: admission.Strangers, Wait: r.wait, Timeout: r.timeout}
 		arrival.Connection, _ = c.ctx.Value(connectionKey{}).(*admission.Connection)
 		token, refusal := s.authorize(c, r)
+		refusal = cmp.Or(checkHeaderSize(request), refusal)
 		if refusal == nil && c.user != nil {
 			c.wait, refusal = offeredWait(request)
+			refusal = cmp.Or(r.checkQuery(request.URL.RawQuery), refusal)
 			arrival.Wait = max(arrival.Wait, c.wait)
 		}
 		if c.user != nil {
@@ -126,4 +129,24 @@ func (c *call) read(work func() error) error {
 	}
 	defer end()
 	return work()
+}
+
+const (
+	maxHeaderBytes = 16 << 10
+	// ReadHeaderBytes is how much net/http should read. It refuses more in plain text, so it gets a higher limit than the API's.
+	ReadHeaderBytes = 28 << 10
+)
+
+func checkHeaderSize(request *http.Request) error {
+	size := len(request.RequestURI)
+	for name, values := range request.Header {
+		for _, value := range values {
+			size += len(name) + len(": \r\n") + len(value)
+		}
+	}
+	if size > maxHeaderBytes {
+		return apitypes.Errorf(http.StatusRequestHeaderFieldsTooLarge, "headers_too_large",
+			"the URL and headers are over the limit of %d KiB; send fewer cookies or other headers", maxHeaderBytes>>10)
+	}
+	return nil
 }

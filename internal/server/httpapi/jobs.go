@@ -153,6 +153,9 @@ func (s *Server) jobRequest(c *call) (apitypes.JobRequest, error) {
 	if err := c.decode(&request, maxJobBytes); err != nil {
 		return request, err
 	}
+	if err := apitypes.CheckBinding(c.request.PathValue("id"), request); err != nil {
+		return request, err
+	}
 	return s.checkJob(c.context(), request)
 }
 

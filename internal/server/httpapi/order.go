@@ -26,7 +26,7 @@ func (s *Server) addCatalogRoute() {
 
 // handleChange is handleJSON for an endpoint that makes one change to the catalog, and takes orderParameters.
 func handleChange[In, Out any](s *Server, r route, handler func(*call, In) (Out, error)) {
-	r.query = append(r.query, orderParameters...)
+	r.query, r.refusesUnknownParameters = append(r.query, orderParameters...), true
 	handleJSON(s, r, func(c *call, in In) (out Out, err error) {
 		if err := c.takeOrder(in); err != nil {
 			return out, err

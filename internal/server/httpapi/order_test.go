@@ -29,7 +29,7 @@ func TestALateChangeOfPolicyUndoesNothing(t *testing.T) {
 	f := newFixture(t)
 	repeated, overtaken := f.ordered("PATCH "+visitsPolicy, "a"), f.ordered("PATCH "+visitsPolicy, "b")
 	succeed[apitypes.Policy](f, "steward", repeated, `{"default_limit": 5}`)
-	succeed[apitypes.Policy](f, "steward", "PATCH "+visitsPolicy, `{"default_limit": 0}`)
+	succeed[apitypes.Policy](f, "steward", f.ordered("PATCH "+visitsPolicy, "newer"), `{"default_limit": 0}`)
 
 	succeed[apitypes.Policy](f, "steward", repeated, `{"default_limit": 5}`)
 	f.refuse("steward", repeated, `{"default_limit": 6}`, http.StatusConflict, "concurrent_change")
@@ -44,7 +44,7 @@ func TestALateRevocationOrTokenUndoesNothing(t *testing.T) {
 	const tokens = "/v1/users/analyst/tokens"
 	repeated, overtaken := f.ordered("DELETE "+tokens, "a"), f.ordered("DELETE "+tokens, "b")
 	succeed[apitypes.User](f, "operator", repeated, "")
-	f.tokens["newer"] = succeed[apitypes.Credential](f, "operator", "POST "+tokens, "{}").Token
+	f.tokens["newer"] = succeed[apitypes.Credential](f, "operator", f.ordered("POST "+tokens, "newer"), "{}").Token
 	succeed[apitypes.User](f, "operator", repeated, "")
 	f.refuse("operator", overtaken, "", http.StatusConflict, "concurrent_change")
 	succeed[apitypes.User](f, "newer", "GET /v1/me", "")
@@ -78,4 +78,20 @@ func TestAPlainChangeIsDroppedIfItsCallerHasGoneOrMayMeanTheOpposite(t *testing.
 		f.ServeHTTP(httptest.NewRecorder(), request)
 		f.wantLimit("5")
 	}
+}
+
+func TestAPlainChangeNeverOverwritesAGuardedOne(t *testing.T) {
+	f := newFixture(t)
+	const plain, tokens = "PATCH " + visitsPolicy, "/v1/users/analyst/tokens"
+	succeed[apitypes.Policy](f, "steward", plain, `{"default_limit": 0}`)
+	succeed[apitypes.Policy](f, "steward", f.ordered(plain, "a"), `{"default_limit": 0, "limits": {"analyst": 0}}`)
+	for _, late := range []string{`{"default_limit": 5}`, `{"remove_default_limit": true}`, `{"reuse": "own", "limits": {"analyst": null}}`} {
+		f.refuse("steward", plain, late, http.StatusConflict, "guard_needed")
+	}
+	succeed[apitypes.Policy](f, "steward", plain, `{"reuse": "own", "weights": {"analyst": 2}}`)
+	f.wantLimit("0")
+
+	succeed[apitypes.User](f, "operator", f.ordered("DELETE "+tokens, "b"), "")
+	f.refuse("operator", "POST "+tokens, "{}", http.StatusConflict, "guard_needed")
+	succeed[apitypes.User](f, "operator", "DELETE "+tokens, "")
 }

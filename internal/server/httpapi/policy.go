@@ -3,6 +3,7 @@ package httpapi
 import (
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 
 	"ration/internal/apitypes"
@@ -46,7 +47,8 @@ func (s *Server) changePolicy(c *call, change apitypes.PolicyChange) (apitypes.P
 	if err != nil {
 		return apitypes.Policy{}, err
 	}
-	dataset, err = s.Catalog.Configure(c.context(), c.user.Name, dataset.Schema.Name, func(settings *budget.Settings) error {
+	ctx := catalog.Setting(c.context(), settingNames(dataset.Schema.Name, change)...)
+	dataset, err = s.Catalog.Configure(ctx, c.user.Name, dataset.Schema.Name, func(settings *budget.Settings) error {
 		return applyPolicy(s.Catalog.View(), settings, change)
 	})
 	if err == nil {
@@ -61,6 +63,31 @@ func (s *Server) changePolicy(c *call, change apitypes.PolicyChange) (apitypes.P
 // mayBeOldCommand reports whether a change may come from an earlier release's command or Go client, which named no release.
 func mayBeOldCommand(request *http.Request) bool {
 	return strings.HasPrefix(request.UserAgent(), "Go-http-client/") && !request.URL.Query().Has("change")
+}
+
+// settingNames lists what a change of policy sets, for catalog.Setting.
+func settingNames(dataset string, change apitypes.PolicyChange) (names []string) {
+	given := map[string]bool{
+		"scheduler":     change.Policy != nil || change.Parameter != nil,
+		"unlocking":     change.Unlock != nil,
+		"horizon":       change.HorizonDays != nil,
+		"day's length":  change.DaySeconds != nil,
+		"reuse":         change.Reuse != nil,
+		"default limit": change.DefaultLimit != nil || change.RemoveDefaultLimit,
+	}
+	for analyst := range change.Weights {
+		given["weight of "+analyst] = true
+	}
+	for analyst := range change.Limits {
+		given["limit of "+analyst] = true
+	}
+	for setting, isGiven := range given {
+		if isGiven {
+			names = append(names, "the "+setting+" in "+dataset)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 const reusePrefix = "REUSE_"

@@ -32,6 +32,8 @@ type route struct {
 	largestBody int64
 	// bodyIsOptional takes no body for an empty object.
 	bodyIsOptional bool
+	// refusesUnknownParameters is for a route on which a misspelt parameter would do harm.
+	refusesUnknownParameters bool
 	// changesTokens lets a request finish although it revokes its own token.
 	changesTokens bool
 	// servesStale accepts a token by the node's copy of the catalog, however old that is.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"time"
 
@@ -63,7 +64,7 @@ func (s *Server) addUser(c *call, in apitypes.NewUser) (apitypes.Credential, err
 func (s *Server) addToken(c *call, in apitypes.NewToken) (apitypes.Credential, error) {
 	issued, err := newCredential(c.request.PathValue("user"), in.Token, in.Expires)
 	if err == nil {
-		err = s.Catalog.AddToken(c.context(), c.user.Name, issued.Name, issued.Token, issued.Expires, in.Replace)
+		err = s.Catalog.AddToken(settingTokens(c, issued.Name), c.user.Name, issued.Name, issued.Token, issued.Expires, in.Replace)
 	}
 	if err == nil && in.Replace {
 		err = s.Accounts.AwaitRevocation(c.context(), s.Catalog.View().UserNamed(issued.Name))
@@ -73,11 +74,15 @@ func (s *Server) addToken(c *call, in apitypes.NewToken) (apitypes.Credential, e
 
 func (s *Server) revokeTokens(c *call, _ none) (apitypes.User, error) {
 	name := c.request.PathValue("user")
-	if err := s.Catalog.RevokeTokens(c.context(), c.user.Name, name); err != nil {
+	if err := s.Catalog.RevokeTokens(settingTokens(c, name), c.user.Name, name); err != nil {
 		return apitypes.User{}, err
 	}
 	user := s.Catalog.View().UserNamed(name)
 	return describeUser(user), s.Accounts.AwaitRevocation(c.context(), user)
+}
+
+func settingTokens(c *call, user string) context.Context {
+	return catalog.Setting(c.context(), "the tokens of "+user)
 }
 
 // newCredential checks a request for a token, and rounds its expiry as the catalog will.

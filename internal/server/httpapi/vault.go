@@ -35,7 +35,7 @@ func (s *Server) addVaultRoutes() {
 		}
 		allowance, err := catalog.ParseAllowance(change.Allowance)
 		if err == nil {
-			_, err = s.Catalog.SetAllowance(c.context(), c.user.Name, allowance)
+			_, err = s.Catalog.SetAllowance(catalog.Setting(c.context(), "the vault's allowance"), c.user.Name, allowance)
 		}
 		return s.vaultInForce(c, err)
 	})

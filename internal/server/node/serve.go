@@ -24,7 +24,7 @@ const (
 	replyTimeout = time.Second
 
 	idleTimeout    = 2 * time.Minute
-	maxHeaderBytes = 16 << 10
+	maxHeaderBytes = httpapi.ReadHeaderBytes
 )
 
 // listenForClients speaks only HTTP/1.1, in which a request has a connection to

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import json
 import logging
 import math
@@ -54,6 +55,14 @@ def new_id() -> str:
     return f"{datetime.now(UTC):%Y%m%d}-{secrets.token_hex(10)}"
 
 
+def _bound_id(body: bytes) -> str:
+    """Returns a new ID that the cluster accepts for one request only, even during a partition."""
+    request = json.loads(body)
+    text = "\n".join(request.get(name, "") for name in ("from", "to", "sql"))
+    text = text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")  # as a node reads lone surrogates
+    return f"{new_id()}-binds-{hashlib.sha256(text.encode()).hexdigest()[:16]}"
+
+
 class Client:
     """A user's connection to a cluster. It may be shared between threads.
 
@@ -91,7 +100,7 @@ class Client:
         The same id and request always give the same answer, charged once.
         """
         body = _encode(sql, terms)
-        with _delivering(id) as (id, delivery):
+        with _delivering(id, body) as (id, delivery):
             job = self._submit(id, body, 0, math.inf, delivery)
             told = None
             while job.state == "waiting":
@@ -104,7 +113,7 @@ class Client:
     def submit(self, sql: str, *, id: str | None = None, **terms: Unpack[Terms]) -> Job:
         """Submits a job. If it has to wait for budget, leaves it queued and returns."""
         body = _encode(sql, terms)
-        with _delivering(id) as (id, delivery):
+        with _delivering(id, body) as (id, delivery):
             return self._submit(id, body, 0, 0, delivery)
 
     def _submit(
@@ -171,9 +180,9 @@ class Client:
 
 
 @contextlib.contextmanager
-def _delivering(given: str | None) -> Iterator[tuple[str, Delivery]]:
+def _delivering(given: str | None, body: bytes) -> Iterator[tuple[str, Delivery]]:
     """Names a job, and adds to any failure but a refusal a note on whether it may have been charged."""
-    id, delivery = new_id() if given is None else given, Delivery(named=given is not None)
+    id, delivery = _bound_id(body) if given is None else given, Delivery(named=given is not None)
     try:
         yield id, delivery
     except RefusedError:

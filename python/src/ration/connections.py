@@ -16,6 +16,15 @@ _PART_BYTES = 16 << 10
 _IDLE_SECONDS = 60.0  # less than a node's
 
 
+class _FinalResponse(http.client.HTTPResponse):
+    """Passes over every interim reply, such as a proxy's 103 Early Hints. http.client does so only for 100."""
+
+    def _read_status(self) -> tuple[str, int, str]:
+        version, status, reason = super()._read_status()  # type: ignore[misc]
+        is_interim = http.client.SWITCHING_PROTOCOLS < status < http.client.OK
+        return version, http.client.CONTINUE if is_interim else status, reason
+
+
 class Connections:
     """Lends each connection to one request at a time. It may be shared between threads."""
 
@@ -50,6 +59,7 @@ class Connections:
                 begin()
                 connection.sock.settimeout(silence_seconds)
                 connection.request(method, self.url.path.rstrip("/") + path, body, self._headers)
+                connection.response_class = _FinalResponse
                 response = connection.getresponse()
                 reply = response.status, _read(response, arriving)
             except BaseException:
