@@ -59,7 +59,9 @@ def _bound_id(body: bytes) -> str:
     """Returns a new ID that the cluster accepts for one request only, even during a partition."""
     request = json.loads(body)
     text = "\n".join(request.get(name, "") for name in ("from", "to", "sql"))
-    text = text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")  # as a node reads lone surrogates
+    text = text.encode("utf-16", "surrogatepass").decode(
+        "utf-16", "replace"
+    )  # as a node reads lone surrogates
     return f"{new_id()}-binds-{hashlib.sha256(text.encode()).hexdigest()[:16]}"
 
 
