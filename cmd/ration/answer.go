@@ -89,15 +89,32 @@ func printAnswer(w io.Writer, job *client.Job) {
 			rows[r] = append(rows[r], bar)
 		}
 	}
-	for _, r := range job.Partial {
-		rows[r][0] += " *"
+	marks := marksOf(job)
+	for _, mark := range marks {
+		for _, r := range mark.rows {
+			rows[r][0] += " " + mark.sign
+		}
 	}
 	printTable(w, job.Columns, rows)
 	fmt.Fprintln(w)
-	if len(job.Partial) > 0 {
-		fmt.Fprintln(w, "* Only part of this period is in the range.")
+	for _, mark := range marks {
+		fmt.Fprintln(w, mark.sign, mark.meaning)
 	}
 	printAnswerNotes(w, job)
+}
+
+// rowMark is a warning about some rows. A table shows it as a sign, and CSV as a column.
+type rowMark struct {
+	rows                  []int
+	sign, column, meaning string
+}
+
+// marksOf returns the marks that any row of an answer has.
+func marksOf(job *client.Job) []rowMark {
+	return slices.DeleteFunc([]rowMark{
+		{job.Partial, "*", "partial_period", "Only part of this period is in the range."},
+		{job.MayBeEmpty(), "?", "may_be_empty", "This group may have no rows: noise alone could have put it here."},
+	}, func(mark rowMark) bool { return len(mark.rows) == 0 })
 }
 
 func printAnswerNotes(w io.Writer, job *client.Job) {
@@ -244,12 +261,12 @@ func writeAnswerCSV(w io.Writer, job *client.Job) error {
 			records[1+r] = append(records[1+r], cells...)
 		}
 	}
-	if len(job.Partial) > 0 {
-		records[0] = append(records[0], "partial_period")
+	for _, mark := range marksOf(job) {
+		records[0] = append(records[0], mark.column)
 		for r := range job.Rows {
 			records[1+r] = append(records[1+r], "false")
 		}
-		for _, r := range job.Partial {
+		for _, r := range mark.rows {
 			records[1+r][len(records[0])-1] = "true"
 		}
 	}

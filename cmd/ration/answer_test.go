@@ -88,3 +88,15 @@ func TestCSVLosesNoRowAndNoColumn(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsThatMayBeEmptyAreMarked(t *testing.T) {
+	job := parseJob(t, `{"columns": ["code"], "rows": [["a"], ["b"], ["c"], ["d"]], "intervals": [[null], [null], [null], [null]],
+		"notes": ["Rows that may be empty, counted from 1: 1, 3-4."]}`)
+	var table, file strings.Builder
+	if printAnswer(&table, job); !strings.Contains(table.String(), "c ?") || strings.Contains(table.String(), "b ?") {
+		t.Errorf("the table is\n%s", &table)
+	}
+	if err := writeAnswerCSV(&file, job); err != nil || file.String() != "code,may_be_empty\na,true\nb,false\nc,true\nd,true\n" {
+		t.Errorf("the CSV is\n%s%v", &file, err)
+	}
+}

@@ -166,6 +166,11 @@ ration_frame <- function(reply) {
     }
   }
   if (length(reply$partial) > 0) add("partial_period", (seq_along(reply$rows) - 1) %in% unlist(reply$partial))
+  for (note in grep("^Rows that may be empty, counted from 1: ", unlist(reply$notes), value = TRUE)) {
+    runs <- strsplit(strsplit(gsub(".*: |[.]$", "", note), ", ")[[1]], "-")
+    marked <- unlist(lapply(runs, function(run) as.integer(run[1]):as.integer(run[length(run)])))
+    add("may_be_empty", seq_along(reply$rows) %in% marked)
+  }
   structure(data.frame(columns, check.names = FALSE),
             id = reply$id, charged = reply$charged, unit = reply$unit, notes = unlist(reply$notes), raw = reply$raw)
 }

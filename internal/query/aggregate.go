@@ -76,6 +76,8 @@ type aggregate struct {
 	roundsDown bool
 	// joint, unless it is 0, is how many intervals must hold together with this one, itself included.
 	joint int
+	// picked is set if noisy values pick the rows. Then joint counts the intervals of every group.
+	picked bool
 }
 
 // bindAggregate returns the slot that will hold a call's value.
@@ -189,7 +191,10 @@ func (p *planner) planAggregates() {
 			a.sum = p.sumOf(q)
 			continue
 		}
-		a.roundsDown = a.kind == summed && !p.revise()
+		if a.kind == summed {
+			p.rules.ChangedIn(expr.Sampler030)
+			a.roundsDown = !p.rules.Has(expr.Sampler030)
+		}
 		if a.rows, a.sum = p.rowsOf(q), p.centredOf(q, false); a.kind == spread {
 			a.squares = p.centredOf(q, true)
 		}
@@ -231,8 +236,11 @@ func (p *planner) widenJointIntervals() {
 			return false
 		})
 		for i := range read {
-			if len(read) > 1 && p.revise() {
-				p.aggregates[i].joint = max(p.aggregates[i].joint, len(read))
+			if len(read) > 1 {
+				p.rules.ChangedIn(expr.Sampler030)
+				if p.rules.Has(expr.Sampler030) {
+					p.aggregates[i].joint = max(p.aggregates[i].joint, len(read))
+				}
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"ration/internal/privacy"
+	"ration/internal/query/expr"
 )
 
 // Alike is a plan's question with its cost given another way, so with another mechanism or
@@ -32,8 +33,8 @@ func (p *planner) fingerprint(mechanism privacy.Mechanism, division string) [32]
 	question = binary.BigEndian.AppendUint32(question, uint32(p.Days.First))
 	question = binary.BigEndian.AppendUint32(question, uint32(p.Days.Last))
 	question = append(append(question, mechanism...), division...)
-	if p.revised {
-		question = append(question, Sampler)
+	if oldest := p.rules.Oldest(); oldest > expr.Sampler010 { // so that no answer of a sampler before that is reused
+		question = append(question, byte(oldest))
 	}
 	return sha256.Sum256(question)
 }
@@ -99,13 +100,13 @@ func (p *planner) asAccurate(mechanism privacy.Mechanism, noise privacy.Noise, a
 		return noise.Scale
 	}
 	low, high := 0.0, mechanism.Widest(noise.HalfWidth95())
-	if ask.Error != "" && ask.MinGroupSize == 0 {
+	if ask.Error != "" && ask.MinGroupSize == 0 && !p.hasPickedIntervals() {
 		return high
 	}
 	// Laplace margins grow faster than Gaussian ones with the intervals that hold together.
 	var alone, joint aggregate
 	for _, a := range p.aggregates {
-		joint.joint = max(joint.joint, a.joint)
+		joint.joint, joint.picked = max(joint.joint, a.joint), a.picked
 	}
 	variance, margin, jointMargin := noise.Variance(), alone.margin(noise), joint.margin(noise)
 	const halvings = 16

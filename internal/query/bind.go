@@ -20,9 +20,21 @@ var columnTypes = map[schema.Type]expr.Type{
 	schema.Integer: expr.Integer, schema.Decimal: expr.Numeric, schema.Boolean: expr.Boolean,
 }
 
+func (p *planner) binder(resolve func(*syntax.Expr) *expr.Node) expr.Binder {
+	binder := expr.Binder{Steps: &p.bindSteps, Spent: p.countBinding, Rules: &p.rules, Declared: p.declaredRanges, Resolve: resolve}
+	if !p.accepted && !p.seeksDays {
+		binder.CheckCast = func(cast expr.TextCast) {
+			if !slices.ContainsFunc(p.casts, func(other expr.TextCast) bool { return cast.To == other.To && expr.Equal(cast.From, other.From) }) {
+				p.casts = append(p.casts, cast)
+			}
+		}
+	}
+	return binder
+}
+
 // rowBinder binds expressions of one row, which stand in the named clause.
 func (p *planner) rowBinder(clause string) expr.Binder {
-	return expr.Binder{Steps: &p.bindSteps, Spent: p.countBinding, Revise: p.revise, Declared: p.declaredRanges, Resolve: func(e *syntax.Expr) *expr.Node {
+	return p.binder(func(e *syntax.Expr) *expr.Node {
 		if e.Kind == syntax.Column {
 			return p.column(e)
 		}
@@ -30,12 +42,12 @@ func (p *planner) rowBinder(clause string) expr.Binder {
 			syntax.Refuse(syntax.Misplaced, e.Offset, "an aggregate cannot stand in %s: select it, and test it with HAVING", clause)
 		}
 		return nil
-	}}
+	})
 }
 
 // groupBinder binds expressions that may hold aggregates.
 func (p *planner) groupBinder() expr.Binder {
-	return expr.Binder{Steps: &p.bindSteps, Spent: p.countBinding, Revise: p.revise, Declared: p.declaredRanges, Resolve: func(e *syntax.Expr) *expr.Node {
+	return p.binder(func(e *syntax.Expr) *expr.Node {
 		if e.Kind == syntax.Column {
 			return p.column(e)
 		}
@@ -43,7 +55,7 @@ func (p *planner) groupBinder() expr.Binder {
 			return p.bindAggregate(e, form)
 		}
 		return nil
-	}}
+	})
 }
 
 func (p *planner) isColumn(name string) bool {
@@ -136,7 +148,11 @@ func (p *planner) hidesAlias(e *syntax.Expr) bool {
 		return false
 	}
 	item := p.itemNamed(e)
-	return e.Text == strings.ToLower(e.Text) || item == nil || item.Kind == syntax.Column && strings.EqualFold(item.Text, e.Text) || !p.revise()
+	if e.Text == strings.ToLower(e.Text) || item == nil || item.Kind == syntax.Column && strings.EqualFold(item.Text, e.Text) {
+		return true
+	}
+	p.rules.ChangedIn(expr.Sampler030)
+	return !p.rules.Has(expr.Sampler030)
 }
 
 // bindResult binds all that is computed per group, and returns the distinct keys.

@@ -24,8 +24,8 @@ func TestAQuotedAliasIsNotTakenForAColumnInAnotherCase(t *testing.T) {
 			t.Errorf("%s has %d rows, want %d", start+c.term, len(got.Rows), len(want.Rows))
 		}
 		p := newPlanner(must(Parse(start+c.term)), clinic, clinicDays)
-		if p.plan(); p.revised != c.revised {
-			t.Errorf("%s: whether it may not reuse an earlier release's answer is %v", start+c.term, p.revised)
+		if p.plan(); (p.rules.Oldest() > 1) != c.revised {
+			t.Errorf("%s: whether it may not reuse an earlier release's answer is %v", start+c.term, (p.rules.Oldest() > 1))
 		}
 	}
 	if groups := planOfSampler(1, `SELECT age / 50 AS "Age", COUNT(*) FROM visits GROUP BY "Age"`).Scan.Groups(); groups != 112 {

@@ -11,7 +11,7 @@ import (
 // noteUndeclared writes a note for each value or pattern that no row of its category can match,
 // wherever in the query it stands.
 func (p *planner) noteUndeclared() {
-	if p.sampler == 1 {
+	if !p.rules.Has(expr.Sampler030) {
 		return
 	}
 	before := len(p.Notes)
@@ -32,7 +32,9 @@ func (p *planner) noteUndeclared() {
 			return false
 		})
 	}
-	p.revised = p.revised || len(p.Notes) > before
+	if len(p.Notes) > before {
+		p.rules.ChangedIn(expr.Sampler030)
+	}
 }
 
 // maySearch takes steps from an allowance of their own, so that a note is given up and never the query.
@@ -77,13 +79,15 @@ func (p *planner) noteUnreached(in *expr.Node) {
 	}
 }
 
-// reviseTinyResults finds the constants that can make a result so small that sampler 1 wrote 0 for it.
-func (p *planner) reviseTinyResults() {
+// findTinyResults finds the constants that can make a result so small that sampler 1 wrote 0 for it.
+func (p *planner) findTinyResults() {
 	isExtreme := func(n *expr.Node) bool {
 		size := math.Abs(n.Value.Float())
 		return n.Op == expr.Constant && n.Type.IsNumber() && (size > 0 && size < 1e-18 || size > 1e18)
 	}
-	p.revised = p.revised || slices.ContainsFunc(p.outputs, func(o output) bool { return o.value.Find(isExtreme) != nil })
+	if slices.ContainsFunc(p.outputs, func(o output) bool { return o.value.Find(isExtreme) != nil }) {
+		p.rules.ChangedIn(expr.Sampler030)
+	}
 }
 
 // checkDigits refuses a key that a JSON number cannot hold, since two groups might show the same.
@@ -120,7 +124,11 @@ func (p *planner) checkDigits() {
 		if o.value.Op != expr.Variable {
 			merges = p.losesDigits(o.value)
 		}
-		if (large || merges) && p.revise() {
+		if !large && !merges {
+			continue
+		}
+		p.rules.ChangedIn(expr.Sampler030)
+		if p.rules.Has(expr.Sampler030) {
 			syntax.Refuse(syntax.Unsupported, o.value.Offset, "this can have more digits than a number in an answer keeps, so two groups might look alike: cast it to text, or select its parts")
 		}
 	}

@@ -53,7 +53,7 @@ func (r *result) encode(groups []int32, notes []string) []byte {
 			rows = slices.Grow(rows, 256+int(times*float64(len(rows)-headingBytes+len(intervals))))
 			intervals = slices.Grow(intervals, int(times*float64(len(intervals))))
 		}
-		if rows, intervals = r.appendRow(rows, intervals, writers, int(group)); r.partial {
+		if rows, intervals = r.appendRow(rows, intervals, writers, int(group)); r.isPartial() {
 			partial = append(strconv.AppendInt(partial, int64(row), 10), ',')
 		}
 	}
@@ -62,7 +62,7 @@ func (r *result) encode(groups []int32, notes []string) []byte {
 	if partial != nil {
 		text = closeList(append(append(text, `,"partial":[`...), partial...))
 	}
-	if len(groups) == 0 && r.sampler > 1 {
+	if len(groups) == 0 && r.rules.Has(expr.Sampler030) {
 		text = r.appendNoisyColumns(text)
 	}
 	text = canonical.AppendString(append(text, `,"unit":`...), r.unit())
@@ -91,7 +91,7 @@ func (p *Plan) appendNoisyColumns(text []byte) []byte {
 }
 
 func (p *Plan) unit() string {
-	if p.sampler == 1 {
+	if !p.rules.Has(expr.Sampler030) {
 		return "patient-day: the rows of one " + p.table.Unit.Column + " on one day"
 	}
 	return p.table.Unit.String()
@@ -182,7 +182,7 @@ func (p *Plan) appendRoundedEnds(text []byte, interval expr.Range) []byte {
 func (p *Plan) appendEnds(text []byte, interval expr.Range) []byte {
 	outwards := func(end expr.Value, direction float64) expr.Value {
 		switch {
-		case !isTiny(end) || p.sampler == 1:
+		case !isTiny(end) || !p.rules.Has(expr.Sampler030):
 			return end
 		case end.Float()*direction < 0:
 			return expr.Whole(0)
@@ -228,7 +228,7 @@ func isTiny(v expr.Value) bool { return v.Float() != 0 && math.Abs(v.Float()) < 
 // these sizes, and it is treated as an overflow or an underflow.
 func (p *Plan) appendNumber(text []byte, v expr.Value) []byte {
 	switch size := math.Abs(v.Float()); {
-	case size < 1e-30 && p.sampler == 1:
+	case size < 1e-30 && !p.rules.Has(expr.Sampler030):
 		return append(text, '0')
 	case size >= 1e60 || isTiny(v):
 		return append(text, "null"...)

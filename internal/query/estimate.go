@@ -24,7 +24,11 @@ func (a *aggregate) margin(noise privacy.Noise) float64 {
 	const normal95, negligible, missing = 1.959964, 0.1, 0.05
 	width := max(noise.HalfWidth95(), normal95*math.Sqrt(noise.Variance()))
 	joint := float64(max(1, a.joint))
-	if width*math.Sqrt(joint) < negligible || noise.Mechanism == privacy.Gaussian && noise.Scale < 0.2 {
+	silentScale := 0.2
+	if a.picked {
+		silentScale = 0.14 // one draw in 10¹⁰ is not 0, which is rare even among all groups
+	}
+	if width*math.Sqrt(joint) < negligible || noise.Mechanism == privacy.Gaussian && noise.Scale < silentScale {
 		return 0 // at most one draw in 300 is not 0, and for the Gaussian one in 100,000
 	}
 	// A Gaussian tail falls at least as fast as exp(−x²/2), and a Laplace one as exp(−x).
@@ -46,7 +50,7 @@ func (a *aggregate) totalMargin(noises []privacy.Noise) float64 {
 
 // halfWidth returns the error of a count or a sum on its own, in whole units.
 func (a *aggregate) halfWidth(noises []privacy.Noise) float64 {
-	if !a.centred {
+	if !a.centred && !a.picked {
 		return noises[a.sum].HalfWidth95()
 	}
 	return a.totalMargin(noises)

@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/query/syntax"
 	"ration/internal/schema"
 )
 
@@ -99,12 +101,26 @@ func appendRow(rows *column.Rows, patient uint64, codes []uint32) {
 
 var hugeRho = privacy.Ask{Rho: "1e6"}
 
-func prepare(sql string, table *schema.Schema, days day.Range, ask privacy.Ask) (*Plan, error) {
+// prepare also plans a query that no row can pass, since an earlier release may have charged one.
+func prepare(sql string, table *schema.Schema, days day.Range, ask privacy.Ask) (plan *Plan, err error) {
 	statement, err := Parse(sql)
 	if err != nil {
 		return nil, err
 	}
-	return Prepare(statement, table, days, ask)
+	plan, err = Prepare(statement, table, days, ask)
+	if !isImpossible(err) {
+		return plan, err
+	}
+	defer syntax.Catch(sql, &err)
+	p := newPlanner(statement, table, days)
+	p.plan()
+	p.price(ask, p.timePrice())
+	return p.Plan, nil
+}
+
+func isImpossible(err error) bool {
+	refusal, refused := errors.AsType[*Error](err)
+	return refused && refusal.Code == syntax.NoRows
 }
 
 func (d *dataset) plan(t testing.TB, sql string, ask privacy.Ask) *Plan {

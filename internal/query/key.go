@@ -19,7 +19,7 @@ type dimension struct {
 	// values holds each group's value for each of the slots. It is nil for a
 	// plain column, whose groups are its codes.
 	values []expr.Value
-	// reaches has, by group, the ends whose cut period it can have rows in. It is nil if all can.
+	// reaches has, by group, the ends whose cut period it can have rows in. It is nil if all can. Only samplers 1 and 2 mark rows by it.
 	reaches []ends
 }
 

@@ -35,13 +35,13 @@ func TestGroupsComeFromTheSchemaAlone(t *testing.T) {
 func TestPartialPeriodsAreMarked(t *testing.T) {
 	data := clinicData(8, 0) // from a Thursday to a Wednesday
 	for tail, want := range map[string][]int{
-		"GROUP BY date_trunc('week', visit_date)":                                                 {0, 7},
-		"GROUP BY date_trunc('month', visit_date), sex":                                           {0, 1, 2, 6, 7, 8},
-		"WHERE visit_date >= '2026-12-21' GROUP BY date_trunc('week', visit_date)":                {6},
-		"WHERE visit_date BETWEEN '2026-12-20' AND '2027-01-30' GROUP BY epiweek(visit_date)":     nil,
-		"WHERE visit_date >= '2027-01-01' GROUP BY to_char(visit_date, 'MM') ORDER BY 1 OFFSET 1": {0},
-		"GROUP BY EXTRACT(dow FROM visit_date) IN (0, 6)":                                         nil,
-		"GROUP BY date_trunc('day', visit_date)":                                                  nil,
+		"GROUP BY date_trunc('week', visit_date)":                                             {0, 7},
+		"GROUP BY date_trunc('month', visit_date), sex":                                       {0, 1, 2, 6, 7, 8},
+		"WHERE visit_date >= '2026-12-21' GROUP BY date_trunc('week', visit_date)":            {6},
+		"WHERE visit_date BETWEEN '2026-12-20' AND '2027-01-30' GROUP BY epiweek(visit_date)": nil,
+		"WHERE visit_date >= '2027-01-01' GROUP BY to_char(visit_date, 'MM') OFFSET 1":        {0},
+		"GROUP BY EXTRACT(dow FROM visit_date) IN (0, 6)":                                     nil,
+		"GROUP BY date_trunc('day', visit_date)":                                              nil,
 
 		"GROUP BY date_trunc('month', visit_date), EXTRACT(isodow FROM visit_date)":                                  {0, 1, 2, 3, 4, 5, 6, 14, 15, 16},
 		"WHERE visit_date < '2027-01-02' GROUP BY date_trunc('month', visit_date), EXTRACT(dow FROM visit_date) = 5": {0, 1, 2},
@@ -87,11 +87,36 @@ func TestPartialPeriodsAreMarked(t *testing.T) {
 		"GROUP BY EXTRACT(year FROM visit_date), EXTRACT(doy FROM visit_date)":                                 nil,
 		"GROUP BY date_trunc('week', visit_date), EXTRACT(isodow FROM visit_date)":                             nil,
 		"GROUP BY date_trunc('month', visit_date), date_trunc('day', visit_date)":                              nil,
+
+		"WHERE visit_date BETWEEN '2027-01-01' AND '2027-01-31' GROUP BY date_trunc('month', visit_date + stay)":                                   {0, 1},
+		"WHERE visit_date BETWEEN '2027-01-01' AND '2027-01-31' GROUP BY date_trunc('month', visit_date - stay / 6), stay < 6":                     {0, 2},
+		"WHERE visit_date < '2026-12-28' GROUP BY (visit_date - '2026-12-14') / 7":                                                                 {0},
+		"GROUP BY (visit_date - '2026-12-17') / 10":                                                                                                {4},
+		"GROUP BY (visit_date - '2026-12-16') / 3":                                                                                                 {0, 16},
+		"WHERE visit_date BETWEEN '2027-01-01' AND '2027-01-31' GROUP BY EXTRACT(year FROM visit_date), EXTRACT(month FROM visit_date) IN (12, 1)": {0},
+		"WHERE visit_date >= '2027-01-01' AND EXTRACT(month FROM visit_date) = 1 GROUP BY EXTRACT(year FROM visit_date)":                           nil,
+		"WHERE EXTRACT(month FROM visit_date) = 1 GROUP BY date_trunc('week', visit_date)":                                                         {0},
+		"GROUP BY visit_date - date_trunc('month', visit_date)::date":                                                                              nil,
+
+		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-31' AND CASE WHEN visit_date = '2027-01-18' THEN 'holiday' " +
+			"WHEN EXTRACT(isodow FROM visit_date) > 5 THEN 'weekend' ELSE 'open' END = 'open' GROUP BY date_trunc('week', visit_date)": nil,
 	} {
 		got := data.exactly(t, "SELECT COUNT(*) FROM visits "+tail)
+		older := must(PrepareBeside030(must(Parse("SELECT COUNT(*) FROM visits "+tail)), clinic, clinicDays, hugeRho))
+		wasRight := slices.Equal(decodeAnswer(older.Release(data.scan(older), seedOf(0), nil)).Partial, want)
+		if reused := older.Fingerprint == data.plan(t, "SELECT COUNT(*) FROM visits "+tail, hugeRho).Fingerprint; reused != wasRight {
+			t.Errorf("%s: whether the answer of sampler 2 is reused is %v", tail, reused)
+		}
 		if !slices.Equal(got.Partial, want) || (got.Notes == nil) != (want == nil) {
 			t.Errorf("%s: marked %v with notes %q, want %v", tail, got.Partial, got.Notes, want)
 		}
+	}
+}
+
+func TestKeysWithTooManyCasesMayBePartial(t *testing.T) {
+	plan := must(prepare("SELECT COUNT(*) FROM visits GROUP BY EXTRACT(month FROM visit_date), visit_date - stay > '2027-01-01' AND cost > age", clinic, clinicDays, hugeRho))
+	if !slices.Contains(plan.Notes, mayBePartialNote) {
+		t.Errorf("the notes are %q", plan.Notes)
 	}
 }
 

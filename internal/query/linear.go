@@ -157,7 +157,8 @@ func (p *planner) inequality(n *expr.Node, wanted expr.Truths) *column.Filter {
 	f, opposite := p.atMost(left, right, strict), p.atMost(right, left, !strict)
 	if f == nil || opposite == nil {
 		if f != opposite {
-			p.revised, p.lopsided = true, true
+			p.rules.ChangedIn(expr.Sampler030)
+			p.lopsided = true
 		}
 		return nil
 	}

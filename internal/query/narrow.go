@@ -17,8 +17,11 @@ import (
 func (p *planner) narrow(parts []part) (kept []part) {
 	for _, part := range parts {
 		part.rows = p.settled(p.all(p.where, part.when, p.defined(part.form)))
-		if part.rows == noRow && p.revise() {
-			continue
+		if part.rows == noRow {
+			p.rules.ChangedIn(expr.Sampler030)
+			if p.rules.Has(expr.Sampler030) {
+				continue
+			}
 		}
 		if part.buckets != nil {
 			part.table = p.reachable(part)
@@ -78,7 +81,11 @@ func (p *planner) reachable(part part) []expr.Value {
 			}
 		}
 	}
-	if slices.Equal(table, part.table) || !p.revise() {
+	if slices.Equal(table, part.table) {
+		return part.table
+	}
+	p.rules.ChangedIn(expr.Sampler030)
+	if !p.rules.Has(expr.Sampler030) {
 		return part.table
 	}
 	return table
@@ -111,7 +118,11 @@ func (p *planner) narrowed(part part, b bounds) (low, high int64) {
 	if low > high {
 		low, high = math.MaxInt64, math.MinInt64
 	}
-	if low == wideLow && high == wideHigh || !p.revise() {
+	if low == wideLow && high == wideHigh {
+		return wideLow, wideHigh
+	}
+	p.rules.ChangedIn(expr.Sampler030)
+	if !p.rules.Has(expr.Sampler030) {
 		return wideLow, wideHigh
 	}
 	return low, high

@@ -1,13 +1,56 @@
 package query
 
 import (
+	"encoding/binary"
+	"fmt"
+	"math"
 	"slices"
-	"time"
 
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/query/expr"
 )
+
+// A row is partial if one period has days that belong in the row both inside the range and outside it.
+//
+// A period is a run of days on which some part of a key keeps its value: a month, a season, a bin of
+// ten days. Periods are found by evaluating the keys, so it does not matter how they are written. For
+// example, take GROUP BY year, is_winter up to 30 September. The year has winter days in January, inside
+// the range, and in October, outside it, so that row is partial. See journal/partial-periods.md.
+
+const (
+	// longestPeriodDays bounds a period on each side of an end of the range. A longer run, such as all days after a date, is no period.
+	longestPeriodDays = 5 * 366
+	maxPartialSteps   = 4 * maxSteps
+
+	mayBePartialNote = "Rows near either end of the range may be partial, even if they are not marked: the keys have too many cases to tell."
+)
+
+// partialRows is the set of an answer's partial rows.
+type partialRows struct {
+	slots []int           // of the keys that decide it
+	names map[string]bool // see appendName
+}
+
+// has reports whether the group with these values of the slots is partial.
+func (rows partialRows) has(values []expr.Value) bool {
+	if len(rows.names) == 0 {
+		return false
+	}
+	name := make([]byte, 0, 64)
+	for _, slot := range rows.slots {
+		name = appendName(name, values[slot])
+	}
+	return rows.names[string(name)]
+}
+
+// appendName adds a value to the name of a list of values. Equal lists have equal names.
+func appendName(name []byte, v expr.Value) []byte {
+	if v.IsNull() {
+		return append(name, 0)
+	}
+	name = append(binary.AppendUvarint(name, uint64(len(v.Text()))+1), v.Text()...)
+	return binary.BigEndian.AppendUint64(name, math.Float64bits(v.Float()))
+}
 
 // ends is a set of the two ends of a range of days.
 type ends uint8
@@ -17,212 +60,251 @@ const (
 	lastEnd
 )
 
-// cutPeriods returns the scanned days of the week, month or year that reaches past each end of
-// the range, if one does. A row is partial if each of its keys allows some day of one such period.
-func (p *planner) cutPeriods(keys []*expr.Node, where *expr.Node) (cut [2]column.Span) {
-	p.noteSteps = maxSteps
-	dated := slices.DeleteFunc(slices.Clone(keys), func(key *expr.Node) bool { return key.Reads != dayVariable })
-	atFirst, atLast := p.periodsAt(p.Days.First, keys, dated), p.periodsAt(p.Days.Last, keys, dated)
-
-	lastCode := p.lastCode(dayVariable)
-	if days := p.daysOfCutPeriod(atFirst, dated, where, int64(p.Days.First), 1); days > 0 {
-		p.cutEnds, cut[0] = p.cutEnds|firstEnd, column.Span{Last: days - 1}
-		p.note("The first period is partial: its days before %v are not counted.", p.Days.First)
+// cutNotes returns the notes which say that periods are cut short at some ends.
+func (p *Plan) cutNotes(cut ends) (notes []string) {
+	if cut&firstEnd != 0 {
+		notes = append(notes, fmt.Sprintf("The first period is partial: its days before %v are not counted.", p.Days.First))
 	}
-	if days := p.daysOfCutPeriod(atLast, dated, where, int64(p.Days.Last), -1); days > 0 {
-		p.cutEnds, cut[1] = p.cutEnds|lastEnd, column.Span{First: lastCode + 1 - days, Last: lastCode}
-		p.note("The last period is partial: its days after %v are not counted.", p.Days.Last)
+	if cut&lastEnd != 0 {
+		notes = append(notes, fmt.Sprintf("The last period is partial: its days after %v are not counted.", p.Days.Last))
 	}
-	return cut
+	return notes
 }
 
-// periodsAt returns the parts of the keys that name the period at one end. Those in dated read the date alone.
-func (p *planner) periodsAt(end day.Day, keys, dated []*expr.Node) (periods []*expr.Node) {
-	for _, key := range partsOfDate(keys) {
-		parts := key.Periods(dayVariable)
-		if parts == nil {
-			if part := key.Find(func(n *expr.Node) bool { return p.actsAsPeriod(n, end) }); part != nil {
-				parts = append(parts, part)
-			}
-		}
-		periods = append(periods, parts...)
+// markPartialRows finds the partial rows, and puts them in place of those that the older samplers mark.
+func (p *planner) markPartialRows(keys []*expr.Node, where *expr.Node) {
+	if !slices.ContainsFunc(keys, readsDay) {
+		return
 	}
-	first := dated // the period under sampler 1
-	if !slices.ContainsFunc(first, isPeriodic) {
-		first = nil
+	s := periodSearch{planner: p, condition: where, rows: partialRows{names: map[string]bool{}}, kinds: map[day.Day]string{}, periods: map[period]periodDays{}}
+	finished := p.search(maxPartialSteps, func() { s.run(keys) })
+	unchanged := false
+	p.search(maxPartialSteps, func() { unchanged = finished && s.cut == p.cutEnds && p.marksAsBefore(s.rows) })
+	if !unchanged {
+		p.rules.ChangedIn(expr.Sampler040)
 	}
-	byDate := slices.ContainsFunc(dated, func(key *expr.Node) bool { return key.Op == expr.Variable }) // then no row is cut short
-	if periods == nil || byDate || !slices.Equal(periods, first) && !p.revise() {
-		return first
+	if !p.rules.Has(expr.Sampler040) {
+		return
 	}
-	return periods
+	older := p.cutNotes(p.cutEnds)
+	p.Notes = append(slices.DeleteFunc(p.Notes, func(note string) bool { return slices.Contains(older, note) }), p.cutNotes(s.cut)...)
+	if p.partialRows = s.rows; !finished {
+		p.note(mayBePartialNote)
+	}
 }
 
-// partsOfDate returns the largest parts of some keys that read the date alone. It leaves out those in
-// a difference with another column, such as the year less the age, which is no period.
-func partsOfDate(keys []*expr.Node) (parts []*expr.Node) {
-	for _, key := range keys {
-		if key.Reads == dayVariable {
-			parts = append(parts, key)
-		} else if key.Reads == expr.ManyVariables && key.Function != expr.Minus {
-			parts = append(parts, partsOfDate(key.Args)...)
-		}
-	}
-	return parts
+func readsDay(n *expr.Node) bool {
+	return n.Reads == dayVariable || n.Reads == expr.ManyVariables && slices.ContainsFunc(n.Args, readsDay)
 }
 
-func isPeriodic(key *expr.Node) bool {
-	return key.Find(func(n *expr.Node) bool { return n.Function != nil && n.Function.Periodic }) != nil
+// periodSearch looks for the periods that reach over an end of the range.
+type periodSearch struct {
+	*planner
+	condition *expr.Node // WHERE, or nil
+
+	keys      []*expr.Node // that decide whether a row is partial
+	parts     []*expr.Node // of the keys: all that read the day
+	dateParts []*expr.Node // of the keys: the largest that read nothing else
+
+	kinds   map[day.Day]string    // see kindOf
+	periods map[period]periodDays // see daysOf
+
+	rows partialRows
+	cut  ends
 }
 
-// actsAsPeriod reports whether, around one end of the range, an expression has one value for just a
-// week, month, quarter or year. That finds periods which are made from a date's text, or by arithmetic.
-func (p *planner) actsAsPeriod(n *expr.Node, end day.Day) bool {
-	valueOn := func(d day.Day) expr.Value {
-		p.values[dayVariable] = expr.Whole(int64(d))
-		return n.Eval(p.values)
+// run searches once for each case of the other columns in the keys, since they can shift a date, as in visit_date + stay.
+func (s *periodSearch) run(keys []*expr.Node) {
+	dated := slices.DeleteFunc(slices.Clone(keys), func(key *expr.Node) bool { return !readsDay(key) || key.Find(s.isYearOfBirth) != nil })
+	shifts := singleParts(dated...)
+	for i, key := range keys {
+		if slices.Contains(dated, key) || slices.ContainsFunc(shifts, func(part *expr.Node) bool { return part.Reads == key.Reads }) {
+			s.keys, s.rows.slots = append(s.keys, key), append(s.rows.slots, s.keySlot(i))
+			s.addParts(key)
+		}
 	}
-	holdsFor := func(first, next day.Day) bool {
-		if !p.maySearch(3*n.Size) || valueOn(first-1) == valueOn(first) {
-			return false
-		}
-		d, value := first+1, valueOn(first)
-		for d <= next && p.maySearch(n.Size) && valueOn(d) == value {
-			d++
-		}
-		return d == next && p.noteSteps >= 0
-	}
-	around := func(d day.Day) bool {
-		year, month, _ := d.Time().Date()
-		return slices.ContainsFunc([]day.Day{0, 1, 2, 3, 4, 5, 6}, func(back day.Day) bool { return holdsFor(d-back, d-back+7) }) ||
-			slices.ContainsFunc([]time.Month{1, 3, 12}, func(months time.Month) bool {
-				start := month - (month-1)%months
-				return holdsFor(day.Date(year, start, 1), day.Date(year, start+months, 1))
-			})
-	}
-	return p.noteSteps >= 0 && n.Reads == dayVariable && n.Op != expr.Variable && n.Type != expr.Boolean && around(end)
-}
-
-// weekdays is a set of the remainders of day numbers by 7.
-type weekdays uint8
-
-const everyWeekday weekdays = 1<<7 - 1
-
-func weekdayOf(dayNumber int64) weekdays { return 1 << ((dayNumber%7 + 7) % 7) }
-
-// weekdaysFor returns the weekdays on which a condition may have some truth. Only a test that comes out the same in
-// each of the five weeks around a day rules any out, so neither a holiday nor the end of a range does.
-func (p *planner) weekdaysFor(n *expr.Node, truth expr.Truths, near int64) weekdays {
-	switch {
-	case n == nil || n.Reads != dayVariable && n.Reads != expr.ManyVariables:
-		return everyWeekday
-	case n.Function == expr.Not:
-		return p.weekdaysFor(n.Args[0], truth.Negated(), near)
-	case n.Op == expr.And || n.Op == expr.Or:
-		inAll, inAny := everyWeekday, weekdays(0)
-		for _, arg := range n.Args {
-			days := p.weekdaysFor(arg, truth, near)
-			inAll, inAny = inAll&days, inAny|days
-		}
-		if (n.Op == expr.And) == (truth == expr.True) {
-			return inAll
-		}
-		return inAny
-	}
-	const reach = 17
-	var may, mayNot weekdays
-	ranges := slices.Repeat([]expr.Range{{HasValue: true, HasNull: true}}, len(p.ranges))
-	for d := near - reach; d <= near+reach; d++ {
-		if !p.maySearch(n.Size) {
-			return everyWeekday
-		}
-		if ranges[dayVariable] = expr.Only(expr.Whole(d)); n.Bound(ranges).Truths()&truth != 0 {
-			may |= weekdayOf(d)
+	var columnParts []*expr.Node
+	for _, part := range singleParts(s.keys...) {
+		if part.Reads == dayVariable {
+			s.dateParts = append(s.dateParts, part)
 		} else {
-			mayNot |= weekdayOf(d)
+			columnParts = append(columnParts, part)
 		}
 	}
-	if may == 0 || may&mayNot != 0 {
-		return everyWeekday
-	}
-	return may
+	s.forEachCase(columnParts, func() {
+		s.markEnd(firstEnd, s.Days.First, -1)
+		s.markEnd(lastEnd, s.Days.Last, 1)
+	})
 }
 
-// daysOfCutPeriod counts the scanned days of the period at one end. It returns 0 unless one of their
-// rows lacks a day of that period, on a weekday that WHERE wants.
-func (p *planner) daysOfCutPeriod(periods, dated []*expr.Node, where *expr.Node, end, inwards int64) (days uint32) {
-	if len(periods) == 0 {
-		return 0
-	}
-	valuesOn := func(dayNumber int64, parts []*expr.Node) (values []expr.Value) {
-		p.values[dayVariable] = expr.Whole(dayNumber)
-		for _, part := range parts {
-			values = append(values, part.Eval(p.values))
+func (s *periodSearch) addParts(n *expr.Node) {
+	if s.spend(n, 1); n.Op != expr.Variable && readsDay(n) {
+		s.parts = append(append(s.parts, n), n.FormatParts()...)
+		for _, arg := range n.Args {
+			s.addParts(arg)
 		}
-		return values
 	}
-	periodOn := func(dayNumber int64) []expr.Value {
-		for _, period := range periods {
-			p.spend(period, period.Size)
-		}
-		return valuesOn(dayNumber, periods)
-	}
-	const longestPeriod = 371
-	outside := periodOn(end - inwards)
-	for days < min(p.size(dayVariable), longestPeriod) && slices.Equal(outside, periodOn(end+inwards*int64(days))) {
-		days++
-	}
-	if days == 0 {
-		return 0
-	}
+}
 
-	steps := 0
-	for _, part := range slices.Concat(periods, dated) {
-		steps += part.Size
+// isYearOfBirth reports whether n is the year less another column. That describes a patient, and not a period.
+func (s *periodSearch) isYearOfBirth(n *expr.Node) bool {
+	return n.Function == expr.Minus && n.Reads == expr.ManyVariables && n.Args[0].Reads == dayVariable &&
+		math.Abs(s.on(s.Days.First, n.Args[0]).Float()-float64(s.Days.First.Time().Year())) <= 1
+}
+
+// on evaluates n on a day, in the present case of the other columns.
+func (s *periodSearch) on(d day.Day, n *expr.Node) expr.Value {
+	s.spend(n, n.Size)
+	s.values[dayVariable] = expr.Whole(int64(d))
+	return n.Eval(s.values)
+}
+
+func (s *periodSearch) nameOn(d day.Day, nodes []*expr.Node) string {
+	name := make([]byte, 0, 64)
+	for _, n := range nodes {
+		name = appendName(name, s.on(d, n))
 	}
-	var rows [][]expr.Value
-	for i := int64(0); i < int64(days) && p.maySearch(steps); i++ {
-		rows = append(rows, valuesOn(end+inwards*i, dated))
+	return string(name)
+}
+
+// kindOf returns the same name for days that no key can tell apart, so that only one of them need be tried.
+func (s *periodSearch) kindOf(d day.Day) string {
+	if s.spend(nowhere, 1); s.kinds[d] == "" {
+		s.kinds[d] = s.nameOn(d, s.dateParts)
 	}
-	wanted := p.weekdaysFor(where, expr.True, end)
-	for d := end - inwards; p.maySearch(steps + len(rows)); d -= inwards {
-		if !slices.Equal(outside, valuesOn(d, periods)) {
-			if p.revise() {
-				return 0
+	return s.kinds[d]
+}
+
+// markEnd marks the rows that have days of one period on both sides of an end. outwards is the step that leaves the range there.
+func (s *periodSearch) markEnd(end ends, edge, outwards day.Day) {
+	var tried []period
+	for _, part := range s.parts {
+		cut, found := s.periodAcross(part, edge, outwards)
+		if !found || slices.Contains(tried, cut) {
+			continue
+		}
+		tried = append(tried, cut)
+		days, inside := s.daysOf(cut), map[string]bool{}
+		for _, d := range days.inside {
+			inside[s.nameOn(d, s.keys)] = true
+		}
+		for _, d := range days.missing {
+			if row := s.nameOn(d, s.keys); inside[row] {
+				s.rows.names[row], s.cut = true, s.cut|end
 			}
-			break
-		}
-		row := valuesOn(d, dated)
-		if wanted&weekdayOf(d) != 0 && slices.ContainsFunc(rows, func(other []expr.Value) bool { return slices.Equal(row, other) }) {
-			break
 		}
 	}
+}
+
+// period is a run of days that an end of the range cuts after the day edge, going outwards.
+type period struct {
+	day.Range
+	edge, outwards day.Day
+}
+
+// periodAcross returns the period of a part that has both the day at an end of the range and the next one outside.
+func (s *periodSearch) periodAcross(part *expr.Node, edge, outwards day.Day) (_ period, found bool) {
+	value := s.on(edge, part)
+	endOfRun := func(step day.Day) (day.Day, bool) {
+		for d := edge; d != edge+step*longestPeriodDays; d += step {
+			if s.kindOf(d+step) != s.kindOf(d) && s.on(d+step, part) != value {
+				return d, true
+			}
+		}
+		return edge, false
+	}
+	outer, _ := endOfRun(outwards)
+	if outer == edge {
+		return period{}, false
+	}
+	inner, found := endOfRun(-outwards)
+	run := day.Range{First: min(inner, outer), Last: max(inner, outer)}
+	// A value that comes back each week, such as "weekend", is a kind of day and not a period.
+	weekly := run.Len() < 7 && (s.on(edge-7, part) == value || s.on(edge+7, part) == value)
+	return period{run, edge, outwards}, found && !weekly
+}
+
+// periodDays has one day of each kind from a period.
+type periodDays struct {
+	inside  []day.Day // of those in the range
+	missing []day.Day // of those past its end that WHERE wants
+}
+
+func (s *periodSearch) daysOf(cut period) periodDays {
+	days, known := s.periods[cut]
+	if known {
+		return days
+	}
+	wants := s.wantedDays(cut)
+	inside, missing := map[string]bool{}, map[string]bool{}
+	for d := cut.First; d <= cut.Last; d++ {
+		switch kind := s.kindOf(d); {
+		case s.Days.Contains(d) && !inside[kind]:
+			inside[kind], days.inside = true, append(days.inside, d)
+		case (d-cut.edge)*cut.outwards > 0 && !missing[kind] && wants(d) && !s.isPastZero(d):
+			missing[kind], days.missing = true, append(days.missing, d)
+		}
+	}
+	s.periods[cut] = days
 	return days
 }
 
-// markGroups notes which groups of a dimension can have rows on the cut days at each end.
-func (p *planner) markGroups(d *dimension, cut [2]column.Span) {
-	mark := func(group uint32, days ...column.Span) {
-		for i, end := range []ends{firstEnd, lastEnd} {
-			if intersection(days, cut[i:i+1]) != nil {
-				d.reaches[group] |= end
+// isPastZero reports whether a key's integer division has the day on one side of zero and the whole range on the other.
+// Such a division puts the six days before a start in week 0 of (visit_date - start) / 7, but nobody misses them.
+func (s *periodSearch) isPastZero(d day.Day) bool {
+	return slices.ContainsFunc(s.parts, func(part *expr.Node) bool {
+		if !part.IsWholeDivision() || part.Reads != dayVariable {
+			return false
+		}
+		sign := func(d day.Day) int { return expr.Compare(s.on(d, part.Args[0]), expr.Whole(0)) }
+		first, last, outside := sign(s.Days.First), sign(s.Days.Last), sign(d)
+		return outside < 0 && min(first, last) >= 0 || outside > 0 && first+last < 0
+	})
+}
+
+// wantedDays returns a test of whether WHERE would take a day of a period, were it not for the range.
+//
+// A test of the date that varies within the period, and within as many days before it and after it, shapes
+// all periods alike, as "no weekends" does weeks. It is kept. Any other only bounds the range or skips a
+// holiday, so it is given the outcome that it has on the range's last day inside the period.
+func (s *periodSearch) wantedDays(cut period) func(day.Day) bool {
+	if s.condition == nil {
+		return func(day.Day) bool { return true }
+	}
+	length := day.Day(max(cut.Len(), 7))
+	variesFrom := func(first day.Day, test *expr.Node) bool {
+		outcome := s.on(first, test)
+		for d := first + 1; d < first+length; d++ {
+			if s.on(d, test) != outcome {
+				return true
 			}
 		}
+		return false
 	}
-	if p.cutEnds == 0 || d.key.Cases == nil && (d.key.Column != column.DayColumn || d.key.Bands == nil) || d.key.Cases != nil && p.sampler == 1 {
-		return
+	isTest := func(n *expr.Node) bool {
+		return n.Type == expr.Boolean && n.Op != expr.IsNull && n.Function != expr.Not && readsDay(n)
 	}
-	d.reaches = make([]ends, d.key.Groups)
-	for _, c := range d.key.Cases {
-		mark(c.Group, p.allowed(c.When, dayVariable)...)
-	}
-	for _, band := range d.key.Bands {
-		width := band.Width
-		if width == 0 {
-			width = band.Last - band.First + 1
+	atEdge := func(n *expr.Node) *expr.Node {
+		if n.Reads != dayVariable {
+			return nil
 		}
-		for first := band.First; first <= band.Last; first += width {
-			mark(band.Group+(first-band.First)/width, column.Span{First: first, Last: min(first+width-1, band.Last)})
+		return expr.NewConstant(s.on(cut.edge, n), n.Type, n.Offset)
+	}
+	pattern := s.condition.Rewrite(func(n *expr.Node) *expr.Node {
+		switch s.spend(n, n.Size); {
+		case !readsDay(n):
+			return n
+		case !isTest(n) || slices.ContainsFunc(n.Args, func(arg *expr.Node) bool { return arg.Find(isTest) != nil }):
+			return nil
+		case n.Reads == dayVariable && variesFrom(cut.First, n) && variesFrom(cut.First-length, n) && variesFrom(cut.First+length, n):
+			return n
 		}
+		return n.Rewrite(atEdge)
+	})
+	ranges := slices.Repeat([]expr.Range{{HasValue: true, HasNull: true}}, s.firstSlot())
+	return func(d day.Day) bool {
+		s.spend(pattern, pattern.Size)
+		ranges[dayVariable] = expr.Only(expr.Whole(int64(d)))
+		return pattern.Bound(ranges).Truths()&expr.True != 0
 	}
 }

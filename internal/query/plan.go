@@ -84,12 +84,13 @@ type Plan struct {
 
 	table         *schema.Schema
 	digest        [sha256.Size]byte // of the statement
-	sampler       uint32
+	rules         expr.Rules
 	dimensions    []dimension
 	statistics    []statistic // one for each of Noises
 	aggregates    []aggregate
 	trees         []tree
-	cutEnds       ends    // at which a period is cut short
+	partialRows   partialRows
+	cutEnds       ends    // at which samplers 1 and 2 find a period cut short
 	quotientError float64 // that was promised for the means and rates, or 0
 	lopsided      bool    // it has a comparison that earlier releases gave to two evaluators, which could leak
 
@@ -134,7 +135,7 @@ type planner struct {
 	expressions []*expr.Node                 // all that were bound, whole
 	lists       map[*expr.Node][]column.Span // the results of listed
 	notesOf     map[*schema.Column]int       // how many, see noteOf
-	revised     bool                         // see revise
+	casts       []expr.TextCast              // that checkCasts has yet to try
 
 	recheckSteps int                               // taken, see refuseRounded
 	unchecked    bool                              // for rounding
@@ -145,7 +146,7 @@ func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *pla
 	if statement.tree.Table != table.Name {
 		syntax.Refuse(syntax.UnknownDataset, statement.tree.TableOffset, "this is not the dataset at hand: write FROM %s", table.Name)
 	}
-	plan := &Plan{table: table, digest: statement.tree.Digest, sampler: Sampler, Days: days, limit: statement.tree.Limit, skip: statement.tree.Skip}
+	plan := &Plan{table: table, digest: statement.tree.Digest, rules: expr.Rules{Sampler: Sampler}, Days: days, limit: statement.tree.Limit, skip: statement.tree.Skip}
 	p := &planner{
 		Plan: plan, tree: statement.tree, bindSteps: maxBindSteps, steps: stepsFor(table),
 		values: make([]expr.Value, plan.firstSlot()), ranges: make([]expr.Range, plan.firstSlot()),
@@ -156,7 +157,7 @@ func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *pla
 
 // Prepare plans and prices a statement over the days asked for.
 func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (*Plan, error) {
-	return planThen(statement, table, asked, func(p *planner) {
+	return planThen(Sampler, statement, table, asked, func(p *planner) {
 		p.price(ask, p.timePrice())
 		if slice := p.worthwhileSlice(); slice != "" {
 			p.restrictTo(slice)
@@ -166,19 +167,21 @@ func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask pr
 }
 
 // PrepareBeside030 is Prepare for a cluster that still has nodes of release 0.3.0. Such a node
-// gives 64 µs of jitter to any job that it finishes, so the job must pay for no more than that. It knows no slices.
+// gives 64 µs of jitter to any job that it finishes, so the job must pay for no more than that. It knows no slices, and no later sampler than its own.
 func PrepareBeside030(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (*Plan, error) {
-	return planThen(statement, table, asked, func(p *planner) { p.price(ask, p.timePrice030()) })
+	return planThen(SamplerBeside030, statement, table, asked, func(p *planner) { p.price(ask, p.timePrice030()) })
 }
 
-func planThen(statement *Statement, table *schema.Schema, asked day.Range, price func(*planner)) (plan *Plan, err error) {
+func planThen(sampler uint32, statement *Statement, table *schema.Schema, asked day.Range, price func(*planner)) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
 	// JSON libraries put this character in place of bytes that are not UTF-8.
 	if at := strings.IndexRune(statement.tree.SQL, utf8.RuneError); at >= 0 {
 		syntax.Refuse(syntax.BadSyntax, at, "a character here was lost on its way, since the query was not UTF-8 text: save it as UTF-8")
 	}
 	p := newPlanner(statement, table, asked)
+	p.rules.Sampler = sampler
 	p.plan()
+	p.refuseImpossible()
 	price(p)
 	return p.Plan, nil
 }
@@ -188,8 +191,8 @@ type Charge struct {
 	Sampler uint32
 	Days    day.Range // those that paid
 	Noises  []privacy.Noise
-	// Waited is set for a job that was priced under an earlier sampler, and charged by a release with
-	// this one. No answer of the earlier one can have been sent, so the job need not keep its faults.
+	// Waited is set for a job that was priced under sampler 1, and charged by a release with
+	// sampler 2. No answer of the earlier one can have been sent, so the job need not keep its faults.
 	Waited bool
 	// Cost is the whole charge on each day. It decides the jitter, and no release paid less for time out of the same cost.
 	Cost  privacy.Rho
@@ -210,11 +213,7 @@ func PrepareCharged(statement *Statement, table *schema.Schema, charge Charge) (
 	if err != nil || !charge.Waited {
 		return priced, err
 	}
-	mended, err := prepareUnder(Sampler, statement, table, charge)
-	// A noise is in whole units, so it must go to the same aggregate in the same units.
-	sameNoise := func(a, b aggregate) bool {
-		return a.scale == b.scale && a.rows == b.rows && a.sum == b.sum && a.squares == b.squares
-	}
+	mended, err := prepareUnder(expr.Sampler030, statement, table, charge)
 	if err == nil && slices.EqualFunc(mended.aggregates, priced.aggregates, sameNoise) {
 		return mended, nil
 	}
@@ -233,7 +232,7 @@ var (
 func prepareUnder(sampler uint32, statement *Statement, table *schema.Schema, charge Charge) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
 	p := newPlanner(statement, table, charge.Days)
-	p.sampler, p.unchecked = sampler, !charge.Waited || sampler == charge.Sampler
+	p.rules.Sampler, p.unchecked = sampler, !charge.Waited || sampler == charge.Sampler
 	p.accepted, p.bindSteps, p.steps = true, acceptedSteps, acceptedSteps
 	p.plan()
 	if charge.Slice != "" {
@@ -258,30 +257,36 @@ func prepareUnder(sampler uint32, statement *Statement, table *schema.Schema, ch
 
 func (p *planner) plan() {
 	where := p.rowBinder("WHERE").Condition(p.tree.Where)
+	p.checkCasts()
 	p.narrowDays(where)
 	p.bindsWhole(where)
 	keys := p.bindResult()
+	p.checkCasts()
 
 	p.where = p.condition(where)
 	p.Scan = &column.Scan{Days: p.Days, Where: orNil(p.where)}
 	p.planKeys(keys, where)
 	p.checkDigits()
 	p.recheckResults()
-	p.reviseTinyResults()
+	p.findTinyResults()
 	p.merged = mergedDays(p.table.Unit, p.Days, p.Scan.Keys)
 	p.planAggregates()
 	p.widenJointIntervals()
 	p.noteUndeclared()
+	p.markPartialRows(keys, where)
+	p.widenPickedIntervals()
 	p.checkLimits(keys)
 	p.joinPasses()
 	p.weigh()
 }
 
-// revise is asked wherever sampler 1 planned or answered wrongly, and reports whether to do it right.
-// A charge of sampler 1 must keep its bytes, but no new job may reuse such an answer.
-func (p *planner) revise() bool {
-	p.revised = true
-	return p.sampler > 1
+// QuoteNotes returns the Notes, and a warning if the answer would be better once every node is upgraded.
+func (p *Plan) QuoteNotes() []string {
+	if !p.rules.Outdated() {
+		return p.Notes
+	}
+	return append(slices.Clone(p.Notes), "Until every node is upgraded, this query gets the intervals and the marks of release 0.3.0. "+
+		"Those intervals are too narrow for rows that noisy values pick, and partial periods may be marked wrongly.")
 }
 
 // ColumnError is the accuracy of a noisy column.
@@ -324,8 +329,14 @@ const maxNotes = 8
 // note reports whether it added a note.
 func (p *planner) note(format string, args ...any) bool {
 	text := fmt.Sprintf(format, args...)
-	if slices.Contains(p.Notes, text) || len(p.Notes) >= maxNotes && !p.revise() {
+	if slices.Contains(p.Notes, text) {
 		return false
+	}
+	if len(p.Notes) >= maxNotes {
+		p.rules.ChangedIn(expr.Sampler030)
+		if !p.rules.Has(expr.Sampler030) {
+			return false
+		}
 	}
 	p.Notes = append(p.Notes, text)
 	return true

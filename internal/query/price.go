@@ -26,6 +26,16 @@ func (p *planner) price(ask privacy.Ask, forTime privacy.TimePrice) {
 		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "one patient could move this query's running time so far that hiding it would take too long: "+
 			"ask for fewer days or fewer aggregates; each COUNT(DISTINCT ...) weighs most")
 	}
+	sensitivities := p.calibrate(ask, forTime)
+	if ask.Error != "" && p.hasPickedIntervals() {
+		ask = p.payForPicking(ask, func(narrower privacy.Ask) { sensitivities = p.calibrate(narrower, forTime) })
+	}
+	p.TimeCost, p.Scan.Jitter = forTime.Part(p.Cost), forTime.Jitter(p.Cost)
+	p.nameQuestion(ask, sensitivities, forTime)
+}
+
+// calibrate sets the Cost and the Noises, and returns the sensitivities that they are for.
+func (p *planner) calibrate(ask privacy.Ask, forTime privacy.TimePrice) []privacy.Sensitivity {
 	sensitivities := make([]privacy.Sensitivity, len(p.statistics))
 	for i := range p.statistics {
 		sensitivities[i] = p.statistics[i].sensitivity
@@ -39,6 +49,5 @@ func (p *planner) price(ask privacy.Ask, forTime privacy.TimePrice) {
 	if err != nil {
 		syntax.Refuse(syntax.BadCost, syntax.Nowhere, "%v", err)
 	}
-	p.TimeCost, p.Scan.Jitter = forTime.Part(p.Cost), forTime.Jitter(p.Cost)
-	p.nameQuestion(ask, sensitivities, forTime)
+	return sensitivities
 }

@@ -43,7 +43,10 @@ func (p *planner) planQuantile(index int, when *column.Filter) {
 	if form, ok := p.linearize(a.argument, true); ok && len(form.terms) == 1 && form.terms[0].factor.Float() > 0 {
 		variable := form.terms[0].variable
 		codes, possible := p.codeRange(variable, when)
-		a.empty = !possible && p.revise()
+		if !possible {
+			p.rules.ChangedIn(expr.Sampler030)
+			a.empty = p.rules.Has(expr.Sampler030)
+		}
 		key = bandedKey(codes, most, p.table.Columns[variable-1].Min >= 0)
 		key.Column, t.bands, t.form = variable-1, key.Bands, form
 	} else {

@@ -73,7 +73,8 @@ func (p *planner) quantify(n *expr.Node, when *column.Filter, squares bool) (q q
 		}
 	}
 	if q.low > q.high {
-		q.low, q.high, q.empty = 0, 0, p.revise()
+		p.rules.ChangedIn(expr.Sampler030)
+		q.low, q.high, q.empty = 0, 0, p.rules.Has(expr.Sampler030)
 	}
 	return q
 }
@@ -101,11 +102,14 @@ func (p *planner) chooseScale(parts []part, limit float64) int64 {
 	if scale = nearPowerOfTen(scale); scale > 0 && reach*float64(scale) <= limit {
 		return scale
 	}
-	if scale = maxScale; reach*maxScale < ampleUnits && p.revise() {
-		for scale < finestScale && reach*float64(scale) < ampleUnits {
-			scale *= 10
+	if scale = maxScale; reach*maxScale < ampleUnits {
+		p.rules.ChangedIn(expr.Sampler030)
+		if p.rules.Has(expr.Sampler030) {
+			for scale < finestScale && reach*float64(scale) < ampleUnits {
+				scale *= 10
+			}
+			leastFactor = min(leastFactor, reach)
 		}
-		leastFactor = min(leastFactor, reach)
 	}
 	for ; leastFactor*float64(scale) >= minRoundedUnits; scale /= 10 {
 		if reach*float64(scale) <= limit {
@@ -191,7 +195,11 @@ func (p *planner) appendParts(parts []part, n *expr.Node, when *column.Filter, s
 	}
 
 	var branches []branch
-	if factor := p.cappedFactor(n); factor != nil && p.revise() {
+	factor := p.cappedFactor(n)
+	if factor != nil {
+		p.rules.ChangedIn(expr.Sampler030)
+	}
+	if factor != nil && p.rules.Has(expr.Sampler030) {
 		branches = p.splitOn(n, factor)
 	} else if choice := n.Find((*expr.Node).IsChoice); choice != nil {
 		branches = p.splitChoice(n, choice, true)

@@ -13,8 +13,14 @@ import (
 // processor and by any later release. So a change to those bytes takes the next
 // number, and keeps the old behaviour for the old one.
 //
-// Sampler 1 draws noise from the seed itself, and 2 from noiseKey. For their other differences, see planner.revise.
-const Sampler = 2
+// Sampler 1 draws noise from the seed itself, and later ones from noiseKey. For their other differences, see expr.Rules.
+const Sampler = expr.Sampler040
+
+// SamplerBeside030 is the newest sampler that a node of release 0.3.0 can finish.
+const SamplerBeside030 = expr.Sampler030
+
+// Sampler returns the sampler that the plan follows, which its charge must pin.
+func (p *Plan) Sampler() uint32 { return p.rules.Sampler }
 
 // Release adds a seed's noise to the result of the plan's Scan, and returns the
 // answer as a canonical JSON object: columns, rows, intervals, partial (the
@@ -28,7 +34,8 @@ func (p *Plan) Release(exact *column.Partial, seed privacy.Seed, scanned []byte,
 
 func (p *Plan) release(exact *column.Partial, seed privacy.Seed, scanned []byte, notes []string) []byte {
 	r := p.addNoise(exact, seed, scanned)
-	return r.encode(r.selectGroups(), notes)
+	groups := r.selectGroups()
+	return r.encode(groups, slices.Concat(notes, r.emptyRowsNotes(groups)))
 }
 
 // result is an answer in the making. It holds nothing exact.
@@ -39,10 +46,9 @@ type result struct {
 	estimators []estimator
 
 	// The variables of the group that was loaded last.
-	values  []expr.Value
-	ranges  []expr.Range
-	digits  []int // its group in each dimension
-	partial bool
+	values []expr.Value
+	ranges []expr.Range
+	digits []int // its group in each dimension
 }
 
 func (p *Plan) newResult() *result {
@@ -69,7 +75,7 @@ func (p *Plan) addNoise(exact *column.Partial, seed privacy.Seed, scanned []byte
 			noisy[i] = s.exact(exact, r.groups)
 		}
 	}
-	if p.sampler > 1 {
+	if p.rules.Has(expr.Sampler030) {
 		seed = p.noiseKey(seed, scanned, noisy, exact)
 	}
 	source := privacy.NewSource(seed)
@@ -95,7 +101,6 @@ func (r *result) loadAggregates(group int) {
 }
 
 func (r *result) loadKeys(group int) {
-	cut := r.cutEnds
 	for i := len(r.dimensions) - 1; i >= 0; i-- {
 		d := &r.dimensions[i]
 		digit := group % d.key.Groups
@@ -103,11 +108,19 @@ func (r *result) loadKeys(group int) {
 			r.digits[i] = digit
 			d.load(r.Plan, r.values, digit)
 		}
-		if d.reaches != nil {
-			cut &= d.reaches[digit]
-		}
 	}
-	r.partial = cut != 0
+}
+
+// isPartial reports whether the group that was loaded last is marked as partial.
+func (r *result) isPartial() bool {
+	if r.rules.Has(expr.Sampler040) {
+		return r.partialRows.has(r.values)
+	}
+	cut := r.cutEnds
+	for i, digit := range r.digits {
+		cut &= r.dimensions[i].endsReached(digit)
+	}
+	return cut != 0
 }
 
 // selectGroups applies HAVING, ORDER BY, OFFSET and LIMIT.

@@ -143,16 +143,16 @@ func TestAnswersUseNoArithmeticThatVariesByProcessor(t *testing.T) {
 func TestAJobThatWaitedThroughAnUpgradeIsAnsweredRightly(t *testing.T) {
 	data := evenData()
 	for sql, sampler := range map[string]uint32{
-		"SELECT SUM(readmitted::int), AVG(readmitted::int) FROM visits":                            Sampler,
+		"SELECT SUM(readmitted::int), AVG(readmitted::int) FROM visits":                            SamplerBeside030,
 		"SELECT SUM(CASE WHEN readmitted THEN cost ELSE 500 END) FROM visits WHERE NOT readmitted": 1,
-		"SELECT AVG(age * age) FROM visits WHERE age < 18":                                         Sampler,
+		"SELECT AVG(age * age) FROM visits WHERE age < 18":                                         SamplerBeside030,
 		"SELECT COUNT(*) FROM visits WHERE SUBSTRING(sex, '2') IS NULL":                            1,
 	} {
 		priced := planOfSampler(1, sql)
 		plan := must(PrepareCharged(must(Parse(sql)), clinic, Charge{1, priced.Days, priced.Noises, true, 0, ""}))
 		notes := decodeAnswer(plan.Release(data.scan(plan), seedOf(0), nil)).Notes
-		if plan.sampler != sampler || slices.Contains(notes, earlierRulesNote) != (sampler == 1) {
-			t.Errorf("%s: it has sampler %d, and the notes %q", sql, plan.sampler, notes)
+		if plan.Sampler() != sampler || slices.Contains(notes, earlierRulesNote) != (sampler == 1) {
+			t.Errorf("%s: it has sampler %d, and the notes %q", sql, plan.Sampler(), notes)
 		}
 	}
 	count := planOfSampler(1, "SELECT COUNT(*) FROM visits")

@@ -55,8 +55,11 @@ func (p *planner) splitChoice(n, choice *expr.Node, negate bool) (branches []bra
 		// Other aggregates have the other rows in this form, and share a total only if it is kept.
 		others := p.filter(arms[0], expr.False|expr.Unknown)
 		if negate {
-			if negation := p.not(passing); !p.isReordered(negation, others) && p.revise() {
-				others = negation
+			if negation := p.not(passing); !p.isReordered(negation, others) {
+				p.rules.ChangedIn(expr.Sampler030)
+				if p.rules.Has(expr.Sampler030) {
+					others = negation
+				}
 			}
 		}
 		remaining = p.all(remaining, others)

@@ -99,7 +99,7 @@ func planOfSampler(sampler uint32, sql string) *Plan {
 	var err error
 	defer syntax.Catch(sql, &err)
 	p := newPlanner(must(Parse(sql)), clinic, clinicDays)
-	p.sampler = sampler
+	p.rules.Sampler, p.accepted, p.unchecked = sampler, true, true
 	p.plan()
 	p.price(hugeRho, p.timePrice030())
 	return p.Plan

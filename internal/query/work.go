@@ -110,6 +110,9 @@ func (p *planner) checkWork(w Work, rows int) {
 // answerBytes bounds what encode writes for this many rows.
 func (p *planner) answerBytes(rows int) int64 {
 	heading, row := headingBytes+expr.TextWidth(p.table.Unit.Column), rowPunctuation
+	if p.hasPickedIntervals() { // see emptyRowsNotes
+		heading, row = heading+len(pickedNote), row+len("250000, ")
+	}
 	for _, note := range p.Notes {
 		heading += expr.TextWidth(note) + cellPunctuation
 	}

@@ -61,7 +61,7 @@ func TestTooMuchWorkIsRefusedFromThePlan(t *testing.T) {
 			"SELECT COUNT(*) FROM visits WHERE age > " + rereading("EXTRACT(day FROM DATE '2026-01-01' + INTERVAL '1"+strings.Repeat(" ", 50_000)+"day')"),
 			syntax.TooComplex,
 		},
-		"numbers through text": {"SELECT COUNT(*)" + groups + " ORDER BY ('0." + strings.Repeat("0", 315) + "' || COUNT(*)::int::text)::float", syntax.TooLarge},
+		"numbers through text": {"SELECT COUNT(*)" + groups + " ORDER BY ('0." + strings.Repeat("0", 315) + "' || COUNT(*)::int::text)::float", syntax.Unsupported},
 		"one long argument":    {"SELECT COUNT(*), GREATEST(" + long(9000) + ", " + listOf("''", 9000) + ") FROM visits", syntax.TooComplex},
 	} {
 		_, err := prepare(c.sql, synth.Schema(), threeYears, modestRho)

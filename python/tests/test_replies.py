@@ -40,3 +40,12 @@ def test_a_quote_keeps_the_errors_of_columns_with_one_name() -> None:
     days = {"from": "2026-12-01", "to": "2026-12-01"}
     quote = Quote.of({"cost": 1, "errors": errors, "runs_now": True, "wait_seconds": 0} | days)
     assert quote.errors == {"sum": 0, "sum.2": 1, "sum.1": 2, "sum.3": 3}
+
+
+def test_rows_that_may_be_empty_are_marked() -> None:
+    job = Job.of(
+        b"""{"state": "answered", "columns": ["code"], "rows": [["a"], ["b"], ["c"], ["d"]],
+        "intervals": [[null], [null], [null], [null]],
+        "notes": ["Rows that may be empty, counted from 1: 1, 3-4."]}"""
+    )
+    assert list(job.frame()["may_be_empty"]) == [True, False, True, True]

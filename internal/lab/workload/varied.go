@@ -1,9 +1,17 @@
 package workload
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
+
+	"ration/internal/day"
+	"ration/internal/lab/synth"
+	"ration/internal/privacy"
+	"ration/internal/query"
+	"ration/internal/query/syntax"
 )
 
 // variedWidths weigh the standard widths so that a job has 70 days on average.
@@ -30,10 +38,7 @@ func variedQuery(random *rand.Rand) string {
 
 // variedAround adds conditions and keys to some aggregates, which need so many groups by themselves.
 func variedAround(random *rand.Rand, selected []string, groups int) string {
-	where := variedCondition(random)
-	for range random.IntN(5) {
-		where = fmt.Sprintf(pick(random, []string{"%s AND %s", "%s AND %s", "(%s OR %s)", "%s AND NOT (%s)"}), where, variedCondition(random))
-	}
+	where := variedWhere(random)
 
 	type key struct {
 		text   string
@@ -55,6 +60,24 @@ func variedAround(random *rand.Rand, selected []string, groups int) string {
 		sql += " GROUP BY " + strings.Join(keys, ", ")
 	}
 	return sql
+}
+
+var visits = sync.OnceValue(synth.Schema)
+
+// variedWhere draws again if the conditions contradict each other, since such a query is refused.
+func variedWhere(random *rand.Rand) string {
+	where := variedCondition(random)
+	for range random.IntN(5) {
+		where = fmt.Sprintf(pick(random, []string{"%s AND %s", "%s AND %s", "(%s OR %s)", "%s AND NOT (%s)"}), where, variedCondition(random))
+	}
+	statement, err := query.Parse("SELECT COUNT(*) FROM visits WHERE " + where)
+	if err == nil {
+		_, err = query.Prepare(statement, visits(), day.Range{}, privacy.Ask{Rho: "0.01"})
+	}
+	if refusal, refused := errors.AsType[*query.Error](err); refused && refusal.Code == syntax.NoRows {
+		return variedWhere(random)
+	}
+	return where
 }
 
 func variedCondition(random *rand.Rand) string {

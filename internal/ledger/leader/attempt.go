@@ -93,7 +93,7 @@ func (a *attempt) missShard(shard int) {
 func (l *leader) retry(key pb.Key, probe bool) *attempt {
 	job := l.Record(key).Job
 	job.UntilMillis = l.tokenEnd(job)
-	l.start(&attempt{encoded: pb.Encode(job), probe: probe, ordered: l.noteOn(key).clashed}, job)
+	l.startWaiting(&attempt{encoded: pb.Encode(job), probe: probe, ordered: l.noteOn(key).clashed}, job)
 	return l.attempts[key]
 }
 

@@ -17,6 +17,7 @@ type review struct {
 	// unreviewedTicket is where the walk goes on, or zero between two walks.
 	unreviewedTicket uint64
 	reviewedAt       time.Time
+	replanning       replanning
 }
 
 func (l *leader) reviewWaiting() {

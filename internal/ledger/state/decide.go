@@ -104,6 +104,9 @@ func pinOf(decide *pb.Decide) *pb.Pin {
 // pin fixes all that decides the answer of a job that has just been charged.
 func (s *Shard) pin(pending *pb.Record, decide *pb.Decide) *UnfinishedJob {
 	job, d := pending.Job, s.datasets[pending.Job.Claim.Dataset]
+	if s.format >= FormatV4 {
+		job.Sampler = decide.Job.Sampler // which is a later one if an upgrade has mended the job's query while it waited
+	}
 	version, history := s.DataVersion(job.Claim), pinOf(decide).History
 	var seal []byte
 	if job.Plan == nil { // it arrived in an earlier format

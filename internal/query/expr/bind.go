@@ -21,11 +21,15 @@ type Binder struct {
 	Steps *int
 	// Spent, unless it is nil, is told of each such work.
 	Spent func(steps int)
-	// Revise, unless it is nil, is asked about each form whose first meaning was not PostgreSQL's.
-	// If it returns false, the form keeps that meaning.
-	Revise func() bool
+	// Rules decide the meaning of each form whose first meaning was not PostgreSQL's.
+	Rules *Rules
+	// CheckCast is set for a new query, which is refused wherever its result might not be PostgreSQL's.
+	// It is given each cast that must still be checked against the values that it can meet.
+	CheckCast func(TextCast)
 	// Declared, unless it is nil, returns the ranges of the first variables.
 	Declared func() []Range
+
+	cutToDate *syntax.Expr // see textCutToDate
 }
 
 // Bind returns the meaning of e.
@@ -35,6 +39,9 @@ func (b Binder) Bind(e *syntax.Expr) *Node {
 	n := b.bind(e)
 	b.spend(e, n.folding+max(0, n.Size-(before-*b.Steps)))
 	n.folding = 0
+	if b.CheckCast != nil {
+		b.refuseUnfaithful(e)
+	}
 	return n
 }
 

@@ -63,8 +63,11 @@ func (b Binder) call(e *syntax.Expr) *Node {
 		syntax.Refuse(syntax.Misplaced, e.Offset, "%s is not an aggregate: put *, DISTINCT, FILTER or WITHIN GROUP on the aggregate itself", e.Text)
 	case isSimple && len(e.Args) == 1:
 		n, function := Number(b.Bind(e.Args[0])), simple.Function
-		if n.Type == Numeric && simple.places == unknownPlaces && b.revise() {
-			return withPlaces(apply(shortened, Numeric, apply(function, Numeric, n)), unknownPlaces)
+		if n.Type == Numeric && simple.places == unknownPlaces {
+			b.Rules.ChangedIn(Sampler030)
+			if b.Rules.Has(Sampler030) {
+				return withPlaces(apply(shortened, Numeric, apply(function, Numeric, n)), unknownPlaces)
+			}
 		}
 		if n.Type == Numeric {
 			return withPlaces(apply(function, Numeric, n), simple.places)
@@ -76,6 +79,7 @@ func (b Binder) call(e *syntax.Expr) *Node {
 	case !known || len(e.Args) < f.fewest || len(e.Args) > f.most:
 		syntax.Refuse(syntax.WrongType, e.Offset, "%s does not take %d arguments: give it %s", e.Text, len(e.Args), f.arity())
 	}
+	b.cutToDate = textCutToDate(e)
 	args := b.all(e.Args)
 	if n := b.revisedCall(e.Text, args); n != nil {
 		return n

@@ -26,7 +26,7 @@ func TestCornersOfFunctions(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", sql, err)
 		}
-		binder := Binder{Steps: new(100), Resolve: func(*syntax.Expr) *Node { return nil }}
+		binder := Binder{Rules: &Rules{Sampler: Sampler040}, Steps: new(100), Resolve: func(*syntax.Expr) *Node { return nil }}
 		if got := binder.Bind(statement.Items[0].Expr).Value.Text(); got != want {
 			t.Errorf("%s: got %s, want %s", sql, got, want)
 		}

@@ -38,3 +38,16 @@ func (n *Node) readsOnlyPeriods() bool {
 	}
 	return n.Op != Variable
 }
+
+// FormatParts returns one call of to_char for each field that n prints, or nil if n is no such call.
+func (n *Node) FormatParts() (parts []*Node) {
+	for _, field := range datePatterns {
+		if n.Function == toChar && strings.Contains(n.Args[1].Value.text, field.name) {
+			parts = append(parts, apply(toChar, Text, n.Args[0], NewConstant(String(field.name), Text, n.Offset)))
+		}
+	}
+	return parts
+}
+
+// IsWholeDivision reports whether n divides two integers, and so rounds towards zero.
+func (n *Node) IsWholeDivision() bool { return n.Function == quotient }

@@ -13,7 +13,7 @@ func TestBoundsHoldEveryValue(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	binder := Binder{Steps: new(1000), Resolve: func(e *syntax.Expr) *Node {
+	binder := Binder{Rules: &Rules{Sampler: Sampler040}, Steps: new(1000), Resolve: func(e *syntax.Expr) *Node {
 		if e.Kind != syntax.Column {
 			return nil
 		}

@@ -7,22 +7,26 @@ import (
 	"ration/internal/query/syntax"
 )
 
-// revise reports whether a form gets today's meaning, where that differs from its first.
-func (b Binder) revise() bool { return b.Revise == nil || b.Revise() }
-
 // convert is the package's convert, with the revised casts.
 func (b Binder) convert(n *Node, to Type) *Node {
 	converted := convert(n, to)
+	b.noteCast(n, to)
 	switch {
-	case n.Type == Float && to == Numeric && n.Op != Variable && b.revise(): // a variable is a noisy aggregate
-		return withPlaces(apply(ToNumeric, to, n), unknownPlaces)
+	case n.Type == Float && to == Numeric && n.Op != Variable: // a variable is a noisy aggregate
+		b.Rules.ChangedIn(Sampler030)
+		if b.Rules.Has(Sampler030) {
+			return withPlaces(apply(ToNumeric, to, n), unknownPlaces)
+		}
 	case n.Type.IsNumber() && n.Type != Float && to == Text:
 		places := 0
 		if n.Type == Numeric {
 			places = n.places
 		}
-		if !b.isShort(n, places) && b.revise() {
-			return apply(exactToText, Text, n, integer(int64(places), n.Offset))
+		if !b.isShort(n, places) {
+			b.Rules.ChangedIn(Sampler030)
+			if b.Rules.Has(Sampler030) {
+				return apply(exactToText, Text, n, integer(int64(places), n.Offset))
+			}
 		}
 	}
 	return converted
@@ -54,7 +58,8 @@ func (b Binder) asText(args []*Node) []*Node {
 func (b Binder) raised(base, exponent *Node) *Node {
 	first := arithmetic("^", base, exponent) // which also refuses what is no number
 	base, exponent = Coerce(base, first.Type), Coerce(exponent, first.Type)
-	if !b.revise() {
+	b.Rules.ChangedIn(Sampler030)
+	if !b.Rules.Has(Sampler030) {
 		return first
 	}
 	if first.Type == Float {
@@ -68,6 +73,8 @@ func (b Binder) revisedCall(name string, args []*Node) *Node {
 	switch name {
 	case "power", "pow":
 		return b.raised(args[0], args[1])
+	case "date":
+		b.noteCast(args[0], Date)
 	case "concat":
 		b.asText(args)
 	case "round", "trunc":
@@ -78,8 +85,11 @@ func (b Binder) revisedCall(name string, args []*Node) *Node {
 		return b.capped(map[string]*Function{"least": smaller, "greatest": larger}[name], args)
 	case "substring":
 		isQuoted := func(n *Node) bool { return n.Type == Untyped && !n.Value.IsNull() }
-		if isQuoted(args[1]) && isQuoted(args[len(args)-1]) && b.revise() {
-			syntax.Refuse(syntax.Unsupported, args[1].Offset, "SUBSTRING would take quoted text for a regular expression, and those are not supported: use LIKE, or give a position without quotes")
+		if isQuoted(args[1]) && isQuoted(args[len(args)-1]) {
+			b.Rules.ChangedIn(Sampler030)
+			if b.Rules.Has(Sampler030) {
+				syntax.Refuse(syntax.Unsupported, args[1].Offset, "SUBSTRING would take quoted text for a regular expression, and those are not supported: use LIKE, or give a position without quotes")
+			}
 		}
 	}
 	return nil
@@ -90,7 +100,11 @@ func (b Binder) revisedCall(name string, args []*Node) *Node {
 // row takes here, but which would keep the constant from bounding a sum.
 func (b Binder) capped(f *Function, args []*Node) *Node {
 	limit := slices.IndexFunc(args, func(n *Node) bool { return n.Op == Constant && !n.Value.IsNull() })
-	if len(args) != 2 || limit < 0 || args[1-limit].Reads != ManyVariables || !b.revise() {
+	if len(args) != 2 || limit < 0 || args[1-limit].Reads != ManyVariables {
+		return nil
+	}
+	b.Rules.ChangedIn(Sampler030)
+	if !b.Rules.Has(Sampler030) {
 		return nil
 	}
 	t := unify(args)

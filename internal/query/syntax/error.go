@@ -26,6 +26,7 @@ const (
 	TooLarge        = "result_too_large"
 	TooSlow         = "query_too_slow"
 	NoDays          = "no_days"
+	NoRows          = "no_rows"
 	BadCost         = "bad_cost"
 	CostTooLow      = "cost_too_low"
 	ErrorTarget     = "error_needs_counts"

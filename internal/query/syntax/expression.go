@@ -1,5 +1,7 @@
 package syntax
 
+import "strings"
+
 // PostgreSQL's precedences, loosest first.
 const (
 	none = iota
@@ -222,10 +224,15 @@ func (p *parser) column() *Expr {
 // typedLiteral reads such as DATE '2026-12-01' and INTERVAL '3' MONTH.
 func (p *parser) typedLiteral() *Expr {
 	kind, literal := p.take(), p.take()
+	cast := p.node(Cast, kind.offset, kind.text, p.node(String, literal.offset, literal.text))
 	if kind.is("interval") && (p.peek().is("day") || p.peek().is("month") || p.peek().is("year")) {
-		literal.text += " " + p.take().text
+		unit := p.take()
+		if len(strings.Fields(literal.text)) > 1 { // then the unit is also a modifier, which drops the smaller ones
+			cast.Args = append(cast.Args, p.node(String, unit.offset, unit.text))
+		}
+		cast.Args[0].Text += " " + unit.text
 	}
-	return p.node(Cast, kind.offset, kind.text, p.node(String, literal.offset, literal.text))
+	return cast
 }
 
 // typeNames gives PostgreSQL's own name for each type that has several.
@@ -309,7 +316,8 @@ func (p *parser) call() *Expr {
 		p.expect(")")
 	}
 	if p.peek().is("over") {
-		Refuse(Unsupported, p.peek().offset, "window functions are not supported: work out shares, ranks and running totals from the answer's rows, which is free")
+		Refuse(Unsupported, p.peek().offset, "window functions are not supported: work out ranks, and shares and running totals of row counts and sums from the answer, which is free. "+
+			"Distinct patients, means and percentiles over several groups need a query of their own")
 	}
 	if clauses != (Clauses{}) {
 		e.Clauses = new(clauses)

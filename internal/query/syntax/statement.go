@@ -100,10 +100,7 @@ func (p *parser) statement() *Select {
 	}
 	if p.accept("group") {
 		p.expect("by")
-		if t := p.peek(); t.is("grouping") && p.second().is("sets") || (t.is("rollup") || t.is("cube")) && p.second().is("(") {
-			Refuse(Unsupported, t.offset, "ROLLUP, CUBE and GROUPING SETS are not supported: group by the finest level and add up its rows, which is free")
-		}
-		p.terms(func() { s.GroupBy = append(s.GroupBy, p.expr(lowest)) })
+		p.terms(func() { s.GroupBy = append(s.GroupBy, p.key()) })
 	}
 	if p.accept("having") {
 		s.Having = p.expr(lowest)
@@ -119,6 +116,15 @@ func (p *parser) statement() *Select {
 		p.expected("the end of the query; clauses go in the order WHERE, GROUP BY, HAVING, ORDER BY, LIMIT")
 	}
 	return s
+}
+
+// key reads one term of GROUP BY.
+func (p *parser) key() *Expr {
+	if t := p.peek(); t.is("grouping") && p.second().is("sets") || (t.is("rollup") || t.is("cube")) && p.second().is("(") {
+		Refuse(Unsupported, t.offset, "ROLLUP, CUBE and GROUPING SETS are not supported: run one query for each level. "+
+			"A patient can be in several groups, and a level's distinct patients, means and percentiles do not follow from those of a finer one")
+	}
+	return p.expr(lowest)
 }
 
 // terms reads a clause's list.

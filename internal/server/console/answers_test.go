@@ -100,7 +100,9 @@ func TestAnswersAreShownTruly(t *testing.T) {
 	t.Run("csv", func(t *testing.T) {
 		b := &tab{t: t, ctx: b.ctx, downloads: b.downloads}
 		for id, c := range map[string]struct{ answer, want string }{
-			"keys":  {`"rows":[[null],["x;=1"]],"intervals":[[null],[null]]`, "\"a\"\n\"\"\n\"x;'=1\"\n"},
+			"keys": {`"rows":[[null],["x;=1"]],"intervals":[[null],[null]]`, "\"a\"\n\"\"\n\"x;'=1\"\n"},
+			"picked": {`"rows":[[1],[2],[3]],"intervals":[[null],[null],[null]],"notes":["Rows that may be empty, counted from 1: 2-3."]`,
+				"\"a\",\"may_be_empty\"\n1,false\n2,true\n3,true\n"},
 			"empty": {`"rows":[],"intervals":[],"noisy":[0]`, "\"a\",\"a_low\",\"a_high\"\n"},
 		} {
 			g.fail(func(w http.ResponseWriter, r *http.Request) {

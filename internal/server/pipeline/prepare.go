@@ -158,7 +158,7 @@ func (p prepared) request(user *catalog.User, id string, request apitypes.JobReq
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identity,
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: plan[:],
 		Reuse: request.MayReuse(), ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),
-		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: query.Sampler,
+		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: p.Sampler(),
 		Fingerprint: p.Fingerprint[:], NoiseSize: ledger.NoiseSize(p.Noises), Alikes: alikes,
 	}
 }
@@ -180,14 +180,19 @@ func (s *Service) replan(ctx context.Context, release *client.Release) (plan *qu
 	return plan, err
 }
 
+// chargeOf returns a stored job's request, and what a charge pins of its plan.
+func chargeOf(job *client.Request) (request apitypes.JobRequest, charge query.Charge, err error) {
+	charge = query.Charge{Sampler: job.Sampler, Days: job.Claim.Days, Cost: job.Claim.Cost, Slice: job.Claim.Sliced.Slice}
+	err = errors.Join(json.Unmarshal(job.Text, &request), json.Unmarshal(job.Noise, &charge.Noises))
+	return request, charge, err
+}
+
 func planCharged(release *client.Release, dataset *catalog.Dataset, sharer query.Sharer) (*query.Plan, error) {
 	job := &release.Request
-	var request apitypes.JobRequest
-	var noises []privacy.Noise
-	if err := errors.Join(json.Unmarshal(job.Text, &request), json.Unmarshal(job.Noise, &noises)); err != nil {
+	request, charge, err := chargeOf(job)
+	if err != nil {
 		return nil, err
 	}
-	charge := query.Charge{Sampler: job.Sampler, Days: job.Claim.Days, Noises: noises, Cost: job.Claim.Cost, Slice: job.Claim.Sliced.Slice}
 	charge.Waited = job.Sampler == 1 && release.Data.History != 0 // no charge of the releases with that sampler has one
 	statement, err := query.ParseSharing(request.SQL, sharer)
 	if err != nil {

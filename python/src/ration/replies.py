@@ -151,7 +151,8 @@ class Job:
         """Returns the answer, with NAME_low and NAME_high after each noisy column.
 
         They bound a 95% interval, and are infinite where it has no bound. If some rows cover only part
-        of their week or month, a last column, partial_period, marks them. The frame's attrs hold the
+        of their week or month, a last column, partial_period, marks them. Likewise may_be_empty marks
+        the rows that HAVING or LIMIT may have picked for their noise alone. The frame's attrs hold the
         job's id, charged, reused, unit and notes, and as raw the reply with its receipt.
         """
         if self.state != "answered":
@@ -170,9 +171,11 @@ class Job:
             columns.append(np.array(cells, dtype=float if None in cells else None))
             for end, unbounded in enumerate([-math.inf, math.inf]):
                 columns.append(np.array([_bound(pair, end, unbounded) for pair in bounds]))
-        if partial := set(reply.get("partial", [])):
-            names.append("partial_period")
-            columns.append([row in partial for row in range(len(rows))])
+        marks = {"partial_period": set(reply.get("partial", [])), "may_be_empty": _may_be_empty(self.notes)}
+        for name, marked in marks.items():
+            if marked:
+                names.append(name)
+                columns.append([row in marked for row in range(len(rows))])
         # One call for the whole frame is several times faster than a series for each column.
         named = dict(zip(names, columns, strict=True))
         if len(named) == len(names):
@@ -189,6 +192,14 @@ class Job:
             "raw": self.raw.decode(),
         }
         return frame
+
+
+def _may_be_empty(notes: list[str]) -> set[int]:
+    """Returns the indexes of the rows that a note lists in runs, such as "3, 7-25"."""
+    start = "Rows that may be empty, counted from 1: "
+    lists = [note[len(start) : -1] for note in notes if note.startswith(start)]
+    runs = [run.split("-") for listed in lists for run in listed.split(", ")]
+    return {row for run in runs for row in range(int(run[0]) - 1, int(run[-1]))}
 
 
 def _bound(interval: list[float | None] | None, end: int, unbounded: float) -> float:

@@ -101,11 +101,25 @@ export function answerCard(job, dummy) {
     !dummy && el("p.muted.small", `${cost}. Protected unit: ${job.unit}. Job `, el("a", { href: `#/jobs/${encodeURIComponent(job.id)}` }, job.id)));
 }
 
+// mayBeEmpty returns the indexes of the rows that a note lists, as in "Rows that may be empty, counted from 1: 3, 7-25."
+function mayBeEmpty(job) {
+  const list = job.notes?.find((note) => note.startsWith("Rows that may be empty, counted from 1: "))?.split(":")[1] ?? "";
+  return [...list.matchAll(/(\d+)(?:-(\d+))?/g)].flatMap(([, first, last = first]) => Array.from({ length: last - first + 1 }, (_, i) => first - 1 + i));
+}
+
+// marksOf returns the marks that any row has. The table shows each as a badge, and the CSV as a column.
+const marksOf = (job) => [
+  { rows: new Set(job.partial), label: "part period", column: "partial_period" },
+  { rows: new Set(mayBeEmpty(job)), label: "may be empty", column: "may_be_empty" },
+].filter((mark) => mark.rows.size > 0);
+
 function answerTable(job, measures) {
+  const marks = marksOf(job);
   const headers = job.columns.flatMap((name, index) => (measures.includes(index) ? [[name, "number"], ["95% interval", "muted"]] : [name]));
   const rows = job.rows.slice(0, mostRows).map((row, r) => {
     const cells = row.flatMap((cell, index) => (measures.includes(index) ? estimate(cell, job.intervals[r][index]) : String(cell ?? "NULL")));
-    if (job.partial?.includes(r)) cells[0] = [cells[0], " ", badge("warn", "part period")];
+    const badges = marks.filter((mark) => mark.rows.has(r)).flatMap((mark) => [" ", badge("warn", mark.label)]);
+    if (badges.length > 0) cells[0] = [cells[0], ...badges];
     return cells;
   });
   return table(headers, rows, "No row is left after HAVING and LIMIT.");
@@ -117,12 +131,13 @@ const defuse = (text) => text.replace(/(?<=[;\t\r\n])(?= *"*[-=+@＝＋－＠])/
 // toCSV writes what `ration query --csv` does. A lone NULL is quoted, since readers skip a blank line.
 function toCSV(job, measures) {
   const field = (cell) => (typeof cell === "string" ? `"${defuse(cell).replaceAll('"', '""')}"` : (cell ?? ""));
-  const line = (cells, ends, partial) => [
+  const marks = marksOf(job);
+  const line = (cells, ends, marked) => [
     ...cells.flatMap((cell, index) => (measures.includes(index) ? [cell, ...(ends(index) ?? [null, null])] : [cell])),
-    ...(job.partial ? [partial] : []),
+    ...marks.map(marked),
   ].map(field).join(",").replace(/^$/, '""') + "\n";
   return new Blob([
-    line(job.columns, (index) => [`${job.columns[index]}_low`, `${job.columns[index]}_high`], "partial_period"),
-    ...job.rows.map((row, r) => line(row, (index) => job.intervals[r][index], job.partial?.includes(r))),
+    line(job.columns, (index) => [`${job.columns[index]}_low`, `${job.columns[index]}_high`], (mark) => mark.column),
+    ...job.rows.map((row, r) => line(row, (index) => job.intervals[r][index], (mark) => mark.rows.has(r))),
   ], { type: "text/csv" });
 }

@@ -1,0 +1,78 @@
+package leader
+
+import (
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
+)
+
+// A job can wait through an upgrade that mends its query. So before the home charges a waiting job of an older
+// sampler, it has the job planned again. The job then runs under a sampler that is right for it, or is cancelled.
+
+// Replanner is what an Env also does if its node can plan queries.
+type Replanner interface {
+	// IsOutdated reports, without blocking, whether the node has a later sampler than this.
+	IsOutdated(sampler uint32) bool
+	// SamplerFor returns the sampler to charge a waiting job under, or false if none is right for it. It may block.
+	SamplerFor(job *pb.Job) (uint32, bool)
+}
+
+// maxReplanBatches is how many batches a Replanner has at once. The field busy keeps it so.
+const maxReplanBatches = 1
+
+// replanning has the attempts that wait for a Replanner.
+type replanning struct {
+	unplanned []*attempt
+	busy      bool
+}
+
+// startWaiting is start for a job that has waited.
+func (l *leader) startWaiting(a *attempt, job *pb.Job) {
+	replanner, plans := l.env.(Replanner)
+	if a.probe || !plans || !replanner.IsOutdated(job.Sampler) {
+		l.start(a, job)
+		return
+	}
+	a.key, a.claim, a.startedAt = job.Key(), job.Claim, l.now
+	l.attempts[a.key], l.replanning.unplanned = a, append(l.replanning.unplanned, a)
+	l.replanBatch(replanner)
+}
+
+func (l *leader) replanBatch(replanner Replanner) {
+	batch, env, finished := l.replanning.unplanned, l.env, l.finished
+	if l.replanning.busy || batch == nil {
+		return
+	}
+	l.replanning = replanning{busy: true}
+	env.Go(func() {
+		jobs, right := make([]*pb.Job, len(batch)), make([]bool, len(batch))
+		for i, a := range batch {
+			jobs[i] = pb.Decode[pb.Job](a.encoded)
+			jobs[i].Sampler, right[i] = replanner.SamplerFor(jobs[i])
+		}
+		finished <- func() {
+			for i, a := range batch {
+				l.resume(a, jobs[i], right[i])
+			}
+			l.replanning.busy = false
+			l.replanBatch(replanner)
+		}
+		env.Wake(0)
+	})
+}
+
+// resume starts an attempt with its job's new sampler, which a charge stores with the job. If no sampler is right, it cancels the job.
+func (l *leader) resume(a *attempt, job *pb.Job, right bool) {
+	end := func() {
+		a.block()
+		l.endAttempt(a, state.Result{})
+	}
+	switch {
+	case !right:
+		l.proposeEnd(a.key, pb.State_STATE_CANCELLED, end)
+	case l.WriteFormat() < state.FormatV4 && job.Sampler != pb.Decode[pb.Job](a.encoded).Sampler:
+		end() // it waits until the shard has heard that every node is upgraded
+	default:
+		a.encoded = pb.Encode(job)
+		l.start(a, job)
+	}
+}

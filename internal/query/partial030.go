@@ -1,0 +1,259 @@
+package query
+
+import (
+	"slices"
+	"time"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/query/expr"
+)
+
+// This file has the marks of samplers 1 and 2, which partial.go replaces. Do not mend it: jobs that
+// were charged under those samplers must keep their bytes.
+
+// marksAsBefore reports whether the older rule marks exactly these rows, so that its answers can be reused.
+func (p *planner) marksAsBefore(rows partialRows) bool {
+	values := make([]expr.Value, p.firstSlot()+p.slots)
+	var agree func(dimensions []dimension, cut ends) bool
+	agree = func(dimensions []dimension, cut ends) bool {
+		if len(dimensions) == 0 {
+			return rows.has(values) == (cut != 0)
+		}
+		d := &dimensions[0]
+		if d.reaches == nil && !slices.Contains(rows.slots, d.slots[0]) {
+			return agree(dimensions[1:], cut)
+		}
+		for group := range d.key.Groups {
+			p.spend(nowhere, 1+len(d.slots))
+			if d.load(p.Plan, values, group); !agree(dimensions[1:], cut&d.endsReached(group)) {
+				return false
+			}
+		}
+		return true
+	}
+	return p.cutEnds == 0 && len(rows.names) == 0 || agree(p.dimensions, p.cutEnds)
+}
+
+// endsReached returns the ends whose cut period a group can have rows in.
+func (d *dimension) endsReached(group int) ends {
+	if d.reaches == nil {
+		return firstEnd | lastEnd
+	}
+	return d.reaches[group]
+}
+
+// cutPeriods returns the scanned days of the week, month or year that reaches past each end of
+// the range, if one does. A row is partial if each of its keys allows some day of one such period.
+func (p *planner) cutPeriods(keys []*expr.Node, where *expr.Node) (cut [2]column.Span) {
+	p.noteSteps = maxSteps
+	dated := slices.DeleteFunc(slices.Clone(keys), func(key *expr.Node) bool { return key.Reads != dayVariable })
+	atFirst, atLast := p.periodsAt(p.Days.First, keys, dated), p.periodsAt(p.Days.Last, keys, dated)
+
+	lastCode := p.lastCode(dayVariable)
+	if days := p.daysOfCutPeriod(atFirst, dated, where, int64(p.Days.First), 1); days > 0 {
+		p.cutEnds, cut[0] = p.cutEnds|firstEnd, column.Span{Last: days - 1}
+		p.note("%s", p.cutNotes(firstEnd)[0])
+	}
+	if days := p.daysOfCutPeriod(atLast, dated, where, int64(p.Days.Last), -1); days > 0 {
+		p.cutEnds, cut[1] = p.cutEnds|lastEnd, column.Span{First: lastCode + 1 - days, Last: lastCode}
+		p.note("%s", p.cutNotes(lastEnd)[0])
+	}
+	return cut
+}
+
+// periodsAt returns the parts of the keys that name the period at one end. Those in dated read the date alone.
+func (p *planner) periodsAt(end day.Day, keys, dated []*expr.Node) (periods []*expr.Node) {
+	for _, key := range partsOfDate(keys) {
+		parts := key.Periods(dayVariable)
+		if parts == nil {
+			if part := key.Find(func(n *expr.Node) bool { return p.actsAsPeriod(n, end) }); part != nil {
+				parts = append(parts, part)
+			}
+		}
+		periods = append(periods, parts...)
+	}
+	first := dated // the period under sampler 1
+	if !slices.ContainsFunc(first, isPeriodic) {
+		first = nil
+	}
+	byDate := slices.ContainsFunc(dated, func(key *expr.Node) bool { return key.Op == expr.Variable }) // then no row is cut short
+	if periods == nil || byDate || slices.Equal(periods, first) {
+		return first
+	}
+	p.rules.ChangedIn(expr.Sampler030)
+	if !p.rules.Has(expr.Sampler030) {
+		return first
+	}
+	return periods
+}
+
+// partsOfDate returns the largest parts of some keys that read the date alone. It leaves out those in
+// a difference with another column, such as the year less the age, which is no period.
+func partsOfDate(keys []*expr.Node) (parts []*expr.Node) {
+	for _, key := range keys {
+		if key.Reads == dayVariable {
+			parts = append(parts, key)
+		} else if key.Reads == expr.ManyVariables && key.Function != expr.Minus {
+			parts = append(parts, partsOfDate(key.Args)...)
+		}
+	}
+	return parts
+}
+
+func isPeriodic(key *expr.Node) bool {
+	return key.Find(func(n *expr.Node) bool { return n.Function != nil && n.Function.Periodic }) != nil
+}
+
+// actsAsPeriod reports whether, around one end of the range, an expression has one value for just a
+// week, month, quarter or year. That finds periods which are made from a date's text, or by arithmetic.
+func (p *planner) actsAsPeriod(n *expr.Node, end day.Day) bool {
+	valueOn := func(d day.Day) expr.Value {
+		p.values[dayVariable] = expr.Whole(int64(d))
+		return n.Eval(p.values)
+	}
+	holdsFor := func(first, next day.Day) bool {
+		if !p.maySearch(3*n.Size) || valueOn(first-1) == valueOn(first) {
+			return false
+		}
+		d, value := first+1, valueOn(first)
+		for d <= next && p.maySearch(n.Size) && valueOn(d) == value {
+			d++
+		}
+		return d == next && p.noteSteps >= 0
+	}
+	around := func(d day.Day) bool {
+		year, month, _ := d.Time().Date()
+		return slices.ContainsFunc([]day.Day{0, 1, 2, 3, 4, 5, 6}, func(back day.Day) bool { return holdsFor(d-back, d-back+7) }) ||
+			slices.ContainsFunc([]time.Month{1, 3, 12}, func(months time.Month) bool {
+				start := month - (month-1)%months
+				return holdsFor(day.Date(year, start, 1), day.Date(year, start+months, 1))
+			})
+	}
+	return p.noteSteps >= 0 && n.Reads == dayVariable && n.Op != expr.Variable && n.Type != expr.Boolean && around(end)
+}
+
+// weekdays is a set of the remainders of day numbers by 7.
+type weekdays uint8
+
+const everyWeekday weekdays = 1<<7 - 1
+
+func weekdayOf(dayNumber int64) weekdays { return 1 << ((dayNumber%7 + 7) % 7) }
+
+// weekdaysFor returns the weekdays on which a condition may have some truth. Only a test that comes out the same in
+// each of the five weeks around a day rules any out, so neither a holiday nor the end of a range does.
+func (p *planner) weekdaysFor(n *expr.Node, truth expr.Truths, near int64) weekdays {
+	switch {
+	case n == nil || n.Reads != dayVariable && n.Reads != expr.ManyVariables:
+		return everyWeekday
+	case n.Function == expr.Not:
+		return p.weekdaysFor(n.Args[0], truth.Negated(), near)
+	case n.Op == expr.And || n.Op == expr.Or:
+		inAll, inAny := everyWeekday, weekdays(0)
+		for _, arg := range n.Args {
+			days := p.weekdaysFor(arg, truth, near)
+			inAll, inAny = inAll&days, inAny|days
+		}
+		if (n.Op == expr.And) == (truth == expr.True) {
+			return inAll
+		}
+		return inAny
+	}
+	const reach = 17
+	var may, mayNot weekdays
+	ranges := slices.Repeat([]expr.Range{{HasValue: true, HasNull: true}}, len(p.ranges))
+	for d := near - reach; d <= near+reach; d++ {
+		if !p.maySearch(n.Size) {
+			return everyWeekday
+		}
+		if ranges[dayVariable] = expr.Only(expr.Whole(d)); n.Bound(ranges).Truths()&truth != 0 {
+			may |= weekdayOf(d)
+		} else {
+			mayNot |= weekdayOf(d)
+		}
+	}
+	if may == 0 || may&mayNot != 0 {
+		return everyWeekday
+	}
+	return may
+}
+
+// daysOfCutPeriod counts the scanned days of the period at one end. It returns 0 unless one of their
+// rows lacks a day of that period, on a weekday that WHERE wants.
+func (p *planner) daysOfCutPeriod(periods, dated []*expr.Node, where *expr.Node, end, inwards int64) (days uint32) {
+	if len(periods) == 0 {
+		return 0
+	}
+	valuesOn := func(dayNumber int64, parts []*expr.Node) (values []expr.Value) {
+		p.values[dayVariable] = expr.Whole(dayNumber)
+		for _, part := range parts {
+			values = append(values, part.Eval(p.values))
+		}
+		return values
+	}
+	periodOn := func(dayNumber int64) []expr.Value {
+		for _, period := range periods {
+			p.spend(period, period.Size)
+		}
+		return valuesOn(dayNumber, periods)
+	}
+	const longestPeriod = 371
+	outside := periodOn(end - inwards)
+	for days < min(p.size(dayVariable), longestPeriod) && slices.Equal(outside, periodOn(end+inwards*int64(days))) {
+		days++
+	}
+	if days == 0 {
+		return 0
+	}
+
+	steps := 0
+	for _, part := range slices.Concat(periods, dated) {
+		steps += part.Size
+	}
+	var rows [][]expr.Value
+	for i := int64(0); i < int64(days) && p.maySearch(steps); i++ {
+		rows = append(rows, valuesOn(end+inwards*i, dated))
+	}
+	wanted := p.weekdaysFor(where, expr.True, end)
+	for d := end - inwards; p.maySearch(steps + len(rows)); d -= inwards {
+		if !slices.Equal(outside, valuesOn(d, periods)) {
+			p.rules.ChangedIn(expr.Sampler030)
+			if p.rules.Has(expr.Sampler030) {
+				return 0
+			}
+			break
+		}
+		row := valuesOn(d, dated)
+		if wanted&weekdayOf(d) != 0 && slices.ContainsFunc(rows, func(other []expr.Value) bool { return slices.Equal(row, other) }) {
+			break
+		}
+	}
+	return days
+}
+
+// markGroups notes which groups of a dimension can have rows on the cut days at each end.
+func (p *planner) markGroups(d *dimension, cut [2]column.Span) {
+	mark := func(group uint32, days ...column.Span) {
+		for i, end := range []ends{firstEnd, lastEnd} {
+			if intersection(days, cut[i:i+1]) != nil {
+				d.reaches[group] |= end
+			}
+		}
+	}
+	if p.cutEnds == 0 || d.key.Cases == nil && (d.key.Column != column.DayColumn || d.key.Bands == nil) || d.key.Cases != nil && !p.rules.Has(expr.Sampler030) {
+		return
+	}
+	d.reaches = make([]ends, d.key.Groups)
+	for _, c := range d.key.Cases {
+		mark(c.Group, p.allowed(c.When, dayVariable)...)
+	}
+	for _, band := range d.key.Bands {
+		width := band.Width
+		if width == 0 {
+			width = band.Last - band.First + 1
+		}
+		for first := band.First; first <= band.Last; first += width {
+			mark(band.Group+(first-band.First)/width, column.Span{First: first, Last: min(first+width-1, band.Last)})
+		}
+	}
+}

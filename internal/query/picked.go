@@ -1,0 +1,111 @@
+package query
+
+import (
+	"encoding/json"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"ration/internal/privacy"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// A query picks rows if a noisy value decides which rows it shows, through HAVING, or through ORDER BY with
+// LIMIT or OFFSET. It then tends to show the rows whose noise was largest, which ordinary intervals miss. So
+// its intervals are widened until those of all groups, shown or not, hold together in 95% of answers. They
+// then hold whichever rows are picked. See journal/picked-rows.md.
+
+const pickedNote = "Noisy values pick the rows, so the intervals are widened to hold for all groups at once."
+
+// widenPickedIntervals widens the intervals of a query that picks rows.
+func (p *planner) widenPickedIntervals() {
+	if !p.picksRows() {
+		return
+	}
+	p.rules.ChangedIn(expr.Sampler040)
+	if !p.rules.Has(expr.Sampler040) {
+		return
+	}
+	for i := range p.aggregates {
+		p.aggregates[i].picked, p.aggregates[i].joint = true, p.Scan.Groups()*len(p.aggregates)
+	}
+	p.note(pickedNote)
+}
+
+func (p *Plan) hasPickedIntervals() bool { return p.aggregates[0].picked }
+
+func (p *planner) picksRows() bool {
+	if p.having != nil && p.having.Find(p.isNoisy) != nil {
+		return true
+	}
+	if p.skip == 0 && p.limit >= p.Scan.Groups() {
+		return false
+	}
+	sortedKeys := map[int]bool{}
+	for _, o := range p.order {
+		if o.value.Find(p.isNoisy) != nil {
+			return len(sortedKeys) < p.slots-len(p.aggregates) // after all the keys, no tie is left to break
+		}
+		if o.value.Op == expr.Variable {
+			sortedKeys[o.value.Reads] = true
+		}
+	}
+	return false
+}
+
+// payForPicking takes a plan that is priced for an error, and lowers its noise until the widened intervals
+// are as narrow as the ordinary ones were. It returns the ask that gives this noise.
+func (p *planner) payForPicking(ask privacy.Ask, calibrate func(privacy.Ask)) privacy.Ask {
+	const mostTries = 64
+	promised, quotientError := p.Noises, p.quotientError
+	target, _ := ask.Error.Float64() // which pricing has checked
+	for range mostTries {
+		shrink := 1.0
+		for i, noise := range p.Noises {
+			shrink = min(shrink, (promised[i].HalfWidth95()+1)/(math.Floor(p.aggregates[0].margin(noise))+1))
+		}
+		if shrink == 1 {
+			p.quotientError = quotientError
+			return ask
+		}
+		target *= min(shrink, 0.998) // a half-width falls in whole steps, which a smaller change may take long to reach
+		ask.Error = json.Number(strconv.FormatFloat(target, 'g', 12, 64))
+		calibrate(ask)
+	}
+	syntax.Refuse(syntax.ErrorTarget, syntax.Nowhere, "so small an error cannot be promised for rows that HAVING or LIMIT picks by noisy values: raise it, or give the cost as rho or epsilon")
+	return ask
+}
+
+// mayBeEmpty reports whether no interval of a group shows that it has a row.
+func (r *result) mayBeEmpty(group int32) bool {
+	return !slices.ContainsFunc(r.estimators, func(e estimator) bool {
+		interval := e.estimate(int(group)).interval
+		if e.kind == counted || e.kind == summed {
+			return interval.Low.Float() > 0 || e.kind == summed && interval.High.Float() < 0
+		}
+		return !interval.HasNull
+	})
+}
+
+// emptyRowsNotes returns the note that lists the picked rows that may be empty, if there are any. It is a
+// note and not a field, so that every verifier can still hash the answer. Clients read its fixed form.
+func (r *result) emptyRowsNotes(groups []int32) []string {
+	var runs []string
+	for row := 0; row < len(groups) && r.hasPickedIntervals(); row++ {
+		first := row
+		for row < len(groups) && r.mayBeEmpty(groups[row]) {
+			row++
+		}
+		if row == first+1 {
+			runs = append(runs, strconv.Itoa(row))
+		} else if row > first {
+			runs = append(runs, strconv.Itoa(first+1)+"-"+strconv.Itoa(row))
+		}
+	}
+	if runs == nil {
+		return nil
+	}
+	return []string{"Rows that may be empty, counted from 1: " + strings.Join(runs, ", ") + "."}
+}
