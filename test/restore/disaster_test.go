@@ -77,6 +77,7 @@ func TestNoDayPassesItsCapThoughEveryOldGroupComesBack(t *testing.T) {
 		each(nodes, old.Kill)
 	}
 	w.checkCaps(cluster, 0.8)
+	w.checkAudit(cluster)
 }
 
 func TestAMachineFromBeforeAWholeRestoreStops(t *testing.T) {

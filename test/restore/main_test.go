@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -170,6 +171,18 @@ func (w *witness) checkOldIDs(through *client.Client) {
 			w.t.Fatalf("job %s gave\n%s\nand now gives %v\n%s", id, old.body, err, reply.Body)
 		}
 	}
+}
+
+func (w *witness) checkAudit(cluster *clustertest.Cluster) {
+	w.t.Helper()
+	var lines []byte
+	for _, each := range w.answers {
+		lines = append(append(lines, bytes.TrimSpace(each.body)...), '\n')
+	}
+	answers, export := filepath.Join(w.t.TempDir(), "answers"), filepath.Join(w.t.TempDir(), "export")
+	must(w.t, os.WriteFile(answers, lines, 0o600))
+	cluster.Run("audit", "export", "visits", "--out", export)
+	cluster.Run("audit", "verify", export, "--answers", answers)
 }
 
 func each(ids []int, action func(id int)) {

@@ -2,12 +2,16 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"ration/internal/cluster/replica/core"
+	"ration/internal/cluster/replica/store"
 	"ration/internal/kv"
 	"ration/internal/shipping"
 )
@@ -47,9 +51,11 @@ type Restoration struct {
 	Group       GroupID
 	Epoch       shipping.Epoch
 	Index, Term uint64 // of the entry that the state stands for
-	// Fill writes the state to an empty store, and calls flush now and then.
-	Fill func(store kv.Store, flush func()) error
+	Fill        Filler
 }
+
+// A Filler writes a state to an empty store, and calls flush now and then.
+type Filler func(store kv.Store, flush func()) error
 
 // Found starts the Raft group of a new epoch, with this node as its only voter. In the whole cluster it may
 // be called only once for an epoch. A node that knows of no founding starts a new lineage.
@@ -59,41 +65,54 @@ func (h *Host) Found(restoration Restoration) (err error) {
 		return errStopped
 	}
 	defer s.tasks.Done()
-	store, at := random(), s.node.FirstCheckpoint(restoration.Index, restoration.Term)
-	if err := s.fill(store, at, restoration.Fill); err != nil {
-		s.db.Drop(store)
+	id, at := random(), s.node.FirstCheckpoint(restoration.Index, restoration.Term)
+	if err = fill(s.ctx, s.db, id, at, restoration.Fill); err == nil {
+		_, err = s.db.Flush(s.ctx.Done())
+	}
+	if err != nil {
+		s.db.Drop(id)
 		return err
 	}
 	s.node.Recharter(restoration.Epoch) // the log has the charter before the replica
 	founded := make(chan struct{}, 1)
-	s.node.Found(restoration.Group.In(restoration.Epoch), store, at, func() { nudge(founded) })
+	s.node.Found(restoration.Group.In(restoration.Epoch), id, at, func() { nudge(founded) })
 	s.await(founded)
 	return context.Cause(s.ctx)
 }
 
-// fill makes a new store durable. After a crash no replica names it, so it is deleted.
-func (s *session) fill(id uint64, at *pb.SnapshotMetadata, write func(kv.Store, func()) error) (err error) {
+// fillBytes of a replay's writes are committed together. Every Range looks through those that are not.
+const fillBytes = 1 << 20
+
+// fill writes a new store, and commits it. After a crash no replica names it, so it is deleted.
+func fill(ctx context.Context, db *store.DB, id uint64, at *pb.SnapshotMetadata, write Filler) (err error) {
 	defer core.CatchFailure(func(cause error) { err = cause })
-	store, _, err := s.db.Open(id)
+	filled, _, err := db.Open(id)
 	if err != nil {
 		return err
 	}
 	commit := func() {
-		for store.Commit(at); store.Busy(); time.Sleep(time.Millisecond) {
-			if s.ctx.Err() != nil {
-				panic(Failure{Err: context.Cause(s.ctx)})
+		for filled.Commit(at); filled.Busy(); time.Sleep(time.Millisecond) {
+			if ctx.Err() != nil {
+				panic(Failure{Err: context.Cause(ctx)})
 			}
 		}
 	}
-	err = write(store, func() {
-		if store.UncommittedBytes() > mostCheckpointBytes {
+	err = write(filled, func() {
+		if filled.UncommittedBytes() > fillBytes {
 			commit()
 		}
 	})
+	commit()
+	return err
+}
+
+// Rehearse gives a Filler a store like a replica's, but in memory, and then drops it.
+func Rehearse(ctx context.Context, write Filler) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	db, err := store.Open(vfs.NewMem(), stateName, slog.New(slog.DiscardHandler), fail)
 	if err != nil {
 		return err
 	}
-	commit()
-	_, err = s.db.Flush(s.ctx.Done())
-	return err
+	return errors.Join(fill(ctx, db, random(), new(pb.SnapshotMetadata), write), db.Close())
 }

@@ -9,6 +9,7 @@ import (
 	"ration/internal/cluster/replica"
 	"ration/internal/day"
 	"ration/internal/kv"
+	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/shipping"
@@ -66,20 +67,23 @@ func (s Source) plan(ctx context.Context, group replica.GroupID, replay func(shi
 }
 
 func (s Source) writeOffs(ctx context.Context, view *catalog.View, record shipping.Reading) (writeOffs []WriteOff, err error) {
-	shard, err := replay(Files(ctx, s.Store), record, func(store kv.Store) client.Replayer {
+	open := func(store kv.Store) client.Replayer {
 		return client.NewReplayer(catalog.ShardOf(replica.GroupID(record.Group)), view.Shards, store)
-	})
-	if err != nil {
-		return nil, err
 	}
-	for _, lost := range shard.WriteOffs(record.Ceilings) {
+	var days []ledger.WriteOff
+	err = replica.Rehearse(ctx, func(store kv.Store, flush func()) error {
+		shard, err := shipping.Replay(Files(ctx, s.Store), record, store, open, flush)
+		if err == nil {
+			days = shard.WriteOffs(record.Ceilings)
+		}
+		return err
+	})
+	for _, lost := range days {
 		name := fmt.Sprint("number ", lost.Dataset) // a living cluster may have created it since the catalog was read
 		if dataset := view.DatasetByID(lost.Dataset); dataset != nil {
 			name = dataset.Schema.Name
 		}
-		if lost.Lost > 0 {
-			writeOffs = append(writeOffs, WriteOff{name, lost.Day, lost.Cap, lost.Spent, lost.Lost})
-		}
+		writeOffs = append(writeOffs, WriteOff{name, lost.Day, lost.Cap, lost.Spent, lost.Lost})
 	}
-	return writeOffs, nil
+	return writeOffs, err
 }

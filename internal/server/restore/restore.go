@@ -45,13 +45,10 @@ func (s Source) Read(ctx context.Context, group replica.GroupID) (shipping.Readi
 }
 
 // Catalog replays the catalog of a record, in memory.
-func (s Source) Catalog(ctx context.Context, record shipping.Reading) (catalog.Replayer, error) {
-	return replay(Files(ctx, s.Store), record, func(store kv.Store) catalog.Replayer { return catalog.NewReplayer(s.Founding, store) })
-}
-
-func replay[M shipping.Machine](files shipping.Files, record shipping.Reading, open func(kv.Store) M) (machine M, err error) {
+func (s Source) Catalog(ctx context.Context, record shipping.Reading) (_ catalog.Replayer, err error) {
 	defer core.CatchFailure(func(cause error) { err = cause })
-	return shipping.Replay(files, record, kv.Memory{}, open, func() {})
+	open := func(store kv.Store) catalog.Replayer { return catalog.NewReplayer(s.Founding, store) }
+	return shipping.Replay(Files(ctx, s.Store), record, kv.Memory{}, open, func() {})
 }
 
 // Order starts a new epoch of each group. From then on the old ones can ship nothing.
