@@ -33,6 +33,12 @@ type Env interface {
 	Report(Status)
 }
 
+// A Starter is an Env that knows when its node has only just started. Its disks may then be a backup,
+// and its first call may be slow. So until a leader there has read its record, it declares no outage.
+type Starter interface {
+	Starting() bool
+}
+
 // Sizes are in bytes. Tests make them small, so that short runs use every kind of file.
 type Sizes struct {
 	Tail   int // of entries in the record, before they are moved to a chunk
@@ -125,10 +131,12 @@ func (s *Shipper) reportAsFollower() {
 // Its machine must then be given no message.
 func (s *Shipper) Fenced() bool { return s.leader != nil && s.leader.fenced }
 
-// Paused reports whether the machine must be given no turn. That is also so while a machine that knows
-// of no vault waits for a first look at the node's: its disks may be a backup from before that was attached.
+// Paused reports whether the machine must be given no turn. That is also so before the first reading of the record, in two cases.
+// A machine that knows of no vault may be a backup from before the node's was attached. And on a node that is
+// starting no reply could leave, so each retry of a request would only pile up more work.
 func (s *Shipper) Paused() bool {
-	return s.Fenced() || s.leader != nil && s.leader.unchecked && s.history.Applied == nil
+	l := s.leader
+	return l != nil && (l.fenced || l.unchecked && s.history.Applied == nil || l.awaitsFirstReading())
 }
 
 // Turn lets a leader act. It may return a note, which must be proposed before anything of the machine's.
@@ -307,12 +315,17 @@ func (l *leader) watchForOutage() {
 		l.waitingSince = time.Time{}
 	case l.waitingSince.IsZero():
 		l.waitingSince = l.now
-	case !l.outage && l.passed(OutageAfter, l.waitingSince):
+	case !l.outage && l.passed(OutageAfter, l.waitingSince) && !l.awaitsFirstReading():
 		if l.unchecked = false; l.history.Applied != nil {
 			l.outage = true
 			l.Machine.Outage()
 		}
 	}
+}
+
+func (l *leader) awaitsFirstReading() bool {
+	node, knows := l.Env.(Starter)
+	return l.unchecked && knows && node.Starting()
 }
 
 func (l *leader) nextNote() []byte {

@@ -171,9 +171,10 @@ func (w *world) restore() *member {
 type member struct {
 	*world
 	*diary
-	shipper *Shipper
-	index   uint64
-	status  Status
+	shipper  *Shipper
+	index    uint64
+	status   Status
+	starting bool
 }
 
 func (w *world) lead(store kv.Memory, index uint64) *member {
@@ -193,6 +194,7 @@ func (m *member) copy() *member {
 }
 
 func (m *member) HasVault() bool       { return true }
+func (m *member) Starting() bool       { return m.starting }
 func (m *member) Wake()                {}
 func (m *member) Random() uint64       { return m.random.Uint64() }
 func (m *member) Report(status Status) { m.status = status }
@@ -352,6 +354,17 @@ func TestAVaultThatCannotBeWrittenIsInAnOutage(t *testing.T) {
 	m.files.readOnly = false
 	if m.settle(); m.outage || m.shipped != last {
 		t.Errorf("after the outage: %+v", m.status)
+	}
+}
+
+func TestASlowFirstReadingIsNoOutageWhileTheNodeStarts(t *testing.T) {
+	m := startShipping(t).copy()
+	m.starting, m.files.failRate = true, 1
+	if m.settle().outage || !m.shipper.Paused() {
+		t.Error("a node that may be a backup went on without the vault")
+	}
+	if m.starting = false; !m.settle().outage {
+		t.Error("it waits for ever")
 	}
 }
 

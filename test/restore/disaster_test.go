@@ -158,3 +158,28 @@ func TestADeadShardIsRestartedWithoutAVault(t *testing.T) {
 	w.mustAnswer(cluster, early, largeCost)
 	w.checkCaps(cluster, 0)
 }
+
+func TestAGrownClusterIsRestoredWhileItLivesAndWithoutItsFirstNode(t *testing.T) {
+	t.Parallel()
+	cluster, w := start(t, clustertest.Options{Shards: 2, Vault: "file://" + t.TempDir(), Allowance: "none"})
+	cluster.Run("cluster", "add", "--dir", cluster.Dir)
+	cluster.Restart(4)
+	cluster.AwaitHealthy()
+	stopLoad := w.load(cluster)
+	restore(cluster, "--all")
+	w.awaitMore(20)
+	cluster.AwaitHealthy()
+
+	cluster.Kill(1)
+	loseDisks(t, cluster, 2, 3, 4)
+	restore(cluster, "--all")
+	w.awaitMore(20)
+	stopLoad()
+	cluster.Run("cluster", "drain", "1")
+	cluster.Run("cluster", "remove", "1", "--wait", clustertest.Patience.String())
+	cluster.AwaitHealthy()
+	w.checkOldIDs(cluster.Admin)
+	w.spendAll(cluster)
+	w.checkCaps(cluster, 0.95)
+	w.checkAudit(cluster)
+}

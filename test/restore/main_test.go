@@ -82,6 +82,9 @@ func (w *witness) ask(ctx context.Context, through *client.Client, days day.Rang
 		defer w.mutex.Unlock()
 		w.answers[id] = released
 	}
+	if reply.Status == http.StatusAccepted {
+		w.t.Logf("a job waits: %s", reply.Body)
+	}
 	return reply.Status
 }
 

@@ -16,7 +16,7 @@ func (s *session) newMachine(group GroupID, store kv.Store) Machine {
 	if !isGated || s.host.config.Vault == nil {
 		return machine
 	}
-	env := &shippingEnv{session: s, group: group}
+	env := &shippingEnv{session: s, group: group, opened: time.Now()}
 	s.shippers.Store(group, env)
 	return core.Ship(machine, gated, store.(core.Store), group, env, shipping.Sizes{})
 }
@@ -25,6 +25,7 @@ func (s *session) newMachine(group GroupID, store kv.Store) Machine {
 type shippingEnv struct {
 	session *session
 	group   GroupID
+	opened  time.Time
 
 	mutex  sync.Mutex
 	status shipping.Status
@@ -33,6 +34,11 @@ type shippingEnv struct {
 func (e *shippingEnv) HasVault() bool { return e.session.host.config.HasVault() }
 func (e *shippingEnv) Wake()          { e.session.node.AskForTurn(e.group) }
 func (e *shippingEnv) Random() uint64 { return random() }
+
+// startingTime is long enough for a machine's network to come up, and for a first connection to the vault.
+const startingTime = 10 * time.Second
+
+func (e *shippingEnv) Starting() bool { return time.Since(e.opened) < startingTime }
 
 func (e *shippingEnv) Do(work func(shipping.Files), done func()) {
 	e.session.tasks.Go(func() {

@@ -54,7 +54,8 @@ func (m machine) Abstains() bool {
 }
 
 func (m machine) Turn(now time.Time) []byte {
-	if m.Abstains() {
+	// A restored shard waits until the catalog names it, and so first logs the revocations that it missed while it was frozen.
+	if e := m.environment; m.Abstains() || e.client.host.View().Epoch(e.shard) < e.epoch {
 		return nil
 	}
 	if rest := m.environment.relay.Rest(); rest > 0 {

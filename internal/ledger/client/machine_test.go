@@ -13,6 +13,7 @@ import (
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/replica/core"
 	"ration/internal/kv"
+	"ration/internal/shipping"
 )
 
 func TestALeaderDecidesNothingOnAnOlderCatalogThanItsNodeHasHad(t *testing.T) {
@@ -50,5 +51,23 @@ func TestDrainingNodesAreGivenJobsOnlyIfNoOtherIsUp(t *testing.T) {
 	}
 	if got := workers(view, func(node uint32) bool { return node == 1 }); !slices.Equal(got, []uint32{1}) {
 		t.Errorf("with the active node down, jobs go to %v", got)
+	}
+}
+
+func TestAShardFollowsOnlyACatalogThatNamesItsEpoch(t *testing.T) {
+	cluster := catalogtest.New(t, 1, 1, 1)
+	own := cluster.Catalog(1)
+	c, stop := Connect(cluster.Transport(1), own, replica.New(replica.Config{Transport: cluster.Transport(1)}))
+	defer stop()
+	epoch, err := shipping.FirstEpoch.Next(1)
+	store := kv.Memory{}
+	Forfeit(0, own.View(), epoch, store)
+	old, restarted := c.Machine(catalog.ShardGroup(0), kv.Memory{}).(machine), c.Machine(catalog.ShardGroup(0), store).(machine)
+	if err != nil || old.environment.Catalog(0) == nil || restarted.environment.Catalog(0) != nil {
+		t.Fatal("before the restart is recorded, only the old group should follow the catalog", err)
+	}
+	_, err = own.RecordRestore(t.Context(), "admin", 0, epoch, true)
+	if err != nil || old.environment.Catalog(0) != nil || restarted.environment.Catalog(0) == nil {
+		t.Fatal("afterwards only the new one should", err)
 	}
 }

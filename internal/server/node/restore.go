@@ -101,6 +101,7 @@ type restorer struct {
 	orderedAt      time.Time // when it first saw that
 	catalogVersion uint64    // that the vault had before that order, if the group is the catalog
 
+	nonce   uint64            // of this node's claim to that order, until it is known to have won
 	claimed *shipping.Reading // set from when this node wins the claim until it has founded the group
 }
 
@@ -128,6 +129,8 @@ func (r *restorer) look(ctx context.Context) (err error) {
 	switch epoch := shipping.Epoch(record.GetEpoch()); {
 	case record.GetStage() == shipping.Stage_STAGE_ORDERED:
 		return r.considerOrder(ctx, record)
+	case record.GetStage() == shipping.Stage_STAGE_CLAIMED && record.Nonce == r.nonce: // the claim's reply was lost
+		r.claimed, r.nonce = &record, 0
 	case record.GetStage() == shipping.Stage_STAGE_RUNNING && r.group != catalog.Group && epoch > r.catalog.View().EpochOf(r.group):
 		// The new group runs, so the nodes can turn to it and delete what is left of the old one.
 		_, err = r.catalog.RecordRestore(ctx, catalog.ClusterActor, catalog.ShardOf(r.group), epoch, false)
@@ -145,7 +148,7 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 			}
 			r.catalogVersion = r.catalog.Learn(replayed)
 		}
-		r.ordered, r.orderedAt = record.Epoch, time.Now()
+		r.ordered, r.orderedAt, r.nonce = record.Epoch, time.Now(), max(1, rand.Uint64())
 	}
 	if r.group != catalog.Group {
 		// A shard waits for the catalog, which may be being restored too, and then gives the node its lineage.
@@ -167,8 +170,8 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 	case refusal != "":
 		err = shipping.Refuse(files, record, refusal+", so this vault is a copy or was rolled back, and restoring from it would give spent budget back", rand.Uint64())
 	default:
-		if record, err = shipping.Claim(files, record, rand.Uint64()); err == nil {
-			r.claimed = &record
+		if record, err = shipping.Claim(files, record, r.nonce); err == nil {
+			r.claimed, r.nonce = &record, 0
 		}
 	}
 	if errors.Is(err, vault.ErrChanged) {
