@@ -29,7 +29,7 @@ An **outage** starts when the vault has been silent for a second. A day's **expo
 
 | Question | Options | Choice |
 |---|---|---|
-| What waits for the head? | All mail: a busy home always has unshipped entries, so its requests for holds would wait too, for up to two more round trips a job. | Every reply, lease and abort. Other requests, and commits, release nothing. |
+| What waits for the head? | All mail: a busy home always has unshipped entries, so its requests for holds would wait too, for up to two more round trips a job. | Every reply, lease and abort. Other requests, commits and the replies to a pass release nothing. |
 | What leaves in an outage? | All mail up to the first entry that passes a ceiling, as in the model: one charge from the second before the outage would then silence the shard, stated reasons included. | Each item has a form that releases nothing: a record without its seed, a refusal, or "unknown". |
 | How does a job wait uncharged? | A check in `apply`: followers do not know of an outage. | Advice. The leader's book, and the copies that passes and quotes read, give no room beyond the ceiling. Safety rests on the gate alone. |
 | How is exposure kept? | A list of unshipped claims grows for as long as an outage lasts. | Each day keeps what slices have saved it in two periods. The older is dropped once it is shipped. That overstates exposure by a few tenths of a second of jobs, and by refunded sliced holds. |
@@ -42,4 +42,5 @@ Ceilings ride on every swap, so they are millionths of the cap, rounded down to 
 
 - A job that is charged in the second before an outage is noticed, beyond a ceiling, gets `finishing` until the vault is back.
 - A new leader in an outage does not know which of its unfinished jobs were shipped. It holds back those on days that are beyond their ceilings.
+- Sliced jobs count whole in an outage, so they can wait for the vault although they fit the unlocked budget.
 - Listings, cancellations and refusals leave in an outage whatever the allowance, since they release nothing. A restore may forget those.

@@ -9,8 +9,8 @@ import (
 	"ration/internal/ledger/state"
 )
 
-// With a vault, every reply, lease and abort waits at one gate until the vault has the entries that
-// it rests on. So a restore forgets nothing that anybody was told.
+// With a vault, replies, leases and aborts wait at one gate until the vault has the entries that
+// they rest on. So a restore forgets nothing that anybody was told.
 //
 // In an outage nothing waits. A seed, a yes to a hold or an abort then leaves only if the
 // ceilings cover it, and otherwise something harmless leaves in its place. See journal/ceilings.md.

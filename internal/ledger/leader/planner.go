@@ -148,7 +148,7 @@ func (l *leader) forgetDemand() {
 // survey shows a pass this shard's blocks, demand or waiting jobs.
 func (l *leader) survey(from caller, survey *pb.Survey) {
 	reply := &pb.Reply{}
-	defer l.reply(from, reply)
+	defer l.post(from, reply) // a pass is only advice, so it does not wait for the vault
 	d := l.Dataset(survey.Dataset)
 	if d == nil {
 		reply.Status = pb.Status_STATUS_BEHIND

@@ -1,11 +1,11 @@
 package simulation
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/replica/core"
 	"ration/internal/kv"
 	"ration/internal/ledger/client"
 	"ration/internal/shipping"
@@ -28,7 +28,7 @@ func (w *world) disaster() {
 	w.run(3 * time.Second)
 	w.demandProgress()
 
-	d := &disaster{released: map[string]bool{}, nonces: map[*job]string{}, outages: w.chance(0.7)}
+	d := &disaster{released: map[string]bool{}, nonces: map[*job]string{}, outages: w.latest().Vault == nil || w.chance(0.7)}
 	for _, j := range w.jobs {
 		if nonce := string(j.final.GetRelease().GetNonce()); nonce != "" {
 			d.released[nonce], d.nonces[j] = true, nonce
@@ -38,12 +38,22 @@ func (w *world) disaster() {
 	w.meanCost = pick[int64](w, w.meanCost, blockCap/100, blockCap/300)
 	for range 1 + w.random.IntN(2) {
 		w.strikeAndRestore(d)
+		w.demandCoveringSpend()
 	}
 	for _, j := range w.jobs {
 		if d.nonces[j] != "" && len(j.id.jobs) == 1 {
 			w.submit(j)
 		}
 	}
+	w.demandCoveringSpend()
+}
+
+func (w *world) releasesOnlyShipped() bool {
+	vault := w.latest().Vault
+	return !w.model.disaster.outages || vault != nil && vault.Allowance == noAllowance
+}
+
+func (w *world) demandCoveringSpend() {
 	w.awaitBalances("spend that covers every released answer", func(day int, used int64) bool { return used >= w.model.blocks[day].answered })
 }
 
@@ -74,7 +84,7 @@ func (w *world) strikeAndRestore(d *disaster) {
 			w.harm(n, "empty disk")
 			n.disk = newDisk()
 		}
-	case kind == 1 && (!d.outages || w.latest().Vault.Allowance == noAllowance):
+	case kind == 1 && w.releasesOnlyShipped():
 		w.count("disaster: every machine rolled back")
 		for _, n := range w.nodes {
 			w.restore(n, n.backups[len(n.backups)-1])
@@ -127,6 +137,10 @@ func (w *world) restoreShard(shard int, avoided []*node) bool {
 	if p == nil || p.replicas == nil || p.log.Lineage() == 0 || slices.Contains(avoided, p.node) {
 		return false
 	}
+	if w.latest().Vault == nil {
+		p.restartShard(shard)
+		return true
+	}
 	group := groupOf(shard)
 	read := func() shipping.Reading { return must(shipping.Read(w.vault, shipping.Group(group))) }
 	for range pick(w, 1, 1, 1, 2) { // an order that nobody takes up is given again
@@ -134,14 +148,10 @@ func (w *world) restoreShard(shard int, avoided []*node) bool {
 	}
 	record := must(shipping.Claim(w.vault, read(), w.drawID()))
 	w.note("recovery: shard restored", p.node)
-	p.step(func() {
-		id, state, at := w.drawID(), kv.Memory{}, p.replicas.FirstCheckpoint(record.Head.Index, record.Head.Term)
-		open := func(store kv.Store) shipping.Machine { return p.client.Machine(group, store).(shipping.Machine) }
-		must(shipping.Replay(w.vault, record, state, open, func() {}))
-		p.stores.committed[id] = checkpoint{maps.Clone(state), at}
-		p.stores.flush()
-		p.replicas.Found(group.In(shipping.Epoch(record.Epoch)), id, at, func() {})
-	})
+	state, next := kv.Memory{}, shipping.Epoch(record.Epoch)
+	open := func(store kv.Store) shipping.Machine { return p.client.Machine(group, store).(shipping.Machine) }
+	must(shipping.Replay(w.vault, record, state, open, func() {}))
+	p.foundEpoch(group.In(next), state, record.Head.Index, record.Head.Term)
 	for deadline := w.now + 10*time.Second; read().Stage != shipping.Stage_STAGE_RUNNING; w.run(checkInterval) {
 		if w.now > deadline {
 			if p.process == p {
@@ -150,8 +160,29 @@ func (w *world) restoreShard(shard int, avoided []*node) bool {
 			return false
 		}
 	}
-	w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_Restore{Restore: &catalogpb.Restore{Group: uint32(group), Epoch: record.Epoch}}})
+	w.recordRestore(group, next)
 	return true
+}
+
+// restartShard is a restore with no vault.
+func (p *process) restartShard(shard int) {
+	p.note("recovery: shard restarted without a vault", p.node)
+	state, next := kv.Memory{}, must(p.latest().Epoch(shard).Next(p.drawID()))
+	p.recordRestore(groupOf(shard), next)
+	client.Forfeit(shard, p.latest(), next, state)
+	p.foundEpoch(groupOf(shard).In(next), state, 1, 1)
+	p.loadNewDays()
+}
+
+func (p *process) foundEpoch(group core.GroupID, state kv.Memory, index, term uint64) {
+	id, at := p.drawID(), p.replicas.FirstCheckpoint(index, term)
+	p.stores.committed[id] = checkpoint{state, at}
+	p.stores.flush()
+	p.replicas.Found(group, id, at, func() {})
+}
+
+func (w *world) recordRestore(group core.GroupID, next shipping.Epoch) {
+	w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_Restore{Restore: &catalogpb.Restore{Group: uint32(group), Epoch: uint64(next)}}})
 }
 
 func must[T any](value T, err error) T {
@@ -169,7 +200,7 @@ func (m *model) noteSeed(release *client.Release) {
 	}
 	j := m.jobOf(release.Request.Text)
 	if d.nonces[j] != "" {
-		if !d.outages || m.latest().Vault.Allowance == noAllowance {
+		if m.releasesOnlyShipped() {
 			failf("%v has a second charge, though its first was released only once it was shipped", j)
 		}
 		m.count("job: forgotten by a restore, and paid for again")

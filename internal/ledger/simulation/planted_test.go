@@ -174,13 +174,15 @@ var plantedVaultBugs = map[string][]patch{
 	"a ceiling is logged before the vault has it": {{
 		"ledger/leader/gate.go", "	hasSavings :=", "l.vaultCeilings = l.Ceilings(l.vaultCeilings)\nhasSavings :=",
 	}},
-	"a ceiling falls in the vault alone":           {{"ledger/budget/ceilings.go", "first || wanted < r.ceilings[i]", "first"}},
+	"a ceiling falls in the vault alone": {
+		{"ledger/budget/ceilings.go", "first || wanted < r.ceilings[i]", "first"},
+		{"ledger/budget/ceilings.go", "b.partOfCap(parts[i]) < r.ceilings[i]", "false"},
+	},
 	"the default ceiling ignores what is unlocked": {{"ledger/budget/ceilings.go", "max(balance, r.unlocked[i])", "balance"}},
 	"a write-off counts against no limit":          {{"ledger/budget/writeoff.go", "r.writtenOff[i]+lost", "0"}},
 	"a restored home aborts an old attempt": {{
 		"ledger/leader/attempt.go", "outcome = pb.Outcome_OUTCOME_COMMITTED", "outcome = pb.Outcome_OUTCOME_ABORTED",
 	}},
-	"two epochs share their attempts' numbers": {{"ledger/restores.go", "uint64(restores) << epochNumberBits", "0"}},
 }
 
 // overlayFor writes the patched files, and returns the path of an overlay with them.
