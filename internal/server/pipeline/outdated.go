@@ -1,6 +1,9 @@
 package pipeline
 
 import (
+	"errors"
+	"time"
+
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
@@ -19,11 +22,7 @@ func (w worker) SamplerFor(job client.Request) (uint32, bool) {
 }
 
 func (w worker) samplerFor(job client.Request) (uint32, error) {
-	view, newest := w.Catalog.View(), uint32(query.SamplerBeside030)
-	if view.Allows(catalog.Release040) {
-		newest = query.Sampler
-	}
-	dataset := view.DatasetByID(job.Dataset)
+	dataset := w.Catalog.View().DatasetByID(job.Dataset)
 	if dataset == nil {
 		return job.Sampler, nil // this node is behind, so it cannot charge the job yet
 	}
@@ -35,5 +34,23 @@ func (w worker) samplerFor(job client.Request) (uint32, error) {
 	if err != nil {
 		return 0, err
 	}
-	return query.SamplerForWaiting(statement, dataset.Schema, askOf(request), priced, newest)
+	sampler, err := query.SamplerForWaiting(statement, dataset.Schema, askOf(request), priced, query.Sampler)
+	if (sampler == query.Sampler || errors.Is(err, query.ErrOutdated)) && !w.awaitUpgrade() {
+		return query.SamplerForWaiting(statement, dataset.Schema, askOf(request), priced, query.SamplerBeside030)
+	}
+	return sampler, err
+}
+
+// upgradeKnownBy is when the catalog should know that every node is upgraded, if all started with this one.
+var upgradeKnownBy = time.Now().Add(30 * time.Second)
+
+// awaitUpgrade reports whether every node is upgraded. Just after this node's start, it gives the catalog time to find out.
+func (w worker) awaitUpgrade() bool {
+	for !w.Catalog.View().Allows(catalog.Release040) {
+		if time.Now().After(upgradeKnownBy) || w.ctx.Err() != nil {
+			return false
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return true
 }
