@@ -56,12 +56,12 @@ func TestCountersAgreeWithATable(t *testing.T) {
 		var refundable []charge
 		for step := range 60 {
 			c, before := randomCharge(random), naive
-			switch kind := random.IntN(12); {
-			case kind == 0:
+			switch kind := random.IntN(12); kind {
+			case 0:
 				counters.Clear(c.days)
 				clear(naive[c.days.First : c.days.Last+1])
 				refundable = nil
-			case kind == 1: // a restart
+			case 1: // a restart
 				counters.Changes(func(span Span, own Profile) { stored[span] = slices.Clone(own) })
 				counters = new(Counters)
 				for span, own := range stored {
