@@ -17,7 +17,7 @@ _IDLE_SECONDS = 60.0  # less than a node's
 
 
 class _FinalResponse(http.client.HTTPResponse):
-    """Passes over every interim reply, such as a proxy's 103 Early Hints. http.client does so only for 100."""
+    """Passes over every interim reply, such as 103 Early Hints. http.client does so only for 100."""
 
     def _read_status(self) -> tuple[str, int, str]:
         version, status, reason = super()._read_status()  # type: ignore[misc]
