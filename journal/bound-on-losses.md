@@ -23,10 +23,11 @@ steward states another. Three losses are each held to it: dropped rows, rows wit
 Dropped rows are stored nowhere, so nothing exact can tell whether a later file drops the same ones again. Adding them up would stop a second load of the same
 file, and would treble the loss of a feed that sends each day on three nights. Taking the larger count would let many senders each lose 199 rows. So counts add up,
 except for a file whose rows of the day hash as an earlier file's did, or which repeats every stored row of the day. The second kind is counted too low if
-it lacks rows that an earlier file lost and loses others. Other overlaps are counted too high.
+it lacks rows that an earlier file lost and loses others. That still stopped two senders who each sent three growing nights: a loss of 1.2% was counted as 3.0%, since neither repeats *every* stored row.
+So a file that repeats exactly as many rows as an earlier file had is taken to contain that one. Other overlaps are counted too high.
 
 Only the loader sees the file, so the cluster takes its counts on trust. A false count makes a false note, and costs no privacy. A loader that sends none, as
-that of 0.3.0, leaves its days *unmeasured* until they are replaced.
+that of 0.3.0, leaves its days *unmeasured* until they are replaced. Its uploads are those of a file that never had the dropped rows, so no node can tell the two apart.
 
 With named sources, each source has its own totals and `trim.Bound.Check` runs on them unchanged.
 

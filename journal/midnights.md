@@ -17,7 +17,11 @@ A time counts as a foreign midnight if some zone has midnight then, on another d
 Several of our own tests had used a constant 15:00Z for "a real time". That is Tokyo's midnight, and no rule can tell them apart, so they now use 15:10Z.
 `--midnight` takes a zone, since a stop with no remedy would be of little use.
 
-What passes unseen: fewer than five foreign midnights in a file, and midnights that are under a third of a day that also has real times.
+That rule stopped an afternoon clinic with appointments on the hour or half hour on 20 nights of 20, in each of three zones: two of its four hours passed for one zone's summer and winter.
+Appointments fill their hours alike, so foreign midnights must now also be over five times as many as any other hour's times. Each zone's are counted by the minute, where India's had been pooled with Bangladesh's.
+
+What passes unseen: fewer than five foreign midnights in a file, and midnights that are under a third of a day that also has real times. Three dates from Berlin are the same bytes as three visits at 23:00 UTC,
+so any rule that stops the one stops the other.
 
 ## Zone rules
 

@@ -31,22 +31,22 @@ difference, a lone NUL under rules 1. `17,0` is now cut to `17` unless the form 
 
 The same form tells a title from a row: several words above the header are an ID only if they match it.
 
-## Rounding
+The default form was at first worked out from a list of every outline in the file. It fixed every length that didn't vary there, so a feed of `H12-93` stopped on 361 nights of 365, from `H12-102` on.
+Now one ID gives a few candidates, each with one number of free length, and the other IDs rule candidates out. `x23-0` and later `x100-0` still stop, because two free lengths would let a moved hyphen in.
 
-0.3.0 asked for 20 bits of evidence that a file was rounded, so small files passed. Now the file must show that it was not. The cost is false alarms in tiny files: one sound row stops one time in ten
-at 7 or 16 digits, and about every second time just above 2^24. Three rows stop one time in 1,000 and one in 8. IDs that go up in tens always need `--trust-ids`.
-
-What can't be seen: a few rounded IDs among sound ones; fewer than five IDs rounded to 7 to 14 digits; one reordered UUID whose two version digits both look right; and a change of spelling in the very load that
-settles an older dataset's form.
+No form can see [rounding](rounded-ids.md), nor a change of spelling in the very load that settles an older dataset's form.
 
 ## Size
 
 | | Files in `internal/ingest` | Lines |
 |---|---|---|
 | 0.3.0 | `idform` 314, `ids` 257, `oldids` 130, `scientific` 97, `rounding` 94, `joined` 83 | 975 |
-| Now | `ids` 166, `idsettle` 153, `iddamage` 120, `idform` 109, `iddefault` 89, `scientific` 44 | 681 |
+| With outlines | `ids` 166, `idsettle` 153, `iddamage` 120, `idform` 109, `iddefault` 89, `scientific` 44 | 681 |
+| With candidates | `idsettle` 179, `ids` 166, `idform` 119, `iddamage` 109, `scientific` 44 | 617 |
 
-The aim was half, and this misses it. Another 75 lines, which categories use too, moved to `number.go` and `typography.go`, and `draftids.go` adds 75 for the proposal.
+The aim was half, and this misses it. Another 85 lines, which categories use too, moved to `number.go`, `lostcodes.go` and `typography.go`, and `draftids.go` adds 75 for the proposal.
 The three frozen spellings take 210 lines, and no form can see rounding. Comparing shapes, which took `idform` and `joined`, is gone.
+What could still go has a price. A default for bare numbers and UUIDs alone saves about 65 lines, and stops every feed with a prefix. Ignoring 0.3.0's shapes saves 30, and lets the first load after
+an upgrade split every patient. Regular expressions save 40, and would run on every row.
 
 Reading 500,000 rows of CSV took 0.41 to 0.75 s before and 0.40 to 0.55 s after, and with UUIDs 0.60 to 1.01 s and 0.83 to 1.00 s. That was three runs each on a busy machine, and shows no difference beyond the noise.

@@ -18,7 +18,8 @@ The rule is the third, with one exception taken from the fourth: a steward may c
 The node that builds the block compares the rows, so the rule binds every client, and a load that another has overtaken is compared again.
 
 One case remains. Two senders share a user, neither appends, and the second has a row for each of the first's patients. Nothing tells that from a correction, and the report
-counts the changed rows. Named sources would end it.
+counts the changed rows. Named sources would end it. The same holds if both append and their rows are equal in every declared column: the second file is then, byte for byte, the first sender's
+fuller export. In both cases the cluster gets the same requests from a sound history and from a wrong one, so no rule can stop only the wrong one.
 
 ## Mistakes that can't be undone
 
@@ -26,5 +27,6 @@ A mistyped `--from` creates years of empty days, and misdated rows use up their 
 charge pins a version on its own shard, which may lag behind the catalog, so a spend of zero at one moment proves nothing. Each shard would have to close the days in its own log, wait for its
 holds to end and report no spend, before the catalog forgot them. That is a new commit protocol, and is not built.
 
-A load now stops before it creates over 300 empty days in a row, which any mistyped year does. Files of 200 rows or fewer are exempt, since their gaps say nothing. Misdated rows within
+A load now stops before it creates over 1,200 days ahead of the file's first row. The first rule, 300 empty days anywhere, caught a year that was off by one, but it also stopped
+sound files that cover a part of three years. Files of 200 rows or fewer are exempt, since their gaps say nothing. Misdated rows within
 the range that the steward named look like any others. If they later crowd out true rows, [the bound on losses](bound-on-losses.md) stops that load.

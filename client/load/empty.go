@@ -9,27 +9,26 @@ import (
 )
 
 const (
-	// mostEmptyDays is less than a mistyped year adds to a range.
-	mostEmptyDays = 300
+	// mostEmptyDays is over three years, which a sparse file may well leave empty.
+	mostEmptyDays = 1200
 	// sparseRows are so few that long gaps between them say nothing about the range.
 	sparseRows = 200
 )
 
-// checkEmptyDays stops a load that would create a long run of days without rows, since a loaded day can't be taken back.
+// checkEmptyDays stops a load that would create years of days before the file's first row, since a loaded day can't be taken back.
 func (l *loader) checkEmptyDays(ticket apitypes.LoadTicket) error {
 	if l.options.AllowEmptyDays || l.rows.Report().Rows <= sparseRows {
 		return nil
 	}
-	first := l.days.First
-	for of := first; of <= l.days.Last+1; of++ {
-		if of <= l.days.Last && l.rows.Bytes(of) == 0 && !anyLoaded(ticket, day.Range{First: of, Last: of}) {
-			continue
+	created := 0
+	for of := l.days.First; of <= l.days.Last && l.rows.Bytes(of) == 0; of++ {
+		if !anyLoaded(ticket, day.Range{First: of, Last: of}) {
+			created++
 		}
-		if empty := (day.Range{First: first, Last: of - 1}); empty.Len() > mostEmptyDays {
-			return fmt.Errorf("the file has no rows on the %d days of %s, and a loaded day can't be taken back; "+
-				"check the years in --from and --to, or give --allow-empty-days", empty.Len(), empty)
-		}
-		first = of + 1
+	}
+	if created > mostEmptyDays {
+		return fmt.Errorf("the load would start with %d new days that have no rows, and a loaded day can't be taken back; "+
+			"check the year in --from, or give --allow-empty-days", created)
 	}
 	return nil
 }

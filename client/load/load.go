@@ -6,8 +6,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"ration/client"
@@ -43,7 +45,7 @@ type Options struct {
 	// MaxLossPercent, from 2 to 100, becomes the dataset's public bound on the share of a year's rows that
 	// the limits drop or the bounds clamp. With 0 the bound stays as it is. A load beyond it fails with *ExcessLoss.
 	MaxLossPercent int
-	// AllowEmptyDays lets the load create a run of over 300 days on which the file has no rows.
+	// AllowEmptyDays lets the load create over 1,200 days before the file's first row.
 	AllowEmptyDays bool
 	// Restore is needed, under days_per_year, to replace days that have lost every copy.
 	Restore Restore
@@ -194,10 +196,19 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 		report, err = l.publish(ctx)
 		return err
 	})
+	if errors.Is(err, ingest.ErrFormChanged) && canReadAgain(path) {
+		return File(ctx, cluster, dataset, path, options) // the form is settled now, so this happens once
+	}
 	if err != nil && !options.DryRun {
 		return nil, err
 	}
 	return report, err
+}
+
+// canReadAgain is false for a pipe.
+func canReadAgain(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && (info.IsDir() || info.Mode().IsRegular())
 }
 
 func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {

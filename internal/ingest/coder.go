@@ -23,14 +23,12 @@ type coder struct {
 	layout      *layout
 	typed       numberReader // for Parquet's numbers, which no decimal mark concerns
 	ids         idSpeller
-	sightings   sightings     // only while the dataset has no form of IDs
-	outline     []byte        // a buffer
-	damagedRun  damage        // of the latest rows, since one had a sound ID
-	*habits                   // the last of runs
-	runs        []*habits     // of each run of lines that it has read
-	headers     []int64       // the lines that repeat the header
-	rows, coded int64         // all that it saw, and those whose fields it read
-	recent      []recentCodes // for each field
+	weighed     map[string]bool // the IDs of the last run that noteDamage has seen
+	*habits                     // the last of runs
+	runs        []*habits       // of each run of lines that it has read
+	headers     []int64         // the lines that repeat the header
+	rows, coded int64           // all that it saw, and those whose fields it read
+	recent      []recentCodes   // for each field
 
 	midnightsOn map[fieldOn]*midnights
 
@@ -53,7 +51,6 @@ func newCoder(plan *plan, layout *layout) *coder {
 		layout:      layout,
 		typed:       numberReader{mark: '.'},
 		ids:         plan.speller(layout),
-		sightings:   sightings{},
 		habits:      newHabits(layout),
 		midnightsOn: map[fieldOn]*midnights{},
 		recent:      make([]recentCodes, len(layout.fields)),
@@ -83,7 +80,7 @@ func (c *coder) start(batch *table.Batch) error {
 	}
 	// A repeated header leaves a gap in the lines, and the next file starts them again.
 	if _, inFile := c.layout.file.Locate(batch.Lines[0]); len(c.runs) == 0 || batch.Lines[0] != c.lastLine+1 || inFile == 1 {
-		c.habits = newHabits(c.layout)
+		c.habits, c.weighed = newHabits(c.layout), map[string]bool{}
 		c.firstLine, c.runs = batch.Lines[0], append(c.runs, c.habits)
 	}
 	c.lastLine = batch.Lines[len(batch.Lines)-1]
@@ -109,7 +106,7 @@ func (c *coder) hashPatients() error {
 			c.ofRows().note(NoPatient, line, nil)
 			continue
 		}
-		id, err := c.identify(written, kind, line)
+		id, err := c.identify(written, kind)
 		if err != nil {
 			return fmt.Errorf("%s: %s is %.80q, %w", c.layout.file.Where(line), c.layout.key, written, c.explain(err))
 		}
@@ -117,7 +114,10 @@ func (c *coder) hashPatients() error {
 	}
 	c.selected = kept
 	c.coded += int64(len(kept))
-	return c.noteDamage(ids, kind)
+	if len(ids) > 0 && !c.ids.vouched {
+		c.noteDamage(ids, kind)
+	}
+	return nil
 }
 
 // These complete a sentence that starts with a value.

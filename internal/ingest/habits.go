@@ -24,7 +24,7 @@ func newHabits(l *layout) *habits {
 }
 
 func (h *habits) merge(other *habits) {
-	h.damage.merge(other.damage)
+	h.damage.merge(&other.damage)
 	for field := range other.midnights {
 		h.numbers[field].merge(&other.numbers[field])
 		h.midnights[field].merge(&other.midnights[field])

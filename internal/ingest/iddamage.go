@@ -5,116 +5,105 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"ration/internal/ingest/table"
 )
 
-// Some programs change an ID and leave it in the right form: they round a number, or reorder the
-// bytes of a UUID. No single ID shows that this happened, but most show that it didn't. So each
-// file needs, for each kind of damage, one ID that the damage could not have produced. Rounding
-// spares short numbers, so that ID must be among the file's longest.
+// Some programs change an ID and leave it in the right form: they round a number, or reorder a UUID's bytes.
+// A sound ID can look like that by chance, as one in ten ends in 0. So a load stops only where chance can't
+// explain a whole file, or a stretch of its rows (journal/rounded-ids.md).
+const (
+	fileOdds, stretchOdds = 1e3, 1e12
+	mostOddsOfOneID       = 1e4 // people choose round numbers, such as a counter's first
+	soundOdds             = 100 // an ID without the sign divides the odds by this
 
-// endsInZero is the weakest sign of rounding, since one sound ID in ten has it.
-const endsInZero = 1
+	signCount, reorderedBytes = 8, 7 // signsOf lists the signs, and that one is the last
+)
 
-// damage says what may have happened to all of the longest of some IDs.
-type damage struct {
-	length, count int
-	roundings     uint8 // a bit for each way that damageOf lists
-	// A UUID has its version in byte 6, and .NET moves it to byte 7. These have a bit for the version in each.
-	inByte6, inByte7 uint8
-	first            doubt
+// A sign is a trace that one kind of damage leaves. One sound ID in oneIn shows it. With 1 or less, this ID can't tell.
+type sign struct {
+	shows bool
+	oneIn float64
 }
 
-func (c *coder) damageOf(written []byte, kind table.Kind) damage {
-	if id := bytes.Trim(written, "{}"); len(id) == uuidDigits && kind == table.FixedBytes || len(id) == uuidBytes && startsWithUUID(id) {
-		const versions = 1<<1 | 1<<3 | 1<<4 | 1<<5 | 1<<7
-		found := damage{length: uuidDigits, count: 1}
-		if id = bytes.ReplaceAll(id, []byte("-"), nil); bytes.ContainsAny(id[16:17], "89abAB") { // other variants have no version
-			found.inByte6, found.inByte7 = 1<<(id[12]-'0')&versions, 1<<(id[14]-'0')&versions
+func (c *coder) signsOf(written []byte, isBytes bool) (signs [signCount]sign) {
+	if id := bytes.Trim(written, "{}"); len(id) == uuidDigits && isBytes || startsWithUUID(id) {
+		// .NET moves the version from digit 12 to digit 14. SQL Server's sequential IDs have a 1 there as text too.
+		id = bytes.ReplaceAll(id, []byte("-"), nil)
+		moved := bytes.ContainsAny(id[16:17], "89abAB") && (bytes.ContainsAny(id[14:15], "3457") || isBytes && id[14] == '1')
+		if !moved || !bytes.ContainsAny(id[12:13], "13457") {
+			signs[reorderedBytes] = sign{moved, 18}
 		}
-		return found
+		return signs
 	}
 	id, _ := c.ids.spell(zeroFraction.ReplaceAll(written, nil))
-	id = bytes.TrimLeft(id, "-0")
-	kept := len(bytes.TrimRight(id, "0"))
-	// Counters start at a whole million, and only the nine nearest numbers round to it.
-	if kind == table.FixedBytes || !allDigits(id) || len(id) <= roundedDigits || len(id) == roundedDigits+1 && kept == 1 {
-		return damage{}
+	if id = bytes.TrimLeftFunc(id, func(r rune) bool { return r < '1' || r > '9' }); isBytes || !allDigits(id) || len(id) <= roundedDigits {
+		return signs
 	}
-	found := damage{length: len(id), count: 1}
-	for way, fits := range [...]bool{
-		kept < len(id),        // endsInZero: rounded to any number of digits
-		kept <= roundedDigits, // by %g, or through a spreadsheet's 1.23457E+12
-		kept <= spreadsheetDigits && len(id) > spreadsheetDigits,
-		mayBeRoundedFloat(id, table.Float32), mayBeRoundedFloat(id, table.Float64),
-	} {
-		if fits {
-			found.roundings |= 1 << way
-		}
+	zerosAfter := func(digits int) sign {
+		return sign{len(bytes.TrimRight(id, "0")) <= digits, math.Pow10(len(id) - digits)}
 	}
-	return found
-}
-
-func (d *damage) merge(other damage) {
-	if other.length > d.length {
-		*d = other
-	} else if other.length == d.length {
-		d.count, d.roundings = d.count+other.count, d.roundings&other.roundings
-		d.inByte6, d.inByte7 = d.inByte6&other.inByte6, d.inByte7&other.inByte7
-		d.first.merge(other.first)
+	// A float is written with every digit (precision 0), or with enough to name it and then zeros (-1).
+	float := func(bits, exactBits, precision int) sign {
+		number, _ := strconv.ParseFloat(string(id), bits)
+		_, needed := math.Frexp(number)
+		return sign{needed > exactBits && strconv.FormatFloat(number, 'f', precision, bits) == string(id), math.Ldexp(1, needed-exactBits)}
+	}
+	return [signCount]sign{
+		zerosAfter(len(id) - 1), zerosAfter(roundedDigits), zerosAfter(spreadsheetDigits),
+		float(32, 24, 0), float(32, 24, -1), float(64, 53, 0), float(64, 53, -1),
 	}
 }
 
-func (d *damage) isRuledOut() bool { return d.roundings == 0 && d.inByte7 == 0 }
+// damage is the evidence, for each sign, that some rows' IDs were changed.
+type damage [signCount]evidence
+
+type evidence struct {
+	odds     float64 // against chance, of the latest rows
+	hasSound bool    // some ID lacks the sign
+	example  doubt
+}
+
+func (d *damage) merge(other *damage) {
+	for i, more := range other {
+		d[i].odds, d[i].hasSound = max(d[i].odds, more.odds), d[i].hasSound || more.hasSound
+		d[i].example.merge(more.example)
+	}
+}
 
 func (d *damage) check(l *layout) error {
-	const usualVersion = 1 << 4
-	cause := errDoubtful
-	if d.inByte7 != 0 && d.inByte7 != d.inByte6 && (d.inByte6 == 0 || d.inByte7 == usualVersion) {
+	found, cause := slices.IndexFunc(d[:], func(e evidence) bool { return e.odds >= stretchOdds || e.odds >= fileOdds && !e.hasSound }), errDoubtful
+	if found < 0 {
+		return nil
+	} else if found == reorderedBytes {
 		cause = errors.New("a UUID whose bytes seem to be in .NET's order, which would make it another patient; " +
 			"export the column as text, or give --trust-ids if the source shows this very text")
-	} else if d.roundings == 0 || d.roundings == endsInZero && d.count < fewRows {
-		return nil
 	}
-	return fmt.Errorf("%s: %s is %q, %w", l.file.Where(d.first.line), l.key, d.first.text, cause)
+	return fmt.Errorf("%s: %s is %q, %w", l.file.Where(d[found].example.line), l.key, d[found].example.text, cause)
 }
 
-// noteDamage adds a batch's IDs to their file's damage, and refuses a long run of damaged IDs among
-// sound ones. While all damage is ruled out, it looks only at longer IDs and at one row in 64.
-func (c *coder) noteDamage(ids [][]byte, kind table.Kind) error {
-	const stride, longRun = 64, 50
-	run, soundLength := &c.damagedRun, 0
+// noteDamage weighs a batch's different IDs. Beyond a file's first lines it takes a sample, until the odds start to rise.
+func (c *coder) noteDamage(ids [][]byte, kind table.Kind) {
+	const firstLines, stride = 4096, 61 // an even stride could pick only a counter's even numbers
+	_, line := c.layout.file.Locate(c.lastLine)
+	if len(c.weighed) > firstLines {
+		clear(c.weighed)
+	}
+	seen, isRising := c.weighed, false
 	for row, written := range ids {
-		isShort := len(written) <= roundedDigits && allDigits(written)
-		isSkipped := len(written) <= soundLength && row%stride != 0 && run.isRuledOut() && c.damage.isRuledOut()
-		if c.ids.vouched || isShort || isSkipped || written[0] >= 'A' && written[0] <= 'z' && len(written) < uuidDigits || row > 0 && bytes.Equal(written, ids[row-1]) {
+		if row%stride != 0 && !isRising && line > int64(firstLines+len(ids)) || seen[string(written)] {
 			continue
 		}
-		this := c.damageOf(written, kind)
-		this.first.note(c.batch.Lines[row], c.layout.key, written)
-		c.damage.merge(this)
-		if run.merge(this); run.isRuledOut() && this.length > 0 {
-			*run, soundLength = damage{}, max(soundLength, len(written))
-		} else if run.count >= longRun && run.check(c.layout) != nil {
-			return run.check(c.layout)
+		seen[string(written)], isRising = true, false
+		for i, sign := range c.signsOf(written, kind == table.FixedBytes) {
+			if e := &c.damage[i]; sign.oneIn > 1 && sign.shows {
+				e.odds, isRising = max(1, e.odds)*min(sign.oneIn, mostOddsOfOneID), true
+				e.example.note(c.batch.Lines[row], c.layout.key, written)
+			} else if sign.oneIn > 1 && e.odds < stretchOdds {
+				*e = evidence{odds: e.odds / soundOdds, hasSound: true}
+			}
 		}
 	}
-	return nil
-}
-
-// holdsExactly reports whether a floating-point type has room for the whole numbers around an ID.
-func holdsExactly(kind table.Kind, id []byte) bool {
-	firstShared := [...]float64{table.Float16: 1 << 11, table.Float32: 1 << 24, table.Float64: 1 << 53}
-	number, err := strconv.ParseFloat(string(id), 64)
-	return err == nil && math.Abs(number) < firstShared[kind]
-}
-
-// mayBeRoundedFloat knows two ways to write a large float: every digit, or enough to name it and then zeros.
-func mayBeRoundedFloat(digits []byte, kind table.Kind) bool {
-	bits := [...]int{table.Float32: 32, table.Float64: 64}[kind]
-	number, _ := strconv.ParseFloat(string(digits), bits)
-	isWritten := func(precision int) bool { return strconv.FormatFloat(number, 'f', precision, bits) == string(digits) }
-	return !holdsExactly(kind, digits) && (isWritten(0) || isWritten(-1))
 }

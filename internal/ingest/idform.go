@@ -3,7 +3,9 @@ package ingest
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -39,53 +41,39 @@ func parseForms(text string) (forms []form) {
 // fits reports whether an ID has one of the forms, as it is written or as it is hashed. The second
 // lets P017 pass for P<number> in just those datasets that store it as P17.
 func (s *idSpeller) fits(forms []form, written, spelled []byte) bool {
-	for _, f := range forms {
-		if f.matches(written, s.folds, false) || f.matches(spelled, s.folds, true) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(forms, func(f form) bool { return f.matches(written, s.folds, false) || f.matches(spelled, s.folds, true) })
 }
 
 func (f form) matches(id []byte, folds, isSpelled bool) bool {
 	if folds && isBraced(id) && f[0].class == "uuid" {
 		id = id[1 : len(id)-1]
 	} else if len(f) == 1 && f[0].class == "number" {
-		return isNumber(id)
+		id = bytes.TrimPrefix(id, []byte("-"))
 	}
 	for _, part := range f {
 		width, found := part.width, 0 // how many bytes the part takes, and how many would suit it
-		switch part.class {
-		case "":
-			width = len(part.text)
-			if start := string(id[:min(width, len(id))]); start == part.text || folds && strings.EqualFold(start, part.text) {
-				found = width
+		switch class := part.class; {
+		case class == "":
+			if start := id[:min(len(part.text), len(id))]; string(start) == part.text || folds && strings.EqualFold(string(start), part.text) {
+				found = len(start)
 			}
-		case "any":
+		case class == "any":
 			return true
-		case "number":
-			if width = span(id, 0); isNumber(id[:width]) {
-				found = width
-			}
-		case "digits":
+		case class == "digits" || class == "number":
 			found = span(id, 0)
-		case "hex":
+		case class == "hex":
 			found = span(id, hexLetters)
-		case "letters":
+		case class == "letters":
 			found = len(id) - len(bytes.TrimLeftFunc(id, unicode.IsLetter))
-			width = cmp.Or(width, found)
-		case "uuid":
-			if startsWithUUID(id) {
-				width, found = uuidBytes, uuidBytes
-			} else if folds {
-				width, found = uuidDigits, span(id, hexLetters)
-			}
-		default: // alnum and base62. Spelling would hide the mixed case that tells them apart.
-			if !isSpelled {
-				found = span(id, letters)
-			}
+		case class == "uuid" && startsWithUUID(id):
+			found = uuidBytes
+		case class == "uuid" && folds:
+			width, found = uuidDigits, span(id, hexLetters)
+		case class != "uuid" && !isSpelled: // alnum and base62. Spelling would hide the mixed case that tells them apart.
+			found = span(id, letters)
 		}
-		if width == 0 || found < width || !part.hasItsCase(id[:width], folds) {
+		width = cmp.Or(width, found)
+		if width == 0 || found < width || !part.hasItsCase(id[:width], folds) || part.class == "number" && width > 1 && id[0] == '0' {
 			return false
 		}
 		id = id[width:]
@@ -96,14 +84,36 @@ func (f form) matches(id []byte, folds, isSpelled bool) bool {
 // hasItsCase asks for the case of the placeholder's name. A dataset that folds case takes either, but
 // not both at once in alnum, where aB and Ab may be two people.
 func (p formPart) hasItsCase(text []byte, folds bool) bool {
-	if p.class == "" || p.class == "base62" || folds && p.class != "alnum" {
-		return true
-	}
-	return (folds || p.upper) && !bytes.ContainsFunc(text, unicode.IsLower) || (folds || !p.upper) && !bytes.ContainsFunc(text, unicode.IsUpper)
+	return p.class == "" || p.class == "base62" || folds && p.class != "alnum" ||
+		(folds || p.upper) && !bytes.ContainsFunc(text, unicode.IsLower) || (folds || !p.upper) && !bytes.ContainsFunc(text, unicode.IsUpper)
 }
 
-// isNumber reports whether text is a whole number with no leading zero.
-func isNumber(text []byte) bool {
-	text = bytes.TrimPrefix(text, []byte("-"))
-	return len(text) > 0 && allDigits(text) && (text[0] != '0' || len(text) == 1)
+var (
+	plainParts = regexp.MustCompile(`^-\d+$|{?[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}}?|[[:xdigit:]]{32,}|\d+`)
+	plainForm  = regexp.MustCompile(`^([\pL _/:-]*<(uuid|hex:\d+|digits:\d+)>)+\pL*$`)
+	digitParts = regexp.MustCompile(`<digits:\d+>`)
+)
+
+// defaultForms returns the forms that a dataset which declares none may take from one ID, the best first. The ID must be made
+// of numbers, UUIDs or long hashes, and fixed text. One number may have any length: so a counter can grow, and a moved hyphen
+// still changes a fixed length. Numbers of one digit are all taken for counters.
+func defaultForms(id string) (forms []string) {
+	strict := plainParts.ReplaceAllStringFunc(id, func(part string) string {
+		if part = strings.TrimPrefix(part, "-"); allDigits([]byte(part)) && len(part) != uuidDigits {
+			return fmt.Sprintf("<digits:%d>", len(part))
+		} else if strings.Contains(part, "-") {
+			return "<uuid>"
+		}
+		return fmt.Sprintf("<hex:%d>", len(part))
+	})
+	if !plainForm.MatchString(strict) || strings.Contains(strings.ToLower(id), "xxx") {
+		return nil
+	}
+	if loose := strings.NewReplacer("<digits:1>", "<number>", "<hex:32>", "<uuid>").Replace(strict); loose != strict {
+		forms = append(forms, loose)
+	}
+	for _, at := range slices.Backward(digitParts.FindAllStringIndex(strict, -1)) {
+		forms = append(forms, strict[:at[0]]+"<number>"+strict[at[1]:])
+	}
+	return append(slices.Compact(forms), strict)
 }

@@ -68,6 +68,7 @@ func TestTheFirstLoadSettlesAPlainForm(t *testing.T) {
 	for want, ids := range map[string][]string{
 		"<number>": {"7", "0017", "-5", "18.0", "19,0", "1e+05"}, "<uuid>": {someUUID, strings.Repeat("A1", 16)},
 		"P<number>": {"P0017", "P123"}, "x<number>-<number>": {"x1-0", "x1-25"}, "<hex:64>": {strings.Repeat("a1", 32)},
+		"<digits:4>-<number>": {"2025-999"}, "<number>-<digits:2>": {"17-01", "204-02"},
 		"<digits:3>-<digits:2>-<digits:4>": {"768-83-5601", "001-02-0003"}, "Patient/<uuid>": {"Patient/" + someUUID},
 	} {
 		form, err := formOf(t, schema.OneFormIDRules, Options{}, ids...)
@@ -141,39 +142,53 @@ func TestADatasetOfTheThirdReleaseDeclaresAnyFormButThePlainOnes(t *testing.T) {
 	}
 }
 
-func TestOneRoundedIDStopsTheLoadAndSoDoesARunAmongSoundOnes(t *testing.T) {
+func TestRoundedIDsStopTheLoadAloneOrAmongSoundOnes(t *testing.T) {
+	single := func(id int64) string { return fmt.Sprintf("%.0f", float32(id)) }
 	for least, round := range map[int64]func(int64) string{
 		1e12: func(id int64) string { return fmt.Sprint(id / 1e7 * 1e7) },
-		1e15: func(id int64) string { return fmt.Sprint(id / 10 * 10) },
-		1e8:  func(id int64) string { return fmt.Sprintf("%.0f", float32(id)) },
+		2e15: func(id int64) string { return fmt.Sprint(id / 10 * 10) },
+		1e7:  single, // which spares the IDs below 16,777,216
+		1e8:  single,
 		1e9:  func(id int64) string { return strconv.FormatFloat(float64(id), 'f', -1, 32) + ",0" },
-		1e17: func(id int64) string { return fmt.Sprintf("%.1f", float64(id)) },
+		5e15: func(id int64) string { return fmt.Sprintf("%.1f", float64(id)) },
 	} {
 		random := rand.New(rand.NewPCG(1, 2))
-		var sound, rounded []string
-		for range 200 {
-			id := least + random.Int64N(9*least)
+		var sound, rounded, prefixed []string
+		for range 300 {
+			id := least + random.Int64N(least)
 			sound, rounded = append(sound, fmt.Sprint(id)), append(rounded, round(id))
+			prefixed = append(prefixed, "P"+single(id))
 		}
-		for _, ids := range [][]string{rounded[:1], {"1234567", rounded[0], "17"}, slices.Concat(sound, rounded, sound)} {
+		few := 3
+		if least == 1e7 || least == 5e15 { // rounding only makes some of these even
+			few = 60
+		}
+		for _, ids := range [][]string{rounded[:few], append(rounded[:few:few], "17"), slices.Concat(sound, rounded, sound), prefixed} {
 			_, err := formOf(t, schema.OneFormIDRules, Options{}, ids...)
 			expectError(t, err, "may have rounded")
 			if _, err := formOf(t, schema.OneFormIDRules, Options{TrustIDs: true}, ids...); err != nil {
 				t.Error(err)
 			}
 		}
-		if _, err := formOf(t, schema.OneFormIDRules, Options{}, sound...); err != nil {
+	}
+}
+
+func TestSoundIDsThatLookRoundedByChanceLoad(t *testing.T) {
+	for _, ids := range [][]string{
+		{"7982340"}, {"29549656", "20000002", "21000004"}, {"4415834038080470"}, {"9999999", "10000000"}, {"1000000000000", "1000000000001"},
+		append(slices.Repeat([]string{"20000002", "20000010"}, 3000), "17"), {"6aabcb78-eec1-754c-a57d-041ecb06718c"},
+		{"6f9619ff-8b86-d011-b42d-00c04fc964ff", "709619ff-8b86-d011-b42d-00c04fc964ff", "719619ff-8b86-d011-b42d-00c04fc964ff"},
+	} {
+		if _, err := formOf(t, schema.OneFormIDRules, Options{}, ids...); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
 func TestBytesAreNoOtherPatientsThanTheirText(t *testing.T) {
-	_, err := formOf(t, schema.OneFormIDRules, Options{}, "e3c2da3e-23d2-ae4f-9515-daf96ef6bc76")
+	const reordered = "3c2da3e-23d2-ae4f-9515-daf96ef6bc76"
+	_, err := formOf(t, schema.OneFormIDRules, Options{}, "a"+reordered, "b"+reordered, "c"+reordered)
 	expectError(t, err, ".NET's order")
-	if _, err := formOf(t, schema.OneFormIDRules, Options{}, "3edac2e3-d223-4fae-9515-daf96ef6bc76"); err != nil {
-		t.Error(err)
-	}
 	type row struct {
 		Date string  `parquet:"date"`
 		ID   [8]byte `parquet:"id"`

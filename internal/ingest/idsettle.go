@@ -6,11 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"ration/internal/ingest/table"
 	"ration/internal/schema"
@@ -89,7 +90,7 @@ func (p *plan) declareIDs(stored IDForm) (IDForm, error) {
 }
 
 // identify returns the spelling of an ID that is hashed. An error completes a sentence that starts with the ID.
-func (c *coder) identify(written []byte, kind table.Kind, line int64) ([]byte, error) {
+func (c *coder) identify(written []byte, kind table.Kind) ([]byte, error) {
 	forms, isBytes := c.plan.forms, kind == table.FixedBytes
 	if c.ids.rules == schema.OneFormIDRules && bytes.IndexByte(written, ',') > 0 && !c.ids.fits(forms, written, written) && !c.plan.ids.hadMarks() {
 		written = zeroFraction.ReplaceAll(written, nil) // 17,0 is 17
@@ -105,49 +106,74 @@ func (c *coder) identify(written []byte, kind table.Kind, line int64) ([]byte, e
 	case bytes.Contains(written, []byte("/_history/")):
 		return nil, errors.New("which names one version of a patient, so each edit would make a new patient; export it without /_history and what follows")
 	case forms == nil:
-		return id, c.sight(written, id, isBytes, line)
+		return id, c.guessForm(written, id, isBytes)
 	case c.plan.options.ExactIDs && c.ids.folds && !c.ids.fits(forms, written, cutZeroFraction(written)) && c.ids.fits(forms, id, id):
 		return nil, errors.New("and in this dataset padding tells no patients apart, whatever --exact-ids says; leave that flag out")
 	case !c.ids.fits(forms, written, id) || isBytes && c.plan.ids.Form == "<number>" && c.ids.rules == schema.OneFormIDRules:
-		return nil, errOtherForm(c.plan.ids.Form)
+		return nil, fmt.Errorf("but the dataset's IDs have the form %s (its id_form), so one person could be stored as two; export every ID in that form, "+
+			"and leave it empty for an unknown patient. Only if these are other people, add their form: --id-form '%[1]s|FORM'", c.plan.ids.Form)
 	}
 	return id, nil
 }
 
 var zeroFraction = regexp.MustCompile(`,00?$`)
 
-func errOtherForm(form string) error {
-	return fmt.Errorf("but the dataset's IDs have the form %s (its id_form), so one person could be stored as two; "+
-		"export every ID in that form, and leave the field empty where the patient is unknown", form)
+// A formGuess holds the default forms of a load's first ID, while the dataset has no form.
+type formGuess struct {
+	once     sync.Once
+	texts    []string
+	forms    []form
+	ruledOut []atomic.Bool // some ID doesn't have that form
 }
 
-// IDForm returns what the catalog is to keep once these rows are loaded. Another load may have
-// changed the stored IDForm since they were read.
+// best returns the best form that every ID so far has had, or "".
+func (g *formGuess) best() string {
+	for i, text := range g.texts {
+		if !g.ruledOut[i].Load() {
+			return text
+		}
+	}
+	return ""
+}
+
+// guessForm rules out the default forms that an ID doesn't have, and fails if none is left.
+func (c *coder) guessForm(written, spelled []byte, isBytes bool) error {
+	guess := &c.plan.guess
+	guess.once.Do(func() {
+		if guess.texts = defaultForms(string(plainText(written))); isBytes && c.ids.folds && len(written) != uuidDigits && !startsWithUUID(written) {
+			guess.texts = []string{fmt.Sprintf("<hex:%d>", len(written))}
+		} else if guess.texts == nil {
+			guess.texts = defaultForms(string(spelled))
+		}
+		guess.forms, guess.ruledOut = parseForms(strings.Join(guess.texts, "|")), make([]atomic.Bool, len(guess.texts))
+	})
+	for i := range guess.forms {
+		if !guess.ruledOut[i].Load() && !c.ids.fits(guess.forms[i:i+1], written, spelled) {
+			guess.ruledOut[i].Store(true)
+		}
+	}
+	if guess.best() == "" {
+		return errors.New("and the IDs are not all numbers or UUIDs written alike, so one person could be stored as two; correct the export if they are " +
+			`masked or mixed, or else declare their form with id_form in the schema's unit or with --id-form; "ration dataset draft" proposes one`)
+	}
+	return nil
+}
+
+// ErrFormChanged means that a file has to be read again.
+var ErrFormChanged = errors.New("another load has meanwhile settled the form of this dataset's IDs; load again")
+
+// IDForm returns what the catalog is to keep once these rows are loaded. Another load may have changed the stored IDForm since they were read.
 func (d *Days) IDForm(stored IDForm) (IDForm, error) {
 	next, err := d.plan.declareIDs(stored)
-	switch {
-	case err != nil || !d.hasIDs:
+	read := d.plan.ids
+	if read.Form = cmp.Or(read.Form, d.plan.guess.best()); err != nil || !d.hasIDs {
 		return stored, err
-	case next.Exact != d.plan.ids.Exact || d.plan.forms != nil && !next.Keeps(d.plan.ids, d.plan.schema.Unit):
-		return stored, errors.New("another load has meanwhile settled the form of this dataset's IDs; load again")
+	} else if next.Form == "" && stored.IsSettled() && !stored.hasShapesOf(read.Form) {
+		return stored, fmt.Errorf("this dataset is from before release 0.4, so give --id-form once, with the form that its earlier loads' IDs had; "+
+			"this file's IDs have the form '%s'", read.Form)
 	}
-	speller := d.plan.speller(&d.plan.visits)
-	outlines := slices.SortedFunc(maps.Keys(d.sightings), func(a, b string) int {
-		return cmp.Or(cmp.Compare(d.sightings[a].line, d.sightings[b].line), cmp.Compare(a, b))
-	})
-	misfit := errOtherForm(next.Form)
-	if next.Form == "" {
-		next.Form = defaultForm(outlines, speller.folds)
-		misfit = fmt.Errorf("but the first has the form %s, so one person could be stored as two; write all IDs alike, or %s", next.Form, declareForm)
-		if stored.IsSettled() && !stored.hasShapesOf(next.Form) {
-			return stored, fmt.Errorf("this dataset is from before release 0.4, so give --id-form once, with the form that its earlier loads' IDs had; "+
-				"this file's first ID has the form '%s'", next.Form)
-		}
-	}
-	for _, outline := range outlines {
-		if seen := d.sightings[outline]; !speller.fits(parseForms(next.Form), seen.written, seen.spelled) {
-			return stored, fmt.Errorf("%s: the ID is %.80q, %w", seen.in.where(seen.line), seen.written, misfit)
-		}
+	if next.Form = cmp.Or(next.Form, read.Form); !next.Keeps(read, d.plan.schema.Unit) {
+		return stored, ErrFormChanged
 	}
 	return next, nil
 }

@@ -68,8 +68,7 @@ type Days struct {
 	// beyondDays holds the sorted patients whom days_per_year keeps out of each day. It is nil until History.Limit.
 	beyondDays  map[day.Day][]uint64
 	doubted     map[day.Day][]uint64 // column.Rows.Doubted, of the days whose record was lost
-	sightings   sightings
-	hasIDs      bool // some row that was read names a patient
+	hasIDs      bool                 // some row that was read names a patient
 	clamps      clampsByDay
 	ifReplacing error // see CheckReplacing
 
@@ -95,7 +94,7 @@ func Read(ctx context.Context, s *schema.Schema, hashKey []byte, path string, op
 	if err != nil {
 		return nil, err
 	}
-	days := &Days{plan: plan, sightings: sightings{}, rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day]losses{}}
+	days := &Days{plan: plan, rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day]losses{}}
 	var patients *patientTable
 	if options.PatientFile != "" {
 		if patients, err = readPatients(ctx, plan, days); err != nil {

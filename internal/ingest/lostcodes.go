@@ -84,6 +84,15 @@ func roundingSlack(text []byte) (slack float64, isNumber bool) {
 	case strings.Trim(string(digits[spreadsheetDigits:]), "0") == "":
 		return math.Pow10(len(digits) - spreadsheetDigits), true
 	default:
-		return 0, holdsExactly(table.Float64, digits) || mayBeRoundedFloat(digits, table.Float64)
+		// A float is written with every digit, or with enough to name it and then zeros.
+		number, _ := strconv.ParseFloat(string(digits), 64)
+		return 0, strconv.FormatFloat(number, 'f', 0, 64) == string(digits) || strconv.FormatFloat(number, 'f', -1, 64) == string(digits) || holdsExactly(table.Float64, digits)
 	}
+}
+
+// holdsExactly reports whether a floating-point type has room for the whole numbers around one.
+func holdsExactly(kind table.Kind, digits []byte) bool {
+	firstShared := [...]float64{table.Float16: 1 << 11, table.Float32: 1 << 24, table.Float64: 1 << 53}
+	number, err := strconv.ParseFloat(string(digits), 64)
+	return err == nil && math.Abs(number) < firstShared[kind]
 }

@@ -20,8 +20,9 @@ type midnights struct {
 	all       int64
 	realTimes int64 // those that are not written as midnight
 	written   moved // those that are: at 00:00, or at midnight in the zone that --midnight names
-	// foreign holds those that are midnight in another zone, such as Berlin's 23:00Z, by the hour in UTC.
+	// foreign holds those that are midnight in another zone, such as Berlin's 23:00Z, by the minute of the day in UTC.
 	foreign map[int64]*moved
+	onHour  [24]int64 // all real times at a whole hour, by the hour in UTC
 }
 
 // moved counts midnights whose day in the schema's zone is not the date that they may stand for.
@@ -37,21 +38,24 @@ func (m *moved) merge(other *moved) {
 	}
 }
 
-func (m *midnights) at(hour int64) *moved {
+func (m *midnights) at(minute int64) *moved {
 	if m.foreign == nil {
 		m.foreign = map[int64]*moved{}
 	}
-	if m.foreign[hour] == nil {
-		m.foreign[hour] = &moved{}
+	if m.foreign[minute] == nil {
+		m.foreign[minute] = &moved{}
 	}
-	return m.foreign[hour]
+	return m.foreign[minute]
 }
 
 func (m *midnights) merge(other *midnights) {
 	m.all, m.realTimes = m.all+other.all, m.realTimes+other.realTimes
 	m.written.merge(&other.written)
-	for hour, counted := range other.foreign {
-		m.at(hour).merge(counted)
+	for hour, count := range other.onHour {
+		m.onHour[hour] += count
+	}
+	for minute, counted := range other.foreign {
+		m.at(minute).merge(counted)
 	}
 }
 
@@ -88,9 +92,12 @@ func (c *coder) dayOfInstant(position int, reading dates.Reading, text []byte, l
 		if m.all++; !reading.Midnight {
 			m.realTimes++
 		}
+		if second%3600 == 0 && !reading.Midnight {
+			m.onHour[second/3600]++
+		}
 		into := &m.written
 		if isForeign {
-			into = m.at(second / 3600)
+			into = m.at(second / 60)
 		}
 		if isForeign || isWritten {
 			into.count++
@@ -108,10 +115,13 @@ func (p *plan) takesMidnightsForDates() bool {
 }
 
 // ofOneZone returns the foreign midnights of the zone that has the most. Summer time spreads them over two hours.
+// Appointments are on the hour too, but they fill other hours alike, so midnights must far outnumber any other hour's times.
 func (m *midnights) ofOneZone() (most moved) {
-	for _, hour := range slices.Sorted(maps.Keys(m.foreign)) {
-		both := *m.foreign[hour]
-		if both.merge(m.foreign[(hour+1)%24]); both.count > most.count {
+	const farMore = 5
+	for _, minute := range slices.Sorted(maps.Keys(m.foreign)) {
+		both, others := *m.foreign[minute], m.onHour
+		others[minute/60], others[(minute/60+1)%24] = 0, 0
+		if both.merge(m.foreign[(minute+60)%(24*60)]); both.count > max(most.count, farMore*slices.Max(others[:])) {
 			most = both
 		}
 	}

@@ -31,6 +31,18 @@ func TestAClosingTimeAtMidnightUTCIsARealTime(t *testing.T) {
 	expectTwin(t, s, write(t, times), Options{}, dates)
 }
 
+func TestAnAfternoonsAppointmentsAreRealTimes(t *testing.T) {
+	for _, minutes := range []int{60, 30, 15} {
+		times, dates := "id,date\n", "id,date\n"
+		for patient := range 240 {
+			slot := patient * minutes % 180
+			times += fmt.Sprintf("%d,2026-12-04T%d:%02d:00-05:00\n", patient, 13+slot/60, slot%60)
+			dates += fmt.Sprintf("%d,2026-12-04\n", patient)
+		}
+		expectTwin(t, testSchema(t, ""), write(t, times), Options{}, dates)
+	}
+}
+
 // British Columbia has stayed at UTC-7 since 2026, which older machines' rules don't know.
 func TestZoneRulesComeFromTheProgram(t *testing.T) {
 	s := testSchema(t, "")

@@ -29,6 +29,7 @@ type plan struct {
 	options Options
 	hashKey [2]uint64
 	ids     IDForm // as of this load; its Form is empty if the load has to settle it
+	guess   formGuess
 	forms   []form // ids.Form, parsed
 
 	midnightZone *time.Location // if Options.Midnight names one
@@ -236,14 +237,6 @@ func (l *layout) flag(name string) string {
 		return "--patients-" + name
 	}
 	return "--" + name
-}
-
-// where names a line of the file.
-func (l *layout) where(line int64) string {
-	if l.ofPatients {
-		return l.file.Where(line) + " of the patient file"
-	}
-	return l.file.Where(line)
 }
 
 // isRecord tells a row of data from a title that is as wide. A row has a readable value, and an ID

@@ -149,7 +149,6 @@ func (d *Days) gather(coders []*coder) error {
 	d.report.Findings = append(d.report.Findings, found...)
 	var rows, coded int64
 	for _, coder := range coders {
-		d.sightings.merge(coder.sightings)
 		rows, coded = rows+coder.rows, coded+coder.coded
 	}
 	d.hasIDs = d.hasIDs || coded > 0

@@ -67,10 +67,11 @@ func TestRowsThatComeAgainAreCountedOnce(t *testing.T) {
 		total Total
 		want  int64
 	}{
-		"another sender":       {second, 17},
-		"the first file again": {second.Add(Tally{Repeated: 100, Dropped: 10, RowsHash: 1}), 17},
-		"a fuller export":      {first.Add(Tally{Stored: 5, Repeated: 100, Dropped: 11, RowsHash: 3}), 11},
-		"further visits":       {Total{}.Add(Tally{Stored: 1, Dropped: 3}).Add(Tally{Dropped: 4}), 7},
+		"another sender":          {second, 17},
+		"the first file again":    {second.Add(Tally{Repeated: 100, Dropped: 10, RowsHash: 1}), 17},
+		"one sender's next night": {second.Add(Tally{Stored: 5, Repeated: 100, Dropped: 11, RowsHash: 3}), 18},
+		"a fuller export":         {first.Add(Tally{Stored: 5, Repeated: 100, Dropped: 11, RowsHash: 3}), 11},
+		"further visits":          {Total{}.Add(Tally{Stored: 1, Dropped: 3}).Add(Tally{Dropped: 4}), 7},
 	} {
 		if test.total.dropped != test.want {
 			t.Errorf("%s: %d dropped, want %d", name, test.total.dropped, test.want)

@@ -44,29 +44,40 @@ type Total struct {
 	Unmeasured bool
 }
 
-// countedRows lists the RowsHash of each tally in a Total. Later totals of the day share the list's tail.
+// countedRows lists the tallies in a Total, the newest first. Later totals of the day share the list's tail.
 type countedRows struct {
-	hash    uint64
-	earlier *countedRows
+	hash                   uint64
+	held, dropped, clamped int64 // held counts the file's rows that the day holds
+	cuts                   []float32
+	earlier                *countedRows
 }
 
-// Add returns the total after one more load.
+// resent returns the losses that a file brings again, which are none if it is new.
 //
-// Dropped rows are stored nowhere, so a file that brings them again would count them twice. Two kinds of
-// file are known to do that: one whose rows of the day are exactly an earlier file's, and one that repeats
-// every stored row, as a feed with overlapping nights does. In any other overlap the total errs high.
+// Dropped rows are stored nowhere, so only counts can show this. A file is taken to contain an earlier one if its rows of the day
+// are exactly that one's, or if it repeats as many stored rows as that one had, as a feed with overlapping nights does.
+// It contains them all if it repeats every stored row. In any other overlap the total errs high.
+func (t Total) resent(file Tally) countedRows {
+	if file.Repeated > 0 && file.Repeated == t.stored {
+		return countedRows{dropped: t.dropped, clamped: t.clamped, cuts: t.cuts}
+	}
+	var found countedRows
+	for rows := t.counted; rows != nil; rows = rows.earlier {
+		if file.RowsHash != 0 && rows.hash == file.RowsHash {
+			return *rows
+		} else if found.held == 0 && file.Repeated > 0 && rows.held == file.Repeated {
+			found = *rows
+		}
+	}
+	return found
+}
+
+// Add returns the total after one more load. Losses that an earlier load counted are not counted again.
 func (t Total) Add(file Tally) Total {
-	isResent := file.Repeated > 0 && file.Repeated == t.stored
-	for rows := t.counted; rows != nil && file.RowsHash != 0; rows = rows.earlier {
-		isResent = isResent || rows.hash == file.RowsHash
-	}
-	if isResent {
-		t.dropped, t.clamped = max(t.dropped, file.Dropped), max(t.clamped, file.Clamped)
-		t.cuts = pairwise(t.cuts, file.Cuts, func(a, b float32) float32 { return max(a, b) })
-	} else {
-		t.dropped, t.clamped = t.dropped+file.Dropped, t.clamped+file.Clamped
-		t.cuts = pairwise(t.cuts, file.Cuts, func(a, b float32) float32 { return a + b })
-	}
+	known := t.resent(file)
+	t.dropped, t.clamped = t.dropped+max(0, file.Dropped-known.dropped), t.clamped+max(0, file.Clamped-known.clamped)
+	newCuts := pairwise(file.Cuts, known.cuts, func(a, b float32) float32 { return max(0, a-b) })
+	t.cuts = pairwise(t.cuts, newCuts, func(a, b float32) float32 { return a + b })
 	// Only rows that the total lacks add to it, so that sending rows again dilutes no loss.
 	// On an unmeasured day, the repeats can show stored rows that were never counted.
 	if added := file.Stored + max(0, file.Repeated-t.stored); added > 0 {
@@ -75,7 +86,7 @@ func (t Total) Add(file Tally) Total {
 		// The conversion rounds the product, so every processor gets the same bits.
 		t.sums = pairwise(t.sums, file.Sums, func(a, b float32) float32 { return a + float32(share*b) })
 	}
-	t.counted = &countedRows{file.RowsHash, t.counted}
+	t.counted = &countedRows{file.RowsHash, file.Stored + file.Repeated, file.Dropped, file.Clamped, file.Cuts, t.counted}
 	return t
 }
 

@@ -269,6 +269,22 @@ func TestACommitCanOnlyAddToTheFormOfIDs(t *testing.T) {
 	}
 }
 
+func TestALoadTakesTheFormOfIDsThatAnotherSettlesMeanwhile(t *testing.T) {
+	c := newClusterWith(t, `protect: day, id_form: ""`)
+	var overtaken atomic.Bool
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if r.Method == http.MethodPut && !overtaken.Swap(true) {
+			if _, err := c.load(t.Context(), 1, true, "x1-0,2020-12-01,1"); err != nil {
+				t.Error(err)
+			}
+		}
+		serve()
+	}))
+	_, err := c.load(t.Context(), 1, true, "x12-0,2020-12-01,2")
+	c.check(err)
+	c.expect("[[1 2]]")
+}
+
 func TestALoadThatKeepsLosingSaysToPauseTheOthers(t *testing.T) {
 	c := newCluster(t)
 	var fed sync.Once

@@ -139,12 +139,14 @@ func TestAReportAndADryRunSayWhatAnAppendStores(t *testing.T) {
 func TestAMistypedYearCreatesNoDays(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	days, rows := day.Range{First: first - 365, Last: first}, visits(first, 1, 300, 1)
-	if _, err := c.loadRange(t.Context(), days, false, rows...); err == nil || !strings.Contains(err.Error(), "no rows on the 365 days") {
+	days, rows := day.Range{First: first - 1201, Last: first}, visits(first, 1, 300, 1)
+	if _, err := c.loadRange(t.Context(), days, false, rows...); err == nil || !strings.Contains(err.Error(), "1201 new days") {
 		t.Fatalf("got %v", err)
 	}
 	c.options.AllowEmptyDays, c.options.DryRun = true, true
-	c.equal(c.loaded(c.loadRange(t.Context(), days, false, rows...)).EmptyDays, 365)
+	c.equal(c.loaded(c.loadRange(t.Context(), days, false, rows...)).EmptyDays, 1201)
+	c.options.AllowEmptyDays, days = false, day.Range{First: first - 1200, Last: first + 400}
+	c.equal(c.loaded(c.loadRange(t.Context(), days, false, rows...)).EmptyDays, 1600)
 }
 
 func TestResumingALoadDoesNotPassTheBound(t *testing.T) {
