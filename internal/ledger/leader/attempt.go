@@ -325,7 +325,7 @@ func (l *leader) endAttempt(a *attempt, r state.Result) {
 	case r.Charged != nil && a.submitter != nil:
 		e := l.leaseCharged(r.Charged)
 		l.give(e, a.submitter.node)
-		l.replyWithSeed(*a.submitter, &pb.Reply{Created: true, Record: pb.WithoutJob(r.Charged.NewRecord())}, e)
+		l.replyCharged(*a.submitter, e)
 	case r.Charged != nil:
 		l.rest(l.leaseCharged(r.Charged))
 		l.announce(key)

@@ -80,10 +80,6 @@ func (l *leader) seedMayLeave(e *lease, shipped bool) bool {
 
 // replyWithSeed is reply for a record that has a lease's seed. Without the seed, the caller learns that its job is paid for and not finished.
 func (l *leader) replyWithSeed(to caller, reply *pb.Reply, e *lease) {
-	if !l.Attached() {
-		l.post(to, reply)
-		return
-	}
 	l.atGate(func(shipped bool) {
 		if !l.seedMayLeave(e, shipped) {
 			if to.watching {
@@ -93,6 +89,17 @@ func (l *leader) replyWithSeed(to caller, reply *pb.Reply, e *lease) {
 		}
 		l.post(to, reply)
 	})
+}
+
+// replyCharged replies to the submission that the entry being applied has charged. That entry has just checked the caller's token.
+func (l *leader) replyCharged(to caller, e *lease) {
+	record := pb.WithoutJob(e.job.NewRecord())
+	if l.Attached() {
+		l.replyWithSeed(to, &pb.Reply{Created: true, Record: record}, e)
+		return
+	}
+	letter := l.letterTo(to.node) // nearly every job comes this way, which keeps its reply off the heap
+	letter.message = pb.AppendReply(letter.message, &pb.Reply{Call: to.call, Created: true, Record: record})
 }
 
 func withoutSeed(encoded []byte) []byte {
