@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
+	"strconv"
 	"time"
 
 	"ration/internal/apitypes"
@@ -47,6 +50,30 @@ func (c *Client) AuditReceipt(ctx context.Context, analyst, id string) (json.Raw
 	}
 	reply, err := call[apitypes.Receipt](ctx, c, request{method: http.MethodGet, path: "/v1/users/" + analyst + "/receipts/" + id, timeout: jobTimeout})
 	return reply.Receipt, err
+}
+
+// JobName names a job among those of all analysts.
+type JobName = apitypes.JobName
+
+// FreeJobs calls each for every job of a dataset that was answered without a charge, except on the shards
+// in leftOut. A job can come twice if a shard changes its leader meanwhile. It needs the role auditor.
+func (c *Client) FreeJobs(ctx context.Context, dataset string, leftOut []uint64, each func(JobName) error) error {
+	for shard, shards := uint64(0), uint64(math.MaxUint64); shard < shards; shard++ {
+		for after, more := "", !slices.Contains(leftOut, shard); more; more = after != "" {
+			query := url.Values{"shard": {strconv.FormatUint(shard, 10)}, "after": {after}}
+			page, err := call[apitypes.FreeJobs](ctx, c, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/free-jobs", query: query})
+			if err != nil {
+				return err
+			}
+			for _, job := range page.Jobs {
+				if err := each(job); err != nil {
+					return err
+				}
+			}
+			after, shards = page.Next, uint64(page.Shards)
+		}
+	}
+	return nil
 }
 
 var endLine = regexp.MustCompile(`\n\{"type":"end",.*\}\n$`)

@@ -838,7 +838,7 @@ class Ledger:
         signature = base64.b64decode(line["signature"], validate=True)
         if line["sha256"] != digest.hex() or not is_signed(self.newest_key, statement, signature):
             self.fail("bad_signature", "the export was changed, or is not signed with its newest key")
-        if self.earlier:
+        if self.earlier and not self.absent:  # a node that misses shards may miss changes too
             self.check_extends(self.changes, self.earlier.changes, "the catalog", at_end=True)
         for shard in self.shards:
             if shard.number not in self.absent:
@@ -1269,6 +1269,11 @@ def audit(options: argparse.Namespace) -> Json:
 def list_not_seen(ledger: Ledger, jobs_without: int, is_pinned: bool) -> Iterator[str]:
     if ledger.absent:
         yield f"shards {ledger.absent} are absent from the export, so their days count as spent to the cap"
+        if ledger.earlier and ledger.changes.length < ledger.earlier.changes.length:
+            yield (
+                "the catalog is shorter than the earlier export's. Its node may have been cut off: "
+                "check a whole export for a rollback"
+            )
     if ledger.earlier and ledger.earlier.absent:
         yield (
             f"shards {ledger.earlier.absent} are absent from the earlier export, so nothing shows that they "

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,46 +20,78 @@ import (
 
 func newAuditReceipts() *cobra.Command {
 	command := &cobra.Command{
-		Use: "receipts DATASET", Short: "Print the receipts of every analyst's paid answers", Args: cobra.ExactArgs(1),
-		Long: "Print the receipt of every job that the ledger has charged, one to a line, without its answer. It needs the role auditor.\n" +
+		Use: "receipts DATASET", Short: "Print the receipts of every analyst's answers", Args: cobra.ExactArgs(1),
+		Long: "Print the receipt of every job that was answered, paid or free, one to a line, without its answer. It needs the role auditor.\n" +
 			"They show that each job paid for its noise. Only analysts' own copies can show a job that the ledger lost.",
 		Example: "  ration audit receipts visits > receipts.jsonl",
 	}
 	partial := command.Flags().Bool("partial", false, "leave out the shards and the jobs that are unavailable, instead of failing")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
-		// The export names the jobs. It is saved first, as a node would not keep it open for so long.
-		export, err := os.CreateTemp("", "ration-export")
-		if err != nil {
-			return err
-		}
-		defer os.Remove(export.Name())
-		defer export.Close()
-		save := cluster.ExportAudit
-		if *partial {
-			save = cluster.ExportPartialAudit
-		}
-		if err := save(command.Context(), args[0], export); err != nil {
-			return err
-		}
-		if _, err := export.Seek(0, io.SeekStart); err != nil {
-			return err
-		}
-		return collectReceipts(command.Context(), cluster, export, *partial, command.OutOrStdout(), command.ErrOrStderr())
+		// The names are saved first, since a list that is read slowly is more likely to be interrupted.
+		return withScratchFile(func(names io.Writer) error {
+			return listJobs(command.Context(), cluster, args[0], *partial, json.NewEncoder(names), command.ErrOrStderr())
+		}, func(names io.Reader) error {
+			return collectReceipts(command.Context(), cluster, json.NewDecoder(names), *partial, command.OutOrStdout(), command.ErrOrStderr())
+		})
 	})
 }
 
-func collectReceipts(ctx context.Context, cluster *client.Client, export io.Reader, partial bool, receipts, notes io.Writer) error {
+// withScratchFile gives read all that write has written, by way of a temporary file.
+func withScratchFile(write func(io.Writer) error, read func(io.Reader) error) error {
+	file, err := os.CreateTemp("", "ration-audit")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if err := write(file); err != nil {
+		return err
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	return read(file)
+}
+
+// listedJob is a job whose receipt is to be fetched.
+type listedJob struct {
+	Name audit.JobName
+	Free bool
+}
+
+// listJobs writes a listedJob for each of a dataset's charged jobs, which an export names, and then for each free one.
+func listJobs(ctx context.Context, cluster *client.Client, dataset string, partial bool, names *json.Encoder, notes io.Writer) error {
+	save := cluster.ExportAudit
+	if partial {
+		save = cluster.ExportPartialAudit
+	}
+	return withScratchFile(func(export io.Writer) error { return save(ctx, dataset, export) }, func(export io.Reader) error {
+		absent, err := audit.ChargedJobs(export, func(name audit.JobName) error { return names.Encode(listedJob{Name: name}) })
+		if err != nil {
+			return err
+		}
+		noteAbsent(notes, absent)
+		return cluster.FreeJobs(ctx, dataset, absent, func(name client.JobName) error {
+			return names.Encode(listedJob{Name: audit.JobName(name), Free: true})
+		})
+	})
+}
+
+func collectReceipts(ctx context.Context, cluster *client.Client, names *json.Decoder, partial bool, receipts, notes io.Writer) (err error) {
 	const atOnce = 8
 	var writing sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	collect := func(name audit.JobName) error {
+	collect := func(job listedJob) error {
+		name := job.Name
 		receipt, err := cluster.AuditReceipt(ctx, name.Analyst, name.ID)
 		writing.Lock()
 		defer writing.Unlock()
 		switch refusal, refused := errors.AsType[*client.Error](err); {
 		case err == nil:
 			_, err = fmt.Fprintf(receipts, "{\"receipt\":%s}\n", receipt)
+		case refused && refusal.Status == http.StatusNotFound && job.Free:
+			err = nil // the job that paid was abandoned, so nothing was given out
 		case refused && refusal.Status == http.StatusNotFound:
 			_, err = fmt.Fprintf(notes, "%s was charged, and has no answer.\n", printable(name.String()))
 		case !refused || refusal.Status != http.StatusServiceUnavailable:
@@ -69,15 +103,13 @@ func collectReceipts(ctx context.Context, cluster *client.Client, export io.Read
 		}
 		return err
 	}
-	absent, err := audit.ChargedJobs(export, func(name audit.JobName) error {
-		group.Go(func() error { return collect(name) })
-		return ctx.Err()
-	})
-	if failed := group.Wait(); failed != nil {
-		return failed
+	for err == nil && names.More() {
+		var job listedJob
+		if err = cmp.Or(names.Decode(&job), ctx.Err()); err == nil {
+			group.Go(func() error { return collect(job) })
+		}
 	}
-	noteAbsent(notes, absent)
-	return err
+	return cmp.Or(group.Wait(), err)
 }
 
 func noteAbsent(notes io.Writer, shards []uint64) {

@@ -60,15 +60,23 @@ ration_utf8 <- function(text) {
   text
 }
 
+# Has the URL of the last node that gave a definite reply, which is asked first.
+ration_memory <- new.env()
+
 # Tries each node in turn until one gives a definite reply. Sending a job again
 # is safe, because its ID stays the same.
 ration_submit <- function(urls, job, wait_seconds, retry_seconds) {
   give_up <- NULL
   stated <- NULL # a node's own reason says more than a connection error
+  urls <- c(intersect(ration_memory$url, urls), setdiff(urls, ration_memory$url))
+  untried <- length(urls)
   repeat {
     reasons <- list()
     for (url in urls) {
-      reply <- ration_attempt(url, job, wait_seconds)
+      # A silent node may be paused, so it is soon left for one that is still untried.
+      untried <- untried - 1
+      reply <- ration_attempt(url, job, wait_seconds, if (untried > 0) wait_seconds + 2 else Inf)
+      if (reply$state != "unavailable") ration_memory$url <- url
       if (reply$state == "request_refused") return(ration_judge(job, reply$reason))
       if (reply$state != "unavailable") return(reply)
       reasons[[reply$reason$code]] <- reply$reason$message
@@ -102,7 +110,13 @@ ration_fate <- function(job) {
 }
 
 # Asks one node once. Whatever goes wrong, the result has a state and a reason.
-ration_attempt <- function(url, job, wait_seconds) {
+# The reply's body must start within start_seconds.
+ration_attempt <- function(url, job, wait_seconds, start_seconds) {
+  asked <- proc.time()[["elapsed"]]
+  in_time <- TRUE
+  keep_waiting <- function(down, up) in_time <<- any(down > 0) || proc.time()[["elapsed"]] - asked < start_seconds
+  # When keep_waiting ends a request, curl reports an interrupt, as if the user had pressed Ctrl-C.
+  fail_if_late <- function(signal) if (!in_time) stop("no reply within ", start_seconds, " seconds")
   # curl reports each header that it writes, and a proxy's starts with CONNECT.
   header_out <- 2
   note_sent <- function(type, data) if (type == header_out && startsWith(rawToChar(data), "PUT ")) job$sent <- job$sent + 1
@@ -113,7 +127,7 @@ ration_attempt <- function(url, job, wait_seconds) {
     httr2::req_body_raw(as.character(job$body), "application/json") |>
     httr2::req_method("PUT") |>
     # A reply may take any time, as long as it keeps coming.
-    httr2::req_options(low_speed_limit = 1, low_speed_time = wait_seconds + 10) |>
+    httr2::req_options(low_speed_limit = 1, low_speed_time = wait_seconds + 10, noprogress = FALSE, xferinfofunction = keep_waiting) |>
     httr2::req_options(connecttimeout = 3, followlocation = FALSE, verbose = TRUE, debugfunction = note_sent) |>
     httr2::req_error(is_error = function(response) FALSE)
   if (grepl("^https?://(localhost|127\\.[0-9.]+|\\[::1\\])([:/]|$)", url)) {
@@ -121,7 +135,8 @@ ration_attempt <- function(url, job, wait_seconds) {
   }
   if (nzchar(job$ca_file)) request <- httr2::req_options(request, cainfo = path.expand(job$ca_file))
   # With any verbosity, httr2 would replace note_sent.
-  tryCatch(ration_read(httr2::req_perform(request, verbosity = 0), job$id), error = function(failure) {
+  perform <- function() withCallingHandlers(httr2::req_perform(request, verbosity = 0), interrupt = fail_if_late)
+  tryCatch(ration_read(perform(), job$id), error = function(failure) {
     # Only the message is the same in every version of httr2 and curl.
     problem <- paste0(url, ": ", conditionMessage(failure))
     if (!grepl("certificate", problem, ignore.case = TRUE)) return(ration_failure("unavailable", "unreachable", problem))

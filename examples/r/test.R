@@ -24,3 +24,12 @@ stopifnot(ration_new_id() != first)
 refusal <- tryCatch(ration_query("SELECT * FROM visits", from = "2026-12-01", to = "2026-12-07", rho = 0.001),
                     error = conditionMessage)
 stopifnot(startsWith(refusal, "refused: "))
+
+# A node that takes a request and says nothing, as a paused one does, is left long before curl would give up.
+for (port in sample(20000:30000, 50)) {
+  silent <- tryCatch(suppressWarnings(serverSocket(port)), error = function(failure) NULL)
+  if (!is.null(silent)) break
+}
+job <- list2env(list(id = "silent", body = "{}", token = "none", ca_file = "", sent = 0))
+stopifnot(grepl("no reply within", ration_attempt(paste0("http://127.0.0.1:", port), job, 0, 0.1)$reason$message))
+close(silent)

@@ -101,6 +101,9 @@ func (v *verifier) listNotSeen(options Options) {
 	if len(v.unseen.absent) > 0 {
 		note("shards %v are absent from the export, so their days count as spent to the cap", v.unseen.absent)
 	}
+	if v.catalogIsShorter() && len(v.unseen.absent) > 0 {
+		note("the catalog is shorter than the earlier export's. Its node may have been cut off: check a whole export for a rollback")
+	}
 	if v.earlier != nil && len(v.unseen.absentEarlier) > 0 {
 		note("shards %v are absent from the earlier export, so nothing shows that they were not rolled back: give an older one too, in another run", v.unseen.absentEarlier)
 	}
@@ -115,4 +118,10 @@ func (v *verifier) listNotSeen(options Options) {
 	if options.PublicKey == nil && options.Earlier == nil {
 		note("nothing shows that this cluster signed the export: give --key or --earlier")
 	}
+}
+
+// catalogIsShorter reports whether the export has fewer changes than the earlier one. That is no proof of
+// a rollback if shards are absent, since a node that cannot reach them may not reach the catalog either.
+func (v *verifier) catalogIsShorter() bool {
+	return v.earlier != nil && v.changes.length < v.earlier.changes.length
 }

@@ -93,3 +93,15 @@ func TestAJobWithAnAbsentHomeHasOneAnswer(t *testing.T) {
 	b.answer("job", weekOn(day.Run(home)), ask)
 	verifyBoth(t, evidence{export: b.exportWithout(home), answers: b.answers}, CodeTwoAnswers)
 }
+
+func TestAPartialExportWithAShorterCatalogIsNoRollback(t *testing.T) {
+	b := usualBooks(t)
+	whole, partial := b.export(), b.exportWithout(0)
+	later := b.changes[len(b.changes)-1]
+	later.Version++
+	b.changes = append(b.changes, later)
+	if report := verifyBoth(t, evidence{export: partial, earlier: b.export(), answers: b.answers}); len(report.NotSeen) != 2 {
+		t.Errorf("not seen: %q", report.NotSeen)
+	}
+	verifyBoth(t, evidence{export: whole, earlier: b.export()}, CodeRolledBack)
+}

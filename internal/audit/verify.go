@@ -269,7 +269,7 @@ func (v *verifier) end(end *otherLine) {
 	if !signed || !bytes.Equal(digest, end.hash[:]) {
 		v.fail(CodeBadSignature, "the export was changed after it was signed, or is not signed with its newest key")
 	}
-	if v.earlier != nil && v.changes.length < v.earlier.changes.length {
+	if v.catalogIsShorter() && len(v.unseen.absent) == 0 {
 		v.fail(CodeRolledBack, "the catalog has %d changes, and had %d in the earlier export", v.changes.length, v.earlier.changes.length)
 	}
 	v.closeJobs()

@@ -126,7 +126,7 @@ func TestTheCommandsCatchALedgerThatIsBehindItsAnswers(t *testing.T) {
 		cluster.Run("audit", "export", "visits", "--out", path("new"))
 		output := cluster.Run("audit", "verify", path("new"), "--answers", path("answers"), "--answers", path("collected"), "--json")
 		clustertest.Must(t, json.Unmarshal([]byte(output), &report))
-		if *report.Answers != (audit.AnswerCounts{Charged: 3, Reused: 1, Repeated: 3, ReceiptsAlone: 3}) {
+		if *report.Answers != (audit.AnswerCounts{Charged: 3, Reused: 1, Repeated: 4, ReceiptsAlone: 4}) {
 			return fmt.Errorf("got %+v", report.Answers)
 		}
 		return nil

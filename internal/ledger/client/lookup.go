@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -147,4 +148,11 @@ func (c *Client) List(ctx context.Context, user *catalog.User, waitingOn *day.Ra
 		}
 	}
 	return jobs, index.Next, nil
+}
+
+// ListIsWhole reports whether every shard says that it has told a user's index of all its jobs.
+func (c *Client) ListIsWhole(ctx context.Context, user *catalog.User) bool {
+	replies, err := c.askEach(ctx, c.everyShard(), required, readRequest(&pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, ListLacking: true}))
+	index := uint32(ledger.IndexShard(user.ID, c.Shards()))
+	return err == nil && !slices.ContainsFunc(replies, func(reply *pb.Reply) bool { return slices.Contains(reply.Lacking, index) })
 }

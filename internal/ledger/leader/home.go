@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/ledger"
+	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
 	"ration/internal/privacy"
@@ -32,6 +33,8 @@ type home struct {
 	unsweptTicket uint64
 	// refusedAt has, by analyst, when a new job of theirs across shards last went uncharged.
 	refusedAt map[uint32]time.Time
+	// spareTakers has, by analyst, the ID of the last job that was queued although their queue was full.
+	spareTakers map[uint32]string
 	// checking has who waits for each read of a stored answer.
 	checking map[sourceCheck][]func(readable, heard bool)
 }
@@ -49,7 +52,7 @@ type note struct {
 
 func newHome(s *state.Shard) home {
 	return home{
-		attempts: map[pb.Key]*attempt{}, undecided: map[uint64]*attempt{}, notes: map[pb.Key]*note{}, expiries: allExpiries(s),
+		attempts: map[pb.Key]*attempt{}, undecided: map[uint64]*attempt{}, notes: map[pb.Key]*note{}, expiries: allExpiries(s), spareTakers: map[uint32]string{},
 		refusedAt: map[uint32]time.Time{}, checking: map[sourceCheck][]func(bool, bool){}, sequence: ledger.NumbersAfter(s.Restores()),
 	}
 }
@@ -83,7 +86,7 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle) {
 	case l.IsMisused(&job): // its entry would say so too, but meanwhile it would count against others at no cost
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
 	default:
-		full := l.mayQueueNoMore(key.Analyst)
+		full := l.mayQueueNoMore(key.Analyst) && !l.takeSparePlace(&job)
 		l.start(&attempt{encoded: encoded, submitter: new(from), given: given, cannotWait: full, probe: full}, &job)
 	}
 }
@@ -93,6 +96,28 @@ func (l *leader) mayQueueNoMore(analyst uint32) bool {
 	memory, own := l.env.MemoryBytes(), l.WaitingOf(analyst)
 	return l.QueueIsFull(analyst, ledger.QueueLimit(memory, l.shards)) ||
 		own >= ledger.AlwaysWaitingJobs && int64(own+l.env.WaitingOnNode()) >= ledger.NodeQueueLimit(memory)
+}
+
+// takeSparePlace lets a job into a full queue if its own arrival will unlock enough of this shard's days, as under dpf-n.
+// Such a job waits only until that unlock is logged. It may yet be short on another shard, so each analyst has one spare place.
+func (l *leader) takeSparePlace(job *pb.Job) bool {
+	book, claim := l.Dataset(job.Claim.Dataset).Book(), job.Claim.Budget()
+	last := pb.Key{Analyst: job.Claim.Analyst, ID: l.spareTakers[job.Claim.Analyst]}
+	if !book.UnlocksByArrival() || l.attempts[last] != nil || l.Waiter(last) != nil {
+		return false
+	}
+	snapshot, columns := book.Export(claim.Days, []budget.Analyst{claim.Analyst}), budget.Columns(claim)
+	book.ExportCounters(snapshot, claim.Days, columns)
+	book.ExportOwnCounters(snapshot, claim.Days, columns, claim.Analyst)
+	afterArrival := budget.Assemble(snapshot)
+	// The copy lacks other shards' days, so only the job's last run of days is tested. That run is always the home's.
+	claim.Days = claim.Days.Intersect(claim.Days.Last.Run().Days())
+	afterArrival.UnlockForArrival(claim.Days)
+	if afterArrival.Check(claim) != nil {
+		return false
+	}
+	l.spareTakers[last.Analyst] = strings.Clone(job.Id)
+	return true
 }
 
 // lookup replies with a job's record, once this replica is shown still to lead.

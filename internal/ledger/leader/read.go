@@ -93,6 +93,12 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 	if read.Answers != nil {
 		reply.Answers = l.ListAnswers(read.Answers)
 	}
+	if read.FreeJobs != nil {
+		reply.FreeJobs = l.freeJobsFor(read.FreeJobs)
+	}
+	if read.ListLacking {
+		reply.Lacking = l.lackingIndexes()
+	}
 	if read.ListStuck {
 		reply.Stuck = l.stuck(mostStuck)
 	}
@@ -118,6 +124,19 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 		reply.CatalogVersion, reply.Restores = l.CatalogVersion(), l.ChargesAtRestores(d)
 		reply.Holds = slices.DeleteFunc(l.OpenHolds(), func(hold *pb.Hold) bool { return hold.Claim.Dataset != read.Dataset })
 	}
+}
+
+// freeJobsFor starts again if the cursor is another leader's.
+func (l *leader) freeJobsFor(read *pb.ReadFreeJobs) *pb.FreeJobs {
+	from := read.From
+	if from.GetTerm() != l.leadTerm {
+		from = nil
+	}
+	found := l.FreeJobs(read.Dataset, from)
+	if found.Next != nil {
+		found.Next.Term = l.leadTerm
+	}
+	return found
 }
 
 // queueLongRead puts off a read that would hold up jobs if many came at once.

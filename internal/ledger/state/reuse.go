@@ -87,6 +87,11 @@ func (s *Shard) SourceFor(job *pb.Job) *pb.Source {
 	if !job.Reuse || s.scopeOf(job) == budget.Reuse_REUSE_OFF {
 		return nil
 	}
+	// A limit of 0 allows nothing. Replicas of release 0.3.0 do not know this rule, so it waits for format 4.
+	limit, limited := s.datasets[job.Claim.Dataset].book.Settings().Limit(budget.Analyst(job.Claim.Analyst))
+	if limited && limit == 0 && s.WriteFormat() >= FormatV4 {
+		return nil
+	}
 	source := s.sourceWith(job, job.Fingerprint, accuracyOf(job))
 	for _, alike := range job.Alikes {
 		if source == nil && alike.Wants > 0 {

@@ -1,7 +1,9 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
+	"strconv"
 	"time"
 
 	"ration/internal/apitypes"
@@ -24,6 +26,24 @@ func (s *Server) addAuditRoutes() {
 		name: "auditReceipt", method: http.MethodGet, path: "/v1/users/{user}/receipts/{id}", roles: catalog.Auditor, witness: anyShard,
 		summary: "Read the receipt of an analyst's answer, without the answer", response: apitypes.Receipt{},
 	}, s.auditReceipt)
+	handleJSON(s, route{
+		name: "listFreeJobs", method: http.MethodGet, path: "/v1/datasets/{name}/free-jobs", roles: catalog.Auditor, witness: anyShard,
+		summary: "List the jobs that were answered without a charge",
+		query:   []parameter{{"shard", "The shard to ask. Default 0.", 0}, {"after", "The next of the shard's previous page.", ""}},
+	}, s.listFreeJobs)
+}
+
+func (s *Server) listFreeJobs(c *call, _ none) (apitypes.FreeJobs, error) {
+	dataset, err := s.dataset(c)
+	if err != nil {
+		return apitypes.FreeJobs{}, err
+	}
+	query := c.request.URL.Query()
+	shard, err := strconv.Atoi(cmp.Or(query.Get("shard"), "0"))
+	if err != nil {
+		return apitypes.FreeJobs{}, badRequest("bad_parameter", "shard must be a whole number")
+	}
+	return s.Accounts.FreeJobPage(c.context(), dataset, shard, query.Get("after"))
 }
 
 func (s *Server) auditReceipt(c *call) error {

@@ -42,6 +42,7 @@ var access = map[string]string{
 	"GET /v1/me":                         everyone,
 	"GET /v1/node-urls":                  everyone,
 	"GET /v1/users/{user}/receipts/{id}": "auditor",
+	"GET /v1/datasets/{name}/free-jobs":  "auditor",
 	"GET /v1/users":                      "steward auditor operator",
 	"POST /v1/users":                     "operator",
 	"POST /v1/users/{user}/tokens":       "operator",

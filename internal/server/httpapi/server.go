@@ -40,6 +40,7 @@ type Accounts interface {
 	Usage(ctx context.Context, dataset *catalog.Dataset, days day.Range) (apitypes.Usage, error)
 	Holds(ctx context.Context) (apitypes.Holds, error)
 	Export(ctx context.Context, dataset *catalog.Dataset, partial bool, w io.Writer) error
+	FreeJobPage(ctx context.Context, dataset *catalog.Dataset, shard int, after string) (apitypes.FreeJobs, error)
 	ConfirmDays(ctx context.Context, user *catalog.User, days day.Range) error
 	ConfirmToken(ctx context.Context, user *catalog.User) error
 	AwaitRevocation(ctx context.Context, user *catalog.User) error

@@ -49,6 +49,10 @@ func (j *recordingJobs) Submit(_ context.Context, user *catalog.User, id string,
 	return cannedOutcome, nil
 }
 
+func (j *recordingJobs) FreeJobPage(context.Context, *catalog.Dataset, int, string) (apitypes.FreeJobs, error) {
+	return apitypes.FreeJobs{}, j.err
+}
+
 func (j *recordingJobs) Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) (pipeline.Outcome, error) {
 	return j.Submit(ctx, user, id, apitypes.JobRequest{}, wait)
 }

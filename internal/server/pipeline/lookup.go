@@ -93,15 +93,14 @@ const (
 	rollCall = time.Second
 )
 
-// hearsEveryShard looks for an ID that no job has, which only all shards together can say.
-func (s *Service) hearsEveryShard(ctx context.Context, user *catalog.User) bool {
+// listIsWhole reports whether the user's index is sure to have all of their jobs.
+func (s *Service) listIsWhole(ctx context.Context, user *catalog.User) bool {
 	if s.Ledger.Shards() == 1 {
 		return true // or the list fails
 	}
 	ctx, cancel := context.WithTimeout(ctx, rollCall)
 	defer cancel()
-	_, err := s.Ledger.Find(ctx, user, "")
-	return errors.Is(err, client.ErrUnknownJob)
+	return s.Ledger.ListIsWhole(ctx, user)
 }
 
 // List returns a page of the user's jobs, newest first. Given waitingOn, it has only those that
@@ -112,8 +111,8 @@ func (s *Service) List(ctx context.Context, user *catalog.User, waitingOn *day.R
 		return list, apitypes.Errorf(http.StatusBadRequest, "bad_cursor", "before must be the next of an earlier page")
 	}
 	// A job that went ahead without its index reaches it only from its home.
-	if waitingOn == nil && next == 0 && !s.hearsEveryShard(ctx, user) {
-		list.Incomplete = "Part of the ledger does not answer, so this list may lack jobs, paid ones too. Fetch a job by its ID before you ask under a new one."
+	if waitingOn == nil && next == 0 && !s.listIsWhole(ctx, user) {
+		list.Incomplete = "Part of the ledger does not answer or is catching up, so this list may lack jobs, paid ones too. Fetch a job by its ID before you ask under a new one."
 	}
 	for bytes := 0; limit > 0 && bytes < pageBytes; limit -= jobsPerStep {
 		var step []client.Listed

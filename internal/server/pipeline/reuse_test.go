@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/day"
+	"ration/internal/ledger/budget"
 )
 
 func TestABetterAnswerWithAnotherKindOfNoiseIsReused(t *testing.T) {
@@ -67,4 +68,22 @@ func TestAJobThatMayOnlyReuseNeverPays(t *testing.T) {
 		f.answered(1, "free", free)
 		f.wantSpent("0.5")
 	}
+}
+
+func TestALimitOfZeroGetsNoFreeAnswer(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	f.answered(0, "paid", count())
+	dataset, err := f.catalog.Configure(t.Context(), "admin", "visits", func(settings *budget.Settings) error {
+		settings.DefaultLimit = new(int64(0))
+		return nil
+	})
+	f.must(err)
+	f.must(f.ledger.Client(1).AwaitSettings(t.Context(), dataset))
+	if quote, err := f.nodes[1].Quote(t.Context(), f.user, count()); err != nil || quote.Reused || quote.RunsNow {
+		t.Errorf("the quote is %+v, with %v", quote, err)
+	}
+	if got, err := f.submit(1, "again", count()); err != nil || got.State != apitypes.Refused {
+		t.Errorf("the job is %+v, with %v", got.Job, err)
+	}
+	f.answered(1, "paid", count())
 }

@@ -1219,8 +1219,11 @@ type Read struct {
 	// Lists the unfinished jobs that a node has failed to finish.
 	ListStuck bool `protobuf:"varint,10,opt,name=list_stuck,json=listStuck,proto3" json:"list_stuck,omitempty"`
 	// Asks for the release that would answer this job.
-	Reuse   *Job         `protobuf:"bytes,30,opt,name=reuse,proto3" json:"reuse,omitempty"`
-	Answers *ReadAnswers `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
+	Reuse    *Job          `protobuf:"bytes,30,opt,name=reuse,proto3" json:"reuse,omitempty"`
+	Answers  *ReadAnswers  `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
+	FreeJobs *ReadFreeJobs `protobuf:"bytes,90,opt,name=free_jobs,json=freeJobs,proto3" json:"free_jobs,omitempty"`
+	// Asks for Reply.lacking.
+	ListLacking bool `protobuf:"varint,91,opt,name=list_lacking,json=listLacking,proto3" json:"list_lacking,omitempty"`
 	// Whose counters of these columns to include: the analysts', and unless only_own is set, the days'.
 	Columns []uint32 `protobuf:"varint,40,rep,packed,name=columns,proto3" json:"columns,omitempty"`
 	OnlyOwn bool     `protobuf:"varint,41,opt,name=only_own,json=onlyOwn,proto3" json:"only_own,omitempty"`
@@ -1335,6 +1338,20 @@ func (x *Read) GetAnswers() *ReadAnswers {
 		return x.Answers
 	}
 	return nil
+}
+
+func (x *Read) GetFreeJobs() *ReadFreeJobs {
+	if x != nil {
+		return x.FreeJobs
+	}
+	return nil
+}
+
+func (x *Read) GetListLacking() bool {
+	if x != nil {
+		return x.ListLacking
+	}
+	return false
 }
 
 func (x *Read) GetColumns() []uint32 {
@@ -1879,6 +1896,7 @@ type Reply struct {
 	// See Read.reuse. It has only the stored answer's key, if there is one.
 	Reusable *Release       `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
 	Answers  *ListedAnswers `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
+	FreeJobs *FreeJobs      `protobuf:"bytes,90,opt,name=free_jobs,json=freeJobs,proto3" json:"free_jobs,omitempty"`
 	// With list_holds: the length of the charge log at each restore.
 	Restores      []uint64 `protobuf:"varint,50,rep,packed,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2090,11 +2108,188 @@ func (x *Reply) GetAnswers() *ListedAnswers {
 	return nil
 }
 
+func (x *Reply) GetFreeJobs() *FreeJobs {
+	if x != nil {
+		return x.FreeJobs
+	}
+	return nil
+}
+
 func (x *Reply) GetRestores() []uint64 {
 	if x != nil {
 		return x.Restores
 	}
 	return nil
+}
+
+// ReadFreeJobs asks for some of the jobs that were answered without a charge.
+type ReadFreeJobs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dataset       uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	From          *RecordCursor          `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFreeJobs) Reset() {
+	*x = ReadFreeJobs{}
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFreeJobs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFreeJobs) ProtoMessage() {}
+
+func (x *ReadFreeJobs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFreeJobs.ProtoReflect.Descriptor instead.
+func (*ReadFreeJobs) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReadFreeJobs) GetDataset() uint32 {
+	if x != nil {
+		return x.Dataset
+	}
+	return 0
+}
+
+func (x *ReadFreeJobs) GetFrom() *RecordCursor {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+type FreeJobs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*JobKey              `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// Absent once every record has been read.
+	Next          *RecordCursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreeJobs) Reset() {
+	*x = FreeJobs{}
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreeJobs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreeJobs) ProtoMessage() {}
+
+func (x *FreeJobs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreeJobs.ProtoReflect.Descriptor instead.
+func (*FreeJobs) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FreeJobs) GetJobs() []*JobKey {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *FreeJobs) GetNext() *RecordCursor {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+// RecordCursor is a place among the final records of one replica.
+type RecordCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term in which that replica led. Any other leader starts from the first record.
+	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The storage key of the next record from before format 3.
+	OldKey []byte `protobuf:"bytes,2,opt,name=old_key,json=oldKey,proto3" json:"old_key,omitempty"`
+	// The next page of the archive.
+	Page          uint64 `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordCursor) Reset() {
+	*x = RecordCursor{}
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordCursor) ProtoMessage() {}
+
+func (x *RecordCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordCursor.ProtoReflect.Descriptor instead.
+func (*RecordCursor) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RecordCursor) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RecordCursor) GetOldKey() []byte {
+	if x != nil {
+		return x.OldKey
+	}
+	return nil
+}
+
+func (x *RecordCursor) GetPage() uint64 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
 }
 
 type ListedAnswers_Tally struct {
@@ -2108,7 +2303,7 @@ type ListedAnswers_Tally struct {
 
 func (x *ListedAnswers_Tally) Reset() {
 	*x = ListedAnswers_Tally{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2315,7 @@ func (x *ListedAnswers_Tally) String() string {
 func (*ListedAnswers_Tally) ProtoMessage() {}
 
 func (x *ListedAnswers_Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2425,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aReserve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xd3\x03\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xb0\x04\n" +
 	"\x04Read\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -2246,7 +2441,9 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"list_stuck\x18\n" +
 	" \x01(\bR\tlistStuck\x12(\n" +
 	"\x05reuse\x18\x1e \x01(\v2\x12.ration.ledger.JobR\x05reuse\x124\n" +
-	"\aanswers\x18A \x01(\v2\x1a.ration.ledger.ReadAnswersR\aanswers\x12\x18\n" +
+	"\aanswers\x18A \x01(\v2\x1a.ration.ledger.ReadAnswersR\aanswers\x128\n" +
+	"\tfree_jobs\x18Z \x01(\v2\x1b.ration.ledger.ReadFreeJobsR\bfreeJobs\x12!\n" +
+	"\flist_lacking\x18[ \x01(\bR\vlistLacking\x12\x18\n" +
 	"\acolumns\x18( \x03(\rR\acolumns\x12\x19\n" +
 	"\bonly_own\x18) \x01(\bR\aonlyOwn\x12\x18\n" +
 	"\ashipped\x182 \x01(\bR\ashipped\"e\n" +
@@ -2289,7 +2486,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06doomed\x18\x03 \x03(\x04R\x06doomed\x12\x14\n" +
-	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xf3\a\n" +
+	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xa9\b\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -2315,8 +2512,19 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\acreated\x18\x17 \x01(\bR\acreated\x12\x18\n" +
 	"\alacking\x18\x18 \x03(\rR\alacking\x122\n" +
 	"\breusable\x18\x1e \x01(\v2\x16.ration.ledger.ReleaseR\breusable\x126\n" +
-	"\aanswers\x18A \x01(\v2\x1c.ration.ledger.ListedAnswersR\aanswers\x12\x1a\n" +
-	"\brestores\x182 \x03(\x04R\brestores*N\n" +
+	"\aanswers\x18A \x01(\v2\x1c.ration.ledger.ListedAnswersR\aanswers\x124\n" +
+	"\tfree_jobs\x18Z \x01(\v2\x17.ration.ledger.FreeJobsR\bfreeJobs\x12\x1a\n" +
+	"\brestores\x182 \x03(\x04R\brestores\"Y\n" +
+	"\fReadFreeJobs\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\rR\adataset\x12/\n" +
+	"\x04from\x18\x02 \x01(\v2\x1b.ration.ledger.RecordCursorR\x04from\"f\n" +
+	"\bFreeJobs\x12)\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x15.ration.ledger.JobKeyR\x04jobs\x12/\n" +
+	"\x04next\x18\x02 \x01(\v2\x1b.ration.ledger.RecordCursorR\x04next\"O\n" +
+	"\fRecordCursor\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
+	"\aold_key\x18\x02 \x01(\fR\x06oldKey\x12\x12\n" +
+	"\x04page\x18\x03 \x01(\x04R\x04page*N\n" +
 	"\tFreshness\x12\x13\n" +
 	"\x0fFRESHNESS_LOOSE\x10\x00\x12\x15\n" +
 	"\x11FRESHNESS_CURRENT\x10\x01\x12\x15\n" +
@@ -2346,7 +2554,7 @@ func file_internal_ledger_internal_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(Freshness)(0),              // 0: ration.ledger.Freshness
 	(Status)(0),                 // 1: ration.ledger.Status
@@ -2369,24 +2577,27 @@ var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(*Survey)(nil),              // 18: ration.ledger.Survey
 	(*Grant)(nil),               // 19: ration.ledger.Grant
 	(*Reply)(nil),               // 20: ration.ledger.Reply
-	(*ListedAnswers_Tally)(nil), // 21: ration.ledger.ListedAnswers.Tally
-	(*JobKey)(nil),              // 22: ration.ledger.JobKey
-	(*Release)(nil),             // 23: ration.ledger.Release
-	(*Attempt)(nil),             // 24: ration.ledger.Attempt
-	(*Unlock)(nil),              // 25: ration.ledger.Unlock
-	(*Recover)(nil),             // 26: ration.ledger.Recover
-	(*Claim)(nil),               // 27: ration.ledger.Claim
-	(*Listing)(nil),             // 28: ration.ledger.Listing
-	(*Resolve)(nil),             // 29: ration.ledger.Resolve
-	(*budget.Verdict)(nil),      // 30: ration.budget.Verdict
-	(*Job)(nil),                 // 31: ration.ledger.Job
-	(*Obstacle)(nil),            // 32: ration.ledger.Obstacle
-	(*budget.Snapshot)(nil),     // 33: ration.budget.Snapshot
-	(*Hold)(nil),                // 34: ration.ledger.Hold
-	(*Head)(nil),                // 35: ration.ledger.Head
-	(*Waiter)(nil),              // 36: ration.ledger.Waiter
-	(*scheduler.Report)(nil),    // 37: ration.scheduler.Report
-	(*Unfinished)(nil),          // 38: ration.ledger.Unfinished
+	(*ReadFreeJobs)(nil),        // 21: ration.ledger.ReadFreeJobs
+	(*FreeJobs)(nil),            // 22: ration.ledger.FreeJobs
+	(*RecordCursor)(nil),        // 23: ration.ledger.RecordCursor
+	(*ListedAnswers_Tally)(nil), // 24: ration.ledger.ListedAnswers.Tally
+	(*JobKey)(nil),              // 25: ration.ledger.JobKey
+	(*Release)(nil),             // 26: ration.ledger.Release
+	(*Attempt)(nil),             // 27: ration.ledger.Attempt
+	(*Unlock)(nil),              // 28: ration.ledger.Unlock
+	(*Recover)(nil),             // 29: ration.ledger.Recover
+	(*Claim)(nil),               // 30: ration.ledger.Claim
+	(*Listing)(nil),             // 31: ration.ledger.Listing
+	(*Resolve)(nil),             // 32: ration.ledger.Resolve
+	(*budget.Verdict)(nil),      // 33: ration.budget.Verdict
+	(*Job)(nil),                 // 34: ration.ledger.Job
+	(*Obstacle)(nil),            // 35: ration.ledger.Obstacle
+	(*budget.Snapshot)(nil),     // 36: ration.budget.Snapshot
+	(*Hold)(nil),                // 37: ration.ledger.Hold
+	(*Head)(nil),                // 38: ration.ledger.Head
+	(*Waiter)(nil),              // 39: ration.ledger.Waiter
+	(*scheduler.Report)(nil),    // 40: ration.scheduler.Report
+	(*Unfinished)(nil),          // 41: ration.ledger.Unfinished
 }
 var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	5,  // 0: ration.ledger.Message.requests:type_name -> ration.ledger.Request
@@ -2394,54 +2605,59 @@ var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	20, // 2: ration.ledger.Received.replies:type_name -> ration.ledger.Reply
 	6,  // 3: ration.ledger.Request.bearer:type_name -> ration.ledger.Bearer
 	7,  // 4: ration.ledger.Request.lookup:type_name -> ration.ledger.Lookup
-	22, // 5: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
-	22, // 6: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
-	22, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
-	22, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
-	22, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
-	23, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Release
-	22, // 11: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
+	25, // 5: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
+	25, // 6: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
+	25, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
+	25, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
+	25, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
+	26, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Release
+	25, // 11: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
 	8,  // 12: ration.ledger.Request.page:type_name -> ration.ledger.Page
 	9,  // 13: ration.ledger.Request.round:type_name -> ration.ledger.Round
-	24, // 14: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
-	24, // 15: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
+	27, // 14: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
+	27, // 15: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
 	12, // 16: ration.ledger.Request.read:type_name -> ration.ledger.Read
 	17, // 17: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
 	15, // 18: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
 	18, // 19: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
-	25, // 20: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
+	28, // 20: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
 	19, // 21: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
-	26, // 22: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
-	27, // 23: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
+	29, // 22: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
+	30, // 23: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
 	11, // 24: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
-	28, // 25: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
-	29, // 26: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
-	30, // 27: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
-	24, // 28: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
-	27, // 29: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
+	31, // 25: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
+	32, // 26: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
+	33, // 27: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
+	27, // 28: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
+	30, // 29: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
 	0,  // 30: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
-	31, // 31: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
+	34, // 31: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
 	13, // 32: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
-	21, // 33: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
-	1,  // 34: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	32, // 35: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	28, // 36: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
-	2,  // 37: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	33, // 38: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	34, // 39: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	35, // 40: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	36, // 41: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	37, // 42: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
-	10, // 43: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
-	16, // 44: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
-	38, // 45: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	23, // 46: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
-	14, // 47: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	21, // 33: ration.ledger.Read.free_jobs:type_name -> ration.ledger.ReadFreeJobs
+	24, // 34: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
+	1,  // 35: ration.ledger.Reply.status:type_name -> ration.ledger.Status
+	35, // 36: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	31, // 37: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	2,  // 38: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
+	36, // 39: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	37, // 40: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	38, // 41: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	39, // 42: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	40, // 43: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	10, // 44: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
+	16, // 45: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
+	41, // 46: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
+	26, // 47: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
+	14, // 48: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
+	22, // 49: ration.ledger.Reply.free_jobs:type_name -> ration.ledger.FreeJobs
+	23, // 50: ration.ledger.ReadFreeJobs.from:type_name -> ration.ledger.RecordCursor
+	25, // 51: ration.ledger.FreeJobs.jobs:type_name -> ration.ledger.JobKey
+	23, // 52: ration.ledger.FreeJobs.next:type_name -> ration.ledger.RecordCursor
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_message_proto_init() }
@@ -2486,7 +2702,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_message_proto_rawDesc), len(file_internal_ledger_internal_pb_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,53 @@
+package leader
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/internal/pb"
+)
+
+func TestEveryFreeJobIsListedInPages(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	c.wantState(c.submit(newJob("paid", 0, 6, 1)), pb.State_STATE_ANSWERED)
+	var want, got []string
+	for i := range 30 {
+		job := newJob(strconv.Itoa(i), 0, 6, 1)
+		job.Fingerprint, job.Reuse, job.Request = []byte("paid"), true, []byte(strings.Repeat("x", 200_000))
+		c.wantState(c.submit(job), pb.State_STATE_REUSED)
+		want = append(want, job.Id)
+	}
+	pages := 0
+	for cursor := (&pb.RecordCursor{Term: 1000, Page: 20}); cursor != nil; pages++ { // another leader's, so it starts again
+		read := &pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, FreeJobs: &pb.ReadFreeJobs{Dataset: 1, From: cursor}}
+		page := c.ask(0, &pb.Request{Kind: &pb.Request_Read{Read: read}}).FreeJobs
+		for _, job := range page.Jobs {
+			got = append(got, job.Id)
+		}
+		cursor = page.Next
+	}
+	if !slices.Equal(got, want) || pages < 3 {
+		t.Errorf("%d pages list %v", pages, got)
+	}
+}
+
+func TestAFullQueueTakesAJobThatItsOwnArrivalMakesFit(t *testing.T) {
+	c := newCluster(t, 1, &budget.Settings{Policy: "dpf-n", Parameter: 1000})
+	c.memoryBytes = 1
+	for i := range 100 {
+		c.wantState(c.submit(newJob(strconv.Itoa(i), 40, 40, testCap)), pb.State_STATE_WAITING)
+	}
+	for _, id := range []string{"fits", "fits too"} {
+		job := newJob(id, 41, 41, testCap/1000)
+		c.submit(job)
+		c.run(5 * time.Second)
+		c.wantState(c.lookup(job), pb.State_STATE_ANSWERED)
+	}
+	if reply := c.await(c.begin(newJob("would wait", 41, 41, testCap/2))); reply.Status != pb.Status_STATUS_QUEUE_FULL {
+		t.Errorf("a job that would wait gets %v", reply)
+	}
+}
