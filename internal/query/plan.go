@@ -75,10 +75,10 @@ type Plan struct {
 	Work     Work
 	// Slice, if set, has every row that can add to the answer. See Sliced.
 	Slice slicing.Slice
-	// Fingerprint is the same for plans whose answers differ only by the scale
-	// of their noise, so that a dearer one can stand in for a cheaper one.
+	// Searches describe the stored answers that can stand in for this plan's. Its own is filed under the first's only fingerprint.
+	Searches []Search
+	// Fingerprint is what release 0.3.0 would file its answer under. It is used only if there are no Searches.
 	Fingerprint [32]byte
-	Alikes      []Alike
 	// Notes tell the analyst what may surprise them.
 	Notes []string
 
@@ -169,7 +169,10 @@ func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask pr
 // PrepareBeside030 is Prepare for a cluster that still has nodes of release 0.3.0. Such a node
 // gives 64 µs of jitter to any job that it finishes, so the job must pay for no more than that. It knows no slices, and no later sampler than its own.
 func PrepareBeside030(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (*Plan, error) {
-	return planThen(SamplerBeside030, statement, table, asked, func(p *planner) { p.price(ask, p.timePrice030()) })
+	return planThen(SamplerBeside030, statement, table, asked, func(p *planner) {
+		p.price(ask, p.timePrice030())
+		p.Searches = nil
+	})
 }
 
 func planThen(sampler uint32, statement *Statement, table *schema.Schema, asked day.Range, price func(*planner)) (plan *Plan, err error) {

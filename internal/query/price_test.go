@@ -3,7 +3,6 @@ package query
 import (
 	"encoding/json"
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -64,11 +63,7 @@ func TestWhoeverFinishesAJobGivesItTheJitterThatItPaidFor(t *testing.T) {
 
 func TestARepeatedRequestTakesItsEarlierAnswerButNoWorseNewOne(t *testing.T) {
 	visits, statement := usualVisits(), must(Parse(patientCount))
-	takes := func(job, source *Plan) bool {
-		return slices.ContainsFunc(append(slices.Clip(job.Alikes), Alike{Fingerprint: job.Fingerprint, Wants: job.Noises}), func(a Alike) bool {
-			return a.Fingerprint == source.Fingerprint && source.Noises[0].Scale <= a.Wants[0].Scale
-		})
-	}
+	takes := func(job, source *Plan) bool { return answers(source, job) }
 	for _, ask := range []privacy.Ask{{Error: "500"}, {Rho: "0.004"}, {Epsilon: "0.1"}} {
 		if !takes(must(Prepare(statement, visits, threeYears, ask)), must(PrepareBeside030(statement, visits, threeYears, ask))) {
 			t.Errorf("%+v pays again after the upgrade", ask)

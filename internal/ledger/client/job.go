@@ -21,8 +21,11 @@ type Request struct {
 	Text []byte
 	// Fingerprint is equal for jobs that one release can answer, if it is accurate enough.
 	Fingerprint []byte
-	Alikes      []Alike
-	Reuse       bool
+	// Searches describe the releases that the job would take free, and Scales the one that it would pay for.
+	// Without searches, the job takes a release that has its Fingerprint and no larger NoiseSize.
+	Searches []Search
+	Scales   privacy.Scales
+	Reuse    bool
 	// ReuseOnly has a new job refused unless it is free. The ledger does not store it.
 	ReuseOnly bool
 	Patience  time.Duration
@@ -36,12 +39,10 @@ type Request struct {
 	Plan []byte
 }
 
-// Alike is a request's question under the fingerprint of another kind of noise.
-type Alike struct {
-	Fingerprint []byte
-	// Wants is the largest noise size under it that is accurate enough for the request.
-	// Unless Gives is zero, the request's release is noted under it too, with that size.
-	Wants, Gives float64
+// A Search finds a release under one of its fingerprints whose scales are within its limits.
+type Search struct {
+	Fingerprints [][]byte
+	Limits       privacy.Scales
 }
 
 // Pin names the data of some days by its content.
@@ -144,15 +145,19 @@ type StoredAnswer struct {
 }
 
 func (r *Request) message(user *catalog.User) *pb.Job {
-	var alikes []*pb.Alike
-	for _, alike := range r.Alikes {
-		if r.Reuse || alike.Gives > 0 {
-			alikes = append(alikes, &pb.Alike{Fingerprint: alike.Fingerprint, Wants: alike.Wants, Gives: alike.Gives})
+	var scales *pb.Scales
+	if len(r.Searches) > 0 {
+		scales = pb.NewScales(r.Scales)
+	}
+	var searches []*pb.Search
+	for _, search := range r.Searches {
+		if r.Reuse {
+			searches = append(searches, &pb.Search{Fingerprints: search.Fingerprints, Limits: pb.NewScales(search.Limits)})
 		}
 	}
 	return &pb.Job{
 		Id: r.ID, Claim: pb.NewClaim(r.Dataset, r.Claim), Request: r.Text, RevokedAt: user.RevokedAt, UntilMillis: max(0, user.Until.UnixMilli()),
-		Fingerprint: r.Fingerprint, Alikes: alikes, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
+		Fingerprint: r.Fingerprint, Searches: searches, Scales: scales, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
 		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
 		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user),
 	}

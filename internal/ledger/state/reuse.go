@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// maxKnownSources bounds shard.knownSources to about 20 MB.
-	maxKnownSources = 1 << 18
-	questionBytes   = 24
+	// maxKnownSources and maxKnownScales, of each of those, bound shard.knownSources to about 30 MB.
+	maxKnownSources, maxKnownScales = 1 << 16, 32
+	// maxPassedOver bounds the list of a question's releases, which each charge for that question may rewrite.
+	maxPassedOver = 63
+	questionBytes = 24
 )
 
 // sourceName is a source's key, padded. Users count from 1, so the padding names none.
@@ -24,28 +26,34 @@ type sourceName [1 + questionBytes + 4]byte
 // accuracy is what a job asks of a release, or what one gives.
 type accuracy struct {
 	cost      int64
-	noiseSize float64 // zero for a job of format 1, which only its cost describes
+	noiseSize float64    // zero for a job of format 1, which only its cost describes
+	scales    *pb.Scales // nil for a job that was planned before every node ran 0.4.0
 }
 
-func accuracyOf(job *pb.Job) accuracy { return accuracy{job.Claim.Cost, job.NoiseSize} }
+func accuracyOf(job *pb.Job) accuracy { return accuracy{job.Claim.Cost, job.NoiseSize, job.Scales} }
 
 // satisfies goes by the noise alone where it can, since a release may price the same noise differently.
 func (s *Shard) satisfies(a, wanted accuracy) bool {
+	if wanted.scales != nil {
+		return a.scales.Value().Within(wanted.scales.Value())
+	}
 	if s.format >= FormatV3 && a.noiseSize > 0 && wanted.noiseSize > 0 {
 		return a.noiseSize <= wanted.noiseSize
 	}
 	return a.cost >= wanted.cost && (wanted.noiseSize == 0 || a.noiseSize <= wanted.noiseSize)
 }
 
-func (s *Shard) accuracyOfSource(source *pb.Source) accuracy {
-	if source.NoiseSize > 0 {
-		return accuracy{source.Cost, source.NoiseSize}
+// accuracyOfSource returns enough of a release's accuracy to compare it with another. What an earlier
+// format did not note in the source is read from the record of the job that paid.
+func (s *Shard) accuracyOfSource(source *pb.Source, other accuracy) accuracy {
+	if source.Scales != nil || source.NoiseSize > 0 && other.scales == nil {
+		return accuracy{source.Cost, source.NoiseSize, source.Scales}
 	}
 	record := pb.Decode[pb.Record](s.Stored(pb.Key{Analyst: source.Analyst, ID: source.Id}))
 	var noises []privacy.Noise
 	// Only one of the two is present, and a node wrote it from these same types.
 	_ = json.Unmarshal(slices.Concat(record.Job.Noise, record.Release.GetNoise()), &noises)
-	return accuracy{source.Cost, ledger.NoiseSize(noises)}
+	return accuracy{source.Cost, ledger.NoiseSize(noises), pb.NewScales(privacy.ScalesOf(noises))}
 }
 
 // questionOf names what a job asks, under one of its fingerprints, of the data as it is now. It may return nil.
@@ -92,15 +100,36 @@ func (s *Shard) SourceFor(job *pb.Job) *pb.Source {
 	if limited && limit == 0 && s.WriteFormat() >= FormatV4 {
 		return nil
 	}
-	source := s.sourceWith(job, job.Fingerprint, accuracyOf(job))
-	for _, alike := range job.Alikes {
-		if source == nil && alike.Wants > 0 {
-			source = s.sourceWith(job, alike.Fingerprint, accuracy{job.Claim.Cost, alike.Wants})
-		}
-	}
+	source := s.search(job)
 	// Until the shard has heard of a fork, one version may name two loads.
 	if history := source.GetDataHistory(); history != 0 && job.DataHistory != 0 && history != job.DataHistory && job.DataVersion == s.DataVersion(job.Claim) {
 		return nil
+	}
+	return source
+}
+
+// search returns a release that is at least as accurate as a job asks, in every statistic.
+func (s *Shard) search(job *pb.Job) *pb.Source {
+	if len(job.Searches) == 0 {
+		return s.searchAs030(job)
+	}
+	for _, search := range job.Searches {
+		for _, fingerprint := range search.Fingerprints {
+			if source := s.sourceWith(job, fingerprint, accuracy{scales: search.Limits}); source != nil {
+				return source
+			}
+		}
+	}
+	return nil
+}
+
+// searchAs030 compares the sums of scales, as a replica of release 0.3.0 or earlier does with the same entry of the log.
+func (s *Shard) searchAs030(job *pb.Job) *pb.Source {
+	source := s.sourceWith(job, job.Fingerprint, accuracyOf(job))
+	for _, alike := range job.Alikes {
+		if source == nil && alike.Wants > 0 {
+			source = s.sourceWith(job, alike.Fingerprint, accuracy{cost: job.Claim.Cost, noiseSize: alike.Wants})
+		}
 	}
 	return source
 }
@@ -124,7 +153,7 @@ func (s *Shard) sourceWith(job *pb.Job, fingerprint []byte, wanted accuracy) *pb
 	return nil
 }
 
-// sourcesUnder returns a key's releases, each less accurate and newer than the one before. Most questions
+// sourcesUnder returns a key's releases, oldest first. None is as good as an older one in every way. Most questions
 // have only ever had one, which is in the archive. The store has the list once that has changed.
 func (s *Shard) sourcesUnder(key []byte) []*pb.Source {
 	encoded := s.store.Get(key)
@@ -143,7 +172,7 @@ func (s *Shard) sourcesUnder(key []byte) []*pb.Source {
 // sourceUnder returns the newest release that will do.
 func (s *Shard) sourceUnder(key []byte, wanted accuracy) *pb.Source {
 	for _, source := range slices.Backward(s.sourcesUnder(key)) {
-		if s.satisfies(s.accuracyOfSource(source), wanted) {
+		if s.satisfies(s.accuracyOfSource(source, wanted), wanted) {
 			return source
 		}
 	}
@@ -170,7 +199,7 @@ func (s *Shard) offerForReuse(job *pb.Job, history uint64, unreadable bool) {
 	s.offerWith(job, job.Fingerprint, accuracyOf(job), history, unreadable)
 	for _, alike := range job.Alikes {
 		if alike.Gives > 0 {
-			s.offerWith(job, alike.Fingerprint, accuracy{job.Claim.Cost, alike.Gives}, history, unreadable)
+			s.offerWith(job, alike.Fingerprint, accuracy{cost: job.Claim.Cost, noiseSize: alike.Gives}, history, unreadable)
 		}
 	}
 }
@@ -198,22 +227,34 @@ func (s *Shard) offerUnder(key []byte, job *pb.Job, offered accuracy, history ui
 	if known := s.knownSources[name]; known.noiseSize > 0 && !unreadable && s.satisfies(known, offered) {
 		return
 	}
-	if len(s.knownSources) == maxKnownSources {
-		clear(s.knownSources)
-	}
-	source := &pb.Source{Analyst: job.Claim.Analyst, Id: job.Id, Cost: offered.cost, NoiseSize: offered.noiseSize, DataHistory: history}
+	source := &pb.Source{Analyst: job.Claim.Analyst, Id: job.Id, Cost: offered.cost, NoiseSize: offered.noiseSize, Scales: offered.scales, DataHistory: history}
 	earlier := s.sourcesUnder(key)
-	s.knownSources[name] = offered
+	s.noteKnown(name, offered)
 	if earlier == nil {
 		s.records.archive.Add(key, pb.Encode(source))
 		return
 	}
-	if newest := s.accuracyOfSource(earlier[len(earlier)-1]); !unreadable && s.satisfies(newest, offered) {
-		s.knownSources[name] = newest
+	if newest := s.accuracyOfSource(earlier[len(earlier)-1], offered); !unreadable && s.satisfies(newest, offered) {
+		s.noteKnown(name, newest)
 		return
 	}
 	if s.format >= FormatV3 {
-		source.PassedOver = slices.DeleteFunc(earlier, func(other *pb.Source) bool { return s.satisfies(offered, s.accuracyOfSource(other)) })
+		source.PassedOver = slices.DeleteFunc(earlier, func(other *pb.Source) bool { return s.satisfies(offered, s.accuracyOfSource(other, offered)) })
+	}
+	if offered.scales != nil && len(source.PassedOver) > maxPassedOver {
+		source.PassedOver = source.PassedOver[1:]
 	}
 	s.store.Set(key, pb.Encode(source))
+}
+
+// noteKnown remembers the accuracy of a key's newest source, to spare the next charge a read.
+func (s *Shard) noteKnown(name sourceName, newest accuracy) {
+	if len(s.knownSources) == maxKnownSources {
+		clear(s.knownSources)
+	}
+	if len(newest.scales.GetGaussian())+len(newest.scales.GetLaplace()) > maxKnownScales {
+		delete(s.knownSources, name)
+	} else {
+		s.knownSources[name] = newest
+	}
 }

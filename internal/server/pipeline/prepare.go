@@ -149,17 +149,19 @@ func (p prepared) claim(user *catalog.User) budget.Claim {
 // request returns the job as its home is to store it.
 func (p prepared) request(user *catalog.User, id string, request apitypes.JobRequest) *client.Request {
 	identity, plan := identityOf(request), p.Hash()
-	alikes := make([]client.Alike, len(p.Alikes))
-	for i := range p.Alikes {
-		alike := &p.Alikes[i]
-		alikes[i] = client.Alike{Fingerprint: alike.Fingerprint[:], Wants: ledger.NoiseSize(alike.Wants), Gives: ledger.NoiseSize(alike.Gives)}
+	fingerprint, searches := p.Fingerprint[:], make([]client.Search, len(p.Searches))
+	for i, search := range p.Searches {
+		searches[i] = client.Search(search)
+	}
+	if len(searches) > 0 {
+		fingerprint = searches[0].Fingerprints[0]
 	}
 	return &client.Request{
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identity,
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: plan[:],
 		Reuse: request.MayReuse(), ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),
 		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: p.Sampler(),
-		Fingerprint: p.Fingerprint[:], NoiseSize: ledger.NoiseSize(p.Noises), Alikes: alikes,
+		Fingerprint: fingerprint, NoiseSize: ledger.NoiseSize(p.Noises), Searches: searches, Scales: privacy.ScalesOf(p.Noises),
 	}
 }
 

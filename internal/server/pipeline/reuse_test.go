@@ -24,6 +24,7 @@ func TestABetterAnswerWithAnotherKindOfNoiseIsReused(t *testing.T) {
 		{two, cost{Error: "5"}, cost{Epsilon: "0.1"}},
 		{rate, cost{Error: "0.02", MinGroupSize: 1000}, cost{Error: "0.03", MinGroupSize: 1000}},
 		{rate, cost{Error: "0.02", MinGroupSize: 1000}, cost{Error: "0.02", MinGroupSize: 3000}},
+		{"AVG(CASE WHEN sex = 'M' THEN 110 ELSE 0 END), AVG((sex = 'F')::int)", cost{Error: "1", MinGroupSize: 1000}, cost{Error: "1", MinGroupSize: 2000}},
 		{rate, cost{Error: "0.02", MinGroupSize: 1000}, cost{Rho: "0.001"}},
 	} {
 		for j, order := range [][2]cost{{test.good, test.rough}, {test.rough, test.good}} {

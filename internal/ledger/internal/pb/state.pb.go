@@ -406,8 +406,12 @@ type Job struct {
 	// The hash of the logical plan. Nothing is computed for the job under another.
 	Plan []byte `protobuf:"bytes,16,opt,name=plan,proto3" json:"plan,omitempty"`
 	// When its token expires, as a time of day, or 0. It is cancelled if it is waiting then.
-	UntilMillis int64    `protobuf:"varint,30,opt,name=until_millis,json=untilMillis,proto3" json:"until_millis,omitempty"`
-	Alikes      []*Alike `protobuf:"bytes,17,rep,name=alikes,proto3" json:"alikes,omitempty"`
+	UntilMillis int64 `protobuf:"varint,30,opt,name=until_millis,json=untilMillis,proto3" json:"until_millis,omitempty"`
+	// Only release 0.3.0 sends these.
+	Alikes []*Alike `protobuf:"bytes,17,rep,name=alikes,proto3" json:"alikes,omitempty"`
+	// Once every node runs 0.4.0, a job has the scales of its noise, and finds a release by its searches alone.
+	Scales   *Scales   `protobuf:"bytes,90,opt,name=scales,proto3" json:"scales,omitempty"`
+	Searches []*Search `protobuf:"bytes,91,rep,name=searches,proto3" json:"searches,omitempty"`
 	// A checksum of its analyst's name, or 0. A catalog that was rolled back can give the analyst's number to another.
 	Owner         uint32 `protobuf:"fixed32,18,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -559,6 +563,20 @@ func (x *Job) GetUntilMillis() int64 {
 func (x *Job) GetAlikes() []*Alike {
 	if x != nil {
 		return x.Alikes
+	}
+	return nil
+}
+
+func (x *Job) GetScales() *Scales {
+	if x != nil {
+		return x.Scales
+	}
+	return nil
+}
+
+func (x *Job) GetSearches() []*Search {
+	if x != nil {
+		return x.Searches
 	}
 	return nil
 }
@@ -1600,8 +1618,10 @@ type Source struct {
 	Cost    int64                  `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
 	// Absent in format 1.
 	NoiseSize float64 `protobuf:"fixed64,4,opt,name=noise_size,json=noiseSize,proto3" json:"noise_size,omitempty"`
-	// More accurate ones, which could not be read when a later one was paid for. The best is first.
+	// Older ones that may be more accurate in some statistic. The oldest is first.
 	PassedOver []*Source `protobuf:"bytes,6,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	// Those of its job, if that had any.
+	Scales *Scales `protobuf:"bytes,90,opt,name=scales,proto3" json:"scales,omitempty"`
 	// That of the release. See Pin.
 	DataHistory   uint64 `protobuf:"fixed64,7,opt,name=data_history,json=dataHistory,proto3" json:"data_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1669,6 +1689,13 @@ func (x *Source) GetNoiseSize() float64 {
 func (x *Source) GetPassedOver() []*Source {
 	if x != nil {
 		return x.PassedOver
+	}
+	return nil
+}
+
+func (x *Source) GetScales() *Scales {
+	if x != nil {
+		return x.Scales
 	}
 	return nil
 }
@@ -3642,6 +3669,112 @@ func (x *Shipped) GetStartsPeriod() bool {
 	return false
 }
 
+// See privacy.Scales.
+type Scales struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gaussian      []float64              `protobuf:"fixed64,1,rep,packed,name=gaussian,proto3" json:"gaussian,omitempty"`
+	Laplace       []float64              `protobuf:"fixed64,2,rep,packed,name=laplace,proto3" json:"laplace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scales) Reset() {
+	*x = Scales{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scales) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scales) ProtoMessage() {}
+
+func (x *Scales) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scales.ProtoReflect.Descriptor instead.
+func (*Scales) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Scales) GetGaussian() []float64 {
+	if x != nil {
+		return x.Gaussian
+	}
+	return nil
+}
+
+func (x *Scales) GetLaplace() []float64 {
+	if x != nil {
+		return x.Laplace
+	}
+	return nil
+}
+
+// Search finds a release under one of its fingerprints whose scales are within its limits.
+type Search struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprints  [][]byte               `protobuf:"bytes,1,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	Limits        *Scales                `protobuf:"bytes,2,opt,name=limits,proto3" json:"limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Search) Reset() {
+	*x = Search{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Search) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Search) ProtoMessage() {}
+
+func (x *Search) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Search.ProtoReflect.Descriptor instead.
+func (*Search) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Search) GetFingerprints() [][]byte {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *Search) GetLimits() *Scales {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 var File_internal_ledger_internal_pb_state_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
@@ -3665,7 +3798,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x18\x05 \x03(\x06R\x06epochs\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xc2\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xa4\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -3686,7 +3819,9 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\fdata_history\x18\x0f \x01(\x06R\vdataHistory\x12\x12\n" +
 	"\x04plan\x18\x10 \x01(\fR\x04plan\x12!\n" +
 	"\funtil_millis\x18\x1e \x01(\x03R\vuntilMillis\x12,\n" +
-	"\x06alikes\x18\x11 \x03(\v2\x14.ration.ledger.AlikeR\x06alikes\x12\x14\n" +
+	"\x06alikes\x18\x11 \x03(\v2\x14.ration.ledger.AlikeR\x06alikes\x12-\n" +
+	"\x06scales\x18Z \x01(\v2\x15.ration.ledger.ScalesR\x06scales\x121\n" +
+	"\bsearches\x18[ \x03(\v2\x15.ration.ledger.SearchR\bsearches\x12\x14\n" +
 	"\x05owner\x18\x12 \x01(\aR\x05ownerJ\x04\b\x03\x10\x04\"U\n" +
 	"\x05Alike\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x14\n" +
@@ -3770,7 +3905,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\x04R\x05pages\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\rR\x05bytes\x12\x17\n" +
-	"\aold_key\x18\x04 \x01(\fR\x06oldKey\"\xc6\x01\n" +
+	"\aold_key\x18\x04 \x01(\fR\x06oldKey\"\xf5\x01\n" +
 	"\x06Source\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -3778,7 +3913,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\x126\n" +
 	"\vpassed_over\x18\x06 \x03(\v2\x15.ration.ledger.SourceR\n" +
-	"passedOver\x12!\n" +
+	"passedOver\x12-\n" +
+	"\x06scales\x18Z \x01(\v2\x15.ration.ledger.ScalesR\x06scales\x12!\n" +
 	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xcb\x04\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
@@ -3928,7 +4064,13 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04days\x18\x02 \x01(\fR\x04days\"J\n" +
 	"\aShipped\x12\x1a\n" +
 	"\bceilings\x18\x01 \x01(\fR\bceilings\x12#\n" +
-	"\rstarts_period\x18\x02 \x01(\bR\fstartsPeriod*D\n" +
+	"\rstarts_period\x18\x02 \x01(\bR\fstartsPeriod\">\n" +
+	"\x06Scales\x12\x1a\n" +
+	"\bgaussian\x18\x01 \x03(\x01R\bgaussian\x12\x18\n" +
+	"\alaplace\x18\x02 \x03(\x01R\alaplace\"[\n" +
+	"\x06Search\x12\"\n" +
+	"\ffingerprints\x18\x01 \x03(\fR\ffingerprints\x12-\n" +
+	"\x06limits\x18\x02 \x01(\v2\x15.ration.ledger.ScalesR\x06limits*D\n" +
 	"\bIndexing\x12\x11\n" +
 	"\rINDEXING_DONE\x10\x00\x12\x11\n" +
 	"\rINDEXING_HERE\x10\x01\x12\x12\n" +
@@ -3955,7 +4097,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),           // 0: ration.ledger.Indexing
 	(State)(0),              // 1: ration.ledger.State
@@ -4000,74 +4142,80 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Ceilings)(nil),        // 40: ration.ledger.Ceilings
 	(*DatasetCeilings)(nil), // 41: ration.ledger.DatasetCeilings
 	(*Shipped)(nil),         // 42: ration.ledger.Shipped
-	(*budget.Verdict)(nil),  // 43: ration.budget.Verdict
-	(*budget.Step)(nil),     // 44: ration.budget.Step
+	(*Scales)(nil),          // 43: ration.ledger.Scales
+	(*Search)(nil),          // 44: ration.ledger.Search
+	(*budget.Verdict)(nil),  // 45: ration.budget.Verdict
+	(*budget.Step)(nil),     // 46: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
 	6,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
-	43, // 3: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
-	5,  // 4: ration.ledger.Record.job:type_name -> ration.ledger.Job
-	1,  // 5: ration.ledger.Record.state:type_name -> ration.ledger.State
-	8,  // 6: ration.ledger.Record.release:type_name -> ration.ledger.Release
-	12, // 7: ration.ledger.Record.head:type_name -> ration.ledger.Head
-	9,  // 8: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
-	4,  // 9: ration.ledger.Record.source:type_name -> ration.ledger.JobKey
-	2,  // 10: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
-	7,  // 11: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
-	2,  // 12: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
-	3,  // 13: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
-	2,  // 14: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
-	15, // 15: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
-	17, // 16: ration.ledger.Listings.arrivals:type_name -> ration.ledger.Arrival
-	2,  // 17: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
-	19, // 18: ration.ledger.Source.passed_over:type_name -> ration.ledger.Source
-	22, // 19: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
-	14, // 20: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	34, // 21: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	39, // 22: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
-	12, // 23: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	25, // 24: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	28, // 25: ration.ledger.Command.end:type_name -> ration.ledger.End
-	14, // 26: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	32, // 27: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 28: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	15, // 29: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	15, // 30: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	33, // 31: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	38, // 32: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	26, // 33: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	29, // 34: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	30, // 35: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	18, // 36: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	42, // 37: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
-	5,  // 38: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	8,  // 39: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
-	3,  // 40: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	9,  // 41: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	7,  // 42: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 43: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 44: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 45: ration.ledger.End.state:type_name -> ration.ledger.State
-	9,  // 46: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	31, // 47: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 48: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	29, // 49: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	10, // 50: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 51: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	36, // 52: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	35, // 53: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	34, // 54: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	39, // 55: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
-	37, // 56: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	44, // 57: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	41, // 58: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	43, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
+	44, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
+	45, // 5: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	5,  // 6: ration.ledger.Record.job:type_name -> ration.ledger.Job
+	1,  // 7: ration.ledger.Record.state:type_name -> ration.ledger.State
+	8,  // 8: ration.ledger.Record.release:type_name -> ration.ledger.Release
+	12, // 9: ration.ledger.Record.head:type_name -> ration.ledger.Head
+	9,  // 10: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
+	4,  // 11: ration.ledger.Record.source:type_name -> ration.ledger.JobKey
+	2,  // 12: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
+	7,  // 13: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
+	2,  // 14: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
+	3,  // 15: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
+	2,  // 16: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
+	15, // 17: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
+	17, // 18: ration.ledger.Listings.arrivals:type_name -> ration.ledger.Arrival
+	2,  // 19: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
+	19, // 20: ration.ledger.Source.passed_over:type_name -> ration.ledger.Source
+	43, // 21: ration.ledger.Source.scales:type_name -> ration.ledger.Scales
+	22, // 22: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
+	14, // 23: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
+	34, // 24: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	39, // 25: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
+	12, // 26: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	25, // 27: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	28, // 28: ration.ledger.Command.end:type_name -> ration.ledger.End
+	14, // 29: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	32, // 30: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 31: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	15, // 32: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	15, // 33: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	33, // 34: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	38, // 35: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	26, // 36: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	29, // 37: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	30, // 38: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	18, // 39: ration.ledger.Command.told:type_name -> ration.ledger.Told
+	42, // 40: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
+	5,  // 41: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	8,  // 42: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
+	3,  // 43: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	9,  // 44: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	7,  // 45: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 46: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 47: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 48: ration.ledger.End.state:type_name -> ration.ledger.State
+	9,  // 49: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	31, // 50: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 51: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	29, // 52: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	10, // 53: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 54: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	36, // 55: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	35, // 56: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	34, // 57: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	39, // 58: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
+	37, // 59: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	46, // 60: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	41, // 61: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	43, // 62: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -4099,7 +4247,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

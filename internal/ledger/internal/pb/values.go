@@ -121,3 +121,13 @@ func NoteDoubt(verdict *budget.Verdict, dataset uint32, inDoubt []*Hold) {
 
 // Unsent reports whether a record is a cancellation that came before any request.
 func (r *Record) Unsent() bool { return r.Job.Request == nil }
+
+// NewScales returns scales as a message.
+func NewScales(scales privacy.Scales) *Scales {
+	return &Scales{Gaussian: scales.Gaussian, Laplace: scales.Laplace}
+}
+
+// Value undoes NewScales.
+func (s *Scales) Value() privacy.Scales {
+	return privacy.Scales{Gaussian: s.GetGaussian(), Laplace: s.GetLaplace()}
+}

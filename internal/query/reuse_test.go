@@ -11,21 +11,14 @@ import (
 
 // answers applies the ledger's rule for reuse.
 func answers(paid, asked *Plan) bool {
-	size := func(noises []privacy.Noise) (sum float64) {
-		for _, noise := range noises {
-			sum += noise.Scale
-		}
-		return sum
+	filed := paid.Fingerprint[:]
+	if paid.Searches != nil {
+		filed = paid.Searches[0].Fingerprints[0]
 	}
-	all := func(p *Plan) []Alike { return append([]Alike{{p.Fingerprint, p.Noises, p.Noises}}, p.Alikes...) }
-	for _, given := range all(paid) {
-		for _, wanted := range all(asked) {
-			if given.Fingerprint == wanted.Fingerprint && given.Gives != nil && size(given.Gives) <= size(wanted.Wants) {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(asked.Searches, func(search Search) bool {
+		isFiled := func(fingerprint []byte) bool { return slices.Equal(fingerprint, filed) }
+		return slices.ContainsFunc(search.Fingerprints, isFiled) && privacy.ScalesOf(paid.Noises).Within(search.Limits)
+	})
 }
 
 // widths returns all that a plan's intervals take from its noises.
@@ -66,8 +59,7 @@ func TestAnAnswerIsReusedWhenItIsAsAccurateHoweverItsCostWasGiven(t *testing.T) 
 				within := func(part float64) bool {
 					return slices.EqualFunc(given, wanted, func(given, wanted float64) bool { return given <= part*wanted })
 				}
-				// Beyond its own fingerprint, an answer for a least group size counts as its worst noise.
-				better := (first.MinGroupSize == 0 || paid.Fingerprint == asked.Fingerprint) && within(0.99) || len(paid.Noises) == 2 && within(0.5)
+				better := within(0.99)
 				if reused := answers(paid, asked); reused && !within(1+1e-9) || !reused && (first == second || better && !slices.Contains(wanted, 0)) {
 					t.Errorf("%s: reuse of %+v for %+v is %v, with the widths %v and %v", items, first, second, reused, given, wanted)
 				}
