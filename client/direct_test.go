@@ -18,11 +18,12 @@ import (
 	"time"
 )
 
-// newEcho returns a TLS node that answers each job with its own ID, in chunks,
+// newEcho returns a TLS node that answers each job with its own ID, in chunks after an interim reply,
 // and a count of its connections.
 func newEcho(t *testing.T) (*httptest.Server, *Client, *atomic.Int32) {
 	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
+		w.WriteHeader(http.StatusEarlyHints)
 		fmt.Fprintf(w, `{"id": %q, "state": "answered",`, path.Base(r.URL.Path))
 		http.NewResponseController(w).Flush()
 		fmt.Fprintf(w, `"unit": %q, "charged": %d}`, r.Header.Get("Authorization")+r.Header.Get("Injected"), len(body))

@@ -167,7 +167,7 @@ func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask pr
 }
 
 // PrepareBeside030 is Prepare for a cluster that still has nodes of release 0.3.0. Such a node
-// gives 64 µs of jitter to any job that it finishes, so the job must pay for no more than that. It knows no slices, and no later sampler than its own.
+// gives 64 µs of jitter to any job that it finishes, so the job must pay for no more than that. It knows no slices, no searches, and no later sampler than its own.
 func PrepareBeside030(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (*Plan, error) {
 	return planThen(SamplerBeside030, statement, table, asked, func(p *planner) {
 		p.price(ask, p.timePrice030())

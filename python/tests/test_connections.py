@@ -21,6 +21,7 @@ class Peers(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         port = str(self.client_address[1]).encode()
+        self.wfile.write(b"HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n")  # as a proxy may
         self.send_response(200)
         self.send_header("Content-Length", str(len(port) + (self.path == "/cut")))
         self.end_headers()
