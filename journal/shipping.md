@@ -13,7 +13,7 @@ A group has one *record* in the vault. It names the group's *epoch*, and its *he
 1. **A leader replaces the record only if the epoch is its own and its log contains the head.** Otherwise it is *fenced*: its machine gets no message and no turn.
 2. **A machine is told only of a head that some record had.** Reading a record ships nothing.
 3. **A restore is the next entry of the shipped log.** The operator's command swaps it in, with the ceilings of the very record that it replaces, and a new epoch.
-4. **One node claims that order, by another swap.** It replays the log, and founds a Raft group of which it is the only voter. The usual steering then invites the others.
+4. **The node that the order names claims it, by another swap.** It replays the log, and founds a Raft group of which it is the only voter. The usual steering then invites the others.
 5. **Each epoch is a Raft group with its own ID.** The catalog names the present one, and a node deletes its replica of an earlier one.
 6. **A change reaches the copies of the catalog only once it is shipped.**
 
@@ -78,8 +78,14 @@ never charges an earlier one. Attempts name their epochs, so neither group speak
 
 A dead catalog is not restarted. Its copies may lack a confirmed load or revocation, and an earlier attempt released 1.2 caps that way.
 
+## What it costs
+
+[The performance page](../docs/performance.md#a-vault) has the figures. A swap carries all that was applied during the one before, so under load a job waits for one and a half round trips at each shard in sequence.
+
 ## Wrong guesses
 
+- Any node could claim an order at first. An old cluster that still reached the vault then took the order that was meant for the new machines. That passed no cap, but restored the wrong side.
+- The command first replayed into the map that tests use as a store, which sorts all keys for each range. That took 148 s for 332,000 jobs. In a replica's own store, the whole restore of 304,000 takes 12 s.
 - A barrier first waited whenever the catalog had anything unshipped. Every change passes a barrier, so the first revocation of an outage would have blocked the second. Now the leader logs which version is
   shipped before it confirms anything, and a barrier needs no vault.
 - A leader that was still uploading its first snapshot kept it, even after reading a record with a later one. Its files could have been trimmed by then.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strconv"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/day"
+	"ration/internal/deploy"
 	"ration/internal/server/node"
 	"ration/internal/server/restore"
 )
@@ -42,6 +44,7 @@ func newRestoreCommand() *cobra.Command {
 running, and may have empty disks. Restore only what has lost most of its disks, or what
 "ration status" says the vault has fenced: what is written off never comes back.
 
+Run it on the machine of one of those nodes, with that node's configuration folder.
 What is left of a restored group on the nodes is deleted. Never restore from a copy of a vault.`,
 		Args: cobra.NoArgs,
 	}
@@ -74,6 +77,9 @@ What is left of a restored group on the nodes is deleted. Never restore from a c
 		if !*yes {
 			return errors.Join(printResult(command, restoreResult{false, plans}, func(io.Writer) {}),
 				errors.New("nothing was changed: repeat this command with --yes to restore"))
+		}
+		if err := node.AwaitRunning(*dir); err != nil {
+			return err
 		}
 		if err := carryOutRestore(command.Context(), source, groups, *wait); err != nil {
 			return err
@@ -108,7 +114,17 @@ func carryOutRestore(ctx context.Context, source restore.Source, groups []replic
 }
 
 // restoreLocal is "ration up --restore", once the nodes have started.
-func restoreLocal(command *cobra.Command, configDir string) error {
+// A command line that is merely repeated must not write budget off again.
+func restoreLocal(command *cobra.Command, local *deploy.Cluster, configDir string, emptied bool) error {
+	if !emptied {
+		switch serves, err := everyGroupServes(command.Context(), local); {
+		case err != nil:
+			return fmt.Errorf(`cannot tell whether a restore is needed, so leave --restore out and use "ration restore": %w`, err)
+		case serves:
+			fmt.Fprintln(command.ErrOrStderr(), "The catalog and every shard are in order, so nothing is restored.")
+			return nil
+		}
+	}
 	source, err := node.OpenRestoreSource(configDir)
 	if err != nil {
 		return err
@@ -117,6 +133,28 @@ func restoreLocal(command *cobra.Command, configDir string) error {
 		return err
 	}
 	return carryOutRestore(command.Context(), source, source.Groups(), defaultRestoreWait)
+}
+
+// everyGroupServes gives a cluster that has just started a while to elect its leaders. A fenced group answers no read.
+func everyGroupServes(ctx context.Context, local *deploy.Cluster) (bool, error) {
+	const electionWait = 20 * time.Second
+	cluster, err := client.New(client.Config{URLs: local.URLs(), Token: local.AdminToken, RetryFor: electionWait})
+	if err != nil {
+		return false, err
+	}
+	defer cluster.Close()
+	waiting, cancel := context.WithTimeout(ctx, electionWait)
+	defer cancel()
+	for ; waiting.Err() == nil; time.Sleep(statusPollInterval) {
+		_, err := cluster.Users(waiting)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusUnauthorized {
+			return false, err
+		}
+		if holds, holdsErr := cluster.Holds(waiting); err == nil && holdsErr == nil && len(holds.Unreachable) == 0 {
+			return true, nil
+		}
+	}
+	return false, ctx.Err()
 }
 
 func printPlans(w io.Writer, plans []restore.Plan) {

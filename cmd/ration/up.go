@@ -34,7 +34,9 @@ With an existing DIR, the cluster comes back as it was.`,
 			}
 			options.Prepare = func(cluster *deploy.Cluster) error { return vault.apply(command, cluster, options) }
 			if restoring {
-				options.Restore = func(configDir string) error { return restoreLocal(command, configDir) }
+				options.Restore = func(cluster *deploy.Cluster, configDir string, emptied bool) error {
+					return restoreLocal(command, cluster, configDir, emptied)
+				}
 			}
 			cluster, err := startLocal(command, options)
 			if err != nil {

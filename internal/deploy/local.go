@@ -29,7 +29,8 @@ type Options struct {
 	Shape
 	Binary string // the ration executable
 	// Restore, if set, is given a node's configuration folder once the nodes have started, and restores the cluster.
-	Restore func(configDir string) error
+	// Emptied says that no node had any data.
+	Restore func(cluster *Cluster, configDir string, emptied bool) error
 	// Prepare, if set, runs once the cluster serves, and before ManifestFile says so.
 	Prepare func(*Cluster) error
 }

@@ -48,6 +48,7 @@ type Cluster struct {
 	// Degraded says what was still amiss when Up stopped waiting, if anything.
 	Degraded error
 
+	hadData bool // some node did, before it started
 	lock    *os.File
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -88,7 +89,7 @@ func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 		return nil, err
 	}
 	if options.Restore != nil {
-		if err := options.Restore(c.Nodes[0].configDir); err != nil {
+		if err := options.Restore(c, c.Nodes[0].configDir, !c.hadData); err != nil {
 			return nil, err
 		}
 	}
@@ -125,6 +126,9 @@ func (c *Cluster) start(folder *Folder, binary string) error {
 		return err
 	}
 	for _, process := range processes {
+		if files, _ := os.ReadDir(process.Dir); len(files) > 0 {
+			c.hadData = true
+		}
 		for _, address := range process.addresses {
 			if err := checkFree(address); err != nil {
 				return err

@@ -103,7 +103,9 @@ type Record struct {
 	// The size of the chunks since the snapshot.
 	ChunkBytes uint64 `protobuf:"varint,12,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
 	// The last leader's clock. It is for people, and decides nothing.
-	UnixMillis    int64 `protobuf:"varint,13,opt,name=unix_millis,json=unixMillis,proto3" json:"unix_millis,omitempty"`
+	UnixMillis int64 `protobuf:"varint,13,opt,name=unix_millis,json=unixMillis,proto3" json:"unix_millis,omitempty"`
+	// The node that may claim an order. It is named by its machine, since old machines have the same node IDs.
+	Claimant      []byte `protobuf:"bytes,14,opt,name=claimant,proto3" json:"claimant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,13 @@ func (x *Record) GetUnixMillis() int64 {
 		return x.UnixMillis
 	}
 	return 0
+}
+
+func (x *Record) GetClaimant() []byte {
+	if x != nil {
+		return x.Claimant
+	}
+	return nil
 }
 
 // Position names an entry and, by a chain of hashes, all that came before it.
@@ -656,7 +665,7 @@ var File_internal_shipping_shipping_proto protoreflect.FileDescriptor
 
 const file_internal_shipping_shipping_proto_rawDesc = "" +
 	"\n" +
-	" internal/shipping/shipping.proto\x12\x0fration.shipping\"\xcf\x03\n" +
+	" internal/shipping/shipping.proto\x12\x0fration.shipping\"\xeb\x03\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x14\n" +
@@ -673,7 +682,8 @@ const file_internal_shipping_shipping_proto_rawDesc = "" +
 	"\vchunk_bytes\x18\f \x01(\x04R\n" +
 	"chunkBytes\x12\x1f\n" +
 	"\vunix_millis\x18\r \x01(\x03R\n" +
-	"unixMillis\"H\n" +
+	"unixMillis\x12\x1a\n" +
+	"\bclaimant\x18\x0e \x01(\fR\bclaimant\"H\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"ration/client"
 	"ration/internal/day"
+	"ration/internal/deploy"
 	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
 	"ration/internal/vault/vaulttest"
@@ -114,13 +116,33 @@ func TestAVaultAttachedLaterRestoresWhatCameBefore(t *testing.T) {
 	each(nodes, cluster.Kill)
 	stopLoad()
 
-	up := []string{"up", "--dir", cluster.Dir, "--vault", "file://" + folder, "--restore"}
-	refused(t, cluster, "emptied", up...)
+	// The old machines live on and reach the vault, but the order is not theirs.
+	old := clustertest.Start(t, clustertest.Options{CopyOf: os.DirFS(cluster.Dir)})
 	each(nodes, func(id int) { must(t, os.RemoveAll(cluster.Node(id).Dir)) })
-	command := cluster.Command(up...)
-	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
-	must(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() })
+	up := func() (stop func() string) {
+		manifest := filepath.Join(cluster.Dir, deploy.ManifestFile)
+		must(t, os.RemoveAll(manifest))
+		var said strings.Builder
+		command := cluster.Command("up", "--dir", cluster.Dir, "--vault", "file://"+folder, "--restore")
+		command.Stderr, command.Cancel = &said, func() error { return command.Process.Signal(os.Interrupt) }
+		must(t, command.Start())
+		await(t, func() error {
+			_, err := os.Stat(manifest)
+			return err
+		})
+		return func() string {
+			must(t, errors.Join(command.Cancel(), command.Wait()))
+			return said.String()
+		}
+	}
+	up()()
+	awaitProblem(t, old.Admin, "a restore has replaced it")
+	stop := up()
+	defer func() {
+		if said := stop(); !strings.Contains(said, "nothing is restored") {
+			t.Errorf("a repeated command restored again:\n%s", said)
+		}
+	}()
 	cluster.AwaitHealthy()
 	w.checkOldIDs(cluster.Admin)
 	w.spendAll(cluster)

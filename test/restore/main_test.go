@@ -212,7 +212,7 @@ func backUp(t *testing.T, folder string) (putBack func()) {
 }
 
 func restore(cluster *clustertest.Cluster, flags ...string) {
-	cluster.Run(append([]string{"restore", "--config", cluster.ConfigDir(1), "--yes", "--wait", clustertest.Patience.String()}, flags...)...)
+	cluster.Run(append([]string{"restore", "--config", cluster.ConfigDir(2), "--yes", "--wait", clustertest.Patience.String()}, flags...)...)
 }
 
 // refused runs a command that must fail with some words, and returns all that it printed.

@@ -108,7 +108,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	slog.SetDefault(n.logger) // for libraries that use package log
 	n.metrics = newMetrics(n)
 	n.vault = newVaultLink(dir, identity)
-	if n.restores, err = restoreSource(n.vault, identity); err != nil {
+	if n.restores, err = restoreSource(dir, n.vault, identity); err != nil {
 		return err
 	}
 	size, err := sizeOf(n.config, scanCores)

@@ -1,12 +1,17 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,6 +19,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
 	"ration/internal/kv"
 	"ration/internal/ledger/client"
 	"ration/internal/server/restore"
@@ -22,14 +28,12 @@ import (
 )
 
 // An operator orders a restore in the vault. While a group has no leader, or a fenced one, the nodes
-// look there for such an order. One of them claims it, and founds the group's next epoch.
+// look there for such an order. The one that it names claims it, and founds the group's next epoch.
 
 const (
 	restoreInterval = 500 * time.Millisecond
 	// survivorWait is how long an order waits for silent nodes, which might know the vault to be out of date.
 	survivorWait = 10 * time.Second
-	// strangerWait is how much longer a node leaves the claim to those on which the group is placed.
-	strangerWait = 3 * time.Second
 )
 
 // OpenRestoreSource opens the vault that a node's configuration folder names.
@@ -42,11 +46,36 @@ func OpenRestoreSource(dir string) (restore.Source, error) {
 	if err != nil {
 		return restore.Source{}, err
 	}
-	return restoreSource(store, identity)
+	return restoreSource(dir, store, identity)
 }
 
-func restoreSource(store vault.Store, identity Identity) (restore.Source, error) {
-	source := restore.Source{Store: store, Founding: new(catalogpb.Entry)}
+// claimantAt names the node that runs from a configuration folder on this machine, until the machine boots.
+// An old cluster may still reach the vault, and must not take an order that was meant for the new one.
+func claimantAt(dir string) []byte {
+	// What fails here fails alike for the node and the command. At worst no node takes the order.
+	host, _ := os.Hostname()
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	dir, _ = filepath.Abs(dir)
+	dir, _ = filepath.EvalSymlinks(dir)
+	return fmt.Appendf(nil, "%q %q %q", host, boot, dir)
+}
+
+// AwaitRunning fails unless something on this machine soon listens where the node of a configuration folder does.
+func AwaitRunning(dir string) error {
+	config, err := ReadConfig(dir)
+	if err != nil {
+		return err
+	}
+	for began := time.Now(); time.Since(began) < survivorWait; time.Sleep(restoreInterval) {
+		if connection, err := net.DialTimeout("tcp", config.PeerListen, time.Second); err == nil {
+			return connection.Close()
+		}
+	}
+	return fmt.Errorf("nothing was changed: run this on the machine of a running node, with that node's configuration folder. The node of %s is not running here", dir)
+}
+
+func restoreSource(dir string, store vault.Store, identity Identity) (restore.Source, error) {
+	source := restore.Source{Store: store, Founding: new(catalogpb.Entry), Claimant: claimantAt(dir)}
 	if err := proto.Unmarshal(identity.Founding, source.Founding); err != nil {
 		return source, fmt.Errorf("%s is damaged: %w", IdentityFile, err)
 	}
@@ -65,9 +94,12 @@ func (n *node) catalogRestoreIsOrdered(ctx context.Context) bool {
 func (n *node) followRestores(ctx context.Context, stop context.CancelCauseFunc) {
 	var restorers sync.WaitGroup
 	defer restorers.Wait()
+	var hinted atomic.Pointer[time.Time]
+	hinted.Store(new(time.Time))
+	n.transport.Handle(transport.Vault, func(transport.NodeID, []byte) { hinted.Store(new(time.Now())) })
 	start := sync.OnceFunc(func() {
 		for _, group := range n.restores.Groups() {
-			r := &restorer{node: n, group: group}
+			r := &restorer{node: n, group: group, hinted: &hinted}
 			restorers.Go(func() { repeat(ctx, restoreInterval, func() { r.step(ctx) }) })
 		}
 	})
@@ -96,6 +128,8 @@ func repeat(ctx context.Context, pause time.Duration, step func()) {
 type restorer struct {
 	*node
 	group replica.GroupID
+	// hinted is when a peer last said that some restore is ordered. Only a fenced leader's own node sees that its group is stuck.
+	hinted *atomic.Pointer[time.Time]
 
 	ordered        uint64    // the epoch of the last order that it has seen
 	orderedAt      time.Time // when it first saw that
@@ -107,7 +141,7 @@ type restorer struct {
 
 func (r *restorer) step(ctx context.Context) {
 	var err error
-	if r.claimed == nil && r.isStuck() {
+	if r.claimed == nil && (!r.host.Reachable(r.group) || r.isFenced() || time.Since(*r.hinted.Load()) < survivorWait) {
 		err = r.look(ctx)
 	}
 	if r.claimed != nil {
@@ -118,14 +152,19 @@ func (r *restorer) step(ctx context.Context) {
 	}
 }
 
-func (r *restorer) isStuck() bool {
-	return !r.host.Reachable(r.group) || slices.ContainsFunc(r.host.Shipping(), func(status shipping.Status) bool {
+func (r *restorer) isFenced() bool {
+	return slices.ContainsFunc(r.host.Shipping(), func(status shipping.Status) bool {
 		return status.Fenced && status.Group == shipping.Group(r.group)
 	})
 }
 
 func (r *restorer) look(ctx context.Context) (err error) {
 	record, _ := r.restores.Read(ctx, r.group) // the status reports an outage
+	if stage := record.GetStage(); r.isFenced() && (stage == shipping.Stage_STAGE_ORDERED || stage == shipping.Stage_STAGE_CLAIMED) {
+		for _, peer := range r.transport.Peers() {
+			r.transport.Send(peer, transport.Vault, []byte("restore"))
+		}
+	}
 	switch epoch := shipping.Epoch(record.GetEpoch()); {
 	case record.GetStage() == shipping.Stage_STAGE_ORDERED:
 		return r.considerOrder(ctx, record)
@@ -149,6 +188,9 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 			r.catalogVersion = r.catalog.Learn(replayed)
 		}
 		r.ordered, r.orderedAt, r.nonce = record.Epoch, time.Now(), max(1, rand.Uint64())
+	}
+	if !bytes.Equal(record.Claimant, r.restores.Claimant) {
+		return nil
 	}
 	if r.group != catalog.Group {
 		// A shard waits for the catalog, which may be being restored too, and then gives the node its lineage.
@@ -186,9 +228,6 @@ func (r *restorer) waitBeforeClaim(view *catalog.View, reports []report) (wait t
 		if said := reports[id-1]; said.Disk == 0 || r.host.Lineage() == 0 && said.Lineage != 0 {
 			wait = survivorWait
 		}
-	}
-	if !slices.Contains(view.Placement[r.group], r.transport.Self()) {
-		wait += strangerWait
 	}
 	return wait
 }

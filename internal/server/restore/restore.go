@@ -1,8 +1,9 @@
-// Package restore is an operator's side of a restore. It needs only the vault, so it works while no node runs.
+// Package restore is an operator's side of a restore. It needs no token, and no catalog on any node.
 // It leaves its order in the vault, where the nodes find it.
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ const (
 type Source struct {
 	Store    vault.Store
 	Founding *catalogpb.Entry
+	// Claimant names one node on one machine. Only that node may carry out the orders that this Source gives.
+	Claimant []byte
 }
 
 // Groups lists the catalog, and then every shard.
@@ -64,9 +67,10 @@ func (s Source) Order(ctx context.Context, groups []replica.GroupID) error {
 func (s Source) order(ctx context.Context, group replica.GroupID) error {
 	for range orderAttempts {
 		record, err := s.Read(ctx, group)
-		if err != nil || record.GetStage() == shipping.Stage_STAGE_ORDERED {
-			return err
+		if err != nil || record.Record == nil {
+			return cmp.Or(err, shipping.ErrNoLog)
 		}
+		record.Claimant = s.Claimant // the order copies the record
 		if _, err = shipping.Order(Files(ctx, s.Store), record, rand.Uint64); !errors.Is(err, vault.ErrChanged) {
 			return err
 		}
