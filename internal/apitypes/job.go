@@ -98,6 +98,7 @@ func (i Interval) MarshalJSON() ([]byte, error) {
 type Job struct {
 	ID        string          `json:"id"`
 	State     State           `json:"state" enum:"answered,waiting,cancelled,expired,abandoned"`
+	SQL       string          `json:"sql,omitempty" doc:"Only while the job waits. An answer's receipt has it."`
 	From      *day.Day        `json:"from,omitempty" doc:"First day that pays."`
 	To        *day.Day        `json:"to,omitempty" doc:"Last day that pays."`
 	Columns   []string        `json:"columns,omitempty"`

@@ -64,6 +64,7 @@ func TestAnswersAreShownTruly(t *testing.T) {
 		{name: "months", sql: "DATE_TRUNC('month', d)", answer: rowsByDate("2026-01-01 2026-02-01 2026-03-01"), chart: lines},
 		{name: "some-months", sql: "date_trunc('month', d)", answer: rowsByDate("2026-01-01 2026-02-01 2026-04-01"), chart: bars},
 		{name: "gaps", answer: rowsByKey([]any{"2026-01-01", "F"}, []any{"2026-01-02", "M"}, []any{"2026-01-03", "F"}), chart: bars},
+		{name: "one-gap", answer: rowsByKey([]any{"2026-01-01", "F"}, []any{"2026-01-01", "M"}, []any{"2026-01-02", "F"}), chart: lines},
 		{name: "text", answer: rowsByDate("2026-01-01/F 2026-01-02/M"), chart: bars, labels: `labels.includes("2026-01-02/M")`},
 		{
 			name: "summer-time-ends", answer: rowsByDate("2026-04-05 2026-04-06 2026-04-07 2026-04-08 2026-04-09 2026-04-10 2026-04-11 2026-04-12"),

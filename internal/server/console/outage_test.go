@@ -376,7 +376,7 @@ func TestOutages(t *testing.T) {
 		f.t.Skip("KNOWN BUG: the first tab's Cancel ended the second tab's job")
 	})
 
-	run("known-no-price-behind-a-balancer-with-two-nodes-cut-off", func(f *form, g *gateway) {
+	run("prices-behind-a-balancer-with-two-nodes-cut-off", func(f *form, g *gateway) {
 		var cutOff atomic.Int32 // of the next nodes in turn
 		g.fail(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/v1/quote" {
@@ -389,8 +389,14 @@ func TestOutages(t *testing.T) {
 			}
 		}, "GET", "POST")
 		f.set("#amount", "50")
-		f.expect("#price", "majority") // once this fails, take the bug out of docs/known-issues.md
-		f.t.Skip("KNOWN BUG: the console gave no price, though the third node in turn would have answered")
+		f.expect("#price", "± 50")
+	})
+
+	run("offers-to-sign-out-without-a-majority", func(f *form, g *gateway) {
+		g.failPath("/v1/me", replyWith(http.StatusServiceUnavailable, `{"reason":{"code":"no_majority","message":"Retry with the same ID, later."}}`))
+		f.do(chromedp.Reload())
+		f.expect("#page", "Retry, later.")
+		f.signOut()
 	})
 
 	run("cancels-a-job-that-is-on-its-way", func(f *form, g *gateway) {

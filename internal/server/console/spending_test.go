@@ -100,6 +100,31 @@ func TestTheForm(t *testing.T) {
 		})
 	}
 
+	run("prices-no-impossible-date", func(f *form) {
+		f.set("#to", "")
+		f.set("#sql", oldPatients+" AND visit_date <= DATE '2024-01-09'")
+		f.expect("#price", "to 2024-01-09")
+		f.do(chromedp.SendKeys(chromedp.CSS("#to"), "11312026"))
+		f.expect("#to-problem", "not a whole date")
+		f.await(`document.querySelector("#run").disabled`)
+	})
+
+	run("shows-a-waiting-query-and-spares-it-after-a-reload", func(f *form) {
+		f.leaveAJobWaiting()
+		f.expect("#waiting", oldPatients)
+		f.set("#amount", "0.8")
+		f.click("#replace")
+		f.do(chromedp.Reload())
+		f.expect("#price", "ρ = 0.8", "Cancel your earlier job")
+		f.await(`!document.querySelector("#replace").checked`)
+	})
+
+	run("lists-every-value-and-knows-no-strange-job", func(f *form) {
+		f.await(`document.querySelector("#query").textContent.includes("F199, F200")`)
+		f.do(chromedp.Evaluate[chromedp.Void](`location.hash = "#/jobs/strange"`))
+		f.expect("#jobs", "You have no job with this ID.")
+	})
+
 	run("pays-once", func(f *form) {
 		f.run()
 		for range 2 {

@@ -47,6 +47,12 @@ func TestTheStewardsForms(t *testing.T) {
 		b.submit("#unlock", "must be a number from 0.01 to 100")
 	})
 
+	run("save-once-on-a-double-click", func(b *tab, _ *gateway, _ string) {
+		b.write("#shares [name=weight]", "2")
+		b.doubleClick("#shares button", func() { b.submit("#shares", "Saved") })
+		b.expect("#shares", "Saved")
+	})
+
 	run("save-only-what-was-typed", func(b *tab, _ *gateway, analyst string) {
 		forbid(analyst)
 		b.write("#shares [name=weight]", "0.5")

@@ -86,6 +86,8 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 		Charged: stored.Cost(), Reused: stored.State == client.Reused, Reason: reasonFor(stored.Job, dataset.Settings),
 	}}
 	switch outcome.State {
+	case apitypes.Waiting:
+		outcome.SQL = sqlOf(stored.Job)
 	case apitypes.Refused:
 		// A retry must not say that the job would run now: under this ID it never will.
 		if stored.Created && outcome.Reason.Code != scheduler.CodeNotFree {
@@ -116,15 +118,19 @@ func (s *Service) datasetOf(ctx context.Context, job *client.Request) (*catalog.
 	return nil, client.ErrBehind
 }
 
-func (s *Service) summary(stored *client.Job) apitypes.JobSummary {
+func sqlOf(stored *client.Job) string {
 	var request apitypes.JobRequest
 	_ = json.Unmarshal(stored.Text, &request) // identityOf wrote it
+	return request.SQL
+}
+
+func (s *Service) summary(stored *client.Job) apitypes.JobSummary {
 	var settings *budget.Settings
 	if dataset := s.Catalog.View().DatasetByID(stored.Dataset); dataset != nil {
 		settings = dataset.Settings
 	}
 	return apitypes.JobSummary{
-		ID: stored.ID, SQL: request.SQL, From: stored.Claim.Days.First, To: stored.Claim.Days.Last, State: states[stored.State],
+		ID: stored.ID, SQL: sqlOf(stored), From: stored.Claim.Days.First, To: stored.Claim.Days.Last, State: states[stored.State],
 		Charged: stored.Cost(), Reason: reasonFor(stored, settings), Submitted: time.UnixMilli(stored.SubmittedMillis).UTC(),
 	}
 }

@@ -1,11 +1,12 @@
 // One job: its answer, or why it has none.
 
-import { sleep } from "./api.js";
+import { inConsoleWords, sleep } from "./api.js";
 import { badge, button, download, el, fill, notice, select, table } from "./dom.js";
 import { count, dayCount, estimate, number, range, rho } from "./format.js";
 import { linksToOthers } from "./nodes.js";
 import { plot } from "./plot.js";
 import { askLedger, cancelJob, retryMillis } from "./verdict.js";
+import { recall } from "./work.js";
 
 const mostRows = 1000;
 const resendMillis = 20000;
@@ -16,7 +17,7 @@ export const describeCharge = (cost, days) => `ρ = ${rho(cost)} on ${days.from 
 
 // follow shows a job in place until it ends, and returns it. With a body it first submits the job, and does so again only
 // for a short while, to a node that says that it is busy. A later copy could be charged after the analyst has asked elsewhere.
-// It tells heard the job's state after each reply, or undefined if the reply gave none.
+// It tells heard the job's state after each reply, or undefined if the reply gave none. Without heard, this page did not send the job.
 export async function follow(place, id, { body, signal, heard }) {
   const sendUntil = Date.now() + resendMillis;
   const cancelling = el("div", { id: "cancelling" });
@@ -27,10 +28,13 @@ export async function follow(place, id, { body, signal, heard }) {
   }, { id: "cancel" });
   const [heading, reason, elsewhere] = [el("h2"), el("div.stack"), el("div")];
   const unended = el("section.card", el("div.row", heading, cancel), cancelling, reason, elsewhere);
-  function show(state, messages, meaning) {
+  function show(state, messages, meaning, job) {
     unended.id = state;
     fill(heading, `Job ${id} `, stateBadge(state));
-    fill(reason, notice("warn", messages.filter(Boolean).map((message) => el("p", message))), el("p.muted.small", meaning));
+    fill(reason,
+      job?.sql && describeQuestion(job.sql, job),
+      notice("warn", messages.filter(Boolean).map((message) => el("p", message))),
+      el("p.muted.small", meaning));
     // A node without a majority advises asking another, which must then be told of any cancellation.
     if (state !== "unknown") fill(elsewhere);
     else if (!elsewhere.hasChildNodes()) fill(elsewhere, linksToOthers());
@@ -47,7 +51,7 @@ export async function follow(place, id, { body, signal, heard }) {
         return job;
       }
       [body, wait, sendFailure] = [undefined, 10, ""];
-      show(job.state, [job.reason.message], "It holds no budget while it waits, and stays queued if you leave this page.");
+      show(job.state, [job.reason.message], "It holds no budget while it waits, and stays queued if you leave this page.", job);
       heard?.(job.state);
     } catch (error) {
       signal.throwIfAborted();
@@ -58,6 +62,8 @@ export async function follow(place, id, { body, signal, heard }) {
         body = undefined;
         show("charged", ["Its answer is on the way."], "It is kept under Jobs if you leave this page.");
         heard?.("charged");
+      } else if (error.reason?.code === "unknown_job" && !heard && id !== recall().latest?.id) {
+        return fill(place, notice("info", "You have no job with this ID."));
       } else {
         show("unknown",
           [method === "GET" && (error.reason?.code === "unknown_job" ? "It has not reached the cluster so far." : error.message), sendFailure],
@@ -71,7 +77,9 @@ export async function follow(place, id, { body, signal, heard }) {
   }
 }
 
-const endedCard = (job) => el("section.card", { id: job.state }, el("h2", `Job ${job.id} `, stateBadge(job.state)), notice("", job.reason.message));
+const describeQuestion = (sql, days) => [el("pre.sql.muted", sql), el("p.muted.small", range(days))];
+
+const endedCard = (job) => el("section.card", { id: job.state }, el("h2", `Job ${job.id} `, stateBadge(job.state)), notice("", inConsoleWords(job.reason.message)));
 
 // answerCard shows an answer. A dry run has no receipt to name its query, so that is given as dummy.
 export function answerCard(job, dummy) {
@@ -92,8 +100,7 @@ export function answerCard(job, dummy) {
       measures.length > 1 && job.rows.length > 0 && choice,
       !dummy && button("CSV", () => download(`${job.id}.csv`, toCSV(job, measures)), { id: "csv" }),
       !dummy && button("JSON with receipt", () => download(`${job.id}.json`, job.raw))),
-    el("pre.sql.muted", sql),
-    el("p.muted.small", range(job)),
+    describeQuestion(sql, job),
     (job.notes ?? []).map((note) => notice("info", note)),
     picture,
     answerTable(job, measures),

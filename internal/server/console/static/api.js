@@ -15,10 +15,16 @@ export const onRefusedToken = (watcher) => (refusalWatcher = watcher);
 let silenceWatcher;
 export const onSilence = (watcher) => (silenceWatcher = watcher);
 
+// inConsoleWords takes out of a node's message what only a program can do. The console has no environment, and chooses jobs' IDs itself.
+export const inConsoleWords = (message) => message
+  .replace("check RATION_TOKEN", "check that you pasted all of it")
+  .replace(" with the same ID and a longer wait", "")
+  .replace(/ with (the same|a new) ID/g, "");
+
 // Failure is a refusal, or a cluster that is unavailable. Its status is 0 if the node didn't answer.
 export class Failure extends Error {
   constructor(status, { id, reason, offer }) {
-    super(reason.message);
+    super(inConsoleWords(reason.message));
     Object.assign(this, { status, id, reason, offer });
   }
 

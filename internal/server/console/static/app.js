@@ -31,6 +31,8 @@ async function show() {
   visit.abort();
   const { signal } = (visit = new AbortController());
   if (!signedIn()) return showSignIn();
+  const signOutButton = button("Sign out", leave, { id: "sign-out" });
+  if (!account.hasChildNodes()) fill(account, signOutButton); // the node may be unable to say whose token it is
   try {
     const user = await get("/v1/me", signal);
     keepOnlyFor(user.name);
@@ -43,7 +45,7 @@ async function show() {
 
     document.title = `${page.title} · Ration`;
     fill(nav, allowed.map((other) => el("a", { href: `#/${other.name}`, ariaCurrent: other === page ? "page" : null }, other.title)));
-    fill(account, el("span.muted", { title: user.roles.join(", ") }, user.name), button("Sign out", leave, { id: "sign-out" }));
+    fill(account, el("span.muted", { title: user.roles.join(", ") }, user.name), signOutButton);
     fill(main, el("p.muted", "Loading…"));
     fill(main, el("div.stack", { id: page.name }, await page.render({ user, argument, signal })));
   } catch (error) {

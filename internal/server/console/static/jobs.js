@@ -1,7 +1,7 @@
 // An analyst's past and waiting jobs.
 
 import { follow, stateBadge } from "./answer.js";
-import { get } from "./api.js";
+import { get, inConsoleWords } from "./api.js";
 import { button, el, notice, refill, showFailure, table } from "./dom.js";
 import { moment, range, rho } from "./format.js";
 import { cancelJob } from "./verdict.js";
@@ -46,7 +46,7 @@ export async function jobsPage({ argument: id, signal }) {
   const row = (job) => [
     el("a", { href: `#/jobs/${encodeURIComponent(job.id)}`, title: job.id }, job.submitted ? moment(job.submitted) : job.id),
     stateBadge(job.state),
-    [el("code.clamp", { title: job.sql }, job.sql), job.reason && el("p.muted.small", job.reason.message)],
+    [el("code.clamp", { title: job.sql }, job.sql), job.reason && el("p.muted.small", inConsoleWords(job.reason.message))],
     job.from && range(job),
     job.charged === undefined ? "unknown" : rho(job.charged),
     job.state === "waiting" && button("Cancel", () => cancel(job), { ariaLabel: `Cancel job ${job.id}`, disabled: cancelling.has(job.id) }),

@@ -1,4 +1,4 @@
-// An answer's chart: lines with bands if it has a value for every period, and otherwise bars with whiskers.
+// An answer's chart: lines with bands if it has a value for most periods, and otherwise bars with whiskers.
 
 import { axis, chart, color, dayAxis, daySeries, letterPixels, numberAxis } from "./chart.js";
 import { el, fill, select } from "./dom.js";
@@ -24,9 +24,10 @@ export function plot(job, sql, keys, measure) {
   if (dateKey !== undefined && distinct) {
     const groups = [...Map.groupBy(pointsBy(keys.filter((key) => key !== dateKey)), (point) => point.label)];
     const dates = [...new Set(points.map((point) => point.date))].sort();
-    // A line claims a value wherever it passes, so it may skip no period. Its band can't show an unbounded end.
-    const whole = points.length === groups.length * dates.length && points.every((point) => point.value !== null && point.interval?.every((end) => end !== null));
-    if (whole && dates.length > 1 && areConsecutive(dates, sql)) return paged(groups, lineColors.length, ([label]) => label, (page) => lines(name, dates, page));
+    // A line claims a value wherever it passes, so it breaks at a missing one, and may skip no period. Its band can't show an unbounded end.
+    const known = points.filter((point) => point.value !== null);
+    const suitsLines = known.length > (groups.length * dates.length) / 2 && known.every((point) => point.interval?.every((end) => end !== null));
+    if (suitsLines && dates.length > 1 && areConsecutive(dates, sql)) return paged(groups, lineColors.length, ([label]) => label, (page) => lines(name, dates, page));
   }
   const unlabelled = !distinct && el("p.muted.small", "Some rows have the same label. Select every column of GROUP BY to tell them apart.");
   return [unlabelled, paged(points, barsPerPage, (point) => point.label, (page) => bars(name, page))];
@@ -77,10 +78,11 @@ function lines(name, dates, groups) {
   const [data, series, bands] = [[dates.map(secondsOf)], [daySeries], []];
   for (const [label, members] of groups) {
     const byDate = new Map(members.map((point) => [point.date, point]));
-    const ordered = dates.map((date) => byDate.get(date));
+    const ordered = dates.map((date) => (byDate.get(date)?.value === null ? undefined : byDate.get(date)));
+    const dots = ordered.includes(undefined) && { points: { show: true } }; // a value between two breaks has no line
     const stroke = lineColors[bands.length];
     bands.push({ series: [series.length + 2, series.length + 1], fill: `${stroke}33` });
-    series.push({ label: label || name, stroke, width: 2, value: (_plot, _value, _series, index) => describe(ordered[index]) }, edge, edge);
+    series.push({ label: label || name, stroke, width: 2, ...dots, value: (_plot, _value, _series, index) => describe(ordered[index]) }, edge, edge);
     data.push(...columnsOf(ordered));
   }
   const options = { series, bands, scales: { y: { range: padded } }, axes: [dayAxis(), numberAxis()], cursor: { points: { show: false } } };

@@ -37,7 +37,7 @@ export async function queryPage({ argument, signal }) {
   const price = el("div.stack", { id: "price", ariaLive: "polite" });
   const [replaced, dummy, result] = ["replaced", "dry-result", "result"].map((id) => el("div.stack", { id }));
   const runButton = button("Run", run, { id: "run", className: "primary", title: "Ctrl+Enter" });
-  const replace = el("input", { id: "replace", type: "checkbox" });
+  const replace = el("input", { id: "replace", type: "checkbox", onchange: () => remember({ spared: replace.checked ? undefined : idsOf(priced.earlier) }) });
   let pricing = new AbortController();
   let running = new AbortController();
   // priced is what the price on show is for, and so what Run sends: { body, days, free, again, earlier }. again is the latest job, if Run sends that.
@@ -70,7 +70,7 @@ export async function queryPage({ argument, signal }) {
       const repeats = latest !== undefined && sameBody(latest.body, body);
       const again = repeats && undelivered ? latest : undefined;
       const { earlier = [], unsure } = repeats ? {} : await standing({ body, days, free }, current);
-      if (String(earlier.map(({ id }) => id)) !== String(priced?.earlier.map(({ id }) => id))) replace.checked = true;
+      replace.checked = idsOf(earlier) !== recall().spared;
       priced = { body, days, free, again, earlier };
       showMistake();
       fill(price,
@@ -123,6 +123,7 @@ export async function queryPage({ argument, signal }) {
   }
 
   async function run() {
+    if (mistakeIn(draft, inputs)) return requote(0);
     pricing.abort();
     runButton.disabled = true;
     const [current, chosen, replacing] = [takeResult(), priced, replace.checked];
@@ -201,8 +202,14 @@ export async function queryPage({ argument, signal }) {
     // Days that the analyst chose are a new question. Days that were offered stand for the old one.
     input.oninput = () => edit({ [name]: input.value, ...(input.type === "date" && { insteadOf: undefined }) });
   }
-  // A date that goes from half written to empty has the same value, so it gives no input event.
-  for (const name of ["from", "to"]) inputs[name].onkeyup = () => problems[name].hasChildNodes() && requote();
+  // An empty date and an impossible one have the same value, so going from one to the other gives no input event.
+  for (const date of [inputs.from, inputs.to]) {
+    let wasBad = false;
+    date.onkeyup = date.onblur = () => {
+      if (wasBad !== date.validity.badInput) requote();
+      wasBad = date.validity.badInput;
+    };
+  }
   inputs.sql.onkeydown = (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) runButton.click();
   };
@@ -228,6 +235,7 @@ export async function queryPage({ argument, signal }) {
 }
 
 const isAnswered = (job) => job.state === "answered";
+const idsOf = (jobs) => jobs.map(({ id }) => id).join(" ");
 const describeJobs = (jobs) => jobs.map((job) => `your earlier job ${job.id} (${range(job)})`).join(" and ");
 
 function describeReplacing(jobs) {
@@ -290,14 +298,16 @@ function showPlace(textarea, position) {
 }
 
 function describeDataset({ name, schema, loaded }) {
-  const days = loaded.length === 0 ? "nothing loaded" : range({ from: loaded[0].from, to: loaded.at(-1).to });
+  const days = loaded.map(range).join(", ") || "nothing loaded";
+  const brief = loaded.length > 3 ? `${range({ from: loaded[0].from, to: loaded.at(-1).to })}, with ${count(loaded.length - 1, "gap")}` : days;
   const domain = ({ type, values, min = 0, max = 0, places = 0 }) => {
     if (type === "boolean") return "true, false";
     if (type !== "category") return `${exact(min / 10 ** places)} to ${exact(max / 10 ** places)}`;
-    return values.length > 12 ? `${values.slice(0, 6).join(", ")} … (${count(values.length, "value")})` : values.join(", ");
+    if (values.length <= 12) return values.join(", ");
+    return el("details.values", el("summary", `${values.slice(0, 6).join(", ")} … (${count(values.length, "value")})`), values.join(", "));
   };
   const rows = schema.columns.map((column) => [el("code", column.name), column.type, domain(column)]);
   return el("details",
-    el("summary", `Columns of ${name} (${days})`),
+    el("summary", `Columns of ${name} (${brief})`),
     table(["Column", "Type", ["Values", "wide"]], [[el("code", schema.day.column), "date", days], ...rows]));
 }

@@ -44,14 +44,17 @@ async function walk(sql, days, signal) {
   }
 }
 
+// getFromAny asks again after a 503. A balancer that takes the nodes in turn may always begin with ones that are cut off.
+const getFromAny = (path, signal, tries = 5) =>
+  get(path, signal).catch((error) => (error.status === 503 && tries > 1 ? getFromAny(path, signal, tries - 1) : Promise.reject(error)));
+
 // waiting returns the analyst's jobs that wait with a question, whichever program sent them.
 async function waiting(sql, days, signal) {
   const jobs = [];
   let list;
   do {
     const path = `/v1/jobs?${new URLSearchParams({ waiting_from: days.from, waiting_to: days.to, limit: 1000, before: list?.next ?? "" })}`;
-    // A balancer that takes the nodes in turn may give this read of every price to the same one, which is cut off.
-    list = await get(path, signal).catch((error) => (error.status === 503 ? get(path, signal) : Promise.reject(error)));
+    list = await getFromAny(path, signal);
     jobs.push(...list.jobs.filter((job) => words(job.sql) === words(sql)));
   } while (list.next);
   return jobs;

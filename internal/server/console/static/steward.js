@@ -26,9 +26,9 @@ async function change(method, path, seen, body, signal) {
   }
 }
 
-// form makes a card that runs act when its fields are valid, and shows what act returns.
+// form makes a card that runs act when its fields are valid, and shows what act returns. A double click counts once.
 export function form(id, title, fields, label, act, ...rest) {
-  const [outcome, submit] = [el("div.stack"), el("button", label)];
+  const [outcome, submit] = [el("div.stack"), el("button", { onclick: (event) => event.detail <= 1 }, label)];
   async function onsubmit(event) {
     event.preventDefault();
     submit.disabled = true;

@@ -5,6 +5,7 @@
 //   doubted is set from a sign-in until the node has said whose token it is
 //   draft   the form
 //   latest  the last job that the form sent, as { id, body, delivered, answered }, unless it ended uncharged
+//   spared  the IDs of the earlier jobs that the user chose not to cancel
 //   seen    for each series of job IDs, the number of the last whose end needs no showing
 //   unwanted  the IDs of the jobs that the user has cancelled, until they are known to have ended
 
