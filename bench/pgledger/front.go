@@ -40,8 +40,8 @@ func newFront(w *writer, balances *pgx.Conn) http.Handler {
 	mux.HandleFunc("GET /v1/datasets/visits/budget", func(reply http.ResponseWriter, request *http.Request) {
 		var budget string
 		err := balances.QueryRow(request.Context(), `
-			SELECT json_build_object('blocks', json_agg(json_build_object('spent', spent * 1e-12) ORDER BY block))::text
-			FROM blocks WHERE block >= $1`, blockOf(request.FormValue("from"))).Scan(&budget)
+			SELECT json_build_object('blocks', json_agg(json_build_object('day', $2::date + block, 'spent', spent * 1e-12) ORDER BY block))::text
+			FROM blocks WHERE block >= $1`, blockOf(request.FormValue("from")), firstDay).Scan(&budget)
 		if err != nil {
 			http.Error(reply, err.Error(), http.StatusInternalServerError)
 			return
