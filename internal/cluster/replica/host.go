@@ -209,10 +209,12 @@ func (h *Host) Scrubbed() bool {
 	return s != nil && s.scrubbed.Load()
 }
 
-// Slow reports whether this node has lately lost most of its time to pauses or its disk.
-func (h *Host) Slow() bool {
-	s := h.session.Load()
-	return s != nil && s.node.Slow()
+// Slowness is that of core.Node.
+func (h *Host) Slowness() (slow, outpaced bool) {
+	if s := h.session.Load(); s != nil {
+		return s.node.Slowness()
+	}
+	return false, false
 }
 
 // Disk names the history of this node's data, and changes if that is set aside. It is 0

@@ -36,6 +36,7 @@ type report struct {
 	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
 	BlocksVersion uint64
 	Scrubbing     bool // it has just started, and not yet read all of its replicas' state
+	Outpaced      bool // it leaves the leading to quicker nodes, which a plainer disk can cause for good
 	HiddenFolder  bool // it works in another folder than data_dir now names
 	// Rollbacks are the groups that have lost committed entries which this node has kept.
 	Rollbacks []replica.GroupID
@@ -56,7 +57,9 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 		Up: true, URL: n.config.URL, Version: Version(), Started: n.started.UTC().Truncate(time.Second),
 		CatalogVersion: n.catalog.View().Version, BlocksMissing: blocks.Missing,
 	}}
-	r.Rollbacks, r.Node.Slow, r.Node.Release = n.host.Rollbacks(), n.host.Slow() || n.store.DiskHangs(), uint32(catalog.ThisRelease)
+	r.Rollbacks, r.Node.Release = n.host.Rollbacks(), uint32(catalog.ThisRelease)
+	slow, outpaced := n.host.Slowness()
+	r.Node.Slow, r.Outpaced = slow || n.store.DiskHangs(), outpaced
 	r.Node.Checking = r.Scrubbing || !n.answers.Scrubbed()
 	r.Scrubbing = r.Scrubbing && time.Since(n.started) < scrubWait
 	if certificate := n.certificate(); certificate != nil {
@@ -172,6 +175,9 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 			}
 		}
 		status.Nodes = append(status.Nodes, s)
+		if reports[node.ID-1].Outpaced && !s.Slow {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("node %d is slower than its peers, through pauses or its disk, so it lets them lead", node.ID))
+		}
 		if reports[node.ID-1].HiddenFolder {
 			status.Warnings = append(status.Warnings, fmt.Sprintf(
 				"the data_dir of node %d was moved or mounted over, so its next restart is like losing a disk: restart such nodes one at a time", node.ID))

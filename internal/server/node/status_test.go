@@ -17,6 +17,7 @@ func TestSummarize(t *testing.T) {
 	}
 	for want, alter := range map[string]func(r []report){
 		"": func(r []report) {
+			r[0].Outpaced = true
 			// A deposed leader that doesn't know it yet, on a node that is not needed.
 			r[2].Replicas = []replica.Status{{Group: 1, Leader: 3, Leading: true, Term: 1, Members: []replica.Member{{Node: 3}}}}
 		},

@@ -59,8 +59,9 @@ type slowness struct {
 // speed is what a node has measured of itself.
 type speed struct {
 	best, worst time.Duration // of its recent delays
-	slow        bool
-	strained    bool // it is slow or on probation, and should be handed no group
+	slow        bool          // they are all over slowDelay
+	outpaced    bool          // see slowness.tolerated
+	strained    bool          // it is slow, outpaced or on probation, and should be handed no group
 }
 
 // NoteWaking records how late the node's process woke from a sleep, for other reasons than its own work.
@@ -69,8 +70,12 @@ func (n *Node) NoteWaking(late time.Duration) { n.slowness.note(&n.slowness.waki
 // NoteSync records how long one sync of the log took.
 func (n *Node) NoteSync(took time.Duration) { n.slowness.note(&n.slowness.syncs, took) }
 
-// Slow reports whether pauses or its disk make the node much slower than it should be.
-func (n *Node) Slow() bool { return n.slowness.speed().slow }
+// Slowness reports whether pauses or its disk make the node too slow by any measure,
+// and whether it has had to hand a group to a quicker node and is no quicker since.
+func (n *Node) Slowness() (slow, outpaced bool) {
+	own := n.slowness.speed()
+	return own.slow, own.outpaced
+}
 
 func (s *slowness) note(kind *meanTime, sample time.Duration) {
 	s.mutex.Lock()
@@ -105,11 +110,11 @@ func (s *slowness) speed() speed {
 	return speed{
 		// This period's syncs may be the first after a rest.
 		best: slices.Min(s.delays[:]), worst: max(slices.Max(s.delays[:]), s.syncs.mean()),
-		slow: s.isSlow(), strained: s.isSlow() || s.probation > 0,
+		slow: s.isSlow(), outpaced: s.isOutpaced(), strained: s.isSlow() || s.isOutpaced() || s.probation > 0,
 	}
 }
 
-// noteOutpaced makes the node count as slow for as long as its delay stays above tolerated.
+// noteOutpaced makes the node count as outpaced for as long as its delay stays above tolerated.
 func (s *slowness) noteOutpaced(tolerated time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -117,11 +122,12 @@ func (s *slowness) noteOutpaced(tolerated time.Duration) {
 	s.renewProbation()
 }
 
-// isSlow and renewProbation need the mutex.
-func (s *slowness) isSlow() bool { return s.tolerated > 0 || slices.Min(s.delays[:]) > slowDelay }
+// isSlow, isOutpaced and renewProbation need the mutex.
+func (s *slowness) isSlow() bool     { return slices.Min(s.delays[:]) > slowDelay }
+func (s *slowness) isOutpaced() bool { return s.tolerated > 0 }
 
 func (s *slowness) renewProbation() {
-	if s.isSlow() && !s.forgiving {
+	if (s.isSlow() || s.isOutpaced()) && !s.forgiving {
 		s.probation = probationTicks
 	}
 }
@@ -144,7 +150,7 @@ func unstrained(seats []seat) []seat {
 // handOverIfSlow reports whether this leader has begun to hand over to a quicker member.
 func (r *replica) handOverIfSlow(wanted []NodeID) bool {
 	own := r.node.slowness.speed()
-	if own.best <= slowerMargin || r.leadership.ticksSinceCommit >= idleTicks && !own.slow {
+	if own.best <= slowerMargin || r.leadership.ticksSinceCommit >= idleTicks && !own.slow && !own.outpaced {
 		return false
 	}
 	to := quickerSuccessor(r.id, own.best, r.seats(), wanted)

@@ -48,6 +48,31 @@ func TestALeaderHandsOverOnlyIfItIsMuchSlowerThanMostFollowers(t *testing.T) {
 	}
 }
 
+// A slow node makes the cluster unhealthy, which holds up rolling restarts and every removal.
+func TestHandingOverDoesNotMakeANodeCountAsSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		waking, sync time.Duration
+		slow         bool
+	}{
+		"syncs of 12 ms":              {0, 12 * ms, false},
+		"late by the scheduler":       {30 * ms, ms, false},
+		"stopped 0.2 s in every 0.22": {150 * ms, 0, true},
+		"syncs of 0.15 s":             {0, 150 * ms, true},
+		"syncs of 1 s":                {0, time.Second, true},
+	} {
+		var n Node
+		n.slowness.noteOutpaced(toleratedBeside(ms))
+		n.slowness.live(4, c.waking, c.sync)
+		if slow, outpaced := n.Slowness(); slow != c.slow || !outpaced {
+			t.Errorf("%s: slow is %v, and outpaced is %v", name, slow, outpaced)
+		}
+		n.slowness.live(2, 0, ms)
+		if slow, outpaced := n.Slowness(); slow || outpaced {
+			t.Errorf("%s, and then mended: slow is %v, and outpaced is %v", name, slow, outpaced)
+		}
+	}
+}
+
 func TestOnePauseIsForgivenAndAHabitIsNot(t *testing.T) {
 	for seconds, want := range map[int]bool{1: false, delayPeriods: true} {
 		var s slowness
