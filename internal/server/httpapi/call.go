@@ -11,6 +11,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/server/admission"
+	"ration/internal/server/door"
 )
 
 // call is one request, from a user with the right role.
@@ -99,22 +100,7 @@ func (c *call) settle(reply apitypes.Reply, rest [][]byte) (apitypes.Reply, [][]
 
 // dataset returns the dataset that the path's {name} names.
 func (s *Server) dataset(c *call) (*catalog.Dataset, error) {
-	return s.datasetNamed(c.context(), c.request.PathValue("name"))
-}
-
-func (s *Server) datasetNamed(ctx context.Context, name string) (*catalog.Dataset, error) {
-	name = strings.ToLower(name)
-	if dataset := s.Catalog.View().Dataset(name); dataset != nil {
-		return dataset, nil
-	}
-	doubt := s.Catalog.Recheck(ctx, "dataset")
-	if dataset := s.Catalog.View().Dataset(name); dataset != nil {
-		return dataset, nil
-	}
-	if doubt != nil {
-		return nil, doubt
-	}
-	return nil, apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, `there is no dataset %.80q; "ration dataset list" shows those that exist`, name)
+	return s.checks().Dataset(c.context(), c.request.PathValue("name"))
 }
 
 var rangeParameters = []parameter{
@@ -136,7 +122,7 @@ func (s *Server) datasetDays(c *call) (*catalog.Dataset, day.Range, error) {
 			return nil, day.Range{}, badRequest("bad_date", "%s must be a date like 2026-12-01", name)
 		}
 	}
-	if err := checkOrder(asked); err != nil {
+	if err := door.CheckOrder(asked); err != nil {
 		return nil, day.Range{}, err
 	}
 	if err := s.confirmDays(c, asked); err != nil {
@@ -148,11 +134,4 @@ func (s *Server) datasetDays(c *call) (*catalog.Dataset, day.Range, error) {
 		return dataset, day.Range{First: 1}, nil
 	}
 	return dataset, asked.Intersect(day.Range{First: spans[0].Days.First, Last: dataset.Newest}), nil
-}
-
-func checkOrder(days day.Range) error {
-	if days.Len() == 0 {
-		return badRequest("bad_range", "from (%s) is after to (%s); swap them", days.First, days.Last)
-	}
-	return nil
 }

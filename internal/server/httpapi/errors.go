@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -10,39 +9,14 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
-	"ration/internal/query"
-	"ration/internal/server/admission"
+	"ration/internal/server/door"
 )
 
 func badRequest(code, format string, args ...any) error {
 	return apitypes.Errorf(http.StatusBadRequest, code, format, args...)
 }
 
-// catalogStatuses holds the status of each catalog refusal that isn't a 400.
-var catalogStatuses = map[string]int{
-	catalog.CodeUnknownToken:   http.StatusUnauthorized,
-	catalog.CodeTokenRevoked:   http.StatusUnauthorized,
-	catalog.CodeTokenExpired:   http.StatusUnauthorized,
-	catalog.CodeUnknownUser:    http.StatusNotFound,
-	catalog.CodeUnknownDataset: http.StatusNotFound,
-	catalog.CodeUnknownNode:    http.StatusNotFound,
-	catalog.CodeNoRollback:     http.StatusNotFound,
-	catalog.CodeUserExists:     http.StatusConflict,
-	catalog.CodeDatasetExists:  http.StatusConflict,
-	catalog.CodeLastOperator:   http.StatusConflict,
-	catalog.CodeTooFewNodes:    http.StatusConflict,
-	catalog.CodeNotDrained:     http.StatusConflict,
-	catalog.CodeVaultExists:    http.StatusConflict,
-	catalog.CodeNoVault:        http.StatusConflict,
-	catalog.CodeUpgrading:      http.StatusServiceUnavailable,
-	catalog.CodeConflict:       http.StatusConflict,
-	catalog.CodeGuardNeeded:    http.StatusConflict,
-	catalog.CodeUnavailable:    http.StatusServiceUnavailable,
-	catalog.CodeStale:          http.StatusServiceUnavailable,
-}
-
-// explain turns a handler's error into what the caller is told. The text of an
-// unexpected error goes only to the log, as nobody has checked what it reveals.
+// explain turns a handler's error into what the caller is told.
 func (s *Server) explain(c *call, err error) *apitypes.Error {
 	failure := *s.classify(c, err)
 	tokenEnded := failure.Code == catalog.CodeTokenExpired || failure.Code == catalog.CodeTokenRevoked
@@ -53,34 +27,10 @@ func (s *Server) explain(c *call, err error) *apitypes.Error {
 }
 
 func (s *Server) classify(c *call, err error) *apitypes.Error {
-	if failure, ok := errors.AsType[*apitypes.Error](err); ok {
-		return failure
-	}
-	if refusal, ok := errors.AsType[*catalog.Error](err); ok {
-		status, listed := catalogStatuses[refusal.Code]
-		if !listed {
-			status = http.StatusBadRequest
-		}
-		return &apitypes.Error{Status: status, Code: refusal.Code, Message: refusal.Message}
-	}
-	if refusal, ok := errors.AsType[*admission.Error](err); ok {
-		status := http.StatusTooManyRequests
-		if refusal == admission.ErrDeadline {
-			status = http.StatusServiceUnavailable
-		}
-		return &apitypes.Error{Status: status, Code: refusal.Code, Message: refusal.Message}
-	}
-	if fault, ok := errors.AsType[*query.Error](err); ok {
-		return &apitypes.Error{Status: http.StatusBadRequest, Code: fault.Code, Message: fault.Message, Position: fault.Position}
-	}
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return apitypes.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the body is over the limit of %d KiB; shorten it", tooLarge.Limit>>10)
 	}
-	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
-		return apitypes.Errorf(http.StatusServiceUnavailable, "timed_out", "the cluster did not answer in time; try again")
-	}
-	s.Logger.Error("request failed", "route", c.request.Pattern, "error", err)
-	return apitypes.Errorf(http.StatusServiceUnavailable, "node_failure", "this node could not serve the request; try another, and tell an operator to read its log")
+	return door.Explain(err, s.Logger, c.request.Pattern)
 }
 
 // explainJSON words a decoder's error without Go's type names.

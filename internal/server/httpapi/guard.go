@@ -14,6 +14,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/server/admission"
+	"ration/internal/server/door"
 )
 
 type connectionKey struct{}
@@ -95,14 +96,11 @@ func (s *Server) authorize(c *call, r route) (token string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if !c.user.Roles.Has(r.roles) {
-		return token, apitypes.Errorf(http.StatusForbidden, "wrong_role", "this needs the role %s, and %s has only %s",
-			strings.Join(r.roles.Names(), " or "), c.user.Name, strings.Join(c.user.Roles.Names(), " and "))
-	}
-	if r.roles == catalog.Analyst {
-		return token, s.Cluster.CheckVaultKnown()
-	}
-	return token, nil
+	return token, s.checks().Permit(c.user, r.roles)
+}
+
+func (s *Server) checks() door.Checks {
+	return door.Checks{Admission: s.Admission, Catalog: s.Catalog, Node: s.Cluster}
 }
 
 // offeredWait reads the parameter wait, which any request with a token may have.

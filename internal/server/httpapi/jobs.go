@@ -1,15 +1,12 @@
 package httpapi
 
 import (
-	"context"
 	"net/http"
 	"strconv"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/query"
-	"ration/internal/server/admission"
 )
 
 const (
@@ -156,52 +153,7 @@ func (s *Server) jobRequest(c *call) (apitypes.JobRequest, error) {
 	if err := apitypes.CheckBinding(c.request.PathValue("id"), request); err != nil {
 		return request, err
 	}
-	return s.checkJob(c.context(), request)
-}
-
-// checkJob completes a request, and checks all but its SQL and its cost, which the planner does.
-func (s *Server) checkJob(ctx context.Context, request apitypes.JobRequest) (apitypes.JobRequest, error) {
-	if request.SQL == "" {
-		return request, badRequest("no_sql", "give the query in the field sql")
-	}
-	if p := request.Patience; p != nil && (*p < 0 || *p > apitypes.MaxPatience.Seconds()) {
-		return request, badRequest("bad_patience", "patience must be from 0 to %.0f seconds", apitypes.MaxPatience.Seconds())
-	}
-	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
-		take := func(planning *admission.Planning) error { return s.takeRangeFromWhere(ctx, &request, planning) }
-		if err := s.Admission.Plan(ctx, take); err != nil {
-			return request, err
-		}
-	}
-	return request, checkOrder(request.Days())
-}
-
-// takeRangeFromWhere fills in the missing ends of a request's range. They depend
-// on the query and the schema alone, never on which days are loaded, so that a
-// retry is the same request.
-func (s *Server) takeRangeFromWhere(ctx context.Context, request *apitypes.JobRequest, planning *admission.Planning) error {
-	statement, err := query.ParseSharing(request.SQL, planning)
-	if err != nil {
-		return err
-	}
-	dataset, err := s.datasetNamed(ctx, statement.Dataset())
-	if err != nil {
-		return err
-	}
-	first, last, err := statement.Days(dataset.Schema)
-	if err != nil {
-		return err
-	}
-	if request.From == apitypes.FromWhere {
-		setIfGiven(&request.From, first)
-	}
-	if request.To == apitypes.FromWhere {
-		setIfGiven(&request.To, last)
-	}
-	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
-		return badRequest("no_range", "say which days to read: give from and to, or bound %s on both sides in WHERE", dataset.Schema.Day.Column)
-	}
-	return nil
+	return s.checks().Complete(c.context(), request)
 }
 
 // orEmpty makes a nil list encode as [] rather than null.

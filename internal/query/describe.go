@@ -1,0 +1,49 @@
+package query
+
+import (
+	"ration/internal/day"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+	"ration/internal/schema"
+)
+
+// Column describes one column of a result.
+type Column struct {
+	Name string
+	Type expr.Type
+	// HasInterval is set for a noisy number.
+	HasInterval bool
+}
+
+// Description is what is known of a query before it has a cost or a range of days.
+type Description struct {
+	Table   *schema.Schema
+	Columns []Column
+}
+
+// Describe returns the names and types of a statement's result. Prepare may still refuse the statement.
+func (s *Statement) Describe(table *schema.Schema) (description Description, err error) {
+	defer syntax.Catch(s.tree.SQL, &err)
+	p := newPlanner(s, table, day.Range{})
+	p.unchecked = true
+	p.rowBinder("WHERE").Condition(s.tree.Where)
+	p.bindResult()
+	description.Table = table
+	for _, o := range p.outputs {
+		description.Columns = append(description.Columns, Column{o.name, o.value.Type, o.noisy && o.value.Type.IsNumber()})
+	}
+	return description, nil
+}
+
+// ColumnsOf returns the columns that a query can name: the unit, the day, and then the declared ones.
+func ColumnsOf(table *schema.Schema) []Column {
+	columns := []Column{{Name: table.Unit.Column, Type: expr.Text}, {Name: table.Day.Column, Type: expr.Date}}
+	for i := range table.Columns {
+		column := Column{Name: table.Columns[i].Name, Type: expr.Text}
+		if declared := table.Columns[i].Type; declared != schema.Category {
+			column.Type = columnTypes[declared]
+		}
+		columns = append(columns, column)
+	}
+	return columns
+}

@@ -1,0 +1,120 @@
+// Package door holds what the HTTP API and PostgreSQL's protocol share. Each is a door to the same jobs:
+// it reads its own messages, passes them through admission and through these checks, and calls the pipeline.
+package door
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/query"
+	"ration/internal/server/admission"
+)
+
+// Checks decides whether a request may go on to the pipeline. It reads no rows.
+type Checks struct {
+	Admission *admission.Controller
+	Catalog   *catalog.Catalog
+	Node      interface{ CheckVaultKnown() error }
+}
+
+// Permit refuses a user who has none of some roles.
+func (c Checks) Permit(user *catalog.User, roles catalog.Roles) error {
+	if !user.Roles.Has(roles) {
+		return apitypes.Errorf(http.StatusForbidden, "wrong_role", "this needs the role %s, and %s has only %s",
+			strings.Join(roles.Names(), " or "), user.Name, strings.Join(user.Roles.Names(), " and "))
+	}
+	if roles == catalog.Analyst {
+		return c.Node.CheckVaultKnown()
+	}
+	return nil
+}
+
+// Complete fills in a request's range, and checks all but its SQL and its cost, which the planner does.
+func (c Checks) Complete(ctx context.Context, request apitypes.JobRequest) (apitypes.JobRequest, error) {
+	if request.SQL == "" {
+		return request, apitypes.Errorf(http.StatusBadRequest, "no_sql", "give the query in the field sql")
+	}
+	if p := request.Patience; p != nil && (*p < 0 || *p > apitypes.MaxPatience.Seconds()) {
+		return request, apitypes.Errorf(http.StatusBadRequest, "bad_patience", "patience must be from 0 to %.0f seconds", apitypes.MaxPatience.Seconds())
+	}
+	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
+		take := func(planning *admission.Planning) error { return c.takeRangeFromWhere(ctx, &request, planning) }
+		if err := c.Admission.Plan(ctx, take); err != nil {
+			return request, err
+		}
+	}
+	return request, CheckOrder(request.Days())
+}
+
+// takeRangeFromWhere fills in the missing ends of a request's range. They depend
+// on the query and the schema alone, never on which days are loaded, so that a
+// retry is the same request.
+func (c Checks) takeRangeFromWhere(ctx context.Context, request *apitypes.JobRequest, planning *admission.Planning) error {
+	statement, err := query.ParseSharing(request.SQL, planning)
+	if err != nil {
+		return err
+	}
+	dataset, err := c.Dataset(ctx, statement.Dataset())
+	if err != nil {
+		return err
+	}
+	first, last, err := statement.Days(dataset.Schema)
+	if err != nil {
+		return err
+	}
+	if request.From == apitypes.FromWhere && first != nil {
+		request.From = *first
+	}
+	if request.To == apitypes.FromWhere && last != nil {
+		request.To = *last
+	}
+	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
+		return apitypes.Errorf(http.StatusBadRequest, "no_range", "say which days to read: give from and to, or bound %s on both sides in WHERE", dataset.Schema.Day.Column)
+	}
+	return nil
+}
+
+// Dataset finds a dataset. It says that there is none only once the catalog's majority agrees.
+func (c Checks) Dataset(ctx context.Context, name string) (*catalog.Dataset, error) {
+	name = strings.ToLower(name)
+	if dataset := c.Catalog.View().Dataset(name); dataset != nil {
+		return dataset, nil
+	}
+	doubt := c.Catalog.Recheck(ctx, "dataset")
+	if dataset := c.Catalog.View().Dataset(name); dataset != nil {
+		return dataset, nil
+	}
+	if doubt != nil {
+		return nil, doubt
+	}
+	return nil, apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, `there is no dataset %.80q; "ration dataset list" shows those that exist`, name)
+}
+
+// CheckOrder refuses a range that ends before it starts.
+func CheckOrder(days day.Range) error {
+	if days.Len() == 0 {
+		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "from (%s) is after to (%s); swap them", days.First, days.Last)
+	}
+	return nil
+}
+
+// Describe returns the columns of a query's result. It needs no cost and no range, and charges nothing.
+func (c Checks) Describe(ctx context.Context, sql string) (description query.Description, err error) {
+	err = c.Admission.Plan(ctx, func(planning *admission.Planning) error {
+		statement, err := query.ParseSharing(sql, planning)
+		if err != nil {
+			return err
+		}
+		dataset, err := c.Dataset(ctx, statement.Dataset())
+		if err != nil {
+			return err
+		}
+		description, err = statement.Describe(dataset.Schema)
+		return err
+	})
+	return description, err
+}
