@@ -51,7 +51,7 @@ copy that is under a second old, nothing can tell.
 | How the order reaches the nodes | Through the vault | An endpoint needs a token, which a node with no catalog cannot check. A file on each machine is not one command. |
 | Who founds the new group | One node | All first members together, as at the founding: each would replay, and all would have to be up. |
 | A revocation in an outage | Its tokens' hashes spread beside the catalog | Publishing it unshipped forks the catalog at a restore, and it could not pass a load that waits before it. |
-| A fenced leader | Stays, and does nothing | Handing over helps nobody, as its followers have the same log. A deposed leader can read a newer head too, so fencing must not outlast the term. |
+| A fenced leader | Stays, and [logs its fence](vault-check.md#a-fence-is-logged) | Handing over helps nobody, as its followers have the same log. |
 
 The price of 6 is that nodes are not replaced, nor policies changed, during an outage. A barred token is refused by every node that can reach a replica of the catalog, but the
 shards hear of the revocation only once it is shipped. Until then they may charge that user's waiting jobs. The command says that it is not confirmed.

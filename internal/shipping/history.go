@@ -128,8 +128,11 @@ func (h *history) storeHashes() {
 	}
 }
 
-// note forgets the entries that a record is known to cover.
+// note remembers a fence, or forgets the entries that a record is known to cover.
 func (h *history) note(note *Note) {
+	if h.Fence = note.Fence; h.Fence != "" {
+		return
+	}
 	if from := h.Noted.GetHead().GetIndex(); h.stored > from {
 		var keys [][]byte
 		for key := range h.store.Range(hashKey(from), hashKey(note.Head.Index+1)) {

@@ -89,7 +89,7 @@ func (p *Position) is(other *Position) bool {
 func encode(message proto.Message) []byte {
 	data, err := proto.Marshal(message)
 	if err != nil {
-		panic(err) // the only string is a refusal, which the program wrote
+		panic(err) // the program wrote every string, so each is valid UTF-8
 	}
 	return data
 }

@@ -114,8 +114,10 @@ func (s *Shipper) Checkpoint() {
 	s.history.checkpoint()
 }
 
-// Lead starts a term as leader.
-func (s *Shipper) Lead() { s.leader = &leader{Shipper: s, unchecked: s.Env.HasVault()} }
+// Lead starts a term as leader. It inherits a logged fence, or an outage would let the group spend again.
+func (s *Shipper) Lead() {
+	s.leader = &leader{Shipper: s, unchecked: s.Env.HasVault(), fence: s.history.Fence, notedFence: s.history.Fence}
+}
 
 // Follow ends it. Calls that are under way may still land.
 func (s *Shipper) Follow() {
@@ -129,14 +131,14 @@ func (s *Shipper) reportAsFollower() {
 
 // Fenced reports whether the leader has found that the vault belongs to another history.
 // Its machine must then be given no message.
-func (s *Shipper) Fenced() bool { return s.leader != nil && s.leader.fenced }
+func (s *Shipper) Fenced() bool { return s.leader != nil && s.leader.fence != "" }
 
 // Paused reports whether the machine must be given no turn. That is also so before the first reading of the record, in two cases.
 // A machine that knows of no vault may be a backup from before the node's was attached. And on a node that is
 // starting no reply could leave, so each retry of a request would only pile up more work.
 func (s *Shipper) Paused() bool {
 	l := s.leader
-	return l != nil && (l.fenced || l.unchecked && s.history.Applied == nil || l.awaitsFirstReading())
+	return l != nil && (s.Fenced() || l.unchecked && s.history.Applied == nil || l.awaitsFirstReading())
 }
 
 // Turn lets a leader act. It may return a note, which must be proposed before anything of the machine's.
@@ -160,8 +162,8 @@ type leader struct {
 	justRead  bool // the machine has not been asked for its ceilings since
 	calling   bool // the record is being read or swapped
 	calledAt  time.Time
-	unchecked bool // the first reading has neither ended nor taken too long
-	fenced    bool
+	unchecked bool   // the first reading has neither ended nor taken too long
+	fence     string // why the group is fenced; only a record that the leader may replace ends that
 	fault     string
 
 	shipped      *Note     // the last record that the machine was told of
@@ -169,6 +171,7 @@ type leader struct {
 	outage       bool
 	notedSerial  uint64
 	notedAt      time.Time
+	notedFence   string
 
 	uploads
 }
@@ -217,7 +220,7 @@ func (l *leader) behind() bool {
 // callRecord starts to read or to swap the record, if either is due.
 func (l *leader) callRecord() {
 	switch {
-	case l.known == nil && !l.fenced:
+	case l.known == nil && !l.Fenced():
 		if l.passed(retryPause, l.calledAt) {
 			l.read()
 		}
@@ -239,10 +242,14 @@ func (l *leader) read() {
 			return
 		}
 		l.unchecked = false
-		if l.fenced, l.fault = l.judge(found.Record); l.fault != "" {
+		var fenced bool
+		if fenced, l.fault = l.judge(found.Record); fenced {
+			l.fence = l.fault
+		}
+		if l.fault != "" {
 			return
 		}
-		l.known, l.justRead = &found, true
+		l.known, l.justRead, l.fence = &found, true, ""
 		l.adoptFiles(found.Record)
 		// A vault that can be read and not written is still in an outage.
 		if found.GetHead() != nil && (!found.Head.is(l.shipped.GetHead()) || !l.behind()) {
@@ -311,7 +318,7 @@ func (l *leader) tellShipped(record *Record) {
 
 func (l *leader) watchForOutage() {
 	switch {
-	case l.fenced || l.known != nil && !l.calling && !l.behind():
+	case l.Fenced() || l.known != nil && !l.calling && !l.behind():
 		l.waitingSince = time.Time{}
 	case l.waitingSince.IsZero():
 		l.waitingSince = l.now
@@ -329,10 +336,14 @@ func (l *leader) awaitsFirstReading() bool {
 }
 
 func (l *leader) nextNote() []byte {
-	if l.shipped.GetSerial() <= max(l.notedSerial, l.history.Noted.GetSerial()) || !l.passed(noteInterval, l.notedAt) {
+	if l.Fenced() && l.notedFence == "" { // a leader that was merely deposed cannot commit this
+		l.notedFence = l.fence
+		return append([]byte{ownPrefix}, encode(&Note{Fence: l.fence})...)
+	}
+	if l.Fenced() || l.shipped.GetSerial() <= max(l.notedSerial, l.history.Noted.GetSerial()) || !l.passed(noteInterval, l.notedAt) {
 		return nil
 	}
-	l.notedSerial, l.notedAt = l.shipped.Serial, l.now
+	l.notedSerial, l.notedAt, l.notedFence = l.shipped.Serial, l.now, ""
 	l.Env.Wake() // the note takes the machine's turn
 	return append([]byte{ownPrefix}, encode(l.shipped)...)
 }
@@ -340,7 +351,7 @@ func (l *leader) nextNote() []byte {
 func (l *leader) status() Status {
 	last := cmp.Or(l.shipped, l.history.Noted)
 	status := Status{
-		Group: l.Group, Serial: last.GetSerial(), Leading: true, Outage: l.outage, Fenced: l.fenced, Fault: cmp.Or(l.fault, l.uploadFault),
+		Group: l.Group, Serial: last.GetSerial(), Leading: true, Outage: l.outage, Fenced: l.Fenced(), Fault: cmp.Or(l.fence, l.fault, l.uploadFault),
 		LagEntries: l.history.Applied.GetIndex() - last.GetHead().GetIndex(),
 	}
 	if !l.waitingSince.IsZero() {

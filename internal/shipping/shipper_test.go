@@ -443,3 +443,22 @@ func TestAnEmptiedVaultIsFilledAgainWhenAsked(t *testing.T) {
 		t.Errorf("the vault has epoch %x, and %d keys", record.Epoch, len(restored))
 	}
 }
+
+func TestAFenceOutlastsItsLeaderAndTheVault(t *testing.T) {
+	for name, loseVault := range map[string]func(*memoryFiles){
+		"the vault is silent":  func(files *memoryFiles) { files.failRate = 1 },
+		"the vault is emptied": func(files *memoryFiles) { clear(files.content) },
+	} {
+		m := startShipping(t)
+		backup := m.copy()
+		m.log()
+		m.settle()
+		backup.settle()
+		loseVault(m.files)
+		for _, fenced := range []*member{backup, backup.copy()} {
+			if fenced.settle(); fenced.outage || !fenced.shipper.Paused() || !strings.Contains(fenced.status.Fault, "rollback") {
+				t.Errorf("once %s, a fenced group has the status %+v", name, fenced.status)
+			}
+		}
+	}
+}

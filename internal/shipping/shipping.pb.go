@@ -547,9 +547,11 @@ func (x *Part) GetValues() [][]byte {
 
 // Note is a Raft entry by which a leader tells its followers of a record.
 type Note struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	Head          *Position              `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Head   *Position              `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	// In place of the other fields, why a record has fenced the group.
+	Fence         string `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +600,13 @@ func (x *Note) GetHead() *Position {
 	return nil
 }
 
+func (x *Note) GetFence() string {
+	if x != nil {
+		return x.Fence
+	}
+	return ""
+}
+
 // Progress is what shipping keeps in a replica's store.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -605,7 +614,9 @@ type Progress struct {
 	// The last applied entry. It is unset until a vault is attached.
 	Applied *Position `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Unset until the group is known to have a record.
-	Noted         *Note `protobuf:"bytes,3,opt,name=noted,proto3" json:"noted,omitempty"`
+	Noted *Note `protobuf:"bytes,3,opt,name=noted,proto3" json:"noted,omitempty"`
+	// The fence of the last note, if it had one.
+	Fence         string `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +672,13 @@ func (x *Progress) GetNoted() *Note {
 	return nil
 }
 
+func (x *Progress) GetFence() string {
+	if x != nil {
+		return x.Fence
+	}
+	return ""
+}
+
 var File_internal_shipping_shipping_proto protoreflect.FileDescriptor
 
 const file_internal_shipping_shipping_proto_rawDesc = "" +
@@ -704,14 +722,16 @@ const file_internal_shipping_shipping_proto_rawDesc = "" +
 	"unixMillis\"2\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"M\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"c\n" +
 	"\x04Note\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12-\n" +
-	"\x04head\x18\x02 \x01(\v2\x19.ration.shipping.PositionR\x04head\"\x82\x01\n" +
+	"\x04head\x18\x02 \x01(\v2\x19.ration.shipping.PositionR\x04head\x12\x14\n" +
+	"\x05fence\x18\x03 \x01(\tR\x05fence\"\x98\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.ration.shipping.PositionR\aapplied\x12+\n" +
-	"\x05noted\x18\x03 \x01(\v2\x15.ration.shipping.NoteR\x05noted*e\n" +
+	"\x05noted\x18\x03 \x01(\v2\x15.ration.shipping.NoteR\x05noted\x12\x14\n" +
+	"\x05fence\x18\x04 \x01(\tR\x05fence*e\n" +
 	"\x05Stage\x12\x11\n" +
 	"\rSTAGE_RUNNING\x10\x00\x12\x11\n" +
 	"\rSTAGE_ORDERED\x10\x01\x12\x11\n" +
