@@ -177,14 +177,14 @@ func (n *node) lostAnswers(ctx context.Context) []string {
 func (n *node) watchAnswers(ctx context.Context) {
 	var nodesChanged atomic.Bool
 	n.transport.OnChange(func(transport.NodeID, bool) { nodesChanged.Store(true) })
-	for due := time.Now(); ; {
+	for due, changedAt := time.Now(), time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(leastListPause):
 		}
 		if nodesChanged.Swap(false) {
-			due = time.Time{}
+			due, changedAt = time.Time{}, time.Now()
 		}
 		leads := n.host.Leader(catalog.Group) == n.transport.Self()
 		if n.missingAnswers.Load() == 0 && (!leads || time.Now().Before(due)) {
@@ -192,7 +192,9 @@ func (n *node) watchAnswers(ctx context.Context) {
 		}
 		view := n.catalog.View()
 		if reports := n.gather(ctx, view); allActiveAreReady(view, reports) {
-			if _, err := n.findMissing(ctx, view, reports, 0); err == nil {
+			// A comparison leaves the newest answers out, so one that is made too soon would miss their loss.
+			coversChange := time.Since(changedAt) > storingTime
+			if _, err := n.findMissing(ctx, view, reports, 0); err == nil && coversChange {
 				due = time.Now().Add(mostListPause)
 			}
 		}

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"net/http"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"ration/internal/audit/receipt"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
+	"ration/internal/server/answerstore"
 )
 
 // leastAnswerWait is how long a request waits for an answer that is paid for,
@@ -23,6 +25,8 @@ const (
 	readCopies = 2
 	// format1Growth is the same for an answer that has been fetched, by its compressed size.
 	format1Growth = 16
+	// recoveryPause lies between two searches for an answer that has no copy.
+	recoveryPause = 500 * time.Millisecond
 )
 
 var (
@@ -47,11 +51,11 @@ func (s *Service) answerOf(ctx context.Context, stored job, until time.Time) (cl
 	case release.Elsewhere():
 		return client.Answer{}, client.ErrFinishing
 	case release.Stored != nil:
-		return s.readAnswer(ctx, *release.Stored)
+		return s.readAnswer(ctx, *release.Stored, until)
 	case computation == nil:
 		return s.inlineAnswer(ctx, release)
 	case computation.Stored != nil:
-		return s.readAnswer(ctx, *computation.Stored)
+		return s.readAnswer(ctx, *computation.Stored, until)
 	}
 	answer, err := computation.Wait(ctx, answerLimit(until))
 	if err == nil && stored.computation == nil {
@@ -60,11 +64,17 @@ func (s *Service) answerOf(ctx context.Context, stored job, until time.Time) (cl
 	return answer, err
 }
 
-func (s *Service) readAnswer(ctx context.Context, stored client.StoredAnswer) (client.Answer, error) {
+// readAnswer fetches a stored answer. With a vault, one that has no copy may be being computed again,
+// as after a restore, so it is waited for until the given time.
+func (s *Service) readAnswer(ctx context.Context, stored client.StoredAnswer, until time.Time) (client.Answer, error) {
 	if err := s.Admission.Reserve(ctx, readCopies*int64(stored.Bytes)); err != nil {
 		return client.Answer{}, err
 	}
 	json, err := s.Answers.Get(ctx, keyOf(stored))
+	for errors.Is(err, answerstore.ErrLost) && s.Catalog.View().Vault != nil && time.Until(until) > recoveryPause {
+		time.Sleep(recoveryPause)
+		json, err = s.Answers.Get(ctx, keyOf(stored))
+	}
 	if err != nil {
 		return client.Answer{}, errNoAnswer
 	}

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"context"
 	"errors"
+	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -30,7 +31,7 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 	}
 	quote.Reused = prospect.Reusable
 	if prospect.Stored != nil {
-		_, err := s.readAnswer(ctx, *prospect.Stored)
+		_, err := s.readAnswer(ctx, *prospect.Stored, time.Time{})
 		if err != nil && !errors.Is(err, errNoAnswer) {
 			return quote, err
 		}
