@@ -203,10 +203,26 @@ func (f vaultFlags) apply(command *cobra.Command, local *deploy.Cluster, options
 	default:
 		attached = status.Vault.Vault
 	}
-	if err == nil {
-		printVault(command.ErrOrStderr(), attached.URL, attached.Allowance)
+	if err != nil {
+		return err
 	}
-	return err
+	printVault(command.ErrOrStderr(), attached.URL, attached.Allowance)
+	if status.Vault == nil {
+		fmt.Fprintln(command.ErrOrStderr(), "Copying the stored rows and answers to the vault.")
+		return awaitBackfill(command.Context(), cluster)
+	}
+	return nil
+}
+
+// awaitBackfill returns once a vault that was just attached has all that a restore needs.
+func awaitBackfill(ctx context.Context, cluster *client.Client) error {
+	for {
+		status, err := cluster.Status(ctx)
+		if err != nil || status.Vault != nil && !status.Vault.Backfilling {
+			return err
+		}
+		time.Sleep(statusPollInterval)
+	}
 }
 
 func printVaultStatus(w io.Writer, status client.Status) {

@@ -87,6 +87,8 @@ type Config struct {
 	// Vault, if set, is where the logs of Gated machines are shipped, once HasVault is true. Its calls end with ctx.
 	Vault    func(ctx context.Context) shipping.Files
 	HasVault func() bool
+	// LacksVault is as in core.Config.
+	LacksVault func() bool
 
 	Transport *transport.Transport
 	Machine   MachineFactory

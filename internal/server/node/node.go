@@ -172,7 +172,8 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		Nodes:    func() []replica.NodeID { return slices.Collect(maps.Keys(n.catalog.View().Peers())) },
 		MayFound: n.mayFound,
 		Epoch:    func(group replica.GroupID) shipping.Epoch { return n.catalog.View().EpochOf(group) },
-		Vault:    func(ctx context.Context) shipping.Files { return restore.Files(ctx, n.vault) }, HasVault: n.vault.Named,
+		Vault:    func(ctx context.Context) shipping.Files { return restore.Files(ctx, n.vault) },
+		HasVault: n.vault.Named, LacksVault: n.vault.Unreached,
 		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Report: n.reportExposure, Logger: n.logger,
 	})
 	if n.catalog.View().Version == 1 && !n.mayFound() {

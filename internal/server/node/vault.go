@@ -85,6 +85,7 @@ type vaultLink struct {
 	reopening sync.Mutex
 	opened    atomic.Pointer[openedVault]
 	outage    atomic.Pointer[vaultOutage] // nil if the last check passed
+	reached   atomic.Bool                 // by the last check, or there was no vault to reach
 }
 
 type openedVault struct {
@@ -105,7 +106,7 @@ func newVaultLink(dir string, identity Identity) *vaultLink {
 		opened := l.current()
 		return opened.vault, opened.err
 	})
-	l.reopen()
+	l.reached.Store(l.reopen().err == vault.ErrNone)
 	return l
 }
 
@@ -119,6 +120,9 @@ func (l *vaultLink) Outage() error {
 	}
 	return nil
 }
+
+// Unreached is true in an outage, and also until the node has checked its vault for the first time.
+func (l *vaultLink) Unreached() bool { return !l.reached.Load() }
 
 func (l *vaultLink) attached() *catalog.Vault {
 	if c := l.catalog.Load(); c != nil {
@@ -190,9 +194,10 @@ func (n *node) checkVault(ctx context.Context) {
 		defer cancel()
 		_, err = opened.vault.Check(checking)
 	}
+	n.vault.reached.Store(err == nil || err == vault.ErrNone)
 	switch outage := n.vault.outage.Load(); {
 	case ctx.Err() != nil:
-	case err == nil || err == vault.ErrNone:
+	case n.vault.reached.Load():
 		if n.vault.outage.Swap(nil) != nil {
 			n.logger.Info("the vault is in reach again")
 		}

@@ -27,6 +27,7 @@ type leadership struct {
 	changeTicks      int    // until a change of members counts as lost; 0 if none is under way
 	lastCommit       uint64 // at the previous tick
 	ticksSinceCommit int
+	ticksCutOff      int // for which a follower has reached the vault, and this node has not
 	handingOver      bool
 	// proposedBytes are since the last of every hotTicks, when isHot was judged.
 	proposedBytes int
@@ -39,6 +40,7 @@ type follower struct {
 	silentTicks int
 	fitTicks    int     // for which it has been caught up and fit to lead
 	fitness     fitness // by its own last word
+	lacksVault  bool    // likewise
 	caughtUp    bool
 	probe       bool // it has answered a heartbeat since the last empty append
 	gone        bool
@@ -61,7 +63,8 @@ func (l *leadership) hear(m *pb.Message, fit fitness) {
 	switch m.GetType() {
 	case pb.MsgHeartbeatResp:
 		f := l.follower(m.GetFrom())
-		f.silentTicks, f.gone, f.fitness, f.probe = 0, false, fit, true
+		f.silentTicks, f.gone, f.probe = 0, false, true
+		f.fitness, f.lacksVault = fit&^withoutVault, fit&withoutVault != 0
 	case pb.MsgAppResp:
 		f := l.follower(m.GetFrom())
 		f.silentTicks, f.probe = 0, f.probe || m.GetReject()
@@ -112,7 +115,7 @@ func (r *replica) tickLeadership() {
 		r.handOver(successor(r.id, r.seats(), wanted, true))
 		return
 	}
-	if r.handOverIfSlow(wanted) {
+	if r.handOverIfCutOff(wanted) || r.handOverIfSlow(wanted) {
 		return
 	}
 	if l.changeTicks > 0 {
@@ -144,7 +147,7 @@ func (r *replica) tickLeadership() {
 		if l.isHot {
 			return // a hand-over would make thousands of jobs wait
 		}
-		seats = unstrained(seats)
+		seats = withVault(unstrained(seats))
 	}
 	r.handOver(successor(r.id, seats, wanted, false))
 }

@@ -211,7 +211,7 @@ func (r *replica) handleReady() {
 				r.sendSnapshot(m)
 			case m.GetType() == pb.MsgVote && m.GetTerm() < r.term: // see standInLaterTerm
 			case m.GetType() == pb.MsgHeartbeatResp:
-				r.sendRaft(m, r.fitness())
+				r.sendRaft(m, r.statedFitness())
 			case !r.onlyAnnouncesCommit(m) && !r.holdBack(m) && !r.joinChain(m):
 				r.sendRaft(m, unfit)
 			}
