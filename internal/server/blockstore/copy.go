@@ -150,12 +150,12 @@ func (c *blockCopy) file() ([]byte, error) {
 	return c.read(onHeap)
 }
 
-// open returns the block. It keeps it in memory if there is room.
-func (c *blockCopy) open(dataset *catalog.Dataset, memory *memory) (*image, error) {
+// open returns the block. It keeps it in memory if there is room. See reader.read for mostChecks.
+func (c *blockCopy) open(dataset *catalog.Dataset, memory *memory, mostChecks int64) (*image, error) {
 	if kept := c.kept(); kept != nil {
 		return kept, nil
 	}
-	return c.shelf.reader.read(c, func(step func()) (*image, error) { return c.load(dataset, memory, step) })
+	return c.shelf.reader.read(c, mostChecks, func(step func()) (*image, error) { return c.load(dataset, memory, step) })
 }
 
 // load is the part of open that may hang with the disk. One runs at a time for a copy.

@@ -30,8 +30,10 @@ type gather struct {
 	blocks       int
 	patientBytes int64
 
-	mutex sync.Mutex
-	total *column.Partial
+	mutex   sync.Mutex
+	total   *column.Partial
+	stalled bool  // some node has left blocks out for a slow disk
+	putOff  []key // for the last resort, since no node has read them
 }
 
 // A scan may call as many nodes at once as helpersBytes has room for their results, and at least leastCallsAtOnce.
@@ -51,11 +53,22 @@ func (g *gather) collect(ctx context.Context, keys []key, tried []transport.Node
 	if own := batches[g.store.self]; own != nil {
 		err = g.collectFrom(ctx, g.store.self, own, tried)
 	}
-	if unfound != nil {
+	if unfound != nil && !g.putOffIfStalled(unfound) {
 		g.store.sightings.noteUnfound(unfound)
 		err = unavailable(unfound[0])
 	}
 	return cmp.Or(err, calls.Wait())
+}
+
+// putOffIfStalled reports whether blocks that no node has read are worth another round of calls.
+func (g *gather) putOffIfStalled(keys []key) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.stalled || g.checked.lastResort {
+		return false
+	}
+	g.putOff = append(g.putOff, keys...)
+	return true
 }
 
 // assign picks a node for each block. This node takes what it holds, unless it is
@@ -112,7 +125,7 @@ func (g *gather) collectFrom(ctx context.Context, node transport.NodeID, keys []
 	case err != nil:
 		result.skipped = keys
 	default:
-		if err := g.merge(ctx, result.partial); err != nil {
+		if err := g.merge(ctx, result); err != nil {
 			return err
 		}
 	}
@@ -123,14 +136,15 @@ func (g *gather) collectFrom(ctx context.Context, node transport.NodeID, keys []
 	return g.collect(ctx, result.skipped, append(slices.Clip(tried), node))
 }
 
-func (g *gather) merge(ctx context.Context, partial *column.Partial) error {
+func (g *gather) merge(ctx context.Context, result scanned) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.stalled = g.stalled || result.stalled
 	if g.total == nil {
-		g.total = partial
+		g.total = result.partial
 		return nil
 	}
-	return g.store.overCells(ctx, g.checked.cost, func() { g.total.Merge(partial) })
+	return g.store.overCells(ctx, g.checked.cost, func() { g.total.Merge(result.partial) })
 }
 
 func (g *gather) scanRemote(ctx context.Context, node transport.NodeID, keys []key, tries int) (scanned, error) {
@@ -140,7 +154,7 @@ func (g *gather) scanRemote(ctx context.Context, node transport.NodeID, keys []k
 	}
 	loaded, _ := g.dataset.Version(g.scan.Days)
 	request := &blockstorepb.ScanRequest{
-		Keys: encodeKeys(keys), Scan: encoded, CatalogVersion: loaded,
+		Keys: encodeKeys(keys), Scan: encoded, CatalogVersion: loaded, LastResort: g.checked.lastResort,
 		User: admission.UserOf(ctx), PatientBytes: g.patientBytes * int64(len(keys)) / int64(g.blocks),
 	}
 	reply, err := g.call(ctx, node, request, tries)
@@ -150,7 +164,7 @@ func (g *gather) scanRemote(ctx context.Context, node transport.NodeID, keys []k
 	if reply.Outcome == blockstorepb.ScanReply_TOO_LARGE {
 		return scanned{}, errTooLarge
 	}
-	result := scanned{skipped: decodeKeys(reply.Skipped)}
+	result := scanned{skipped: decodeKeys(reply.Skipped), stalled: reply.Stalled}
 	ended := g.store.code(ctx, g.checked, request.PatientBytes, func() {
 		result.partial, err = g.checked.DecodePartial(reply.Partial)
 	})

@@ -79,7 +79,7 @@ func (s *Store) readEverKept(keys []key, request *blockstorepb.BlockRequest) (fo
 	copies, _ := s.shelf.find(keys)
 	size := 0
 	for _, c := range copies {
-		opened, err := c.open(dataset, &s.memory)
+		opened, err := c.open(dataset, &s.memory, stallChecks)
 		if digest := string(request.Digests[slices.Index(keys, c.key)]); err != nil || digest != "" && digest != *c.digest.Load() {
 			continue
 		}

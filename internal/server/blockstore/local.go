@@ -3,9 +3,11 @@ package blockstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ration/internal/catalog"
@@ -45,8 +47,9 @@ func (s *Store) mostHelpers(bytes int64) int {
 // checkedScan is a scan with its cost. It is compiled only on a node that reads rows for it.
 type checkedScan struct {
 	*column.Checked
-	cost   column.Cost
-	jitter time.Duration
+	cost       column.Cost
+	jitter     time.Duration
+	lastResort bool // see lastResortChecks
 }
 
 func checkScan(table *schema.Schema, scan *column.Scan) (checkedScan, error) {
@@ -54,7 +57,7 @@ func checkScan(table *schema.Schema, scan *column.Scan) (checkedScan, error) {
 	if err != nil {
 		return checkedScan{}, err
 	}
-	return checkedScan{checked, scan.Cost(table), scan.Jitter}, nil
+	return checkedScan{Checked: checked, cost: scan.Cost(table), jitter: scan.Jitter}, nil
 }
 
 func (s *Store) compile(ctx context.Context, scan checkedScan) (program *column.Program, err error) {
@@ -72,7 +75,10 @@ func (s *Store) scanHeld(ctx context.Context, dataset *catalog.Dataset, scan che
 	if !slices.IsSortedFunc(keys, compareKeys) {
 		keys = slices.SortedFunc(slices.Values(keys), compareKeys)
 	}
-	local := localScan{store: s, dataset: dataset}
+	local := localScan{store: s, dataset: dataset, mostChecks: stallChecks}
+	if scan.lastResort {
+		local.mostChecks = lastResortChecks
+	}
 	local.copies, local.skipped = s.shelf.find(keys)
 	pass := spread[*column.Partial]{
 		cores: s.admission.Cores, pieces: len(local.copies), typical: max(typicalBlock, scan.cost.Time(typicalRows)), mostTotals: 1,
@@ -96,7 +102,7 @@ func (s *Store) scanHeld(ctx context.Context, dataset *catalog.Dataset, scan che
 		}
 	}
 	slices.SortFunc(local.skipped, compareKeys)
-	return scanned{partials[0], local.skipped, pass.worked}, nil
+	return scanned{partials[0], local.skipped, local.stalled.Load(), pass.worked}, nil
 }
 
 // localScan is a scan's pieces of work, which are single blocks.
@@ -105,6 +111,9 @@ type localScan struct {
 	dataset *catalog.Dataset
 	copies  []*blockCopy
 	program *column.Program // nil if there are none
+
+	mostChecks int64 // see reader.read
+	stalled    atomic.Bool
 
 	mutex   sync.Mutex
 	skipped []key
@@ -117,8 +126,9 @@ func (l *localScan) do(partial *column.Partial, piece int, proceed func() bool) 
 
 // read reports whether add took all of a block. Otherwise the block is skipped, or the scan has ended.
 func (l *localScan) read(c *blockCopy, add func(*column.Block) bool) bool {
-	opened, err := c.open(l.dataset, &l.store.memory)
+	opened, err := c.open(l.dataset, &l.store.memory, l.mostChecks)
 	if err != nil {
+		l.stalled.CompareAndSwap(false, errors.Is(err, errDiskHangs))
 		l.skip(c.key)
 		return false
 	}

@@ -213,7 +213,7 @@ func (s *Store) warm(view *catalog.View, kept map[key]*blockCopy) {
 	})
 	open := func(c *blockCopy) (size int) {
 		if s.ctx.Err() == nil && !c.damaged.Load() {
-			if opened, err := c.open(view.DatasetByID(c.key.dataset), &s.memory); err == nil {
+			if opened, err := c.open(view.DatasetByID(c.key.dataset), &s.memory, stallChecks); err == nil {
 				return len(opened.file)
 			}
 		}

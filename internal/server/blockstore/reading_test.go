@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ration/internal/cluster/transport"
+	"ration/internal/day"
 )
 
 // hangDisk puts a named pipe in the place of each of a node's files, so that opening one blocks.
@@ -57,6 +58,36 @@ func TestScansThroughEveryNodeGetPastADiskThatHangs(t *testing.T) {
 	c.eventually("the disk counts as working again", func() bool { return !hung.DiskHangs() })
 }
 
+func TestAScanWaitsForASlowDiskIfEveryDiskIsSlow(t *testing.T) {
+	c := newCluster(t, 4, 3, func(c *cluster) { c.memoryBytes = 1 })
+	c.load(1, allDays)
+	c.settle(0)
+	dataset := c.dataset()
+	slow, endReads := context.WithCancel(t.Context())
+	defer endReads()
+	for _, store := range c.stores {
+		store.stopLoops()
+		reader := &store.shelf.reader
+		for _, held := range store.shelf.list() {
+			read := reader.begin(held, lastResortChecks, func(step func()) (*image, error) {
+				<-slow.Done()
+				return held.load(dataset, &store.memory, step)
+			})
+			reader.noteIdle(held, read, stallChecks)
+		}
+	}
+	d, result := c.awayFromNode1(), make(chan error, 1)
+	go func() { result <- c.scan(1, c.dataset(), day.Range{First: d, Last: d}) }()
+	c.eventually("all three holders have left the block out", func() bool {
+		peers := &c.stores[1].peers
+		peers.mutex.Lock()
+		defer peers.mutex.Unlock()
+		return peers.hedges >= 3
+	})
+	endReads()
+	c.must(<-result)
+}
+
 func TestAReadIsAwaitedOnlyWhileItMakesProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &reader{patience: time.Second, reads: map[*blockCopy]*blockRead{}}
@@ -72,19 +103,19 @@ func TestAReadIsAwaitedOnlyWhileItMakesProgress(t *testing.T) {
 			return nil, errDamaged
 		}
 		badFile := new(blockCopy)
-		if _, err := r.read(badFile, endless); !errors.Is(err, errDiskHangs) {
+		if _, err := r.read(badFile, stallChecks, endless); !errors.Is(err, errDiskHangs) {
 			t.Fatalf("a read that never ends gave %v", err)
 		}
 		began := time.Now()
-		if _, err := r.read(new(blockCopy), long); !errors.Is(err, errDiskHangs) || time.Since(began) > 0 {
+		if _, err := r.read(new(blockCopy), stallChecks, long); !errors.Is(err, errDiskHangs) || time.Since(began) > 0 {
 			t.Fatalf("the next scan got %v after %v", err, time.Since(began))
 		}
 		time.Sleep(time.Hour)
 		began = time.Now()
-		if _, err := r.read(badFile, endless); !errors.Is(err, errDiskHangs) || time.Since(began) > 0 {
+		if _, err := r.read(badFile, stallChecks, endless); !errors.Is(err, errDiskHangs) || time.Since(began) > 0 {
 			t.Fatalf("the same file gave %v after %v", err, time.Since(began))
 		}
-		if _, err := r.read(new(blockCopy), long); err != nil {
+		if _, err := r.read(new(blockCopy), stallChecks, long); err != nil {
 			t.Fatalf("with only one file that hangs, a long read of another gave %v", err)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -50,6 +51,11 @@ func (s *Store) scanOnce(
 	} else {
 		err = g.collect(ctx, keys, nil)
 	}
+	if err == nil && len(g.putOff) > 0 {
+		g.checked.lastResort = true
+		slices.SortFunc(g.putOff, compareKeys)
+		err = g.collect(ctx, g.putOff, nil)
+	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
@@ -63,6 +69,7 @@ func (s *Store) scanOnce(
 type scanned struct {
 	partial *column.Partial
 	skipped []key         // the blocks that partial leaves out
+	stalled bool          // some of those were left out for a slow disk
 	worked  time.Duration // for which the node had a core for it
 }
 
@@ -87,6 +94,7 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 	if err != nil {
 		return nil, err
 	}
+	checked.lastResort = request.LastResort
 	ctx = admission.For(ctx, request.User)
 	memory, err := s.admission.Serving.Take(ctx, s.ScanBytes(checked.cost)+partialCopies*request.PatientBytes)
 	if err != nil {
@@ -123,7 +131,9 @@ func encodeScanReply(result scanned) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	reply := &blockstorepb.ScanReply{Partial: encoded, Skipped: encodeKeys(result.skipped), WorkedMicros: result.worked.Microseconds()}
+	reply := &blockstorepb.ScanReply{
+		Partial: encoded, Skipped: encodeKeys(result.skipped), Stalled: result.stalled, WorkedMicros: result.worked.Microseconds(),
+	}
 	if proto.Size(reply) > transport.MaxPayloadBytes {
 		reply = &blockstorepb.ScanReply{Outcome: blockstorepb.ScanReply_TOO_LARGE}
 	}

@@ -198,6 +198,7 @@ type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In place of a scan: the caller asks only for idle_millis.
 	OnlyProgress   bool   `protobuf:"varint,85,opt,name=only_progress,json=onlyProgress,proto3" json:"only_progress,omitempty"`
+	LastResort     bool   `protobuf:"varint,86,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"` // no node has read these blocks promptly, so wait longer for the disk
 	Keys           *Keys  `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
 	Scan           []byte `protobuf:"bytes,2,opt,name=scan,proto3" json:"scan,omitempty"`
 	CatalogVersion uint64 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"` // one that has the blocks' loads
@@ -244,6 +245,13 @@ func (x *ScanRequest) GetOnlyProgress() bool {
 	return false
 }
 
+func (x *ScanRequest) GetLastResort() bool {
+	if x != nil {
+		return x.LastResort
+	}
+	return false
+}
+
 func (x *ScanRequest) GetKeys() *Keys {
 	if x != nil {
 		return x.Keys
@@ -283,6 +291,7 @@ type ScanReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time since any scan on the node made progress.
 	IdleMillis    int64             `protobuf:"varint,85,opt,name=idle_millis,json=idleMillis,proto3" json:"idle_millis,omitempty"`
+	Stalled       bool              `protobuf:"varint,86,opt,name=stalled,proto3" json:"stalled,omitempty"` // some block was skipped because the disk was slow to read it
 	Outcome       ScanReply_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=ration.blockstore.ScanReply_Outcome" json:"outcome,omitempty"`
 	Partial       []byte            `protobuf:"bytes,2,opt,name=partial,proto3" json:"partial,omitempty"`
 	Skipped       *Keys             `protobuf:"bytes,3,opt,name=skipped,proto3" json:"skipped,omitempty"`                                // the blocks that partial leaves out
@@ -326,6 +335,13 @@ func (x *ScanReply) GetIdleMillis() int64 {
 		return x.IdleMillis
 	}
 	return 0
+}
+
+func (x *ScanReply) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 func (x *ScanReply) GetOutcome() ScanReply_Outcome {
@@ -651,17 +667,20 @@ const file_internal_server_blockstore_blockstorepb_blockstore_proto_rawDesc = ""
 	"\aStretch\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x06R\x04load\x12\x1b\n" +
 	"\tfirst_day\x18\x02 \x01(\x11R\bfirstDay\x12\x12\n" +
-	"\x04days\x18\x03 \x01(\rR\x04days\"\xd5\x01\n" +
+	"\x04days\x18\x03 \x01(\rR\x04days\"\xf6\x01\n" +
 	"\vScanRequest\x12#\n" +
-	"\ronly_progress\x18U \x01(\bR\fonlyProgress\x12+\n" +
+	"\ronly_progress\x18U \x01(\bR\fonlyProgress\x12\x1f\n" +
+	"\vlast_resort\x18V \x01(\bR\n" +
+	"lastResort\x12+\n" +
 	"\x04keys\x18\x01 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x12\n" +
 	"\x04scan\x18\x02 \x01(\fR\x04scan\x12'\n" +
 	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\rR\x04user\x12#\n" +
-	"\rpatient_bytes\x18\x05 \x01(\x03R\fpatientBytes\"\x8b\x02\n" +
+	"\rpatient_bytes\x18\x05 \x01(\x03R\fpatientBytes\"\xa5\x02\n" +
 	"\tScanReply\x12\x1f\n" +
 	"\vidle_millis\x18U \x01(\x03R\n" +
-	"idleMillis\x12>\n" +
+	"idleMillis\x12\x18\n" +
+	"\astalled\x18V \x01(\bR\astalled\x12>\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2$.ration.blockstore.ScanReply.OutcomeR\aoutcome\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\fR\apartial\x121\n" +
 	"\askipped\x18\x03 \x01(\v2\x17.ration.blockstore.KeysR\askipped\x12#\n" +

@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""One node takes a second to open each block. Its jobs wait for that, though other nodes have copies."""
+# known: slow
+
+import fcntl
+import os
+import re
+import signal
+import threading
+import time
+
+from lab import CONTROL, Cluster, verdict, write
+from steps import COUNT, folder, healthy, problems
+
+FIRST, LAST = "2026-01-01", "2026-01-30"
+cluster = Cluster()
+cluster.create("visits", {"age": {"type": "integer", "min": 0, "max": 110}})
+rows = "".join(f"{n},2026-01-{day:02},30\n" for day in range(1, 31) for n in range(1, 30_000))
+file = write("visits.csv", "patient_id,visit_date,age\n" + rows)
+cluster.cli("load", "visits", file, "--from", FIRST, "--to", LAST)
+analyst = cluster.user("ann")
+healthy(cluster)
+cluster.kill(0)
+settings = folder(cluster, 0, "config") / "node.yaml"
+settings.write_text(re.sub(r"block_memory_mib: \d+", "block_memory_mib: 1", settings.read_text()))
+cluster.start(0)
+healthy(cluster)
+
+
+def delay_next_opening(descriptor: int) -> None:
+    """Linux makes another process wait to open a file until this one has given up its lease."""
+    while fcntl.fcntl(descriptor, fcntl.F_GETLEASE) == fcntl.F_WRLCK:
+        time.sleep(0.05)
+    time.sleep(0 if CONTROL else 1)
+    os.close(descriptor)
+
+
+signal.signal(signal.SIGIO, signal.SIG_IGN)
+for path in (folder(cluster, 0) / "blocks").glob("*.block"):
+    leased = os.open(path, os.O_RDWR)
+    fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    threading.Thread(target=delay_next_opening, args=[leased], daemon=True).start()
+began = time.time()
+code, _ = cluster.job(analyst, "job", COUNT + " WHERE age > 20", FIRST, LAST, wait=60, rho=1)
+took = time.time() - began
+verdict(code == 200 and took < 10, f"{code} after {took:.0f} s; the status: {problems(cluster) or 'healthy'}")
