@@ -91,3 +91,28 @@ rule never pays more for time out of a cost than the old one, so old jobs get at
 
 The same `rho` now buys less noise, so a repeated request would have found its own old answer too noisy, and paid again. Accepting that much noise from any answer would have let a
 smaller new offer stand in for a larger one. So new answers have their own fingerprints, and a job also looks under the old ones for what its offer bought then. Under a huge cap there is one set, as before.
+
+## A second reading
+
+The proof held. Integrating the loss directly, at seven orders from 1.05 to 500, three shifts up to the largest allowed and both directions, gave at most 0.92 of the price. The code had three faults.
+
+| Fault | How it showed | Rule now |
+|---|---|---|
+| An analyst could have one charge scanned twice, with no fault. | Sixty jobs of 15 distinct counts were sent at once, and 20 were charged. Those outlasted the two-minute deadline, and all 20 began again. | Charged work has no deadline. Only its request has. |
+| Spinning grew with the square of the number of distinct counts. | Each count raised the job's jitter, and then got two delays of all of it. Twelve counts over three empty years took 5.4 s of a core. | The counts share the jitter, as the price always allowed. The same job takes 2.4 s. |
+| A delay passed while its thread had no processor. | By reading. On a machine that is four times overloaded, rows took four times as long and delays did not. | Only time on the processor counts. |
+
+Distinct counts are still slow. With 3 rows a day and 100 days a year, one over three years spins for 0.6 s, and four for 5.6 s. That least jitter comes from the proof, so only a smaller shift would mend it.
+Other jobs took 0.01 to 0.3 s. During the flood above, another analyst's counts took 6 ms at the median, as they did without it.
+
+A patient with 100 rows on each of 28 days was then planted in four of eight months, outside the slice that the jobs asked about. The node had one core, and the client another.
+The table has the rank statistic z, from the job's own reply and from that of a second job sent just behind it.
+
+| Cap | Query | Jobs for each observer | Reply | Probe | Paid for |
+|---|---|---|---|---|---|
+| ρ = 10⁶ | Count | 6,000 | 0.3 | 0.0 | 9.3 |
+| ρ = 10⁶ | Patients | 880 | −1.1 | 0.5 | |
+| ρ = 100 | Count | 625 | −0.9 | −1.4 | 0.03 |
+| ρ = 100 | Patients | 47 | 1.4 | 1.8 | |
+
+None is beyond chance. The machine was busy, so this too rules out only a gross mistake. The counts of patients had no slice, so their receipts did not show the part for time.

@@ -72,13 +72,20 @@ const (
 )
 
 // PassJitter returns the jitter for each pass over the blocks, if each of so many sets of patients is divided into shares.
-// Every pass reads and tests a patient's rows, though the job pays for that once, so more passes need more jitter.
+// Every pass reads and tests a patient's rows, though the job pays for that once, so more shares need more jitter.
+// But a pass stores only one set, where the job pays for all, so more sets may need less.
 func (s *Scan) PassJitter(table *schema.Schema, sets, shares uint32) time.Duration {
 	rows := float64(table.Unit.RowsPerDay)
 	reading, storing := float64(s.Shift(table))-float64(sets)*rows*float64(patientShift), rows*float64(coldShift)
 	squares := float64(sets) * (float64(shares-1)*reading*reading + (reading+storing)*(reading+storing))
 	paid := reading + float64(sets)*storing
-	return time.Duration(math.Ceil(float64(s.Jitter) * max(1, math.Sqrt(squares)/paid)))
+	return time.Duration(math.Ceil(float64(s.Jitter) * math.Sqrt(squares) / paid))
+}
+
+// CountingJitter returns the jitter for counting each of so many sets of patients. The job pays as if one delay
+// hid them all. Each set has its own, and four delays of half the jitter hide as much as that one would.
+func (s *Scan) CountingJitter(sets uint32) time.Duration {
+	return time.Duration(math.Ceil(float64(s.Jitter) / math.Sqrt(float64(sets))))
 }
 
 // isWide reports whether a measure may go straight to its cells, which are not kept warm.

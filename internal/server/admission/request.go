@@ -187,7 +187,9 @@ func (r *Request) Replying(ctx context.Context, bytes int) {
 
 // Leave closes the request, and releases all that it keeps.
 func (r *Request) Leave() {
-	r.deadline.Stop()
+	if r.deadline != nil {
+		r.deadline.Stop()
+	}
 	r.cancel(context.Canceled)
 	r.arrival.Connection.end()
 	r.account.mutex.Lock()
@@ -251,8 +253,11 @@ func (c *Controller) Grow(ctx context.Context, bytes int64) error {
 }
 
 // Outlive returns a context for work that the request in ctx has begun, and that
-// goes on if its caller leaves. It ends with parent, after WorkTimeout, or when the
-// request's token is revoked. Call end when the work is done.
+// goes on if its caller leaves. It ends with parent, or when the request's token is revoked.
+// Call end when the work is done.
+//
+// It has no deadline. An analyst can make a job as slow as they like, and a scan that
+// was cut short would be run again, which shows its time twice for one charge.
 func (c *Controller) Outlive(ctx, parent context.Context) (_ context.Context, end func()) {
 	from := callerOf(ctx)
 	r := &Request{controller: c, account: c.accountOf(from.user), caller: caller{user: from.user}}
@@ -260,7 +265,6 @@ func (c *Controller) Outlive(ctx, parent context.Context) (_ context.Context, en
 		r.arrival = Arrival{Token: from.request.arrival.Token, CatalogVersion: from.request.arrival.CatalogVersion}
 	}
 	ctx, r.cancel = context.WithCancelCause(context.WithValue(parent, callerKey{}, &r.caller))
-	r.deadline = time.AfterFunc(WorkTimeout, func() { r.cancel(ErrDeadline) })
 	r.account.mutex.Lock()
 	r.account.open[r] = struct{}{}
 	r.account.mutex.Unlock()

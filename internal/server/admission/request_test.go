@@ -89,18 +89,19 @@ func TestLargeRepliesAreSpacedOutBeforeTheyAreMade(t *testing.T) {
 	})
 }
 
-func TestWorkEndsAtItsDeadline(t *testing.T) {
+func TestARequestEndsAtItsDeadlineAndItsChargedWorkGoesOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, start := newController(), time.Now()
 		ctx, request, _ := c.Enter(t.Context(), Arrival{User: 1, Wait: time.Minute})
 		defer request.Leave()
 		charged, end := c.Outlive(ctx, t.Context())
 		defer end()
-		for i, ending := range []context.Context{charged, ctx} {
-			<-ending.Done()
-			if want := WorkTimeout + time.Duration(i)*time.Minute; context.Cause(ending) != ErrDeadline || time.Since(start) != want {
-				t.Errorf("got %v after %v, want %v", context.Cause(ending), time.Since(start), want)
-			}
+		<-ctx.Done()
+		if want := WorkTimeout + time.Minute; context.Cause(ctx) != ErrDeadline || time.Since(start) != want {
+			t.Errorf("got %v after %v, want %v", context.Cause(ctx), time.Since(start), want)
+		}
+		if time.Sleep(time.Hour); charged.Err() != nil {
+			t.Error("the charged work was cut short, so its rows would be scanned again")
 		}
 	})
 }

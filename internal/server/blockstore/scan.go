@@ -122,7 +122,7 @@ func (s *Store) code(ctx context.Context, scan checkedScan, patientBytes int64, 
 	estimate := time.Duration(int64(scan.cost.Cells)+patientBytes/entryBytes)*cellTime + privacy.MeanDelay(jitter)
 	return s.admission.Cores.Compute(ctx, estimate, func() {
 		work()
-		spin(privacy.Delay(jitter))
+		workOff(privacy.Delay(jitter), spin, func() bool { return true })
 	})
 }
 

@@ -63,7 +63,7 @@ func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan
 			part := *scan
 			part.Share = column.Share{Index: pass % shares, Last: shares - 1, Set: 1 + pass/shares}
 			part.Jitter = passJitter
-			partial, err := s.scanShare(ctx, dataset, &part, patientBytes, scan.Jitter)
+			partial, err := s.scanShare(ctx, dataset, &part, patientBytes, scan.CountingJitter(sets))
 			if err != nil {
 				return err
 			}

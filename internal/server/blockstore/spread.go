@@ -97,10 +97,18 @@ func (s *spread[Total]) runCore(turn *admission.Turn, expected time.Duration) (t
 		s.do(total, piece, proceed)
 	}
 	s.rest(total)
-	for left := privacy.Delay(s.jitter); left > 0 && proceed(); {
-		left -= spin(min(left, about(spinStep)))
-	}
+	workOff(privacy.Delay(s.jitter), spin, proceed)
 	return total, worked + time.Since(start)
+}
+
+// workOff spins in steps until a delay is done, or proceed fails. A step that takes far too long has lost
+// its processor meanwhile, and that time does not count. Otherwise a busy machine would slow the
+// work on rows and not the delay, and a patient would stand out by more than the job has paid for.
+func workOff(delay time.Duration, spin func(least time.Duration) time.Duration, proceed func() bool) {
+	for delay > 0 && proceed() {
+		step := min(delay, about(spinStep))
+		delay -= min(spin(step), 2*step)
+	}
 }
 
 // spin keeps a core busy for at least a time, and returns how long it took. A sleep

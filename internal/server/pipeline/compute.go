@@ -22,7 +22,7 @@ import (
 const stackBytes = 10 << 10
 
 // computeCharged starts on a job that this request was charged for, and ends its turn.
-// The work is put off at its deadline, or if the token is revoked.
+// The work is put off only if the token is revoked.
 func (s *Service) computeCharged(release *client.Release, plan *query.Plan, t *turn) *client.Computation {
 	computation, started := s.Ledger.Finish(release, func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
 		growStack()
@@ -34,8 +34,7 @@ func (s *Service) computeCharged(release *client.Release, plan *query.Plan, t *t
 	return computation
 }
 
-// backgroundWork is for a job that another request was charged for. The work has no
-// deadline, since the job must be finished, but little runs at once.
+// backgroundWork is for a job that another request was charged for. Little such work runs at once.
 func (s *Service) backgroundWork(release *client.Release) client.Work {
 	return func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
 		t := &turn{ctx: admission.For(s.ctx, uint32(release.Request.Claim.Analyst))}

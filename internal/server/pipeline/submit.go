@@ -12,6 +12,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
+	"ration/internal/server/admission"
 )
 
 // recordBytes is about what the ledger stores for a job, beside its ID, request and noise.
@@ -71,7 +72,9 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id string, req
 	// From here the job keeps its turn though its caller leaves, or leaving would be a way round the window.
 	t.ctx, t.leave = s.Admission.Outlive(ctx, s.ctx)
 	planned := p.request(user, id, request)
-	stored, err := s.decide(t.ctx, user, p, planned)
+	deciding, cancel := context.WithTimeoutCause(t.ctx, admission.WorkTimeout, admission.ErrDeadline)
+	defer cancel()
+	stored, err := s.decide(deciding, user, p, planned)
 	if err != nil || !paysFor(stored, planned) {
 		t.end()
 		return found(stored, err)

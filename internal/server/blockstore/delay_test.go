@@ -1,0 +1,22 @@
+package blockstore
+
+import (
+	"testing"
+	"time"
+)
+
+func TestADelayDoesNotPassWhileItsThreadHasNoProcessor(t *testing.T) {
+	const delay, timeSlice = 100 * time.Millisecond, 3 * time.Millisecond
+	var worked time.Duration
+	// The thread has one time slice in four.
+	workOff(delay, func(least time.Duration) time.Duration {
+		before := worked / timeSlice
+		if worked += least; worked/timeSlice > before {
+			return least + 3*timeSlice
+		}
+		return least
+	}, func() bool { return true })
+	if worked < delay*99/100 || worked > delay {
+		t.Errorf("a delay of %v had the processor for %v", delay, worked)
+	}
+}
