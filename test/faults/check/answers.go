@@ -20,6 +20,9 @@ type answer struct {
 	charged client.Rho
 	reused  bool
 	place   place
+
+	slice       receiptSlice
+	dataVersion uint64
 }
 
 // place is where a receipt puts its charge in its home's log, counting from 1.
@@ -31,11 +34,17 @@ func (c *checker) parseAnswer(j *job, event record.Event) *answer {
 		Rows     [][3]any
 		Charged  client.Rho
 		Reused   bool
-		Receipt  struct{ Charge place }
+		Receipt  struct {
+			Charge  place
+			Release struct {
+				Slice       receiptSlice
+				DataVersion uint64 `json:"data_version"`
+			}
+		}
 	}
 	err := json.Unmarshal(event.Body, &reply)
 	a := &answer{days: client.Range{First: reply.From, Last: reply.To}, charged: reply.Charged, reused: reply.Reused}
-	a.place = reply.Receipt.Charge
+	a.place, a.slice, a.dataVersion = reply.Receipt.Charge, reply.Receipt.Release.Slice, reply.Receipt.Release.DataVersion
 	valid := err == nil && len(reply.Rows) == len(a.values)
 	for group := 0; valid && group < len(a.values); group++ {
 		count, _ := reply.Rows[group][1].(float64)
@@ -52,14 +61,14 @@ func (c *checker) parseAnswer(j *job, event record.Event) *answer {
 // checkAnswers requires each answer to be right, and to be paid for by its own job or an earlier one.
 func (c *checker) checkAnswers(d *dataset) {
 	type release struct {
-		days        client.Range
-		leastAmount int
-		values      table
+		days                    client.Range
+		leastAmount, mostAmount int
+		values                  table
 	}
 	paid := map[release]client.Rho{}
 	for _, j := range d.jobs {
 		if a := j.answer; a != nil {
-			key := release{a.days, j.request.LeastAmount, a.values}
+			key := release{a.days, j.request.LeastAmount, j.request.MostAmount(), a.values}
 			paid[key] = max(paid[key], a.charged)
 		}
 	}
@@ -70,7 +79,9 @@ func (c *checker) checkAnswers(d *dataset) {
 			continue
 		case a.days != request.Days || !a.reused && a.charged != request.Cost || a.reused && (a.charged != 0 || !request.Reuse):
 			c.violate("wrong_charge", "%s asked for %+v, and was charged %s on %s", j.name, *request, a.charged, a.days)
-		case a.reused && paid[release{a.days, request.LeastAmount, a.values}] < request.Cost:
+		case !a.slice.isRightFor(request) || !a.reused && a.slice.Cost >= a.charged: // a reused answer has the slice of the job that paid
+			c.violate("wrong_charge", "%s asked for %+v, and was charged on the slice %+v", j.name, *request, a.slice)
+		case a.reused && paid[release{a.days, request.LeastAmount, request.MostAmount(), a.values}] < request.Cost:
 			c.violate("free_answer", "%s reused a release that no job paid as much for", j.name)
 		case a.reused:
 			c.report.Counts["answered by reuse"]++
@@ -123,7 +134,7 @@ func truth(request record.Request, loads []record.Event) (values table) {
 	}
 	for offset, generation := range generations {
 		for group := range values {
-			if rows, amount := record.Cell(request.Days.First+client.Day(offset), generation, group); amount >= request.LeastAmount {
+			if rows, amount := record.Cell(request.Days.First+client.Day(offset), generation, group); request.LeastAmount <= amount && amount <= request.MostAmount() {
 				values[group].count += rows
 				values[group].sum += rows * amount
 			}

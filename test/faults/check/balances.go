@@ -40,22 +40,21 @@ func (c *checker) takeReading(event record.Event, d *dataset) error {
 
 // tally adds up, by day, the charges of the jobs whose moment has passed.
 type tally struct {
+	*dataset
 	jobs   []*job // still to come, in order
 	moment func(*job) time.Duration
-	byDay  map[client.Day]client.Rho
+	byDay  map[client.Day]daySpend
 }
 
 func newTally(d *dataset, moment func(*job) time.Duration) *tally {
 	jobs := slices.DeleteFunc(slices.Clone(d.jobs), func(j *job) bool { return j.answer == nil })
 	slices.SortFunc(jobs, func(a, b *job) int { return cmp.Compare(moment(a), moment(b)) })
-	return &tally{jobs, moment, map[client.Day]client.Rho{}}
+	return &tally{d, jobs, moment, map[client.Day]daySpend{}}
 }
 
 func (t *tally) advance(now time.Duration) {
 	for ; len(t.jobs) > 0 && t.moment(t.jobs[0]) < now; t.jobs = t.jobs[1:] {
-		for a, day := t.jobs[0].answer, t.jobs[0].answer.days.First; day <= a.days.Last; day++ {
-			t.byDay[day] += a.charged
-		}
+		t.charge(t.byDay, t.jobs[0])
 	}
 }
 
@@ -75,8 +74,8 @@ func (c *checker) checkBalances(name string, d *dataset) {
 			switch {
 			case b.Held < 0 || b.Held+b.Spent > b.Unlocked || b.Unlocked > b.Cap || b.Cap != d.limit:
 				c.violate("over_cap", "%s at %v: %+v, with a cap of %s", name, r.end, b, d.limit)
-			case b.Held+b.Spent < released.byDay[b.Day]:
-				c.violate("released_uncharged", "%s at %v: %+v, after answers that cost %s", name, r.end, b, released.byDay[b.Day])
+			case b.Held+b.Spent < released.byDay[b.Day].total():
+				c.violate("released_uncharged", "%s at %v: %+v, after answers that cost %s", name, r.end, b, released.byDay[b.Day].total())
 			case b.Spent < spentBefore[b.Day]:
 				c.violate("spend_fell", "%s at %v: %+v, after a spend of %s", name, r.end, b, spentBefore[b.Day])
 			}
@@ -86,8 +85,8 @@ func (c *checker) checkBalances(name string, d *dataset) {
 	for _, r := range byEnd {
 		asked.advance(r.end)
 		for _, b := range r.blocks {
-			if b.Spent > asked.byDay[b.Day] {
-				c.violate("charged_unanswered", "%s at %v: %+v, and answers explain %s", name, r.end, b, asked.byDay[b.Day])
+			if b.Spent > asked.byDay[b.Day].total() {
+				c.violate("charged_unanswered", "%s at %v: %+v, and answers explain %s", name, r.end, b, asked.byDay[b.Day].total())
 			}
 		}
 	}
@@ -114,13 +113,15 @@ func (c *checker) checkClosing(name string, d *dataset) {
 			}
 		}
 	}
+	all, onBase := newTally(d, func(j *job) time.Duration { return j.sent }), d.mostOnBase()
+	all.advance(never)
 	for _, j := range d.jobs {
 		if j.final.state != refused {
 			continue
 		}
 		short := false
 		for day := j.request.Days.First; day <= j.request.Days.Last; day++ {
-			short = short || left[day] < j.request.Cost
+			short = short || left[day] < d.mostRise(all.byDay[day], day, j, onBase)
 		}
 		if !short {
 			c.violate("wrong_refusal", "%s was %v, and fits %s even at the end", j.name, j.final, name)

@@ -121,6 +121,9 @@ func (c *checker) take(event record.Event) error {
 	case record.Limit:
 		d.limits[event.Analyst] = event
 	case record.Load:
+		if event.Version == 0 && len(d.loads) > 0 { // it is unconfirmed, but any later version of the data must be its own
+			event.Version = d.loads[len(d.loads)-1].Version + 1
+		}
 		d.loads = append(d.loads, event)
 		c.report.Counts["loads"]++
 	case record.Job:

@@ -13,6 +13,8 @@ var Groups = [...]string{"a", "b", "c"}
 const (
 	// MaxAmount bounds the column that every job sums.
 	MaxAmount = 1000
+	// BandWidth divides the amounts into bands. Jobs on different bands have disjoint slices.
+	BandWidth = 250
 	// Unit is a cost of ρ = 1.
 	Unit client.Rho = 1e12
 	// LeastCost makes a count exact, but for a chance of 2e^-50, and leaves a sum
@@ -33,15 +35,24 @@ type Request struct {
 	Dataset         string       `json:"dataset"`
 	Days            client.Range `json:"days"`
 	LeastAmount     int          `json:"least_amount"`
+	OneBand         bool         `json:"one_band,omitempty"` // leaves out the amounts past BandWidth of them
 	Cost            client.Rho   `json:"cost"`
 	PatienceSeconds float64      `json:"patience_seconds"`
 	Reuse           bool         `json:"reuse"`
 }
 
+// MostAmount returns the largest amount of a row that counts.
+func (r Request) MostAmount() int {
+	if r.OneBand {
+		return r.LeastAmount + BandWidth - 1
+	}
+	return MaxAmount
+}
+
 // Body returns the request as the API takes it.
 func (r Request) Body() []byte {
 	body, _ := json.Marshal(client.JobRequest{ // these fields always encode
-		SQL:  fmt.Sprintf("SELECT kind, COUNT(*), SUM(amount) FROM %s WHERE amount >= %d GROUP BY kind", r.Dataset, r.LeastAmount),
+		SQL:  fmt.Sprintf("SELECT kind, COUNT(*), SUM(amount) FROM %s WHERE amount BETWEEN %d AND %d GROUP BY kind", r.Dataset, r.LeastAmount, r.MostAmount()),
 		From: r.Days.First, To: r.Days.Last, Rho: json.Number(r.Cost.String()), Patience: &r.PatienceSeconds, Reuse: &r.Reuse,
 	})
 	return body

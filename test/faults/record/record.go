@@ -32,7 +32,7 @@ type Kind string
 const (
 	Layout  Kind = "layout"  // Began, and the Members that the shards moved to from Start to End
 	Dataset Kind = "dataset" // Dataset and Cap
-	Load    Kind = "load"    // Dataset, Days, Generation, and Ready or Error
+	Load    Kind = "load"    // Dataset, Days, Generation, and Version and Ready, or Error
 	Job     Kind = "job"     // a request about Analyst's job ID, with Token; a PUT has Request
 	Balance Kind = "balance" // a read of Dataset's budget
 	Closing Kind = "closing" // the same, once every job is resolved
@@ -76,6 +76,7 @@ type Event struct {
 	Cap        client.Rho   `json:"cap,omitempty"`
 	Days       client.Range `json:"days,omitzero"`
 	Generation int          `json:"generation,omitempty"`
+	Version    uint64       `json:"version,omitempty"`
 	Ready      bool         `json:"ready,omitempty"`
 
 	Name    string    `json:"name,omitempty"`

@@ -103,6 +103,8 @@ func (c *Crowd) Run(ctx context.Context, jobsPerSecond float64) {
 func (c *Crowd) runJob() {
 	era := c.era.Load()
 	request, analyst := c.anyRequest(era), rand.N(1+rand.N(1+rand.N(Analysts)))
+	// Visitors have no such jobs. All of theirs share the largest amount, so a limit is on the plain sum of their charges.
+	request.OneBand = chance(50)
 	status := c.NewJob(analyst, request).live()
 	if request.Dataset == era.Name && era == c.era.Load() && status != http.StatusOK && !Unknown(status) {
 		c.turnedAway.Add(1)
@@ -125,7 +127,7 @@ func (c *Crowd) anyRequest(era *Dataset) record.Request {
 		days.Last -= client.Day(rand.N(days.Len()))
 	}
 	request := record.Request{
-		Dataset: dataset.Name, Days: Last(width, days), LeastAmount: 250 * rand.N(3), Reuse: chance(12),
+		Dataset: dataset.Name, Days: Last(width, days), LeastAmount: record.BandWidth * rand.N(3), Reuse: chance(12),
 		Cost: record.LeastCost + rand.N(record.LeastCost/1e6)*1e6, PatienceSeconds: [...]float64{0, 2, 10, 3600}[rand.N(4)],
 	}
 	if chance(1) {

@@ -81,9 +81,14 @@ func (s *Session) load(ctx context.Context, d *Dataset, days client.Range, gener
 		return err
 	}
 	event := record.Event{Kind: record.Load, Start: s.log.Now(), Dataset: d.Name, Days: days, Generation: generation}
+	options := load.Options{From: days.First, To: days.Last, AllowFewer: true}
 	err := Persist(ctx, func() error {
-		report, err := load.File(ctx, s.Admin, d.Name, path, load.Options{From: days.First, To: days.Last, AllowFewer: true})
-		event.Ready = err == nil && report.Ready
+		report, err := load.File(ctx, s.Admin, d.Name, path, options)
+		if unknown, ok := errors.AsType[*load.UnknownOutcome](err); ok {
+			options.Resume = unknown.ID // a second commit would be a fold that the record lacks
+		} else if err == nil {
+			event.Version, event.Ready = report.Version, report.Ready
+		}
 		return err
 	})
 	switch {
