@@ -45,6 +45,7 @@ func (c *cluster) noteRows(dataset *catalog.Dataset, days day.Range, served map[
 func TestNoOrderOfLoadsPassesAPatientsDays(t *testing.T) {
 	c := newClusterWith(t, "days_per_year: 60, burst: 3")
 	c.options.AllowFewer, c.options.Repeats = true, "skip"
+	c.options.MaxLossPercent = 100 // most of these rows are meant to meet the limit
 	var stewards sync.WaitGroup
 	for steward := range uint64(3) {
 		stewards.Go(func() {
