@@ -53,11 +53,16 @@ func (c *Counters) Largest() Profile {
 	return c.root.largestOrNil()
 }
 
+// LargestIn returns the largest of a slice's counters. It is right only on the days given, and lasts until the counters next change.
+func (c *Counters) LargestIn(slice Slice, days day.Range) Profile {
+	c.root = c.root.refresh(AllDays)
+	return c.root.largestAmong(slice.Ranges(), days)
+}
+
 // Slack returns how much could be added to a slice on each of some days before that raised the
 // day's largest counter, or most if that is less.
 func (c *Counters) Slack(slice Slice, days day.Range, most privacy.Rho) Profile {
-	largest := c.Largest()
-	return combine(largest, c.root.largestAmong(slice.Ranges(), days), days, func(ofAll, ofSlice privacy.Rho) privacy.Rho {
+	return combine(c.Largest(), c.LargestIn(slice, days), days, func(ofAll, ofSlice privacy.Rho) privacy.Rho {
 		return min(most, ofAll-ofSlice)
 	})
 }

@@ -17,6 +17,8 @@ type release struct {
 	owner    budget.Analyst
 }
 
+var fast = budget.Knob("FAST", 1) > 0
+
 type replay struct {
 	*Workload
 	Outcome
@@ -58,6 +60,9 @@ func Run(w *Workload, settings *budget.Settings) Outcome {
 	}
 	for len(r.waiting) > 0 && float64(r.steps+1)*r.stepSeconds <= end {
 		r.step()
+	}
+	if budget.Knob("TOPS", 0) > 0 {
+		r.book.PrintTops(day.Day(r.newest - 10))
 	}
 	return r.Outcome
 }
@@ -120,6 +125,9 @@ func (r *replay) arrive(index int) {
 		return
 	}
 	r.demand.Observe(job.Claim)
+	if fast && !r.book.Fits(job.Claim) {
+		return
+	}
 	switch verdict := r.book.Grant(job.Claim); {
 	case verdict == nil:
 		r.grant(index, job.At)

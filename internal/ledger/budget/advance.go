@@ -61,6 +61,8 @@ func (b *Book) Available(analyst Analyst, days day.Range) (available []privacy.R
 	return available
 }
 
+var floors = Knob("FLOORS", 0)
+
 // terms are the rules for one claim.
 type terms struct {
 	*Book
@@ -76,6 +78,10 @@ type terms struct {
 	appetite privacy.Rho
 	// saved is what the claim's slice saves each block, and savedOwn what it saves the analyst's account.
 	saved, savedOwn slicing.Profile
+	sliced          privacy.Rho
+	mass            *[2000]float64
+	popularity      float64
+	counter, top    slicing.Profile
 }
 
 func (b *Book) termsFor(claim Claim) terms {
@@ -84,7 +90,17 @@ func (b *Book) termsFor(claim Claim) terms {
 	if t.advances {
 		t.share = min(b.Share(claim.Analyst), b.MaxAdvance())
 		t.reach = int64(claim.Days.Len()) * int64(b.rates[claim.Analyst]+b.baseRate+1)
+		if flat > 0 {
+			t.reach = int64(claim.Days.Len()) * int64(flat)
+		}
 		t.appetite = scale(max(0, claim.Cost), t.reach, RateDays)
+		if t.sliced = claim.Sliced.Cost; t.sliced > 0 {
+			t.mass = masses[claim.Sliced.Slice.Column()]
+			t.popularity = b.Popularity(claim.Sliced.Slice)
+			if c := b.byKey[counterKey{tally: tallyUsed, column: claim.Sliced.Slice.Column()}]; c != nil {
+				t.top, t.counter = c.Largest(), c.LargestIn(claim.Sliced.Slice, claim.Days)
+			}
+		}
 	}
 	return t
 }
@@ -111,7 +127,7 @@ func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 		}
 		room = max(room, modest-mine)
 		if room < t.cost {
-			room = max(room, min(t.entitlement(r.levels[i], mine, own.asked[i]), t.ceiling(r.unlocked[i])-used))
+			room = max(room, min(t.entitlement(t.level(r, i), mine, own.asked[i]), t.ceiling(r.unlocked[i])-used))
 		}
 	}
 	return r.inOutage(i, min(room, t.cap-used, t.limit-r.writtenOff[i]-mine))
@@ -135,6 +151,9 @@ func (t *terms) entitlement(level, mine, asked privacy.Rho) privacy.Rho {
 		// Someone who has asked little of this block is judged by cost alone, so
 		// that small jobs from those who have had more cannot starve a large one.
 		most = level - mine
+	}
+	if t.sliced > 0 && floors == 0 {
+		most = 0
 	}
 	switch {
 	case mine > ceilingLevels*level:

@@ -75,9 +75,10 @@ type Book struct {
 	step          uint64
 	forecast      []byte
 	freshLevel    privacy.Rho
-	rates         map[Analyst]uint64 // jobs in RateDays
-	baseRate      uint64             // added to each of them
-	changed       bool               // the fields above, runs apart, since the last checkpoint
+	rates         map[Analyst]uint64  // jobs in RateDays
+	baseRate      uint64              // added to each of them
+	votes         map[uint32][]uint32 // by column: see Popularity
+	changed       bool                // the fields above, runs apart, since the last checkpoint
 
 	notes        map[Analyst]*notes
 	changedNotes []Analyst
@@ -91,7 +92,7 @@ type Book struct {
 func NewBook(cap privacy.Rho, shard, shards int) *Book {
 	return &Book{
 		cap: cap, shard: shard, shards: shards, newest: math.MinInt32, freshLevel: cap / firstLevelParts,
-		rates: map[Analyst]uint64{}, notes: map[Analyst]*notes{}, counters: newCounters(), changed: true,
+		votes: map[uint32][]uint32{}, rates: map[Analyst]uint64{}, notes: map[Analyst]*notes{}, counters: newCounters(), changed: true,
 	}
 }
 

@@ -484,12 +484,15 @@ func (x *Step) GetAsks() []*Ask {
 
 // Ask is a claim that stands for weight claims like it.
 type Ask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Analyst       uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
-	First         int32                  `protobuf:"zigzag32,2,opt,name=first,proto3" json:"first,omitempty"`
-	Last          int32                  `protobuf:"zigzag32,3,opt,name=last,proto3" json:"last,omitempty"`
-	Cost          int64                  `protobuf:"varint,4,opt,name=cost,proto3" json:"cost,omitempty"`
-	Weight        uint32                 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Analyst uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
+	First   int32                  `protobuf:"zigzag32,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last    int32                  `protobuf:"zigzag32,3,opt,name=last,proto3" json:"last,omitempty"`
+	Cost    int64                  `protobuf:"varint,4,opt,name=cost,proto3" json:"cost,omitempty"`
+	Weight  uint32                 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
+	// The claim's slice, and the part of the cost that is on it. No claim has one before the ledger's format 4.
+	Slice         []byte `protobuf:"bytes,40,opt,name=slice,proto3" json:"slice,omitempty"`
+	SlicedCost    int64  `protobuf:"varint,41,opt,name=sliced_cost,json=slicedCost,proto3" json:"sliced_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +562,20 @@ func (x *Ask) GetWeight() uint32 {
 	return 0
 }
 
+func (x *Ask) GetSlice() []byte {
+	if x != nil {
+		return x.Slice
+	}
+	return nil
+}
+
+func (x *Ask) GetSlicedCost() int64 {
+	if x != nil {
+		return x.SlicedCost
+	}
+	return 0
+}
+
 // Outlook is the part of a step that is not about one block.
 type Outlook struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -568,7 +585,9 @@ type Outlook struct {
 	Analysts []uint32 `protobuf:"varint,2,rep,packed,name=analysts,proto3" json:"analysts,omitempty"`
 	Rates    []uint64 `protobuf:"varint,3,rep,packed,name=rates,proto3" json:"rates,omitempty"`
 	// Added to every analyst's rate, known or not.
-	BaseRate      uint64 `protobuf:"varint,4,opt,name=base_rate,json=baseRate,proto3" json:"base_rate,omitempty"`
+	BaseRate uint64 `protobuf:"varint,4,opt,name=base_rate,json=baseRate,proto3" json:"base_rate,omitempty"`
+	// For each column that a claim has been sliced by, in order.
+	Votes         []*Votes `protobuf:"bytes,40,rep,name=votes,proto3" json:"votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +650,66 @@ func (x *Outlook) GetBaseRate() uint64 {
 	return 0
 }
 
+func (x *Outlook) GetVotes() []*Votes {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+// Votes has one value of a column for each analyst who has lately asked about some, in ascending order.
+type Votes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Column        uint32                 `protobuf:"varint,1,opt,name=column,proto3" json:"column,omitempty"`
+	Values        []uint32               `protobuf:"varint,2,rep,packed,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Votes) Reset() {
+	*x = Votes{}
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Votes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Votes) ProtoMessage() {}
+
+func (x *Votes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Votes.ProtoReflect.Descriptor instead.
+func (*Votes) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Votes) GetColumn() uint32 {
+	if x != nil {
+		return x.Column
+	}
+	return 0
+}
+
+func (x *Votes) GetValues() []uint32 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 // Snapshot is part of one shard's book, or in a checkpoint one record of it.
 type Snapshot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -654,7 +733,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +745,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +758,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Snapshot) GetCap() int64 {
@@ -781,7 +860,7 @@ type CounterState struct {
 
 func (x *CounterState) Reset() {
 	*x = CounterState{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +872,7 @@ func (x *CounterState) String() string {
 func (*CounterState) ProtoMessage() {}
 
 func (x *CounterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +885,7 @@ func (x *CounterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterState.ProtoReflect.Descriptor instead.
 func (*CounterState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CounterState) GetFold() uint64 {
@@ -860,7 +939,7 @@ type SlicedHold struct {
 
 func (x *SlicedHold) Reset() {
 	*x = SlicedHold{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +951,7 @@ func (x *SlicedHold) String() string {
 func (*SlicedHold) ProtoMessage() {}
 
 func (x *SlicedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +964,7 @@ func (x *SlicedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicedHold.ProtoReflect.Descriptor instead.
 func (*SlicedHold) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SlicedHold) GetAnalyst() uint32 {
@@ -949,7 +1028,7 @@ type KeptFold struct {
 
 func (x *KeptFold) Reset() {
 	*x = KeptFold{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1040,7 @@ func (x *KeptFold) String() string {
 func (*KeptFold) ProtoMessage() {}
 
 func (x *KeptFold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1053,7 @@ func (x *KeptFold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptFold.ProtoReflect.Descriptor instead.
 func (*KeptFold) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeptFold) GetVersion() uint64 {
@@ -1012,7 +1091,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1103,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1116,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Notes) GetAnalyst() uint32 {
@@ -1088,7 +1167,7 @@ type RunState struct {
 
 func (x *RunState) Reset() {
 	*x = RunState{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1179,7 @@ func (x *RunState) String() string {
 func (*RunState) ProtoMessage() {}
 
 func (x *RunState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1192,7 @@ func (x *RunState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunState.ProtoReflect.Descriptor instead.
 func (*RunState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RunState) GetRun() int32 {
@@ -1229,7 +1308,7 @@ type AnalystState struct {
 
 func (x *AnalystState) Reset() {
 	*x = AnalystState{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[11]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1320,7 @@ func (x *AnalystState) String() string {
 func (*AnalystState) ProtoMessage() {}
 
 func (x *AnalystState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[11]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1333,7 @@ func (x *AnalystState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalystState.ProtoReflect.Descriptor instead.
 func (*AnalystState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AnalystState) GetRun() int32 {
@@ -1328,19 +1407,26 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\bforecast\x18\x04 \x01(\fR\bforecast\x12\x16\n" +
 	"\x06levels\x18\x05 \x03(\x03R\x06levels\x120\n" +
 	"\aoutlook\x18\x06 \x01(\v2\x16.ration.budget.OutlookR\aoutlook\x12&\n" +
-	"\x04asks\x18\a \x03(\v2\x12.ration.budget.AskR\x04asks\"u\n" +
+	"\x04asks\x18\a \x03(\v2\x12.ration.budget.AskR\x04asks\"\xac\x01\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x11R\x04last\x12\x12\n" +
 	"\x04cost\x18\x04 \x01(\x03R\x04cost\x12\x16\n" +
-	"\x06weight\x18\x05 \x01(\rR\x06weight\"y\n" +
+	"\x06weight\x18\x05 \x01(\rR\x06weight\x12\x14\n" +
+	"\x05slice\x18( \x01(\fR\x05slice\x12\x1f\n" +
+	"\vsliced_cost\x18) \x01(\x03R\n" +
+	"slicedCost\"\xa5\x01\n" +
 	"\aOutlook\x12\x1f\n" +
 	"\vfresh_level\x18\x01 \x01(\x03R\n" +
 	"freshLevel\x12\x1a\n" +
 	"\banalysts\x18\x02 \x03(\rR\banalysts\x12\x14\n" +
 	"\x05rates\x18\x03 \x03(\x04R\x05rates\x12\x1b\n" +
-	"\tbase_rate\x18\x04 \x01(\x04R\bbaseRate\"\x8c\x04\n" +
+	"\tbase_rate\x18\x04 \x01(\x04R\bbaseRate\x12*\n" +
+	"\x05votes\x18( \x03(\v2\x14.ration.budget.VotesR\x05votes\"7\n" +
+	"\x05Votes\x12\x16\n" +
+	"\x06column\x18\x01 \x01(\rR\x06column\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\rR\x06values\"\x8c\x04\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\x03R\x03cap\x123\n" +
 	"\bsettings\x18\x02 \x01(\v2\x17.ration.budget.SettingsR\bsettings\x12\x16\n" +
@@ -1425,7 +1511,7 @@ func file_internal_ledger_budget_budget_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_budget_budget_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_ledger_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_ledger_budget_budget_proto_goTypes = []any{
 	(Reuse)(0),           // 0: ration.budget.Reuse
 	(Obstacle)(0),        // 1: ration.budget.Obstacle
@@ -1434,36 +1520,38 @@ var file_internal_ledger_budget_budget_proto_goTypes = []any{
 	(*Step)(nil),         // 4: ration.budget.Step
 	(*Ask)(nil),          // 5: ration.budget.Ask
 	(*Outlook)(nil),      // 6: ration.budget.Outlook
-	(*Snapshot)(nil),     // 7: ration.budget.Snapshot
-	(*CounterState)(nil), // 8: ration.budget.CounterState
-	(*SlicedHold)(nil),   // 9: ration.budget.SlicedHold
-	(*KeptFold)(nil),     // 10: ration.budget.KeptFold
-	(*Notes)(nil),        // 11: ration.budget.Notes
-	(*RunState)(nil),     // 12: ration.budget.RunState
-	(*AnalystState)(nil), // 13: ration.budget.AnalystState
-	nil,                  // 14: ration.budget.Settings.WeightsEntry
-	nil,                  // 15: ration.budget.Settings.LimitsEntry
+	(*Votes)(nil),        // 7: ration.budget.Votes
+	(*Snapshot)(nil),     // 8: ration.budget.Snapshot
+	(*CounterState)(nil), // 9: ration.budget.CounterState
+	(*SlicedHold)(nil),   // 10: ration.budget.SlicedHold
+	(*KeptFold)(nil),     // 11: ration.budget.KeptFold
+	(*Notes)(nil),        // 12: ration.budget.Notes
+	(*RunState)(nil),     // 13: ration.budget.RunState
+	(*AnalystState)(nil), // 14: ration.budget.AnalystState
+	nil,                  // 15: ration.budget.Settings.WeightsEntry
+	nil,                  // 16: ration.budget.Settings.LimitsEntry
 }
 var file_internal_ledger_budget_budget_proto_depIdxs = []int32{
-	14, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
-	15, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
+	15, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
+	16, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
 	0,  // 2: ration.budget.Settings.reuse:type_name -> ration.budget.Reuse
 	1,  // 3: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
 	6,  // 4: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
 	5,  // 5: ration.budget.Step.asks:type_name -> ration.budget.Ask
-	2,  // 6: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
-	12, // 7: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
-	13, // 8: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
-	6,  // 9: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
-	11, // 10: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
-	8,  // 11: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
-	9,  // 12: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
-	10, // 13: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 6: ration.budget.Outlook.votes:type_name -> ration.budget.Votes
+	2,  // 7: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
+	13, // 8: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
+	14, // 9: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
+	6,  // 10: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
+	12, // 11: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
+	9,  // 12: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
+	10, // 13: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
+	11, // 14: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_budget_budget_proto_init() }
@@ -1478,7 +1566,7 @@ func file_internal_ledger_budget_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_budget_budget_proto_rawDesc), len(file_internal_ledger_budget_budget_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

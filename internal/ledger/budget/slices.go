@@ -121,6 +121,15 @@ func (b *Book) moveSliced(claim Claim, how movement) {
 		b.add(days, rise, rise)
 		b.addSavings(days, -rise)
 	})
+	if column := claim.Sliced.Slice.Column(); shape >= 15 {
+		if masses[column] == nil {
+			masses[column] = new([2000]float64)
+		}
+		added := b.Popularity(claim.Sliced.Slice) * float64(claim.Sliced.Cost)
+		for d := claim.Days.First; d <= claim.Days.Last; d++ {
+			masses[column][d] += added
+		}
+	}
 	b.addSavings(claim.Days, max(0, how.used)*claim.Sliced.Cost)
 	b.count(tallySpent, claim, how.spent, func(days day.Range, rise privacy.Rho) { b.add(days, 0, -rise) })
 	b.count(tally(claim.Analyst), claim, how.used, func(days day.Range, rise privacy.Rho) {

@@ -156,6 +156,9 @@ func (b *Book) header(analysts []Analyst) *Snapshot {
 	for _, analyst := range analysts {
 		outlook.Analysts, outlook.Rates = append(outlook.Analysts, uint32(analyst)), append(outlook.Rates, b.rates[analyst])
 	}
+	for _, column := range slices.Sorted(maps.Keys(b.votes)) {
+		outlook.Votes = append(outlook.Votes, &Votes{Column: column, Values: b.votes[column]})
+	}
 	return &Snapshot{Cap: int64(b.cap), Settings: b.settings, Newest: int32(b.newest), Step: b.step, Outlook: outlook}
 }
 

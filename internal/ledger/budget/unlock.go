@@ -3,6 +3,7 @@ package budget
 import (
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/slicing"
 )
 
 const (
@@ -25,6 +26,7 @@ func (b *Book) Unlock(step *Step) bool {
 	}
 	b.step, b.forecast, b.changed = step.Number, step.Forecast, true
 	clear(b.rates)
+	clear(b.votes)
 	b.absorbOutlook(step.Outlook)
 	most := b.cap/fewestSteps + 1
 	if b.settings.GetPolicy() == PolicyDPFN {
@@ -75,7 +77,10 @@ func (b *Book) UnlockPart(days day.Range, parts int64) {
 
 // Claim returns what was asked.
 func (a *Ask) Claim() Claim {
-	return Claim{Analyst: Analyst(a.Analyst), Days: day.Range{First: day.Day(a.First), Last: day.Day(a.Last)}, Cost: privacy.Rho(a.Cost)}
+	return Claim{
+		Analyst: Analyst(a.Analyst), Days: day.Range{First: day.Day(a.First), Last: day.Day(a.Last)}, Cost: privacy.Rho(a.Cost),
+		Sliced: slicing.Part{Slice: slicing.Slice(a.Slice), Cost: privacy.Rho(a.SlicedCost)},
+	}
 }
 
 // recordAsk adds a claim to what its analyst has asked. One that is too large
@@ -87,7 +92,7 @@ func (b *Book) recordAsk(claim Claim) {
 	for _, r := range b.overlapping(claim.Days) {
 		own := r.changeAccount(claim.Analyst)
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
-			own.asked[i] = min(b.cap, own.asked[i]+claim.Cost)
+			own.asked[i] = min(b.cap, own.asked[i]+claim.Cost-claim.Sliced.Cost)
 		}
 	}
 }
@@ -95,6 +100,9 @@ func (b *Book) recordAsk(claim Claim) {
 func (b *Book) absorbOutlook(outlook *Outlook) {
 	if outlook.GetFreshLevel() > 0 {
 		b.freshLevel = min(privacy.Rho(outlook.FreshLevel), OpenLevel)
+	}
+	for _, votes := range outlook.GetVotes() {
+		b.votes[votes.Column] = votes.Values
 	}
 	b.baseRate = min(outlook.GetBaseRate(), maxRate)
 	for i := range min(len(outlook.GetAnalysts()), len(outlook.GetRates())) {

@@ -85,7 +85,9 @@ type Forecast struct {
 	Usual  []float32 `protobuf:"fixed32,6,rep,packed,name=usual,proto3" json:"usual,omitempty"`
 	Recent []float32 `protobuf:"fixed32,7,rep,packed,name=recent,proto3" json:"recent,omitempty"`
 	// For each analyst, the value of steps when they first asked.
-	Since         []uint64 `protobuf:"varint,9,rep,packed,name=since,proto3" json:"since,omitempty"`
+	Since []uint64 `protobuf:"varint,9,rep,packed,name=since,proto3" json:"since,omitempty"`
+	// For each column that a claim has been sliced by, in order.
+	Ballots       []*Ballot `protobuf:"bytes,40,rep,name=ballots,proto3" json:"ballots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,13 +178,81 @@ func (x *Forecast) GetSince() []uint64 {
 	return nil
 }
 
+func (x *Forecast) GetBallots() []*Ballot {
+	if x != nil {
+		return x.Ballots
+	}
+	return nil
+}
+
+// Ballot has the analysts who have asked about a column's values, the latest last, and one such value for each.
+type Ballot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Column        uint32                 `protobuf:"varint,1,opt,name=column,proto3" json:"column,omitempty"`
+	Analysts      []uint32               `protobuf:"varint,2,rep,packed,name=analysts,proto3" json:"analysts,omitempty"`
+	Values        []uint32               `protobuf:"varint,3,rep,packed,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ballot) Reset() {
+	*x = Ballot{}
+	mi := &file_internal_ledger_scheduler_scheduler_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ballot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ballot) ProtoMessage() {}
+
+func (x *Ballot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_scheduler_scheduler_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
+func (*Ballot) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_scheduler_scheduler_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Ballot) GetColumn() uint32 {
+	if x != nil {
+		return x.Column
+	}
+	return 0
+}
+
+func (x *Ballot) GetAnalysts() []uint32 {
+	if x != nil {
+		return x.Analysts
+	}
+	return nil
+}
+
+func (x *Ballot) GetValues() []uint32 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 var File_internal_ledger_scheduler_scheduler_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_scheduler_scheduler_proto_rawDesc = "" +
 	"\n" +
 	")internal/ledger/scheduler/scheduler.proto\x12\x10ration.scheduler\x1a#internal/ledger/budget/budget.proto\"0\n" +
 	"\x06Report\x12&\n" +
-	"\x04asks\x18\x01 \x03(\v2\x12.ration.budget.AskR\x04asks\"\xd0\x01\n" +
+	"\x04asks\x18\x01 \x03(\v2\x12.ration.budget.AskR\x04asks\"\x84\x02\n" +
 	"\bForecast\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12\x1a\n" +
@@ -191,7 +261,12 @@ const file_internal_ledger_scheduler_scheduler_proto_rawDesc = "" +
 	"\tlifetimes\x18\x05 \x03(\x02R\tlifetimes\x12\x14\n" +
 	"\x05usual\x18\x06 \x03(\x02R\x05usual\x12\x16\n" +
 	"\x06recent\x18\a \x03(\x02R\x06recent\x12\x14\n" +
-	"\x05since\x18\t \x03(\x04R\x05sinceJ\x04\b\b\x10\tB\"Z ration/internal/ledger/schedulerb\x06proto3"
+	"\x05since\x18\t \x03(\x04R\x05since\x122\n" +
+	"\aballots\x18( \x03(\v2\x18.ration.scheduler.BallotR\aballotsJ\x04\b\b\x10\t\"T\n" +
+	"\x06Ballot\x12\x16\n" +
+	"\x06column\x18\x01 \x01(\rR\x06column\x12\x1a\n" +
+	"\banalysts\x18\x02 \x03(\rR\banalysts\x12\x16\n" +
+	"\x06values\x18\x03 \x03(\rR\x06valuesB\"Z ration/internal/ledger/schedulerb\x06proto3"
 
 var (
 	file_internal_ledger_scheduler_scheduler_proto_rawDescOnce sync.Once
@@ -205,19 +280,21 @@ func file_internal_ledger_scheduler_scheduler_proto_rawDescGZIP() []byte {
 	return file_internal_ledger_scheduler_scheduler_proto_rawDescData
 }
 
-var file_internal_ledger_scheduler_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_ledger_scheduler_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_ledger_scheduler_scheduler_proto_goTypes = []any{
 	(*Report)(nil),     // 0: ration.scheduler.Report
 	(*Forecast)(nil),   // 1: ration.scheduler.Forecast
-	(*budget.Ask)(nil), // 2: ration.budget.Ask
+	(*Ballot)(nil),     // 2: ration.scheduler.Ballot
+	(*budget.Ask)(nil), // 3: ration.budget.Ask
 }
 var file_internal_ledger_scheduler_scheduler_proto_depIdxs = []int32{
-	2, // 0: ration.scheduler.Report.asks:type_name -> ration.budget.Ask
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: ration.scheduler.Report.asks:type_name -> ration.budget.Ask
+	2, // 1: ration.scheduler.Forecast.ballots:type_name -> ration.scheduler.Ballot
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_scheduler_scheduler_proto_init() }
@@ -231,7 +308,7 @@ func file_internal_ledger_scheduler_scheduler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_scheduler_scheduler_proto_rawDesc), len(file_internal_ledger_scheduler_scheduler_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
